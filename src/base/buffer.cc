@@ -1,0 +1,35 @@
+#include "base/buffer.h"
+
+#include <algorithm>
+#include <new>
+
+namespace hivefs {
+
+Buffer Buffer::CopyFrom(std::string_view bytes) { return FromString(std::string(bytes)); }
+
+Buffer Buffer::FromString(std::string bytes) {
+  auto owner = std::make_shared<const std::string>(std::move(bytes));
+  const std::string_view view = *owner;
+  return {std::move(owner), view};
+}
+
+MutableBuffer::MutableBuffer(size_t size, size_t alignment)
+    : bytes_(static_cast<char*>(::operator new(size, std::align_val_t{alignment})),
+             [alignment](char* bytes) { ::operator delete(bytes, std::align_val_t{alignment}); }),
+      size_(size) {}
+
+size_t GetTotalSize(const BufferList& buffers) {
+  size_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
+
+Buffer JoinBuffers(const BufferList& buffers) {
+  if (buffers.size() == 1) return buffers.front();
+  const MutableBuffer joined(GetTotalSize(buffers));
+  char* output = joined.data();
+  for (const Buffer& buffer : buffers) output = std::copy_n(buffer.data(), buffer.size(), output);
+  return joined.Share();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,14 @@
+#include "base/check.h"
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace hivefs {
+
+void AbortOnFailedCheck(const char* file, int line, const char* condition,
+                        std::string_view message) {
+  fmt::print(stderr, "{}:{}: check failed: {} {}\n", file, line, condition, message);
+  std::abort();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,38 @@
+#include <CLI/CLI.hpp>
+#include <vector>
+
+#include "cli/command.h"
+
+namespace hivefs {
+namespace {
+
+std::vector<void (*)(CLI::App&)>& GetCommands() {
+  static std::vector<void (*)(CLI::App&)> commands;
+  return commands;
+}
+
+}  // namespace
+
+CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&)) noexcept {
+  GetCommands().push_back(add_command);
+}
+
+void SetAction(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    const Status status = action();
+    if (status.ok()) return;
+    fmt::print(stderr, "hivefs: {}\n", status.message());
+    throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace hivefs
+
+int main(int argc, char** argv) {
+  CLI::App program("A shared, deduplicating, replicated filesystem", "hivefs");
+  program.set_version_flag("--version", HIVEFS_VERSION);
+  program.require_subcommand(1);
+  for (const auto add_command : hivefs::GetCommands()) add_command(program);
+  CLI11_PARSE(program, argc, argv);
+  return 0;
+}

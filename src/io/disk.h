@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "async/future.h"
+#include "base/buffer.h"
+#include "base/status.h"
+
+namespace hivefs {
+
+// The alignment of direct I/O. A power loss may damage any block of this size that has an unsynced
+// write, so a format never rewrites a block that holds synced data.
+inline constexpr size_t kDiskBlockSize = 4096;
+
+// An open file, usable from any loop. Operations start at once, run concurrently, and keep the file
+// and their buffers alive until they complete. Errors are kErrno and name the path.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer than `length` bytes only at the end of the file. Needs no alignment.
+  virtual Future<Result<Buffer>> Read(uint64_t offset, size_t length) = 0;
+  // Writes all bytes or fails. For a direct file, `offset` and the total size are multiples of
+  // kDiskBlockSize; the data is copied unless each segment is aligned in address and size.
+  virtual Future<Status> Write(uint64_t offset, BufferList data) = 0;
+  // Makes the size durable, and every write that completed before this call.
+  virtual Future<Status> Sync() = 0;
+  virtual Future<Status> Truncate(uint64_t size) = 0;
+  // Reserves disk space and extends the file with zeros to at least `size`.
+  virtual Future<Status> Allocate(uint64_t size) = 0;
+  virtual Future<Result<uint64_t>> GetSize() = 0;
+};
+
+struct OpenOptions {
+  bool create = false;  // With mode 0600, if absent.
+  bool direct = false;  // Bypasses the page cache.
+  bool lock = false;    // Takes an exclusive lock, or fails with EWOULDBLOCK.
+  bool read_only = false;
+};
+
+struct DiskSpace {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// A process's local filesystem, usable from any loop. A create, rename or removal is durable only
+// after SyncDirectory of the parent.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual Future<Result<std::shared_ptr<File>>> OpenFile(std::string path, OpenOptions options) = 0;
+  virtual Future<Status> RemoveFile(std::string path) = 0;
+  virtual Future<Status> RenameFile(std::string old_path, std::string new_path) = 0;
+  // Durably creates `path` and its missing ancestors, with mode 0700.
+  virtual Future<Status> CreateDirectories(std::string path) = 0;
+  virtual Future<Status> SyncDirectory(std::string path) = 0;
+  // Returns the sorted names.
+  virtual Future<Result<std::vector<std::string>>> ListDirectory(std::string path) = 0;
+  virtual Future<Result<DiskSpace>> GetSpace(std::string path) = 0;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include "io/environment.h"
+#include "raft/state_machine.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+// Creates the service of one metadata shard replica, on the replica's loop. It serves its requests
+// through the router's endpoint. The arguments outlive the result.
+std::unique_ptr<StateMachine> CreateMetadataShard(Environment& environment, ShardRouter& router,
+                                                  Replica& replica);
+
+}  // namespace hivefs

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "chunking/extent.h"
+
+namespace hivefs {
+
+inline constexpr size_t kMaxNameLength = 255;
+inline constexpr size_t kMaxSymlinkLength = 4095;
+inline constexpr uint32_t kMaxLinkCount = 65000;  // Of a non-directory.
+inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 60;
+inline constexpr size_t kMaxXattrBytes = 128 * kKiB;  // All names and values of one inode.
+inline constexpr size_t kMaxInlineExtentCount = 4;
+
+// The exclusive right to modify an inode. It never expires.
+struct Ownership {
+  JournalId journal;        // 0 if the inode is unowned.
+  uint64_t generation = 0;  // Incremented by each grant; a new owned inode has 1.
+
+  bool operator==(const Ownership&) const = default;
+};
+
+struct Attributes {
+  uint32_t mode = 0;  // File type and permission bits.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t link_count = 0;  // 0 for an orphan. A directory has 2 plus its subdirectories.
+  uint64_t device = 0;
+  uint64_t size = 0;
+  uint64_t mapped_bytes = 0;  // The total length of the extents.
+  Timestamp access_time;
+  Timestamp modify_time;
+  Timestamp change_time;
+
+  bool operator==(const Attributes&) const = default;
+};
+
+struct Inode {
+  InodeId id;
+  Attributes attributes;
+  Ownership owner;
+  // The log index of the last change. It orders replies about this inode.
+  uint64_t version = 0;
+  // The log index of the last change to the size or the file map.
+  uint64_t content_version = 0;
+  // The newest link: exact for a directory, and otherwise a hint for reporting paths.
+  InodeId parent;
+  std::string name;
+  // The unit of cache invalidation: a directory itself, or else the directory of creation. It is on
+  // the inode's shard.
+  InodeId cache_group;
+  std::string symlink_target;
+  std::map<std::string, std::string> xattrs;
+  // The whole file map, unless has_extent_pages.
+  std::vector<Extent> inline_extents;
+  bool has_extent_pages = false;
+  bool needs_rechunk = false;
+
+  bool IsDirectory() const { return S_ISDIR(attributes.mode); }
+  bool IsRegularFile() const { return S_ISREG(attributes.mode); }
+};
+
+}  // namespace hivefs

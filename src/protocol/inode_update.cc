@@ -1,0 +1,146 @@
+#include "protocol/inode_update.h"
+
+#include <cerrno>
+
+#include "base/overloaded.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kDirectorySize = 4096;
+
+Status ValidateName(std::string_view name) {
+  if (name.size() > kMaxNameLength) return Status::FromErrno(ENAMETOOLONG);
+  if (name.empty() || name == "." || name == ".." ||
+      name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
+    return Status::FromErrno(EINVAL, "entry name");
+  }
+  return {};
+}
+
+Status ValidateRange(const RangeUpdate& range, uint64_t min_size) {
+  if (range.offset > kMaxFileSize || range.length > kMaxFileSize - range.offset) {
+    return Status::FromErrno(EFBIG);
+  }
+  uint64_t offset = range.offset;
+  const uint64_t end = std::min(range.offset + range.length, min_size);
+  for (const Extent& extent : range.extents) {
+    if (extent.file_offset < offset || extent.file_offset >= end || extent.length == 0 ||
+        extent.GetEnd() > end ||
+        uint64_t{extent.chunk_offset} + extent.length > extent.chunk_size) {
+      return Status::FromErrno(EINVAL, fmt::format("extent at file offset {}", extent.file_offset));
+    }
+    offset = extent.GetEnd();
+  }
+  return {};
+}
+
+Status ValidateXattrs(const std::map<std::string, std::string>& xattrs) {
+  size_t byte_count = 0;
+  for (const auto& [name, value] : xattrs) byte_count += name.size() + value.size();
+  return byte_count > kMaxXattrBytes ? Status::FromErrno(ENOSPC, "extended attributes") : Status();
+}
+
+Status ApplyXattrChanges(const std::vector<XattrChange>& changes, Inode& inode) {
+  if (changes.empty()) return {};
+  auto xattrs = inode.xattrs;
+  for (const XattrChange& change : changes) {
+    const bool exists = xattrs.contains(change.name);
+    if (exists && change.condition == XattrCondition::kAbsent) return Status::FromErrno(EEXIST);
+    if (!exists && change.condition == XattrCondition::kPresent) return Status::FromErrno(ENODATA);
+    if (change.value) {
+      xattrs[change.name] = *change.value;
+    } else {
+      xattrs.erase(change.name);
+    }
+  }
+  HIVEFS_TRY(ValidateXattrs(xattrs));
+  inode.xattrs = std::move(xattrs);
+  return {};
+}
+
+}  // namespace
+
+Status ValidateOperation(const Operation& operation) {
+  return std::visit(
+      Overloaded{[](const CreateOperation& create) {
+                   if (create.symlink_target.size() > kMaxSymlinkLength) {
+                     return Status::FromErrno(ENAMETOOLONG);
+                   }
+                   if ((create.mode & S_IFMT) == 0) return Status::FromErrno(EINVAL, "file type");
+                   HIVEFS_TRY(ValidateXattrs(create.xattrs));
+                   return ValidateName(create.name);
+                 },
+                 [](const LinkOperation& link) { return ValidateName(link.name); },
+                 [](const UnlinkOperation& unlink) { return ValidateName(unlink.name); },
+                 [](const RenameOperation& rename) {
+                   HIVEFS_TRY(ValidateName(rename.name));
+                   return ValidateName(rename.new_name);
+                 },
+                 [](const SetAttributesOperation& change) {
+                   return change.size > kMaxFileSize ? Status::FromErrno(EFBIG) : Status();
+                 },
+                 [](const WriteOperation& write) {
+                   if (write.min_size > kMaxFileSize) return Status::FromErrno(EFBIG);
+                   for (const RangeUpdate& range : write.ranges) {
+                     HIVEFS_TRY(ValidateRange(range, write.min_size));
+                   }
+                   return Status();
+                 },
+                 [](const SetLockOperation& change) {
+                   const bool is_valid =
+                       change.lock.start <= change.lock.last && change.lock.last <= INT64_MAX;
+                   return is_valid ? Status() : Status::FromErrno(EINVAL, "lock range");
+                 },
+                 [](const auto& /*other*/) { return Status(); }},
+      operation);
+}
+
+Inode MakeInode(const CreateOperation& operation, InodeId id, JournalId journal) {
+  const bool is_directory = S_ISDIR(operation.mode);
+  return {.id = id,
+          .attributes = {.mode = operation.mode,
+                         .uid = operation.uid,
+                         .gid = operation.gid,
+                         .link_count = is_directory ? 2U : 1U,
+                         .device = operation.device,
+                         .size = is_directory ? kDirectorySize : operation.symlink_target.size(),
+                         .access_time = operation.time,
+                         .modify_time = operation.time,
+                         .change_time = operation.time},
+          .owner = operation.acquire ? Ownership{journal, 1} : Ownership{},
+          .parent = operation.parent,
+          .name = operation.name,
+          .cache_group = is_directory ? id : operation.parent,
+          .symlink_target = operation.symlink_target,
+          .xattrs = operation.xattrs};
+}
+
+Status ApplySetAttributes(const SetAttributesOperation& operation, Inode& inode) {
+  if (operation.size && !inode.IsRegularFile()) {
+    return Status::FromErrno(inode.IsDirectory() ? EISDIR : EINVAL);
+  }
+  HIVEFS_TRY(ApplyXattrChanges(operation.xattrs, inode));
+  Attributes& attributes = inode.attributes;
+  if (operation.permissions) {
+    attributes.mode = (attributes.mode & S_IFMT) | (*operation.permissions & ALLPERMS);
+  }
+  attributes.uid = operation.uid.value_or(attributes.uid);
+  attributes.gid = operation.gid.value_or(attributes.gid);
+  attributes.size = operation.size.value_or(attributes.size);
+  attributes.access_time = operation.access_time.value_or(attributes.access_time);
+  attributes.modify_time = operation.modify_time.value_or(attributes.modify_time);
+  attributes.change_time = operation.time;
+  return {};
+}
+
+void ApplyWriteAttributes(const WriteOperation& operation, Inode& inode) {
+  inode.attributes.size = std::max(inode.attributes.size, operation.min_size);
+  if (operation.time) {
+    inode.attributes.modify_time = *operation.time;
+    inode.attributes.change_time = *operation.time;
+  }
+  inode.needs_rechunk = inode.needs_rechunk || operation.needs_rechunk;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,22 @@
+#pragma once
+
+// The effect of operations on one inode. Hosts and metadata shards share these functions, so that a
+// host's view of its uncommitted records equals what the shard later commits. A host validates an
+// operation before it journals it.
+
+#include "base/status.h"
+#include "protocol/operations.h"
+
+namespace hivefs {
+
+// Checks names, sizes and extents against their limits, with the usual errno.
+Status ValidateOperation(const Operation& operation);
+
+// Returns the new inode `id`. `journal` owns it if operation.acquire is set.
+Inode MakeInode(const CreateOperation& operation, InodeId id, JournalId journal);
+
+// These leave the file map and mapped_bytes to the caller. On an error, `inode` is unchanged.
+Status ApplySetAttributes(const SetAttributesOperation& operation, Inode& inode);
+void ApplyWriteAttributes(const WriteOperation& operation, Inode& inode);
+
+}  // namespace hivefs

@@ -1,0 +1,247 @@
+#pragma once
+
+// Requests from hosts to metadata shard leaders. All are idempotent.
+//
+// Ownership. A request that touches an inode owned by another host first recalls it
+// (host_callbacks.h). A read then sees all that the owner wrote before the request, or the last
+// committed version if the owner is silent for kOwnerSilenceTimeout. A change fails with kBusy if
+// the owner keeps the inode or is silent for kBusyOwnerTimeout; the host decides whether to retry.
+// Renaming an inode only needs its owner to drain.
+//
+// Caching. A host may reuse a reply that is marked cacheable while (1) its lease on the shard is
+// unexpired, (2) the lease generation is unchanged, and (3) it has received no invalidation of the
+// cache group since it sent the request. Entries, absent names and listings belong to the
+// directory's group; an inode and its file map, to Inode::cache_group. An expired lease is renewed
+// by any read, without loss of the cache. A host gets no invalidation for its own changes. It needs
+// no lease for an inode that it owns, and drops what it cached that way when it releases the inode.
+
+#include <optional>
+
+#include "base/status.h"
+#include "protocol/method.h"
+#include "protocol/operations.h"
+
+namespace hivefs {
+
+inline constexpr Duration kLeaseDuration = 1s;  // From the time the request was first sent.
+inline constexpr Duration kOwnerSilenceTimeout = 1800ms;
+inline constexpr Duration kBusyOwnerTimeout = 1s;
+inline constexpr uint32_t kMaxReplyEntryCount = 1024;
+inline constexpr uint32_t kMaxReplyExtentCount = 4096;
+
+// One start of one journal. Changes from a superseded mount fail with kFenced. Reads need no
+// registration; with journal 0 they are never cacheable.
+struct MountId {
+  JournalId journal;
+  uint64_t epoch = 0;
+
+  auto operator<=>(const MountId&) const = default;
+};
+
+struct OwnedInode {
+  InodeId inode;
+  uint64_t generation = 0;
+};
+
+// A hidden copy of a file as it was when its owner was evicted.
+struct RetainedFile {
+  InodeId inode;
+  InodeId copy;
+};
+
+enum class RegisterOutcome : uint8_t {
+  kRegistered,
+  kOutdated,  // The shard has seen a later state of this journal. Nothing has changed.
+  kEvicted,   // Nothing has changed. The host exports its records, then sends ForgetJournal.
+};
+
+struct RegisterReply {
+  RegisterOutcome outcome = RegisterOutcome::kRegistered;
+  uint64_t epoch = 0;  // The highest registered mount epoch.
+  Sequence watermark;  // The last applied record.
+  std::vector<OwnedInode> owned_inodes;
+  bool has_earlier_prepares = false;
+  std::vector<RetainedFile> retained_files;
+};
+
+// Fences earlier mounts and ends their file locks. It precedes a mount's first change on a shard.
+// The journal id is bound to the caller's name.
+struct RegisterRequest {
+  static constexpr Method kMethod{"metadata.Register", kWriterRoles};
+  using Reply = RegisterReply;
+
+  MountId mount;
+  uint64_t nonce = 0;
+  Sequence journal_end;  // No record of an earlier mount that survived recovery is later.
+};
+
+// References `hashes` until a CommitRequest releases the batch. Prepare ids count from 1, without
+// gaps, for each mount and shard; they may arrive in any order.
+struct PrepareRequest {
+  static constexpr Method kMethod{"metadata.Prepare", kWriterRoles};
+  using Reply = EmptyReply;
+
+  MountId mount;
+  uint64_t prepare_id = 0;
+  std::vector<ChunkHash> hashes;
+};
+
+struct CommitReply {
+  Sequence watermark;
+};
+
+// Applies `records` in order, skipping those at or below the watermark, and then the releases. If a
+// record's predecessor is not the watermark, the request stops there with kConflict; the host sends
+// it again after the earlier one. Any other error also stops at its record.
+struct CommitRequest {
+  static constexpr Method kMethod{"metadata.Commit", kWriterRoles};
+  using Reply = CommitReply;
+
+  MountId mount;
+  std::vector<Record> records;
+  std::vector<uint64_t> released_prepare_ids;  // Each was answered.
+  bool release_earlier_prepares = false;       // All of earlier mount epochs.
+  std::vector<OwnedInode> released_inodes;     // Ignored unless the generation matches.
+};
+
+// The detail of a kBusy status.
+enum class BusyReason : uint8_t { kOwnerSilent, kOwnerDeclined };
+
+struct ExecuteReply {
+  InodeId target;             // The inode that was created, linked, unlinked, moved or changed.
+  InodeId replaced;           // The inode that had a rename's new name.
+  std::vector<Inode> inodes;  // The new state of each changed inode, parents included.
+  uint64_t first_serial = 0;  // For GrantSerialsOperation.
+};
+
+// Runs an operation exactly once, across shards if necessary; a retry gets the stored outcome, and
+// an error is final. The host first drains its records on the inodes involved, and never abandons a
+// request. The inodes of the reply are cacheable only by their owner, or as a replacement for a
+// valid cached copy that is still unowned.
+struct ExecuteRequest {
+  static constexpr Method kMethod{"metadata.Execute", kWriterRoles};
+  using Reply = ExecuteReply;
+
+  MountId mount;
+  uint64_t request_id = 0;           // Increases within a mount.
+  uint64_t first_unanswered_id = 0;  // The shard forgets and refuses lower ids.
+  Operation operation;
+};
+
+struct ReadHeader {
+  MountId mount;
+  // Owners that a recent reply reported silent. The shard waits only briefly for these.
+  std::vector<JournalId> silent_owners;
+};
+
+// Renews the lease. The host first invalidates `invalidated_groups`, or everything from this shard
+// if `generation` differs from the last one; it ignores a grant with a lower generation.
+struct LeaseGrant {
+  uint64_t generation = 0;  // 0 grants nothing.
+  std::vector<InodeId> invalidated_groups;
+  JournalId silent_owner;  // Set if the reply is the last committed version of a silent owner.
+};
+
+struct InodeView {
+  Inode inode;
+  bool is_cacheable = false;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  InodeId inode;
+  uint32_t type = 0;    // The S_IFMT bits.
+  uint64_t cookie = 0;  // GetEntryCookie(name).
+  // Absent if the inode is on another shard, or if a listing met another host's inode.
+  std::optional<InodeView> view;
+};
+
+// The position of `name` in a listing, in [3, 2^63). Distinct names of a directory have distinct
+// cookies: a name that would collide is refused with EEXIST.
+uint64_t GetEntryCookie(std::string_view name);
+
+struct RenewLeaseRequest {
+  static constexpr Method kMethod{"metadata.RenewLease", kAllRoles};
+  using Reply = LeaseGrant;
+
+  ReadHeader header;
+};
+
+struct GetInodeReply {
+  LeaseGrant lease;
+  InodeView view;
+};
+
+// An inode that does not exist gives ESTALE, in every request. An orphan has link_count 0.
+struct GetInodeRequest {
+  static constexpr Method kMethod{"metadata.GetInode", kAllRoles};
+  using Reply = GetInodeReply;
+
+  ReadHeader header;
+  InodeId inode;
+};
+
+struct LookupReply {
+  LeaseGrant lease;
+  std::optional<DirectoryEntry> entry;  // nullopt if the name is absent.
+  bool is_cacheable = false;
+};
+
+struct LookupRequest {
+  static constexpr Method kMethod{"metadata.Lookup", kAllRoles};
+  using Reply = LookupReply;
+
+  ReadHeader header;
+  InodeId directory;
+  std::string name;
+};
+
+struct ReadDirectoryReply {
+  LeaseGrant lease;
+  std::vector<DirectoryEntry> entries;  // In cookie order, without the dot names.
+  bool is_end = false;
+  bool is_cacheable = false;
+};
+
+struct ReadDirectoryRequest {
+  static constexpr Method kMethod{"metadata.ReadDirectory", kAllRoles};
+  using Reply = ReadDirectoryReply;
+
+  ReadHeader header;
+  InodeId directory;
+  uint64_t after_cookie = 0;
+  uint32_t max_count = kMaxReplyEntryCount;
+  bool with_inodes = true;
+};
+
+struct GetExtentsReply {
+  uint64_t content_version = 0;
+  uint64_t size = 0;
+  // All extents that overlap [offset, end_offset), unclipped.
+  std::vector<Extent> extents;
+  uint64_t end_offset = 0;  // kMaxFileSize if no extent follows.
+};
+
+// Reads the committed file map, with no recall. A reply is valid for its content_version.
+struct GetExtentsRequest {
+  static constexpr Method kMethod{"metadata.GetExtents", kAllRoles};
+  using Reply = GetExtentsReply;
+
+  InodeId inode;
+  uint64_t offset = 0;
+  uint32_t max_count = kMaxReplyExtentCount;
+};
+
+struct TestLockReply {
+  std::optional<FileLock> conflict;
+};
+
+struct TestLockRequest {
+  static constexpr Method kMethod{"metadata.TestLock", kAllRoles};
+  using Reply = TestLockReply;
+
+  InodeId inode;
+  FileLock lock;  // With the caller's journal.
+};
+
+}  // namespace hivefs

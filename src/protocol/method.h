@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "io/network.h"
+
+namespace hivefs {
+
+// A set of roles. Nodes may call every method.
+using RoleSet = uint8_t;
+constexpr RoleSet ToRoleSet(Role role) { return RoleSet{1} << static_cast<int>(role); }
+inline constexpr RoleSet kNodeRoles = ToRoleSet(Role::kNode);
+inline constexpr RoleSet kAdminRoles = kNodeRoles | ToRoleSet(Role::kAdmin);
+inline constexpr RoleSet kWriterRoles = kNodeRoles | ToRoleSet(Role::kHost);
+inline constexpr RoleSet kAllRoles = kAdminRoles | kWriterRoles | ToRoleSet(Role::kReadOnlyHost);
+
+// Each channel is a separate connection, so that chunk bytes do not delay control messages.
+enum class Channel : uint8_t { kControl, kBulk };
+
+// Describes a remote procedure. A request is an aggregate (base/codec.h) that also declares
+//   static constexpr Method kMethod{"service.Name", roles};
+//   using Reply = ...;
+struct Method {
+  std::string_view name;
+  RoleSet allowed_roles = kNodeRoles;
+  Channel channel = Channel::kControl;
+
+  // The wire identifier: the 32-bit FNV-1a hash of the name.
+  constexpr uint32_t GetId() const {
+    uint32_t hash = 2166136261U;
+    for (const char byte : name) hash = (hash ^ static_cast<uint8_t>(byte)) * 16777619U;
+    return hash;
+  }
+};
+
+struct EmptyReply {};
+
+}  // namespace hivefs

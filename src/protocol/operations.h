@@ -1,0 +1,142 @@
+#pragma once
+
+// Changes to metadata. A host either journals one as a Record, if it owns every inode that the
+// operation changes and all are on one shard, or sends it in an ExecuteRequest. The host assigns
+// all timestamps and checks permissions.
+
+#include <optional>
+#include <variant>
+
+#include "protocol/inode.h"
+
+namespace hivefs {
+
+// Creates a file of any type. Goes to the shard of `parent`.
+struct CreateOperation {
+  InodeId parent;
+  std::string name;
+  // In a record: a granted serial with the slot of `parent`. Otherwise 0; the hive assigns it.
+  InodeId inode;
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t device = 0;
+  std::string symlink_target;
+  std::map<std::string, std::string> xattrs;
+  Timestamp time;
+  bool acquire = true;  // The host owns the new inode, with generation 1.
+};
+
+// Goes to the shard of `parent`.
+struct LinkOperation {
+  InodeId parent;
+  std::string name;
+  InodeId inode;
+  Timestamp time;
+};
+
+// unlink or rmdir. Goes to the shard of `parent`. An owner keeps its ownership of an orphan.
+struct UnlinkOperation {
+  InodeId parent;
+  std::string name;
+  bool is_directory = false;
+  Timestamp time;
+};
+
+enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+
+// Goes to the shard of `parent`. Moving a directory to another parent is never a record.
+struct RenameOperation {
+  InodeId parent;
+  std::string name;
+  InodeId new_parent;
+  std::string new_name;
+  RenameMode mode = RenameMode::kReplace;
+  Timestamp time;
+};
+
+enum class XattrCondition : uint8_t { kNone, kAbsent, kPresent };
+
+struct XattrChange {
+  std::string name;
+  std::optional<std::string> value;  // nullopt removes the attribute.
+  XattrCondition condition = XattrCondition::kNone;
+};
+
+// chmod, chown, truncate, utimens, setxattr and removexattr, in any atomic combination.
+struct SetAttributesOperation {
+  InodeId inode;
+  std::optional<uint32_t> permissions;  // The low 12 bits of the mode.
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<uint64_t> size;
+  std::optional<Timestamp> access_time;
+  std::optional<Timestamp> modify_time;
+  std::vector<XattrChange> xattrs;
+  Timestamp time;
+};
+
+// Replaces the file range [offset, offset + length) by `extents`, which are sorted, disjoint and
+// inside it. The rest of the range becomes a hole.
+struct RangeUpdate {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  std::vector<Extent> extents;
+};
+
+// Only a record. Every chunk is named by a Prepare on this shard, and was stored after that.
+struct WriteOperation {
+  InodeId inode;
+  std::vector<RangeUpdate> ranges;  // Applied in order.
+  uint64_t min_size = 0;            // The file grows to this size, which covers all extents.
+  std::optional<Timestamp> time;    // The new modify and change time.
+  bool needs_rechunk = false;       // The boundaries may differ from those of a sequential write.
+};
+
+// Only a request: takes ownership of a regular file. If the host has it, the generation stays.
+struct AcquireOperation {
+  InodeId inode;
+};
+
+// Only a request: reserves inode serials for records. A serial is valid with any slot of the shard.
+struct GrantSerialsOperation {
+  uint32_t count = 0;
+};
+
+enum class LockType : uint8_t { kUnlock, kShared, kExclusive };
+
+// flock and fcntl locks do not conflict with each other. A flock lock covers the whole range.
+struct FileLock {
+  LockType type = LockType::kUnlock;
+  bool is_flock = false;
+  uint64_t start = 0;
+  uint64_t last = INT64_MAX;  // Inclusive.
+  uint64_t lock_owner = 0;    // Unique within the host.
+  uint32_t pid = 0;
+  JournalId journal;  // Set by the hive.
+
+  bool operator==(const FileLock&) const = default;
+};
+
+// Only a request. A conflict gives EAGAIN. A host's locks end at its next registration.
+struct SetLockOperation {
+  InodeId inode;
+  FileLock lock;
+  bool wait = false;  // Waits up to a second for a conflict to end.
+};
+
+using Operation = std::variant<std::monostate, CreateOperation, LinkOperation, UnlinkOperation,
+                               RenameOperation, SetAttributesOperation, WriteOperation,
+                               AcquireOperation, GrantSerialsOperation, SetLockOperation>;
+
+// A journaled operation. The records of one journal on one shard form a chain. A record whose
+// operation is std::monostate only advances the watermark, which skips damaged records.
+struct Record {
+  Sequence sequence;
+  Sequence predecessor;  // The previous record on this shard, or {0, 0}.
+  Operation operation;
+  // The ownership generation of the operation's `inode`, or of `parent` if it has one.
+  uint64_t generation = 0;
+};
+
+}  // namespace hivefs

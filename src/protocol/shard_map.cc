@@ -1,0 +1,40 @@
+#include "protocol/shard_map.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace hivefs {
+namespace {
+
+const ShardInfo& GetShardByRange(const std::vector<ShardInfo>& shards, uint32_t position) {
+  const auto shard = std::ranges::upper_bound(shards, position, {}, &ShardInfo::range_end);
+  HIVEFS_CHECK(shard != shards.end(), "no shard covers position {}", position);
+  return *shard;
+}
+
+}  // namespace
+
+const ShardInfo& ShardMap::GetMetadataShard(InodeId inode) const {
+  return GetShardByRange(metadata_shards, GetSlot(inode));
+}
+
+const ShardInfo& ShardMap::GetChunkShard(const ChunkHash& hash) const {
+  return GetShardByRange(chunk_shards, hash.GetPrefix());
+}
+
+const ShardInfo* ShardMap::FindShard(ShardId id) const {
+  if (id == control_shard.id) return &control_shard;
+  for (const auto* shards : {&metadata_shards, &chunk_shards}) {
+    const auto shard = std::ranges::find(*shards, id, &ShardInfo::id);
+    if (shard != shards->end()) return &*shard;
+  }
+  return nullptr;
+}
+
+const NodeInfo* ShardMap::FindNode(NodeId id) const {
+  const auto node = std::ranges::find(nodes, id, &NodeInfo::id);
+  return node != nodes.end() ? &*node : nullptr;
+}
+
+}  // namespace hivefs

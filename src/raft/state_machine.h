@@ -1,0 +1,86 @@
+#pragma once
+
+// The contract between a Raft group and the service that it replicates. All calls in both
+// directions are on the replica's loop.
+
+#include <absl/functional/function_ref.h>
+
+#include <any>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "async/future.h"
+#include "async/task.h"
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace hivefs {
+
+// One replica's private key space in the node's key-value store. Reads see earlier writes at once.
+// The writes of an Apply call, in both of a replica's stores, reach the disk atomically with the
+// applied index.
+class ShardStore {
+ public:
+  // Returns false to end the scan. It must not write to the store.
+  using Visitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
+
+  virtual ~ShardStore() = default;
+
+  virtual std::optional<std::string> Get(std::string_view key) = 0;
+  // Visits [begin, end) in key order. An empty `end` is unbounded.
+  virtual void Scan(std::string_view begin, std::string_view end, Visitor visitor) = 0;
+  virtual void Put(std::string_view key, std::string value) = 0;
+  virtual void Delete(std::string_view key) = 0;
+};
+
+// A group's local replica, as its service sees it.
+class Replica {
+ public:
+  virtual ~Replica() = default;
+
+  virtual ShardId GetShardId() const = 0;
+  // The replicated state, which snapshots carry. Only Apply writes to it.
+  virtual ShardStore& GetStore() = 0;
+  // State of this replica alone, such as chunk locations. Writable at any time.
+  virtual ShardStore& GetLocalStore() = 0;
+  // True between StartLeading and StopLeading.
+  virtual bool IsLeader() const = 0;
+  // Success on the leader, or else kNotLeader with the leader's NodeId.
+  virtual Status CheckLeader() const = 0;
+
+  // Appends `command` to the log, in call order, and returns what Apply returned for it. Fails with
+  // kNotLeader or kUnavailable if it was not appended, and with kOutcomeUnknown if leadership ends
+  // first. `attachment` travels with the entry and is never written to the log.
+  virtual Future<Result<std::any>> Propose(Buffer command, BufferList attachment) = 0;
+  // After success, the store reflects every entry that was committed before this call.
+  virtual Future<Status> AwaitReadBarrier() = 0;
+};
+
+// A replicated service. It is constructed on the state of some applied index, and destroyed before
+// its Replica.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies a committed command. Its effect on GetStore depends only on that store and `command`.
+  // After a crash, entries whose writes were lost are applied again.
+  virtual std::any Apply(uint64_t log_index, const Buffer& command) = 0;
+
+  // Makes a non-empty attachment durable; its segments are those given to Propose. The replica
+  // acknowledges the entry only afterwards.
+  virtual Task<Status> PersistAttachment(uint64_t /*log_index*/, Buffer /*command*/,
+                                         BufferList /*attachment*/) {
+    co_return Status();
+  }
+
+  // This replica leads, and has applied all entries of earlier terms.
+  virtual void StartLeading() = 0;
+  // Never called from inside a call to Replica.
+  virtual void StopLeading() = 0;
+  // A snapshot has replaced the content of GetStore.
+  virtual void ReloadState() = 0;
+};
+
+}  // namespace hivefs

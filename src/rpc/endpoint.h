@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "async/task.h"
+#include "base/codec.h"
+#include "io/environment.h"
+#include "protocol/method.h"
+
+namespace hivefs {
+
+// The receiver of a call: a node's address, or the mounted host that announced this journal id on
+// a connection to this process.
+using Destination = std::variant<std::string, JournalId>;
+
+// Keeps a handler installed. Destroying it, on the loop that created it, cancels the running
+// handlers, whose callers get kOutcomeUnknown.
+class HandlerRegistration {
+ public:
+  virtual ~HandlerRegistration() = default;
+};
+
+// A process's connections and request handlers, usable from any loop.
+//
+// There is one connection per peer and channel. Messages that are queued together share one socket
+// write, whatever their shards. Those that one loop sends on one channel start their handlers in
+// order. A call has no timeout of its own: it fails when the connection breaks or the peer stops
+// answering pings for about a second, with kUnavailable if it was not sent and kOutcomeUnknown
+// otherwise. A call to a shard with no handler fails with kNotLeader. ShardId 0 addresses the
+// process itself.
+class RpcEndpoint {
+ public:
+  // `caller` stays valid until the handler finishes.
+  using RawHandler =
+      std::function<Task<Result<BufferList>>(const Identity& caller, Buffer request)>;
+
+  // Call on the main loop. Connections spread over the environment's loops.
+  static std::unique_ptr<RpcEndpoint> Create(Environment& environment);
+  virtual ~RpcEndpoint() = default;
+
+  virtual Status Listen(std::string address) = 0;
+  // For a host: makes this process reachable as `journal` on all its control connections.
+  virtual void AnnounceJournal(JournalId journal) = 0;
+  // Keeps a control connection to `address` open, so that the node can call this host.
+  virtual void KeepConnected(std::string address) = 0;
+
+  virtual Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
+                                       BufferList request) = 0;
+  virtual void SendRaw(Destination destination, ShardId shard, Method method,
+                       BufferList request) = 0;
+  virtual std::unique_ptr<HandlerRegistration> ServeRaw(ShardId shard, Method method,
+                                                        RawHandler handler) = 0;
+
+  // Makes one attempt. `request` is encoded before this returns.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> Call(Destination destination, ShardId shard,
+                                             const Request& request) {
+    return DecodeReply<typename Request::Reply>(
+        CallRaw(std::move(destination), shard, Request::kMethod, EncodeToBuffers(request)));
+  }
+
+  // Sends with no reply. The message is dropped if the connection fails or its queue is full.
+  template <typename Request>
+  void Send(Destination destination, ShardId shard, const Request& request) {
+    SendRaw(std::move(destination), shard, Request::kMethod, EncodeToBuffers(request));
+  }
+
+  // Runs `handler` on the calling loop for each request from an allowed role. Its signature is
+  // Task<Result<Request::Reply>>(const Identity& caller, Request request).
+  template <typename Request, typename Handler>
+  [[nodiscard]] std::unique_ptr<HandlerRegistration> Serve(ShardId shard, Handler handler) {
+    return ServeRaw(shard, Request::kMethod,
+                    [handler](const Identity& caller, Buffer bytes) -> Task<Result<BufferList>> {
+                      Request request = HIVEFS_CO_TRY(Decode<Request>(bytes));
+                      const Result<typename Request::Reply> reply =
+                          co_await handler(caller, std::move(request));
+                      if (!reply.ok()) co_return reply.status();
+                      co_return EncodeToBuffers(*reply);
+                    });
+  }
+
+  template <typename Reply>
+  static Task<Result<Reply>> DecodeReply(Task<Result<Buffer>> call) {
+    const Buffer bytes = HIVEFS_CO_TRY(co_await call);
+    co_return Decode<Reply>(bytes);
+  }
+};
+
+}  // namespace hivefs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/shard_map.h"
+#include "rpc/endpoint.h"
+
+namespace hivefs {
+
+// Caches the shard map and sends requests to shard leaders. Usable from any loop.
+class ShardRouter {
+ public:
+  static std::unique_ptr<ShardRouter> Create(RpcEndpoint& endpoint, ShardMap initial_map);
+  // Fetches the map from any of `addresses`. An error names each address and its failure.
+  static Task<Result<std::unique_ptr<ShardRouter>>> Connect(RpcEndpoint& endpoint,
+                                                            std::vector<std::string> addresses,
+                                                            TimePoint deadline);
+  virtual ~ShardRouter() = default;
+
+  virtual RpcEndpoint& GetEndpoint() = 0;
+  virtual std::shared_ptr<const ShardMap> GetShardMap() = 0;
+  // Has no effect unless `map` is newer than the cached one.
+  virtual void UpdateShardMap(ShardMap map) = 0;
+  // For a host: keeps a control connection to every node of this and later maps.
+  virtual void KeepNodesConnected() = 0;
+
+  virtual Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request,
+                                       TimePoint deadline) = 0;
+
+  // Calls the leader of `shard`. It follows redirects, refreshes the map, and retries on
+  // kNotLeader, kUnavailable and kOutcomeUnknown, so `request` must be idempotent. At `deadline` it
+  // fails with kTimeout and names the last error. `request` is encoded before this returns.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> Call(ShardId shard, const Request& request,
+                                             TimePoint deadline = kNoDeadline) {
+    return RpcEndpoint::DecodeReply<typename Request::Reply>(
+        CallRaw(shard, Request::kMethod, EncodeToBuffers(request), deadline));
+  }
+};
+
+}  // namespace hivefs
