@@ -45,6 +45,9 @@ class Replica {
   virtual ShardStore& GetStore() = 0;
   // State of this replica alone, such as chunk locations. Writable at any time.
   virtual ShardStore& GetLocalStore() = 0;
+  // Makes all earlier writes to both stores durable. It flushes the node's whole key-value store,
+  // so it suits background work only.
+  virtual Task<> FlushStores() = 0;
   // True between StartLeading and StopLeading.
   virtual bool IsLeader() const = 0;
   // Success on the leader, or else kNotLeader with the leader's NodeId.
@@ -68,11 +71,19 @@ class StateMachine {
   // After a crash, entries whose writes were lost are applied again.
   virtual std::any Apply(uint64_t log_index, const Buffer& command) = 0;
 
-  // Makes a non-empty attachment durable; its segments are those given to Propose. The replica
-  // acknowledges the entry only afterwards.
+  // Makes a non-empty attachment durable; its segments are those given to Propose. Calls run
+  // concurrently. Only after success is the entry written to the log, acknowledged and applied, so
+  // after a crash Apply may follow a call made by an earlier process. A failed call is repeated
+  // until the entry has committed without this replica. An entry that is already committed may be
+  // applied with no successful call, and an uncommitted one may be replaced and never applied.
   virtual Task<Status> PersistAttachment(uint64_t /*log_index*/, Buffer /*command*/,
                                          BufferList /*attachment*/) {
     co_return Status();
+  }
+  // Reads back a persisted attachment, which a new leader needs to replicate an uncommitted entry
+  // of an earlier term. After a failure the entry is replicated without its attachment.
+  virtual Task<Result<BufferList>> LoadAttachment(uint64_t /*log_index*/, Buffer /*command*/) {
+    co_return MakeError(ErrorCode::kNotFound, "the state machine stores no attachments");
   }
 
   // This replica leads, and has applied all entries of earlier terms.

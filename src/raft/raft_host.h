@@ -1,0 +1,107 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/environment.h"
+#include "raft/replica_status.h"
+#include "raft/state_machine.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+struct RaftHostOptions {
+  NodeId node;
+  std::string log_directory;  // Created if absent.
+  uint64_t segment_bytes = 4 * kMiB;
+  // The log size at which the key-value store is flushed and the segments are recycled.
+  uint64_t checkpoint_bytes = 32 * kMiB;
+  // Memory, over all groups, for applied entries that a lagging follower needs. A follower that is
+  // further behind receives a snapshot.
+  uint64_t retained_entry_bytes = 64 * kMiB;
+  // Memory, over all groups, for received attachments that are not yet durable.
+  uint64_t received_attachment_bytes = 256 * kMiB;
+  uint64_t snapshot_page_bytes = kMiB;
+};
+
+// Counters since the start of the process, except log_disk_bytes.
+struct RaftHostStatistics {
+  uint64_t election_count = 0;  // Elections won, leadership transfers included.
+  uint64_t applied_entry_count = 0;
+  uint64_t installed_snapshot_count = 0;
+  uint64_t omitted_attachment_count = 0;  // Entries that arrived without their attachment.
+  uint64_t log_sync_count = 0;
+  uint64_t log_written_bytes = 0;
+  uint64_t log_disk_bytes = 0;
+  uint64_t checkpoint_count = 0;
+};
+
+// Runs on the replica's loop.
+using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(Replica& replica)>;
+
+// All Raft replicas of one node, with their shared log and heartbeats. Use it on the main loop.
+//
+// A member is identified by its NodeId alone. An empty, damaged or restored disk needs no
+// membership change: every opened replica first recovers (docs/consensus.md). So a new group elects
+// its first leader once all of its initial voters have opened it.
+class RaftHost {
+ public:
+  // Recovers the log, and starts no group. The host owns the keys of `store` that start with 'R'.
+  // Peer addresses come from the router's current shard map. The arguments outlive the result.
+  static Task<Result<std::unique_ptr<RaftHost>>> Open(Environment& environment,
+                                                      KeyValueStore& store, ShardRouter& router,
+                                                      RaftHostOptions options);
+  // Requires that Stop has finished, or that no other loop is running.
+  virtual ~RaftHost() = default;
+
+  // Destroys every replica and its state machine on its own loop. No other call may be running.
+  virtual Task<> Stop() = 0;
+
+  // The groups with state on this node, open or not, in order.
+  virtual std::vector<ShardId> ListStoredGroups() const = 0;
+  virtual bool IsGroupOpen(ShardId shard) const = 0;
+
+  // Starts the replica of `shard` on one of the environment's loops, from its stored state if any.
+  // Otherwise `initial_voters` is the group's first membership, the same on all of those nodes and
+  // with the preferred leader first; or it is empty, and the replica joins an existing group whose
+  // leader has or will have this node as a member. Fails with kAlreadyExists if it is open.
+  virtual Task<Status> OpenGroup(ShardId shard, std::vector<NodeId> initial_voters,
+                                 StateMachineFactory factory) = 0;
+  // Stops the replica if it is open, and deletes both of its stores. Call it only after a
+  // membership without this node has committed.
+  virtual Task<Status> RemoveGroup(ShardId shard) = 0;
+
+  // On the leader: moves to the given membership one node at a time, and returns once that has
+  // committed. A new voter first catches up as a learner. An outgoing voter is removed last, or
+  // first if it is silent. If this node is outgoing, it transfers leadership at that step and fails
+  // with kNotLeader. Idempotent: repeat it on the leader after kNotLeader or kTimeout. A newer call
+  // ends a running one with kConflict.
+  virtual Task<Status> ChangeMembership(ShardId shard, std::vector<NodeId> voters,
+                                        std::vector<NodeId> learners, TimePoint deadline) = 0;
+  // On the leader. Fails with kUnavailable unless `target` is a responsive voter that takes over
+  // within a second.
+  virtual Task<Status> TransferLeadership(ShardId shard, NodeId target) = 0;
+  // Before a planned stop: transfers every leadership that another voter can take.
+  virtual Task<> TransferAllLeaderships() = 0;
+
+  // The operator asserts that this node's disk is no restored copy, so the open replicas stop
+  // waiting for other voters. Returns how many were waiting. If one is known to have started from
+  // an empty or damaged disk, fails with kFailedPrecondition unless `accept_data_loss` is set.
+  virtual Task<Result<uint64_t>> ConfirmDisk(bool accept_data_loss) = 0;
+
+  // Flushes the key-value store and shrinks the log to its minimum size.
+  virtual Task<Status> CompactLog() = 0;
+
+  // The open replicas, in shard order.
+  virtual Task<std::vector<RaftReplicaStatus>> GetReplicaStatuses() = 0;
+  // Fails with kNotFound unless the group is open.
+  virtual Task<Result<RaftReplicaStatus>> GetReplicaStatus(ShardId shard) = 0;
+  // How long this running process has received no heartbeat from `node`. All nodes of the shard map
+  // exchange one every 200 ms.
+  virtual Duration GetSilenceDuration(NodeId node) const = 0;
+  virtual RaftHostStatistics GetStatistics() const = 0;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace hivefs {
+
+enum class RaftRole : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
+
+// The leader's view of another member.
+struct RaftFollowerStatus {
+  NodeId node;
+  uint64_t lag_entries = 0;  // Committed entries that it has not acknowledged.
+  bool is_responsive = false;
+  bool is_recovering = false;
+  bool is_receiving_snapshot = false;
+};
+
+// One replica's view of its group. Encodable with base/codec.h.
+struct RaftReplicaStatus {
+  ShardId shard;
+  RaftRole role = RaftRole::kFollower;
+  uint64_t term = 0;
+  NodeId leader;  // 0 if unknown.
+  // The newest membership in the local log; empty until a joining replica has its snapshot.
+  std::vector<NodeId> voters;
+  std::vector<NodeId> learners;
+  uint64_t membership_index = 0;  // Committed if at most commit_index.
+  uint64_t last_index = 0;
+  uint64_t commit_index = 0;
+  uint64_t applied_index = 0;
+  // After a start, the replica's votes and acknowledgements count only once all other voters have
+  // reported their log positions.
+  bool is_recovering = false;
+  // The nodes whose report, or whose reported log entries, the replica needs.
+  std::vector<NodeId> awaited_nodes;
+  std::vector<RaftFollowerStatus> followers;  // Only on the leader.
+};
+
+}  // namespace hivefs
