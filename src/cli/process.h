@@ -1,0 +1,34 @@
+#pragma once
+
+// Process setup that commands share.
+
+#include <functional>
+#include <string>
+
+#include "async/task.h"
+#include "config/config.h"
+#include "io/environment.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+// Creates the environment that `config` describes (credential, thread counts, fault injection), and
+// runs `main` on its main loop. Blocks until `main` finishes. A thread count that `config` leaves
+// unset is 1, so a daemon fills in its own defaults first.
+Status RunInEnvironment(const Config& config,
+                        const std::function<Task<Status>(Environment&)>& main);
+
+// The same, with a router that is connected to the pool.
+Status RunWithPool(const std::string& config_path,
+                   const std::function<Task<Status>(Environment&, ShardRouter&)>& main);
+
+// Forks; call it before any thread exists. Only the child returns. The parent exits with status 0
+// at the child's NotifyReady, or else with the child's status. The child keeps the standard streams
+// until NotifyReady, and then appends its output to `log_path`.
+Status Daemonize(const std::string& log_path);
+
+// Reports that the service is usable: to the parent of Daemonize, and through $NOTIFY_SOCKET to
+// systemd or `hivefs cluster`.
+void NotifyReady();
+
+}  // namespace hivefs

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace hivefs {
+
+// The options of the node that leads the control group apply.
+struct ControlOptions {
+  // The pause between garbage collection epochs.
+  Duration gc_interval = 60s;
+  // The replicas of a node that is silent for this long move to other nodes.
+  Duration dead_node_timeout = 60s;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "async/task.h"
+#include "control/control_options.h"
+#include "io/environment.h"
+#include "protocol/shard_map.h"
+
+namespace hivefs {
+
+struct NodeOptions {
+  NodeId id;
+  // Any map of the pool that lists this node, such as that of CreateInitialShardMap. Every start
+  // may pass the same one, also on an empty or restored disk.
+  ShardMap seed_map;
+  std::string listen_address;  // Empty selects the node's address in the map.
+  // One for each disk. The first also holds the Raft log and the key-value store.
+  std::vector<std::string> data_directories;
+  uint64_t memory_bytes = kGiB;  // The budget for caches and buffers.
+  uint64_t capacity_bytes = 0;   // Limits the chunk bytes on this node; 0 leaves that to the disks.
+  ControlOptions control;
+};
+
+// One hive node. It is created and destroyed on the main loop; destroying it equals a crash.
+class Node {
+ public:
+  // Returns once the node listens, without waiting for any peer.
+  static Task<Result<std::unique_ptr<Node>>> Start(Environment& environment, NodeOptions options);
+  virtual ~Node() = default;
+
+  // Hands this node's leaderships to other replicas, so that a planned stop causes no election.
+  virtual Task<> TransferLeaderships() = 0;
+};
+
+}  // namespace hivefs
