@@ -6,6 +6,7 @@
 #include "async/task.h"
 #include "base/buffer.h"
 #include "base/status.h"
+#include "base/units.h"
 
 namespace hivefs {
 
@@ -15,6 +16,7 @@ enum class Role : uint8_t { kNode, kHost, kReadOnlyHost, kAdmin };
 struct Identity {
   Role role = Role::kHost;
   std::string name;
+  Timestamp issue_time;  // By the issuer's clock.
 };
 
 // A mutually authenticated, ordered byte stream that belongs to one loop. At most one Read and one
