@@ -4,7 +4,8 @@ find_package(Threads REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(absl REQUIRED)
 find_package(spdlog REQUIRED)
-pkg_check_modules(packaged REQUIRED IMPORTED_TARGET fuse3 rocksdb liburing libisal liblz4 libzstd)
+pkg_check_modules(packaged REQUIRED IMPORTED_TARGET fuse3 rocksdb liburing libisal liblz4 libzstd
+  libsystemd cpp-httplib)
 
 # Debian 12 ships the official BLAKE3 C and assembly sources only inside the Rust crate.
 file(GLOB blake3_directories /usr/share/cargo/registry/blake3-*/c)

@@ -42,6 +42,13 @@ struct Attributes {
   bool operator==(const Attributes&) const = default;
 };
 
+// From `offset` to the next segment, a paged file map is stored under `id`. Before the first
+// segment the id is 0. A large truncation starts a segment, and the old pages are removed later.
+struct MapSegment {
+  uint64_t offset = 0;
+  uint64_t id = 0;
+};
+
 struct Inode {
   InodeId id;
   Attributes attributes;
@@ -62,6 +69,7 @@ struct Inode {
   std::vector<Extent> inline_extents;
   bool has_extent_pages = false;
   bool needs_rechunk = false;
+  std::vector<MapSegment> map_segments;
 
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   bool IsRegularFile() const { return S_ISREG(attributes.mode); }

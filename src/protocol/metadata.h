@@ -65,9 +65,10 @@ struct RegisterReply {
 };
 
 // Fences earlier mounts and ends their file locks. It precedes a mount's first change on a shard.
-// The journal id is bound to the caller's name.
+// The journal id is bound to the caller's name. A read-only host registers too, so that the shard
+// asks it about open orphans.
 struct RegisterRequest {
-  static constexpr Method kMethod{"metadata.Register", kWriterRoles};
+  static constexpr Method kMethod{"metadata.Register", kAllRoles};
   using Reply = RegisterReply;
 
   MountId mount;

@@ -1,0 +1,204 @@
+#include "metadata/file_map.h"
+
+#include <span>
+
+namespace hivefs::metadata {
+namespace {
+
+constexpr size_t kMaxPageExtentCount = 64;
+constexpr size_t kMaxRemovedPageCount = 256;
+
+using Page = std::vector<Extent>;
+
+// The file range [begin, end) whose pages are stored under `id`.
+struct Segment {
+  uint64_t id;
+  uint64_t begin;
+  uint64_t end;
+};
+
+std::vector<Segment> ListSegments(const Inode& inode) {
+  std::vector<Segment> segments = {{0, 0, kMaxFileSize}};
+  for (const MapSegment& segment : inode.map_segments) {
+    segments.back().end = segment.offset;
+    segments.push_back({segment.id, segment.offset, kMaxFileSize});
+  }
+  return segments;
+}
+
+std::string MakePageKey(InodeId inode, const Segment& segment, uint64_t end_offset) {
+  return MakeKey(kExtentTag, inode, segment.id, end_offset);
+}
+
+// Visits the pages of `segment` that end after `offset`, until `visitor` returns false.
+void ScanPages(Tables& tables, InodeId inode, const Segment& segment, uint64_t offset,
+               absl::FunctionRef<bool(Page&)> visitor) {
+  if (offset >= segment.end) return;
+  tables.Scan<Page>(MakePageKey(inode, segment, offset + 1),
+                    MakePageKey(inode, segment, segment.end + 1),
+                    [&](std::string_view /*key*/, Page page) { return visitor(page); });
+}
+
+void WritePages(Tables& tables, InodeId inode, const Segment& segment,
+                std::span<const Extent> extents) {
+  for (size_t page_count = (extents.size() + kMaxPageExtentCount - 1) / kMaxPageExtentCount;
+       page_count > 0; --page_count) {
+    const auto page = extents.first(extents.size() / page_count);
+    tables.Put(MakePageKey(inode, segment, page.back().GetEnd()), Page(page.begin(), page.end()));
+    extents = extents.subspan(page.size());
+  }
+}
+
+// Returns `extents` with [begin, end) replaced by the parts of `replacements` in that range.
+Page SpliceExtents(Tables& tables, Inode& inode, const Page& extents, uint64_t begin, uint64_t end,
+                   const Page& replacements) {
+  Page result;
+  Page suffix;
+  for (const Extent& extent : extents) {
+    const bool has_prefix = extent.file_offset < begin;
+    const bool has_suffix = extent.GetEnd() > end;
+    if (has_prefix) result.push_back(extent.Clip(0, begin));
+    if (has_suffix) suffix.push_back(extent.Clip(end, kMaxFileSize));
+    if (has_prefix == has_suffix) tables.AddReference(extent.hash, has_prefix ? 1 : -1);
+    if (extent.file_offset < end && extent.GetEnd() > begin) {
+      inode.attributes.mapped_bytes -= extent.Clip(begin, end).length;
+    }
+  }
+  for (const Extent& extent : replacements) {
+    if (extent.file_offset >= end || extent.GetEnd() <= begin) continue;
+    result.push_back(extent.Clip(begin, end));
+    tables.AddReference(extent.hash, 1);
+    inode.attributes.mapped_bytes += result.back().length;
+  }
+  result.insert(result.end(), suffix.begin(), suffix.end());
+  return result;
+}
+
+void ReplaceInSegment(Tables& tables, Inode& inode, const Segment& segment, uint64_t begin,
+                      uint64_t end, const Page& replacements) {
+  begin = std::max(begin, segment.begin);
+  end = std::min(end, segment.end);
+  if (begin >= end) return;
+  Page extents;
+  std::vector<uint64_t> page_ends;
+  // A page that ends exactly at `begin` is included, so that appends fill it.
+  ScanPages(tables, inode.id, segment, std::max<uint64_t>(begin, 1) - 1, [&](const Page& page) {
+    extents.insert(extents.end(), page.begin(), page.end());
+    page_ends.push_back(page.back().GetEnd());
+    return page_ends.back() < end;
+  });
+  for (const uint64_t page_end : page_ends) tables.Delete(MakePageKey(inode.id, segment, page_end));
+  WritePages(tables, inode.id, segment,
+             SpliceExtents(tables, inode, extents, begin, end, replacements));
+}
+
+bool HasLongTail(Tables& tables, const Inode& inode, uint64_t offset) {
+  size_t page_count = 0;
+  for (const Segment& segment : ListSegments(inode)) {
+    ScanPages(tables, inode.id, segment, offset,
+              [&](const Page& /*page*/) { return ++page_count <= kMaxRemovedPageCount; });
+  }
+  return page_count > kMaxRemovedPageCount;
+}
+
+void DetachTail(Tables& tables, Inode& inode, uint64_t size) {
+  for (const Segment& segment : ListSegments(inode)) {
+    if (segment.end <= size) continue;
+    // After this, no page has extents on both sides of `size`.
+    uint64_t page_end = size;
+    ScanPages(tables, inode.id, segment, size, [&](const Page& page) {
+      page_end = page.back().GetEnd();
+      return false;
+    });
+    ReplaceInSegment(tables, inode, segment, size, page_end, {});
+    tables.Put(MakeKey(kGarbageTag, inode.id, segment.id), size);
+  }
+  std::erase_if(inode.map_segments,
+                [&](const MapSegment& segment) { return segment.offset >= size; });
+  inode.map_segments.push_back({size, tables.AllocateSerials(1)});
+
+  inode.attributes.mapped_bytes = 0;
+  for (const Segment& segment : ListSegments(inode)) {
+    ScanPages(tables, inode.id, segment, 0, [&](const Page& page) {
+      for (const Extent& extent : page) inode.attributes.mapped_bytes += extent.length;
+      return true;
+    });
+  }
+}
+
+}  // namespace
+
+GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count) {
+  GetExtentsReply reply{inode.content_version, inode.attributes.size, {}, kMaxFileSize};
+  const auto collect_extents = [&](const Page& page) {
+    for (const Extent& extent : page) {
+      if (extent.GetEnd() <= offset) continue;
+      if (reply.extents.size() == max_count) {
+        reply.end_offset = std::min(reply.end_offset, extent.file_offset);
+        return false;
+      }
+      reply.extents.push_back(extent);
+    }
+    return true;
+  };
+  if (!inode.has_extent_pages) {
+    collect_extents(inode.inline_extents);
+    return reply;
+  }
+  for (const Segment& segment : ListSegments(inode)) {
+    ScanPages(tables, inode.id, segment, offset, collect_extents);
+  }
+  return reply;
+}
+
+void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update) {
+  if (update.length == 0) return;
+  const uint64_t end = update.offset + update.length;
+  if (inode.has_extent_pages) {
+    for (const Segment& segment : ListSegments(inode)) {
+      ReplaceInSegment(tables, inode, segment, update.offset, end, update.extents);
+    }
+    return;
+  }
+  inode.inline_extents =
+      SpliceExtents(tables, inode, inode.inline_extents, update.offset, end, update.extents);
+  if (inode.inline_extents.size() > kMaxInlineExtentCount) {
+    WritePages(tables, inode.id, ListSegments(inode).back(), inode.inline_extents);
+    inode.inline_extents.clear();
+    inode.has_extent_pages = true;
+  }
+}
+
+void TruncateExtents(Tables& tables, Inode& inode, uint64_t size) {
+  if (inode.has_extent_pages && HasLongTail(tables, inode, size)) {
+    DetachTail(tables, inode, size);
+  } else {
+    ReplaceExtents(tables, inode, {size, kMaxFileSize - size, {}});
+  }
+  // An inline map must be able to grow into a single segment.
+  if (size == 0 && ListSegments(inode).back().begin == 0) inode.has_extent_pages = false;
+}
+
+void RemoveDetachedPages(Tables& tables) {
+  const std::string prefix = MakeKey(kGarbageTag);
+  const std::vector<std::string> keys = tables.ListKeys(prefix, GetPrefixEnd(prefix), 1);
+  if (keys.empty()) return;
+  const std::string& key = keys.front();
+  const InodeId inode{ParseKeyPart<uint64_t>(key, kFirstPartOffset)};
+  const Segment segment{ParseKeyPart<uint64_t>(key, kSecondPartOffset), 0, kMaxFileSize};
+  std::vector<uint64_t> page_ends;
+  ScanPages(tables, inode, segment, tables.Find<uint64_t>(key).value_or(kMaxFileSize),
+            [&](const Page& page) {
+              for (const Extent& extent : page) tables.AddReference(extent.hash, -1);
+              page_ends.push_back(page.back().GetEnd());
+              return page_ends.size() < kMaxRemovedPageCount;
+            });
+  for (const uint64_t page_end : page_ends) tables.Delete(MakePageKey(inode, segment, page_end));
+  if (page_ends.size() < kMaxRemovedPageCount) {
+    tables.Delete(key);
+  } else {
+    tables.Put(key, page_ends.back());
+  }
+}
+
+}  // namespace hivefs::metadata

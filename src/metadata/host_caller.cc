@@ -1,0 +1,62 @@
+#include "metadata/host_caller.h"
+
+namespace hivefs::metadata {
+namespace {
+
+// An owner that answers but cannot drain, as in a full pool, counts as silent after this time.
+constexpr Duration kDrainTimeout = 20s;
+constexpr Duration kMinRecallInterval = 2ms;
+
+}  // namespace
+
+Task<JournalId> HostCaller::RecallForRead(InodeId inode_id, const ReadHeader& header) {
+  const Inode inode = context_.tables.FindInode(inode_id).value_or(Inode{});
+  const JournalId owner = inode.owner.journal;
+  if (!owner || owner == header.mount.journal || context_.tables.GetJournal(owner).is_evicted) {
+    co_return JournalId{};
+  }
+  const RecallOutcome outcome =
+      co_await Recall(inode, /*for_write=*/false, kOwnerSilenceTimeout,
+                      std::ranges::count(header.silent_owners, owner) > 0);
+  co_return outcome == RecallOutcome::kDraining ? owner : JournalId{};
+}
+
+Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) {
+  for (const Step& step : steps) {
+    if (!IsVisibleChange(step)) continue;
+    const Inode inode = context_.tables.FindInode(GetSubject(step)).value_or(Inode{});
+    if (!inode.owner.journal || inode.owner.journal == journal) continue;
+    const bool for_write = NeedsExclusiveAccess(step);
+    const RecallOutcome outcome =
+        co_await Recall(inode, for_write, kBusyOwnerTimeout, /*is_reported_silent=*/false);
+    const bool is_silent = outcome == RecallOutcome::kDraining;
+    if (is_silent || (for_write && outcome == RecallOutcome::kDeclined)) {
+      co_return Status(
+          ErrorCode::kBusy,
+          fmt::format("journal {:x} owns inode {} and {}", inode.owner.journal, inode.id,
+                      is_silent ? "is silent" : "has it open for writing"),
+          static_cast<uint64_t>(is_silent ? BusyReason::kOwnerSilent : BusyReason::kOwnerDeclined));
+    }
+  }
+  co_return Status();
+}
+
+Task<RecallOutcome> HostCaller::Recall(const Inode& inode, bool for_write, Duration silence_timeout,
+                                       bool is_reported_silent) {
+  const RecallRequest request{{inode.id, inode.owner.generation}, GenerateRandom(), for_write};
+  const TimePoint deadline = GetTime() + kDrainTimeout;
+  while (GetTime() < deadline) {
+    const TimePoint next_attempt = GetTime() + kMinRecallInterval;
+    const auto reply = co_await Call(inode.owner.journal, request, silence_timeout,
+                                     std::exchange(is_reported_silent, false));
+    if (context_.tables.FindInode(inode.id).value_or(Inode{}).owner != inode.owner) {
+      co_return RecallOutcome::kReleased;
+    }
+    if (!reply) break;
+    if (reply->outcome != RecallOutcome::kDraining) co_return reply->outcome;
+    co_await SleepUntil(next_attempt);
+  }
+  co_return RecallOutcome::kDraining;
+}
+
+}  // namespace hivefs::metadata

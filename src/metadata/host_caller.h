@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+
+#include "async/wait.h"
+#include "metadata/shard_context.h"
+#include "protocol/host_callbacks.h"
+
+namespace hivefs::metadata {
+
+// A leader's calls to hosts. It remembers silent hosts, so that each costs one full timeout.
+class HostCaller {
+ public:
+  explicit HostCaller(const ShardContext& context) : context_(context) {}
+
+  void MarkAlive(JournalId journal) { silent_journals_.erase(journal); }
+
+  // Retries until `timeout`, or makes one short attempt if the host is known to be silent.
+  // Returns nullopt if it is silent.
+  template <typename Request>
+  Task<std::optional<typename Request::Reply>> Call(JournalId journal, Request request,
+                                                    Duration timeout,
+                                                    bool is_reported_silent = false) {
+    const bool was_silent = is_reported_silent || silent_journals_.contains(journal);
+    const TimePoint deadline = GetTime() + (is_reported_silent ? kProbeTimeout : timeout);
+    while (GetTime() < deadline) {
+      auto reply =
+          co_await AwaitUntil(deadline, context_.router.GetEndpoint().Call(journal, {}, request));
+      if (reply && reply->ok()) {
+        MarkAlive(journal);
+        co_return **std::move(reply);
+      }
+      if (was_silent) break;
+      co_await SleepUntil(std::min(deadline, GetTime() + kRetryDelay));
+    }
+    silent_journals_.insert(journal);
+    co_return std::nullopt;
+  }
+
+  // Makes the writes of another host that owns the inode visible. Returns it if it is silent.
+  Task<JournalId> RecallForRead(InodeId inode_id, const ReadHeader& header);
+  // Recalls the subjects of `steps` from other owners, or fails with kBusy.
+  Task<Status> RecallForChange(JournalId journal, const Steps& steps);
+
+ private:
+  static constexpr Duration kProbeTimeout = 2 * kRecallReplyTimeout;
+  static constexpr Duration kRetryDelay = 50ms;
+
+  // Returns kDraining if the owner is silent or does not finish.
+  Task<RecallOutcome> Recall(const Inode& inode, bool for_write, Duration silence_timeout,
+                             bool is_reported_silent);
+
+  const ShardContext& context_;
+  std::set<JournalId> silent_journals_;
+};
+
+}  // namespace hivefs::metadata

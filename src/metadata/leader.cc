@@ -1,0 +1,45 @@
+#include "metadata/leader.h"
+
+namespace hivefs::metadata {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+
+}  // namespace
+
+Leader::Leader(const ShardContext& context)
+    : context_(context),
+      leases_(context.router.GetEndpoint(), context.replica.GetShardId()),
+      hosts_(context),
+      reads_(context, leases_, hosts_),
+      executor_(context, leases_, hosts_),
+      reaper_(context, hosts_),
+      sealed_run_(context) {
+  scope_.Spawn(StartTerm());
+}
+
+Task<> Leader::StartTerm() {
+  StartTermCommand command;
+  if (context_.IsLocal(kRootInode)) command.root_time = context_.environment.GetWallTime();
+  Result<uint64_t> log_index = co_await context_.Propose(command);
+  while (!log_index.ok()) {
+    co_await SleepFor(kRetryDelay);
+    log_index = co_await context_.Propose(command);
+  }
+  leases_.EnableGrants(*log_index);
+  is_started_ = true;
+  started_.NotifyAll();
+}
+
+Status Leader::AdmitCaller(const Identity& caller, JournalId journal) {
+  if (!journal || caller.role == Role::kNode || caller.role == Role::kAdmin) return {};
+  const JournalState& state = context_.tables.GetJournal(journal);
+  if (state.epoch != 0 && (state.is_node || state.host_name != caller.name)) {
+    return MakeError(ErrorCode::kPermissionDenied, "journal {:x} belongs to host {:?}, not to {:?}",
+                     journal, state.host_name, caller.name);
+  }
+  hosts_.MarkAlive(journal);
+  return {};
+}
+
+}  // namespace hivefs::metadata

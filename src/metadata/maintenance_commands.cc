@@ -1,0 +1,83 @@
+#include "metadata/commands.h"
+#include "metadata/file_map.h"
+#include "protocol/inode_update.h"
+#include "protocol/shard_map.h"
+
+namespace hivefs::metadata {
+namespace {
+
+constexpr size_t kMaxRemovedDeltaKeyCount = 4096;
+constexpr uint32_t kRootMode = S_IFDIR | 0755;
+
+std::vector<std::string> ListObsoleteDeltaKeys(Tables& tables, size_t max_count) {
+  return tables.ListKeys(MakeKey(kDeltaTag), MakeKey(kDeltaTag, tables.statistics().sealed_epoch),
+                         max_count);
+}
+
+}  // namespace
+
+bool HasGarbage(Tables& tables) {
+  return !tables.ListInodes(MakeKey(kGarbageTag), {}, 1).empty() ||
+         !ListObsoleteDeltaKeys(tables, 1).empty();
+}
+
+Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command) {
+  if (command.root_time && !state.tables.FindInode(kRootInode)) {
+    state.tables.PutInode(MakeInode(
+        {.parent = kRootInode, .mode = kRootMode, .time = *command.root_time, .acquire = false},
+        kRootInode, {}));
+  }
+  return state.tables.log_index();
+}
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command) {
+  for (const auto& [id, holders] : command.orphans) {
+    std::optional<Inode> inode = state.tables.FindInode(id);
+    if (!inode || inode->attributes.link_count > 0) continue;
+    if (holders.empty() && !inode->owner.journal) {
+      state.tables.DeleteInode(*inode);
+      TruncateExtents(state.tables, *inode, 0);
+    } else {
+      state.tables.Put(MakeKey(kOrphanTag, id), holders);
+    }
+  }
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& /*command*/) {
+  RemoveDetachedPages(state.tables);
+  for (const std::string& key : ListObsoleteDeltaKeys(state.tables, kMaxRemovedDeltaKeyCount)) {
+    state.tables.Delete(key);
+  }
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command) {
+  MetadataStatistics& statistics = state.tables.statistics();
+  if (command.epoch <= statistics.sealed_epoch) return EmptyReply{};
+  if (command.epoch != statistics.sealed_epoch + 1) {
+    return MakeError(ErrorCode::kFailedPrecondition, "epoch {} does not follow sealed epoch {}",
+                     command.epoch, statistics.sealed_epoch);
+  }
+  statistics.sealed_epoch = command.epoch;
+  statistics.unsealed_delta_count = 0;
+  return EmptyReply{};
+}
+
+Result<RechunkReply> ApplyCommand(ShardState& state, const RechunkRequest& command) {
+  HIVEFS_TRY(CheckMount(state.tables, command.mount));
+  std::optional<Inode> inode = state.tables.FindInode(command.inode);
+  if (!inode || inode->owner.journal || inode->content_version != command.content_version) {
+    return MakeError(ErrorCode::kConflict, "inode {} is owned or not at content version {}",
+                     command.inode, command.content_version);
+  }
+  HIVEFS_TRY(
+      ValidateOperation(WriteOperation{command.inode, command.ranges, inode->attributes.size}));
+  for (const RangeUpdate& range : command.ranges) ReplaceExtents(state.tables, *inode, range);
+  if (!command.ranges.empty()) inode->content_version = state.tables.log_index();
+  if (command.is_complete) inode->needs_rechunk = false;
+  state.tables.PutInode(*inode);
+  return RechunkReply{inode->content_version};
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,81 @@
+#include "metadata/metadata_shard.h"
+
+#include "metadata/leader.h"
+
+namespace hivefs {
+namespace metadata {
+namespace {
+
+class MetadataShard final : public StateMachine {
+ public:
+  MetadataShard(Environment& environment, ShardRouter& router, Replica& replica)
+      : state_(replica.GetStore()),
+        context_{environment, router, replica, state_.tables, state_.intents} {
+    ServeRequests();
+  }
+
+  std::any Apply(uint64_t log_index, const Buffer& command) override {
+    state_.tables.BeginCommand(log_index);
+    std::any result =
+        std::visit([&](const auto& decoded) { return std::any(ApplyCommand(state_, decoded)); },
+                   *Decode<Command>(command));
+    state_.tables.EndCommand();
+    return result;
+  }
+
+  void StartLeading() override { leader_ = std::make_unique<Leader>(context_); }
+
+  void StopLeading() override {
+    // Cancels the running handlers, which use the leader.
+    registrations_.clear();
+    leader_.reset();
+    ServeRequests();
+  }
+
+  void ReloadState() override {
+    state_.tables.Reload();
+    state_.intents.Reload();
+  }
+
+ private:
+  void ServeRequests() {
+    Serve<RegisterRequest, PrepareRequest, CommitRequest, ExecuteRequest, RenewLeaseRequest,
+          GetInodeRequest, LookupRequest, ReadDirectoryRequest, GetExtentsRequest,
+          TestLockRequest>();
+    Serve<VoteRequest, ResolveRequest, AllocateSerialsRequest, ResolveEntryRequest,
+          GetParentRequest>();
+    Serve<ReapOrphansRequest, SealRequest, PullDeltasRequest, ListRechunkCandidatesRequest,
+          RechunkRequest>();
+    Serve<GetMetadataStatisticsRequest, ListJournalsRequest, EvictJournalRequest,
+          ForgetJournalRequest, InspectInodesRequest>();
+  }
+
+  template <typename... Requests>
+  void Serve() {
+    (registrations_.push_back(context_.router.GetEndpoint().Serve<Requests>(
+         context_.replica.GetShardId(), std::bind_front(&MetadataShard::Handle<Requests>, this))),
+     ...);
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Reply>> Handle(const Identity& caller, Request request) {
+    HIVEFS_CO_TRY(context_.replica.CheckLeader());
+    HIVEFS_CHECK(leader_ != nullptr);
+    co_return co_await leader_->Handle(caller, std::move(request));
+  }
+
+  ShardState state_;
+  const ShardContext context_;
+  std::unique_ptr<Leader> leader_;
+  std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
+};
+
+}  // namespace
+}  // namespace metadata
+
+std::unique_ptr<StateMachine> CreateMetadataShard(Environment& environment, ShardRouter& router,
+                                                  Replica& replica) {
+  return std::make_unique<metadata::MetadataShard>(environment, router, replica);
+}
+
+}  // namespace hivefs

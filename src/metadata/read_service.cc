@@ -1,0 +1,189 @@
+#include "metadata/read_service.h"
+
+#include <cerrno>
+
+#include "metadata/file_locks.h"
+#include "metadata/file_map.h"
+
+namespace hivefs::metadata {
+namespace {
+
+// A listing omits further inodes once their extended attributes reach this size.
+constexpr size_t kMaxListingXattrBytes = 512 * kKiB;
+
+}  // namespace
+
+Task<Result<LeaseGrant>> ReadService::Handle(RenewLeaseRequest request) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  co_return GrantLease(request.header, {});
+}
+
+Task<Result<GetInodeReply>> ReadService::Handle(GetInodeRequest request) {
+  co_await context_.intents.AwaitInode(request.inode);
+  const JournalId silent_owner = co_await hosts_.RecallForRead(request.inode, request.header);
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  Inode inode = HIVEFS_CO_TRY(GetInode(request.inode));
+  co_return GetInodeReply{GrantLease(request.header, silent_owner),
+                          MakeView(request.header, std::move(inode))};
+}
+
+Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
+  co_await context_.intents.AwaitEntry({request.directory, request.name});
+  JournalId silent_owner = co_await hosts_.RecallForRead(request.directory, request.header);
+  const InodeId recalled =
+      context_.tables.FindEntry(request.directory, request.name).value_or(StoredEntry{}).inode;
+  if (recalled && context_.IsLocal(recalled)) {
+    if (silent_owner) request.header.silent_owners.push_back(silent_owner);
+    co_await context_.intents.AwaitInode(recalled);
+    const JournalId owner = co_await hosts_.RecallForRead(recalled, request.header);
+    if (owner) silent_owner = owner;
+  }
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+
+  const Inode directory = HIVEFS_CO_TRY(GetDirectory(request.directory));
+  LookupReply reply{.lease = GrantLease(request.header, silent_owner),
+                    .is_cacheable = AddInterest(request.header, directory)};
+  if (auto entry = context_.tables.FindEntry(request.directory, request.name)) {
+    reply.entry = {request.name, entry->inode, entry->type, GetEntryCookie(request.name)};
+    // An inode that took the name meanwhile was not recalled; the host then asks for it.
+    std::optional<Inode> inode =
+        entry->inode == recalled ? context_.tables.FindInode(recalled) : std::nullopt;
+    if (inode) reply.entry->view = MakeView(request.header, *std::move(inode));
+  }
+  co_return reply;
+}
+
+Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest request) {
+  co_await context_.intents.AwaitInode(request.directory);
+  const JournalId silent_owner = co_await hosts_.RecallForRead(request.directory, request.header);
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+
+  const Inode directory = HIVEFS_CO_TRY(GetDirectory(request.directory));
+  ReadDirectoryReply reply{.lease = GrantLease(request.header, silent_owner),
+                           .is_end = true,
+                           .is_cacheable = AddInterest(request.header, directory)};
+  const size_t max_count = std::clamp(request.max_count, 1U, kMaxReplyEntryCount);
+  const std::string prefix = MakeKey(kEntryTag, request.directory);
+  context_.tables.Scan<StoredEntry>(
+      MakeKey(prefix, request.after_cookie, '\0'), GetPrefixEnd(prefix),
+      [&](std::string_view key, StoredEntry entry) {
+        reply.is_end = reply.entries.size() < max_count;
+        if (!reply.is_end) return false;
+        reply.entries.push_back({std::move(entry.name), entry.inode, entry.type,
+                                 ParseKeyPart<uint64_t>(key, kSecondPartOffset)});
+        return true;
+      });
+  size_t xattr_bytes = 0;
+  for (DirectoryEntry& entry : reply.entries) {
+    if (!request.with_inodes || xattr_bytes > kMaxListingXattrBytes) break;
+    std::optional<Inode> inode = context_.tables.FindInode(entry.inode);
+    if (!inode || (inode->owner.journal && inode->owner.journal != request.header.mount.journal)) {
+      continue;
+    }
+    for (const auto& [name, value] : inode->xattrs) xattr_bytes += name.size() + value.size();
+    entry.view = MakeView(request.header, *std::move(inode));
+  }
+  co_return reply;
+}
+
+Task<Result<GetExtentsReply>> ReadService::Handle(GetExtentsRequest request) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  const Inode inode = HIVEFS_CO_TRY(GetInode(request.inode));
+  co_return ReadExtents(context_.tables, inode, request.offset,
+                        std::clamp(request.max_count, 1U, kMaxReplyExtentCount));
+}
+
+Task<Result<TestLockReply>> ReadService::Handle(TestLockRequest request) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  co_return TestLockReply{FindConflictingLock(context_.tables, request.inode, request.lock)};
+}
+
+Task<Result<StoredEntry>> ReadService::Handle(ResolveEntryRequest request) {
+  co_await context_.intents.AwaitEntry(request.name);
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  co_return ResolveEntryName(context_.tables, request.name);
+}
+
+Task<Result<InodeId>> ReadService::Handle(GetParentRequest request) {
+  co_await context_.intents.AwaitLinks(request.directory);
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  co_return HIVEFS_CO_TRY(GetDirectory(request.directory)).parent;
+}
+
+Task<Result<InspectInodesReply>> ReadService::Handle(InspectInodesRequest request) {
+  if (request.inodes.size() > kMaxReplyEntryCount) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "inode count {} exceeds {}",
+                        request.inodes.size(), kMaxReplyEntryCount);
+  }
+  for (const InodeId id : request.inodes) co_await context_.intents.AwaitInode(id);
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  InspectInodesReply reply;
+  for (const InodeId id : request.inodes) {
+    if (auto inode = context_.tables.FindInode(id)) reply.inodes.push_back(*std::move(inode));
+  }
+  co_return reply;
+}
+
+Task<Result<MetadataStatistics>> ReadService::Handle(GetMetadataStatisticsRequest /*request*/) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  co_return context_.tables.statistics();
+}
+
+Task<Result<ListJournalsReply>> ReadService::Handle(ListJournalsRequest request) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  Tables& tables = context_.tables;
+  ListJournalsReply reply;
+  for (const auto& [id, journal] : tables.ListHostJournals()) {
+    JournalSummary summary{
+        {id, journal.epoch}, journal.host_name, journal.watermark, journal.is_evicted};
+    const std::string prepare_prefix = MakeKey(kPrepareTag, id);
+    summary.prepare_count = tables.ListKeys(prepare_prefix, GetPrefixEnd(prepare_prefix)).size();
+    std::vector<InodeId> inodes = tables.ListInodes(MakeKey(kOwnerTag, id));
+    if (journal.is_evicted) {
+      summary.retained_file_count = inodes.size();
+    } else {
+      summary.owned_inode_count = inodes.size();
+      inodes.resize(std::min<size_t>(inodes.size(), request.max_inode_count));
+      summary.owned_inodes = std::move(inodes);
+    }
+    reply.journals.push_back(std::move(summary));
+    co_await YieldToLoop();
+  }
+  co_return reply;
+}
+
+Task<Result<ListRechunkCandidatesReply>> ReadService::Handle(ListRechunkCandidatesRequest request) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  co_return ListRechunkCandidatesReply{
+      context_.tables.ListInodes(MakeKey(kRechunkTag), request.after_inode, kMaxReplyEntryCount)};
+}
+
+Result<Inode> ReadService::GetInode(InodeId id) {
+  std::optional<Inode> inode = context_.tables.FindInode(id);
+  if (!inode) return Status::FromErrno(ESTALE, fmt::format("inode {}", id));
+  return *std::move(inode);
+}
+
+Result<Inode> ReadService::GetDirectory(InodeId id) {
+  Inode inode = HIVEFS_TRY(GetInode(id));
+  if (!inode.IsDirectory()) return Status::FromErrno(ENOTDIR);
+  return inode;
+}
+
+LeaseGrant ReadService::GrantLease(const ReadHeader& header, JournalId silent_owner) {
+  LeaseGrant grant = leases_.GrantLease(header.mount.journal);
+  grant.silent_owner = silent_owner;
+  return grant;
+}
+
+bool ReadService::AddInterest(const ReadHeader& header, const Inode& inode) {
+  return !inode.owner.journal && !context_.intents.HasIntentInGroup(inode.cache_group) &&
+         leases_.AddInterest(header.mount.journal, inode.cache_group);
+}
+
+InodeView ReadService::MakeView(const ReadHeader& header, Inode inode) {
+  const bool is_cacheable = AddInterest(header, inode);
+  return {std::move(inode), is_cacheable};
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,115 @@
+#include "metadata/reaper.h"
+
+#include <spdlog/spdlog.h>
+
+namespace hivefs::metadata {
+namespace {
+
+// Each pass calls every host, so the interval grows with their number.
+constexpr Duration kMinInterval = 5s;
+constexpr Duration kIntervalPerHost = 60ms;
+constexpr Duration kQueryTimeout = 3s;
+constexpr Duration kSilentHolderTimeout = 1h;
+constexpr size_t kMaxQueryInodeCount = 8192;
+// Bounds the work of one ReapCommand, in units of one small file.
+constexpr size_t kMaxCommandCost = 1024;
+constexpr uint64_t kMappedBytesPerCostUnit = kMiB;
+
+}  // namespace
+
+Reaper::Reaper(const ShardContext& context, HostCaller& hosts) : context_(context), hosts_(hosts) {
+  scope_.Spawn(RunPeriodically());
+}
+
+Task<> Reaper::RunPeriodically() {
+  while (true) {
+    co_await SleepFor(std::max<Duration>(kMinInterval, host_count_ * kIntervalPerHost));
+    const auto result = co_await Handle({});
+    if (!result.ok()) {
+      spdlog::debug("shard {}: reaping failed: {}", context_.replica.GetShardId(),
+                    result.status().message());
+    }
+  }
+}
+
+Task<Result<EmptyReply>> Reaper::Handle(ReapOrphansRequest /*request*/) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  for (InodeId last; context_.tables.statistics().orphan_count > 0;) {
+    std::vector<InodeId> orphans =
+        context_.tables.ListInodes(MakeKey(kOrphanTag), last, kMaxQueryInodeCount);
+    if (orphans.empty()) break;
+    last = orphans.back();
+    HIVEFS_CO_TRY(co_await ReapOrphans(orphans));
+    if (orphans.size() < kMaxQueryInodeCount) break;
+  }
+  while (HasGarbage(context_.tables)) {
+    HIVEFS_CO_TRY(co_await context_.Propose(RemoveGarbageCommand{}));
+  }
+  co_return EmptyReply{};
+}
+
+Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans) {
+  HolderMap holders = co_await FindHolders(orphans);
+  // An owner would release a closed orphan only after its idle timeout.
+  const ReadHeader header;
+  std::vector<Task<JournalId>> recalls;
+  for (const InodeId id : orphans) {
+    if (!holders.contains(id)) recalls.push_back(hosts_.RecallForRead(id, header));
+  }
+  co_await AwaitAll(std::move(recalls));
+
+  ReapCommand command;
+  size_t cost = 0;
+  for (const InodeId id : orphans) {
+    const Inode inode = context_.tables.FindInode(id).value_or(Inode{});
+    const bool is_removable = !inode.owner.journal && holders[id].empty();
+    if (is_removable || holders[id] != GetRecordedHolders(id)) {
+      command.orphans.emplace_back(id, holders[id]);
+      cost += 1 + (inode.attributes.mapped_bytes / kMappedBytesPerCostUnit);
+    }
+    if (cost >= kMaxCommandCost || (cost > 0 && id == orphans.back())) {
+      HIVEFS_CO_TRY(co_await context_.Propose(std::exchange(command, {})));
+      cost = 0;
+    }
+  }
+  co_return Status();
+}
+
+Task<Reaper::HolderMap> Reaper::FindHolders(const std::vector<InodeId>& orphans) {
+  std::vector<JournalId> journals;
+  std::vector<Task<std::optional<QueryOpenInodesReply>>> calls;
+  for (const auto& [id, journal] : context_.tables.ListHostJournals()) {
+    if (journal.is_evicted) continue;
+    journals.push_back(id);
+    calls.push_back(hosts_.Call(id, QueryOpenInodesRequest{orphans}, kQueryTimeout));
+  }
+  host_count_ = journals.size();
+  const auto replies = co_await AwaitAll(std::move(calls));
+
+  HolderMap holders;
+  for (size_t index = 0; index < journals.size(); ++index) {
+    if (const auto& reply = replies[index]) {
+      silence_start_times_.erase(journals[index]);
+      for (const InodeId id : reply->open_inodes) holders[id].push_back(journals[index]);
+    } else {
+      silence_start_times_.try_emplace(journals[index], GetTime());
+    }
+  }
+  if (silence_start_times_.empty()) co_return holders;
+  for (const InodeId id : orphans) {
+    for (const JournalId holder : GetRecordedHolders(id)) {
+      const auto start = silence_start_times_.find(holder);
+      if (start != silence_start_times_.end() && GetTime() < start->second + kSilentHolderTimeout) {
+        holders[id].push_back(holder);
+      }
+    }
+  }
+  co_return holders;
+}
+
+std::vector<JournalId> Reaper::GetRecordedHolders(InodeId orphan) {
+  return context_.tables.Find<std::vector<JournalId>>(MakeKey(kOrphanTag, orphan))
+      .value_or(std::vector<JournalId>());
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "async/semaphore.h"
+#include "metadata/host_caller.h"
+#include "metadata/shard_context.h"
+
+namespace hivefs::metadata {
+
+// A leader's removal of orphans, detached extent pages and obsolete deltas, periodically and on
+// request. A silent host holds only the orphans that it has reported open, for at most an hour.
+class Reaper {
+ public:
+  Reaper(const ShardContext& context, HostCaller& hosts);
+
+  Task<Result<EmptyReply>> Handle(ReapOrphansRequest request);
+
+ private:
+  using HolderMap = std::map<InodeId, std::vector<JournalId>>;
+
+  Task<> RunPeriodically();
+  Task<HolderMap> FindHolders(const std::vector<InodeId>& orphans);
+  Task<Status> ReapOrphans(const std::vector<InodeId>& orphans);
+  std::vector<JournalId> GetRecordedHolders(InodeId orphan);
+
+  const ShardContext& context_;
+  HostCaller& hosts_;
+  size_t host_count_ = 0;
+  std::map<JournalId, TimePoint> silence_start_times_;
+  Semaphore mutex_{1};
+  TaskScope scope_;
+};
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "io/environment.h"
+#include "metadata/commands.h"
+#include "raft/state_machine.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs::metadata {
+
+// What the parts of a leader share.
+struct ShardContext {
+  Environment& environment;
+  ShardRouter& router;
+  Replica& replica;
+  Tables& tables;
+  IntentTable& intents;
+
+  ShardId GetShardOf(InodeId inode) const {
+    return router.GetShardMap()->GetMetadataShard(inode).id;
+  }
+  bool IsLocal(InodeId inode) const { return GetShardOf(inode) == replica.GetShardId(); }
+
+  // Commits `command`, and returns the result of its ApplyCommand.
+  template <typename CommandType, typename Applied = decltype(ApplyCommand(
+                                      std::declval<ShardState&>(), std::declval<CommandType>()))>
+  Task<Applied> Propose(CommandType command) const {
+    Result<std::any> applied =
+        co_await replica.Propose(EncodeToBuffer(Command(std::move(command))), {});
+    if (!applied.ok()) co_return applied.status();
+    co_return std::any_cast<Applied>(*std::move(applied));
+  }
+};
+
+}  // namespace hivefs::metadata

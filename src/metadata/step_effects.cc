@@ -1,0 +1,175 @@
+#include "metadata/step_effects.h"
+
+#include <cerrno>
+
+#include "base/overloaded.h"
+#include "metadata/file_locks.h"
+#include "metadata/file_map.h"
+#include "protocol/inode_update.h"
+
+namespace hivefs::metadata {
+namespace {
+
+FileLock AssignHolder(FileLock lock, JournalId journal) {
+  lock.journal = journal;
+  return lock;
+}
+
+Status CheckEntryStep(Tables& tables, const Inode& directory, const EntryStep& step) {
+  if (!directory.IsDirectory()) return Status::FromErrno(ENOTDIR);
+  if (directory.attributes.link_count == 0) return Status::FromErrno(ENOENT);
+  const auto entry = tables.FindEntryByCookie(step.directory, step.name);
+  if (entry && entry->name != step.name) return Status::FromErrno(EEXIST, "name hash collision");
+  if ((entry ? entry->inode : InodeId{}) != step.expected_inode) {
+    return MakeError(ErrorCode::kConflict, "an entry of directory {} has changed", step.directory);
+  }
+  return {};
+}
+
+Status CheckLinkStep(Tables& tables, const Inode& inode, const LinkStep& step) {
+  if (inode.attributes.link_count == 0) {
+    return step.delta > 0 ? Status::FromErrno(ENOENT)
+                          : MakeError(ErrorCode::kConflict, "inode {} was unlinked", inode.id);
+  }
+  if (step.delta > 0 && inode.attributes.link_count >= kMaxLinkCount) {
+    return Status::FromErrno(EMLINK);
+  }
+  if (step.delta < 0 && inode.IsDirectory()) {
+    const std::string prefix = MakeKey(kEntryTag, inode.id);
+    if (!tables.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty()) {
+      return Status::FromErrno(ENOTEMPTY);
+    }
+  }
+  return {};
+}
+
+Status CheckStep(Tables& tables, JournalId journal, const Step& step) {
+  if (const auto* change = std::get_if<SetLockOperation>(&step)) {
+    return CheckLock(tables, change->inode, AssignHolder(change->lock, journal));
+  }
+  const InodeId id = GetSubject(step);
+  std::optional<Inode> found = tables.FindInode(id);
+  if (std::holds_alternative<CreateOperation>(step) && (found || !id)) {
+    return MakeError(ErrorCode::kInvalidArgument, "inode number {} is not available", id);
+  }
+  if (!IsVisibleChange(step)) return {};
+  if (!found && !std::holds_alternative<LinkStep>(step)) {
+    return Status::FromErrno(ESTALE, fmt::format("inode {}", id));
+  }
+  Inode inode = std::move(found).value_or(Inode{.id = id});
+  if (NeedsExclusiveAccess(step) && inode.owner.journal && inode.owner.journal != journal) {
+    return {ErrorCode::kBusy, fmt::format("journal {:x} owns inode {}", inode.owner.journal, id),
+            static_cast<uint64_t>(BusyReason::kOwnerDeclined)};
+  }
+  return std::visit(
+      Overloaded{
+          [&](const EntryStep& entry) { return CheckEntryStep(tables, inode, entry); },
+          [&](const LinkStep& link) { return CheckLinkStep(tables, inode, link); },
+          [&](const SetAttributesOperation& change) { return ApplySetAttributes(change, inode); },
+          [&](const auto& /*write_or_acquire*/) {
+            return inode.IsRegularFile() ? Status() : Status::FromErrno(EINVAL, "file type");
+          }},
+      step);
+}
+
+void ApplyEntryStep(Tables& tables, Inode& directory, const EntryStep& step) {
+  const std::string key = MakeKey(kEntryTag, step.directory, GetEntryCookie(step.name));
+  if (step.expected_inode && S_ISDIR(tables.Find<StoredEntry>(key).value_or(StoredEntry{}).type)) {
+    --directory.attributes.link_count;
+  }
+  if (step.inode) {
+    tables.Put(key, StoredEntry{step.name, step.inode, step.type});
+    if (S_ISDIR(step.type)) ++directory.attributes.link_count;
+  } else {
+    tables.Delete(key);
+  }
+  directory.attributes.modify_time = step.time;
+  directory.attributes.change_time = step.time;
+}
+
+void ApplyLinkStep(Inode& inode, const LinkStep& step) {
+  inode.attributes.link_count += step.delta;
+  if (step.delta < 0 && inode.IsDirectory()) inode.attributes.link_count = 0;
+  inode.attributes.change_time = step.time;
+  if (step.parent) {
+    inode.parent = step.parent;
+    inode.name = step.name;
+  }
+}
+
+void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperation& change) {
+  const uint64_t old_size = inode.attributes.size;
+  TakeValue(ApplySetAttributes(change, inode));
+  const uint64_t size = inode.attributes.size;
+  if (size != old_size) inode.content_version = tables.log_index();
+  if (size >= old_size) return;
+  TruncateExtents(tables, inode, size);
+  // A clipped last chunk differs from the one that a sequential write would leave.
+  inode.needs_rechunk = inode.attributes.mapped_bytes > 0;
+}
+
+void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
+  std::optional<Inode> found = tables.FindInode(GetSubject(step));
+  HIVEFS_CHECK(found.has_value(), "inode {} of a checked step is absent", GetSubject(step));
+  Inode& inode = *found;
+  std::visit(Overloaded{[&](const EntryStep& entry) { ApplyEntryStep(tables, inode, entry); },
+                        [&](const LinkStep& link) { ApplyLinkStep(inode, link); },
+                        [&](const SetAttributesOperation& change) {
+                          ApplyAttributeStep(tables, inode, change);
+                        },
+                        [&](const WriteOperation& write) {
+                          for (const RangeUpdate& range : write.ranges) {
+                            ReplaceExtents(tables, inode, range);
+                          }
+                          ApplyWriteAttributes(write, inode);
+                          inode.content_version = tables.log_index();
+                        },
+                        [&](const AcquireOperation& /*acquire*/) {
+                          if (inode.owner.journal == journal) return;
+                          inode.owner = {journal, inode.owner.generation + 1};
+                        },
+                        [](const auto& /*other*/) {}},
+             step);
+  tables.PutInode(std::move(inode));
+}
+
+}  // namespace
+
+Status CheckSteps(Tables& tables, JournalId journal, const Steps& steps) {
+  for (const Step& step : steps) HIVEFS_TRY(CheckStep(tables, journal, step));
+  return {};
+}
+
+uint64_t ApplySteps(Tables& tables, JournalId journal, const Steps& steps) {
+  uint64_t first_serial = 0;
+  for (const Step& step : steps) {
+    if (IsVisibleChange(step)) {
+      ApplyVisibleChange(tables, journal, step);
+    } else if (const auto* create = std::get_if<CreateOperation>(&step)) {
+      // An eviction can fall between the two phases of a transaction.
+      const JournalId owner = tables.GetJournal(journal).is_evicted ? JournalId{} : journal;
+      Inode inode = MakeInode(*create, create->inode, owner);
+      inode.content_version = tables.log_index();
+      tables.PutInode(std::move(inode));
+    } else if (const auto* change = std::get_if<SetLockOperation>(&step)) {
+      SetLock(tables, change->inode, AssignHolder(change->lock, journal));
+    } else if (const auto* grant = std::get_if<GrantSerialsStep>(&step)) {
+      first_serial = tables.AllocateSerials(grant->count);
+    }
+  }
+  return first_serial;
+}
+
+std::vector<InodeId> ListCacheGroups(Tables& tables, const Steps& steps) {
+  std::vector<InodeId> groups;
+  for (const Step& step : steps) {
+    if (!IsVisibleChange(step)) continue;
+    const std::optional<Inode> inode = tables.FindInode(GetSubject(step));
+    if (inode && std::ranges::count(groups, inode->cache_group) == 0) {
+      groups.push_back(inode->cache_group);
+    }
+  }
+  return groups;
+}
+
+}  // namespace hivefs::metadata

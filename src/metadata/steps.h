@@ -1,0 +1,57 @@
+#pragma once
+
+// An operation is planned as steps. Each step concerns one inode, and so one shard.
+
+#include <variant>
+#include <vector>
+
+#include "protocol/metadata.h"
+#include "protocol/shard_map.h"
+
+namespace hivefs::metadata {
+
+// Points the entry `name` at `inode`, or removes it if `inode` is 0.
+struct EntryStep {
+  InodeId directory;
+  std::string name;
+  InodeId expected_inode;  // 0 if the name must be absent.
+  InodeId inode;
+  uint32_t type = 0;
+  Timestamp time;
+};
+
+// Adds (+1), moves (0) or removes (-1) a link of `inode`.
+struct LinkStep {
+  InodeId inode;
+  int32_t delta = 0;
+  InodeId parent;  // The new link; 0 for a removal.
+  std::string name;
+  Timestamp time;
+};
+
+// Serializes the moves of directories between parents.
+struct RenameLockStep {
+  InodeId inode = kRootInode;
+};
+
+struct GrantSerialsStep {
+  InodeId inode;  // Any number that selects the shard.
+  uint32_t count = 0;
+};
+
+// As a step, a CreateOperation makes only the inode.
+using Step =
+    std::variant<EntryStep, LinkStep, RenameLockStep, GrantSerialsStep, CreateOperation,
+                 SetAttributesOperation, WriteOperation, AcquireOperation, SetLockOperation>;
+using Steps = std::vector<Step>;
+
+// The inode that `step` changes.
+InodeId GetSubject(const Step& step);
+// True if `step` changes an existing inode or its entries in a way that other hosts can observe.
+bool IsVisibleChange(const Step& step);
+// True if `step` is refused while another host owns its subject.
+bool NeedsExclusiveAccess(const Step& step);
+// True if applying either step could invalidate the check of the other.
+bool AreConflicting(const Step& left, const Step& right);
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/codec.h"
+#include "base/key.h"
+#include "metadata/schema.h"
+#include "raft/state_machine.h"
+
+namespace hivefs::metadata {
+
+// Sorts `deltas` by hash, sums those of equal hashes and drops zeros.
+void NetDeltas(std::vector<ReferenceDelta>& deltas);
+
+// Typed access to a shard's replicated state. It keeps the secondary indexes, the statistics and
+// the reference outbox in step. Writes happen only between BeginCommand and EndCommand.
+class Tables {
+ public:
+  explicit Tables(ShardStore& store) : store_(store) { Reload(); }
+
+  void Reload();
+  void BeginCommand(uint64_t log_index) { log_index_ = log_index; }
+  void EndCommand();
+  uint64_t log_index() const { return log_index_; }
+
+  template <typename Value>
+  std::optional<Value> Find(std::string_view key) {
+    const std::optional<std::string> bytes = store_.Get(key);
+    if (!bytes) return std::nullopt;
+    return *Decode<Value>(*bytes);
+  }
+  template <typename Value>
+  void Put(std::string_view key, const Value& value) {
+    store_.Put(key, EncodeToString(value));
+  }
+  void Delete(std::string_view key) { store_.Delete(key); }
+
+  // Calls `visitor(key, value)` for [begin, end) until it returns false.
+  template <typename Value, typename Visitor>
+  void Scan(std::string_view begin, std::string_view end, Visitor visitor) {
+    store_.Scan(begin, end, [&](std::string_view key, std::string_view value) {
+      return visitor(key, *Decode<Value>(value));
+    });
+  }
+  // Calls `visitor(key, value)` for all keys that start with `prefix`.
+  template <typename Value, typename Visitor>
+  void VisitPrefix(std::string_view prefix, Visitor visitor) {
+    Scan<Value>(prefix, GetPrefixEnd(prefix), [&](std::string_view key, Value value) {
+      visitor(key, std::move(value));
+      return true;
+    });
+  }
+  std::vector<std::string> ListKeys(std::string_view begin, std::string_view end,
+                                    size_t max_count = SIZE_MAX);
+  // Lists an index whose keys are `prefix` and an inode number.
+  std::vector<InodeId> ListInodes(const std::string& prefix, InodeId after = {},
+                                  size_t max_count = SIZE_MAX);
+
+  std::optional<Inode> FindInode(InodeId id);
+  // Sets the inode's version.
+  void PutInode(Inode inode);
+  void DeleteInode(const Inode& inode);
+
+  // Returns the entry with the cookie of `name`. After a collision its name differs.
+  std::optional<StoredEntry> FindEntryByCookie(InodeId directory, std::string_view name);
+  std::optional<StoredEntry> FindEntry(InodeId directory, std::string_view name);
+
+  // An unknown journal has the default state. The reference is valid until the next journal access.
+  const JournalState& GetJournal(JournalId journal);
+  void PutJournal(JournalId journal, JournalState state);
+  std::vector<std::pair<JournalId, JournalState>> ListHostJournals();
+
+  // Returns the first of `count` new inode serials.
+  uint64_t AllocateSerials(uint32_t count);
+  void AddReference(const ChunkHash& hash, int64_t delta) { deltas_.push_back({hash, delta}); }
+  MetadataStatistics& statistics() { return summary_.statistics; }
+
+ private:
+  void UpdateIndexes(InodeId id, const Inode& before, const Inode& after);
+  void CacheInode(Inode inode);
+
+  ShardStore& store_;
+  uint64_t log_index_ = 0;
+  ShardSummary summary_;
+  std::string stored_summary_;
+  std::vector<ReferenceDelta> deltas_;
+  absl::flat_hash_map<InodeId, Inode> inode_cache_;
+  absl::flat_hash_map<JournalId, JournalState> journal_cache_;
+};
+
+}  // namespace hivefs::metadata
