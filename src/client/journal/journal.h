@@ -1,0 +1,103 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "async/task.h"
+#include "base/status.h"
+#include "client/journal/journal_types.h"
+#include "io/environment.h"
+
+namespace hivefs {
+
+struct JournalOptions {
+  std::string path;
+  PoolId pool;
+  // The file size. An existing journal is resized only while it holds no records.
+  uint64_t size_bytes = kDefaultJournalBytes;
+  // Reserve waits while this many appended bytes are not yet written.
+  uint64_t max_buffered_bytes = 32 * kMiB;
+  // An appended record is synced after this delay, unless a caller asks earlier.
+  Duration sync_delay = 50ms;
+};
+
+class JournalSpace;
+
+// Ring space for later appends. Destruction returns the unused part. It may outlive the journal.
+class JournalReservation {
+ public:
+  JournalReservation() = default;
+  JournalReservation(JournalReservation&& other) noexcept = default;
+  JournalReservation& operator=(JournalReservation other) noexcept;
+  ~JournalReservation();
+
+ private:
+  friend class JournalSpace;
+
+  std::shared_ptr<JournalSpace> space_;
+  uint64_t byte_count_ = 0;
+};
+
+// A host's write-back log: a ring file of chunks and opaque metadata records
+// (docs/formats/journal.md). After a crash it holds a prefix of the appended records, which
+// includes all synced ones. After a failed write or sync, every Reserve and Sync fails. It belongs
+// to one loop, and outlives the tasks that it returns.
+class Journal {
+ public:
+  // Locks the file, creates it if it is absent or blank, recovers it, and durably starts a new
+  // mount epoch. Fails with kBusy if it is in use, kFailedPrecondition if it belongs to another
+  // pool, kUnsupportedVersion, or kCorruption if it is no journal; the file is then unchanged.
+  static Task<Result<std::unique_ptr<Journal>>> Open(Environment& environment,
+                                                     JournalOptions options);
+  virtual ~Journal() = default;
+
+  virtual JournalId GetId() const = 0;
+  virtual uint64_t GetMountEpoch() const = 0;
+  // Returns what Open found, once. Those records keep their space until ReleaseBefore.
+  virtual JournalRecovery TakeRecovery() = 0;
+  // Durably discards all records and continues under a new random id, in a new mount epoch. No
+  // append may run concurrently.
+  virtual Task<Status> ResetIdentity() = 0;
+
+  // The part of a reservation that one append needs. Most of the overhead is for padding, and
+  // becomes available again at the append.
+  static constexpr uint64_t GetAppendCost(uint64_t payload_size) { return payload_size + 4608; }
+  // At least a quarter of the file size.
+  virtual uint64_t GetMaxReservationBytes() const = 0;
+  // Waits, first in first out, for `byte_count` bytes: a sum of GetAppendCost values.
+  virtual Task<Result<JournalReservation>> Reserve(uint64_t byte_count) = 0;
+  // Returns nullopt if Reserve would wait or fail.
+  virtual std::optional<JournalReservation> TryReserve(uint64_t byte_count) = 0;
+
+  // Appends keep a reference to the bytes; checksums and the only copy are made on a worker.
+  virtual JournalChunkLocation AppendChunk(JournalReservation& reservation, const ChunkHash& hash,
+                                           BufferList data) = 0;
+  // Assigns the next sequence. `inode` is stored redundantly, to identify a damaged record.
+  virtual JournalRecordLocation AppendRecord(JournalReservation& reservation, InodeId inode,
+                                             Buffer payload) = 0;
+  virtual Sequence GetNextSequence() const = 0;
+
+  // Makes all earlier appends durable. Concurrent callers share one write and one sync.
+  virtual Task<Status> Sync() = 0;
+  // The same for the appends up to the record `sequence`; returns at once if they are durable.
+  virtual Task<Status> SyncThrough(Sequence sequence) = 0;
+  virtual Sequence GetSyncedSequence() const = 0;
+
+  // Works from the moment of the append. Fails with kNotFound if the chunk was released and
+  // overwritten, and with kCorruption if its checksum is wrong.
+  virtual Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) = 0;
+
+  // No later append has a lower position.
+  virtual uint64_t GetHeadPosition() const = 0;
+  // Frees everything before `position`, which is that of a record or chunk, or a head position. The
+  // space is reused once the new tail is synced, which happens in the background.
+  virtual void ReleaseBefore(uint64_t position) = 0;
+  // Syncs all appends and the tail, so that the next Open finds no released record.
+  virtual Task<Status> Checkpoint() = 0;
+
+  virtual uint64_t GetCapacityBytes() const = 0;
+  virtual uint64_t GetUsedBytes() const = 0;
+};
+
+}  // namespace hivefs
