@@ -15,9 +15,6 @@ namespace hivefs {
 
 inline constexpr std::chrono::days kDefaultCredentialLifetime{3650};
 
-// "node", "host", "read-only-host" or "admin".
-std::string_view GetRoleName(Role role);
-
 // A name has 1 to 64 letters, digits, '.', '_' or '-'.
 Status ValidateIdentityName(std::string_view name);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string>
 
@@ -11,6 +12,11 @@
 namespace hivefs {
 
 enum class Role : uint8_t { kNode, kHost, kReadOnlyHost, kAdmin };
+
+constexpr std::string_view GetRoleName(Role role) {
+  constexpr std::array kNames = {"node", "host", "read-only-host", "admin"};
+  return kNames.at(static_cast<size_t>(role));
+}
 
 // The subject of a pool credential.
 struct Identity {

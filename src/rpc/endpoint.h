@@ -47,6 +47,7 @@ class RpcEndpoint {
   virtual void AnnounceJournal(JournalId journal) = 0;
   // Keeps a control connection to `address` open, so that the node can call this host.
   virtual void KeepConnected(std::string address) = 0;
+  virtual void StopKeepingConnected(std::string address) = 0;
   // Replaces the revocation list, and closes the connections that it covers. A host credential is
   // refused if its name is listed with a time that is not before its issue time.
   virtual void SetRevokedHosts(std::map<std::string, Timestamp> revocation_times) = 0;

@@ -1,0 +1,261 @@
+#include "rpc/connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "async/wait.h"
+#include "base/codec.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kMinReconnectInterval = 10ms;
+// A connection that replaces an unresponsive one within this time starts as unresponsive.
+constexpr Duration kUnresponsiveRetention = 500ms;
+constexpr Duration kProgressInterval = 200ms;
+constexpr size_t kMaxQueuedReplyByteCount = 64 * kMiB;
+
+Task<Result<std::unique_ptr<Stream>>> ConnectAt(TimePoint start_time, Network* network,
+                                                std::string address) {
+  if (start_time > GetTime()) co_await SleepUntil(start_time);
+  co_return co_await network->Connect(std::move(address));
+}
+
+Task<Result<std::unique_ptr<Stream>>> AcceptStream(std::unique_ptr<PendingStream> pending) {
+  co_return co_await pending->RunHandshake();
+}
+
+Status DecodeError(const Buffer& payload) {
+  Decoder decoder(payload.view());
+  Status error;
+  decoder.Read(error);
+  HIVEFS_TRY(decoder.CheckEnd());
+  if (error.ok()) return {ErrorCode::kCorruption, "malformed message: error frame with no error"};
+  return error;
+}
+
+Status ValidateHello(const IncomingRpcFrame& frame) {
+  if (frame.header.type == RpcFrameType::kRefusal) return DecodeError(frame.payload);
+  if (frame.header.type != RpcFrameType::kHello) {
+    return {ErrorCode::kCorruption, "malformed message: the first frame is not a hello"};
+  }
+  if (frame.header.method_id == kWireVersion) return {};
+  return MakeError(ErrorCode::kUnsupportedVersion,
+                   "wire versions {} and {} are incompatible: upgrade the older hivefs",
+                   frame.header.method_id, kWireVersion);
+}
+
+}  // namespace
+
+RpcConnection::RpcConnection(uint64_t id, std::string peer_address, EventLoop& loop,
+                             std::shared_ptr<RpcConnectionObserver> observer)
+    : id_(id),
+      peer_address_(std::move(peer_address)),
+      loop_(loop),
+      observer_(std::move(observer)) {}
+
+void RpcConnection::StartOutgoing(Network& network, const std::optional<Closure>& previous) {
+  is_outgoing_ = true;
+  if (previous && previous->was_unresponsive &&
+      GetTime() < previous->time + kUnresponsiveRetention) {
+    is_unresponsive_ = true;
+    send_queue_.SuspendRequests(previous->reason);
+  }
+  Start(ConnectAt(previous ? previous->time + kMinReconnectInterval : TimePoint::min(), &network,
+                  peer_address_));
+}
+
+void RpcConnection::StartIncoming(std::unique_ptr<PendingStream> pending) {
+  Start(AcceptStream(std::move(pending)));
+}
+
+void RpcConnection::Close(Status reason) {
+  loop_.Post(
+      [self = shared_from_this(), reason = std::move(reason)] { self->CloseOnLoop(reason); });
+}
+
+void RpcConnection::ProbePeer() {
+  loop_.Post([self = shared_from_this()] { self->SendPing(); });
+}
+
+std::optional<RpcConnection::Closure> RpcConnection::GetClosure() const {
+  const std::lock_guard lock(closure_mutex_);
+  return closure_;
+}
+
+Future<Status> RpcConnection::WaitUntilClosed() {
+  const std::lock_guard lock(closure_mutex_);
+  return closure_ ? MakeReadyFuture(closure_->reason) : closure_waiter_.emplace().GetFuture();
+}
+
+void RpcConnection::Start(Task<StreamResult> open_stream) {
+  loop_.Post([this, self = shared_from_this(), open_stream = std::move(open_stream)]() mutable {
+    if (is_closed_) return;
+    // The handshake is the first round-trip measurement.
+    failure_detector_.RecordPing(GetTime());
+    tasks_ = std::make_unique<TaskScope>();
+    tasks_->Spawn(RunUntilFailure(MonitorPeer()));
+    tasks_->Spawn(RunUntilFailure(RunReader(std::move(open_stream))));
+  });
+}
+
+Task<> RpcConnection::RunUntilFailure(Task<Status> task) { CloseOnLoop(co_await task); }
+
+void RpcConnection::CloseOnLoop(const Status& cause) {
+  if (std::exchange(is_closed_, true)) return;
+  const std::shared_ptr<RpcConnection> self = shared_from_this();
+  const bool is_refusal = cause.code() == ErrorCode::kPermissionDenied ||
+                          cause.code() == ErrorCode::kUnsupportedVersion;
+  const Status reason = MakeError(is_refusal ? cause.code() : ErrorCode::kUnavailable, "{}: {}",
+                                  DescribePeer(), cause.message());
+  // The callers on an outgoing connection report a refusal themselves.
+  const bool is_notable = cause.code() == ErrorCode::kCorruption || (is_refusal && !is_outgoing_);
+  spdlog::log(is_notable ? spdlog::level::warn : spdlog::level::debug,
+              "closed the connection with {}", reason.message());
+  {
+    const std::lock_guard lock(closure_mutex_);
+    closure_ = {.reason = reason,
+                .time = loop_.GetTime(),
+                .was_unresponsive = cause.code() == ErrorCode::kTimeout};
+    if (closure_waiter_) closure_waiter_->SetValue(reason);
+  }
+  send_queue_.Close(reason);
+  observer_->RemoveConnection(*this);
+  // The caller may be one of the tasks.
+  loop_.Post([self] {
+    self->tasks_.reset();
+    self->stream_.reset();
+  });
+}
+
+Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
+  stream_ = HIVEFS_CO_TRY(co_await open_stream);
+  peer_ = stream_->GetPeerIdentity();
+  RpcFrameReader reader(*stream_, [this] { HandleReceivedBytes(); });
+  HIVEFS_CO_TRY(co_await ExchangeHellos(reader));
+  is_established_ = true;
+  if (failure_detector_.RecordPong(GetTime())) SendPing();
+  tasks_->Spawn(RunUntilFailure(RunWriter()));
+  while (!is_closed_) {
+    IncomingRpcFrame frame = HIVEFS_CO_TRY(co_await reader.ReadFrame());
+    HIVEFS_CO_TRY(HandleFrame(std::move(frame)));
+    // Only one side stops reading, or both could wait for each other.
+    while (!is_outgoing_ && send_queue_.GetReplyByteCount() > kMaxQueuedReplyByteCount) {
+      co_await batch_taken_.Wait();
+      failure_detector_.RecordReceivedBytes();  // The peer has consumed a batch.
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> RpcConnection::ExchangeHellos(RpcFrameReader& reader) {
+  const OutgoingRpcFrame hello{{.type = RpcFrameType::kHello, .method_id = kWireVersion}};
+  if (is_outgoing_) {
+    if (peer_.role != Role::kNode) {
+      co_return Status(ErrorCode::kPermissionDenied, "the peer has no node credential");
+    }
+    HIVEFS_CO_TRY(co_await WriteFrame(hello));
+  }
+  const IncomingRpcFrame peer_hello = HIVEFS_CO_TRY(co_await reader.ReadFrame());
+  if (is_closed_) co_return Status();
+  Status admission = ValidateHello(peer_hello);
+  if (admission.ok()) admission = observer_->AdmitPeer(*this);
+  if (is_outgoing_) co_return admission;
+  if (admission.ok()) co_return co_await WriteFrame(hello);
+  const OutgoingRpcFrame refusal{{.type = RpcFrameType::kRefusal}, EncodeToBuffers(admission)};
+  std::ignore = co_await WriteFrame(refusal);
+  co_return admission;
+}
+
+Task<Status> RpcConnection::WriteFrame(OutgoingRpcFrame frame) {
+  return stream_->Write(SerializeRpcFrames({&frame, 1}));
+}
+
+Status RpcConnection::HandleFrame(IncomingRpcFrame frame) {
+  switch (frame.header.type) {
+    case RpcFrameType::kRequest:
+      observer_->DispatchRequest(*this, std::move(frame));
+      break;
+    case RpcFrameType::kReply:
+      send_queue_.CompleteCall(frame.header.call_id, std::move(frame.payload));
+      break;
+    case RpcFrameType::kErrorReply:
+      send_queue_.CompleteCall(frame.header.call_id, DecodeError(frame.payload));
+      break;
+    case RpcFrameType::kAnnouncement:
+      return observer_->RegisterJournal(*this, HIVEFS_TRY(Decode<JournalId>(frame.payload)));
+    case RpcFrameType::kPing:
+      send_queue_.PushReply({{.type = RpcFrameType::kPong}});
+      break;
+    case RpcFrameType::kPong:
+      if (failure_detector_.RecordPong(GetTime())) SendPing();
+      break;
+    case RpcFrameType::kProgress:
+      break;
+    case RpcFrameType::kHello:
+    case RpcFrameType::kRefusal:
+      return {ErrorCode::kCorruption, "malformed message: a second hello"};
+  }
+  return {};
+}
+
+void RpcConnection::HandleReceivedBytes() {
+  failure_detector_.RecordReceivedBytes();
+  if (std::exchange(is_unresponsive_, false)) send_queue_.ResumeRequests();
+  if (!is_established_) return;
+  // On a slow link the peer's ping waits behind its data, so the data itself is acknowledged.
+  const TimePoint now = GetTime();
+  if (!unacknowledged_time_) unacknowledged_time_ = now;
+  if (now - *unacknowledged_time_ >= kProgressInterval) {
+    unacknowledged_time_.reset();
+    send_queue_.PushReply({{.type = RpcFrameType::kProgress}});
+  }
+}
+
+Task<Status> RpcConnection::RunWriter() {
+  while (true) {
+    co_await send_queue_.WaitForFrames();
+    std::vector<OutgoingRpcFrame> batch = send_queue_.TakeBatch();
+    if (batch.empty()) continue;
+    if (batch.back().header.type == RpcFrameType::kRequest) failure_detector_.RecordRequest();
+    unacknowledged_time_.reset();
+    batch_taken_.NotifyAll();
+    is_writing_ = true;
+    HIVEFS_CO_TRY(co_await stream_->Write(SerializeRpcFrames(batch)));
+    is_writing_ = false;
+  }
+}
+
+Task<Status> RpcConnection::MonitorPeer() {
+  const auto is_awaiting_peer = [this] {
+    return is_writing_ || failure_detector_.IsAwaitingBytes() || send_queue_.HasCalls();
+  };
+  while (true) {
+    while (!is_awaiting_peer()) co_await batch_taken_.Wait();
+    // Aligned ticks let all connections of a loop share one wakeup.
+    constexpr Duration kInterval = RpcFailureDetector::kTickInterval;
+    co_await SleepUntil(TimePoint((GetTime().time_since_epoch() / kInterval + 1) * kInterval));
+    if (!is_awaiting_peer()) continue;
+    failure_detector_.RecordTick();
+    if (failure_detector_.IsPingDue()) SendPing();
+    if (!failure_detector_.IsCallTimeoutReached()) continue;
+    const std::string message =
+        fmt::format("no response for {} ms", failure_detector_.GetSilence() / 1ms);
+    if (failure_detector_.IsCloseTimeoutReached()) co_return Status(ErrorCode::kTimeout, message);
+    if (!std::exchange(is_unresponsive_, true)) {
+      send_queue_.SuspendRequests(
+          Status(ErrorCode::kUnavailable, message).WithContext(DescribePeer()));
+    }
+  }
+}
+
+void RpcConnection::SendPing() {
+  if (failure_detector_.IsPingOutstanding()) return;
+  failure_detector_.RecordPing(GetTime());
+  send_queue_.PushReply({{.type = RpcFrameType::kPing}});
+}
+
+std::string RpcConnection::DescribePeer() const {
+  return peer_.name.empty() ? peer_address_ : fmt::format("{} at {}", peer_.name, peer_address_);
+}
+
+}  // namespace hivefs

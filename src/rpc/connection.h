@@ -1,0 +1,106 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "async/notifier.h"
+#include "async/task_scope.h"
+#include "rpc/failure_detector.h"
+#include "rpc/send_queue.h"
+
+namespace hivefs {
+
+class RpcConnection;
+
+// Receives the events of connections, from any loop.
+class RpcConnectionObserver {
+ public:
+  virtual ~RpcConnectionObserver() = default;
+
+  // An error from these two closes the connection.
+  virtual Status AdmitPeer(RpcConnection& connection) = 0;
+  virtual Status RegisterJournal(RpcConnection& connection, JournalId journal) = 0;
+  virtual void DispatchRequest(RpcConnection& connection, IncomingRpcFrame request) = 0;
+  virtual void RemoveConnection(RpcConnection& connection) = 0;
+};
+
+// One connection, from the handshake to its closure. Its I/O runs on one loop; the public methods
+// are thread-safe. Requests may be queued before the handshake ends.
+//
+// A silent peer first makes the connection unresponsive: calls fail at once, but the stream stays
+// open, so an overloaded peer is spared new handshakes. Longer silence closes the connection.
+class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
+ public:
+  struct Closure {
+    Status reason;
+    TimePoint time;
+    bool was_unresponsive = false;
+  };
+
+  RpcConnection(uint64_t id, std::string peer_address, EventLoop& loop,
+                std::shared_ptr<RpcConnectionObserver> observer);
+
+  // `previous` is the closure of the last connection to this address.
+  void StartOutgoing(Network& network, const std::optional<Closure>& previous);
+  void StartIncoming(std::unique_ptr<PendingStream> pending);
+  // Takes effect asynchronously.
+  void Close(Status reason);
+  // Verifies that an idle peer still has the connection.
+  void ProbePeer();
+
+  std::optional<Closure> GetClosure() const;
+  // Only the latest waiter is notified.
+  Future<Status> WaitUntilClosed();
+
+  uint64_t id() const { return id_; }
+  RpcSendQueue& send_queue() { return send_queue_; }
+  // Valid from RpcConnectionObserver::AdmitPeer on.
+  const Identity& peer() const { return peer_; }
+  // The memory that the running handlers of this peer's requests are charged with.
+  std::atomic<size_t>& handler_byte_count() { return handler_byte_count_; }
+
+ private:
+  using StreamResult = Result<std::unique_ptr<Stream>>;
+
+  void Start(Task<StreamResult> open_stream);
+  Task<> RunUntilFailure(Task<Status> task);
+  void CloseOnLoop(const Status& cause);
+
+  Task<Status> RunReader(Task<StreamResult> open_stream);
+  Task<Status> ExchangeHellos(RpcFrameReader& reader);
+  Task<Status> WriteFrame(OutgoingRpcFrame frame);
+  Status HandleFrame(IncomingRpcFrame frame);
+  void HandleReceivedBytes();
+  Task<Status> RunWriter();
+  Task<Status> MonitorPeer();
+  void SendPing();
+  std::string DescribePeer() const;
+
+  const uint64_t id_;
+  const std::string peer_address_;
+  EventLoop& loop_;
+  const std::shared_ptr<RpcConnectionObserver> observer_;
+  RpcSendQueue send_queue_;
+  std::atomic<size_t> handler_byte_count_ = 0;
+  Identity peer_;
+
+  mutable std::mutex closure_mutex_;
+  std::optional<Closure> closure_;
+  std::optional<Promise<Status>> closure_waiter_;
+
+  // Once started, only loop_ accesses these.
+  bool is_outgoing_ = false;
+  bool is_established_ = false;
+  bool is_unresponsive_ = false;
+  bool is_writing_ = false;
+  bool is_closed_ = false;
+  // When the first bytes since the last write arrived.
+  std::optional<TimePoint> unacknowledged_time_;
+  RpcFailureDetector failure_detector_;
+  Notifier batch_taken_;
+  std::unique_ptr<Stream> stream_;
+  std::unique_ptr<TaskScope> tasks_;
+};
+
+}  // namespace hivefs

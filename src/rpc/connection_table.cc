@@ -1,0 +1,164 @@
+#include "rpc/connection_table.h"
+
+namespace hivefs {
+namespace {
+
+bool IsHost(const Identity& peer) {
+  return peer.role == Role::kHost || peer.role == Role::kReadOnlyHost;
+}
+
+Status MakeShutdownError() { return {ErrorCode::kUnavailable, "the process is stopping"}; }
+
+}  // namespace
+
+Result<std::shared_ptr<RpcConnection>> RpcConnectionTable::GetConnection(
+    const Destination& destination, Channel channel) {
+  const std::lock_guard lock(mutex_);
+  if (is_closed_) return MakeShutdownError();
+  if (const auto* journal = std::get_if<JournalId>(&destination)) {
+    const auto entry = journal_connections_.find(*journal);
+    if (entry != journal_connections_.end()) return entry->second.rbegin()->second;
+    return MakeError(ErrorCode::kUnavailable, "the host of journal {:016x} is not connected",
+                     *journal);
+  }
+  const auto& address = std::get<std::string>(destination);
+  ConnectionPointer& connection = outgoing_[channel][address];
+  const auto closure = connection ? connection->GetClosure() : std::nullopt;
+  if (!connection || closure) {
+    connection = CreateConnection(address, SelectOutgoingLoop(channel));
+    if (channel == Channel::kControl && own_journal_) SendAnnouncement(*connection);
+    connection->StartOutgoing(environment_.GetNetwork(), closure);
+  }
+  return connection;
+}
+
+void RpcConnectionTable::AddIncoming(std::unique_ptr<PendingStream> pending) {
+  const std::lock_guard lock(mutex_);
+  if (incoming_handshakes_.size() >= kMaxHandshakeCount) {
+    incoming_handshakes_.begin()->second->Close(MakeError(
+        ErrorCode::kUnavailable, "more than {} handshakes are unfinished", kMaxHandshakeCount));
+    incoming_handshakes_.erase(incoming_handshakes_.begin());
+  }
+  const auto loops = environment_.GetLoops();
+  const ConnectionPointer connection =
+      CreateConnection(pending->GetPeerAddress(), *loops[++incoming_count_ % loops.size()]);
+  incoming_handshakes_.emplace(connection->id(), connection);
+  connection->StartIncoming(std::move(pending));
+}
+
+void RpcConnectionTable::MarkAsServer() {
+  const std::lock_guard lock(mutex_);
+  is_server_ = true;
+}
+
+void RpcConnectionTable::AnnounceJournal(JournalId journal) {
+  const std::lock_guard lock(mutex_);
+  own_journal_ = journal;
+  for (const auto& [address, connection] : outgoing_[Channel::kControl]) {
+    SendAnnouncement(*connection);
+  }
+}
+
+void RpcConnectionTable::SetRevokedHosts(std::map<std::string, Timestamp> revocation_times) {
+  const std::lock_guard lock(mutex_);
+  if (revocation_times == revocation_times_) return;
+  revocation_times_ = std::move(revocation_times);
+  for (const auto& [id, connection] : admitted_) {
+    const Status status = CheckRevocation(connection->peer());
+    if (!status.ok()) connection->Close(status);
+  }
+}
+
+void RpcConnectionTable::CloseAll() {
+  std::unique_lock lock(mutex_);
+  is_closed_ = true;
+  auto connections = std::exchange(admitted_, {});
+  connections.merge(incoming_handshakes_);
+  for (const auto& [channel, by_address] : std::exchange(outgoing_, {})) {
+    for (const auto& [address, connection] : by_address) connections[connection->id()] = connection;
+  }
+  journal_connections_.clear();
+  lock.unlock();
+  for (const auto& [id, connection] : connections) connection->Close(MakeShutdownError());
+}
+
+Status RpcConnectionTable::AdmitPeer(RpcConnection& connection) {
+  const std::lock_guard lock(mutex_);
+  if (is_closed_) return MakeShutdownError();
+  HIVEFS_TRY(CheckRevocation(connection.peer()));
+  // Nodes and administrators are exempt, so that hosts cannot lock them out.
+  if (IsHost(connection.peer()) && admitted_.size() >= kMaxConnectionCount) {
+    return MakeError(ErrorCode::kUnavailable, "the node has reached its limit of {} connections",
+                     kMaxConnectionCount);
+  }
+  admitted_.emplace(connection.id(), connection.shared_from_this());
+  incoming_handshakes_.erase(connection.id());
+  return {};
+}
+
+Status RpcConnectionTable::RegisterJournal(RpcConnection& connection, JournalId journal) {
+  if (!IsHost(connection.peer())) {
+    return {ErrorCode::kPermissionDenied, "only a host credential may announce a journal"};
+  }
+  const std::lock_guard lock(mutex_);
+  if (!admitted_.contains(connection.id())) return MakeShutdownError();
+  UnregisterJournal(connection);
+  auto& connections = journal_connections_[journal];
+  const Identity& owner = (connections.empty() ? connection : *connections.begin()->second).peer();
+  if (owner.name != connection.peer().name) {
+    return MakeError(ErrorCode::kPermissionDenied, "journal {:016x} belongs to host {}", journal,
+                     owner.name);
+  }
+  connections.emplace(connection.id(), connection.shared_from_this());
+  announced_journals_[connection.id()] = journal;
+  return {};
+}
+
+void RpcConnectionTable::DispatchRequest(RpcConnection& connection, IncomingRpcFrame request) {
+  handlers_->DispatchRequest(connection, std::move(request));
+}
+
+void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
+  const std::lock_guard lock(mutex_);
+  UnregisterJournal(connection);
+  incoming_handshakes_.erase(connection.id());
+  admitted_.erase(connection.id());
+}
+
+RpcConnectionTable::ConnectionPointer RpcConnectionTable::CreateConnection(std::string peer_address,
+                                                                           EventLoop& loop) {
+  return std::make_shared<RpcConnection>(++last_connection_id_, std::move(peer_address), loop,
+                                         shared_from_this());
+}
+
+EventLoop& RpcConnectionTable::SelectOutgoingLoop(Channel channel) {
+  auto loops = environment_.GetLoops();
+  if (!is_server_ && loops.size() > 1) {
+    loops = channel == Channel::kControl ? loops.first(1) : loops.subspan(1);
+  }
+  return *loops[++outgoing_counts_[channel] % loops.size()];
+}
+
+void RpcConnectionTable::SendAnnouncement(RpcConnection& connection) const {
+  connection.send_queue().PushReply(
+      {{.type = RpcFrameType::kAnnouncement}, EncodeToBuffers(own_journal_)});
+}
+
+Status RpcConnectionTable::CheckRevocation(const Identity& peer) const {
+  const auto entry = revocation_times_.find(peer.name);
+  if (!IsHost(peer) || entry == revocation_times_.end() || entry->second < peer.issue_time)
+    return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "the credential of host {} is revoked: issue a new one with `hivefs host add`",
+                   peer.name);
+}
+
+void RpcConnectionTable::UnregisterJournal(const RpcConnection& connection) {
+  const auto announcement = announced_journals_.extract(connection.id());
+  if (announcement.empty()) return;
+  auto& connections = journal_connections_[announcement.mapped()];
+  connections.erase(connection.id());
+  if (connections.empty()) journal_connections_.erase(announcement.mapped());
+}
+
+}  // namespace hivefs

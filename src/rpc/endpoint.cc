@@ -1,0 +1,145 @@
+#include "rpc/endpoint.h"
+
+#include <spdlog/spdlog.h>
+
+#include "async/wait.h"
+#include "rpc/connection_table.h"
+
+namespace hivefs {
+namespace {
+
+// A peer that lost power resets an idle connection only when it receives something.
+constexpr Duration kIdleProbeInterval = 15s;
+constexpr Duration kMinReconnectDelay = 120ms;
+constexpr Duration kRefusedReconnectDelay = 2s;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+OutgoingRpcFrame MakeRequestFrame(ShardId shard, Method method, BufferList request) {
+  return {{.type = RpcFrameType::kRequest, .method_id = method.GetId(), .shard = shard},
+          std::move(request)};
+}
+
+class StreamRpcEndpoint final : public RpcEndpoint {
+ public:
+  explicit StreamRpcEndpoint(Environment& environment)
+      : environment_(environment),
+        connections_(std::make_shared<RpcConnectionTable>(environment, handlers_)) {}
+
+  ~StreamRpcEndpoint() override { connections_->CloseAll(); }
+
+  Status Listen(std::string address) override {
+    auto listener = HIVEFS_TRY(environment_.GetNetwork().Listen(std::move(address)));
+    connections_->MarkAsServer();
+    RunOnMainLoop([this, listener = std::move(listener)]() mutable {
+      tasks_.Spawn(AcceptConnections(std::move(listener)));
+    });
+    return {};
+  }
+
+  void AnnounceJournal(JournalId journal) override { connections_->AnnounceJournal(journal); }
+
+  void KeepConnected(std::string address) override {
+    RunOnMainLoop([this, address = std::move(address)] {
+      const auto [entry, is_new] = reconnect_tasks_.try_emplace(address);
+      if (is_new) entry->second.Spawn(MaintainConnection(address));
+    });
+  }
+
+  void StopKeepingConnected(std::string address) override {
+    RunOnMainLoop([this, address = std::move(address)] { reconnect_tasks_.erase(address); });
+  }
+
+  void SetRevokedHosts(std::map<std::string, Timestamp> revocation_times) override {
+    connections_->SetRevokedHosts(std::move(revocation_times));
+  }
+
+  Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
+                               BufferList request) override {
+    HIVEFS_CO_TRY(CheckRpcPayloadSize(request).WithContext(method.name));
+    const auto connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, method.channel));
+    RpcSendQueue& queue = connection->send_queue();
+    const RpcSendQueue::ReplyPromise promise;
+    const uint64_t call_id =
+        HIVEFS_CO_TRY(queue.PushCall(MakeRequestFrame(shard, method, std::move(request)), promise));
+    absl::Cleanup cancel_call = [&] { queue.CancelCall(call_id); };
+    Result<Buffer> reply = co_await promise.GetFuture();
+    std::move(cancel_call).Cancel();
+    co_return reply;
+  }
+
+  void SendRaw(Destination destination, ShardId shard, Method method, BufferList request) override {
+    if (const Status status = CheckRpcPayloadSize(request); !status.ok()) {
+      spdlog::error("cannot send {}: {}", method.name, status.message());
+      return;
+    }
+    const auto connection = connections_->GetConnection(destination, method.channel);
+    if (!connection.ok()) return;
+    (*connection)
+        ->send_queue()
+        .PushOneWayRequest(MakeRequestFrame(shard, method, std::move(request)));
+  }
+
+  std::unique_ptr<HandlerRegistration> ServeRaw(ShardId shard, Method method,
+                                                RawHandler handler) override {
+    return handlers_->AddHandler(shard, method, std::move(handler));
+  }
+
+ private:
+  void RunOnMainLoop(Callback callback) {
+    std::ignore = tasks_.Submit([callback = std::move(callback)]() mutable -> Task<> {
+      callback();
+      co_return;
+    });
+  }
+
+  Task<> AcceptConnections(std::unique_ptr<Listener> listener) {
+    while (true) {
+      auto pending = co_await listener->Accept();
+      if (pending.ok()) {
+        connections_->AddIncoming(*std::move(pending));
+        co_await YieldToLoop();
+      } else {
+        spdlog::warn("{}", pending.status().message());
+        co_await SleepFor(kAcceptRetryDelay);
+      }
+    }
+  }
+
+  Task<> MaintainConnection(std::string address) {
+    while (true) {
+      const auto connection = TakeValue(connections_->GetConnection(address, Channel::kControl));
+      std::optional<Status> reason;
+      while (true) {
+        reason = co_await AwaitUntil(GetNextProbeTime(), connection->WaitUntilClosed());
+        if (reason) break;
+        connection->ProbePeer();
+      }
+      const Duration delay =
+          reason->code() == ErrorCode::kUnavailable ? kMinReconnectDelay : kRefusedReconnectDelay;
+      co_await SleepFor(delay + Duration(GenerateRandom() % delay.count()));
+    }
+  }
+
+  // All idle connections share one wakeup.
+  TimePoint GetNextProbeTime() {
+    if (next_probe_time_ <= GetTime()) next_probe_time_ = GetTime() + kIdleProbeInterval;
+    return next_probe_time_;
+  }
+
+  Environment& environment_;
+  const std::shared_ptr<RpcHandlerTable> handlers_ = std::make_shared<RpcHandlerTable>();
+  const std::shared_ptr<RpcConnectionTable> connections_;
+
+  // Only the main loop accesses these.
+  TimePoint next_probe_time_ = TimePoint::min();
+  std::map<std::string, TaskScope> reconnect_tasks_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<RpcEndpoint> RpcEndpoint::Create(Environment& environment) {
+  return std::make_unique<StreamRpcEndpoint>(environment);
+}
+
+}  // namespace hivefs

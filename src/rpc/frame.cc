@@ -1,0 +1,85 @@
+#include "rpc/frame.h"
+
+#include <cstring>
+
+namespace hivefs {
+namespace {
+
+Status ValidateHeader(const RpcFrameHeader& header) {
+  if (header.type != RpcFrameType::kHello &&
+      (header.type < RpcFrameType::kRefusal || header.type > RpcFrameType::kProgress)) {
+    return MakeError(ErrorCode::kCorruption, "malformed message: unknown frame type {}",
+                     static_cast<uint32_t>(header.type));
+  }
+  if (header.payload_size > kMaxRpcPayloadSize) {
+    return MakeError(ErrorCode::kCorruption,
+                     "malformed message: payload of {} bytes exceeds the limit of {}",
+                     header.payload_size, kMaxRpcPayloadSize);
+  }
+  return {};
+}
+
+}  // namespace
+
+BufferList SerializeRpcFrames(std::span<OutgoingRpcFrame> frames) {
+  const MutableBuffer headers(frames.size() * sizeof(RpcFrameHeader));
+  BufferList segments;
+  segments.reserve(2 * frames.size());
+  size_t offset = 0;
+  for (OutgoingRpcFrame& frame : frames) {
+    frame.header.payload_size = GetTotalSize(frame.payload);
+    std::memcpy(headers.data() + offset, &frame.header, sizeof(RpcFrameHeader));
+    segments.push_back(headers.Share(offset, sizeof(RpcFrameHeader)));
+    offset += sizeof(RpcFrameHeader);
+    for (Buffer& segment : frame.payload) {
+      if (!segment.empty()) segments.push_back(std::move(segment));
+    }
+  }
+  return segments;
+}
+
+Status CheckRpcPayloadSize(const BufferList& payload) {
+  const size_t size = GetTotalSize(payload);
+  if (size <= kMaxRpcPayloadSize) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "message of {} bytes exceeds the limit of {}", size,
+                   kMaxRpcPayloadSize);
+}
+
+Task<Result<IncomingRpcFrame>> RpcFrameReader::ReadFrame() {
+  IncomingRpcFrame frame;
+  std::span<char> missing =
+      CopyStagedBytes({reinterpret_cast<char*>(&frame.header), sizeof(frame.header)});
+  if (!missing.empty()) HIVEFS_CO_TRY(co_await ReadExactly(missing));
+  HIVEFS_CO_TRY(ValidateHeader(frame.header));
+  if (frame.header.payload_size == 0) co_return frame;
+
+  const MutableBuffer payload(frame.header.payload_size);
+  missing = CopyStagedBytes({payload.data(), payload.size()});
+  if (!missing.empty()) HIVEFS_CO_TRY(co_await ReadExactly(missing));
+  frame.payload = payload.Share();
+  co_return frame;
+}
+
+std::span<char> RpcFrameReader::CopyStagedBytes(std::span<char> destination) {
+  const size_t size = staged_bytes_.copy(destination.data(), destination.size());
+  staged_bytes_.remove_prefix(size);
+  return destination.subspan(size);
+}
+
+Task<Status> RpcFrameReader::ReadExactly(std::span<char> destination) {
+  while (!destination.empty()) {
+    const bool is_direct = destination.size() >= staging_buffer_.size();
+    const std::span<char> target = is_direct ? destination : staging_buffer_;
+    const size_t size = HIVEFS_CO_TRY(co_await stream_.Read(target.data(), target.size()));
+    on_progress_();
+    if (is_direct) {
+      destination = destination.subspan(size);
+    } else {
+      staged_bytes_ = {target.data(), size};
+      destination = CopyStagedBytes(destination);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace hivefs

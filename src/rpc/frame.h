@@ -1,0 +1,79 @@
+#pragma once
+
+// The framing of a connection (docs/formats/wire.md).
+
+#include <array>
+#include <bit>
+#include <functional>
+#include <span>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "io/network.h"
+
+namespace hivefs {
+
+inline constexpr uint32_t kWireVersion = 1;
+inline constexpr size_t kMaxRpcPayloadSize = 64 * kMiB;
+
+enum class RpcFrameType : uint32_t {
+  kHello = 0x45564948,  // "HIVE".
+  kRefusal = 1,         // Answers a hello with a Status.
+  kRequest,
+  kReply,
+  kErrorReply,
+  kAnnouncement,  // A JournalId.
+  kPing,
+  kPong,
+  kProgress,  // The sender is receiving bytes.
+};
+
+struct RpcFrameHeader {
+  RpcFrameType type = RpcFrameType::kRequest;
+  uint32_t payload_size = 0;
+  uint32_t method_id = 0;  // In a hello, the wire version.
+  ShardId shard;
+  uint64_t call_id = 0;  // 0 in a request that needs no reply.
+};
+static_assert(sizeof(RpcFrameHeader) == 24 && std::endian::native == std::endian::little);
+
+struct OutgoingRpcFrame {
+  RpcFrameHeader header;
+  BufferList payload;
+
+  size_t GetWireSize() const { return sizeof(header) + GetTotalSize(payload); }
+};
+
+struct IncomingRpcFrame {
+  RpcFrameHeader header;
+  Buffer payload;
+};
+
+// Sets each payload_size, and moves the payloads into the result.
+BufferList SerializeRpcFrames(std::span<OutgoingRpcFrame> frames);
+
+// kInvalidArgument if `payload` exceeds kMaxRpcPayloadSize.
+Status CheckRpcPayloadSize(const BufferList& payload);
+
+// Reads frames from a stream. Each payload has an allocation of its own.
+class RpcFrameReader {
+ public:
+  // `on_progress` runs whenever bytes arrive.
+  RpcFrameReader(Stream& stream, std::function<void()> on_progress)
+      : stream_(stream), on_progress_(std::move(on_progress)) {}
+
+  // A malformed header gives kCorruption.
+  Task<Result<IncomingRpcFrame>> ReadFrame();
+
+ private:
+  // Moves staged bytes to the front of `destination`, and returns its unfilled rest.
+  std::span<char> CopyStagedBytes(std::span<char> destination);
+  Task<Status> ReadExactly(std::span<char> destination);
+
+  Stream& stream_;
+  std::function<void()> on_progress_;
+  std::array<char, 1024> staging_buffer_{};
+  std::string_view staged_bytes_;
+};
+
+}  // namespace hivefs
