@@ -16,6 +16,7 @@ struct RaftFollowerStatus {
   bool is_responsive = false;
   bool is_recovering = false;
   bool is_receiving_snapshot = false;
+  bool is_replicating = false;  // Its log matches, and new entries are streamed to it.
 };
 
 // One replica's view of its group. Encodable with base/codec.h.

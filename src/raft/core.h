@@ -1,0 +1,272 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/units.h"
+#include "raft/durable_state.h"
+#include "raft/messages.h"
+#include "raft/recovery.h"
+#include "raft/replica_status.h"
+
+namespace hivefs {
+
+// What the heartbeats between two nodes say about one group.
+enum class RaftPeerLink : uint8_t {
+  kSilent,  // The node sends no heartbeats.
+  kAlive,
+  kLinked,  // Its replica is this replica's leader or follower in the given term.
+};
+
+// The inputs that a core reads on demand.
+class RaftCoreContext {
+ public:
+  virtual ~RaftCoreContext() = default;
+
+  virtual TimePoint GetTime() = 0;
+  virtual uint64_t GenerateRandom() = 0;
+  virtual RaftPeerLink GetPeerLink(NodeId node, uint64_t term) = 0;
+};
+
+// The actions that a core asks of its driver. They may all start at once.
+struct RaftOutput {
+  std::optional<RaftWrite> write;  // Answered with CompleteWrite.
+  std::vector<RaftMessage> messages;
+  std::vector<NodeId> snapshot_targets;        // Answered with CompleteSnapshotTransfer.
+  std::vector<RaftPosition> attachment_loads;  // Answered with CompleteAttachmentLoad.
+};
+
+inline constexpr Duration kRaftTickInterval = 50ms;
+
+// The Raft protocol for one replica, with no I/O. Messages may be lost, repeated and reordered.
+// The definitions are in core.cc, core_election.cc, core_follower.cc, core_leader.cc,
+// core_replication.cc and core_recovery.cc.
+class RaftCore {
+ public:
+  // `state.log` contains `applied.position`.
+  RaftCore(RaftCoreContext& context, NodeId self, RaftDurableState state,
+           const RaftAppliedState& applied);
+
+  void ReceiveMessage(RaftMessage message);
+  // Call every kRaftTickInterval unless IsQuiescent, and when a peer link may have changed.
+  void RunTick();
+  bool IsQuiescent() const;
+  RaftOutput TakeOutput();
+  // All writes up to `serial` are durable, with their attachments.
+  void CompleteWrite(uint64_t serial);
+
+  // kNotLeader, or kUnavailable during a leadership transfer.
+  Status CheckProposalsAllowed() const;
+  // These two require CheckProposalsAllowed.
+  uint64_t ProposeCommand(Buffer command, BufferList attachment);
+  // At most one voter differs from the latest membership. Has no effect until the previous change
+  // and an entry of this term have committed.
+  void ProposeMembership(std::vector<NodeId> voters, std::vector<NodeId> learners);
+  Status StartLeadershipTransfer(NodeId target);
+
+  // On the leader: it still led after this call once GetConfirmedRound reaches the result.
+  uint64_t RequestReadRound();
+  uint64_t GetConfirmedRound() const;
+
+  // `installed_index` is 0 after a failure.
+  void CompleteSnapshotTransfer(NodeId target, uint64_t installed_index);
+  // `attachment` is empty after a failure.
+  void CompleteAttachmentLoad(RaftPosition position, BufferList attachment);
+  // Follows the sender of a snapshot. Returns false if `term` is outdated.
+  bool AcceptLeader(NodeId leader, uint64_t term);
+  // Discards the log and returns the write that must become durable atomically with the snapshot.
+  // It supersedes all earlier writes. Returns nullopt if the log already covers the snapshot.
+  std::optional<RaftWrite> InstallSnapshot(const RaftAppliedState& snapshot);
+
+  // Ends recovery without the missing responses.
+  void ConfirmDisk();
+  bool IsAwaitingPeers() const { return is_recovering_ || IsBehindVoteFloor(); }
+
+  // The index that all members, or on the leader optionally only the responsive ones, have reached.
+  uint64_t GetReplicatedIndex(bool responsive_only) const;
+  // Drops applied entries up to `last_index` while the log holds more than `target_bytes`.
+  void TrimLog(uint64_t last_index, uint64_t target_bytes);
+
+  bool IsLeader() const { return role_ == RaftRole::kLeader; }
+  NodeId leader() const { return leader_; }
+  uint64_t term() const { return hard_state_.term; }
+  RaftDiskCondition disk_condition() const { return hard_state_.disk_condition; }
+  uint64_t commit_index() const { return commit_index_; }
+  uint64_t durable_index() const { return durable_index_; }
+  const RaftEntryLog& log() const { return log_; }
+  const RaftMembership& membership() const { return memberships_.latest; }
+  // The followers of a leader, or the leader of a follower.
+  std::vector<NodeId> GetLinkedNodes() const;
+  // Sets all fields but `shard` and `applied_index`.
+  RaftReplicaStatus GetStatus() const;
+
+ private:
+  enum class ReplicationMode : uint8_t { kProbing, kStreaming, kSnapshot };
+
+  // The leader's state for one other member.
+  struct Progress {
+    ReplicationMode mode = ReplicationMode::kProbing;
+    uint64_t next_index = 0;
+    uint64_t match_index = 0;
+    std::deque<std::pair<uint64_t, uint64_t>> in_flight;  // Last index and size of each request.
+    uint64_t in_flight_bytes = 0;
+    uint64_t sent_commit_index = 0;
+    uint64_t acknowledged_commit_index = 0;
+    uint64_t acknowledged_round = 0;
+    uint64_t probe_round = 0;  // Responses of earlier rounds do not change `mode`.
+    bool is_recovering = false;
+    TimePoint next_probe_time;
+    TimePoint contact_deadline;
+  };
+
+  // The last recovery of a peer. Responses to rounds before `first_valid_round` may come from its
+  // previous process.
+  struct PeerRecovery {
+    uint64_t recovery_round = 0;
+    uint64_t first_valid_round = 0;
+  };
+
+  struct PendingWrite {
+    uint64_t serial = 0;
+    uint64_t last_index = 0;
+  };
+
+  struct HeldMessage {
+    uint64_t write_serial = 0;
+    RaftMessage message;
+  };
+
+  // How long one message proves that a peer is responsive, without a link.
+  static constexpr Duration kContactTimeout = 800ms;
+  static constexpr Duration kRetryInterval = 200ms;
+
+  // core.cc
+  RaftMessage MakeMessage(NodeId receiver, uint64_t round, RaftMessageBody body) const;
+  void SendMessage(NodeId receiver, uint64_t round, RaftMessageBody body);
+  // Sends once the present log and hard state are durable.
+  void SendWhenDurable(NodeId receiver, uint64_t round, RaftMessageBody body);
+  bool AcceptTerm(const RaftMessage& message);
+  bool IsResponseValid(const RaftMessageHeader& header) const;
+  bool HasUnwrittenState() const;
+  RaftWrite TakeWrite();
+  void AppendEntry(RaftEntry entry);
+  void AdoptMembership(const RaftEntry& entry);
+  void AdvanceCommitIndex(uint64_t index);
+  void BecomeFollower(uint64_t term);
+  RaftPeerLink GetLink(NodeId node) const { return context_.GetPeerLink(node, term()); }
+
+  // core_election.cc
+  void HandleMessage(const RaftMessageHeader& header, RaftVoteRequest request);
+  void HandleMessage(const RaftMessageHeader& header, RaftVoteResponse response);
+  void RunElectionTick();
+  bool HasResponsiveLeader() const;
+  void ForgetLeader();
+  // `base` plus a random duration of up to the same length.
+  Duration RandomizeTimeout(Duration base);
+  // The number of voters that are preferred to this node, without the present leader.
+  int GetElectionRank() const;
+  Duration GetVoteTimeout();
+  void StartCampaign(RaftRole role);
+  void CountVotes();
+
+  // core_follower.cc
+  void HandleMessage(const RaftMessageHeader& header, RaftAppendRequest request);
+  void HandleMessage(const RaftMessageHeader& header, RaftHeartbeatRequest request);
+  void HandleMessage(const RaftMessageHeader& header, RaftCampaignRequest request);
+  void RemoveLogSuffix(uint64_t first_index);
+
+  // core_leader.cc
+  void HandleMessage(const RaftMessageHeader& header, RaftAppendAccepted response);
+  void HandleMessage(const RaftMessageHeader& header, RaftAppendRejected response);
+  void HandleMessage(const RaftMessageHeader& header, RaftHeartbeatResponse response);
+  // Returns nullptr if the response must be ignored.
+  Progress* RecordResponse(const RaftMessageHeader& header);
+  void BecomeLeader();
+  void ClearLeaderState();
+  void UpdateFollowerSet();
+  void RunLeaderTick();
+  bool IsResponsive(NodeId node, const Progress& progress) const;
+  bool IsSilent(NodeId node, const Progress& progress) const;
+  bool IsSynchronized(NodeId node, const Progress& progress) const;
+  // The greatest value that a majority of the voters has reached.
+  uint64_t GetQuorumValue(uint64_t own_value,
+                          absl::FunctionRef<uint64_t(NodeId, const Progress&)> get_value) const;
+  void UpdateLeaderCommitIndex();
+
+  // core_replication.cc
+  void StartProbing(Progress& progress, uint64_t next_index);
+  void SendLeaderMessages();
+  void SendHeartbeats(bool needs_response);
+  void SendEntries(NodeId node, Progress& progress);
+  void SendProbe(NodeId node, Progress& progress);
+  void SendAppendRequest(NodeId node, Progress& progress, std::vector<RaftEntry> entries);
+  // Requests the attachment and returns false if the entry cannot be sent yet.
+  bool PrepareEntry(uint64_t index);
+  void ReleaseAttachments(uint64_t last_index);
+
+  // core_recovery.cc
+  void HandleMessage(const RaftMessageHeader& header, RaftRecoveryRequest request);
+  void HandleMessage(const RaftMessageHeader& header, RaftRecoveryResponse response);
+  void StartRecovery();
+  void RunRecoveryTick();
+  void ForgetPeer(NodeId node);
+  void FinishRecoveryIfComplete();
+  void FinishRecovery(uint64_t highest_term, RaftPosition vote_floor);
+  void UpdateDiskCondition();
+  bool IsBehindVoteFloor() const { return log_.GetLastPosition() < vote_floor_; }
+
+  RaftCoreContext& context_;
+  const NodeId self_;
+  RaftHardState hard_state_;
+  RaftEntryLog log_;
+  RaftMemberships memberships_;
+  uint64_t commit_index_ = 0;
+  RaftRole role_ = RaftRole::kFollower;
+  NodeId leader_;
+  uint64_t round_;
+  uint64_t role_round_;  // The round in which the last campaign began.
+  RaftOutput output_;
+
+  // Persistence.
+  RaftHardState written_hard_state_;
+  uint64_t written_commit_index_;
+  uint64_t written_index_;  // Later entries are in no RaftWrite yet.
+  uint64_t write_serial_;
+  uint64_t durable_index_;
+  std::deque<PendingWrite> pending_writes_;
+  std::deque<HeldMessage> held_messages_;
+
+  // Following and campaigning.
+  TimePoint leader_contact_time_;
+  uint64_t leader_round_ = 0;
+  uint64_t leader_replicated_index_ = 0;
+  TimePoint election_time_;
+  int election_attempt_count_ = 0;  // Terms since this replica last knew a leader.
+  std::set<NodeId> granted_votes_;
+
+  // Leading.
+  std::map<NodeId, Progress> followers_;
+  uint64_t term_start_index_ = 0;
+  uint64_t requested_read_round_ = 0;
+  uint64_t sent_read_round_ = 0;
+  bool must_announce_commit_ = false;
+  std::set<uint64_t> loading_indexes_;
+  TimePoint step_down_time_ = kNoDeadline;
+  NodeId transfer_target_;
+  TimePoint transfer_deadline_;
+  bool is_campaign_requested_ = false;
+
+  // The restart rule. After the first recovery, later ones only refresh `vote_floor_`.
+  bool is_recovering_ = true;
+  std::optional<RaftRecovery> recovery_;
+  TimePoint recovery_request_time_;
+  RaftPosition vote_floor_;
+  std::map<NodeId, PeerRecovery> peer_recoveries_;
+};
+
+}  // namespace hivefs

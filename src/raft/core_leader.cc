@@ -1,0 +1,223 @@
+// RaftCore: the leader's proposals, quorums and responses.
+
+#include <absl/container/inlined_vector.h>
+
+#include <limits>
+
+#include "base/codec.h"
+#include "raft/core.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kQuorumLossTimeout = 700ms;
+constexpr Duration kTransferTimeout = 1s;
+constexpr size_t kTypicalMaxVoterCount = 8;
+
+}  // namespace
+
+void RaftCore::BecomeLeader() {
+  role_ = RaftRole::kLeader;
+  leader_ = self_;
+  election_attempt_count_ = 0;
+  UpdateFollowerSet();
+  // Most followers are up to date, so streaming at once saves a round trip.
+  for (auto& [node, progress] : followers_) progress.mode = ReplicationMode::kStreaming;
+  AppendEntry({.term = term(), .type = RaftEntryType::kNoOperation});
+  term_start_index_ = log_.GetLastIndex();
+}
+
+void RaftCore::ClearLeaderState() {
+  ReleaseAttachments(written_index_);
+  followers_.clear();
+  loading_indexes_.clear();
+  output_.snapshot_targets.clear();
+  output_.attachment_loads.clear();
+  requested_read_round_ = sent_read_round_ = 0;
+  step_down_time_ = kNoDeadline;
+  transfer_target_ = {};
+}
+
+void RaftCore::UpdateFollowerSet() {
+  std::erase_if(followers_,
+                [this](const auto& follower) { return !membership().HasMember(follower.first); });
+  for (const auto* nodes : {&membership().voters, &membership().learners}) {
+    for (const NodeId node : *nodes) {
+      if (node == self_ || followers_.contains(node)) continue;
+      Progress& progress = followers_[node];
+      progress.next_index = log_.GetLastIndex() + 1;
+      progress.contact_deadline = context_.GetTime() + kContactTimeout;
+    }
+  }
+}
+
+Status RaftCore::CheckProposalsAllowed() const {
+  if (!IsLeader()) return {ErrorCode::kNotLeader, "the replica is not the leader", leader_.value};
+  if (transfer_target_) {
+    return MakeError(ErrorCode::kUnavailable, "leadership is moving to node {}", transfer_target_);
+  }
+  return {};
+}
+
+uint64_t RaftCore::ProposeCommand(Buffer command, BufferList attachment) {
+  HIVEFS_CHECK(IsLeader());
+  const bool has_attachment = !attachment.empty();
+  AppendEntry({.term = term(),
+               .command = std::move(command),
+               .has_attachment = has_attachment,
+               .attachment = std::move(attachment)});
+  return log_.GetLastIndex();
+}
+
+void RaftCore::ProposeMembership(std::vector<NodeId> voters, std::vector<NodeId> learners) {
+  HIVEFS_CHECK(IsLeader() && !voters.empty());
+  if (commit_index_ < std::max(term_start_index_, membership().position.index)) return;
+  const auto common_count = static_cast<size_t>(
+      std::ranges::count_if(voters, [this](NodeId node) { return membership().HasVoter(node); }));
+  HIVEFS_CHECK(voters.size() + membership().voters.size() <= (2 * common_count) + 1);
+  const RaftMembership proposed{.position = {.term = term(), .index = log_.GetLastIndex() + 1},
+                                .voters = std::move(voters),
+                                .learners = std::move(learners)};
+  AppendEntry(
+      {.term = term(), .type = RaftEntryType::kMembership, .command = EncodeToBuffer(proposed)});
+  UpdateFollowerSet();
+}
+
+Status RaftCore::StartLeadershipTransfer(NodeId target) {
+  HIVEFS_TRY(CheckProposalsAllowed());
+  const auto follower = followers_.find(target);
+  if (follower == followers_.end() || !membership().HasVoter(target) ||
+      follower->second.is_recovering || follower->second.mode != ReplicationMode::kStreaming ||
+      !IsResponsive(target, follower->second)) {
+    return MakeError(ErrorCode::kUnavailable, "node {} is not a responsive voter", target);
+  }
+  transfer_target_ = target;
+  transfer_deadline_ = context_.GetTime() + kTransferTimeout;
+  is_campaign_requested_ = false;
+  return {};
+}
+
+uint64_t RaftCore::RequestReadRound() {
+  HIVEFS_CHECK(IsLeader());
+  requested_read_round_ = round_ + 1;
+  return requested_read_round_;
+}
+
+uint64_t RaftCore::GetConfirmedRound() const {
+  return GetQuorumValue(std::numeric_limits<uint64_t>::max(),
+                        [](NodeId, const Progress& progress) { return progress.acknowledged_round; });
+}
+
+uint64_t RaftCore::GetQuorumValue(
+    uint64_t own_value, absl::FunctionRef<uint64_t(NodeId, const Progress&)> get_value) const {
+  absl::InlinedVector<uint64_t, kTypicalMaxVoterCount> values;
+  for (const NodeId voter : membership().voters) {
+    if (voter == self_) {
+      values.push_back(own_value);
+    } else {
+      const Progress& progress = followers_.at(voter);
+      values.push_back(progress.is_recovering ? 0 : get_value(voter, progress));
+    }
+  }
+  std::ranges::sort(values, std::greater<>());
+  return values[values.size() / 2];
+}
+
+void RaftCore::UpdateLeaderCommitIndex() {
+  const uint64_t index = GetQuorumValue(
+      durable_index_, [](NodeId, const Progress& progress) { return progress.match_index; });
+  // Replicas are counted only for an entry of this term, and only if their logs hold the membership
+  // that makes them voters, which the restart rule relies on.
+  if (index < std::max({commit_index_ + 1, term_start_index_, membership().position.index})) return;
+  ReleaseAttachments(index);
+  AdvanceCommitIndex(index);
+}
+
+bool RaftCore::IsResponsive(NodeId node, const Progress& progress) const {
+  return context_.GetTime() < progress.contact_deadline || GetLink(node) == RaftPeerLink::kLinked;
+}
+
+bool RaftCore::IsSilent(NodeId node, const Progress& progress) const {
+  return context_.GetTime() >= progress.contact_deadline && GetLink(node) == RaftPeerLink::kSilent;
+}
+
+bool RaftCore::IsSynchronized(NodeId node, const Progress& progress) const {
+  return progress.mode == ReplicationMode::kStreaming && !progress.is_recovering &&
+         progress.match_index == log_.GetLastIndex() &&
+         progress.acknowledged_commit_index >= commit_index_ &&
+         GetLink(node) == RaftPeerLink::kLinked;
+}
+
+void RaftCore::RunLeaderTick() {
+  const TimePoint now = context_.GetTime();
+  const bool has_quorum = GetQuorumValue(1, [this](NodeId node, const Progress& progress) {
+                            return static_cast<uint64_t>(IsResponsive(node, progress));
+                          }) == 1;
+  const bool must_step_down = !has_quorum || !memberships_.HasVoter(self_);
+  step_down_time_ =
+      must_step_down ? std::min(step_down_time_, now + kQuorumLossTimeout) : kNoDeadline;
+  if (now >= step_down_time_) {
+    BecomeFollower(term());
+    return;
+  }
+  if (now >= transfer_deadline_) transfer_target_ = {};
+  is_campaign_requested_ = false;
+  if (GetConfirmedRound() < sent_read_round_) SendHeartbeats(/*needs_response=*/true);
+  for (auto& [node, progress] : followers_) {
+    if (progress.mode == ReplicationMode::kSnapshot || IsSynchronized(node, progress)) continue;
+    if (IsSilent(node, progress)) {
+      if (progress.mode == ReplicationMode::kStreaming) StartProbing(progress, progress.next_index);
+    } else if (now >= progress.next_probe_time || progress.sent_commit_index < commit_index_) {
+      SendProbe(node, progress);
+    }
+  }
+}
+
+RaftCore::Progress* RaftCore::RecordResponse(const RaftMessageHeader& header) {
+  const auto follower = followers_.find(header.sender);
+  if (follower == followers_.end() || !IsResponseValid(header)) return nullptr;
+  Progress& progress = follower->second;
+  progress.contact_deadline = context_.GetTime() + kContactTimeout;
+  progress.is_recovering = header.is_recovering;
+  progress.acknowledged_round = std::max(progress.acknowledged_round, header.round);
+  return &progress;
+}
+
+void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendAccepted response) {
+  Progress* progress = RecordResponse(header);
+  if (progress == nullptr || response.match_index > written_index_) return;
+  progress->match_index = std::max(progress->match_index, response.match_index);
+  progress->acknowledged_commit_index = response.commit_index;
+  if (progress->mode == ReplicationMode::kProbing && header.round >= progress->probe_round) {
+    progress->mode = ReplicationMode::kStreaming;
+    progress->next_index = progress->match_index + 1;
+  }
+  auto& in_flight = progress->in_flight;
+  while (!in_flight.empty() && in_flight.front().first <= progress->match_index) {
+    progress->in_flight_bytes -= in_flight.front().second;
+    in_flight.pop_front();
+  }
+  UpdateLeaderCommitIndex();
+}
+
+void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendRejected response) {
+  Progress* progress = RecordResponse(header);
+  if (progress == nullptr || header.round < progress->probe_round ||
+      progress->mode == ReplicationMode::kSnapshot) {
+    return;
+  }
+  const uint64_t common_index = log_.FindLastAtMost(response.hint).index;
+  progress->match_index = std::min(progress->match_index, common_index);
+  StartProbing(*progress, common_index + 1);
+  if (common_index < log_.base().index) {
+    progress->mode = ReplicationMode::kSnapshot;
+    output_.snapshot_targets.push_back(header.sender);
+  }
+}
+
+void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftHeartbeatResponse /*response*/) {
+  // The end of the sender's recovery makes its match index count.
+  if (RecordResponse(header) != nullptr) UpdateLeaderCommitIndex();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,108 @@
+// RaftCore: both sides of the restart rule (docs/consensus.md).
+
+#include "raft/core.h"
+
+namespace hivefs {
+namespace {
+
+// Gives a more preferred voter time to win the first election after a start.
+constexpr Duration kStartupElectionStagger = 500ms;
+constexpr Duration kVoteFloorRefreshInterval = 1s;
+
+}  // namespace
+
+void RaftCore::StartRecovery() {
+  recovery_.emplace(self_, ++round_);
+  recovery_request_time_ = {};
+  RunRecoveryTick();
+}
+
+void RaftCore::RunRecoveryTick() {
+  const TimePoint now = context_.GetTime();
+  if (!IsAwaitingPeers()) recovery_.reset();
+  FinishRecoveryIfComplete();
+  if (recovery_) {
+    if (now < recovery_request_time_) return;
+    // Peers that have responded are asked again, because they may have removed an awaited voter.
+    recovery_request_time_ = now + kRetryInterval;
+    for (const NodeId node : recovery_->GetRequestTargets(memberships_)) {
+      SendMessage(node, recovery_->round(), RaftRecoveryRequest{});
+    }
+  } else if (IsBehindVoteFloor() && !leader_ &&
+             now >= recovery_request_time_ + kVoteFloorRefreshInterval) {
+    // The reported entry may have been replaced since, so that no candidate can reach the floor.
+    StartRecovery();
+  }
+}
+
+void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryRequest /*request*/) {
+  // Only an outdated membership names this node as a voter, and its empty log must not satisfy one.
+  if (disk_condition() == RaftDiskCondition::kRemovedFromGroup) return;
+  PeerRecovery& peer = peer_recoveries_[header.sender];
+  if (peer.recovery_round != header.round) {
+    peer = {.recovery_round = header.round, .first_valid_round = ++round_};
+    ForgetPeer(header.sender);
+  }
+  SendWhenDurable(header.sender, header.round,
+                  RaftRecoveryResponse{.last = log_.GetLastPosition(), .memberships = memberships_});
+}
+
+void RaftCore::ForgetPeer(NodeId node) {
+  granted_votes_.erase(node);
+  if (leader_ == node) ForgetLeader();
+  const auto follower = followers_.find(node);
+  if (follower == followers_.end()) return;
+  Progress& progress = follower->second;
+  progress.match_index = progress.acknowledged_commit_index = 0;
+  progress.is_recovering = true;
+  progress.contact_deadline = context_.GetTime() + kContactTimeout;
+  if (progress.mode != ReplicationMode::kSnapshot) StartProbing(progress, log_.GetLastIndex() + 1);
+}
+
+void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryResponse response) {
+  if (!recovery_ || header.round != recovery_->round()) return;
+  const std::set<NodeId> earlier_targets = recovery_->GetRequestTargets(memberships_);
+  recovery_->AddResponse(header.sender, header.term, std::move(response));
+  for (const NodeId node : recovery_->GetAwaitedNodes(memberships_)) {
+    if (!earlier_targets.contains(node)) SendMessage(node, header.round, RaftRecoveryRequest{});
+  }
+  FinishRecoveryIfComplete();
+}
+
+void RaftCore::FinishRecoveryIfComplete() {
+  if (recovery_ && recovery_->IsComplete(memberships_, disk_condition())) {
+    FinishRecovery(recovery_->highest_term(), recovery_->GetVoteFloor());
+  }
+}
+
+void RaftCore::ConfirmDisk() {
+  if (IsAwaitingPeers()) FinishRecovery(recovery_ ? recovery_->highest_term() : 0, {});
+}
+
+void RaftCore::FinishRecovery(uint64_t highest_term, RaftPosition vote_floor) {
+  recovery_.reset();
+  vote_floor_ = vote_floor;
+  if (std::exchange(is_recovering_, false)) {
+    if (highest_term > term()) BecomeFollower(highest_term);
+    // The previous process may have voted in this term. The next recovery would conclude the same,
+    // so this change alone needs no write.
+    hard_state_.vote = written_hard_state_.vote = self_;
+    election_attempt_count_ = 0;
+    election_time_ = context_.GetTime() + (GetElectionRank() * kStartupElectionStagger);
+    for (HeldMessage& held : held_messages_) held.message.header.is_recovering = false;
+    if (leader_) SendMessage(leader_, leader_round_, RaftHeartbeatResponse{});
+    RunElectionTick();
+  }
+  UpdateDiskCondition();
+}
+
+void RaftCore::UpdateDiskCondition() {
+  if (disk_condition() == RaftDiskCondition::kIntact || log_.GetLastIndex() == 0) return;
+  if (!IsAwaitingPeers()) {
+    hard_state_.disk_condition = RaftDiskCondition::kIntact;
+  } else if (disk_condition() == RaftDiskCondition::kRemovedFromGroup) {
+    hard_state_.disk_condition = RaftDiskCondition::kEmpty;
+  }
+}
+
+}  // namespace hivefs

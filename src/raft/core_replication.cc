@@ -1,0 +1,130 @@
+// RaftCore: what the leader sends, with flow control and the lifetime of attachments.
+
+#include "raft/core.h"
+
+namespace hivefs {
+namespace {
+
+// A request ends with the entry that reaches this size.
+constexpr uint64_t kRequestBytes = kMiB;
+constexpr uint64_t kWindowBytes = 32 * kMiB;
+constexpr size_t kWindowRequestCount = 1024;
+
+}  // namespace
+
+void RaftCore::StartProbing(Progress& progress, uint64_t next_index) {
+  progress.mode = ReplicationMode::kProbing;
+  progress.next_index = next_index;
+  progress.in_flight.clear();
+  progress.in_flight_bytes = 0;
+  progress.probe_round = ++round_;
+  progress.next_probe_time = {};
+}
+
+void RaftCore::SendLeaderMessages() {
+  // One read round is in flight at a time; the reads that arrive meanwhile share the next.
+  if (requested_read_round_ > sent_read_round_ && GetConfirmedRound() >= sent_read_round_) {
+    sent_read_round_ = ++round_;
+    SendHeartbeats(/*needs_response=*/true);
+  } else if (must_announce_commit_) {
+    SendHeartbeats(/*needs_response=*/false);
+  }
+  for (auto& [node, progress] : followers_) {
+    if (progress.mode == ReplicationMode::kStreaming) SendEntries(node, progress);
+    if (progress.mode == ReplicationMode::kProbing && progress.next_probe_time == TimePoint()) {
+      SendProbe(node, progress);
+    }
+  }
+  if (transfer_target_ && !is_campaign_requested_ &&
+      std::min({commit_index_, durable_index_, followers_.at(transfer_target_).match_index}) ==
+          log_.GetLastIndex()) {
+    is_campaign_requested_ = true;
+    SendMessage(transfer_target_, round_, RaftCampaignRequest{});
+  }
+}
+
+void RaftCore::SendHeartbeats(bool needs_response) {
+  must_announce_commit_ = false;
+  for (const auto& [node, progress] : followers_) {
+    if (progress.mode != ReplicationMode::kStreaming && IsSilent(node, progress)) continue;
+    SendMessage(node, round_,
+                RaftHeartbeatRequest{.commit_index = commit_index_, .needs_response = needs_response});
+  }
+}
+
+void RaftCore::SendEntries(NodeId node, Progress& progress) {
+  if (progress.next_index <= log_.base().index) {
+    StartProbing(progress, log_.GetLastIndex() + 1);
+    return;
+  }
+  while (progress.in_flight_bytes < kWindowBytes && progress.in_flight.size() < kWindowRequestCount) {
+    std::vector<RaftEntry> entries;
+    uint64_t size = 0;
+    for (uint64_t index = progress.next_index;
+         index <= log_.GetLastIndex() && size < kRequestBytes && PrepareEntry(index); ++index) {
+      const RaftEntry& entry = entries.emplace_back(log_.GetEntry(index));
+      size += sizeof(entry) + entry.command.size() + GetTotalSize(entry.attachment);
+    }
+    if (entries.empty()) return;
+    SendAppendRequest(node, progress, std::move(entries));
+    progress.in_flight.emplace_back(progress.next_index - 1, size);
+    progress.in_flight_bytes += size;
+  }
+}
+
+// An empty request. The response reveals a lost request, and repeats a lost acknowledgement.
+void RaftCore::SendProbe(NodeId node, Progress& progress) {
+  if (progress.next_index <= log_.base().index) StartProbing(progress, log_.GetLastIndex() + 1);
+  SendAppendRequest(node, progress, {});
+}
+
+void RaftCore::SendAppendRequest(NodeId node, Progress& progress, std::vector<RaftEntry> entries) {
+  const RaftPosition previous = log_.GetPosition(progress.next_index - 1);
+  progress.next_index += entries.size();
+  progress.sent_commit_index = commit_index_;
+  progress.next_probe_time = context_.GetTime() + kRetryInterval;
+  SendMessage(node, round_,
+              RaftAppendRequest{.previous = previous,
+                                .entries = std::move(entries),
+                                .commit_index = commit_index_,
+                                .replicated_index = GetReplicatedIndex(/*responsive_only=*/false)});
+}
+
+bool RaftCore::PrepareEntry(uint64_t index) {
+  const RaftEntry& entry = log_.GetEntry(index);
+  if (index <= commit_index_ || !entry.has_attachment || !entry.attachment.empty()) return true;
+  if (loading_indexes_.insert(index).second) {
+    output_.attachment_loads.push_back(log_.GetPosition(index));
+  }
+  return false;
+}
+
+void RaftCore::CompleteAttachmentLoad(RaftPosition position, BufferList attachment) {
+  if (!log_.Contains(position) || loading_indexes_.erase(position.index) == 0 ||
+      position.index <= commit_index_) {
+    return;
+  }
+  RaftEntry& entry = log_.GetEntry(position.index);
+  entry.has_attachment = !attachment.empty();
+  entry.attachment = std::move(attachment);
+}
+
+// A follower whose window was full until now receives these entries without their attachments.
+void RaftCore::ReleaseAttachments(uint64_t last_index) {
+  for (uint64_t index = commit_index_ + 1; index <= last_index; ++index) {
+    RaftEntry& entry = log_.GetEntry(index);
+    // Followers serve the attached bytes once they have applied the entry. Other commits are
+    // announced with the next request or tick.
+    must_announce_commit_ |= entry.has_attachment;
+    entry.attachment = BufferList();
+  }
+}
+
+void RaftCore::CompleteSnapshotTransfer(NodeId target, uint64_t installed_index) {
+  const auto follower = followers_.find(target);
+  if (follower == followers_.end() || follower->second.mode != ReplicationMode::kSnapshot) return;
+  StartProbing(follower->second, installed_index + 1);
+  if (installed_index == 0) follower->second.next_probe_time = context_.GetTime() + kRetryInterval;
+}
+
+}  // namespace hivefs

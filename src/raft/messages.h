@@ -1,0 +1,76 @@
+#pragma once
+
+// The one-way messages between the consensus cores of a group.
+
+#include <variant>
+#include <vector>
+
+#include "raft/types.h"
+
+namespace hivefs {
+
+struct RaftAppendRequest {
+  RaftPosition previous;
+  std::vector<RaftEntry> entries;
+  uint64_t commit_index = 0;
+  uint64_t replicated_index = 0;  // All members have the entries up to this index.
+};
+
+struct RaftAppendAccepted {
+  uint64_t match_index = 0;
+  uint64_t commit_index = 0;
+};
+
+struct RaftAppendRejected {
+  RaftPosition hint;  // The follower's last entry that may match the leader's log.
+};
+
+// Confirms leadership for a read barrier, or only announces a commit index.
+struct RaftHeartbeatRequest {
+  uint64_t commit_index = 0;
+  bool needs_response = false;
+};
+
+struct RaftHeartbeatResponse {};
+
+// A pre-vote asks about the term after the sender's, and changes no durable state.
+struct RaftVoteRequest {
+  bool is_pre_vote = false;
+  RaftPosition last;
+};
+
+struct RaftVoteResponse {
+  bool is_granted = false;
+};
+
+// Transfers leadership: the receiver campaigns at once, with no pre-vote.
+struct RaftCampaignRequest {};
+
+struct RaftRecoveryRequest {};
+
+struct RaftRecoveryResponse {
+  RaftPosition last;
+  RaftMemberships memberships;
+};
+
+using RaftMessageBody =
+    std::variant<RaftAppendRequest, RaftAppendAccepted, RaftAppendRejected, RaftHeartbeatRequest,
+                 RaftHeartbeatResponse, RaftVoteRequest, RaftVoteResponse, RaftCampaignRequest, RaftRecoveryRequest,
+                 RaftRecoveryResponse>;
+
+struct RaftMessageHeader {
+  NodeId sender;
+  NodeId receiver;
+  uint64_t term = 0;
+  // A request carries its sender's round, a counter that starts at a random value in each process.
+  // The response repeats it, which proves that it was sent after that round began.
+  uint64_t round = 0;
+  bool is_recovering = false;  // The sender counts toward no quorum.
+};
+
+struct RaftMessage {
+  RaftMessageHeader header;
+  RaftMessageBody body;
+};
+
+}  // namespace hivefs

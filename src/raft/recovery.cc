@@ -1,0 +1,63 @@
+#include "raft/recovery.h"
+
+namespace hivefs {
+
+void RaftRecovery::AddResponse(NodeId node, uint64_t term, RaftRecoveryResponse response) {
+  highest_term_ = std::max(highest_term_, term);
+  responses_[node] = std::move(response);
+}
+
+std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) const {
+  std::vector<const RaftMembership*> memberships = {&local.committed, &local.latest};
+  RaftPosition newest_committed = local.committed.position;
+  for (const auto& [node, response] : responses_) {
+    memberships.push_back(&response.memberships.committed);
+    memberships.push_back(&response.memberships.latest);
+    newest_committed = std::max(newest_committed, response.memberships.committed.position);
+  }
+  std::set<NodeId> nodes;
+  for (const RaftMembership* membership : memberships) {
+    if (membership->position < newest_committed) continue;
+    nodes.insert(membership->voters.begin(), membership->voters.end());
+    // This node and a learner are a majority of three, so they may have committed the learner's
+    // promotion without the other voter.
+    if (membership->voters.size() <= 2 && membership->HasVoter(self_)) {
+      nodes.insert(membership->learners.begin(), membership->learners.end());
+    }
+  }
+  return nodes;
+}
+
+std::set<NodeId> RaftRecovery::GetRequestTargets(const RaftMemberships& local) const {
+  std::set<NodeId> nodes = GetRequiredNodes(local);
+  nodes.insert(contacts_.begin(), contacts_.end());
+  nodes.erase(self_);
+  return nodes;
+}
+
+std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) const {
+  std::vector<NodeId> nodes;
+  for (const NodeId node : GetRequiredNodes(local)) {
+    if (node != self_ && !HasResponse(node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+bool RaftRecovery::IsComplete(const RaftMemberships& local,
+                              RaftDiskCondition disk_condition) const {
+  const std::set<NodeId> required = GetRequiredNodes(local);
+  // No peer can restore what a sole voter has lost, so the operator must accept the loss.
+  if (disk_condition == RaftDiskCondition::kDamaged && required == std::set{self_}) return false;
+  return !required.empty() && GetAwaitedNodes(local).empty();
+}
+
+RaftPosition RaftRecovery::GetVoteFloor() const {
+  RaftPosition floor;
+  for (const auto& [node, response] : responses_) {
+    // A learner's log counted in no quorum, and may be longer than that of every candidate.
+    if (response.memberships.HasVoter(node)) floor = std::max(floor, response.last);
+  }
+  return floor;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "raft/messages.h"
+
+namespace hivefs {
+
+// The restart rule (docs/consensus.md): collects the responses that tell a started replica what it
+// may have promised before its disk was emptied, damaged or restored.
+class RaftRecovery {
+ public:
+  RaftRecovery(NodeId self, uint64_t round) : self_(self), round_(round) {}
+
+  // Identifies the requests and responses of this recovery.
+  uint64_t round() const { return round_; }
+
+  // Notes a peer that contacted this replica, and so may know a newer membership. Returns true if
+  // it is new.
+  bool AddContact(NodeId node) { return contacts_.insert(node).second; }
+  void AddResponse(NodeId node, uint64_t term, RaftRecoveryResponse response);
+  bool HasResponse(NodeId node) const { return responses_.contains(node); }
+
+  // `local` is the replica's own view in the following methods.
+  std::set<NodeId> GetRequestTargets(const RaftMemberships& local) const;
+  std::vector<NodeId> GetAwaitedNodes(const RaftMemberships& local) const;
+  bool IsComplete(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
+
+  uint64_t highest_term() const { return highest_term_; }
+  // The replica supports no candidate whose log ends before this position.
+  RaftPosition GetVoteFloor() const;
+
+ private:
+  // Includes this node if it is a voter. Empty if no membership is known.
+  std::set<NodeId> GetRequiredNodes(const RaftMemberships& local) const;
+
+  NodeId self_;
+  uint64_t round_;
+  uint64_t highest_term_ = 0;
+  std::set<NodeId> contacts_;
+  std::map<NodeId, RaftRecoveryResponse> responses_;
+};
+
+}  // namespace hivefs
