@@ -254,7 +254,8 @@ RaftReplicaStatus RaftCore::GetStatus() const {
          .is_responsive = IsResponsive(node, progress),
          .is_recovering = progress.is_recovering,
          .is_receiving_snapshot = progress.mode == ReplicationMode::kSnapshot,
-         .is_replicating = progress.mode == ReplicationMode::kStreaming && progress.match_index > 0});
+         .is_replicating =
+             progress.mode == ReplicationMode::kStreaming && progress.match_index > 0});
   }
   return status;
 }

@@ -104,8 +104,9 @@ uint64_t RaftCore::RequestReadRound() {
 }
 
 uint64_t RaftCore::GetConfirmedRound() const {
-  return GetQuorumValue(std::numeric_limits<uint64_t>::max(),
-                        [](NodeId, const Progress& progress) { return progress.acknowledged_round; });
+  return GetQuorumValue(std::numeric_limits<uint64_t>::max(), [](NodeId, const Progress& progress) {
+    return progress.acknowledged_round;
+  });
 }
 
 uint64_t RaftCore::GetQuorumValue(

@@ -43,8 +43,9 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryReques
     peer = {.recovery_round = header.round, .first_valid_round = ++round_};
     ForgetPeer(header.sender);
   }
-  SendWhenDurable(header.sender, header.round,
-                  RaftRecoveryResponse{.last = log_.GetLastPosition(), .memberships = memberships_});
+  SendWhenDurable(
+      header.sender, header.round,
+      RaftRecoveryResponse{.last = log_.GetLastPosition(), .memberships = memberships_});
 }
 
 void RaftCore::ForgetPeer(NodeId node) {

@@ -47,8 +47,9 @@ void RaftCore::SendHeartbeats(bool needs_response) {
   must_announce_commit_ = false;
   for (const auto& [node, progress] : followers_) {
     if (progress.mode != ReplicationMode::kStreaming && IsSilent(node, progress)) continue;
-    SendMessage(node, round_,
-                RaftHeartbeatRequest{.commit_index = commit_index_, .needs_response = needs_response});
+    SendMessage(
+        node, round_,
+        RaftHeartbeatRequest{.commit_index = commit_index_, .needs_response = needs_response});
   }
 }
 
@@ -57,7 +58,8 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
     StartProbing(progress, log_.GetLastIndex() + 1);
     return;
   }
-  while (progress.in_flight_bytes < kWindowBytes && progress.in_flight.size() < kWindowRequestCount) {
+  while (progress.in_flight_bytes < kWindowBytes &&
+         progress.in_flight.size() < kWindowRequestCount) {
     std::vector<RaftEntry> entries;
     uint64_t size = 0;
     for (uint64_t index = progress.next_index;

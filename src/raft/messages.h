@@ -55,8 +55,8 @@ struct RaftRecoveryResponse {
 
 using RaftMessageBody =
     std::variant<RaftAppendRequest, RaftAppendAccepted, RaftAppendRejected, RaftHeartbeatRequest,
-                 RaftHeartbeatResponse, RaftVoteRequest, RaftVoteResponse, RaftCampaignRequest, RaftRecoveryRequest,
-                 RaftRecoveryResponse>;
+                 RaftHeartbeatResponse, RaftVoteRequest, RaftVoteResponse, RaftCampaignRequest,
+                 RaftRecoveryRequest, RaftRecoveryResponse>;
 
 struct RaftMessageHeader {
   NodeId sender;

@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <any>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,6 +16,7 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "io/key_value_store.h"
 
 namespace hivefs {
 
@@ -31,6 +33,10 @@ class ShardStore {
   virtual std::optional<std::string> Get(std::string_view key) = 0;
   // Visits [begin, end) in key order. An empty `end` is unbounded.
   virtual void Scan(std::string_view begin, std::string_view end, Visitor visitor) = 0;
+  // A cursor over [begin, end) as of this call, which may be kept across co_await. Not callable
+  // inside Apply.
+  virtual std::unique_ptr<KeyValueIterator> OpenIterator(std::string_view begin,
+                                                         std::string_view end) = 0;
   virtual void Put(std::string_view key, std::string value) = 0;
   virtual void Delete(std::string_view key) = 0;
 };
