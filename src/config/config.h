@@ -31,6 +31,8 @@ struct MountConfig {
   std::optional<uint64_t> journal_bytes;
   std::optional<uint64_t> memory_bytes;  // The budget for all caches and buffers.
   std::optional<Duration> write_wait;
+
+  bool operator==(const MountConfig&) const = default;
 };
 
 struct Config {

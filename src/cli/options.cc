@@ -1,0 +1,47 @@
+#include "cli/options.h"
+
+#include <CLI/CLI.hpp>
+
+#include "config/quantity.h"
+
+namespace hivefs {
+namespace {
+
+template <typename Value>
+CLI::Option* AddParsedOption(CLI::App& command, const std::string& name,
+                             std::optional<Value>& output, const std::string& description,
+                             Result<Value> (*parse)(std::string_view)) {
+  const auto store_value = [name, &output, parse](const std::string& text) {
+    const Result<Value> value = parse(text);
+    if (!value.ok()) throw CLI::ValidationError(name, value.status().message());
+    output = *value;
+  };
+  return command.add_option_function<std::string>(name, store_value, description);
+}
+
+}  // namespace
+
+void AddConfigOption(CLI::App& command, std::string& path, const std::string& default_name) {
+  path = "/etc/hivefs/" + default_name;
+  command.add_option("-c,--config", path, "Configuration file")
+      ->type_name("FILE")
+      ->envname("HIVEFS_CONFIG")
+      ->capture_default_str();
+}
+
+void AddJsonFlag(CLI::App& command, bool& use_json) {
+  command.add_flag("--json", use_json, "Print JSON");
+}
+
+CLI::Option* AddSizeOption(CLI::App& command, const std::string& name,
+                           std::optional<uint64_t>& byte_count, const std::string& description) {
+  return AddParsedOption(command, name, byte_count, description, ParseSize)->type_name("SIZE");
+}
+
+CLI::Option* AddDurationOption(CLI::App& command, const std::string& name,
+                               std::optional<Duration>& duration, const std::string& description) {
+  return AddParsedOption(command, name, duration, description, ParseDuration)
+      ->type_name("DURATION");
+}
+
+}  // namespace hivefs
