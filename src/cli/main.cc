@@ -1,3 +1,7 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <vector>
 
@@ -29,6 +33,10 @@ void SetAction(CLI::App& command, std::function<Status()> action) {
 }  // namespace hivefs
 
 int main(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("hivefs"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  spdlog::cfg::load_env_levels();
+
   CLI::App program("A shared, deduplicating, replicated filesystem", "hivefs");
   program.set_version_flag("--version", HIVEFS_VERSION);
   program.require_subcommand(1);

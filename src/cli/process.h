@@ -7,7 +7,7 @@
 
 #include "async/task.h"
 #include "config/config.h"
-#include "io/environment.h"
+#include "io/linux_environment.h"
 #include "rpc/shard_router.h"
 
 namespace hivefs {
@@ -16,7 +16,7 @@ namespace hivefs {
 // runs `main` on its main loop. Blocks until `main` finishes. A thread count that `config` leaves
 // unset is 1, so a daemon fills in its own defaults first.
 Status RunInEnvironment(const Config& config,
-                        const std::function<Task<Status>(Environment&)>& main);
+                        const std::function<Task<Status>(LinuxEnvironment&)>& main);
 
 // The same, with a router that is connected to the pool.
 Status RunWithPool(const std::string& config_path,

@@ -10,8 +10,9 @@
 #include <regex>
 #include <sstream>
 
-#include "config/local_file.h"
+#include "config/paths.h"
 #include "config/quantity.h"
+#include "io/posix_file.h"
 
 namespace hivefs {
 namespace {
@@ -101,8 +102,8 @@ class TableReader {
 
   void RecordOutcome(std::string_view key, const toml::node& value, const Status& outcome) {
     if (!first_error_.ok()) return;
-    first_error_ = outcome.WithContext(
-        fmt::format("{}:{}: {}{}", file_path_.string(), value.source().begin.line, key_prefix_, key));
+    first_error_ = outcome.WithContext(fmt::format("{}:{}: {}{}", file_path_.string(),
+                                                   value.source().begin.line, key_prefix_, key));
   }
 
   template <typename Field, typename Syntax>
@@ -217,7 +218,9 @@ class TableWriter {
   static std::string FormatValue(uint32_t count, AsThreadCount /*syntax*/) {
     return fmt::to_string(count);
   }
-  static std::string FormatValue(NodeId id, AsNodeId /*syntax*/) { return fmt::to_string(id); }
+  static std::string FormatValue(NodeId id, AsNodeId /*syntax*/) {
+    return fmt::to_string(id.value);
+  }
 
   std::filesystem::path directory_;
   std::string text_;
@@ -227,7 +230,7 @@ class TableWriter {
 
 Result<Config> LoadConfig(const std::string& path) {
   Config config{.path = GetAbsolutePath(path)};
-  const Result<std::string> text = ReadLocalFile(config.path);
+  const Result<std::string> text = ReadFileContents(config.path);
   if (!text.ok()) {
     return MakeError(text.status().code(),
                      "{}; name a configuration file with --config or $HIVEFS_CONFIG",

@@ -1,8 +1,8 @@
 #include "config/quantity.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
-#include <array>
 #include <charconv>
 #include <cmath>
 #include <map>
@@ -16,13 +16,13 @@ constexpr double kMaxQuantity = 0x1p62;
 
 // Returns the number that starts `text`, times the unit that follows it.
 std::optional<double> ParseQuantity(std::string_view text, const UnitTable& units) {
-  text = absl::StripAsciiWhitespace(text);
+  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
   double number = 0;
   const auto [number_end, error] =
       std::from_chars(text.begin(), text.end(), number, std::chars_format::fixed);
   if (error != std::errc()) return std::nullopt;
-  text.remove_prefix(number_end - text.begin());
-  const auto unit = units.find(absl::AsciiStrToLower(absl::StripAsciiWhitespace(text)));
+  const std::string suffix(number_end, text.end());
+  const auto unit = units.find(absl::AsciiStrToLower(absl::StripAsciiWhitespace(suffix)));
   if (unit == units.end()) return std::nullopt;
   const double quantity = std::round(number * unit->second);
   if (std::isnan(quantity) || quantity < 0 || quantity > kMaxQuantity) return std::nullopt;
@@ -52,8 +52,8 @@ Result<uint64_t> ParseSize(std::string_view text) {
 }
 
 Result<Duration> ParseDuration(std::string_view text) {
-  const UnitTable units{{"", 1e9},     {"ms", 1e6},   {"s", 1e9},    {"sec", 1e9},
-                        {"m", 60e9},   {"min", 60e9}, {"h", 3600e9}, {"d", 86400e9}};
+  const UnitTable units{{"", 1e9},   {"ms", 1e6},   {"s", 1e9},    {"sec", 1e9},
+                        {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}, {"d", 86400e9}};
   const std::optional<double> nanoseconds = ParseQuantity(text, units);
   if (!nanoseconds) {
     return MakeError(ErrorCode::kInvalidArgument,

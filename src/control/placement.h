@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <span>
 #include <vector>
 
 #include "base/status.h"
@@ -23,5 +25,19 @@ struct PoolLayout {
 // and replicas and preferred leaders of each kind are spread evenly. A node with no rack counts as
 // a rack of its own.
 Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout);
+
+// What the control leader has observed.
+struct PlacementConditions {
+  std::set<NodeId> live_nodes;
+  std::set<NodeId> dead_nodes;         // A node that is silent only briefly is in neither set.
+  std::set<ShardId> available_shards;  // Those with a leader; only these can change membership.
+};
+
+// Returns `map` with the next moves started: replicas leave dead and removing nodes, and if there
+// is nothing else to do, they spread over racks and nodes. The version is unchanged.
+ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions);
+
+// Fails if `node` is malformed, or shares its name or address with one of `existing_nodes`.
+Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nodes);
 
 }  // namespace hivefs

@@ -15,6 +15,17 @@ const ShardInfo& GetShardByRange(const std::vector<ShardInfo>& shards, uint32_t 
 
 }  // namespace
 
+bool ShardInfo::HasReplicaOn(NodeId node) const {
+  return std::ranges::count(nodes, node) + std::ranges::count(leaving_nodes, node) != 0;
+}
+
+std::vector<const ShardInfo*> ShardMap::ListShards() const {
+  std::vector<const ShardInfo*> shards{&control_shard};
+  for (const ShardInfo& shard : metadata_shards) shards.push_back(&shard);
+  for (const ShardInfo& shard : chunk_shards) shards.push_back(&shard);
+  return shards;
+}
+
 const ShardInfo& ShardMap::GetMetadataShard(InodeId inode) const {
   return GetShardByRange(metadata_shards, GetSlot(inode));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,9 @@ struct NodeInfo {
   std::string name;
   std::string address;
   std::string rack;
+  bool is_removing = false;  // It leaves the map once it has no replica.
+
+  bool operator==(const NodeInfo&) const = default;
 };
 
 struct ShardInfo {
@@ -36,6 +40,13 @@ struct ShardInfo {
   uint32_t range_end = 0;
   // The nodes with a replica; the first is the preferred leader.
   std::vector<NodeId> nodes;
+  // Nodes that were replaced in `nodes`. They keep their replicas, and serve chunk bytes, until the
+  // Raft membership equals `nodes` and the repair queues of `nodes` have caught up.
+  std::vector<NodeId> leaving_nodes;
+
+  // True for `nodes` and `leaving_nodes`.
+  bool HasReplicaOn(NodeId node) const;
+  bool operator==(const ShardInfo&) const = default;
 };
 
 // The placement of all shards. The control group owns it; other processes cache it.
@@ -48,12 +59,19 @@ struct ShardMap {
   ShardInfo control_shard;
   std::vector<ShardInfo> metadata_shards;  // Sorted by range, covering all slots.
   std::vector<ShardInfo> chunk_shards;     // Sorted by range, covering all prefixes.
+  NodeId last_node_id;                     // Ids are never reused.
+  // The credentials of these hosts are invalid unless they were issued after the given time.
+  std::map<std::string, Timestamp> revoked_hosts;
 
   const ShardInfo& GetMetadataShard(InodeId inode) const;
   const ShardInfo& GetChunkShard(const ChunkHash& hash) const;
   // These return nullptr for an unknown id.
   const ShardInfo* FindShard(ShardId id) const;
   const NodeInfo* FindNode(NodeId id) const;
+  // The control shard, the metadata shards and the chunk shards.
+  std::vector<const ShardInfo*> ListShards() const;
+
+  bool operator==(const ShardMap&) const = default;
 };
 
 // Any node answers from its cache (ShardId 0), also while the control group has no leader.
