@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/environment.h"
+#include "protocol/chunk_admin.h"
+#include "raft/state_machine.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+struct ChunkStoreOptions {
+  NodeId node;
+  std::vector<std::string>
+      directories;                     // One for each disk, for containers only. Created if absent.
+  uint64_t memory_bytes = 384 * kMiB;  // Upload credits and the read cache, half each.
+  uint64_t capacity_bytes = 0;         // Limits the containers; 0 leaves that to the disks.
+  uint64_t repair_bytes_per_second = 512 * kMiB;
+  uint64_t compaction_bytes_per_second = 512 * kMiB;
+  Duration scrub_period = 14 * 24h;  // Every held chunk is verified once in this time.
+};
+
+// The chunk storage of one node: the containers that its chunk shard replicas share, and the
+// node-level requests of protocol/chunk_admin.h. Use it on the main loop. It outlives its shards.
+class ChunkStore {
+ public:
+  // Recovers the containers. It owns the keys of `store` that start with 'C'. The arguments outlive
+  // the result.
+  static Task<Result<std::unique_ptr<ChunkStore>>> Open(Environment& environment,
+                                                        KeyValueStore& store, ShardRouter& router,
+                                                        ChunkStoreOptions options);
+  virtual ~ChunkStore() = default;
+
+  // The StateMachineFactory of a chunk shard. Call it on the replica's loop.
+  virtual std::unique_ptr<StateMachine> CreateShard(Replica& replica) = 0;
+  // Call it once, after opening every chunk shard that has stored state on this node. From then on,
+  // bytes that belong to no created shard are garbage.
+  virtual void StartCompaction() = 0;
+  // Call it after RaftHost::RemoveGroup. The shard's bytes become garbage.
+  virtual void ForgetShard(ShardId shard) = 0;
+
+  virtual Task<ChunkNodeStatistics> GetStatistics() = 0;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,102 @@
+#pragma once
+
+// The requests that store and read chunks. Each addresses one chunk shard, which must cover all of
+// its hashes. Hosts send them through transfer/.
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "chunking/compression.h"
+#include "protocol/method.h"
+
+namespace hivefs {
+
+// The limits of one request. The byte limit applies to uploads and to read replies.
+inline constexpr size_t kMaxRequestChunkCount = 4096;
+inline constexpr size_t kMaxRequestChunkBytes = 4 * kMiB;
+
+struct ChunkDescriptor {
+  ChunkHash hash;
+  uint32_t size = 0;  // Uncompressed.
+};
+
+// A chunk in the form in which it is sent and stored.
+struct EncodedChunk {
+  ChunkDescriptor descriptor;
+  Compression compression{};
+  Buffer bytes;
+};
+
+enum class OfferAnswer : uint8_t {
+  kStored,     // A majority has synced the bytes, and the chunk is not condemned.
+  kMissing,    // Not in the index.
+  kInFlight,   // Another upload of the chunk is expected or running.
+  kRepairing,  // In the index, but the leader lacks the bytes.
+};
+
+struct OfferReply {
+  std::vector<OfferAnswer> answers;
+  bool is_pool_full = false;  // Only the reserve for data that is already journaled remains.
+};
+
+// A linearizable read on the leader, which revives condemned chunks.
+struct OfferRequest {
+  static constexpr Method kMethod{"chunk.Offer", kWriterRoles};
+  using Reply = OfferReply;
+
+  std::vector<ChunkDescriptor> chunks;
+  // A random non-zero value announces an upload of the missing and repairing chunks. The reply then
+  // waits for upload credits, and other callers briefly get kInFlight for those chunks.
+  uint64_t claim_id = 0;
+  bool waits_for_uploads = false;  // First waits briefly for chunks that are in flight.
+};
+
+struct UploadReply {
+  bool is_pool_full = false;
+};
+
+// On success every chunk is kStored. Fails with kInvalidArgument if bytes do not match their hash,
+// and with kNoSpace once the reserve is used up.
+struct UploadRequest {
+  static constexpr Method kMethod{"chunk.Upload", kWriterRoles, Channel::kBulk};
+  using Reply = UploadReply;
+
+  std::vector<EncodedChunk> chunks;
+};
+
+struct ReadChunksReply {
+  // One for each of a non-empty prefix of the hashes, with no bytes if the replica has no intact
+  // copy.
+  std::vector<EncodedChunk> chunks;
+};
+
+// Any replica answers.
+struct ReadChunksRequest {
+  static constexpr Method kMethod{"chunk.Read", kAllRoles, Channel::kBulk};
+  using Reply = ReadChunksReply;
+
+  std::vector<ChunkHash> hashes;
+  bool verifies_hashes = false;  // Bypasses the cache, and checks hashes as well as checksums.
+};
+
+struct ChunkIndexEntry {
+  uint32_t size = 0;             // 0 if the chunk is not stored; a Prepare may still reference it.
+  int64_t reference_count = 0;   // As of the last delivered epoch.
+  uint64_t condemned_epoch = 0;  // 0 if not condemned.
+};
+
+struct LookupChunksReply {
+  std::vector<ChunkIndexEntry> entries;
+};
+
+// A linearizable read on the leader that changes nothing.
+struct LookupChunksRequest {
+  static constexpr Method kMethod{"chunk.Lookup", kAllRoles};
+  using Reply = LookupChunksReply;
+
+  std::vector<ChunkHash> hashes;
+};
+
+}  // namespace hivefs

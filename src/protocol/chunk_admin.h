@@ -1,0 +1,154 @@
+#pragma once
+
+// Garbage collection, statistics and audit requests to chunk shards and their nodes.
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "protocol/chunk.h"
+#include "protocol/shard_map.h"
+
+namespace hivefs {
+
+// The nodes that keep the bytes of all chunks of `shard`: the first replica_count of its nodes.
+// Any other replica keeps a chunk only until all holders have it.
+inline std::span<const NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard) {
+  return std::span(shard.nodes).first(std::min<size_t>(map.replica_count, shard.nodes.size()));
+}
+
+// One replica's view of its shard.
+struct ChunkShardStatistics {
+  ShardId shard;
+  bool is_leader = false;
+
+  // Replicated.
+  uint64_t chunk_count = 0;
+  uint64_t distinct_bytes = 0;  // One copy, before compression.
+  uint64_t condemned_count = 0;
+  uint64_t condemned_bytes = 0;
+  uint64_t candidate_count = 0;  // Queued for the next sweep. While not 0, an epoch has work.
+  uint64_t swept_epoch = 0;
+
+  // Of this replica.
+  uint64_t held_count = 0;
+  uint64_t stored_bytes = 0;        // The held chunks, after compression.
+  uint64_t repair_count = 0;        // Chunks in the repair queue.
+  uint64_t unrepairable_count = 0;  // Those that no peer supplied in the last pass.
+  // The replica is a holder, and durably has every chunk of the entries that it has applied.
+  bool is_complete = false;
+};
+
+// To the leader.
+struct GetChunkShardStatisticsRequest {
+  static constexpr Method kMethod{"chunk.GetShardStatistics", kAllRoles};
+  using Reply = ChunkShardStatistics;
+};
+
+// Totals since the start of the process.
+struct ChunkStoreCounters {
+  uint64_t offered_count = 0;
+  uint64_t duplicate_count = 0;  // Offers answered kStored.
+  uint64_t uploaded_bytes = 0;   // Received in Upload requests.
+  uint64_t read_bytes = 0;       // Sent in Read replies.
+  uint64_t cache_hit_bytes = 0;
+  uint64_t repaired_bytes = 0;
+  uint64_t compacted_bytes = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t damaged_count = 0;
+  uint64_t deleted_count = 0;
+};
+
+struct ChunkNodeStatistics {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;  // Until writers get ENOSPC.
+  uint64_t container_bytes = 0;  // The sizes of all container files, garbage included.
+  uint64_t stored_bytes = 0;     // The sum over `shards`.
+  std::vector<std::string> failed_directories;
+  ChunkStoreCounters counters;
+  std::vector<ChunkShardStatistics> shards;
+};
+
+// To a node (ShardId 0).
+struct GetChunkNodeStatisticsRequest {
+  static constexpr Method kMethod{"chunk.GetNodeStatistics", kAllRoles};
+  using Reply = ChunkNodeStatistics;
+};
+
+// To the leader, once every metadata shard has sealed `epoch`. Delivers the deltas, sweeps, and
+// returns when the sweep has committed. Idempotent; a repeat resumes. A chunk whose last reference
+// ended before seal e is deleted by sweep e + 1.
+struct CollectChunksRequest {
+  static constexpr Method kMethod{"chunk.Collect"};
+  using Reply = ChunkShardStatistics;
+
+  uint64_t epoch = 0;
+};
+
+// To a node (ShardId 0). Its replicas apply what has committed, run one repair pass and drop
+// surplus copies; then it compacts its containers. Unrepairable chunks do not block the reply.
+struct SettleChunksRequest {
+  static constexpr Method kMethod{"chunk.Settle", kAdminRoles};
+  using Reply = ChunkNodeStatistics;
+
+  bool scrubs = false;  // First verifies every held chunk.
+};
+
+struct ChunkCopy {
+  std::string path;  // Of the container, on the replica's node.
+  uint64_t offset = 0;
+  uint32_t stored_size = 0;
+};
+
+struct LocateChunksReply {
+  std::vector<std::optional<ChunkCopy>> copies;
+};
+
+// Any replica answers with its own copies.
+struct LocateChunksRequest {
+  static constexpr Method kMethod{"chunk.Locate", kAllRoles};
+  using Reply = LocateChunksReply;
+
+  std::vector<ChunkHash> hashes;
+};
+
+struct ListChunkIndexReply {
+  std::vector<std::pair<ChunkHash, ChunkIndexEntry>> entries;  // Sorted.
+  bool is_end = false;
+  uint64_t delivered_epoch = 0;
+  bool is_delivery_partial = false;  // Some counts include the next epoch.
+};
+
+// A linearizable read on the leader.
+struct ListChunkIndexRequest {
+  static constexpr Method kMethod{"chunk.ListIndex", kAdminRoles, Channel::kBulk};
+  using Reply = ListChunkIndexReply;
+
+  std::optional<ChunkHash> after_hash;
+  uint32_t max_count = kMaxRequestChunkCount;
+};
+
+struct ReplicaRecord {
+  ChunkHash hash;
+  bool is_corrupt = false;
+};
+
+struct ListReplicaRecordsReply {
+  std::vector<ReplicaRecord> records;  // Sorted; not empty unless is_end.
+  bool is_end = false;
+};
+
+// Any replica answers, after applying what has committed. It lists its live copies, whether indexed
+// or not, and reads each one's record header from its container. A copy whose container is gone is
+// omitted. Absent and corrupt copies join the repair queue.
+struct ListReplicaRecordsRequest {
+  static constexpr Method kMethod{"chunk.ListReplicaRecords", kAdminRoles, Channel::kBulk};
+  using Reply = ListReplicaRecordsReply;
+
+  std::optional<ChunkHash> after_hash;
+  uint32_t max_count = kMaxRequestChunkCount;
+  bool is_deep = false;  // Also reads and hashes the bytes.
+};
+
+}  // namespace hivefs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "io/environment.h"
+#include "protocol/chunk.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+// Reads chunks from any replica and verifies their hashes on worker threads. Each hash has a
+// preferred replica; a slow or failed request is hedged on the next one. It has no cache. It
+// belongs to one loop; calls may run concurrently, and the caller bounds their total size.
+//
+// The errors of a chunk:
+//   kNotFound     The leader confirms that it is not in the index: fetch the file map again.
+//   kCorruption   It is indexed, and every replica answered without an intact copy: EIO.
+//   kTimeout      Neither a copy nor one of those answers was reachable until `deadline`.
+class ChunkFetcher {
+ public:
+  // `local_node` is never asked; a node sets it to repair its own replicas.
+  ChunkFetcher(Environment& environment, ShardRouter& router, NodeId local_node = {})
+      : environment_(environment), router_(router), local_node_(local_node) {}
+
+  // Returns the uncompressed bytes for each hash. A Buffer may be a slice of a reply that holds
+  // other chunks of the same call. One call with many hashes costs less than many calls.
+  Task<std::vector<Result<Buffer>>> ReadChunks(std::vector<ChunkHash> hashes,
+                                               TimePoint deadline = kNoDeadline);
+  Task<Result<Buffer>> ReadChunk(ChunkHash hash, TimePoint deadline = kNoDeadline);
+  // The same, in the stored form.
+  Task<std::vector<Result<EncodedChunk>>> ReadEncodedChunks(std::vector<ChunkHash> hashes,
+                                                            TimePoint deadline);
+
+ private:
+  class GroupRead;
+
+  Environment& environment_;
+  ShardRouter& router_;
+  const NodeId local_node_;
+  Duration mean_latency_ = 5ms;
+  // A node that was slow or failed is asked last until this time.
+  std::map<NodeId, TimePoint> demotion_deadlines_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "async/task_scope.h"
+#include "io/environment.h"
+#include "protocol/chunk.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+// Chunks to store, of any shards and in any number; hashes may repeat. The callbacks run on the
+// caller's loop, only while StoreChunks runs, and take indexes into `chunks`.
+struct ChunkUploadBatch {
+  std::vector<ChunkDescriptor> chunks;
+  // Returns the uncompressed bytes of chunks that the hive lacks. Calls run concurrently, one for
+  // each shard. If it is empty, as for a clone, StoreChunks waits for chunks that are in flight or
+  // repairing, and fails with kNotFound for a missing one.
+  std::function<Task<Result<std::vector<Buffer>>>(std::vector<size_t> indexes)> load_chunks;
+  // Optional. Called once for each index as soon as that chunk is stored.
+  std::function<void(size_t index, bool was_uploaded)> on_stored;
+};
+
+struct ChunkUploadStatistics {
+  uint64_t duplicate_bytes = 0;  // Stored with no upload.
+  uint64_t uploaded_bytes = 0;   // Before compression.
+  uint64_t sent_bytes = 0;       // After compression.
+};
+
+// Offers and uploads chunks, on one loop. "Stored" protects a chunk from garbage collection only if
+// the call started after a Prepare that references it had committed.
+//
+// Calls may run concurrently; the caller bounds their total size. They retry through failovers and
+// overload until `deadline`, and then fail with kTimeout.
+class ChunkUploader {
+ public:
+  ChunkUploader(Environment& environment, ShardRouter& router)
+      : environment_(environment), router_(router) {}
+
+  // Returns one answer for each chunk, and announces no upload.
+  Task<Result<std::vector<OfferAnswer>>> OfferChunks(std::vector<ChunkDescriptor> chunks,
+                                                     TimePoint deadline = kNoDeadline);
+
+  // Offers the chunks, then loads, compresses and uploads those that the hive lacks. Fails with
+  // kNoSpace if the pool's reserve is used up, or with the error of load_chunks.
+  Task<Status> StoreChunks(ChunkUploadBatch batch, TimePoint deadline = kNoDeadline);
+
+  // While true, new writes must fail with ENOSPC; journaled data can still be stored. It is set by
+  // replies, and cleared by polling in the background.
+  bool IsPoolFull() const { return !full_shards_.empty(); }
+  const ChunkUploadStatistics& GetStatistics() const { return statistics_; }
+
+ private:
+  class ShardUpload;
+
+  Task<Result<std::vector<OfferAnswer>>> SendOffer(ShardId shard, OfferRequest request,
+                                                   TimePoint deadline);
+  void MarkShardFull(ShardId shard);
+  Task<> PollFullShard(ShardId shard);
+
+  Environment& environment_;
+  ShardRouter& router_;
+  ChunkUploadStatistics statistics_;
+  std::vector<ShardId> full_shards_;
+  TaskScope scope_;
+};
+
+}  // namespace hivefs
