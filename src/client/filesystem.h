@@ -1,0 +1,105 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "async/task.h"
+#include "base/buffer.h"
+#include "client/filesystem_types.h"
+#include "client/kernel_cache.h"
+#include "io/environment.h"
+#include "protocol/control_host_status.h"
+
+namespace hivefs {
+
+struct HostComponents;
+
+// One mounted host, with inode-based operations that mirror the low-level FUSE interface. It
+// belongs to the main loop. Status::ToErrno gives an application's error.
+//
+// The caller checks permissions, and serializes changes of one directory as the kernel does. An
+// operation is cancelled only just before the Filesystem is destroyed. Destruction without Shutdown
+// equals a crash of the process.
+//
+// Each EntryReply with an inode adds one lookup, which Forget removes. Any inode id is accepted
+// whatever its lookup count; one that no longer exists gives ESTALE.
+//
+// A namespace or attribute change is durable on return, except on a file that is open for writing
+// (Create included), where Flush or Sync makes it so.
+class Filesystem {
+ public:
+  // Connects, recovers the journal and starts its replay, which continues in the background.
+  static Task<Result<std::unique_ptr<Filesystem>>> Start(Environment& environment,
+                                                         FilesystemOptions options);
+  explicit Filesystem(std::unique_ptr<HostComponents> host);
+  ~Filesystem();
+
+  // `cache` stays valid until it is replaced; nullptr detaches it.
+  void SetKernelCache(KernelCache* cache);
+  // Completes once all earlier changes are committed in the hive.
+  Task<Status> Drain();
+  // Closes all handles, drains, and releases all ownerships and locks. The caller bounds the wait.
+  Task<Status> Shutdown();
+  HostStatus GetHostStatus();
+  Task<Result<FilesystemSpace>> GetSpace();
+
+  // Names.
+  Task<Result<EntryReply>> Lookup(InodeId parent, std::string name);
+  void Forget(InodeId inode, uint64_t lookup_count);
+  // mknod and mkdir; `mode` includes the file type.
+  Task<Result<EntryReply>> MakeNode(Caller caller, InodeId parent, std::string name, uint32_t mode,
+                                    uint64_t device = 0);
+  Task<Result<EntryReply>> MakeSymlink(Caller caller, InodeId parent, std::string name,
+                                       std::string target);
+  Task<Result<EntryReply>> Link(InodeId inode, InodeId parent, std::string name);
+  Task<Status> Unlink(InodeId parent, std::string name);
+  Task<Status> RemoveDirectory(InodeId parent, std::string name);
+  Task<Status> Rename(InodeId parent, std::string name, InodeId new_parent, std::string new_name,
+                      RenameMode mode = RenameMode::kReplace);
+  // Lists up to `max_count` entries after `cookie` (0 at the start), dot names included. An empty
+  // result is the end. Directories need no handle, and the kernel must not cache listings.
+  Task<Result<std::vector<ListedEntry>>> ReadDirectory(InodeId directory, uint64_t cookie,
+                                                       size_t max_count, bool with_attributes);
+  Task<Status> SyncDirectory(InodeId directory);
+
+  // Attributes.
+  Task<Result<AttributeReply>> GetAttributes(InodeId inode);
+  Task<Result<AttributeReply>> SetAttributes(Caller caller, InodeId inode, AttributeChange change);
+  Task<Result<std::string>> ReadSymlink(InodeId inode);
+  Task<Result<std::string>> GetXattr(InodeId inode, std::string name);
+  Task<Result<std::vector<std::string>>> ListXattrs(InodeId inode);
+  // setxattr and removexattr. A POSIX ACL keeps the mode in step.
+  Task<Status> ChangeXattr(Caller caller, InodeId inode, XattrChange change);
+
+  // Regular files. `flags` are those of open(2). If another host has just created the name and
+  // O_EXCL is not set, Create fails with ESTALE, so that the kernel looks it up again and checks
+  // its permissions.
+  Task<Result<CreateReply>> Create(Caller caller, InodeId parent, std::string name, uint32_t mode,
+                                   int flags);
+  Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags);
+  // Returns fewer than `length` bytes only at the end of the file.
+  Task<Result<BufferList>> Read(FileHandleId handle, uint64_t offset, size_t length);
+  // Writes all of `data`, or fails.
+  Task<Status> Write(FileHandleId handle, uint64_t offset, Buffer data, WriteFlags flags = {});
+  // close(2): makes the file's changes durable, and ends the fcntl locks of `lock_owner`.
+  Task<Status> Flush(FileHandleId handle, uint64_t lock_owner = 0);
+  // Ends the handle and its flock lock.
+  Task<> Release(FileHandleId handle);
+  Task<Status> Sync(FileHandleId handle);
+  // `mode` has the FALLOC_FL_ flags.
+  Task<Status> Allocate(FileHandleId handle, int mode, uint64_t offset, uint64_t length);
+  // `whence` is SEEK_DATA or SEEK_HOLE.
+  Task<Result<uint64_t>> Seek(FileHandleId handle, uint64_t offset, int whence);
+  // Returns the number of bytes copied.
+  Task<Result<uint64_t>> CopyFileRange(CopyRange range);
+
+  // Locks. TestLock returns a conflicting lock, whose pid is 0 if it is on another host.
+  Task<Result<std::optional<FileLock>>> TestLock(FileHandleId handle, FileLock lock);
+  Task<Status> SetLock(Caller caller, FileHandleId handle, FileLock lock, bool wait);
+
+ private:
+  std::unique_ptr<HostComponents> host_;
+};
+
+}  // namespace hivefs

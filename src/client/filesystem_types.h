@@ -1,0 +1,104 @@
+#pragma once
+
+// The parameters and results of Filesystem.
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/operations.h"
+
+namespace hivefs {
+
+struct FilesystemOptions {
+  std::vector<std::string> node_addresses;
+  std::string journal_path;
+  uint64_t journal_size = 900 * kMiB;
+  Duration write_wait = 30s;  // How long a writer waits for another host's ownership.
+  Duration connect_timeout = 10s;
+  bool read_only = false;
+  uint64_t memory_bytes = 384 * kMiB;  // For all caches and write buffers.
+};
+
+// An open file.
+using FileHandleId = Id<struct FileHandleIdTag>;
+
+// Set from any thread. A wait for a lock or for another host's ownership, which has changed
+// nothing, then ends with EINTR within about a second. Other work ignores it.
+using InterruptFlag = std::shared_ptr<std::atomic<bool>>;
+
+// The process that makes a request. The kernel has checked its permissions.
+struct Caller {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t umask = 0;       // Applied to a new inode unless the parent has a default ACL.
+  InterruptFlag interrupt;  // May be null.
+};
+
+// Deadlines are readings of the main loop's clock. The kernel may cache a result for the time that
+// remains when the reply is sent.
+struct AttributeReply {
+  InodeId inode;
+  Attributes attributes;
+  TimePoint valid_until;
+};
+
+struct EntryReply {
+  AttributeReply target;  // Its inode is 0 if the name is absent, which Lookup alone reports.
+  TimePoint valid_until;  // Of the name.
+};
+
+struct OpenReply {
+  FileHandleId handle;
+  bool keep_cache = false;  // The kernel's pages are still current.
+  bool direct_io = false;   // The handle must bypass the page cache.
+};
+
+struct CreateReply {
+  EntryReply entry;
+  OpenReply file;
+};
+
+struct AttributeChange {
+  std::optional<uint32_t> permissions;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<uint64_t> size;  // Also sets the modify time, unless that is given.
+  std::optional<Timestamp> access_time;
+  std::optional<Timestamp> modify_time;
+  bool access_time_is_now = false;
+  bool modify_time_is_now = false;
+};
+
+struct WriteFlags {
+  int open_flags = 0;         // The current flags of the descriptor: O_APPEND, O_SYNC, O_DSYNC.
+  bool is_writeback = false;  // A mapped page; open_flags is ignored.
+};
+
+struct ListedEntry {
+  std::string name;
+  InodeId inode;
+  uint32_t type = 0;    // The S_IFMT bits.
+  uint64_t cookie = 0;  // Resumes the listing after this entry.
+  // Set where attributes were requested and known, and never for the dot names. It has added a
+  // lookup, which the caller forgets if the entry does not fit its reply.
+  std::optional<EntryReply> entry;
+};
+
+struct CopyRange {
+  FileHandleId source;
+  uint64_t source_offset = 0;
+  FileHandleId destination;
+  uint64_t destination_offset = 0;
+  uint64_t length = 0;
+};
+
+struct FilesystemSpace {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+  uint64_t inode_count = 0;
+};
+
+}  // namespace hivefs
