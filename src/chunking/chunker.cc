@@ -1,0 +1,85 @@
+#include "chunking/chunker.h"
+
+#include <algorithm>
+#include <iterator>
+#include <memory>
+
+#include "chunking/boundary_finder.h"
+#include "chunking/hash.h"
+
+namespace hivefs {
+namespace {
+
+// Below this size, waking a worker takes longer than the work.
+constexpr uint64_t kMaxInlineBytes = 64 * kKiB;
+constexpr uint64_t kWorkerRangeBytes = 2 * kMiB;
+// A scan from an arbitrary offset usually meets a true boundary within this many chunks.
+constexpr uint64_t kConvergenceChunkCount = 5;
+
+// Returns the decided pieces that start in [begin, end). `begin` is a boundary.
+std::vector<StreamPiece> SplitRange(const BoundaryFinder& finder, uint64_t begin, uint64_t end) {
+  std::vector<StreamPiece> pieces;
+  while (begin < end) {
+    const auto boundary = finder.FindBoundary(begin);
+    if (!boundary) break;
+    StreamPiece piece{.offset = begin, .length = boundary->offset - begin};
+    if (!boundary->ends_hole) {
+      piece.data = finder.SliceRange(begin, boundary->offset);
+      piece.hash = ComputeChunkHash(piece.data);
+    }
+    pieces.push_back(std::move(piece));
+    begin = boundary->offset;
+  }
+  return pieces;
+}
+
+// Returns the probable first boundary at or after `offset`, without a scan from the start.
+uint64_t PredictBoundary(const BoundaryFinder& finder, uint64_t offset, uint64_t mean_size) {
+  uint64_t start = offset - std::min(offset, kConvergenceChunkCount * mean_size);
+  while (start < offset) {
+    const auto boundary = finder.FindBoundary(start);
+    start = boundary ? boundary->offset : finder.size();
+  }
+  return start;
+}
+
+}  // namespace
+
+std::vector<StreamPiece> SplitStream(const BufferList& input, const SplitOptions& options) {
+  const BoundaryFinder finder(input, options);
+  return SplitRange(finder, 0, finder.size());
+}
+
+Task<std::vector<StreamPiece>> SplitStreamOnWorkers(Environment& environment, BufferList input,
+                                                    SplitOptions options) {
+  const auto finder = std::make_shared<const BoundaryFinder>(std::move(input), options);
+  if (finder->size() <= kMaxInlineBytes) co_return SplitRange(*finder, 0, finder->size());
+
+  const uint64_t range_count = std::max<uint64_t>(1, finder->size() / kWorkerRangeBytes);
+  const auto get_range_start = [&](uint64_t index) { return finder->size() * index / range_count; };
+  std::vector<Future<std::vector<StreamPiece>>> predictions;
+  predictions.reserve(range_count);
+  for (uint64_t index = 0; index < range_count; ++index) {
+    predictions.push_back(environment.RunOnWorker([finder, begin = get_range_start(index),
+                                                   end = get_range_start(index + 1),
+                                                   mean_size = options.parameters.mean_size] {
+      return SplitRange(*finder, PredictBoundary(*finder, begin, mean_size), end);
+    }));
+  }
+
+  std::vector<StreamPiece> pieces;
+  for (uint64_t index = 0; index < range_count; ++index) {
+    const uint64_t begin = pieces.empty() ? 0 : pieces.back().GetEnd();
+    const uint64_t end = get_range_start(index + 1);
+    if (begin >= end) continue;
+    std::vector<StreamPiece> range = co_await predictions[index];
+    if (index > 0 && (range.empty() || range.front().offset != begin)) {
+      range = co_await environment.RunOnWorker(
+          [finder, begin, end] { return SplitRange(*finder, begin, end); });
+    }
+    std::ranges::move(range, std::back_inserter(pieces));
+  }
+  co_return pieces;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,85 @@
+#include "client/journal/journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/journal/journal_recovery.h"
+#include "client/journal/ring_journal.h"
+
+namespace hivefs {
+namespace {
+
+void LogRecovery(const std::string& path, const JournalRecovery& recovery) {
+  if (!recovery.records.empty()) {
+    spdlog::info("journal {}: recovered {} records and {} chunks", path, recovery.records.size(),
+                 recovery.chunks.size());
+  }
+  if (recovery.torn_bytes > 0) {
+    spdlog::warn("journal {}: dropped a torn tail of {} bytes", path, recovery.torn_bytes);
+  }
+  for (const JournalDamage& damage : recovery.damage) {
+    spdlog::error("journal {}: {} synced bytes at position {} are damaged", path, damage.size,
+                  damage.position);
+  }
+}
+
+Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan) {
+  const JournalRecovery& recovery = scan.recovery;
+  const bool is_empty =
+      recovery.records.empty() && recovery.chunks.empty() && recovery.damage.empty();
+  JournalSuperblock superblock = file.superblock();
+  ++superblock.mount_epoch;
+  superblock.epoch_position = superblock.synced_position = scan.end_position;
+  superblock.synced_sequence = recovery.last_sequence;
+  superblock.tail_position = is_empty ? scan.end_position : scan.tail_position;
+  superblock.tail_sequence = is_empty ? recovery.last_sequence : scan.tail_sequence;
+  superblock.write_limit = scan.end_position + kJournalWriteLimitStep;
+  // After a process crash, the entries and the superblock that were read may not be durable yet.
+  HIVEFS_CO_TRY(co_await file.Sync());
+  co_return co_await file.ReplaceSuperblocks(superblock);
+}
+
+Task<Status> ApplySize(JournalFile& file, const JournalOptions& options) {
+  const JournalSuperblock& superblock = file.superblock();
+  const uint64_t capacity = JournalFile::GetRingCapacity(options.size_bytes);
+  if (capacity == superblock.capacity) co_return Status();
+  if (superblock.tail_position == superblock.synced_position) {
+    co_return co_await file.ResizeRing(capacity);
+  }
+  spdlog::warn("journal {} keeps its size of {} bytes because it holds records", options.path,
+               kJournalRingOffset + superblock.capacity);
+  co_return Status();
+}
+
+Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
+                                                       JournalOptions options) {
+  if (options.size_bytes < kMinJournalBytes || options.size_bytes > kMaxJournalBytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the journal size is {} bytes; it must be from {} MiB to {} GiB",
+                        options.size_bytes, kMinJournalBytes / kMiB, kMaxJournalBytes / kGiB);
+  }
+  JournalFile file = HIVEFS_CO_TRY(co_await JournalFile::OpenOrCreate(
+      environment.GetDisk(), options.path, options.pool, options.size_bytes));
+  if (file.superblock().pool != options.pool) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "it belongs to another pool ({:016x}, not {:016x}); mount that pool to "
+                        "drain it, or choose another journal",
+                        file.superblock().pool, options.pool);
+  }
+  JournalScan scan = HIVEFS_CO_TRY(co_await ScanJournal(file));
+  LogRecovery(options.path, scan.recovery);
+  HIVEFS_CO_TRY(co_await StartMountEpoch(file, scan));
+  HIVEFS_CO_TRY(co_await ApplySize(file, options));
+  co_return std::make_unique<RingJournal>(environment, std::move(options), std::move(file),
+                                          std::move(scan.recovery));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Journal>>> Journal::Open(Environment& environment,
+                                                     JournalOptions options) {
+  auto journal = co_await OpenRingJournal(environment, options);
+  if (!journal.ok()) co_return journal.status().WithContext("journal " + options.path);
+  co_return journal;
+}
+
+}  // namespace hivefs

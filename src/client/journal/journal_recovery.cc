@@ -1,0 +1,210 @@
+#include "client/journal/journal_recovery.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <cstring>
+#include <deque>
+
+#include "base/checksum.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kReadSize = 4 * kMiB;
+constexpr uint64_t kHeaderSize = sizeof(JournalEntryHeader);
+
+// Returns a sequence that no record before `header` exceeds, with the exact counter.
+Sequence GetPrecedingSequence(const JournalEntryHeader& header) {
+  Sequence sequence = header.sequence;
+  if (header.kind == JournalEntryKind::kRecord) --sequence.counter;
+  return sequence;
+}
+
+// Collects the entries of a ring in position order, and then classifies the gaps between them.
+class RecoveryBuilder {
+ public:
+  explicit RecoveryBuilder(const JournalSuperblock& superblock)
+      : superblock_(superblock),
+        synced_position_(superblock.synced_position),
+        intact_end_(superblock.tail_position),
+        written_end_(superblock.tail_position),
+        sequence_(superblock.tail_sequence) {}
+
+  void AddEntry(const JournalEntryHeader& header, std::string_view payload) {
+    synced_position_ =
+        std::max(synced_position_, std::min(header.synced_position, header.position));
+    written_end_ = header.GetEnd();
+    if (header.position > intact_end_) AddGap(header.position, GetPrecedingSequence(header));
+    if (ComputeCrc32c(payload) != header.payload_checksum) {
+      if (header.kind == JournalEntryKind::kRecord) {
+        labels_[header.position] = {header.position, header.sequence, header.inode};
+      }
+      AddGap(header.GetEnd(), header.sequence);
+      return;
+    }
+    intact_end_ = header.GetEnd();
+    if (header.kind == JournalEntryKind::kChunk) {
+      RecoveredChunk& chunk = recovery_.chunks.emplace_back();
+      std::memcpy(chunk.hash.bytes.data(), payload.data(), sizeof(ChunkHash));
+      chunk.location = {header.position, static_cast<uint32_t>(payload.size() - sizeof(ChunkHash))};
+    } else if (header.kind == JournalEntryKind::kRecord) {
+      sequence_ = header.sequence;
+      recovery_.records.push_back(
+          {header.position, header.sequence, header.inode, Buffer::CopyFrom(payload)});
+    } else if (header.kind == JournalEntryKind::kGroupEnd) {
+      group_ends_.push_back(header.GetEnd());
+      if (gaps_.empty()) return;
+      for (const auto& label : DecodeJournalLabels(payload)) labels_[label.position] = label;
+    }
+  }
+
+  JournalScan BuildScan() && {
+    if (intact_end_ < synced_position_) AddGap(synced_position_, superblock_.synced_sequence);
+    JournalScan scan{.tail_position = superblock_.tail_position,
+                     .tail_sequence = superblock_.tail_sequence,
+                     .end_position = FindEnd()};
+    // After the loss of a superblock the tail is outdated. What a later lap overwrote was released.
+    while (!gaps_.empty() && gaps_.front().begin + superblock_.capacity < written_end_) {
+      scan.tail_position = std::min(gaps_.front().end, scan.end_position);
+      scan.tail_sequence = gaps_.front().last;
+      gaps_.pop_front();
+    }
+    const auto is_outside = [&](uint64_t position) {
+      return position < scan.tail_position || position >= scan.end_position;
+    };
+    std::erase_if(recovery_.records,
+                  [&](const auto& record) { return is_outside(record.position); });
+    std::erase_if(recovery_.chunks,
+                  [&](const auto& chunk) { return is_outside(chunk.location.position); });
+    recovery_.last_sequence =
+        recovery_.records.empty() ? scan.tail_sequence : recovery_.records.back().sequence;
+    for (const Gap& gap : gaps_) {
+      if (gap.begin < synced_position_) ReportDamage(gap);
+    }
+    std::ranges::sort(recovery_.records, {}, &RecoveredRecord::position);
+    recovery_.torn_bytes = written_end_ - std::min(written_end_, scan.end_position);
+    scan.recovery = std::move(recovery_);
+    return scan;
+  }
+
+ private:
+  // A range without intact entries. It held the records after `previous`, up to `last`.
+  struct Gap {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    Sequence previous;
+    Sequence last;
+  };
+
+  void AddGap(uint64_t end, Sequence last) {
+    if (gaps_.empty() || gaps_.back().end != intact_end_) {
+      gaps_.push_back({.begin = intact_end_, .previous = sequence_});
+    }
+    if (last.counter > sequence_.counter) sequence_ = last;
+    gaps_.back().end = intact_end_ = end;
+    gaps_.back().last = sequence_;
+  }
+
+  // Keeps all that is known to be synced, and the complete groups that follow it without a gap.
+  uint64_t FindEnd() const {
+    const auto torn =
+        std::ranges::find_if(gaps_, [&](const Gap& gap) { return gap.end > synced_position_; });
+    const auto next =
+        std::ranges::upper_bound(group_ends_, torn == gaps_.end() ? intact_end_ : torn->begin);
+    return std::max(synced_position_, next == group_ends_.begin() ? 0 : *std::prev(next));
+  }
+
+  void ReportDamage(const Gap& gap) {
+    const uint64_t end = std::min(gap.end, synced_position_);
+    uint64_t identified_count = 0;
+    for (auto entry = labels_.lower_bound(gap.begin); entry != labels_.end() && entry->first < end;
+         ++entry, ++identified_count) {
+      const JournalRecordLabel& label = entry->second;
+      recovery_.records.push_back({label.position, label.sequence, label.inode, {}, true});
+    }
+    recovery_.damage.push_back(
+        {.position = gap.begin,
+         .size = end - gap.begin,
+         .has_unidentified_records = identified_count < gap.last.counter - gap.previous.counter,
+         .after = gap.previous,
+         .before = {gap.last.mount_epoch, gap.last.counter + 1}});
+    recovery_.last_sequence = std::max(recovery_.last_sequence, gap.last);
+  }
+
+  const JournalSuperblock superblock_;
+  uint64_t synced_position_;
+  uint64_t intact_end_;   // Of the last intact entry or gap.
+  uint64_t written_end_;  // Of the last entry with an intact header.
+  Sequence sequence_;     // Of the last record before intact_end_.
+  JournalRecovery recovery_;
+  std::deque<Gap> gaps_;
+  std::vector<uint64_t> group_ends_;
+  absl::btree_map<uint64_t, JournalRecordLabel> labels_;
+};
+
+uint64_t GetScanLimit(const JournalFile& file) {
+  const JournalSuperblock& superblock = file.superblock();
+  // A lost superblock may have advanced the tail by up to one lap.
+  if (file.has_lost_slot()) return superblock.tail_position + 2 * superblock.capacity;
+  return std::min(superblock.write_limit, superblock.tail_position + superblock.capacity);
+}
+
+// An earlier mount's torn tail leaves entries at positions that the last mount may not have
+// reached.
+bool IsFromTornTail(const JournalEntryHeader& header, const JournalSuperblock& superblock) {
+  return header.position >= superblock.epoch_position &&
+         header.sequence.mount_epoch != superblock.mount_epoch;
+}
+
+}  // namespace
+
+Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
+  const JournalSuperblock& superblock = file.superblock();
+  const uint64_t limit = GetScanLimit(file);
+  RecoveryBuilder builder(superblock);
+  uint64_t position = superblock.tail_position;
+  Buffer window;  // Starts at `position`.
+  const auto advance_to = [&](uint64_t next_position) {
+    window = window.Slice(std::min(next_position - position, window.size()));
+    position = next_position;
+  };
+  for (uint64_t required_size = kHeaderSize; position + required_size <= limit;) {
+    if (window.size() < required_size) {
+      const uint64_t size = std::min(std::max(required_size, kReadSize), limit - position);
+      window = HIVEFS_CO_TRY(co_await file.ReadRing(position, size));
+    }
+    required_size = kHeaderSize;
+    const auto header = FindJournalHeader(window.view(), position, superblock.salt);
+    if (!header) {
+      const uint64_t tested_count = (window.size() - kHeaderSize) / kJournalEntryAlignment + 1;
+      advance_to(position + tested_count * kJournalEntryAlignment);
+    } else if (IsFromTornTail(*header, superblock) || header->GetEnd() > limit) {
+      advance_to(header->position + kJournalEntryAlignment);
+    } else {
+      advance_to(header->position);
+      if (window.size() < kHeaderSize + header->payload_size) {
+        required_size = kHeaderSize + header->payload_size;
+        continue;
+      }
+      builder.AddEntry(*header, window.view().substr(kHeaderSize, header->payload_size));
+      advance_to(header->GetEnd());
+    }
+  }
+  co_return std::move(builder).BuildScan();
+}
+
+Task<Result<Buffer>> ReadJournalChunk(const JournalFile& file, JournalChunkLocation location) {
+  const uint64_t payload_size = sizeof(ChunkHash) + location.size;
+  const Buffer entry =
+      HIVEFS_CO_TRY(co_await file.ReadRing(location.position, kHeaderSize + payload_size));
+  const auto header = DecodeJournalHeader(entry.view(), location.position, file.superblock().salt);
+  if (!header || header->kind != JournalEntryKind::kChunk || header->payload_size != payload_size ||
+      header->payload_checksum != ComputeCrc32c(entry.view().substr(kHeaderSize))) {
+    co_return MakeError(ErrorCode::kCorruption, "the chunk at journal position {} is damaged",
+                        location.position);
+  }
+  co_return entry.Slice(kHeaderSize + sizeof(ChunkHash));
+}
+
+}  // namespace hivefs

@@ -1,0 +1,315 @@
+#include "client/journal/ring_journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "async/wait.h"
+#include "client/journal/journal_recovery.h"
+#include "client/journal/journal_space.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kMaxGroupBytes = 2 * kMiB;
+constexpr size_t kMaxGroupRecordCount = 1024;
+// Below this size, waking a worker takes longer than the copy.
+constexpr uint64_t kMaxInlineEncodeBytes = 256 * kKiB;
+// The most that closing a group adds, apart from its labels.
+constexpr uint64_t kGroupEndBytes = sizeof(JournalEntryHeader) + kDiskBlockSize;
+
+static_assert(Journal::GetAppendCost(0) >= sizeof(JournalEntryHeader) + sizeof(ChunkHash) +
+                                               kJournalEntryAlignment + sizeof(JournalRecordLabel) +
+                                               kGroupEndBytes);
+
+}  // namespace
+
+RingJournal::RingJournal(Environment& environment, JournalOptions options, JournalFile file,
+                         JournalRecovery recovery)
+    : environment_(environment),
+      options_(std::move(options)),
+      file_(std::move(file)),
+      recovery_(std::move(recovery)),
+      durable_(file_.superblock()),
+      head_{durable_.synced_position, durable_.synced_sequence},
+      closed_position_(head_.position),
+      written_(head_),
+      synced_(head_),
+      tail_position_(durable_.tail_position),
+      appended_position_(head_.position),
+      space_(std::make_shared<JournalSpace>()) {
+  for (const RecoveredRecord& record : recovery_.records) {
+    records_.push_back({record.position, record.sequence});
+  }
+  UpdateFreeSpace();
+  tasks_.Spawn(RunSyncLoop());
+  tasks_.Spawn(RunTimerLoop());
+}
+
+Task<Status> RingJournal::ResetIdentity() {
+  const Semaphore::Permit timer_permit = co_await timer_mutex_.Acquire();
+  HIVEFS_CO_TRY(co_await Sync());
+  while (error_.ok() && is_syncing_) co_await progress_.Wait();
+  HIVEFS_CO_TRY(error_);
+  is_syncing_ = true;
+  // One superblock both drops the records and changes the id, so the old id never loses records.
+  tail_position_ = head_.position;
+  JournalSuperblock superblock = BuildSuperblock();
+  AssignJournalIdentity(superblock);
+  ++superblock.mount_epoch;
+  superblock.epoch_position = head_.position;
+  FinishSync(co_await file_.ReplaceSuperblocks(superblock));
+  sync_requested_.NotifyAll();
+  co_return error_;
+}
+
+Task<Result<JournalReservation>> RingJournal::Reserve(uint64_t byte_count) {
+  if (byte_count > GetMaxReservationBytes()) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "a journal reservation of {} bytes exceeds the limit of {}", byte_count,
+                        GetMaxReservationBytes());
+  }
+  if (auto reservation = space_->TryReserve(byte_count)) co_return std::move(*reservation);
+  const auto future = space_->Reserve(byte_count);
+  sync_requested_.NotifyAll();
+  co_return co_await future;
+}
+
+std::optional<JournalReservation> RingJournal::TryReserve(uint64_t byte_count) {
+  return byte_count <= GetMaxReservationBytes() ? space_->TryReserve(byte_count) : std::nullopt;
+}
+
+JournalChunkLocation RingJournal::AppendChunk(JournalReservation& reservation,
+                                              const ChunkHash& hash, BufferList data) {
+  const auto size = static_cast<uint32_t>(GetTotalSize(data));
+  return {AppendReserved(reservation, {{.kind = JournalEntryKind::kChunk}, hash, std::move(data)}),
+          size};
+}
+
+JournalRecordLocation RingJournal::AppendRecord(JournalReservation& reservation, InodeId inode,
+                                                Buffer payload) {
+  head_.sequence = GetNextSequence();
+  const JournalRecordLocation location{head_.position, head_.sequence};
+  records_.push_back(location);
+  open_labels_.push_back({location.position, location.sequence, inode});
+  AppendReserved(reservation, {.header = {.inode = inode, .kind = JournalEntryKind::kRecord},
+                               .data = {std::move(payload)}});
+  return location;
+}
+
+uint64_t RingJournal::AppendReserved(JournalReservation& reservation, JournalEntry entry) {
+  space_->Consume(reservation, GetAppendCost(GetTotalSize(entry.data)));
+  const uint64_t position = head_.position;
+  AppendEntry(std::move(entry));
+  appended_position_ = head_.position;
+  if (head_.position - closed_position_ >=
+          std::min(kMaxGroupBytes, options_.max_buffered_bytes / 2) ||
+      open_labels_.size() >= kMaxGroupRecordCount) {
+    CloseGroup();
+  }
+  UpdateFreeSpace();
+  timer_requested_.NotifyAll();
+  return position;
+}
+
+void RingJournal::AppendEntry(JournalEntry entry) {
+  JournalEntryHeader& header = entry.header;
+  const size_t hash_size = header.kind == JournalEntryKind::kChunk ? sizeof(ChunkHash) : 0;
+  const size_t payload_size = hash_size + GetTotalSize(entry.data);
+  HIVEFS_CHECK(payload_size <= kGiB);
+  header.position = head_.position;
+  header.sequence = {durable_.mount_epoch, head_.sequence.counter};
+  header.payload_size = static_cast<uint32_t>(payload_size);
+  head_.position = header.GetEnd();
+  open_entries_.push_back(std::move(entry));
+}
+
+void RingJournal::CloseGroup() {
+  AppendEntry({.header = {.kind = JournalEntryKind::kGroupEnd},
+               .data = {EncodeJournalLabels(previous_labels_)}});
+  previous_labels_ = std::exchange(open_labels_, {});
+  closed_position_ = head_.position;
+  if (tail_position_ >= appended_position_) tail_position_ = head_.position;
+  closed_groups_.push_back(std::make_shared<Group>(std::exchange(open_entries_, {}), head_));
+  tasks_.Spawn(WriteGroup(closed_groups_.back()));
+}
+
+Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group) {
+  const uint64_t position = group->entries.front().header.position;
+  auto encode = [group, salt = durable_.salt, synced_position = synced_.position] {
+    return EncodeJournalGroup(group->entries, salt, synced_position);
+  };
+  Buffer blocks;
+  if (group->end.position - position <= kMaxInlineEncodeBytes) {
+    blocks = encode();
+  } else {
+    blocks = co_await environment_.RunOnWorker(std::move(encode));
+  }
+  if (IsSuperblockDue()) sync_requested_.NotifyAll();
+  while (error_.ok() && group->end.position > durable_.write_limit) co_await progress_.Wait();
+  if (!error_.ok()) co_return;
+  if (const Status status = co_await file_.WriteRing(position, std::move(blocks)); !status.ok()) {
+    SetError(status);
+    co_return;
+  }
+  group->is_written = true;
+  while (!closed_groups_.empty() && closed_groups_.front()->is_written) {
+    written_ = closed_groups_.front()->end;
+    closed_groups_.pop_front();
+  }
+  UpdateFreeSpace();
+  progress_.NotifyAll();
+}
+
+void RingJournal::UpdateFreeSpace() {
+  // The block that contains the tail is not reusable. Space remains for closing the open group, and
+  // for the empty group that follows it when the journal is idle.
+  const uint64_t limit =
+      durable_.tail_position / kDiskBlockSize * kDiskBlockSize + durable_.capacity;
+  const uint64_t projected_head =
+      head_.position + (open_entries_.empty() ? 1 : 2) * kGroupEndBytes +
+      (previous_labels_.size() + open_labels_.size()) * sizeof(JournalRecordLabel);
+  const bool is_buffer_full = head_.position - written_.position > options_.max_buffered_bytes;
+  space_->SetFreeBytes(is_buffer_full ? 0 : limit - std::min(limit, projected_head));
+}
+
+Task<Status> RingJournal::SyncThrough(Sequence sequence) {
+  if (sequence <= synced_.sequence) return SyncToPosition(0);
+  const auto record =
+      std::ranges::lower_bound(records_, sequence, {}, &JournalRecordLocation::sequence);
+  return SyncToPosition(record == records_.end() ? head_.position : record->position + 1);
+}
+
+Task<Status> RingJournal::SyncToPosition(uint64_t position) {
+  if (position > requested_sync_position_) {
+    requested_sync_position_ = position;
+    sync_requested_.NotifyAll();
+  }
+  while (error_.ok() && synced_.position < position) co_await progress_.Wait();
+  co_return error_;
+}
+
+Task<Status> RingJournal::Checkpoint() {
+  HIVEFS_CO_TRY(co_await Sync());
+  const uint64_t generation = requested_generation_ = file_.superblock().generation + 1;
+  sync_requested_.NotifyAll();
+  while (error_.ok() && durable_.generation < generation) co_await progress_.Wait();
+  co_return error_;
+}
+
+Task<> RingJournal::RunSyncLoop() {
+  while (error_.ok()) {
+    if (is_syncing_ || (requested_sync_position_ <= synced_.position && !IsSuperblockDue())) {
+      co_await sync_requested_.Wait();
+    } else {
+      is_syncing_ = true;
+      FinishSync(co_await RunSyncCycle());
+    }
+  }
+}
+
+Task<Status> RingJournal::RunSyncCycle() {
+  if (requested_sync_position_ > closed_position_) CloseGroup();
+  // A group that passes the write limit waits for this cycle, and is synced by the next.
+  const uint64_t position = closed_position_ <= durable_.write_limit ? requested_sync_position_ : 0;
+  if (IsSuperblockDue()) HIVEFS_CO_TRY(co_await file_.WriteSuperblock(BuildSuperblock()));
+  while (error_.ok() && written_.position < position) co_await progress_.Wait();
+  const Cursor written = written_;
+  HIVEFS_CO_TRY(co_await file_.Sync());
+  HIVEFS_CO_TRY(error_);
+  synced_ = written;
+  co_return Status();
+}
+
+void RingJournal::FinishSync(const Status& status) {
+  is_syncing_ = false;
+  if (!status.ok()) {
+    SetError(status);
+    return;
+  }
+  durable_ = file_.superblock();
+  UpdateFreeSpace();
+  progress_.NotifyAll();
+}
+
+Task<> RingJournal::RunTimerLoop() {
+  // A later group proves that the appends before this position were synced.
+  uint64_t confirmed_position = appended_position_;
+  for (Status status; status.ok();) {
+    if (confirmed_position == appended_position_ && durable_.tail_position == tail_position_) {
+      co_await timer_requested_.Wait();
+    }
+    const uint64_t position = appended_position_;
+    co_await SleepFor(options_.sync_delay);
+    const Semaphore::Permit permit = co_await timer_mutex_.Acquire();
+    if (position != appended_position_ || synced_.position < position) {
+      status = co_await Sync();
+      continue;
+    }
+    // The journal is idle. Without a successor, damage to the last group would pass as a torn tail.
+    if (confirmed_position < position && tail_position_ < position) CloseGroup();
+    confirmed_position = position;
+    status = co_await Checkpoint();
+  }
+}
+
+bool RingJournal::IsSuperblockDue() const {
+  const uint64_t released_bytes = GetSyncedTail() - durable_.tail_position;
+  return requested_generation_ > durable_.generation ||
+         head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
+         released_bytes >= (space_->HasWaiters() ? 1 : durable_.capacity / 8);
+}
+
+JournalSuperblock RingJournal::BuildSuperblock() {
+  JournalSuperblock superblock = durable_;
+  superblock.tail_position = GetSyncedTail();
+  while (!records_.empty() && records_.front().position < superblock.tail_position) {
+    superblock.tail_sequence = records_.front().sequence;
+    records_.pop_front();
+  }
+  if (superblock.tail_position == synced_.position) superblock.tail_sequence = synced_.sequence;
+  superblock.synced_position = synced_.position;
+  superblock.synced_sequence = synced_.sequence;
+  superblock.write_limit = head_.position + kJournalWriteLimitStep;
+  return superblock;
+}
+
+void RingJournal::ReleaseBefore(uint64_t position) {
+  HIVEFS_CHECK(position <= head_.position);
+  tail_position_ =
+      std::max(tail_position_, position >= appended_position_ ? head_.position : position);
+  if (IsSuperblockDue()) sync_requested_.NotifyAll();
+  if (tail_position_ != durable_.tail_position) timer_requested_.NotifyAll();
+}
+
+const JournalEntry* RingJournal::FindBufferedEntry(uint64_t position) const {
+  const auto group = std::ranges::find_if(
+      closed_groups_, [&](const auto& closed) { return position < closed->end.position; });
+  const auto& entries = group == closed_groups_.end() ? open_entries_ : (*group)->entries;
+  const auto entry = std::ranges::lower_bound(
+      entries, position, {}, [](const JournalEntry& buffered) { return buffered.header.position; });
+  return entry != entries.end() && entry->header.position == position ? &*entry : nullptr;
+}
+
+Task<Result<Buffer>> RingJournal::ReadChunk(JournalChunkLocation location) {
+  if (const JournalEntry* entry = FindBufferedEntry(location.position)) {
+    co_return JoinBuffers(entry->data);
+  }
+  auto bytes = co_await ReadJournalChunk(file_, location);
+  if (!bytes.ok() && location.position < tail_position_) {
+    co_return MakeError(ErrorCode::kNotFound, "journal position {} was released",
+                        location.position);
+  }
+  co_return bytes;
+}
+
+void RingJournal::SetError(const Status& error) {
+  if (!error_.ok()) return;
+  error_ = error.WithContext("the journal failed");
+  spdlog::error("{}; writes fail until the disk is repaired and the filesystem is mounted again",
+                error_.message());
+  space_->SetError(error_);
+  progress_.NotifyAll();
+}
+
+}  // namespace hivefs

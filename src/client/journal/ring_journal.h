@@ -1,0 +1,114 @@
+#pragma once
+
+#include <deque>
+
+#include "async/notifier.h"
+#include "async/semaphore.h"
+#include "async/task_scope.h"
+#include "client/journal/journal.h"
+#include "client/journal/journal_file.h"
+
+namespace hivefs {
+
+// The writer of an opened journal. Appends collect in an open group. A group is closed when it is
+// large or must be synced; closed groups are encoded and written concurrently. One task issues all
+// syncs, because the kernel reports a write error to only one of several concurrent syncs.
+class RingJournal final : public Journal {
+ public:
+  // The superblock of `file` is synced, and its synced_position is the end of `recovery`.
+  RingJournal(Environment& environment, JournalOptions options, JournalFile file,
+              JournalRecovery recovery);
+
+  JournalId GetId() const override { return durable_.id; }
+  uint64_t GetMountEpoch() const override { return durable_.mount_epoch; }
+  JournalRecovery TakeRecovery() override { return std::exchange(recovery_, {}); }
+  Task<Status> ResetIdentity() override;
+
+  uint64_t GetMaxReservationBytes() const override { return durable_.capacity / 2; }
+  Task<Result<JournalReservation>> Reserve(uint64_t byte_count) override;
+  std::optional<JournalReservation> TryReserve(uint64_t byte_count) override;
+
+  JournalChunkLocation AppendChunk(JournalReservation& reservation, const ChunkHash& hash,
+                                   BufferList data) override;
+  JournalRecordLocation AppendRecord(JournalReservation& reservation, InodeId inode,
+                                     Buffer payload) override;
+  Sequence GetNextSequence() const override {
+    return {durable_.mount_epoch, head_.sequence.counter + 1};
+  }
+
+  Task<Status> Sync() override { return SyncToPosition(head_.position); }
+  Task<Status> SyncThrough(Sequence sequence) override;
+  Sequence GetSyncedSequence() const override { return synced_.sequence; }
+
+  Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) override;
+
+  uint64_t GetHeadPosition() const override { return head_.position; }
+  void ReleaseBefore(uint64_t position) override;
+  Task<Status> Checkpoint() override;
+
+  uint64_t GetCapacityBytes() const override { return durable_.capacity; }
+  uint64_t GetUsedBytes() const override { return head_.position - tail_position_; }
+
+ private:
+  // A position, and the last record before it.
+  struct Cursor {
+    uint64_t position = 0;
+    Sequence sequence;
+  };
+
+  struct Group {
+    std::vector<JournalEntry> entries;
+    Cursor end;
+    bool is_written = false;
+  };
+
+  uint64_t AppendReserved(JournalReservation& reservation, JournalEntry entry);
+  void AppendEntry(JournalEntry entry);
+  void CloseGroup();
+  Task<> WriteGroup(std::shared_ptr<Group> group);
+  const JournalEntry* FindBufferedEntry(uint64_t position) const;
+  void UpdateFreeSpace();
+
+  Task<Status> SyncToPosition(uint64_t position);
+  Task<> RunSyncLoop();
+  Task<Status> RunSyncCycle();
+  void FinishSync(const Status& status);
+  Task<> RunTimerLoop();
+  uint64_t GetSyncedTail() const { return std::min(tail_position_, synced_.position); }
+  bool IsSuperblockDue() const;
+  JournalSuperblock BuildSuperblock();
+  void SetError(const Status& error);
+
+  Environment& environment_;
+  const JournalOptions options_;
+  JournalFile file_;
+  JournalRecovery recovery_;
+  JournalSuperblock durable_;  // The last synced superblock.
+  Status error_;
+
+  // head_ >= closed_position_ >= written_ >= synced_.
+  Cursor head_;
+  uint64_t closed_position_;
+  Cursor written_;
+  Cursor synced_;
+  uint64_t tail_position_;
+  uint64_t appended_position_;  // The end of the last chunk or record.
+  uint64_t requested_sync_position_ = 0;
+  uint64_t requested_generation_ = 0;
+  std::deque<JournalRecordLocation> records_;  // From the superblock's tail on.
+
+  std::vector<JournalEntry> open_entries_;
+  std::vector<JournalRecordLabel> open_labels_;
+  std::vector<JournalRecordLabel> previous_labels_;
+  std::deque<std::shared_ptr<Group>> closed_groups_;  // From written_ on.
+
+  const std::shared_ptr<JournalSpace> space_;
+  bool is_syncing_ = false;
+  Semaphore timer_mutex_{1};  // Excludes the timer's writes during ResetIdentity.
+  Notifier sync_requested_;
+  Notifier timer_requested_;
+  Notifier progress_;  // A write or a sync has completed or failed.
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs
