@@ -22,8 +22,7 @@ struct HostComponents;
 // operation is cancelled only just before the Filesystem is destroyed. Destruction without Shutdown
 // equals a crash of the process.
 //
-// Each EntryReply with an inode adds one lookup, which Forget removes. Any inode id is accepted
-// whatever its lookup count; one that no longer exists gives ESTALE.
+// Inode ids are never reused, so there are no lookup counts. One that no longer exists gives ESTALE.
 //
 // A namespace or attribute change is durable on return, except on a file that is open for writing
 // (Create included), where Flush or Sync makes it so.
@@ -46,7 +45,6 @@ class Filesystem {
 
   // Names.
   Task<Result<EntryReply>> Lookup(InodeId parent, std::string name);
-  void Forget(InodeId inode, uint64_t lookup_count);
   // mknod and mkdir; `mode` includes the file type.
   Task<Result<EntryReply>> MakeNode(Caller caller, InodeId parent, std::string name, uint32_t mode,
                                     uint64_t device = 0);

@@ -82,8 +82,7 @@ struct ListedEntry {
   InodeId inode;
   uint32_t type = 0;    // The S_IFMT bits.
   uint64_t cookie = 0;  // Resumes the listing after this entry.
-  // Set where attributes were requested and known, and never for the dot names. It has added a
-  // lookup, which the caller forgets if the entry does not fit its reply.
+  // Set where attributes were requested and known, and never for the dot names.
   std::optional<EntryReply> entry;
 };
 

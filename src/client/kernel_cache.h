@@ -15,8 +15,9 @@ class KernelCache {
 
   // Expires the cached attributes and ACLs before it returns. It takes no page or inode lock.
   virtual void InvalidateAttributes(InodeId inode) = 0;
-  // Drops the cached pages. Completion may wait for unanswered reads and writes of the inode.
-  virtual Future<> InvalidatePages(InodeId inode) = 0;
+  // Writes back and drops the cached pages of a byte range; `length` 0 means all later pages.
+  // Completion may wait for unanswered reads and writes of the inode.
+  virtual Future<> InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) = 0;
   // Expires positive and negative entries, without detaching them if the kernel can do so.
   // Completion may wait for unanswered requests on `directory`.
   virtual Future<> InvalidateEntries(InodeId directory, std::vector<std::string> names) = 0;
