@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+
+#include "async/task.h"
+#include "base/buffer.h"
+#include "base/status.h"
+#include "protocol/operations.h"
+
+namespace hivefs {
+
+struct ContentComponents;
+class FileReader;
+class FileView;
+class FileWriter;
+
+struct CloneRange {
+  uint64_t source_offset = 0;
+  uint64_t destination_offset = 0;
+  uint64_t length = 0;
+};
+
+// The bytes of one regular file: a committed file map, overlaid by this host's uncommitted changes.
+//
+// A host has at most one for each inode. It keeps that one from BeginOwnership to EndOwnership and
+// while one of its tasks runs. Destruction with uncommitted changes equals a crash.
+class FileContent {
+ public:
+  FileContent(ContentComponents& components, const Inode& inode);
+  ~FileContent();
+
+  // Adopts a later content_version from the hive. Has no effect while the file is owned.
+  void Refresh(const Inode& inode);
+  // `inode` is the reply that granted the ownership, or the result of MakeInode.
+  void BeginOwnership(const Inode& inode);
+  // Requires that HasUncommittedChanges() is false.
+  void EndOwnership();
+
+  uint64_t GetSize() const;
+  // An upper bound if uncommitted changes replace parts of the file map that are not cached.
+  uint64_t GetMappedBytes() const;
+  bool HasUncommittedChanges() const;
+
+  // Returns fewer than `length` bytes only at the end of the file. Waits while the hive is
+  // unreachable. Fails with EIO if a chunk is lost, and with ESTALE if the inode is.
+  Task<Result<BufferList>> Read(uint64_t offset, size_t length);
+  // `whence` is SEEK_DATA or SEEK_HOLE.
+  Task<Result<uint64_t>> Seek(uint64_t offset, int whence);
+
+  // Applies backpressure; call it before each Write, PunchHole and SetAttributes. Fails with the
+  // pipeline's failure, or with ENOSPC if `byte_count` is not 0 and the pool is full.
+  Task<Status> WaitForCapacity(uint64_t byte_count);
+
+  // Changes need the ownership and valid arguments. They are visible at once, and become records in
+  // call order within about 100 ms. `time` is the new modify and change time.
+  void Write(uint64_t offset, Buffer data, Timestamp time);
+  void PunchHole(uint64_t offset, uint64_t length, Timestamp time);
+  // Any attribute change of the owned file, so that it is ordered with the writes. It truncates or
+  // extends the content if operation.size is set.
+  void SetAttributes(SetAttributesOperation operation);
+  // Copies extents from `source`, which may be this file, and no bytes. Returns the copied length,
+  // which may be short, and is 0 only at the end of `source`. Needs the hive.
+  Task<Result<uint64_t>> CloneFrom(FileContent& source, CloneRange range, Timestamp time);
+  // Call when the last writable handle ends: joins a last chunk that forced cuts have divided.
+  void FinishWriting();
+
+  // Appends all earlier changes to the journal. Call it before a link, rename or unlink record.
+  Task<Status> Flush();
+  // Flush, and then waits until the file's records are durable. Touches only the local journal.
+  Task<Status> Sync();
+  // Flush, and then waits until the file's records are committed.
+  Task<Status> Drain();
+
+ private:
+  FileWriter& GetWriter();
+
+  ContentComponents& components_;
+  uint64_t generation_ = 0;  // Of the ownership, or 0.
+  std::shared_ptr<FileView> view_;
+  std::unique_ptr<FileReader> reader_;
+  std::unique_ptr<FileWriter> writer_;  // Created by the first change of an ownership.
+};
+
+}  // namespace hivefs

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/journal/journal.h"
+#include "protocol/control_host_status.h"
+#include "protocol/metadata.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+struct PushComponents;
+
+struct RecordPipelineOptions {
+  std::string journal_path;
+  uint64_t journal_size = kDefaultJournalBytes;
+  uint64_t memory_bytes = 192 * kMiB;  // For write buffers, uploads and uncommitted records.
+};
+
+// The state of an ownership that was granted to an earlier mount of this journal.
+enum class InheritedOwnership : uint8_t {
+  kNone,       // There was none, or its release has committed.
+  kReplaying,  // The pipeline releases it after the replay of its shard.
+  kLocked,     // Journal damage affected the inode. It stays owned until an operator acts.
+};
+
+// Journals a host's changes and commits each exactly once, in append order per shard. It belongs to
+// the main loop, and outlives the tasks that it returns. No wait has a timeout, and each may be
+// cancelled. Waits for the hive end with GetFailure() once that is set.
+class RecordPipeline {
+ public:
+  // Recovers the journal, announces it, keeps the nodes connected, and registers with all shards,
+  // waiting about a second at most for unavailable ones. The replay continues in the background. An
+  // evicted or outdated journal is first salvaged, and continues under a new id.
+  static Task<Result<std::unique_ptr<RecordPipeline>>> Open(Environment& environment,
+                                                            ShardRouter& router,
+                                                            RecordPipelineOptions options);
+  explicit RecordPipeline(std::unique_ptr<PushComponents> components);
+  ~RecordPipeline();
+
+  MountId GetMountId() const;
+  // OK until the mount is fenced (kFenced) or the journal fails. The error is permanent.
+  const Status& GetFailure() const;
+  // Sets the backlog and journal fields, and uploaded_bytes.
+  void FillStatus(HostStatus& status) const;
+  // While true, removals must be requests, because records may wait behind uploads.
+  bool IsPoolFull() const;
+
+  Task<Status> WaitUntilRegistered(ShardId shard);
+  // The records of earlier mounts are committed, and their ownerships are released or locked.
+  Task<Status> WaitUntilReplayed(ShardId shard);
+  bool IsReplayed(ShardId shard) const;
+  // kReplaying for every inode of a shard that is not registered yet.
+  InheritedOwnership GetInheritedOwnership(InodeId inode) const;
+
+  // Waits for the journal space of `operation`. The reservation also fits any operation whose
+  // names, symlink target and xattrs are at most 1 KiB longer.
+  Task<Result<JournalReservation>> Reserve(const Operation& operation);
+  // Journals `operation` for the shard of its inodes, which is registered. `targets` are the inodes
+  // that it changes without naming them: the unlinked one, or the moved and the replaced one.
+  Sequence Append(JournalReservation reservation, Operation operation, uint64_t generation,
+                  std::vector<InodeId> targets = {});
+
+  // These touch only the local journal.
+  Task<Status> WaitUntilDurable(Sequence sequence);
+  Task<Status> WaitUntilAllDurable();
+
+  // These cover the records appended before the call that have `inode` as their subject, parent or
+  // target. Buffered changes of a FileContent become records at its Flush.
+  bool HasUncommittedRecords(InodeId inode) const;
+  Task<Status> WaitUntilCommitted(InodeId inode);
+  // The same for all records, those of earlier mounts included.
+  Task<Status> WaitUntilAllCommitted();
+
+  // Waits until the inode's records are committed, and then its release. Concurrent releases share
+  // requests. Cancellation does not withdraw a release that is already queued.
+  Task<Status> ReleaseOwnership(OwnedInode inode);
+
+  // For client/data.
+  PushComponents& GetComponents() { return *components_; }
+
+ private:
+  std::unique_ptr<PushComponents> components_;
+};
+
+}  // namespace hivefs
