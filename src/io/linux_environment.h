@@ -8,6 +8,8 @@
 
 namespace hivefs {
 
+class FaultInjector;
+
 struct LinuxEnvironmentOptions {
   // The main loop runs on the creating thread; each other loop has a thread.
   size_t loop_count = 1;
@@ -19,6 +21,8 @@ struct LinuxEnvironmentOptions {
   // This process's own directory for injected faults (fault/fault_control.h). If empty, fault
   // injection is off.
   std::string fault_directory;
+  // From CreateFaultInjector, or null for no fault injection.
+  std::shared_ptr<FaultInjector> fault_injector;
 };
 
 // The environment of a real process:

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "io/blocking_disk.h"
+#include "io/network.h"
+
+namespace rocksdb {
+class Env;
+}
+
+namespace hivefs {
+
+// Replaces the disk and the network of a LinuxEnvironment with ones that can fail.
+class FaultInjector {
+ public:
+  virtual ~FaultInjector() = default;
+
+  virtual BlockingDisk& GetDisk() = 0;
+  // Routes RocksDB's file access through GetDisk.
+  virtual rocksdb::Env& GetRocksDbEnvironment() = 0;
+  virtual std::unique_ptr<Network> WrapNetwork(std::unique_ptr<Network> network) = 0;
+};
+
+}  // namespace hivefs

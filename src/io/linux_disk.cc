@@ -1,0 +1,195 @@
+#include "io/linux_disk.h"
+
+#include <algorithm>
+#include <climits>
+
+#include "io/io_ring.h"
+
+namespace hivefs {
+namespace {
+
+bool IsBlockAligned(const Buffer& segment) {
+  return segment.empty() ||
+         (reinterpret_cast<uintptr_t>(segment.data()) | segment.size()) % kDiskBlockSize == 0;
+}
+
+Buffer CopyToAlignedBuffer(const BufferList& data) {
+  const MutableBuffer copy(GetTotalSize(data), kDiskBlockSize);
+  char* output = copy.data();
+  for (const Buffer& segment : data) output += segment.view().copy(output, segment.size());
+  return copy.Share();
+}
+
+// A read that is widened to multiples of an alignment.
+class AlignedRead {
+ public:
+  AlignedRead(uint64_t offset, size_t length, size_t alignment)
+      : padding_(offset % alignment),
+        length_(length),
+        offset_(offset - padding_),
+        buffer_((padding_ + length + alignment - 1) / alignment * alignment,
+                std::max(alignment, alignof(std::max_align_t))) {}
+
+  uint64_t offset() const { return offset_; }
+  std::span<char> GetDestination() const { return {buffer_.data(), buffer_.size()}; }
+  bool IsComplete(size_t read_size) const { return read_size >= padding_ + length_; }
+  Buffer GetResult(size_t read_size) const {
+    return buffer_.Share(0, read_size).Slice(std::min(padding_, read_size), length_);
+  }
+
+ private:
+  size_t padding_;
+  size_t length_;
+  uint64_t offset_;
+  MutableBuffer buffer_;
+};
+
+// A transfer that io_uring leaves incomplete is repeated with blocking calls, which tell the end of
+// the file, a full disk and an interruption apart.
+bool IsIncomplete(int result) { return result >= 0 || result == -EAGAIN || result == -EINTR; }
+
+class LinuxFile final : public File {
+ public:
+  LinuxFile(std::shared_ptr<BlockingFile> file, bool direct, ThreadPool& threads, bool use_io_ring)
+      : file_(std::move(file)),
+        threads_(threads),
+        use_io_ring_(use_io_ring),
+        requires_alignment_(direct),
+        is_direct_(direct && file_->EnableDirectIo()) {}
+
+  Future<Result<Buffer>> Read(uint64_t offset, size_t length) override {
+    const Promise<Result<Buffer>> promise;
+    const AlignedRead read(offset, length, is_direct_ ? kDiskBlockSize : 1);
+    auto read_on_thread = [file = file_, read, promise]() mutable {
+      const auto size = std::exchange(file, nullptr)->Read(read.offset(), read.GetDestination());
+      promise.SetValue(size.ok() ? Result<Buffer>(read.GetResult(*size)) : size.status());
+    };
+    IoRing* ring = GetIoRing();
+    if (ring == nullptr) {
+      threads_.Post(std::move(read_on_thread));
+      return promise.GetFuture();
+    }
+    ring->StartRead(file_->descriptor(), read.offset(), read.GetDestination(),
+                    [file = file_, &threads = threads_, read, promise,
+                     retry = std::move(read_on_thread)](int result) mutable {
+                      if (result >= 0 && read.IsComplete(result)) {
+                        promise.SetValue(read.GetResult(result));
+                      } else if (IsIncomplete(result)) {
+                        threads.Post(std::move(retry));
+                      } else {
+                        promise.SetValue(file->MakeIoError(-result, "read"));
+                      }
+                    });
+    return promise.GetFuture();
+  }
+
+  Future<Status> Write(uint64_t offset, BufferList data) override {
+    const size_t size = GetTotalSize(data);
+    HIVEFS_CHECK(!requires_alignment_ || (offset | size) % kDiskBlockSize == 0,
+                 "unaligned write of {} bytes at offset {} of {}", size, offset, file_->path());
+    if (data.size() > IOV_MAX || (is_direct_ && !std::ranges::all_of(data, IsBlockAligned))) {
+      data = {CopyToAlignedBuffer(data)};
+    }
+    const Promise<Status> promise;
+    std::vector<iovec> vectors = MakeIoVectors(data);
+    auto write_on_thread = [file = file_, offset, data = std::move(data), promise]() mutable {
+      Status status = std::exchange(file, nullptr)->Write(offset, data);
+      promise.SetValue(std::move(status));
+    };
+    IoRing* ring = GetIoRing();
+    if (ring == nullptr) {
+      threads_.Post(std::move(write_on_thread));
+      return promise.GetFuture();
+    }
+    const std::span<const iovec> segments = vectors;
+    ring->StartWrite(
+        file_->descriptor(), offset, segments,
+        [file = file_, &threads = threads_, size, promise, vectors = std::move(vectors),
+         retry = std::move(write_on_thread)](int result) mutable {
+          if (std::cmp_equal(result, size)) {
+            promise.SetValue();
+          } else if (IsIncomplete(result)) {
+            threads.Post(std::move(retry));
+          } else {
+            promise.SetValue(file->MakeIoError(-result, "write"));
+          }
+        });
+    return promise.GetFuture();
+  }
+
+  Future<Status> Sync() override {
+    IoRing* ring = GetIoRing();
+    if (ring == nullptr) return threads_.Submit([file = file_] { return file->Sync(); });
+    const Promise<Status> promise;
+    ring->StartDataSync(file_->descriptor(), [file = file_, promise](int result) {
+      promise.SetValue(result == 0 ? Status() : file->MakeIoError(-result, "sync"));
+    });
+    return promise.GetFuture();
+  }
+
+  Future<Status> Truncate(uint64_t size) override {
+    return threads_.Submit([file = file_, size] { return file->Truncate(size); });
+  }
+
+  Future<Status> Allocate(uint64_t size) override {
+    return threads_.Submit([file = file_, size] { return file->Allocate(size); });
+  }
+
+  Future<Result<uint64_t>> GetSize() override { return MakeReadyFuture(file_->GetSize()); }
+
+ private:
+  IoRing* GetIoRing() const {
+    IoRing* ring = use_io_ring_ ? LinuxEventLoop::GetCurrent().GetIoRing() : nullptr;
+    return ring != nullptr && ring->HasCapacity() ? ring : nullptr;
+  }
+
+  const std::shared_ptr<BlockingFile> file_;
+  ThreadPool& threads_;
+  const bool use_io_ring_;
+  const bool requires_alignment_;
+  const bool is_direct_;
+};
+
+class LinuxDisk final : public Disk {
+ public:
+  LinuxDisk(BlockingDisk& disk, ThreadPool& threads, bool use_io_ring)
+      : disk_(disk), threads_(threads), use_io_ring_(use_io_ring) {}
+
+  Future<Result<std::shared_ptr<File>>> OpenFile(std::string path, OpenOptions options) override {
+    return threads_.Submit([this, path, options]() -> Result<std::shared_ptr<File>> {
+      auto file = HIVEFS_TRY(disk_.OpenFile(path, options));
+      return std::make_shared<LinuxFile>(std::move(file), options.direct, threads_, use_io_ring_);
+    });
+  }
+  Future<Status> RemoveFile(std::string path) override {
+    return threads_.Submit([this, path] { return disk_.RemoveFile(path); });
+  }
+  Future<Status> RenameFile(std::string old_path, std::string new_path) override {
+    return threads_.Submit([=, this] { return disk_.RenameFile(old_path, new_path); });
+  }
+  Future<Status> CreateDirectories(std::string path) override {
+    return threads_.Submit([path] { return BlockingDisk::CreateDirectories(path); });
+  }
+  Future<Status> SyncDirectory(std::string path) override {
+    return threads_.Submit([this, path] { return disk_.SyncDirectory(path); });
+  }
+  Future<Result<std::vector<std::string>>> ListDirectory(std::string path) override {
+    return threads_.Submit([path] { return BlockingDisk::ListDirectory(path); });
+  }
+  Future<Result<DiskSpace>> GetSpace(std::string path) override {
+    return threads_.Submit([this, path] { return disk_.GetSpace(path); });
+  }
+
+ private:
+  BlockingDisk& disk_;
+  ThreadPool& threads_;
+  const bool use_io_ring_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> CreateLinuxDisk(BlockingDisk& disk, ThreadPool& threads, bool use_io_ring) {
+  return std::make_unique<LinuxDisk>(disk, threads, use_io_ring);
+}
+
+}  // namespace hivefs

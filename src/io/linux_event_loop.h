@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "async/event_loop.h"
+#include "io/posix_file.h"
+
+namespace hivefs {
+
+class IoRing;
+
+// Receives the events of a descriptor. It must neither run other callbacks nor remove a listener.
+class EpollListener {
+ public:
+  virtual ~EpollListener() = default;
+  virtual void HandleEvents(uint32_t events) = 0;
+};
+
+// An event loop on epoll.
+class LinuxEventLoop final : public EventLoop {
+ public:
+  LinuxEventLoop();
+  ~LinuxEventLoop() override;
+
+  static LinuxEventLoop& GetCurrent() {
+    return dynamic_cast<LinuxEventLoop&>(EventLoop::GetCurrent());
+  }
+  using EventLoop::SetCurrent;
+
+  // Runs on the calling thread, whose current loop this is, until a callback calls RequestExit.
+  void Run();
+  void RequestExit() { is_exit_requested_ = true; }
+  // Discards all callbacks and timers, now and later. The loop must not be running.
+  void Stop();
+
+  void Post(Callback callback) override;
+  TimePoint GetTime() override;
+  TimerId AddTimer(TimePoint deadline, Callback callback) override;
+  void CancelTimer(TimerId timer) override;
+  uint64_t GenerateRandom() override { return random_(); }
+
+  void AddListener(int descriptor, uint32_t events, EpollListener* listener);
+  void RemoveListener(int descriptor);
+  // Returns nullptr where the kernel refuses io_uring.
+  IoRing* GetIoRing();
+
+ private:
+  void RunCallbacks();
+  void TakeRemoteCallbacks();
+  void RunExpiredTimers();
+  void ArmTimer();
+  void WaitForEvents();
+  // Returns the number of events.
+  int PollDescriptors(int timeout_ms);
+
+  const FileDescriptor epoll_;
+  const FileDescriptor wakeup_event_;
+  const FileDescriptor timer_;
+
+  std::vector<Callback> callbacks_;
+  std::vector<Callback> running_callbacks_;
+  absl::btree_map<TimerId, Callback> timers_;
+  uint64_t last_timer_serial_ = 0;
+  TimePoint armed_deadline_ = kNoDeadline;
+  bool is_exit_requested_ = false;
+  std::mt19937_64 random_;
+  std::optional<std::unique_ptr<IoRing>> io_ring_;
+
+  std::mutex remote_mutex_;
+  std::vector<Callback> remote_callbacks_;
+  std::atomic<bool> has_remote_callbacks_ = false;
+  std::atomic<bool> is_sleeping_ = false;
+  std::atomic<bool> is_stopped_ = false;
+};
+
+}  // namespace hivefs

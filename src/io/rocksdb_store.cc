@@ -1,0 +1,166 @@
+#include "io/rocksdb_store.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+#include <algorithm>
+
+#include "io/blocking_disk.h"
+#include "io/thread_pool.h"
+
+namespace hivefs {
+namespace {
+
+rocksdb::Options MakeOptions(uint64_t memory_bytes) {
+  constexpr int kWriteBufferCount = 3;
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.write_buffer_size = std::clamp(memory_bytes / 8, kMiB, 256 * kMiB);
+  options.max_write_buffer_number = kWriteBufferCount;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = std::max(256 * kMiB, 4 * options.write_buffer_size);
+  // A write stall blocks an event loop, so compaction may fall far behind before one starts.
+  options.level0_slowdown_writes_trigger = 48;
+  options.level0_stop_writes_trigger = 96;
+  options.max_background_jobs = 4;
+  options.max_subcompactions = 2;
+  options.compression = rocksdb::kNoCompression;
+  options.bottommost_compression = rocksdb::kLZ4Compression;
+  options.bytes_per_sync = kMiB;
+  options.avoid_unnecessary_blocking_io = true;
+  options.max_file_opening_threads = 4;
+  options.max_manifest_file_size = 16 * kMiB;
+  options.allow_fallocate = false;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.max_log_file_size = 4 * kMiB;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+
+  // Partitioned indexes and filters live in the cache, so memory does not grow with the store.
+  rocksdb::BlockBasedTableOptions table;
+  const uint64_t write_bytes =
+      std::min(memory_bytes / 2, kWriteBufferCount * options.write_buffer_size);
+  table.block_cache = rocksdb::NewLRUCache(memory_bytes - write_bytes);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+  table.checksum = rocksdb::kXXH3;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return options;
+}
+
+Status ConvertStatus(const rocksdb::Status& status, const std::string& directory) {
+  if (status.ok()) return {};
+  const std::string message = fmt::format("key-value store {}: {}", directory, status.ToString());
+  if (status.IsCorruption()) return {ErrorCode::kCorruption, message};
+  return {ErrorCode::kErrno, message, static_cast<uint64_t>(status.IsNoSpace() ? ENOSPC : EIO)};
+}
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  RocksDbStore(Environment& environment, std::unique_ptr<rocksdb::DB> database)
+      : environment_(environment), database_(std::move(database)) {}
+  ~RocksDbStore() override { database_->DisableManualCompaction(); }
+
+  std::optional<std::string> Get(std::string_view key) override {
+    std::string value;
+    const rocksdb::Status status = database_->Get({}, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    ExitOnError(status);
+    return value;
+  }
+
+  std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
+    return std::make_unique<Iterator>(*this, begin, end);
+  }
+
+  void Write(const KeyValueBatch& batch) override {
+    rocksdb::WriteBatch changes;
+    for (const auto& [begin, end] : batch.deleted_ranges)
+      ExitOnError(changes.DeleteRange(begin, end));
+    for (const auto& [key, value] : batch.values) {
+      ExitOnError(value ? changes.Put(key, *value) : changes.Delete(key));
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    options.memtable_insert_hint_per_batch = true;  // The keys are sorted.
+    ExitOnError(database_->Write(options, &changes));
+  }
+
+  Future<Status> Flush() override {
+    return flush_thread_.Submit([this] {
+      rocksdb::FlushOptions options;
+      return ConvertStatus(database_->Flush(options), database_->GetName());
+    });
+  }
+
+  Future<Status> Compact() override {
+    return compaction_thread_.Submit([this] {
+      rocksdb::CompactRangeOptions options;
+      options.exclusive_manual_compaction = false;
+      options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+      return ConvertStatus(database_->CompactRange(options, nullptr, nullptr),
+                           database_->GetName());
+    });
+  }
+
+ private:
+  class Iterator final : public KeyValueIterator {
+   public:
+    Iterator(RocksDbStore& store, std::string_view begin, std::string_view end)
+        : store_(store), end_(end), end_slice_(end_) {
+      rocksdb::ReadOptions options;
+      // GetPrefixEnd gives an empty `end` for a range with no upper bound.
+      if (!end.empty()) options.iterate_upper_bound = &end_slice_;
+      cursor_.reset(store.database_->NewIterator(options));
+      cursor_->Seek(begin);
+    }
+
+    bool IsValid() const override {
+      if (cursor_->Valid()) return true;
+      store_.ExitOnError(cursor_->status());
+      return false;
+    }
+    void Next() override { cursor_->Next(); }
+    std::string_view key() const override { return cursor_->key().ToStringView(); }
+    std::string_view value() const override { return cursor_->value().ToStringView(); }
+
+   private:
+    RocksDbStore& store_;
+    const std::string end_;
+    const rocksdb::Slice end_slice_;
+    std::unique_ptr<rocksdb::Iterator> cursor_;
+  };
+
+  void ExitOnError(const rocksdb::Status& status) {
+    if (!status.ok()) environment_.ExitWithError(ConvertStatus(status, database_->GetName()));
+  }
+
+  Environment& environment_;
+  const std::unique_ptr<rocksdb::DB> database_;
+  ThreadPool flush_thread_{"store-flush", 1};
+  ThreadPool compaction_thread_{"store-compact", 1};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(Environment& environment,
+                                                        const std::string& directory,
+                                                        KeyValueOptions options,
+                                                        rocksdb::Env* files) {
+  HIVEFS_TRY(BlockingDisk::CreateDirectories(directory));
+  rocksdb::Options database_options = MakeOptions(options.memory_bytes);
+  if (files != nullptr) database_options.env = files;
+  rocksdb::DB* database = nullptr;
+  HIVEFS_TRY(ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory));
+  return std::make_unique<RocksDbStore>(environment, std::unique_ptr<rocksdb::DB>(database));
+}
+
+}  // namespace hivefs

@@ -1,0 +1,121 @@
+#include "io/tls/aes_gcm.h"
+
+#include "io/tls/openssl.h"
+
+#ifdef HIVEFS_HAS_IPSEC_MB
+#include <intel-ipsec-mb.h>
+#endif
+
+namespace hivefs {
+namespace {
+
+const uint8_t* AsBytes(const char* bytes) { return reinterpret_cast<const uint8_t*>(bytes); }
+uint8_t* AsBytes(char* bytes) { return reinterpret_cast<uint8_t*>(bytes); }
+
+}  // namespace
+
+AesGcm::~AesGcm() = default;
+
+#ifdef HIVEFS_HAS_IPSEC_MB
+
+struct AesGcm::State {
+  ~State() { OPENSSL_cleanse(&key, sizeof(key)); }
+
+  // The manager only selects the functions for this processor, so all threads share it.
+  static IMB_MGR* GetManager() {
+    static IMB_MGR* const kManager = [] {
+      IMB_MGR* manager = alloc_mb_mgr(0);
+      HIVEFS_CHECK(manager != nullptr);
+      init_mb_mgr_auto(manager, nullptr);
+      HIVEFS_CHECK(imb_get_errno(manager) == 0, "{}", imb_get_strerror(imb_get_errno(manager)));
+      return manager;
+    }();
+    return kManager;
+  }
+
+  alignas(64) gcm_key_data key{};
+  gcm_context_data context{};
+  IMB_MGR* manager = GetManager();
+};
+
+AesGcm::AesGcm(const Key& key) : state_(std::make_unique<State>()) {
+  IMB_AES128_GCM_PRE(state_->manager, key.data(), &state_->key);
+}
+
+void AesGcm::StartEncryption(const Nonce& nonce, std::string_view associated_data) {
+  IMB_AES128_GCM_INIT(state_->manager, &state_->key, &state_->context, nonce.data(),
+                      AsBytes(associated_data.data()), associated_data.size());
+}
+
+void AesGcm::EncryptBytes(std::string_view plaintext, char* output) {
+  IMB_AES128_GCM_ENC_UPDATE(state_->manager, &state_->key, &state_->context, AsBytes(output),
+                            AsBytes(plaintext.data()), plaintext.size());
+}
+
+void AesGcm::FinishEncryption(char* tag) {
+  IMB_AES128_GCM_ENC_FINALIZE(state_->manager, &state_->key, &state_->context, AsBytes(tag),
+                              kTagSize);
+}
+
+bool AesGcm::DecryptMessage(const Nonce& nonce, std::string_view associated_data,
+                            std::string_view sealed, char* output) {
+  const size_t size = sealed.size() - kTagSize;
+  std::array<uint8_t, kTagSize> tag{};
+  IMB_AES128_GCM_DEC(state_->manager, &state_->key, &state_->context, AsBytes(output),
+                     AsBytes(sealed.data()), size, nonce.data(), AsBytes(associated_data.data()),
+                     associated_data.size(), tag.data(), kTagSize);
+  return CRYPTO_memcmp(tag.data(), &sealed[size], kTagSize) == 0;
+}
+
+#else
+
+struct AesGcm::State {
+  // A null `output` marks associated data.
+  void ProcessBytes(std::string_view input, char* output) const {
+    int size = 0;
+    CheckOpenSsl(EVP_CipherUpdate(context.get(), AsBytes(output), &size, AsBytes(input.data()),
+                                  static_cast<int>(input.size())));
+  }
+  bool FinishMessage() const {
+    int size = 0;
+    return EVP_CipherFinal_ex(context.get(), nullptr, &size) == 1;
+  }
+
+  OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context{EVP_CIPHER_CTX_new()};
+};
+
+AesGcm::AesGcm(const Key& key) : state_(std::make_unique<State>()) {
+  CheckOpenSsl(
+      EVP_EncryptInit_ex(state_->context.get(), EVP_aes_128_gcm(), nullptr, key.data(), nullptr));
+}
+
+void AesGcm::StartEncryption(const Nonce& nonce, std::string_view associated_data) {
+  CheckOpenSsl(EVP_EncryptInit_ex(state_->context.get(), nullptr, nullptr, nullptr, nonce.data()));
+  state_->ProcessBytes(associated_data, nullptr);
+}
+
+void AesGcm::EncryptBytes(std::string_view plaintext, char* output) {
+  state_->ProcessBytes(plaintext, output);
+}
+
+void AesGcm::FinishEncryption(char* tag) {
+  HIVEFS_CHECK(state_->FinishMessage());
+  CheckOpenSsl(EVP_CIPHER_CTX_ctrl(state_->context.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize, tag));
+}
+
+bool AesGcm::DecryptMessage(const Nonce& nonce, std::string_view associated_data,
+                            std::string_view sealed, char* output) {
+  const size_t size = sealed.size() - kTagSize;
+  std::array<char, kTagSize> tag{};
+  sealed.copy(tag.data(), kTagSize, size);
+  CheckOpenSsl(EVP_DecryptInit_ex(state_->context.get(), nullptr, nullptr, nullptr, nonce.data()));
+  state_->ProcessBytes(associated_data, nullptr);
+  state_->ProcessBytes(sealed.substr(0, size), output);
+  CheckOpenSsl(
+      EVP_CIPHER_CTX_ctrl(state_->context.get(), EVP_CTRL_AEAD_SET_TAG, kTagSize, tag.data()));
+  return state_->FinishMessage();
+}
+
+#endif
+
+}  // namespace hivefs

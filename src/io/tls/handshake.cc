@@ -1,0 +1,115 @@
+#include "io/tls/handshake.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/tls/certificate.h"
+
+namespace hivefs {
+namespace {
+
+// OpenSSL exports the traffic secrets only as key log lines: "<label> <client random> <secret>".
+void StoreTrafficSecret(const SSL* connection, const char* text) {
+  const std::string_view line(text);
+  const bool is_client_secret = line.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!is_client_secret && !line.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  auto& session = *static_cast<TlsSession*>(SSL_get_app_data(connection));
+  const bool is_client = SSL_is_server(connection) == 0;
+  TlsTrafficSecret& secret =
+      is_client == is_client_secret ? session.send_secret : session.receive_secret;
+  CheckOpenSsl(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), nullptr,
+                                     text + line.rfind(' ') + 1, '\0'));
+}
+
+Result<OpenSslPointer<SSL_CTX, SSL_CTX_free>> CreateContext(std::string_view credential_pem) {
+  const CertificateBundle bundle = HIVEFS_TRY(ParseCertificateBundle(credential_pem));
+  HIVEFS_TRY(VerifyCertificateBundle(bundle));
+  OpenSslPointer<SSL_CTX, SSL_CTX_free> owner(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = owner.get();
+  CheckOpenSsl(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION));
+  CheckOpenSsl(SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION));
+  CheckOpenSsl(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256"));
+  // With no tickets OpenSSL sends no record under the traffic keys, so their counters start at 0.
+  CheckOpenSsl(SSL_CTX_set_num_tickets(context, 0));
+  // A system-wide configuration must not hand the socket to kernel TLS.
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_KTLS | SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);  // The peer has the authority's certificate.
+  SSL_CTX_set_keylog_callback(context, StoreTrafficSecret);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_max_cert_list(context, 8 * kKiB);
+  CheckOpenSsl(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), bundle.authority.get()));
+  if (SSL_CTX_use_cert_and_key(context, bundle.certificate.get(), bundle.key.get(), nullptr, 1) !=
+      1) {
+    return Status(ErrorCode::kInvalidArgument, TakeOpenSslError());
+  }
+  return owner;
+}
+
+Status DescribeHandshakeFailure(const SSL& connection, int ssl_error) {
+  const int reason_code = ERR_GET_REASON(ERR_peek_error());
+  const std::string reason = TakeOpenSslError();
+  if (ssl_error != SSL_ERROR_SSL || reason_code == SSL_R_UNEXPECTED_EOF_WHILE_READING) {
+    return {ErrorCode::kUnavailable, "the peer closed the connection during the TLS handshake"};
+  }
+  if (const auto result = SSL_get_verify_result(&connection); result != X509_V_OK) {
+    return MakeError(ErrorCode::kPermissionDenied, "the peer's certificate {} ({})",
+                     result == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY
+                         ? "belongs to another pool than this credential"
+                         : "is invalid",
+                     X509_verify_cert_error_string(result));
+  }
+  return MakeError(ErrorCode::kPermissionDenied, "the TLS handshake failed ({})", reason);
+}
+
+}  // namespace
+
+Status TlsHandshaker::LoadCredential() {
+  const Result<std::string> pem = ReadFileContents(path_);
+  const std::string text = pem.ok() ? *pem : "";
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(last_read_pem_, text) == text) return {};
+  if (!pem.ok()) return pem.status().WithContext("credential");
+  auto context = CreateContext(text);
+  if (!context.ok()) return context.status().WithContext("credential " + path_);
+  context_ = *std::move(context);
+  return {};
+}
+
+OpenSslPointer<SSL, SSL_free> TlsHandshaker::CreateConnection() {
+  if (const Status status = LoadCredential(); !status.ok()) {
+    spdlog::warn("{}; the previous credential stays in use", status.message());
+  }
+  const std::lock_guard lock(mutex_);
+  return OpenSslPointer<SSL, SSL_free>(SSL_new(context_.get()));
+}
+
+Task<Result<TlsSession>> TlsHandshaker::RunHandshake(WatchedSocket& socket, TlsSide side) {
+  // A silent client costs no OpenSSL state.
+  if (side == TlsSide::kServer) co_await socket.watcher.WaitUntilReadable();
+  TlsSession session;
+  const auto connection = CreateConnection();
+  CheckOpenSsl(SSL_set_fd(connection.get(), socket.descriptor.get()));
+  CheckOpenSsl(SSL_set_app_data(connection.get(), &session));
+  while (true) {
+    ERR_clear_error();
+    const int result =
+        side == TlsSide::kServer ? SSL_accept(connection.get()) : SSL_connect(connection.get());
+    if (result == 1) break;
+    const int error = SSL_get_error(connection.get(), result);
+    if (error == SSL_ERROR_WANT_READ) {
+      co_await socket.watcher.WaitUntilReadable();
+    } else if (error == SSL_ERROR_WANT_WRITE) {
+      co_await socket.watcher.WaitUntilWritable();
+    } else {
+      co_return DescribeHandshakeFailure(*connection, error);
+    }
+  }
+  HIVEFS_CHECK(
+      session.send_secret != TlsTrafficSecret{} && session.receive_secret != TlsTrafficSecret{},
+      "OpenSSL did not export the traffic secrets");
+  session.peer =
+      HIVEFS_CO_TRY(GetCertificateIdentity(*SSL_get0_peer_certificate(connection.get())));
+  co_return session;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <mutex>
+
+#include "io/network.h"
+#include "io/tcp_socket.h"
+#include "io/tls/openssl.h"
+#include "io/tls/record.h"
+
+namespace hivefs {
+
+// The outcome of a handshake.
+struct TlsSession {
+  Identity peer;
+  TlsTrafficSecret send_secret{};
+  TlsTrafficSecret receive_secret{};
+};
+
+enum class TlsSide : uint8_t { kClient, kServer };
+
+// Runs mutually authenticated TLS 1.3 handshakes with OpenSSL. Thread-safe.
+class TlsHandshaker {
+ public:
+  explicit TlsHandshaker(std::string credential_path) : path_(std::move(credential_path)) {}
+
+  // Reads the credential file. On an error, the previous credential stays in use.
+  Status LoadCredential();
+
+  // Requires a loaded credential. Reads no byte beyond the handshake.
+  Task<Result<TlsSession>> RunHandshake(WatchedSocket& socket, TlsSide side);
+
+ private:
+  OpenSslPointer<SSL, SSL_free> CreateConnection();
+
+  const std::string path_;
+  std::mutex mutex_;
+  std::optional<std::string> last_read_pem_;
+  OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,71 @@
+#include "io/linux_disk.h"
+
+#include "unit/io/linux_test.h"
+
+namespace hivefs {
+namespace {
+
+// The parameters are use_io_ring and direct.
+class LinuxDiskTest : public LinuxTest, public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  // The signature of `body` is Task<>(Disk&, File&).
+  template <typename Body>
+  void RunWithFile(Body body) {
+    BlockingDisk blocking_disk;
+    ThreadPool threads("test", 4);
+    RunOnLinux({}, [&](Environment&) -> Task<> {
+      const auto [use_io_ring, direct] = GetParam();
+      const auto disk = CreateLinuxDisk(blocking_disk, threads, use_io_ring);
+      const auto file = TakeValue(co_await disk->OpenFile(
+          GetPath("file"), {.create = true, .direct = direct, .lock = true}));
+      co_await body(*disk, *file);
+      threads.Stop();
+    });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Modes, LinuxDiskTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(LinuxDiskTest, ReadsUnalignedRangesUpToTheEnd) {
+  RunWithFile([](Disk&, File& file) -> Task<> {
+    const Buffer data = Buffer::FromString(GenerateBytes(3 * kDiskBlockSize, 1));
+    TakeValue(co_await file.Write(0, {data.Slice(0, 7), Buffer(), data.Slice(7)}));
+    TakeValue(co_await file.Truncate(10000));
+    TakeValue(co_await file.Sync());
+    EXPECT_EQ(TakeValue(co_await file.GetSize()), 10000);
+    EXPECT_EQ(TakeValue(co_await file.Read(4090, 100)), data.Slice(4090, 100));
+    EXPECT_EQ(TakeValue(co_await file.Read(9000, 50000)), data.Slice(9000, 1000));
+    EXPECT_TRUE(TakeValue(co_await file.Read(10001, 10)).empty());
+    TakeValue(co_await file.Allocate(20000));
+    EXPECT_EQ(TakeValue(co_await file.Read(10000, 20000)).view(), std::string(10000, '\0'));
+  });
+}
+
+TEST_P(LinuxDiskTest, RunsMoreOperationsThanTheRingHolds) {
+  RunWithFile([](Disk&, File& file) -> Task<> {
+    const Buffer data = Buffer::FromString(GenerateBytes(1200 * kDiskBlockSize, 2));
+    std::vector<Future<Status>> writes;
+    for (size_t offset = 0; offset < data.size(); offset += kDiskBlockSize) {
+      writes.push_back(file.Write(offset, {data.Slice(offset, kDiskBlockSize)}));
+    }
+    for (const Future<Status>& write : writes) TakeValue(co_await write);
+    EXPECT_EQ(TakeValue(co_await file.Read(0, data.size())), data);
+  });
+}
+
+TEST_P(LinuxDiskTest, ChangesDirectoriesAndNamesPathsInErrors) {
+  RunWithFile([this](Disk& disk, File&) -> Task<> {
+    EXPECT_EQ((co_await disk.OpenFile(GetPath("file"), {.lock = true})).status().ToErrno(),
+              EWOULDBLOCK);
+    EXPECT_FALSE((co_await disk.CreateDirectories(GetPath("file"))).ok());
+    TakeValue(co_await disk.CreateDirectories(GetPath("a/b/")));
+    TakeValue(co_await disk.RenameFile(GetPath("file"), GetPath("a/b/c")));
+    EXPECT_THAT(TakeValue(co_await disk.ListDirectory(GetPath("a/b"))), testing::ElementsAre("c"));
+    const Status error = co_await disk.RemoveFile(GetPath("file"));
+    EXPECT_EQ(error.ToErrno(), ENOENT);
+    EXPECT_THAT(error.message(), testing::HasSubstr(GetPath("file")));
+  });
+}
+
+}  // namespace
+}  // namespace hivefs

@@ -1,0 +1,74 @@
+#include <csignal>
+
+#include "unit/io/linux_test.h"
+
+namespace hivefs {
+namespace {
+
+using LinuxEnvironmentTest = LinuxTest;
+
+TEST_F(LinuxEnvironmentTest, TimersFireInOrderUnlessCancelled) {
+  RunOnLinux({}, [](Environment&) -> Task<> {
+    EventLoop& loop = EventLoop::GetCurrent();
+    const TimePoint start_time = GetTime();
+    std::string order;
+    loop.AddTimer(start_time + 20ms, [&] { order += 'b'; });
+    loop.AddTimer(start_time + 10ms, [&] { order += 'a'; });
+    loop.CancelTimer(loop.AddTimer(start_time + 5ms, [&] { order += 'x'; }));
+    co_await SleepUntil(start_time + 30ms);
+    EXPECT_EQ(order, "ab");
+    EXPECT_GE(GetTime() - start_time, 30ms);
+  });
+}
+
+TEST_F(LinuxEnvironmentTest, NoWakeupIsLostBetweenThreads) {
+  RunOnLinux({.loop_count = 2}, [](Environment& environment) -> Task<> {
+    for (int index = 0; index < 2000; ++index) {
+      const Promise<int> promise;
+      environment.GetLoops()[1]->Post([=] { promise.SetValue(index); });
+      EXPECT_EQ(co_await promise.GetFuture(), index);
+      EXPECT_EQ(co_await environment.RunOnWorker([=] { return index; }), index);
+    }
+  });
+}
+
+TEST_F(LinuxEnvironmentTest, BusyCallbacksDoNotStarveTimers) {
+  RunOnLinux({}, [](Environment&) -> Task<> {
+    const auto yield_forever = []() -> Task<> {
+      while (true) co_await YieldToLoop();
+    };
+    EXPECT_FALSE(co_await AwaitFor(5ms, yield_forever()));
+  });
+}
+
+TEST_F(LinuxEnvironmentTest, DeliversStopSignal) {
+  RunOnLinux({}, [](LinuxEnvironment& environment) -> Task<> {
+    const Future<int> signal = environment.WaitForStopSignal();
+    EXPECT_EQ(raise(SIGTERM), 0);
+    EXPECT_EQ(co_await signal, SIGTERM);
+  });
+}
+
+TEST_F(LinuxEnvironmentTest, KeyValueStoreAppliesBatchesAndReopens) {
+  RunOnLinux({}, [this](Environment& environment) -> Task<> {
+    auto store = TakeValue(environment.OpenKeyValueStore(GetPath("store"), {}));
+    store->Write({.values = {{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}, {"e", "5"}}});
+    store->Write({.deleted_ranges = {{"a", "c"}}, .values = {{"b", "6"}, {"d", std::nullopt}}});
+    TakeValue(co_await store->Flush());
+    TakeValue(co_await store->Compact());
+    EXPECT_FALSE(environment.OpenKeyValueStore(GetPath("store"), {}).ok());
+    store.reset();
+
+    store = TakeValue(environment.OpenKeyValueStore(GetPath("store"), {}));
+    EXPECT_EQ(store->Get("a"), std::nullopt);
+    std::string contents;
+    for (auto cursor = store->Scan("a", "e"); cursor->IsValid(); cursor->Next()) {
+      store->Write({.values = {{"c", "7"}}});
+      contents.append(cursor->key()).append(cursor->value());
+    }
+    EXPECT_EQ(contents, "b6c3");
+  });
+}
+
+}  // namespace
+}  // namespace hivefs

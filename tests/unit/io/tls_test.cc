@@ -1,0 +1,212 @@
+#include <fcntl.h>
+
+#include "io/tls/handshake.h"
+#include "io/tls/network.h"
+#include "rpc/endpoint.h"
+#include "unit/io/linux_test.h"
+
+namespace hivefs {
+namespace {
+
+using testing::HasSubstr;
+using StreamResult = Result<std::unique_ptr<Stream>>;
+using TlsTest = LinuxTest;
+
+Task<StreamResult> AcceptStream(Listener& listener) {
+  const auto pending = TakeValue(co_await listener.Accept());
+  co_return co_await pending->RunHandshake();
+}
+
+// Returns the client's and the server's outcome.
+Task<std::vector<StreamResult>> ConnectNetworks(Network& client, Network& server) {
+  const auto listener = TakeValue(server.Listen("127.0.0.1:0"));
+  std::vector<Task<StreamResult>> tasks;
+  tasks.push_back(client.Connect(listener->GetAddress()));
+  tasks.push_back(AcceptStream(*listener));
+  co_return co_await AwaitAll(std::move(tasks));
+}
+
+Task<std::string> ReadBytes(Stream& stream, size_t size) {
+  std::string bytes(size, '\0');
+  for (size_t offset = 0; offset < size;) {
+    const size_t capacity = std::min(size - offset, 1 + (offset * 7919 % 50000));
+    offset += TakeValue(co_await stream.Read(&bytes[offset], capacity));
+  }
+  co_return bytes;
+}
+
+// A client on OpenSSL's own record layer, with padding and a key update. It sends `message` and
+// returns as many bytes of the answer. An empty `credential_path` presents no certificate.
+std::string RunOpenSslClient(int socket, const std::string& credential_path,
+                             const std::string& message) {
+  fcntl(socket, F_SETFL, 0);
+  const OpenSslPointer<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_client_method()));
+  const OpenSslPointer<SSL, SSL_free> owner(SSL_new(context.get()));
+  SSL* client = owner.get();
+  if (!credential_path.empty()) {
+    CheckOpenSsl(SSL_use_certificate_file(client, credential_path.c_str(), SSL_FILETYPE_PEM));
+    CheckOpenSsl(SSL_use_PrivateKey_file(client, credential_path.c_str(), SSL_FILETYPE_PEM));
+  }
+  CheckOpenSsl(SSL_set_fd(client, socket));
+  CheckOpenSsl(SSL_set_block_padding(client, 64));
+  CheckOpenSsl(SSL_connect(client));
+  if (message.empty()) return "";
+  CheckOpenSsl(SSL_write(client, message.data(), 1001));
+  CheckOpenSsl(SSL_key_update(client, SSL_KEY_UPDATE_NOT_REQUESTED));
+  CheckOpenSsl(SSL_write(client, &message[1001], static_cast<int>(message.size() - 1001)));
+  std::string answer(message.size(), '\0');
+  for (size_t offset = 0, size = 0; offset < answer.size(); offset += size) {
+    CheckOpenSsl(SSL_read_ex(client, &answer[offset], answer.size() - offset, &size));
+  }
+  return answer;
+}
+
+TEST_F(TlsTest, InteroperatesWithTheOpenSslRecordLayer) {
+  RunOnLinux(
+      {.credential_path = WriteCredential(Role::kNode, "node")},
+      [this](Environment& environment) -> Task<> {
+        const auto listener = TakeValue(environment.GetNetwork().Listen("127.0.0.1:0"));
+        ThreadPool threads("test", 1);
+        const auto socket = TakeValue(co_await ConnectOverTcp(listener->GetAddress(), threads));
+        const std::string message = GenerateBytes((8 * kMiB) + 3, 1);
+        const Future<std::string> answer = threads.Submit([&] {
+          return RunOpenSslClient(socket->descriptor.get(),
+                                  WriteCredential(Role::kReadOnlyHost, "reader"), message);
+        });
+        const auto stream = TakeValue(co_await AcceptStream(*listener));
+        EXPECT_EQ(stream->GetPeerIdentity().role, Role::kReadOnlyHost);
+        EXPECT_EQ(stream->GetPeerIdentity().name, "reader");
+        const Buffer received = Buffer::FromString(co_await ReadBytes(*stream, message.size()));
+        BufferList segments;
+        for (size_t offset = 0, size = 0; offset < received.size();
+             offset += size, size += 1 + (size / 64)) {
+          segments.push_back(received.Slice(offset, size));
+        }
+        TakeValue(co_await stream->Write(segments));
+        EXPECT_TRUE(co_await answer == message);
+      });
+}
+
+TEST_F(TlsTest, RefusesClientWithoutCertificate) {
+  RunOnLinux(
+      {.credential_path = WriteCredential(Role::kNode, "node")},
+      [](Environment& environment) -> Task<> {
+        const auto listener = TakeValue(environment.GetNetwork().Listen("127.0.0.1:0"));
+        ThreadPool threads("test", 1);
+        const auto socket = TakeValue(co_await ConnectOverTcp(listener->GetAddress(), threads));
+        const auto client =
+            threads.Submit([&] { return RunOpenSslClient(socket->descriptor.get(), "", ""); });
+        EXPECT_EQ((co_await AcceptStream(*listener)).status().code(), ErrorCode::kPermissionDenied);
+        co_await client;
+      });
+}
+
+TEST_F(TlsTest, BothSidesRefuseAnotherPool) {
+  RunOnLinux(
+      {.credential_path = WriteCredential(Role::kNode, "node")},
+      [this](Environment& environment) -> Task<> {
+        const std::string path =
+            WriteCredential(Role::kHost, "foreign", CreateCertificateAuthority());
+        const auto foreign = TakeValue(CreateTlsNetwork(path));
+        const auto streams = co_await ConnectNetworks(*foreign, environment.GetNetwork());
+        EXPECT_EQ(streams[0].status().code(), ErrorCode::kPermissionDenied);
+        EXPECT_THAT(streams[0].status().message(), HasSubstr("another pool"));
+
+        // This client does not verify the server, so the refusal is the server's.
+        const auto listener = TakeValue(environment.GetNetwork().Listen("127.0.0.1:0"));
+        ThreadPool threads("test", 1);
+        const auto socket = TakeValue(co_await ConnectOverTcp(listener->GetAddress(), threads));
+        const auto client =
+            threads.Submit([&] { return RunOpenSslClient(socket->descriptor.get(), path, ""); });
+        EXPECT_THAT((co_await AcceptStream(*listener)).status().message(),
+                    HasSubstr("another pool"));
+        co_await client;
+      });
+}
+
+TEST_F(TlsTest, RenewedCredentialAppliesWithoutRestart) {
+  RunOnLinux({.credential_path = WriteCredential(Role::kNode, "node")},
+             [this](Environment& environment) -> Task<> {
+               Network& network = environment.GetNetwork();
+               const auto old_streams = co_await ConnectNetworks(network, network);
+               const std::string path = WriteCredential(Role::kNode, "node");
+               const auto new_streams = co_await ConnectNetworks(network, network);
+               EXPECT_GT((*new_streams[0])->GetPeerIdentity().issue_time,
+                         (*old_streams[0])->GetPeerIdentity().issue_time);
+               TakeValue(co_await (*old_streams[0])->Write({Buffer::CopyFrom("open")}));
+               EXPECT_EQ(co_await ReadBytes(**old_streams[1], 4), "open");
+
+               TakeValue(ReplaceFileContents(path, "incomplete copy"));
+               EXPECT_TRUE((co_await ConnectNetworks(network, network))[0].ok());
+             });
+}
+
+TEST_F(TlsTest, CredentialErrorsNameTheCause) {
+  EXPECT_THAT(CreateTlsNetwork(GetPath("absent.pem")).status().message(),
+              HasSubstr("absent.pem: No such file"));
+  EXPECT_THAT(InspectCredential("").status().message(), HasSubstr("private key"));
+  EXPECT_THAT(InspectCredential(authority()).status().message(), HasSubstr("only one"));
+  EXPECT_THAT(
+      InspectCredential(*IssueCredential(authority(), Role::kHost, "old", -1h)).status().message(),
+      HasSubstr("expired"));
+  EXPECT_THAT(IssueCredential(authority(), Role::kHost, "a/b").status().message(),
+              HasSubstr("invalid name"));
+  EXPECT_FALSE(
+      IssueCredential(*IssueCredential(authority(), Role::kHost, "host"), Role::kAdmin, "admin")
+          .ok());
+}
+
+TEST(TlsRecordTest, UpdatesKeysAndRejectsModifiedOrRepeatedRecords) {
+  const TlsTrafficSecret secret{1, 2, 3};
+  BufferList segments = {Buffer::FromString(std::string(5 * kMaxTlsPlaintextSize, 'x'))};
+  std::span<Buffer> input = segments;
+  std::string wire(8 * kMaxTlsRecordSize, '\0');
+  wire.resize(TlsRecordEncryptor(secret, /*records_per_key=*/2).EncryptRecords(input, wire));
+
+  std::string output(kMaxTlsRecordSize, '\0');
+  std::vector<size_t> sizes;
+  TlsRecordDecryptor decryptor(secret);
+  for (std::string_view rest = wire; !rest.empty();) {
+    const size_t record_size = *TlsRecordDecryptor::GetRecordSize(rest);
+    sizes.push_back(*decryptor.DecryptRecord(rest.substr(0, record_size), output.data()));
+    rest.remove_prefix(record_size);
+  }
+  EXPECT_THAT(sizes, testing::ElementsAre(16384, 16384, 0, 16384, 16384, 0, 16384));
+
+  std::string record = wire.substr(0, *TlsRecordDecryptor::GetRecordSize(wire));
+  TlsRecordDecryptor second_decryptor(secret);
+  EXPECT_TRUE(second_decryptor.DecryptRecord(record, output.data()).ok());
+  EXPECT_FALSE(second_decryptor.DecryptRecord(record, output.data()).ok());
+  record[100] ^= 1;
+  EXPECT_FALSE(TlsRecordDecryptor(secret).DecryptRecord(record, output.data()).ok());
+}
+
+TEST_F(TlsTest, CarriesConcurrentCallsAcrossLoops) {
+  RunOnLinux({.loop_count = 3, .credential_path = WriteCredential(Role::kNode, "node")},
+             [](Environment& environment) -> Task<> {
+               const std::string address =
+                   TakeValue(environment.GetNetwork().Listen("127.0.0.1:0"))->GetAddress();
+               const auto endpoint = RpcEndpoint::Create(environment);
+               constexpr Method kEcho{"test.Echo"};
+               EXPECT_THAT((co_await endpoint->CallRaw(address, {}, kEcho, {})).status().message(),
+                           HasSubstr(address + ": Connection refused"));
+               TakeValue(endpoint->Listen(address));
+               const auto registration = endpoint->ServeRaw(
+                   {}, kEcho, [](const Identity&, Buffer request) -> Task<Result<BufferList>> {
+                     co_return BufferList{request};
+                   });
+               const Buffer data = Buffer::FromString(GenerateBytes(kMiB, 3));
+               const auto call = [&](size_t size) -> Task<> {
+                 EXPECT_EQ(TakeValue(co_await endpoint->CallRaw(address, {}, kEcho,
+                                                                {data.Slice(0, size)})),
+                           data.Slice(0, size));
+               };
+               std::vector<Task<>> calls;
+               for (size_t size = 0; size < kMiB; size += 1 + (size / 32))
+                 calls.push_back(call(size));
+               co_await AwaitAll(std::move(calls));
+             });
+}
+
+}  // namespace
+}  // namespace hivefs
