@@ -83,8 +83,8 @@ class RaftCore {
   // It supersedes all earlier writes. Returns nullopt if the log already covers the snapshot.
   std::optional<RaftWrite> InstallSnapshot(const RaftAppliedState& snapshot);
 
-  // Ends recovery without the missing responses.
-  void ConfirmDisk();
+  // Ends a voter's recovery without the missing responses. Returns false if nothing changed.
+  bool ConfirmDisk();
   bool IsAwaitingPeers() const { return is_recovering_ || IsBehindVoteFloor(); }
 
   // The index that all members, or on the leader optionally only the responsive ones, have reached.
@@ -93,6 +93,7 @@ class RaftCore {
   void TrimLog(uint64_t last_index, uint64_t target_bytes);
 
   bool IsLeader() const { return role_ == RaftRole::kLeader; }
+  NodeId self() const { return self_; }
   NodeId leader() const { return leader_; }
   uint64_t term() const { return hard_state_.term; }
   RaftDiskCondition disk_condition() const { return hard_state_.disk_condition; }

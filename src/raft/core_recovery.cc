@@ -76,8 +76,10 @@ void RaftCore::FinishRecoveryIfComplete() {
   }
 }
 
-void RaftCore::ConfirmDisk() {
-  if (IsAwaitingPeers()) FinishRecovery(recovery_ ? recovery_->highest_term() : 0, {});
+bool RaftCore::ConfirmDisk() {
+  if (!IsAwaitingPeers() || !membership().HasVoter(self_)) return false;
+  FinishRecovery(recovery_ ? recovery_->highest_term() : 0, {});
+  return true;
 }
 
 void RaftCore::FinishRecovery(uint64_t highest_term, RaftPosition vote_floor) {

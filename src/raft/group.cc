@@ -1,0 +1,291 @@
+#include "raft/group.h"
+
+#include <spdlog/spdlog.h>
+
+#include "async/wait.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kMaxEntryBytes = 16 * kMiB;
+constexpr uint64_t kMaxProposalBytes = 256 * kMiB;
+// Limits how long one step keeps the loop from other work.
+constexpr uint64_t kApplyBytesPerStep = 128 * kKiB;
+// Even a responsive follower receives a snapshot once it needs more entries than this.
+constexpr uint64_t kMaxGroupEntryBytes = 128 * kMiB;
+
+bool HasAttachment(const RaftMessage& message) {
+  const auto* request = std::get_if<RaftAppendRequest>(&message.body);
+  return request != nullptr && std::ranges::any_of(request->entries, [](const RaftEntry& entry) {
+           return !entry.attachment.empty();
+         });
+}
+
+}  // namespace
+
+RaftGroup::RaftGroup(const RaftServices& services, ShardId shard, RaftStoredReplica stored,
+                     const StateMachineFactory& factory)
+    : services_(services),
+      shard_(shard),
+      stores_(services.store, shard, std::move(stored.applied), [this] { ScheduleStep(); }),
+      core_(*this, services.options.node, stored.state, stores_.applied()),
+      writer_(services, shard, core_, stores_, std::move(stored.state),
+              [this] { ScheduleStep(); }) {
+  ++services_.counters.group_count;
+  stores_.ClearStagedSnapshot();
+  state_machine_ = factory(*this);
+  ServeMessages<RaftControlRequest>();
+  ServeMessages<RaftBulkRequest>();
+  registrations_.push_back(services_.router.GetEndpoint().Serve<RaftSnapshotPageRequest>(
+      shard_, [this](const Identity&, RaftSnapshotPageRequest page) -> Task<Result<EmptyReply>> {
+        HIVEFS_CO_TRY(ReceiveSnapshotPage(std::move(page)));
+        co_return EmptyReply{};
+      }));
+  ScheduleStep();
+}
+
+RaftGroup::~RaftGroup() {
+  leader_tasks_.CancelAll();
+  registrations_.clear();
+  writer_.CancelWrites();
+  state_machine_.reset();
+  if (tick_timer_) loop_.CancelTimer(*tick_timer_);
+  services_.monitor.SetLinks(shard_, 0, {});
+  services_.counters.entry_bytes -= counted_entry_bytes_;
+  --services_.counters.group_count;
+}
+
+Task<> RaftGroup::FlushStores() {
+  co_await YieldToLoop();  // The caller may be inside Apply.
+  stores_.WriteBatch();
+  co_await services_.flusher.Flush();
+}
+
+Status RaftGroup::MakeNotLeaderError() const {
+  return {ErrorCode::kNotLeader,
+          fmt::format("node {} is not the leader of shard {}", services_.options.node, shard_),
+          core_.IsLeader() ? 0 : core_.leader().value};
+}
+
+Status RaftGroup::CheckLeader() const {
+  const bool still_leads = is_leading_ && core_.IsLeader() && core_.term() == led_term_;
+  return still_leads ? Status() : MakeNotLeaderError();
+}
+
+Future<Result<std::any>> RaftGroup::Propose(Buffer command, BufferList attachment) {
+  const uint64_t size = command.size() + GetTotalSize(attachment);
+  const Status status = [&] {
+    HIVEFS_TRY(CheckLeader());
+    if (size > kMaxEntryBytes) {
+      return MakeError(ErrorCode::kInvalidArgument, "an entry of {} bytes exceeds the limit of {}",
+                       size, kMaxEntryBytes);
+    }
+    if (proposal_bytes_ + (proposals_.size() * sizeof(RaftEntry)) > kMaxProposalBytes) {
+      return MakeError(ErrorCode::kUnavailable, "shard {} has {} bytes of unapplied proposals",
+                       shard_, proposal_bytes_);
+    }
+    return core_.CheckProposalsAllowed();
+  }();
+  if (!status.ok()) return MakeReadyFuture(Result<std::any>(status));
+  const uint64_t index = GetMutableCore().ProposeCommand(std::move(command), std::move(attachment));
+  proposal_bytes_ += size;
+  proposals_.push_back({.index = index, .size = size});
+  return proposals_.back().result.GetFuture();
+}
+
+Future<Status> RaftGroup::AwaitReadBarrier() {
+  if (const Status status = CheckLeader(); !status.ok()) return MakeReadyFuture(status);
+  read_barriers_.push_back(
+      {.round = GetMutableCore().RequestReadRound(), .commit_index = core_.commit_index()});
+  return read_barriers_.back().result.GetFuture();
+}
+
+RaftCore& RaftGroup::GetMutableCore() {
+  ScheduleStep();
+  return core_;
+}
+
+RaftReplicaStatus RaftGroup::GetStatus() const {
+  RaftReplicaStatus status = core_.GetStatus();
+  status.shard = shard_;
+  status.applied_index = GetAppliedIndex();
+  return status;
+}
+
+void RaftGroup::CheckPeerLinks() {
+  if (!core_.IsQuiescent()) GetMutableCore().RunTick();
+}
+
+template <typename Request>
+void RaftGroup::ServeMessages() {
+  registrations_.push_back(services_.router.GetEndpoint().ServeRaw(
+      shard_, Request::kMethod, [this](const Identity&, Buffer bytes) -> Task<Result<BufferList>> {
+        ReceiveMessage(HIVEFS_CO_TRY(Decode<Request>(bytes)).message);
+        co_return BufferList();
+      }));
+}
+
+void RaftGroup::ReceiveMessage(RaftMessage message) {
+  // The leader sends the entries again, and without attachments once they have committed.
+  if (HasAttachment(message) && services_.counters.unpersisted_attachment_bytes >
+                                    services_.options.received_attachment_bytes) {
+    return;
+  }
+  GetMutableCore().ReceiveMessage(std::move(message));
+}
+
+Status RaftGroup::ReceiveSnapshotPage(RaftSnapshotPageRequest page) {
+  if (!GetMutableCore().AcceptLeader(page.leader, page.term)) {
+    return MakeError(ErrorCode::kConflict, "snapshot term {} precedes term {}", page.term,
+                     core_.term());
+  }
+  EndLostLeadership();
+  const bool is_complete = HIVEFS_TRY(snapshot_receiver_.StagePage(page, stores_));
+  if (!is_complete || !page.snapshot_state) return {};
+  std::optional<RaftWrite> write = core_.InstallSnapshot(*page.snapshot_state);
+  if (!write) {
+    stores_.ClearStagedSnapshot();
+    return {};
+  }
+  stores_.WriteBatch();
+  stores_.ActivateSnapshot(*page.snapshot_state);
+  writer_.SubmitSnapshotWrite(std::move(*write));
+  ++services_.counters.installed_snapshot_count;
+  spdlog::info("shard {} on node {} installed a snapshot at index {}", shard_,
+               services_.options.node, GetAppliedIndex());
+  state_machine_->ReloadState();
+  return {};
+}
+
+void RaftGroup::ScheduleStep() {
+  if (std::exchange(*is_step_scheduled_, true)) return;
+  loop_.Post([this, lifetime = std::weak_ptr(is_step_scheduled_)] {
+    if (!lifetime.expired()) RunStep();
+  });
+}
+
+void RaftGroup::RunStep() {
+  *is_step_scheduled_ = false;
+  EndLostLeadership();
+  RaftOutput output = core_.TakeOutput();
+  SendMessages(std::move(output.messages));
+  if (output.write) writer_.SubmitWrite(std::move(*output.write), *state_machine_);
+  for (const NodeId target : output.snapshot_targets) leader_tasks_.Spawn(SendSnapshot(target));
+  for (const RaftPosition position : output.attachment_loads) {
+    leader_tasks_.Spawn(LoadAttachment(position));
+  }
+  ApplyCommittedEntries();
+  if (!is_leading_ && led_term_ != 0 && stores_.applied().position.term == led_term_) {
+    spdlog::info("node {} leads shard {} in term {}", services_.options.node, shard_, led_term_);
+    ++services_.counters.election_count;
+    is_leading_ = true;
+    state_machine_->StartLeading();
+  }
+  CompleteReadBarriers();
+  stores_.WriteBatch();
+  TrimLog();
+  AnnounceLinks();
+  ScheduleTick();
+}
+
+void RaftGroup::SendMessages(std::vector<RaftMessage> messages) {
+  if (messages.empty()) return;
+  const std::shared_ptr<const ShardMap> map = services_.router.GetShardMap();
+  RpcEndpoint& endpoint = services_.router.GetEndpoint();
+  for (RaftMessage& message : messages) {
+    const NodeInfo* node = map->FindNode(message.header.receiver);
+    if (node == nullptr) continue;
+    // All later append requests follow on the same channel, so that none overtakes another.
+    uses_bulk_channel_ = uses_bulk_channel_ || HasAttachment(message);
+    if (uses_bulk_channel_ && std::holds_alternative<RaftAppendRequest>(message.body)) {
+      endpoint.Send(node->address, shard_, RaftBulkRequest{std::move(message)});
+    } else {
+      endpoint.Send(node->address, shard_, RaftControlRequest{std::move(message)});
+    }
+  }
+}
+
+void RaftGroup::EndLostLeadership() {
+  const uint64_t term = core_.IsLeader() ? core_.term() : 0;
+  if (std::exchange(led_term_, term) == term) return;
+  leader_tasks_.CancelAll();
+  for (const Proposal& proposal : std::exchange(proposals_, {})) {
+    proposal.result.SetValue(MakeError(ErrorCode::kOutcomeUnknown,
+                                       "shard {} changed its leader before entry {} was applied",
+                                       shard_, proposal.index));
+  }
+  proposal_bytes_ = 0;
+  for (const ReadBarrier& barrier : std::exchange(read_barriers_, {})) {
+    barrier.result.SetValue(MakeNotLeaderError());
+  }
+  if (std::exchange(is_leading_, false)) state_machine_->StopLeading();
+}
+
+void RaftGroup::ApplyCommittedEntries() {
+  const uint64_t first_index = GetAppliedIndex() + 1;
+  const uint64_t last_index = std::min(core_.commit_index(), core_.durable_index());
+  if (first_index > last_index) return;
+  uint64_t index = first_index;
+  for (uint64_t size = 0; index <= last_index && size < kApplyBytesPerStep; ++index) {
+    const RaftEntry& entry = core_.log().GetEntry(index);
+    size += sizeof(entry) + entry.command.size();
+    std::any result;
+    stores_.BeginApply();
+    if (entry.type == RaftEntryType::kCommand) result = state_machine_->Apply(index, entry.command);
+    stores_.EndApply(index, entry);
+    if (!proposals_.empty() && proposals_.front().index == index) {
+      proposals_.front().result.SetValue(std::move(result));
+      proposal_bytes_ -= proposals_.front().size;
+      proposals_.pop_front();
+    }
+  }
+  services_.counters.applied_entry_count += index - first_index;
+  if (index <= last_index) ScheduleStep();
+}
+
+void RaftGroup::CompleteReadBarriers() {
+  if (read_barriers_.empty()) return;
+  const uint64_t confirmed_round = core_.GetConfirmedRound();
+  while (!read_barriers_.empty() && read_barriers_.front().round <= confirmed_round &&
+         read_barriers_.front().commit_index <= GetAppliedIndex()) {
+    read_barriers_.front().result.SetValue(Status());
+    read_barriers_.pop_front();
+  }
+}
+
+// Applied entries stay for lagging followers. Once the node's budget is used, a group keeps only an
+// equal share of it for the unresponsive ones.
+void RaftGroup::TrimLog() {
+  const uint64_t applied_index = GetAppliedIndex();
+  RaftCounters& counters = services_.counters;
+  const uint64_t budget_bytes = services_.options.retained_entry_bytes;
+  core_.TrimLog(std::min(applied_index, core_.GetReplicatedIndex(/*responsive_only=*/false)), 0);
+  if (counters.entry_bytes > budget_bytes) {
+    core_.TrimLog(std::min(applied_index, core_.GetReplicatedIndex(/*responsive_only=*/true)),
+                  budget_bytes / counters.group_count);
+    core_.TrimLog(applied_index, kMaxGroupEntryBytes);
+  }
+  writer_.TrimState();
+  const uint64_t entry_bytes = core_.log().memory_bytes();
+  if (entry_bytes == counted_entry_bytes_) return;
+  counters.entry_bytes += entry_bytes - std::exchange(counted_entry_bytes_, entry_bytes);
+}
+
+void RaftGroup::AnnounceLinks() {
+  const std::tuple view(core_.term(), core_.leader(), core_.membership().position);
+  if (std::exchange(announced_view_, view) == view) return;
+  services_.monitor.SetLinks(shard_, core_.term(), core_.GetLinkedNodes());
+}
+
+void RaftGroup::ScheduleTick() {
+  if (tick_timer_ || core_.IsQuiescent()) return;
+  // Aligned deadlines let all groups of a loop share one wakeup.
+  const TimePoint now = GetTime();
+  const TimePoint deadline = now + kRaftTickInterval - (now.time_since_epoch() % kRaftTickInterval);
+  tick_timer_ = loop_.AddTimer(deadline, [this] {
+    tick_timer_.reset();
+    GetMutableCore().RunTick();
+  });
+}
+
+}  // namespace hivefs

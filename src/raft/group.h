@@ -1,0 +1,104 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <tuple>
+
+#include "raft/group_writer.h"
+#include "raft/snapshot_transfer.h"
+#include "raft/stored_replica.h"
+
+namespace hivefs {
+
+// Drives one core on one loop: connects it to the network, the disk and its state machine.
+//
+// Events only update the core and schedule a step. The step then acts on all of them together, so
+// the proposals and requests of one loop turn share a log record, a message and a store batch.
+class RaftGroup final : public Replica, private RaftCoreContext {
+ public:
+  RaftGroup(const RaftServices& services, ShardId shard, RaftStoredReplica stored,
+            const StateMachineFactory& factory);
+  RaftGroup(const RaftGroup&) = delete;
+  RaftGroup& operator=(const RaftGroup&) = delete;
+  ~RaftGroup() override;
+
+  ShardId GetShardId() const override { return shard_; }
+  ShardStore& GetStore() override { return stores_.replicated(); }
+  ShardStore& GetLocalStore() override { return stores_.local(); }
+  Task<> FlushStores() override;
+  bool IsLeader() const override { return is_leading_; }
+  Status CheckLeader() const override;
+  Future<Result<std::any>> Propose(Buffer command, BufferList attachment) override;
+  Future<Status> AwaitReadBarrier() override;
+
+  // Schedules a step for whatever the caller does to the core.
+  RaftCore& GetMutableCore();
+  RaftReplicaStatus GetStatus() const;
+  void WriteCheckpoint() { writer_.WriteCheckpoint(); }
+  void CheckPeerLinks();
+
+ private:
+  struct Proposal {
+    uint64_t index = 0;
+    uint64_t size = 0;
+    Promise<Result<std::any>> result;
+  };
+
+  struct ReadBarrier {
+    uint64_t round = 0;
+    uint64_t commit_index = 0;
+    Promise<Status> result;
+  };
+
+  TimePoint GetTime() override { return loop_.GetTime(); }
+  uint64_t GenerateRandom() override { return loop_.GenerateRandom(); }
+  RaftPeerLink GetPeerLink(NodeId node, uint64_t term) override {
+    return services_.monitor.GetPeerLink(node, shard_, term);
+  }
+
+  template <typename Request>
+  void ServeMessages();
+  void ReceiveMessage(RaftMessage message);
+  Status ReceiveSnapshotPage(RaftSnapshotPageRequest page);
+
+  void ScheduleStep();
+  void RunStep();
+  void SendMessages(std::vector<RaftMessage> messages);
+  void EndLostLeadership();
+  void ApplyCommittedEntries();
+  void CompleteReadBarriers();
+  void TrimLog();
+  void AnnounceLinks();
+  void ScheduleTick();
+  Task<> SendSnapshot(NodeId target);
+  Task<> LoadAttachment(RaftPosition position);
+  Status MakeNotLeaderError() const;
+  uint64_t GetAppliedIndex() const { return stores_.applied().position.index; }
+
+  const RaftServices& services_;
+  const ShardId shard_;
+  EventLoop& loop_ = EventLoop::GetCurrent();
+  // Posted steps hold a weak reference, which ends with this object.
+  const std::shared_ptr<bool> is_step_scheduled_ = std::make_shared<bool>(false);
+  std::optional<EventLoop::TimerId> tick_timer_;
+  RaftReplicaStores stores_;
+  RaftCore core_;
+  RaftGroupWriter writer_;
+  RaftSnapshotReceiver snapshot_receiver_;
+
+  uint64_t led_term_ = 0;  // 0 unless the core led at the last step.
+  bool is_leading_ = false;
+  std::deque<Proposal> proposals_;
+  uint64_t proposal_bytes_ = 0;
+  std::deque<ReadBarrier> read_barriers_;
+  bool uses_bulk_channel_ = false;
+  uint64_t counted_entry_bytes_ = 0;  // This group's part of the node's sum.
+  std::tuple<uint64_t, NodeId, RaftPosition> announced_view_;  // Term, leader and membership.
+
+  std::unique_ptr<StateMachine> state_machine_;
+  std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
+  TaskScope leader_tasks_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,106 @@
+#include "raft/membership_plan.h"
+
+#include <set>
+
+namespace hivefs {
+namespace {
+
+// A node that is this close to the commit index delays no commit noticeably as a voter.
+constexpr uint64_t kMaxReadyLagEntries = 1024;
+
+// The leader itself has no follower status, and is both responsive and ready.
+const RaftFollowerStatus* FindFollower(const RaftReplicaStatus& status, NodeId node) {
+  const auto follower = std::ranges::find(status.followers, node, &RaftFollowerStatus::node);
+  return follower == status.followers.end() ? nullptr : &*follower;
+}
+
+bool IsResponsive(const RaftReplicaStatus& status, NodeId node) {
+  const RaftFollowerStatus* follower = FindFollower(status, node);
+  return follower == nullptr || follower->is_responsive;
+}
+
+bool IsReady(const RaftReplicaStatus& status, NodeId node) {
+  const RaftFollowerStatus* follower = FindFollower(status, node);
+  return follower == nullptr ||
+         (follower->is_responsive && follower->is_replicating && !follower->is_recovering &&
+          follower->lag_entries <= kMaxReadyLagEntries);
+}
+
+bool HasReadyQuorum(const RaftReplicaStatus& status, const std::vector<NodeId>& voters) {
+  const auto count =
+      std::ranges::count_if(voters, [&](NodeId node) { return IsReady(status, node); });
+  return static_cast<size_t>(count) > voters.size() / 2;
+}
+
+// Returns the voters after the next step, which may be the present ones.
+std::vector<NodeId> PlanVoters(const RaftReplicaStatus& status, const std::vector<NodeId>& target) {
+  std::vector<NodeId> incoming = target;
+  std::erase_if(incoming, [&](NodeId node) { return ContainsNode(status.voters, node); });
+  std::vector<NodeId> outgoing = status.voters;
+  std::erase_if(outgoing, [&](NodeId node) { return ContainsNode(target, node); });
+  if (incoming.empty() && outgoing.empty()) return target;
+  // An unresponsive voter goes first, because its successor's recovery would wait for it.
+  for (const NodeId node : outgoing) {
+    if (node == status.leader || (!incoming.empty() && IsResponsive(status, node))) continue;
+    std::vector<NodeId> voters = status.voters;
+    std::erase(voters, node);
+    if (HasReadyQuorum(status, voters)) return voters;
+  }
+  std::vector<NodeId> voters = status.voters;
+  const auto promoted = std::ranges::find_if(incoming, [&](NodeId node) {
+    return ContainsNode(status.learners, node) && IsReady(status, node);
+  });
+  if (promoted != incoming.end()) voters.push_back(*promoted);
+  return voters;
+}
+
+std::vector<NodeId> ListMembers(const RaftMemberSets& members) {
+  std::vector<NodeId> nodes = members.voters;
+  nodes.insert(nodes.end(), members.learners.begin(), members.learners.end());
+  return nodes;
+}
+
+}  // namespace
+
+Status ValidateRaftMembers(const RaftMemberSets& members) {
+  const std::vector<NodeId> nodes = ListMembers(members);
+  if (members.voters.empty() || ContainsNode(nodes, NodeId{}) ||
+      std::set(nodes.begin(), nodes.end()).size() != nodes.size()) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "voters [{}] and learners [{}] must be distinct nodes, with at least one voter",
+        fmt::join(members.voters, ", "), fmt::join(members.learners, ", "));
+  }
+  return {};
+}
+
+NodeId SelectRaftSuccessor(const RaftReplicaStatus& status, const std::vector<NodeId>& candidates) {
+  for (const NodeId node : candidates) {
+    if (node != status.leader && ContainsNode(status.voters, node) && IsReady(status, node)) {
+      return node;
+    }
+  }
+  return {};
+}
+
+bool AdvanceRaftMembership(RaftCore& core, const RaftMemberSets& target) {
+  const RaftReplicaStatus status = core.GetStatus();
+  if (status.membership_index > status.commit_index || !core.CheckProposalsAllowed().ok()) {
+    return false;
+  }
+  const RaftMemberSets current{.voters = status.voters, .learners = status.learners};
+  if (current == target) return true;
+  RaftMemberSets next{.voters = PlanVoters(status, target.voters), .learners = ListMembers(target)};
+  std::erase_if(next.learners, [&](NodeId node) { return ContainsNode(next.voters, node); });
+  if (next != current) {
+    core.ProposeMembership(std::move(next.voters), std::move(next.learners));
+  } else if (!ContainsNode(target.voters, status.leader) &&
+             std::ranges::all_of(target.voters,
+                                 [&](NodeId node) { return ContainsNode(status.voters, node); })) {
+    // With no ready successor this fails, and the caller's next attempt repeats it.
+    std::ignore = core.StartLeadershipTransfer(SelectRaftSuccessor(status, target.voters));
+  }
+  return false;
+}
+
+}  // namespace hivefs

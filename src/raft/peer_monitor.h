@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "async/task_scope.h"
+#include "raft/core.h"
+#include "raft/rpc.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+// The failure detector of all groups of a node. Each heartbeat lists the groups that link its two
+// nodes, so that an idle group needs no timer and no message. The public methods are thread-safe.
+class RaftPeerMonitor {
+ public:
+  // `on_change` runs on the constructing loop after a result of GetPeerLink may have changed.
+  RaftPeerMonitor(ShardRouter& router, NodeId self, std::function<void()> on_change);
+
+  RaftPeerLink GetPeerLink(NodeId node, ShardId shard, uint64_t term) const;
+  Duration GetSilenceDuration(NodeId node) const;
+  // Replaces the links that this node announces for `shard`.
+  void SetLinks(ShardId shard, uint64_t term, const std::vector<NodeId>& nodes);
+
+ private:
+  struct Peer {
+    // Counted in this node's own heartbeats, so that a pause of this process blames no peer.
+    int64_t silent_interval_count = 0;
+    bool is_alive = false;
+    RaftLinks received_links;
+    absl::btree_map<ShardId, uint64_t> announced_links;
+  };
+
+  Task<> SendHeartbeats();
+  RaftNodeHeartbeatRequest MakeHeartbeat(NodeId receiver);
+  // Returns the new count.
+  int64_t CountSilentInterval(NodeId node);
+  Task<> CheckConnection(NodeInfo node);
+  void MarkSilent(NodeId node);
+  void ReceiveHeartbeat(RaftNodeHeartbeatRequest request);
+
+  ShardRouter& router_;
+  const NodeId self_;
+  const std::function<void()> on_change_;
+  mutable std::mutex mutex_;
+  std::map<NodeId, Peer> peers_;
+  std::unique_ptr<HandlerRegistration> registration_;
+  TaskScope scope_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,327 @@
+#include "raft/raft_host.h"
+
+#include <map>
+#include <set>
+
+#include "async/wait.h"
+#include "raft/group.h"
+#include "raft/log_replay.h"
+#include "raft/membership_plan.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kSnapshotSlotsPerLoop = 4;
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kTransferTimeout = 1s;
+
+// The groups of one loop. Other loops use only `scope.Submit`.
+struct LoopGroups {
+  Semaphore snapshot_slots{kSnapshotSlotsPerLoop};
+  TaskScope scope;
+  std::unique_ptr<RaftServices> services;
+  std::map<ShardId, std::unique_ptr<RaftGroup>> groups;
+};
+
+// Returns the result of `function`, which runs on `loop`.
+template <typename Function>
+auto RunOnLoop(EventLoop& loop, Function function) {
+  const Promise<std::invoke_result_t<Function>> promise;
+  loop.Post([promise, function = std::move(function)]() mutable { promise.SetValue(function()); });
+  return promise.GetFuture();
+}
+
+class RaftHostImpl final : public RaftHost {
+ public:
+  RaftHostImpl(Environment& environment, KeyValueStore& store, ShardRouter& router,
+               RaftHostOptions options, std::set<ShardId> stored_groups,
+               std::unique_ptr<RaftSharedLog> log, std::vector<std::unique_ptr<LoopGroups>> loops)
+      : store_(store),
+        options_(std::move(options)),
+        stored_groups_(std::move(stored_groups)),
+        log_(std::move(log)),
+        flusher_(environment, store),
+        monitor_(router, options_.node, [this] { peer_links_changed_.NotifyAll(); }),
+        loops_(std::move(loops)) {
+    for (const auto& loop : loops_) {
+      loop->services =
+          std::make_unique<RaftServices>(options_, store, router, *log_, flusher_, monitor_,
+                                         counters_, loop->snapshot_slots, loop->scope);
+    }
+    scope_.Spawn(WriteCheckpoints());
+    scope_.Spawn(ForwardLinkChanges());
+  }
+
+  Task<> Stop() override {
+    scope_.CancelAll();
+    open_groups_.clear();
+    for (const auto& loop : loops_) {
+      co_await RunOnLoop(loop->scope.loop(), [&loop] {
+        loop->scope.CancelAll();
+        loop->groups.clear();
+        return Unit{};
+      });
+    }
+  }
+
+  std::vector<ShardId> ListStoredGroups() const override {
+    return {stored_groups_.begin(), stored_groups_.end()};
+  }
+
+  bool IsGroupOpen(ShardId shard) const override { return open_groups_.contains(shard); }
+
+  Task<Status> OpenGroup(ShardId shard, std::vector<NodeId> initial_voters,
+                         StateMachineFactory factory) override {
+    if (!initial_voters.empty()) HIVEFS_CO_TRY(ValidateRaftMembers({.voters = initial_voters}));
+    const Semaphore::Permit permit = co_await group_set_mutex_.Acquire();
+    if (IsGroupOpen(shard)) {
+      co_return MakeError(ErrorCode::kAlreadyExists, "shard {} is already open", shard);
+    }
+    LoopGroups& loop = SelectLoop(!initial_voters.empty() && initial_voters[0] == options_.node);
+    RaftStoredReplica stored = HIVEFS_CO_TRY(LoadRaftReplica(store_, shard, initial_voters));
+    stored_groups_.insert(shard);
+    open_groups_[shard].loop = &loop;
+    co_await loop.scope.Submit([&loop, shard, stored = std::move(stored),
+                                factory = std::move(factory)]() mutable -> Task<> {
+      loop.groups[shard] =
+          std::make_unique<RaftGroup>(*loop.services, shard, std::move(stored), factory);
+      co_return;
+    });
+    co_return Status();
+  }
+
+  Task<Status> RemoveGroup(ShardId shard) override {
+    const Semaphore::Permit permit = co_await group_set_mutex_.Acquire();
+    if (stored_groups_.erase(shard) == 0) co_return Status();
+    LoopGroups& loop = IsGroupOpen(shard) ? *open_groups_[shard].loop : *loops_.front();
+    open_groups_.erase(shard);
+    co_await loop.scope.Submit([this, &loop, shard]() -> Task<> {
+      loop.groups.erase(shard);
+      DeleteRaftReplica(store_, shard);
+      co_await flusher_.Flush();
+    });
+    co_return Status();
+  }
+
+  Task<Status> ChangeMembership(ShardId shard, std::vector<NodeId> voters,
+                                std::vector<NodeId> learners, TimePoint deadline) override {
+    const RaftMemberSets target{.voters = std::move(voters), .learners = std::move(learners)};
+    HIVEFS_CO_TRY(ValidateRaftMembers(target));
+    const uint64_t serial = IsGroupOpen(shard) ? ++open_groups_[shard].membership_change_serial : 0;
+    const auto advance = [target](RaftGroup& group) -> Result<bool> {
+      HIVEFS_TRY(group.CheckLeader());
+      return AdvanceRaftMembership(group.GetMutableCore(), target);
+    };
+    while (true) {
+      const bool is_complete =
+          HIVEFS_CO_TRY(co_await CallGroup(shard, ErrorCode::kNotLeader, advance));
+      if (is_complete) co_return Status();
+      if (GetTime() >= deadline) {
+        co_return MakeError(ErrorCode::kTimeout, "shard {} has not reached voters [{}] in time",
+                            shard, fmt::join(target.voters, ", "));
+      }
+      co_await SleepFor(kPollInterval);
+      if (IsGroupOpen(shard) && open_groups_[shard].membership_change_serial != serial) {
+        co_return MakeError(ErrorCode::kConflict, "shard {} has a newer membership target", shard);
+      }
+    }
+  }
+
+  Task<Status> TransferLeadership(ShardId shard, NodeId target) override {
+    const auto start_transfer = [target, self = options_.node](RaftGroup& group) {
+      HIVEFS_TRY(group.CheckLeader());
+      return target == self ? Status() : group.GetMutableCore().StartLeadershipTransfer(target);
+    };
+    HIVEFS_CO_TRY(co_await CallGroup(shard, ErrorCode::kNotLeader, start_transfer));
+    for (const TimePoint deadline = GetTime() + kTransferTimeout; GetTime() < deadline;) {
+      const RaftReplicaStatus status = HIVEFS_CO_TRY(co_await GetReplicaStatus(shard));
+      if (status.leader == target) co_return Status();
+      co_await SleepFor(kPollInterval);
+    }
+    co_return MakeError(ErrorCode::kUnavailable, "node {} has not taken over shard {}", target,
+                        shard);
+  }
+
+  Task<> TransferAllLeaderships() override {
+    std::vector<Task<Status>> transfers;
+    for (const RaftReplicaStatus& status : co_await GetReplicaStatuses()) {
+      if (status.role != RaftRole::kLeader) continue;
+      if (const NodeId successor = SelectRaftSuccessor(status, status.voters)) {
+        transfers.push_back(TransferLeadership(status.shard, successor));
+      }
+    }
+    co_await AwaitAll(std::move(transfers));
+  }
+
+  Task<Result<uint64_t>> ConfirmDisk(bool accept_data_loss) override {
+    const std::vector<bool> has_lost_state = co_await CallAllGroups([](RaftGroup& group) {
+      const RaftCore& core = group.GetMutableCore();
+      return core.IsAwaitingPeers() && core.membership().HasVoter(core.self()) &&
+             core.disk_condition() != RaftDiskCondition::kIntact;
+    });
+    const auto lost_count = std::ranges::count(has_lost_state, true);
+    if (lost_count > 0 && !accept_data_loss) {
+      co_return MakeError(ErrorCode::kFailedPrecondition,
+                          "{} replicas on node {} started from an empty or damaged disk and may "
+                          "lack committed data: start the awaited nodes, or accept the data loss",
+                          lost_count, options_.node);
+    }
+    const std::vector<bool> was_waiting = co_await CallAllGroups(
+        [](RaftGroup& group) { return group.GetMutableCore().ConfirmDisk(); });
+    co_return std::ranges::count(was_waiting, true);
+  }
+
+  Task<Status> CompactLog() override {
+    co_await WriteCheckpoint();
+    co_return co_await log_->RemoveSpareSegments();
+  }
+
+  Task<std::vector<RaftReplicaStatus>> GetReplicaStatuses() override {
+    auto statuses = co_await CallAllGroups([](RaftGroup& group) { return group.GetStatus(); });
+    std::ranges::sort(statuses, {}, &RaftReplicaStatus::shard);
+    co_return std::move(statuses);
+  }
+
+  Task<Result<RaftReplicaStatus>> GetReplicaStatus(ShardId shard) override {
+    co_return co_await CallGroup(
+        shard, ErrorCode::kNotFound,
+        [](RaftGroup& group) -> Result<RaftReplicaStatus> { return group.GetStatus(); });
+  }
+
+  Duration GetSilenceDuration(NodeId node) const override {
+    return monitor_.GetSilenceDuration(node);
+  }
+
+  RaftHostStatistics GetStatistics() const override {
+    RaftHostStatistics statistics{.election_count = counters_.election_count,
+                                  .applied_entry_count = counters_.applied_entry_count,
+                                  .installed_snapshot_count = counters_.installed_snapshot_count,
+                                  .omitted_attachment_count = counters_.omitted_attachment_count,
+                                  .checkpoint_count = checkpoint_count_};
+    log_->AddStatistics(statistics);
+    return statistics;
+  }
+
+ private:
+  struct OpenGroupState {
+    LoopGroups* loop = nullptr;
+    uint64_t membership_change_serial = 0;
+  };
+
+  // Leaders do more work than followers, so each kind is spread over the loops separately.
+  LoopGroups& SelectLoop(bool is_preferred_leader) {
+    const size_t index = is_preferred_leader ? ++leader_count_ : ++follower_count_;
+    return *loops_[index % loops_.size()];
+  }
+
+  // Runs `function`, which returns a Status or a Result, on the group's loop.
+  template <typename Function, typename Outcome = std::invoke_result_t<Function, RaftGroup&>>
+  Future<Outcome> CallGroup(ShardId shard, ErrorCode code_if_closed, Function function) {
+    if (!IsGroupOpen(shard)) {
+      return MakeReadyFuture<Outcome>(
+          MakeError(code_if_closed, "shard {} is not open on node {}", shard, options_.node));
+    }
+    LoopGroups& loop = *open_groups_[shard].loop;
+    return loop.scope.Submit([&loop, shard, function = std::move(function)]() -> Task<Outcome> {
+      co_return function(*loop.groups.at(shard));
+    });
+  }
+
+  template <typename Function, typename Value = std::invoke_result_t<Function, RaftGroup&>>
+  std::vector<Future<std::vector<Value>>> PostToAllGroups(Function function) {
+    std::vector<Future<std::vector<Value>>> futures;
+    futures.reserve(loops_.size());
+    for (const auto& loop : loops_) {
+      futures.push_back(
+          loop->scope.Submit([&groups = loop->groups, function]() -> Task<std::vector<Value>> {
+            std::vector<Value> values;
+            values.reserve(groups.size());
+            for (const auto& [shard, group] : groups) values.push_back(function(*group));
+            co_return std::move(values);
+          }));
+    }
+    return futures;
+  }
+
+  template <typename Function, typename Value = std::invoke_result_t<Function, RaftGroup&>>
+  Task<std::vector<Value>> CallAllGroups(Function function) {
+    std::vector<Value> values;
+    for (const Future<std::vector<Value>>& future : PostToAllGroups(function)) {
+      const std::vector<Value> loop_values = co_await future;
+      values.insert(values.end(), loop_values.begin(), loop_values.end());
+    }
+    co_return std::move(values);
+  }
+
+  Task<> ForwardLinkChanges() {
+    while (true) {
+      co_await peer_links_changed_.Wait();
+      PostToAllGroups([](RaftGroup& group) {
+        group.CheckPeerLinks();
+        return Unit{};
+      });
+    }
+  }
+
+  Task<> WriteCheckpoints() {
+    while (true) {
+      co_await log_->WaitUntilCheckpointDue();
+      co_await WriteCheckpoint();
+    }
+  }
+
+  Task<> WriteCheckpoint() {
+    const Semaphore::Permit permit = co_await checkpoint_mutex_.Acquire();
+    const RaftLogAnchor anchor = log_->GetEndAnchor();
+    co_await CallAllGroups([](RaftGroup& group) {
+      group.WriteCheckpoint();
+      return Unit{};
+    });
+    KeyValueBatch batch;
+    PutRaftLogAnchor(batch, anchor);
+    store_.Write(batch);
+    co_await flusher_.Flush();
+    log_->ReleaseSegments(anchor.first_sequence);
+    ++checkpoint_count_;
+  }
+
+  KeyValueStore& store_;
+  const RaftHostOptions options_;
+  std::set<ShardId> stored_groups_;
+  std::map<ShardId, OpenGroupState> open_groups_;
+  size_t leader_count_ = 0;
+  size_t follower_count_ = 0;
+  uint64_t checkpoint_count_ = 0;
+  Semaphore group_set_mutex_{1};
+  Semaphore checkpoint_mutex_{1};
+  Notifier peer_links_changed_;
+  RaftCounters counters_;
+  const std::unique_ptr<RaftSharedLog> log_;
+  RaftStoreFlusher flusher_;
+  RaftPeerMonitor monitor_;
+  std::vector<std::unique_ptr<LoopGroups>> loops_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<RaftHost>>> RaftHost::Open(Environment& environment,
+                                                       KeyValueStore& store, ShardRouter& router,
+                                                       RaftHostOptions options) {
+  HIVEFS_CHECK(options.node);
+  Disk& disk = environment.GetDisk();
+  HIVEFS_CO_TRY(co_await disk.CreateDirectories(options.log_directory));
+  const uint64_t salt = GenerateRandom();
+  auto stored_groups =
+      HIVEFS_CO_TRY(co_await ReplayRaftLog(disk, store, options.log_directory, salt));
+  auto log = HIVEFS_CO_TRY(co_await RaftSharedLog::Create(environment, options, salt));
+  std::vector<std::unique_ptr<LoopGroups>> loops;
+  for (EventLoop* loop : environment.GetLoops()) {
+    loops.push_back(co_await RunOnLoop(*loop, [] { return std::make_unique<LoopGroups>(); }));
+  }
+  co_return std::make_unique<RaftHostImpl>(environment, store, router, std::move(options),
+                                           std::move(stored_groups), std::move(log),
+                                           std::move(loops));
+}
+
+}  // namespace hivefs

@@ -1,0 +1,52 @@
+#pragma once
+
+// The remote procedures between Raft hosts.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/method.h"
+#include "raft/messages.h"
+
+namespace hivefs {
+
+struct RaftControlRequest {
+  static constexpr Method kMethod{"raft.Message"};
+  using Reply = EmptyReply;
+  RaftMessage message;
+};
+
+// Carries the append requests of a group that uses attachments.
+struct RaftBulkRequest {
+  static constexpr Method kMethod{"raft.BulkMessage", kNodeRoles, Channel::kBulk};
+  using Reply = EmptyReply;
+  RaftMessage message;
+};
+
+using RaftSnapshotRows = std::vector<std::pair<std::string, std::string>>;
+
+// Pages are sent in order, and a repeated one has no effect.
+struct RaftSnapshotPageRequest {
+  static constexpr Method kMethod{"raft.SnapshotPage", kNodeRoles, Channel::kBulk};
+  using Reply = EmptyReply;
+  NodeId leader;
+  uint64_t term = 0;
+  uint64_t transfer_id = 0;
+  uint64_t page_index = 0;
+  RaftSnapshotRows rows;
+  std::optional<RaftAppliedState> snapshot_state;  // Set on the last page.
+};
+
+// Sorted (shard, term) pairs in which one of two nodes leads the other.
+using RaftLinks = std::vector<std::pair<ShardId, uint64_t>>;
+
+// One heartbeat for all groups of two nodes (ShardId 0).
+struct RaftNodeHeartbeatRequest {
+  static constexpr Method kMethod{"raft.NodeHeartbeat"};
+  using Reply = EmptyReply;
+  NodeId sender;
+  RaftLinks links;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,73 @@
+#include "raft/snapshot_transfer.h"
+
+#include "async/wait.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kPageRetryInterval = 200ms;
+constexpr Duration kResumeTimeout = 10s;
+
+RaftSnapshotRows ReadPage(KeyValueIterator& cursor, uint64_t page_bytes) {
+  RaftSnapshotRows rows;
+  for (uint64_t size = 0; size < page_bytes && cursor.IsValid(); cursor.Next()) {
+    size += sizeof(RaftSnapshotRows::value_type) + cursor.key().size() + cursor.value().size();
+    rows.emplace_back(cursor.key(), cursor.value());
+  }
+  return rows;
+}
+
+Task<Status> SendPage(const RaftServices& services, ShardId shard, NodeId target,
+                      const RaftSnapshotPageRequest& page) {
+  const TimePoint deadline =
+      GetTime() + kResumeTimeout - services.monitor.GetSilenceDuration(target);
+  while (true) {
+    const std::shared_ptr<const ShardMap> map = services.router.GetShardMap();
+    const NodeInfo* node = map->FindNode(target);
+    if (node == nullptr) {
+      co_return MakeError(ErrorCode::kNotFound, "the shard map has no node {}", target);
+    }
+    const Result<EmptyReply> reply =
+        co_await services.router.GetEndpoint().Call(node->address, shard, page);
+    const ErrorCode code = reply.status().code();
+    const bool can_resume = code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown;
+    if (!can_resume || GetTime() >= deadline) co_return reply.status();
+    co_await SleepFor(kPageRetryInterval);
+  }
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId shard,
+                                        RaftReplicaStores& stores, NodeId target, uint64_t term) {
+  const Semaphore::Permit slot = co_await services.snapshot_slots.Acquire();
+  const std::unique_ptr<KeyValueIterator> cursor = stores.replicated().OpenIterator("", "");
+  const RaftAppliedState state = stores.applied();
+  RaftSnapshotPageRequest page{
+      .leader = services.options.node, .term = term, .transfer_id = GenerateRandom()};
+  for (; !page.snapshot_state; ++page.page_index) {
+    page.rows = ReadPage(*cursor, services.options.snapshot_page_bytes);
+    if (!cursor->IsValid()) page.snapshot_state = state;
+    HIVEFS_CO_TRY(co_await SendPage(services, shard, target, page));
+  }
+  co_return state.position.index;
+}
+
+Result<bool> RaftSnapshotReceiver::StagePage(RaftSnapshotPageRequest& page,
+                                             RaftReplicaStores& stores) {
+  if (page.transfer_id != transfer_id_ && page.page_index == 0) {
+    transfer_id_ = page.transfer_id;
+    next_page_index_ = 0;
+    stores.ClearStagedSnapshot();
+  }
+  if (page.transfer_id != transfer_id_ || page.page_index > next_page_index_) {
+    return MakeError(ErrorCode::kConflict, "the pages before snapshot page {} are not staged",
+                     page.page_index);
+  }
+  if (page.page_index < next_page_index_) return false;
+  ++next_page_index_;
+  stores.StageSnapshotRows(std::move(page.rows));
+  return page.snapshot_state.has_value();
+}
+
+}  // namespace hivefs

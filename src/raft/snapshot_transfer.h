@@ -1,0 +1,24 @@
+#pragma once
+
+#include "raft/replica_stores.h"
+#include "raft/services.h"
+
+namespace hivefs {
+
+// Streams the replicated store to `target`, one page at a time, and resumes at the same page after
+// a broken connection. Returns the index of the installed snapshot.
+Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId shard,
+                                        RaftReplicaStores& stores, NodeId target, uint64_t term);
+
+// Stages the pages of the newest transfer.
+class RaftSnapshotReceiver {
+ public:
+  // Returns true if `page` completes the snapshot. Fails if an earlier page is missing.
+  Result<bool> StagePage(RaftSnapshotPageRequest& page, RaftReplicaStores& stores);
+
+ private:
+  uint64_t transfer_id_ = 0;
+  uint64_t next_page_index_ = 0;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,53 @@
+#include "raft/stored_replica.h"
+
+#include "base/codec.h"
+
+namespace hivefs {
+namespace {
+
+RaftStoredReplica MakeReplicaWithoutLog(RaftAppliedRecord applied, uint64_t term,
+                                        RaftDiskCondition disk_condition) {
+  const RaftPosition position = applied.state.position;
+  return {.state = {.replica_id = GenerateRandom(),
+                    .hard_state = {.term = std::max(term, position.term),
+                                   .disk_condition = disk_condition},
+                    .commit_index = position.index,
+                    .log = RaftEntryLog(position)},
+          .applied = std::move(applied)};
+}
+
+}  // namespace
+
+Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
+                                          std::vector<NodeId> initial_voters) {
+  const auto checkpoint = store.Get(MakeRaftKey(RaftKeyType::kCheckpoint, shard));
+  if (!checkpoint) {
+    if (store.Get(MakeRaftKey(RaftKeyType::kTombstone, shard))) {
+      return MakeReplicaWithoutLog({}, 0, RaftDiskCondition::kRemovedFromGroup);
+    }
+    const RaftPosition position = initial_voters.empty() ? RaftPosition{} : kRaftBootstrapPosition;
+    const RaftMembership membership{.position = position, .voters = std::move(initial_voters)};
+    return MakeReplicaWithoutLog({.state = {.position = position, .membership = membership}}, 0,
+                                 RaftDiskCondition::kEmpty);
+  }
+  const std::string applied = store.Get(MakeRaftKey(RaftKeyType::kApplied, shard)).value_or("");
+  RaftStoredReplica replica;
+  replica.state = HIVEFS_TRY(RaftDurableState::DecodeCheckpoint(*checkpoint));
+  replica.applied = HIVEFS_TRY(Decode<RaftAppliedRecord>(applied));
+  if (replica.state.log.Contains(replica.applied.state.position)) return replica;
+  // Only durable entries are applied, so the log has lost synced records.
+  return MakeReplicaWithoutLog(std::move(replica.applied), replica.state.hard_state.term,
+                               RaftDiskCondition::kDamaged);
+}
+
+void DeleteRaftReplica(KeyValueStore& store, ShardId shard) {
+  const std::string data_prefix = MakeRaftKey(RaftKeyType::kData, shard);
+  KeyValueBatch batch;
+  batch.deleted_ranges.emplace_back(data_prefix, GetPrefixEnd(data_prefix));
+  batch.values[MakeRaftKey(RaftKeyType::kCheckpoint, shard)] = std::nullopt;
+  batch.values[MakeRaftKey(RaftKeyType::kApplied, shard)] = std::nullopt;
+  batch.values[MakeRaftKey(RaftKeyType::kTombstone, shard)] = "";
+  store.Write(batch);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,25 @@
+#pragma once
+
+// The creation, loading and deletion of a replica's state in the key-value store.
+
+#include <vector>
+
+#include "io/key_value_store.h"
+#include "raft/durable_state.h"
+#include "raft/store_keys.h"
+
+namespace hivefs {
+
+struct RaftStoredReplica {
+  RaftDurableState state;  // With write serial 0, it may not be stored yet.
+  RaftAppliedRecord applied;
+};
+
+// Returns the stored replica, or else a new one as RaftHost::OpenGroup describes it.
+Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
+                                          std::vector<NodeId> initial_voters);
+
+// Leaves a tombstone, so that a later replica of `shard` can only join the existing group.
+void DeleteRaftReplica(KeyValueStore& store, ShardId shard);
+
+}  // namespace hivefs
