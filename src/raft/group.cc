@@ -154,6 +154,7 @@ Status RaftGroup::ReceiveSnapshotPage(RaftSnapshotPageRequest page) {
   spdlog::info("shard {} on node {} installed a snapshot at index {}", shard_,
                services_.options.node, GetAppliedIndex());
   state_machine_->ReloadState();
+  stores_.WriteBatch();
   return {};
 }
 
@@ -286,6 +287,26 @@ void RaftGroup::ScheduleTick() {
     tick_timer_.reset();
     GetMutableCore().RunTick();
   });
+}
+
+Task<> RaftGroup::SendSnapshot(NodeId target) {
+  const Result<uint64_t> index =
+      co_await SendRaftSnapshot(services_, shard_, stores_, target, core_.term());
+  if (!index.ok()) {
+    spdlog::warn("shard {} cannot send a snapshot to node {}: {}", shard_, target,
+                 index.status().message());
+  }
+  GetMutableCore().CompleteSnapshotTransfer(target, index.ok() ? *index : 0);
+}
+
+Task<> RaftGroup::LoadAttachment(RaftPosition position) {
+  const Result<BufferList> attachment = co_await state_machine_->LoadAttachment(
+      position.index, core_.log().GetEntry(position.index).command);
+  if (!attachment.ok()) {
+    spdlog::warn("shard {} replicates entry {} without its attachment: {}", shard_, position.index,
+                 attachment.status().message());
+  }
+  GetMutableCore().CompleteAttachmentLoad(position, attachment.ok() ? *attachment : BufferList());
 }
 
 }  // namespace hivefs

@@ -26,7 +26,10 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   ShardId GetShardId() const override { return shard_; }
   ShardStore& GetStore() override { return stores_.replicated(); }
   ShardStore& GetLocalStore() override { return stores_.local(); }
+  void CommitStoreWrites() override { stores_.WriteBatch(); }
   Task<> FlushStores() override;
+  uint64_t GetAppliedIndex() const override { return stores_.applied().position.index; }
+  uint64_t GetLastIndex() const override { return core_.log().GetLastIndex(); }
   bool IsLeader() const override { return is_leading_; }
   Status CheckLeader() const override;
   Future<Result<std::any>> Propose(Buffer command, BufferList attachment) override;
@@ -35,7 +38,10 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   // Schedules a step for whatever the caller does to the core.
   RaftCore& GetMutableCore();
   RaftReplicaStatus GetStatus() const;
-  void WriteCheckpoint() { writer_.WriteCheckpoint(); }
+  void WriteCheckpoint() {
+    writer_.PutCheckpoint();
+    stores_.WriteBatch();
+  }
   void CheckPeerLinks();
 
  private:
@@ -74,7 +80,6 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   Task<> SendSnapshot(NodeId target);
   Task<> LoadAttachment(RaftPosition position);
   Status MakeNotLeaderError() const;
-  uint64_t GetAppliedIndex() const { return stores_.applied().position.index; }
 
   const RaftServices& services_;
   const ShardId shard_;

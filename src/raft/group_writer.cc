@@ -100,18 +100,19 @@ void RaftGroupWriter::SubmitSnapshotWrite(RaftWrite write) {
 Task<> RaftGroupWriter::FlushCheckpoint() {
   const uint64_t serial = state_.write_serial;
   ++unflushed_checkpoint_count_;
-  WriteCheckpoint();
+  PutCheckpoint();
+  co_await YieldToLoop();  // The caller may add to the same atomic batch.
+  stores_.WriteBatch();
   co_await CompleteWrite(serial, services_.flusher.Flush());
   --unflushed_checkpoint_count_;
   AppendReadyWrites();
 }
 
-void RaftGroupWriter::WriteCheckpoint() {
+void RaftGroupWriter::PutCheckpoint() {
   const std::pair version(state_.write_serial, state_.log.base().index);
   if (std::exchange(checkpoint_version_, version) != version) {
     stores_.PutCheckpoint(state_.EncodeCheckpoint());
   }
-  stores_.WriteBatch();
 }
 
 void RaftGroupWriter::TrimState() {

@@ -20,8 +20,8 @@ class RaftGroupWriter {
   void SubmitWrite(RaftWrite write, StateMachine& state_machine);
   // Stores the result of RaftCore::InstallSnapshot together with the stores' batch.
   void SubmitSnapshotWrite(RaftWrite write);
-  // Stores the effect of all records that are in the shared log or queued for it.
-  void WriteCheckpoint();
+  // Adds to the stores' batch the effect of all records that were given to the shared log.
+  void PutCheckpoint();
   // Drops the applied entries that a checkpoint need not hold.
   void TrimState();
   // Must precede the destruction of the state machine.

@@ -61,7 +61,8 @@ Task<Result<std::unique_ptr<RaftSharedLog>>> RaftSharedLog::Create(Environment& 
 Task<Status> RaftSharedLog::AddSpareSegment() {
   Disk& disk = environment_.GetDisk();
   Segment segment{
-      .path = fmt::format("{}/{}{}", options_.log_directory, kSegmentPrefix, next_file_number_)};
+      .path = fmt::format("{}/{}{}", options_.log_directory, kSegmentPrefix, next_file_number_),
+      .is_permanent = next_file_number_ < kMinSegmentCount};
   segment.file =
       HIVEFS_CO_TRY(co_await OpenWrittenFile(disk, segment.path, options_.segment_bytes));
   HIVEFS_CO_TRY(co_await disk.SyncDirectory(options_.log_directory));
@@ -190,11 +191,10 @@ Task<Status> RaftSharedLog::RemoveSpareSegments() {
   std::vector<std::string> paths;
   {
     const std::scoped_lock lock(mutex_);
-    while (spare_segments_.size() > 1 &&
-           live_segments_.size() + spare_segments_.size() > kMinSegmentCount) {
-      paths.push_back(spare_segments_.back().path);
-      spare_segments_.pop_back();
+    for (const Segment& segment : spare_segments_) {
+      if (!segment.is_permanent) paths.push_back(segment.path);
     }
+    std::erase_if(spare_segments_, [](const Segment& segment) { return !segment.is_permanent; });
   }
   for (const std::string& path : paths) {
     HIVEFS_CO_TRY(co_await environment_.GetDisk().RemoveFile(path));

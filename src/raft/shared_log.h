@@ -44,6 +44,7 @@ class RaftSharedLog {
   struct Segment {
     std::string path;
     std::shared_ptr<File> file;
+    bool is_permanent = false;  // A start needs no disk space for these.
     uint64_t used_bytes = 0;
     uint64_t last_sequence = 0;
   };

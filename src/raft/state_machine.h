@@ -51,9 +51,16 @@ class Replica {
   virtual ShardStore& GetStore() = 0;
   // State of this replica alone, such as chunk locations. Writable at any time.
   virtual ShardStore& GetLocalStore() = 0;
+  // Hands the buffered writes of both stores to the key-value store, so that they precede a later
+  // direct write to it. Not callable inside Apply.
+  virtual void CommitStoreWrites() = 0;
   // Makes all earlier writes to both stores durable. It flushes the node's whole key-value store,
   // so it suits background work only.
   virtual Task<> FlushStores() = 0;
+  // Counts snapshots and entries without a command too. Inside Apply, it is the preceding index.
+  virtual uint64_t GetAppliedIndex() const = 0;
+  // The end of the log, durable or not.
+  virtual uint64_t GetLastIndex() const = 0;
   // True between StartLeading and StopLeading.
   virtual bool IsLeader() const = 0;
   // Success on the leader, or else kNotLeader with the leader's NodeId.
@@ -96,7 +103,8 @@ class StateMachine {
   virtual void StartLeading() = 0;
   // Never called from inside a call to Replica.
   virtual void StopLeading() = 0;
-  // A snapshot has replaced the content of GetStore.
+  // A snapshot has replaced the content of GetStore. Writes to the local store in this call, up to
+  // any OpenIterator or CommitStoreWrites, reach the disk atomically with the snapshot.
   virtual void ReloadState() = 0;
 };
 
