@@ -2,9 +2,7 @@
 
 // Garbage collection, statistics and audit requests to chunk shards and their nodes.
 
-#include <algorithm>
 #include <optional>
-#include <span>
 #include <string>
 
 #include "protocol/chunk.h"
@@ -12,11 +10,9 @@
 
 namespace hivefs {
 
-// The nodes that keep the bytes of all chunks of `shard`: the first replica_count of its nodes.
-// Any other replica keeps a chunk only until all holders have it.
-inline std::span<const NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard) {
-  return std::span(shard.nodes).first(std::min<size_t>(map.replica_count, shard.nodes.size()));
-}
+// The nodes that keep the bytes of all chunks of `shard`: replica_count of its `nodes`, in their
+// order but chosen independently of it. Another voter keeps a chunk until all holders have it.
+std::vector<NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard);
 
 // One replica's view of its shard.
 struct ChunkShardStatistics {
@@ -35,8 +31,8 @@ struct ChunkShardStatistics {
   uint64_t held_count = 0;
   uint64_t stored_bytes = 0;        // The held chunks, after compression.
   uint64_t repair_count = 0;        // Chunks in the repair queue.
-  uint64_t unrepairable_count = 0;  // Those that no peer supplied in the last pass.
-  // The replica is a holder, and durably has every chunk of the entries that it has applied.
+  uint64_t unrepairable_count = 0;  // Those of which no replica has an intact copy.
+  // The replica is a holder, and durably has every repairable chunk of its applied entries.
   bool is_complete = false;
 };
 
@@ -93,6 +89,32 @@ struct SettleChunksRequest {
   using Reply = ChunkNodeStatistics;
 
   bool scrubs = false;  // First verifies every held chunk.
+};
+
+struct ChunkSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;   // Until writers get ENOSPC.
+  uint64_t uploadable_bytes = 0;  // The same plus the reserve for journaled data.
+};
+
+// To a node (ShardId 0).
+struct GetChunkSpaceRequest {
+  static constexpr Method kMethod{"chunk.GetSpace"};
+  using Reply = ChunkSpace;
+};
+
+struct ConfirmCopiesReply {
+  std::vector<uint8_t> is_held;  // 1 for a durable copy that is not known to be damaged.
+};
+
+// To a holder. Fails with kConflict unless the receiver's shard map has `map_version`, so that two
+// replicas never drop a chunk in reliance on each other.
+struct ConfirmCopiesRequest {
+  static constexpr Method kMethod{"chunk.ConfirmCopies"};
+  using Reply = ConfirmCopiesReply;
+
+  std::vector<ChunkHash> hashes;
+  uint64_t map_version = 0;
 };
 
 struct ChunkCopy {

@@ -9,7 +9,7 @@
 
 namespace hivefs {
 
-// Reads chunks from any replica and verifies their hashes on worker threads. Each hash has a
+// Reads chunks from any replica and verifies their hashes on worker threads. Each shard has a
 // preferred replica; a slow or failed request is hedged on the next one. It has no cache. It
 // belongs to one loop; calls may run concurrently, and the caller bounds their total size.
 //
@@ -28,12 +28,22 @@ class ChunkFetcher {
   Task<std::vector<Result<Buffer>>> ReadChunks(std::vector<ChunkHash> hashes,
                                                TimePoint deadline = kNoDeadline);
   Task<Result<Buffer>> ReadChunk(ChunkHash hash, TimePoint deadline = kNoDeadline);
-  // The same, in the stored form.
+  // For repair: returns the stored form, asks each replica once and does not consult the index. So
+  // kCorruption includes deleted chunks, and kTimeout may come before `deadline`.
   Task<std::vector<Result<EncodedChunk>>> ReadEncodedChunks(std::vector<ChunkHash> hashes,
                                                             TimePoint deadline);
 
  private:
   class GroupRead;
+  struct FetchedChunk {
+    EncodedChunk encoded;
+    Buffer bytes;
+  };
+
+  Task<std::vector<Result<FetchedChunk>>> FetchChunks(std::vector<ChunkHash> hashes, bool retries,
+                                                      TimePoint deadline);
+  // The replicas of `shard`, in the order in which to ask them.
+  std::vector<NodeInfo> RankReplicas(ShardId shard) const;
 
   Environment& environment_;
   ShardRouter& router_;

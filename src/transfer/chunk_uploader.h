@@ -57,7 +57,7 @@ class ChunkUploader {
   Task<Result<std::vector<OfferAnswer>>> SendOffer(ShardId shard, OfferRequest request,
                                                    TimePoint deadline);
   void MarkShardFull(ShardId shard);
-  Task<> PollFullShard(ShardId shard);
+  Task<> PollFullShards();
 
   Environment& environment_;
   ShardRouter& router_;

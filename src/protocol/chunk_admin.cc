@@ -1,0 +1,22 @@
+#include "protocol/chunk_admin.h"
+
+#include <algorithm>
+
+namespace hivefs {
+
+std::vector<NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard) {
+  // Rendezvous hashing: replacing one node changes at most one holder.
+  const auto get_score = [&shard](NodeId node) {
+    constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+    uint64_t score = (uint64_t{shard.id.value} << 32) | node.value;
+    for (int round = 0; round < 3; ++round) score = (score ^ (score >> 29)) * kMultiplier;
+    return score;
+  };
+  std::vector<NodeId> holders = shard.nodes;
+  while (holders.size() > map.replica_count) {
+    holders.erase(std::ranges::min_element(holders, {}, get_score));
+  }
+  return holders;
+}
+
+}  // namespace hivefs

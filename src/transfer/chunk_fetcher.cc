@@ -1,0 +1,239 @@
+#include "transfer/chunk_fetcher.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "async/notifier.h"
+#include "async/wait.h"
+#include "protocol/chunk_admin.h"
+#include "transfer/chunk_verification.h"
+#include "transfer/shard_groups.h"
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxReadGroupChunkCount = 32;
+constexpr Duration kMinHedgeDelay = 100ms;
+constexpr Duration kDemotionDuration = 3s;
+constexpr Duration kLookupTimeout = 1s;
+constexpr Duration kMaxReadRetryInterval = 500ms;
+
+}  // namespace
+
+// Reads one group of a call, and writes each outcome to `results`.
+class ChunkFetcher::GroupRead {
+ public:
+  GroupRead(ChunkFetcher& fetcher, ChunkShardGroup group,
+            std::vector<Result<FetchedChunk>>& results)
+      : fetcher_(fetcher),
+        shard_(group.shard),
+        pending_(std::move(group.chunks)),
+        results_(results) {}
+
+  Task<> RunOnce() {
+    if (co_await AskReplicas()) FailAsDamaged();
+  }
+
+  Task<> RunWithRetries() {
+    // A copy that moves between replicas, or a chunk that is deleted and stored again, can evade
+    // one round.
+    int complete_round_count = 0;
+    for (Duration interval = 20ms;; interval = std::min(2 * interval, kMaxReadRetryInterval)) {
+      const bool have_all_answered = co_await AskReplicas();
+      if (pending_.empty()) co_return;
+      const Status lookup_status = co_await FailDeletedChunks();
+      if (have_all_answered && lookup_status.ok() && ++complete_round_count == 3) FailAsDamaged();
+      if (pending_.empty()) co_return;
+      co_await SleepFor(interval);
+    }
+  }
+
+ private:
+  // Returns true if every replica has answered.
+  Task<bool> AskReplicas() {
+    const std::vector<NodeInfo> nodes = fetcher_.RankReplicas(shard_);
+    answer_count_ = 0;
+    TaskScope requests;
+    for (const NodeInfo& node : nodes) {
+      requests.Spawn(AskReplica(node));
+      const TimePoint hedge_time =
+          &node == &nodes.back() ? kNoDeadline
+                                 : GetTime() + std::max(kMinHedgeDelay, 4 * fetcher_.mean_latency_);
+      while (!pending_.empty() && requests.size() > 0) {
+        if (co_await AwaitUntil(hedge_time, request_ended_.Wait())) continue;
+        DemoteNode(node.id);
+        break;
+      }
+      if (pending_.empty()) break;
+    }
+    co_return answer_count_ == nodes.size();
+  }
+
+  Task<> AskReplica(NodeInfo node) {
+    const Status status = co_await ReadFromNode(node);
+    if (status.ok()) {
+      ++answer_count_;
+    } else {
+      DemoteNode(node.id);
+    }
+    if (status.code() == ErrorCode::kNotLeader) {  // The replica has moved, or is not open yet.
+      ShardRouter& router = fetcher_.router_;
+      Result<ShardMap> map =
+          co_await router.GetEndpoint().Call(node.address, ShardId{}, GetShardMapRequest{});
+      if (map.ok()) router.UpdateShardMap(*std::move(map));
+    }
+    request_ended_.NotifyAll();
+  }
+
+  Task<Status> ReadFromNode(const NodeInfo& node) {
+    ReadChunksRequest request{.hashes = GetPendingHashes()};
+    while (!request.hashes.empty()) {
+      const TimePoint start_time = GetTime();
+      ReadChunksReply reply = HIVEFS_CO_TRY(
+          co_await fetcher_.router_.GetEndpoint().Call(node.address, shard_, request));
+      fetcher_.mean_latency_ += (GetTime() - start_time - fetcher_.mean_latency_) / 8;
+      const auto count = std::ssize(reply.chunks);
+      if (count == 0 || count > std::ssize(request.hashes)) {
+        co_return MakeError(ErrorCode::kCorruption, "node {} returned {} chunks for {} hashes",
+                            node.id, count, request.hashes.size());
+      }
+      if (co_await AcceptChunks(std::move(reply.chunks)) || request.verifies_hashes) {
+        request.hashes.erase(request.hashes.begin(), request.hashes.begin() + count);
+      } else {
+        request.verifies_hashes = true;  // The repeat makes the node find and repair the damage.
+      }
+    }
+    co_return Status();
+  }
+
+  // Returns false if some bytes do not match their hash.
+  Task<bool> AcceptChunks(std::vector<EncodedChunk> chunks) {
+    std::erase_if(chunks, [](const EncodedChunk& chunk) { return chunk.bytes.empty(); });
+    const size_t received_count = chunks.size();
+    const std::vector<FetchedChunk> verified =
+        co_await fetcher_.environment_.RunOnWorker([chunks = std::move(chunks)] {
+          std::vector<FetchedChunk> intact;
+          for (const EncodedChunk& chunk : chunks) {
+            Result<Buffer> bytes = VerifyChunk(chunk);
+            if (bytes.ok()) intact.push_back({.encoded = chunk, .bytes = *std::move(bytes)});
+          }
+          return intact;
+        });
+    for (const FetchedChunk& chunk : verified) SetResult(chunk.encoded.descriptor.hash, chunk);
+    co_return verified.size() == received_count;
+  }
+
+  Task<Status> FailDeletedChunks() {
+    const LookupChunksRequest request{.hashes = GetPendingHashes()};
+    const LookupChunksReply reply =
+        HIVEFS_CO_TRY(co_await fetcher_.router_.Call(shard_, request, GetTime() + kLookupTimeout));
+    for (size_t index = 0; index < std::min(reply.entries.size(), request.hashes.size()); ++index) {
+      if (reply.entries[index].size != 0) continue;
+      const ChunkHash& hash = request.hashes[index];
+      SetResult(hash, MakeError(ErrorCode::kNotFound, "chunk {} is not stored", hash.ToHex()));
+    }
+    co_return Status();
+  }
+
+  void FailAsDamaged() {
+    for (const ChunkHash& hash : GetPendingHashes()) {
+      SetResult(hash, MakeError(ErrorCode::kCorruption,
+                                "no replica of shard {} has an intact copy of chunk {}", shard_,
+                                hash.ToHex()));
+    }
+  }
+
+  void SetResult(const ChunkHash& hash, const Result<FetchedChunk>& result) {
+    const auto chunk = std::ranges::find_if(
+        pending_, [&](const GroupedChunk& pending) { return pending.descriptor.hash == hash; });
+    if (chunk == pending_.end()) return;
+    for (const size_t index : chunk->indexes) results_[index] = result;
+    pending_.erase(chunk);
+  }
+
+  std::vector<ChunkHash> GetPendingHashes() const {
+    std::vector<ChunkHash> hashes;
+    hashes.reserve(pending_.size());
+    for (const GroupedChunk& chunk : pending_) hashes.push_back(chunk.descriptor.hash);
+    return hashes;
+  }
+
+  void DemoteNode(NodeId node) {
+    fetcher_.demotion_deadlines_[node] = GetTime() + kDemotionDuration;
+  }
+
+  ChunkFetcher& fetcher_;
+  const ShardId shard_;
+  std::vector<GroupedChunk> pending_;
+  std::vector<Result<FetchedChunk>>& results_;
+  size_t answer_count_ = 0;
+  Notifier request_ended_;
+};
+
+Task<std::vector<Result<Buffer>>> ChunkFetcher::ReadChunks(std::vector<ChunkHash> hashes,
+                                                           TimePoint deadline) {
+  std::vector<Result<Buffer>> results;
+  results.reserve(hashes.size());
+  for (Result<FetchedChunk>& chunk : co_await FetchChunks(std::move(hashes), true, deadline)) {
+    results.push_back(chunk.ok() ? Result<Buffer>(std::move(chunk->bytes)) : chunk.status());
+  }
+  co_return results;
+}
+
+Task<Result<Buffer>> ChunkFetcher::ReadChunk(ChunkHash hash, TimePoint deadline) {
+  co_return (co_await ReadChunks({hash}, deadline)).front();
+}
+
+Task<std::vector<Result<EncodedChunk>>> ChunkFetcher::ReadEncodedChunks(
+    std::vector<ChunkHash> hashes, TimePoint deadline) {
+  std::vector<Result<EncodedChunk>> results;
+  results.reserve(hashes.size());
+  for (Result<FetchedChunk>& chunk : co_await FetchChunks(std::move(hashes), false, deadline)) {
+    results.push_back(chunk.ok() ? Result<EncodedChunk>(std::move(chunk->encoded))
+                                 : chunk.status());
+  }
+  co_return results;
+}
+
+Task<std::vector<Result<ChunkFetcher::FetchedChunk>>> ChunkFetcher::FetchChunks(
+    std::vector<ChunkHash> hashes, bool retries, TimePoint deadline) {
+  std::vector<ChunkDescriptor> chunks;
+  chunks.reserve(hashes.size());
+  for (const ChunkHash& hash : hashes) chunks.push_back({.hash = hash});
+  std::vector<Result<FetchedChunk>> results(
+      hashes.size(), Status(ErrorCode::kTimeout, "no replica with the chunk is reachable"));
+
+  std::deque<GroupRead> reads;
+  std::vector<Task<>> tasks;
+  for (ChunkShardGroup& group :
+       GroupChunksByShard(*router_.GetShardMap(), chunks, kMaxReadGroupChunkCount)) {
+    GroupRead& read = reads.emplace_back(*this, std::move(group), results);
+    tasks.push_back(retries ? read.RunWithRetries() : read.RunOnce());
+  }
+  co_await AwaitUntil(deadline, AwaitAll(std::move(tasks)));
+  co_return results;
+}
+
+std::vector<NodeInfo> ChunkFetcher::RankReplicas(ShardId shard) const {
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  const ShardInfo& info = *map->FindShard(shard);
+  std::vector<NodeId> ids = GetHolderNodes(*map, info);
+  for (const NodeId id : info.nodes) {
+    if (std::ranges::find(ids, id) == ids.end()) ids.push_back(id);
+  }
+  ids.insert(ids.end(), info.leaving_nodes.begin(), info.leaving_nodes.end());
+
+  std::vector<NodeInfo> nodes;
+  std::vector<NodeInfo> demoted_nodes;
+  for (const NodeId id : ids) {
+    const NodeInfo* node = map->FindNode(id);
+    if (node == nullptr || id == local_node_) continue;
+    const auto demotion = demotion_deadlines_.find(id);
+    const bool is_demoted = demotion != demotion_deadlines_.end() && GetTime() < demotion->second;
+    (is_demoted ? demoted_nodes : nodes).push_back(*node);
+  }
+  nodes.insert(nodes.end(), demoted_nodes.begin(), demoted_nodes.end());
+  return nodes;
+}
+
+}  // namespace hivefs

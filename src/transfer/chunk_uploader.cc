@@ -1,0 +1,194 @@
+#include "transfer/chunk_uploader.h"
+
+#include <algorithm>
+
+#include "async/wait.h"
+#include "transfer/shard_groups.h"
+
+namespace hivefs {
+namespace {
+
+// After this many Offers that waited for another host's upload, the chunk is uploaded anyway.
+constexpr int kMaxInFlightWaitCount = 3;
+constexpr Duration kCloneRetryInterval = 50ms;
+constexpr Duration kFullPoolPollInterval = 250ms;
+
+OfferRequest MakeOfferRequest(const std::vector<GroupedChunk>& chunks) {
+  OfferRequest request;
+  request.chunks.reserve(chunks.size());
+  for (const GroupedChunk& chunk : chunks) request.chunks.push_back(chunk.descriptor);
+  return request;
+}
+
+UploadRequest CompressChunks(UploadRequest request) {
+  for (EncodedChunk& chunk : request.chunks) {
+    CompressedBytes compressed = CompressChunk(std::move(chunk.bytes));
+    chunk.compression = compressed.compression;
+    chunk.bytes = std::move(compressed.bytes);
+  }
+  return request;
+}
+
+}  // namespace
+
+// Stores one group of a batch.
+class ChunkUploader::ShardUpload {
+ public:
+  ShardUpload(ChunkUploader& uploader, const ChunkUploadBatch& batch, ChunkShardGroup group,
+              TimePoint deadline)
+      : uploader_(uploader),
+        batch_(batch),
+        shard_(group.shard),
+        pending_(std::move(group.chunks)),
+        deadline_(deadline) {}
+
+  Task<Status> Run() {
+    const bool has_bytes = batch_.load_chunks != nullptr;
+    const uint64_t claim_id = has_bytes ? GenerateRandom() | 1 : 0;
+    for (int wait_count = 0; !pending_.empty(); ++wait_count) {
+      if (!has_bytes && wait_count > 0) co_await SleepFor(kCloneRetryInterval);
+      OfferRequest request = MakeOfferRequest(pending_);
+      request.claim_id = claim_id;
+      request.waits_for_uploads = wait_count > 0;
+      const std::vector<OfferAnswer> answers =
+          HIVEFS_CO_TRY(co_await uploader_.SendOffer(shard_, std::move(request), deadline_));
+      const std::vector<GroupedChunk> missing = TakeMissingChunks(answers, wait_count);
+      if (missing.empty()) continue;
+      if (!has_bytes) {
+        co_return MakeError(ErrorCode::kNotFound, "chunk {} is not stored",
+                            missing.front().descriptor.hash.ToHex());
+      }
+      HIVEFS_CO_TRY(co_await UploadChunks(missing));
+    }
+    co_return Status();
+  }
+
+ private:
+  // Reports the stored chunks, and leaves those to wait for in pending_.
+  std::vector<GroupedChunk> TakeMissingChunks(const std::vector<OfferAnswer>& answers,
+                                              int wait_count) {
+    std::vector<GroupedChunk> offered = std::exchange(pending_, {});
+    std::vector<GroupedChunk> missing;
+    for (size_t index = 0; index < offered.size(); ++index) {
+      const OfferAnswer answer = answers[index];
+      if (answer == OfferAnswer::kStored) {
+        ReportStored(offered[index], false);
+        continue;
+      }
+      const bool waits = batch_.load_chunks ? answer == OfferAnswer::kInFlight &&
+                                                  wait_count < kMaxInFlightWaitCount
+                                            : answer != OfferAnswer::kMissing;
+      (waits ? pending_ : missing).push_back(std::move(offered[index]));
+    }
+    return missing;
+  }
+
+  Task<Status> UploadChunks(const std::vector<GroupedChunk>& chunks) {
+    std::vector<size_t> indexes;
+    indexes.reserve(chunks.size());
+    for (const GroupedChunk& chunk : chunks) indexes.push_back(chunk.indexes.front());
+    std::vector<Buffer> buffers = HIVEFS_CO_TRY(co_await batch_.load_chunks(std::move(indexes)));
+    HIVEFS_CHECK(buffers.size() == chunks.size());
+
+    UploadRequest uncompressed;
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      uncompressed.chunks.push_back(
+          {.descriptor = chunks[index].descriptor, .bytes = std::move(buffers[index])});
+    }
+    const UploadRequest request = co_await uploader_.environment_.RunOnWorker(
+        [input = std::move(uncompressed)]() mutable { return CompressChunks(std::move(input)); });
+    const Result<UploadReply> reply = co_await uploader_.router_.Call(shard_, request, deadline_);
+    if (reply.ok() ? reply->is_pool_full : reply.status().code() == ErrorCode::kNoSpace) {
+      uploader_.MarkShardFull(shard_);
+    }
+    if (!reply.ok()) co_return reply.status();
+    for (const EncodedChunk& chunk : request.chunks) {
+      uploader_.statistics_.sent_bytes += chunk.bytes.size();
+    }
+    for (const GroupedChunk& chunk : chunks) ReportStored(chunk, true);
+    co_return Status();
+  }
+
+  void ReportStored(const GroupedChunk& chunk, bool was_uploaded) {
+    ChunkUploadStatistics& statistics = uploader_.statistics_;
+    for (const size_t index : chunk.indexes) {
+      (was_uploaded ? statistics.uploaded_bytes : statistics.duplicate_bytes) +=
+          chunk.descriptor.size;
+      if (batch_.on_stored) batch_.on_stored(index, was_uploaded);
+      was_uploaded = false;
+    }
+  }
+
+  ChunkUploader& uploader_;
+  const ChunkUploadBatch& batch_;
+  const ShardId shard_;
+  std::vector<GroupedChunk> pending_;
+  const TimePoint deadline_;
+};
+
+Task<Result<std::vector<OfferAnswer>>> ChunkUploader::OfferChunks(
+    std::vector<ChunkDescriptor> chunks, TimePoint deadline) {
+  const std::vector<ChunkShardGroup> groups =
+      GroupChunksByShard(*router_.GetShardMap(), chunks, kMaxRequestChunkCount);
+  std::vector<Task<Result<std::vector<OfferAnswer>>>> offers;
+  offers.reserve(groups.size());
+  for (const ChunkShardGroup& group : groups) {
+    offers.push_back(SendOffer(group.shard, MakeOfferRequest(group.chunks), deadline));
+  }
+  const auto replies = co_await AwaitAll(std::move(offers));
+
+  std::vector<OfferAnswer> answers(chunks.size());
+  for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
+    if (!replies[group_index].ok()) co_return replies[group_index].status();
+    auto answer = replies[group_index]->begin();
+    for (const GroupedChunk& chunk : groups[group_index].chunks) {
+      for (const size_t index : chunk.indexes) answers[index] = *answer;
+      ++answer;
+    }
+  }
+  co_return answers;
+}
+
+Task<Status> ChunkUploader::StoreChunks(ChunkUploadBatch batch, TimePoint deadline) {
+  std::vector<ShardUpload> uploads;
+  for (ChunkShardGroup& group :
+       GroupChunksByShard(*router_.GetShardMap(), batch.chunks, kMaxRequestChunkCount,
+                          batch.load_chunks ? kMaxRequestChunkBytes : UINT64_MAX)) {
+    uploads.emplace_back(*this, batch, std::move(group), deadline);
+  }
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(uploads.size());
+  for (ShardUpload& upload : uploads) tasks.push_back(upload.Run());
+  co_return co_await AwaitAllOk(std::move(tasks));
+}
+
+Task<Result<std::vector<OfferAnswer>>> ChunkUploader::SendOffer(ShardId shard, OfferRequest request,
+                                                                TimePoint deadline) {
+  OfferReply reply = HIVEFS_CO_TRY(co_await router_.Call(shard, request, deadline));
+  if (reply.answers.size() != request.chunks.size()) {
+    co_return MakeError(ErrorCode::kCorruption, "shard {} gave {} answers for {} offered chunks",
+                        shard, reply.answers.size(), request.chunks.size());
+  }
+  if (reply.is_pool_full) MarkShardFull(shard);
+  co_return std::move(reply.answers);
+}
+
+void ChunkUploader::MarkShardFull(ShardId shard) {
+  if (std::ranges::find(full_shards_, shard) != full_shards_.end()) return;
+  full_shards_.push_back(shard);
+  if (full_shards_.size() == 1) scope_.Spawn(PollFullShards());
+}
+
+Task<> ChunkUploader::PollFullShards() {
+  while (!full_shards_.empty()) {
+    const ShardId shard = full_shards_.front();
+    const Result<OfferReply> reply = co_await router_.Call(shard, OfferRequest{});
+    if (reply.ok() && !reply->is_pool_full) {
+      std::erase(full_shards_, shard);
+    } else {
+      co_await SleepFor(kFullPoolPollInterval);
+    }
+  }
+}
+
+}  // namespace hivefs
