@@ -1,0 +1,87 @@
+// Benchmarks a shared filesystem through its mount points alone (docs/benchmarks.md).
+
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "io/blocking_disk.h"
+#include "mounts/workloads.h"
+
+namespace hivefs {
+namespace {
+
+using Workload = Result<BenchmarkReport> (*)(const WorkloadOptions&);
+
+void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
+  const auto add_size = [&](const char* name, uint64_t& size, const char* description) {
+    program.add_option(name, size, description)
+        ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description("SIZE"))
+        ->check(CLI::PositiveNumber.description(""));
+  };
+  program.add_option("mounts", options.mounts, "Two or more mount points of one filesystem")
+      ->required()
+      ->expected(2, -1)
+      ->check(CLI::ExistingDirectory);
+  program.add_option("--seed", options.seed, "Selects the data; the default is random");
+  program.add_option("--streams", options.stream_count,
+                     "Concurrent writers; the default is one per mount");
+  program.add_option("--server-pids", options.server_pids, "Comma-separated, for CPU time")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  program.add_option("--client-pids", options.client_pids, "Comma-separated, for CPU time")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  program.add_flag("--rename", options.publish_by_rename,
+                   "Write under a temporary name, then rename");
+  program.option_defaults()->always_capture_default();
+  add_size("--size", options.bytes_per_stream, "Bytes that each stream writes");
+  add_size("--file-size", options.file_size, "Bytes per file");
+  add_size("--write-size", options.write_size, "Bytes per write call");
+  add_size("--segment-size", options.segment_size, "Length of a run of new or duplicate bytes");
+  add_size("--library-size", options.library_size, "Distinct bytes that duplicates are drawn from");
+  program.add_option("--duplicates", options.duplicate_percent, "Percentage of duplicate segments")
+      ->check(CLI::Range(0, 100));
+  program.add_option("--zipf", options.zipf_exponent, "Exponent of the duplicates' popularity")
+      ->check(CLI::Range(0.0, 10.0));
+}
+
+Status RunBenchmark(Workload workload, const WorkloadOptions& options, bool keep_files) {
+  const std::string directory = options.GetPath(0, "");
+  if (mkdir(directory.c_str(), 0700) != 0)
+    return Status::FromErrno(errno, "cannot create " + directory);
+  for (size_t index = 0; index < options.mounts.size(); ++index) {
+    HIVEFS_TRY(BlockingDisk::ListDirectory(options.GetPath(index, "")));
+  }
+  BenchmarkReport report = HIVEFS_TRY(workload(options));
+  report["seed"] = options.seed;
+  fmt::print("{}\n", report.dump());
+  std::error_code error;
+  if (!keep_files) std::filesystem::remove_all(directory, error);
+  return error ? Status::FromErrno(error.value(), "cannot remove " + directory) : Status();
+}
+
+int RunProgram(int argc, char** argv) {
+  const std::map<std::string, Workload> workloads = {
+      {"write", RunWriteWorkload}, {"fsync", RunFsyncWorkload}, {"hot-read", RunHotReadWorkload}};
+  CLI::App program("Benchmarks a shared filesystem, verifies every byte and prints JSON");
+  program.footer("Example: mount_benchmark --duplicates 80 --size 5GiB pool/mnt/0 pool/mnt/1");
+  std::string workload = "write";
+  bool keep_files = false;
+  WorkloadOptions options;
+  program.add_option("--workload", workload)
+      ->check(CLI::IsMember(workloads))
+      ->capture_default_str();
+  program.add_flag("--keep", keep_files, "Keep the files; a failed run always does");
+  AddWorkloadOptions(program, options);
+  CLI11_PARSE(program, argc, argv);
+  if (options.stream_count == 0) options.stream_count = options.mounts.size();
+  const Status status = RunBenchmark(workloads.at(workload), options, keep_files);
+  if (!status.ok()) fmt::print(stderr, "mount_benchmark: {}\n", status.message());
+  return status.ok() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace hivefs
+
+int main(int argc, char** argv) { return hivefs::RunProgram(argc, argv); }

@@ -1,0 +1,132 @@
+#include "io/thread_pool.h"
+#include "mounts/file_access.h"
+#include "mounts/workloads.h"
+
+namespace hivefs {
+namespace {
+
+class WriteWorkload {
+ public:
+  explicit WriteWorkload(const WorkloadOptions& options)
+      : options_(options),
+        random_(options.seed),
+        segment_size_(std::min(options.segment_size, options.file_size)),
+        library_(CreateFileContent(
+            std::max<uint64_t>(options.library_size / segment_size_, 1) * segment_size_,
+            segment_size_, random_)),
+        streams_(options.stream_count) {
+    std::ranges::generate(streams_, [this] { return PlanStream(); });
+  }
+
+  Result<BenchmarkReport> Run() {
+    if (options_.duplicate_percent > 0) HIVEFS_TRY(PublishContent(options_, "library", library_));
+    const double gigabytes = ToGigabytes(streams_.size() * options_.bytes_per_stream);
+    const CpuStopwatch server_cpu(options_.server_pids);
+    const CpuStopwatch client_cpu(options_.client_pids);
+    const CpuStopwatch writer_cpu({0});
+    const Stopwatch write_stopwatch;
+    HIVEFS_TRY(
+        RunInParallel(streams_.size(), [this](size_t stream) { return WriteStream(stream); }));
+    const double seconds = write_stopwatch.GetElapsedSeconds();
+    BenchmarkReport report = {
+        {"stream_count", streams_.size()},
+        {"duplicate_percent", options_.duplicate_percent},
+        {"logical_gb", RoundFigure(gigabytes)},
+        {"seconds", RoundFigure(seconds)},
+        {"committed_gb_per_second", RoundFigure(gigabytes / seconds)},
+        {"files_per_second",
+         RoundFigure(static_cast<double>(streams_.size() * streams_[0].size()) / seconds)},
+        {"fsync_ms", fsync_latencies_.ComputePercentiles()},
+        {"visibility_lag_ms", visibility_lags_.ComputePercentiles()},
+        {"server_cpu_seconds_per_gb", RoundFigure(server_cpu.GetElapsedSeconds() / gigabytes)},
+        {"client_cpu_seconds_per_gb", RoundFigure(client_cpu.GetElapsedSeconds() / gigabytes)},
+        {"writer_cpu_seconds_per_gb", RoundFigure(writer_cpu.GetElapsedSeconds() / gigabytes)}};
+
+    const Stopwatch read_stopwatch;
+    HIVEFS_TRY(
+        RunInParallel(streams_.size(), [this](size_t stream) { return VerifyStream(stream); }));
+    report["verified_read_gb_per_second"] =
+        RoundFigure(gigabytes / read_stopwatch.GetElapsedSeconds());
+    return report;
+  }
+
+ private:
+  // Exactly the duplicate share of the segments, at random positions, comes from the library.
+  std::vector<FileContent> PlanStream() {
+    std::vector<FileContent> files;
+    for (uint64_t rest = options_.bytes_per_stream; rest > 0; rest -= files.back().size) {
+      files.push_back(
+          CreateFileContent(std::min(rest, options_.file_size), segment_size_, random_));
+    }
+    std::vector<uint64_t*> segments;
+    for (FileContent& file : files) {
+      for (uint64_t& segment_id : file.segment_ids) segments.push_back(&segment_id);
+    }
+    std::ranges::shuffle(segments, random_);
+    segments.resize(segments.size() * options_.duplicate_percent / 100);
+
+    std::vector<double> weights(library_.segment_ids.size());
+    for (size_t index = 0; index < weights.size(); ++index) {
+      weights[index] = std::pow(static_cast<double>(index + 1), -options_.zipf_exponent);
+    }
+    std::discrete_distribution<size_t> popularity(weights.begin(), weights.end());
+    for (uint64_t* segment_id : segments) *segment_id = library_.segment_ids[popularity(random_)];
+    return files;
+  }
+
+  std::string GetFilePath(size_t mount_index, size_t stream, size_t file_index) const {
+    return options_.GetPath(mount_index, fmt::format("file-{}-{}", stream, file_index));
+  }
+
+  Status WriteStream(size_t stream) {
+    Status visibility;
+    ThreadPool observer("observer", 1);
+    for (size_t index = 0; index < streams_[stream].size(); ++index) {
+      const Stopwatch since_fsync =
+          HIVEFS_TRY(WriteFile(GetFilePath(stream, stream, index), streams_[stream][index]));
+      observer.Post([=, this, &visibility] {
+        if (!visibility.ok()) return;
+        visibility =
+            WaitUntilVisible(GetFilePath(stream + 1, stream, index), streams_[stream][index]);
+        visibility_lags_.AddSample(since_fsync.GetElapsedTime());
+      });
+    }
+    observer.Stop();
+    return visibility;
+  }
+
+  // The result started when fsync returned.
+  Result<Stopwatch> WriteFile(const std::string& path, const FileContent& content) {
+    const std::string write_path = options_.publish_by_rename ? path + ".tmp" : path;
+    auto file = HIVEFS_TRY(WriteContent(write_path, content, options_.write_size));
+    fsync_latencies_.AddSample(HIVEFS_TRY(SyncFile(*file)));
+    const Stopwatch since_fsync;
+    file.reset();
+    if (options_.publish_by_rename) HIVEFS_TRY(BlockingDisk().RenameFile(write_path, path));
+    return since_fsync;
+  }
+
+  Status VerifyStream(size_t stream) const {
+    for (size_t index = 0; index < streams_[stream].size(); ++index) {
+      HIVEFS_TRY(VerifyContent(GetFilePath(stream + 1, stream, index), streams_[stream][index]));
+    }
+    return {};
+  }
+
+  const WorkloadOptions& options_;
+  std::mt19937_64 random_;
+  const uint64_t segment_size_;
+  // The source of duplicates, stored before the clock starts.
+  const FileContent library_;
+  std::vector<std::vector<FileContent>> streams_;
+  LatencySamples fsync_latencies_;
+  LatencySamples visibility_lags_;
+};
+
+}  // namespace
+
+Result<BenchmarkReport> RunWriteWorkload(const WorkloadOptions& options) {
+  return WriteWorkload(options).Run();
+}
+
+}  // namespace hivefs
