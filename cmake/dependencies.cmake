@@ -31,3 +31,10 @@ target_link_libraries(hivefs_dependencies INTERFACE
   blake3 PkgConfig::packaged OpenSSL::SSL Threads::Threads spdlog::spdlog
   absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
   absl::inlined_vector absl::node_hash_map absl::strings)
+
+# ipsec-mb exists only for x86-64; elsewhere TLS records use OpenSSL's AES-GCM.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  target_link_libraries(hivefs_dependencies INTERFACE IPSec_MB)
+  set_source_files_properties(src/io/tls/aes_gcm.cc PROPERTIES
+    COMPILE_DEFINITIONS HIVEFS_HAS_IPSEC_MB)
+endif()
