@@ -1,0 +1,136 @@
+// Requests on attributes, extended attributes and the filesystem as a whole.
+
+#include <sys/xattr.h>
+
+#include "fuse/fuse_operations.h"
+#include "fuse/mount_control.h"
+
+namespace hivefs {
+namespace {
+
+Timestamp ConvertToTimestamp(timespec time) {
+  return {time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
+}
+
+AttributeChange ConvertToChange(const struct stat& values, int fields) {
+  AttributeChange change;
+  if ((fields & FUSE_SET_ATTR_MODE) != 0) change.permissions = values.st_mode & ALLPERMS;
+  if ((fields & FUSE_SET_ATTR_UID) != 0) change.uid = values.st_uid;
+  if ((fields & FUSE_SET_ATTR_GID) != 0) change.gid = values.st_gid;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) change.size = values.st_size;
+  if ((fields & FUSE_SET_ATTR_ATIME) != 0) change.access_time = ConvertToTimestamp(values.st_atim);
+  if ((fields & FUSE_SET_ATTR_MTIME) != 0) change.modify_time = ConvertToTimestamp(values.st_mtim);
+  change.access_time_is_now = (fields & FUSE_SET_ATTR_ATIME_NOW) != 0;
+  change.modify_time_is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
+  return change;
+}
+
+Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile) {
+  co_return request.ReplyAttributes(co_await request.filesystem().GetAttributes(request.inode()));
+}
+
+Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
+  Filesystem& filesystem = request.filesystem();
+  request.DeclareChange(request.inode());
+  if (request.extras().clears_set_id_bits && !change.permissions) {
+    const AttributeReply current =
+        HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode()));
+    change.permissions = GetPermissionsWithoutSetId(current.attributes.mode);
+  }
+  co_return request.ReplyAttributes(
+      co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change));
+}
+
+Task<Status> HandleReadSymlink(FuseRequest& request) {
+  const std::string target =
+      HIVEFS_CO_TRY(co_await request.filesystem().ReadSymlink(request.inode()));
+  request.SendReply(fuse_reply_readlink, target.c_str());
+  co_return Status();
+}
+
+// A `capacity` of 0 asks for the size.
+Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t capacity) {
+  if (capacity == 0) {
+    request.SendReply(fuse_reply_xattr, bytes.size());
+  } else if (bytes.size() <= capacity) {
+    request.SendReply(fuse_reply_buf, bytes.data(), bytes.size());
+  } else {
+    return Status::FromErrno(ERANGE);
+  }
+  return {};
+}
+
+Task<Status> HandleGetXattr(FuseRequest& request, std::string name, size_t capacity) {
+  if (IsMountControlName(name)) co_return co_await HandleMountControl(request, name, capacity);
+  const std::string value =
+      HIVEFS_CO_TRY(co_await request.filesystem().GetXattr(request.inode(), std::move(name)));
+  co_return ReplyXattrBytes(request, value, capacity);
+}
+
+Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
+  const auto names = HIVEFS_CO_TRY(co_await request.filesystem().ListXattrs(request.inode()));
+  std::string list;
+  for (const std::string& name : names) {
+    // The kernel leaves it to the filesystem to hide these from ordinary users.
+    if (name.starts_with("trusted.") && request.GetCaller().uid != 0) continue;
+    list.append(name).push_back('\0');
+  }
+  co_return ReplyXattrBytes(request, list, capacity);
+}
+
+Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
+  request.DeclareChange(request.inode());
+  co_return co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
+                                                      std::move(change));
+}
+
+Task<Status> HandleSetXattr(FuseRequest& request, const char* name, const char* value, size_t size,
+                            int flags) {
+  XattrChange change{name, std::string(value, size)};
+  if ((flags & XATTR_CREATE) != 0) change.condition = XattrCondition::kAbsent;
+  if ((flags & XATTR_REPLACE) != 0) change.condition = XattrCondition::kPresent;
+  return HandleChangeXattr(request, std::move(change));
+}
+
+Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
+  return HandleChangeXattr(request, {.name = name});
+}
+
+Task<Status> HandleGetSpace(FuseRequest& request) {
+  constexpr uint64_t kBlockSize = 4096;
+  constexpr uint64_t kFreeInodeCount = uint64_t{1} << 32;  // There is no fixed inode table.
+  const FilesystemSpace space = HIVEFS_CO_TRY(co_await request.filesystem().GetSpace());
+  struct statvfs reply{};
+  reply.f_bsize = reply.f_frsize = kBlockSize;
+  reply.f_blocks = space.total_bytes / kBlockSize;
+  reply.f_bfree = reply.f_bavail = space.available_bytes / kBlockSize;
+  reply.f_files = space.inode_count + kFreeInodeCount;
+  reply.f_ffree = reply.f_favail = kFreeInodeCount;
+  reply.f_namemax = kMaxNameLength;
+  request.SendReply(fuse_reply_statfs, &reply);
+  co_return Status();
+}
+
+}  // namespace
+
+std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode) {
+  const uint32_t bits = S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0);
+  return S_ISDIR(mode) || (mode & bits) == 0 ? std::nullopt
+                                             : std::optional(mode & ALLPERMS & ~bits);
+}
+
+void AddAttributeOperations(fuse_lowlevel_ops& operations) {
+  operations.getattr = DispatchRequest<HandleGetAttributes>;
+  operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
+                          fuse_file_info*) {
+    DispatchRequest<HandleSetAttributes>(request, inode, ConvertToChange(*values, fields));
+  };
+  operations.readlink = DispatchRequest<HandleReadSymlink>;
+  operations.getxattr = DispatchRequest<HandleGetXattr>;
+  operations.listxattr = DispatchRequest<HandleListXattrs>;
+  operations.setxattr = DispatchRequest<HandleSetXattr>;
+  operations.removexattr = DispatchRequest<HandleRemoveXattr>;
+  operations.statfs = DispatchRequest<HandleGetSpace>;
+}
+
+}  // namespace hivefs

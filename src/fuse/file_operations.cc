@@ -1,0 +1,191 @@
+// Requests on open regular files.
+
+#include <sys/file.h>
+
+#include "fuse/fuse_operations.h"
+
+namespace hivefs {
+namespace {
+
+// With FUSE_HANDLE_KILLPRIV_V2, and on every direct-I/O handle, the kernel leaves this to us.
+Task<Status> RemovePrivileges(FuseRequest& request) {
+  static constexpr const char* kCapabilityName = "security.capability";
+  Filesystem& filesystem = request.filesystem();
+  const InodeId inode = request.inode();
+  if (request.extras().clears_set_id_bits) {
+    const AttributeReply current = HIVEFS_CO_TRY(co_await filesystem.GetAttributes(inode));
+    if (const auto permissions = GetPermissionsWithoutSetId(current.attributes.mode)) {
+      HIVEFS_CO_TRY(co_await filesystem.SetAttributes(request.GetCaller(), inode,
+                                                      {.permissions = permissions}));
+      request.context().kernel_cache.InvalidateAttributes(inode);
+    }
+  }
+  if (!(co_await filesystem.GetXattr(inode, kCapabilityName)).ok()) co_return Status();
+  co_return co_await filesystem.ChangeXattr(request.GetCaller(), inode, {.name = kCapabilityName});
+}
+
+fuse_file_info BuildFileInfo(const FuseRequest& request, const OpenReply& reply, int flags) {
+  // A write-only descriptor cannot be mapped, so it loses nothing by bypassing the page cache.
+  const bool prefers_direct_io =
+      (flags & O_ACCMODE) == O_WRONLY && request.context().has_coherent_direct_writes;
+  fuse_file_info info{};
+  info.fh = reply.handle.value;
+  info.keep_cache = reply.keep_cache ? 1 : 0;
+  info.direct_io = reply.direct_io || prefers_direct_io ? 1 : 0;
+  return info;
+}
+
+Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
+  Filesystem& filesystem = request.filesystem();
+  const int flags = file.info.flags;
+  if ((flags & O_TRUNC) != 0) request.DeclareChange(request.inode());
+  const OpenReply reply =
+      HIVEFS_CO_TRY(co_await filesystem.Open(request.GetCaller(), request.inode(), flags));
+  Status status;
+  if ((flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);
+  const fuse_file_info info = BuildFileInfo(request, reply, flags);
+  if (!status.ok() || !request.SendReply(fuse_reply_open, &info)) {
+    co_await filesystem.Release(reply.handle);
+  }
+  co_return status;
+}
+
+Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
+  Filesystem& filesystem = request.filesystem();
+  request.DeclareChange(request.inode(), name);
+  const CreateReply reply = HIVEFS_CO_TRY(co_await filesystem.Create(
+      request.GetCaller(), request.inode(), std::move(name), mode, file.info.flags));
+  const fuse_entry_param entry = ConvertToFuseEntry(reply.entry);
+  const fuse_file_info info = BuildFileInfo(request, reply.file, file.info.flags);
+  if (!request.SendReply(fuse_reply_create, &entry, &info)) {
+    co_await filesystem.Release(reply.file.handle);
+  }
+  co_return Status();
+}
+
+Task<Status> HandleRead(FuseRequest& request, size_t size, off_t offset, FuseFile file) {
+  BufferList data =
+      HIVEFS_CO_TRY(co_await request.filesystem().Read(file.GetHandle(), offset, size));
+  co_await request.ReplyData(std::move(data));
+  co_return Status();
+}
+
+// The bytes are in the request's extras, not in the buffer that libfuse has seen.
+Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t offset,
+                         FuseFile file) {
+  const WriteFlags flags{.open_flags = file.info.flags, .is_writeback = file.info.writepage != 0};
+  request.DeclareChange(request.inode());
+  if (!flags.is_writeback) HIVEFS_CO_TRY(co_await RemovePrivileges(request));
+  HIVEFS_CO_TRY(co_await request.filesystem().Write(file.GetHandle(), offset,
+                                                    std::move(request.extras().write_data), flags));
+  request.SendReply(fuse_reply_write, size);
+  co_return Status();
+}
+
+Task<Status> HandleFlush(FuseRequest& request, FuseFile file) {
+  co_return co_await request.filesystem().Flush(file.GetHandle(), file.info.lock_owner);
+}
+
+Task<Status> HandleRelease(FuseRequest& request, FuseFile file) {
+  // Nobody waits for the reply, but until then the request occupies a background slot.
+  request.ReplyErrno(0);
+  co_await request.filesystem().Release(file.GetHandle());
+  co_return Status();
+}
+
+Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) {
+  co_return co_await request.filesystem().Sync(file.GetHandle());
+}
+
+Task<Status> HandleAllocate(FuseRequest& request, int mode, off_t offset, off_t length,
+                            FuseFile file) {
+  request.DeclareChange(request.inode());
+  co_return co_await request.filesystem().Allocate(file.GetHandle(), mode, offset, length);
+}
+
+Task<Status> HandleSeek(FuseRequest& request, off_t offset, int whence, FuseFile file) {
+  if (offset < 0) co_return Status::FromErrno(ENXIO);
+  const uint64_t result =
+      HIVEFS_CO_TRY(co_await request.filesystem().Seek(file.GetHandle(), offset, whence));
+  request.SendReply(fuse_reply_lseek, static_cast<off_t>(result));
+  co_return Status();
+}
+
+Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseFile source,
+                             fuse_ino_t destination_inode, uint64_t destination_offset,
+                             FuseFile destination, size_t length, int /*flags*/) {
+  constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
+  request.DeclareChange(InodeId{destination_inode});
+  const uint64_t copied_bytes = HIVEFS_CO_TRY(co_await request.filesystem().CopyFileRange(
+      {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset,
+       std::min<uint64_t>(length, kMaxLength)}));
+  request.SendReply(fuse_reply_write, copied_bytes);
+  co_return Status();
+}
+
+FileLock ConvertToFileLock(const struct flock& lock, const fuse_file_info& info) {
+  FileLock result{.start = static_cast<uint64_t>(lock.l_start),
+                  .lock_owner = info.lock_owner,
+                  .pid = static_cast<uint32_t>(lock.l_pid)};
+  if (lock.l_type == F_RDLCK) result.type = LockType::kShared;
+  if (lock.l_type == F_WRLCK) result.type = LockType::kExclusive;
+  if (lock.l_len != 0) result.last = result.start + lock.l_len - 1;
+  return result;
+}
+
+Task<Status> HandleTestLock(FuseRequest& request, FuseFile file, FileLock lock) {
+  const auto conflict =
+      HIVEFS_CO_TRY(co_await request.filesystem().TestLock(file.GetHandle(), lock));
+  struct flock reply{.l_type = F_UNLCK};
+  if (conflict) {
+    reply.l_type = conflict->type == LockType::kShared ? F_RDLCK : F_WRLCK;
+    reply.l_start = static_cast<off_t>(conflict->start);
+    if (conflict->last < INT64_MAX) {
+      reply.l_len = static_cast<off_t>(conflict->last - conflict->start + 1);
+    }
+    reply.l_pid = static_cast<pid_t>(conflict->pid);
+  }
+  request.SendReply(fuse_reply_lock, &reply);
+  co_return Status();
+}
+
+Task<Status> HandleSetLock(FuseRequest& request, FuseFile file, FileLock lock, bool wait) {
+  co_return co_await request.filesystem().SetLock(request.GetCaller(), file.GetHandle(), lock,
+                                                  wait);
+}
+
+Task<Status> HandleFlock(FuseRequest& request, FuseFile file, int operation) {
+  FileLock lock{.is_flock = true,
+                .lock_owner = file.info.lock_owner,
+                .pid = static_cast<uint32_t>(request.thread_id())};
+  if ((operation & LOCK_SH) != 0) lock.type = LockType::kShared;
+  if ((operation & LOCK_EX) != 0) lock.type = LockType::kExclusive;
+  return HandleSetLock(request, file, lock, (operation & LOCK_NB) == 0);
+}
+
+}  // namespace
+
+void AddFileOperations(fuse_lowlevel_ops& operations) {
+  operations.open = DispatchRequest<HandleOpen>;
+  operations.create = DispatchRequest<HandleCreate>;
+  operations.read = DispatchRequest<HandleRead>;
+  operations.write = DispatchRequest<HandleWrite>;
+  operations.flush = DispatchRequest<HandleFlush>;
+  operations.release = DispatchRequest<HandleRelease>;
+  operations.fsync = DispatchRequest<HandleSync>;
+  operations.fallocate = DispatchRequest<HandleAllocate>;
+  operations.lseek = DispatchRequest<HandleSeek>;
+  operations.copy_file_range = DispatchRequest<HandleCopyRange>;
+  operations.flock = DispatchRequest<HandleFlock>;
+  operations.getlk = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info,
+                        struct flock* lock) {
+    DispatchRequest<HandleTestLock>(request, inode, info, ConvertToFileLock(*lock, *info));
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info,
+                        struct flock* lock, int wait) {
+    DispatchRequest<HandleSetLock>(request, inode, info, ConvertToFileLock(*lock, *info),
+                                   wait != 0);
+  };
+}
+
+}  // namespace hivefs

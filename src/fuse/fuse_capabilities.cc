@@ -1,0 +1,61 @@
+#include "fuse/fuse_capabilities.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "fuse/fuse_dispatcher.h"
+#include "fuse/message_reader.h"
+
+namespace hivefs {
+namespace {
+
+// Absent on purpose: the writeback cache ignores sizes that other hosts set, and automatic data
+// invalidation misses changes that keep the size and the modify time.
+constexpr unsigned kCapabilities =
+    FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
+    FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK | FUSE_CAP_READDIRPLUS |
+    FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS;
+constexpr uint32_t kAddedFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
+// Kernels with this protocol version drop cached pages after a direct write, not only before it.
+constexpr unsigned kCoherentDirectWriteMinorVersion = 46;
+
+// Non-zero only while this thread processes an INIT message.
+thread_local uint32_t pending_init_flags = 0;
+
+ssize_t WriteReply(int descriptor, iovec* segments, int count, void*) {
+  if (pending_init_flags != 0 && count == 2) {
+    static_cast<fuse_init_out*>(segments[1].iov_base)->flags |= pending_init_flags;
+  }
+  return writev(descriptor, segments, count);
+}
+
+ssize_t ReadRequest(int descriptor, void* buffer, size_t size, void*) {
+  return read(descriptor, buffer, size);
+}
+
+}  // namespace
+
+void NegotiateFuseCapabilities(void* dispatcher, fuse_conn_info* connection) {
+  connection->want = connection->capable & kCapabilities;
+  connection->max_write = kMaxFuseWriteBytes;
+  connection->max_background = 64;
+  static_cast<FuseDispatcher*>(dispatcher)->context().has_coherent_direct_writes =
+      connection->proto_minor >= kCoherentDirectWriteMinorVersion;
+}
+
+void ProcessFuseInit(fuse_session* session, std::span<char> message) {
+  const fuse_custom_io io{.writev = WriteReply, .read = ReadRequest};
+  HIVEFS_CHECK(fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0);
+  uint32_t offered_flags = 0;
+  std::memcpy(&offered_flags, &message[sizeof(fuse_in_header) + offsetof(fuse_init_in, flags)],
+              sizeof(offered_flags));
+  pending_init_flags = offered_flags & kAddedFlags;
+  const fuse_buf buffer{.size = message.size(), .mem = message.data()};
+  fuse_session_process_buf(session, &buffer);
+  pending_init_flags = 0;
+}
+
+}  // namespace hivefs

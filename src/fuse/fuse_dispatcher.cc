@@ -1,0 +1,121 @@
+#include "fuse/fuse_dispatcher.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+
+#include "async/wait.h"
+#include "io/posix_file.h"
+
+namespace hivefs {
+namespace {
+
+// The kernel sends one interrupt for the first signal, and none for a later SIGKILL.
+constexpr Duration kKillCheckInterval = 200ms;
+
+// The kernel turns every fatal signal into a pending SIGKILL for each thread. Once the thread is
+// exiting, the signal is in its exit code instead.
+bool IsKilled(pid_t thread_id) {
+  // Fields 31 and 52 of proc_pid_stat(5), counted from the end of field 2.
+  constexpr size_t kPendingSignalsIndex = 29;
+  constexpr size_t kExitCodeIndex = 50;
+  const Result<std::string> line =
+      ReadFileContents(fmt::format("/proc/{0}/task/{0}/stat", thread_id));
+  if (!line.ok() || line->empty()) return false;
+  const std::vector<std::string> fields = absl::StrSplit(line->substr(line->rfind(')')), ' ');
+  uint64_t signals = 0;
+  int exit_code = 0;
+  return fields.size() > kExitCodeIndex &&
+         absl::SimpleAtoi(fields[kPendingSignalsIndex], &signals) &&
+         absl::SimpleAtoi(fields[kExitCodeIndex], &exit_code) &&
+         ((signals & (1U << (SIGKILL - 1))) != 0 || WIFSIGNALED(exit_code));
+}
+
+}  // namespace
+
+std::unique_ptr<FuseRequest> FuseDispatcher::CreateRequest(fuse_req_t request, InodeId inode) {
+  auto created =
+      std::make_unique<FuseRequest>(context_, request, inode, std::exchange(extras_, {}));
+  const auto handle_interrupt = [](fuse_req_t interrupted, void* target) {
+    static_cast<FuseRequest*>(target)->SetInterrupted();
+    static_cast<FuseDispatcher*>(fuse_req_userdata(interrupted))
+        ->WatchCaller(*static_cast<FuseRequest*>(target));
+  };
+  fuse_req_interrupt_func(request, handle_interrupt, created.get());
+  return created;
+}
+
+void FuseDispatcher::StartHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler) {
+  if (!is_refusing_) tasks_.Spawn(RunHandler(std::move(request), std::move(handler)));
+}
+
+void FuseDispatcher::RefuseRequests() {
+  is_refusing_ = true;
+  for (const auto& [request, is_started] : running_) request->ReplyErrno(ENOTCONN);
+}
+
+Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler) {
+  running_[request.get()] = false;
+  // A close runs even if it has been answered. The kernel sends no interrupt for that of an exit.
+  const auto is_needed = [&] { return request->extras().is_close || !request->IsAnswered(); };
+  if (request->extras().is_close) WatchCaller(*request);
+  while (is_needed() && IsBlocked(*request)) co_await unblocked_.Wait();
+  if (is_needed()) {
+    running_[request.get()] = true;
+    const Status status = co_await handler;
+    if (status.ToErrno() == EIO) spdlog::error("inode {}: {}", request->inode(), status.message());
+    request->ReplyErrno(status.ToErrno());
+  }
+  running_.erase(request.get());
+  watched_.erase(request.get());
+  if (abandoned_.erase(request.get()) != 0) co_await InvalidateChanges(*request);
+}
+
+bool FuseDispatcher::IsBlocked(FuseRequest& request) const {
+  return std::ranges::any_of(abandoned_, [&](const FuseRequest* abandoned) {
+    // A handle must outlive the requests that use it.
+    if (request.extras().is_close && abandoned->inode() == request.inode()) return true;
+    return std::ranges::any_of(abandoned->changes(), [&](const FuseChange& change) {
+      return change.inode == request.inode() ||
+             std::ranges::count(request.changes(), change.inode, &FuseChange::inode) != 0;
+    });
+  });
+}
+
+void FuseDispatcher::WatchCaller(FuseRequest& request) {
+  watched_.try_emplace(&request, GetTime() + kKillCheckInterval);
+  if (!std::exchange(is_watching_callers_, true)) tasks_.Spawn(AnswerKilledCallers());
+}
+
+Task<> FuseDispatcher::AnswerKilledCallers() {
+  while (!watched_.empty()) {
+    co_await SleepFor(kKillCheckInterval);
+    for (const auto& [request, deadline] : watched_) {
+      if (request->IsAnswered() || GetTime() < deadline || !IsKilled(request->thread_id()))
+        continue;
+      if (running_.at(request)) abandoned_.insert(request);
+      request->ReplyErrno(EINTR);
+      unblocked_.NotifyAll();  // Ends the request if its handler has not started.
+    }
+  }
+  is_watching_callers_ = false;
+}
+
+Task<> FuseDispatcher::InvalidateChanges(const FuseRequest& request) {
+  // The invalidations may wait for the blocked requests.
+  for (const FuseChange& change : request.changes()) {
+    context_.kernel_cache.InvalidateAttributes(change.inode);
+  }
+  unblocked_.NotifyAll();
+  for (const FuseChange& change : request.changes()) {
+    co_await (change.name.empty()
+                  ? context_.kernel_cache.InvalidatePages(change.inode, 0, 0)
+                  : context_.kernel_cache.InvalidateEntries(change.inode, {change.name}));
+  }
+}
+
+}  // namespace hivefs

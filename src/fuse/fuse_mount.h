@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "fuse/fuse_dispatcher.h"
+#include "fuse/kernel_notifier.h"
+#include "fuse/message_reader.h"
+
+namespace hivefs {
+
+struct FuseMountOptions {
+  std::string mount_point;                  // From PrepareMountPoint.
+  std::vector<std::string> kernel_options;  // Such as "ro" and "noexec".
+  // After a request, the device is polled this long before the loop sleeps, while that pays.
+  Duration poll_duration = 100us;
+};
+
+// Detaches a mount at `path` whose process has died, and returns the absolute path. Fails if `path`
+// is no directory, or is the mount point of a running hivefs.
+Result<std::string> PrepareMountPoint(const std::string& path);
+
+// Serves a Filesystem to the kernel. Requests are read, handled and answered on the main loop.
+class FuseMount {
+ public:
+  // `filesystem` is destroyed right after this object, which cancels its remaining operations.
+  FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options);
+
+  // Returns once the kernel can send requests.
+  Task<Status> Mount();
+  // Completes when another process unmounts the filesystem or aborts the connection.
+  Task<> WaitUntilDisconnected();
+  // Fails the unanswered requests and detaches the mount. Required after a successful Mount.
+  Task<> Unmount();
+
+ private:
+  Status CreateSession();
+  Task<> ReceiveRequests();
+  // Returns false if no message was available.
+  bool ProcessMessage();
+
+  const FuseMountOptions options_;
+  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
+  KernelNotifier notifier_;
+  FuseDispatcher dispatcher_;
+  FuseMessageReader reader_;
+  bool is_initialized_ = false;
+  bool is_disconnected_ = false;
+  Notifier state_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,36 @@
+#pragma once
+
+// The libfuse callback table. Its user data is a FuseDispatcher.
+
+#include "fuse/fuse_dispatcher.h"
+
+namespace hivefs {
+
+void AddNameOperations(fuse_lowlevel_ops& operations);
+void AddAttributeOperations(fuse_lowlevel_ops& operations);
+void AddFileOperations(fuse_lowlevel_ops& operations);
+
+// Returns the permission bits without setuid and an effective setgid, or nullopt if that is no
+// change.
+std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode);
+
+// The libfuse callback for the coroutine `Handler(FuseRequest&, parameters...)`. The arguments are
+// valid only during the callback, so the handler's parameters are owning types that they convert
+// to.
+template <auto Handler, typename... Arguments>
+void DispatchRequest(fuse_req_t raw_request, fuse_ino_t inode, Arguments... arguments) {
+  auto& dispatcher = *static_cast<FuseDispatcher*>(fuse_req_userdata(raw_request));
+  std::unique_ptr<FuseRequest> request = dispatcher.CreateRequest(raw_request, InodeId{inode});
+  Task<Status> handler = Handler(*request, std::move(arguments)...);
+  dispatcher.StartHandler(std::move(request), std::move(handler));
+}
+
+// A copy of the fuse_file_info of a request, which may have none.
+struct FuseFile {
+  FuseFile(const fuse_file_info* source) : info(source != nullptr ? *source : fuse_file_info{}) {}
+  FileHandleId GetHandle() const { return FileHandleId{info.fh}; }
+
+  fuse_file_info info;
+};
+
+}  // namespace hivefs

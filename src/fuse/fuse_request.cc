@@ -1,0 +1,103 @@
+#include "fuse/fuse_request.h"
+
+#include <algorithm>
+#include <climits>
+
+namespace hivefs {
+namespace {
+
+// Below this size, waking a worker takes longer than the copy.
+constexpr size_t kMaxInlineReplyBytes = 256 * kKiB;
+// cp, stdio and Python size their buffers by st_blksize, and each call is one request.
+constexpr blksize_t kPreferredIoBytes = kMiB;
+
+timespec ConvertToTimespec(Timestamp time) { return {time.seconds, time.nanoseconds}; }
+
+double GetRemainingSeconds(TimePoint deadline) {
+  const TimePoint now = GetTime();
+  return deadline <= now ? 0 : std::chrono::duration<double>(deadline - now).count();
+}
+
+struct stat ConvertToStat(const AttributeReply& reply) {
+  const Attributes& attributes = reply.attributes;
+  struct stat result{};
+  result.st_ino = reply.inode.value;
+  result.st_mode = attributes.mode;
+  result.st_nlink = attributes.link_count;
+  result.st_uid = attributes.uid;
+  result.st_gid = attributes.gid;
+  result.st_rdev = attributes.device;
+  result.st_size = static_cast<off_t>(attributes.size);
+  result.st_blksize = S_ISREG(attributes.mode) ? kPreferredIoBytes : 4096;
+  result.st_blocks = static_cast<blkcnt_t>((attributes.mapped_bytes + 511) / 512);
+  result.st_atim = ConvertToTimespec(attributes.access_time);
+  result.st_mtim = ConvertToTimespec(attributes.modify_time);
+  result.st_ctim = ConvertToTimespec(attributes.change_time);
+  return result;
+}
+
+int SendData(fuse_req_t request, const BufferList& data) {
+  if (data.size() >= IOV_MAX) {
+    const Buffer joined = JoinBuffers(data);
+    return fuse_reply_buf(request, joined.data(), joined.size());
+  }
+  std::vector<iovec> segments;
+  segments.reserve(data.size());
+  for (const Buffer& buffer : data) {
+    segments.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+  }
+  return fuse_reply_iov(request, segments.data(), static_cast<int>(segments.size()));
+}
+
+}  // namespace
+
+fuse_entry_param ConvertToFuseEntry(const EntryReply& entry) {
+  return {.ino = entry.target.inode.value,
+          .attr = ConvertToStat(entry.target),
+          .attr_timeout = GetRemainingSeconds(entry.target.valid_until),
+          .entry_timeout = GetRemainingSeconds(entry.valid_until)};
+}
+
+FuseRequest::FuseRequest(FuseContext& context, fuse_req_t request, InodeId inode,
+                         FuseRequestExtras extras)
+    : context_(context), request_(request), inode_(inode), extras_(std::move(extras)) {
+  const fuse_ctx& process = *fuse_req_ctx(request);
+  caller_ = {.uid = process.uid, .gid = process.gid, .umask = process.umask};
+  thread_id_ = process.pid;
+}
+
+Caller FuseRequest::GetCaller() {
+  if (!caller_.interrupt) caller_.interrupt = std::make_shared<std::atomic<bool>>(false);
+  return caller_;
+}
+
+void FuseRequest::SetInterrupted() { *GetCaller().interrupt = true; }
+
+Status FuseRequest::ReplyEntry(const Result<EntryReply>& entry) {
+  if (!entry.ok()) return entry.status();
+  const fuse_entry_param parameters = ConvertToFuseEntry(*entry);
+  SendReply(fuse_reply_entry, &parameters);
+  return {};
+}
+
+Status FuseRequest::ReplyAttributes(const Result<AttributeReply>& attributes) {
+  if (!attributes.ok()) return attributes.status();
+  const struct stat converted = ConvertToStat(*attributes);
+  SendReply(fuse_reply_attr, &converted, GetRemainingSeconds(attributes->valid_until));
+  return {};
+}
+
+Task<> FuseRequest::ReplyData(BufferList data) {
+  if (IsAnswered()) co_return;
+  fuse_req_t request = std::exchange(request_, nullptr);
+  if (GetTotalSize(data) <= kMaxInlineReplyBytes) {
+    SendData(request, data);
+    co_return;
+  }
+  ++context_.worker_reply_count;
+  co_await context_.environment.RunOnWorker(
+      [request, data = std::move(data)] { return SendData(request, data); });
+  --context_.worker_reply_count;
+}
+
+}  // namespace hivefs

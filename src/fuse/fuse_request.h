@@ -1,0 +1,83 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <string>
+#include <vector>
+
+#include "client/filesystem.h"
+
+namespace hivefs {
+
+// What all requests of one mount share.
+struct FuseContext {
+  Environment& environment;
+  Filesystem& filesystem;
+  KernelCache& kernel_cache;
+  // The kernel keeps cached pages coherent with writes through a direct-I/O handle.
+  bool has_coherent_direct_writes = false;
+  size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
+};
+
+// The parts of a kernel message that libfuse 3.14 does not pass to its callbacks.
+struct FuseRequestExtras {
+  Buffer write_data;
+  bool clears_set_id_bits = false;
+  bool is_close = false;  // FLUSH or RELEASE.
+};
+
+// A directory entry or, with an empty name, an inode's content and attributes.
+struct FuseChange {
+  InodeId inode;
+  std::string name;
+};
+
+// One kernel request. Only the first reply is sent.
+class FuseRequest {
+ public:
+  FuseRequest(FuseContext& context, fuse_req_t request, InodeId inode, FuseRequestExtras extras);
+  FuseRequest(const FuseRequest&) = delete;
+  FuseRequest& operator=(const FuseRequest&) = delete;
+  ~FuseRequest() { ReplyErrno(ENOTCONN); }
+
+  const FuseContext& context() const { return context_; }
+  Filesystem& filesystem() const { return context_.filesystem; }
+  InodeId inode() const { return inode_; }
+  pid_t thread_id() const { return thread_id_; }
+  FuseRequestExtras& extras() { return extras_; }
+  Caller GetCaller();
+
+  void SetInterrupted();
+  bool IsInterrupted() const { return caller_.interrupt && *caller_.interrupt; }
+  bool IsAnswered() const { return request_ == nullptr; }
+
+  // Declares what the request modifies, in case the kernel never learns its outcome.
+  void DeclareChange(InodeId inode, std::string name = {}) {
+    changes_.push_back({inode, std::move(name)});
+  }
+  const std::vector<FuseChange>& changes() const { return changes_; }
+
+  // Calls the libfuse function `reply`. Returns true if the kernel accepted the reply.
+  template <typename Function, typename... Arguments>
+  bool SendReply(Function reply, Arguments... arguments) {
+    return !IsAnswered() && reply(std::exchange(request_, nullptr), arguments...) == 0;
+  }
+  void ReplyErrno(int error_number) { SendReply(fuse_reply_err, error_number); }
+  Status ReplyEntry(const Result<EntryReply>& entry);
+  Status ReplyAttributes(const Result<AttributeReply>& attributes);
+  // Large data is copied to the kernel on a worker.
+  Task<> ReplyData(BufferList data);
+
+ private:
+  FuseContext& context_;
+  fuse_req_t request_;
+  InodeId inode_;
+  FuseRequestExtras extras_;
+  Caller caller_;
+  pid_t thread_id_;
+  std::vector<FuseChange> changes_;
+};
+
+fuse_entry_param ConvertToFuseEntry(const EntryReply& entry);
+
+}  // namespace hivefs

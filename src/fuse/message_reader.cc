@@ -1,0 +1,82 @@
+#include "fuse/message_reader.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kWriteHeaderSize = sizeof(fuse_in_header) + sizeof(fuse_write_in);
+constexpr size_t kPageSize = 4096;
+constexpr size_t kMaxSmallWriteCount = 8;
+
+template <typename Arguments>
+Arguments LoadArguments(const char* message) {
+  Arguments arguments;
+  std::memcpy(&arguments, message + sizeof(fuse_in_header), sizeof(arguments));
+  return arguments;
+}
+
+bool HasKillSetIdFlag(uint32_t opcode, const char* message) {
+  switch (opcode) {
+    case FUSE_WRITE:
+      return (LoadArguments<fuse_write_in>(message).write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
+    case FUSE_OPEN:
+      return (LoadArguments<fuse_open_in>(message).open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
+    case FUSE_SETATTR: {
+      // For fallocate, copy_file_range and chown(-1, -1), the kernel sends an empty change instead.
+      const uint32_t fields = LoadArguments<fuse_setattr_in>(message).valid;
+      return (fields & FATTR_KILL_SUIDGID) != 0 || fields == 0;
+    }
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+FuseMessageReader::FuseMessageReader()
+    : message_(kMaxFuseWriteBytes + kPageSize), write_data_(kPageSize) {}
+
+std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int descriptor) {
+  const size_t overflow_offset = kWriteHeaderSize + write_data_.size();
+  const std::array<iovec, 3> segments{
+      {{message_.data(), kWriteHeaderSize},
+       {write_data_.data(), write_data_.size()},
+       {message_.data() + overflow_offset, message_.size() - overflow_offset}}};
+  if (readv(descriptor, segments.data(), segments.size()) < 0) return std::nullopt;
+
+  fuse_in_header header{};
+  std::memcpy(&header, message_.data(), sizeof(header));
+  Message message{.opcode = header.opcode, .bytes = {message_.data(), header.len}};
+  if (header.opcode == FUSE_WRITE) {
+    message.extras.write_data = TakeWriteData(header.len - kWriteHeaderSize);
+  } else if (header.len > kWriteHeaderSize) {
+    std::memcpy(message_.data() + kWriteHeaderSize, write_data_.data(),
+                std::min(header.len - kWriteHeaderSize, write_data_.size()));
+  }
+  message.extras.clears_set_id_bits = HasKillSetIdFlag(header.opcode, message_.data());
+  message.extras.is_close = header.opcode == FUSE_FLUSH || header.opcode == FUSE_RELEASE;
+  return message;
+}
+
+Buffer FuseMessageReader::TakeWriteData(size_t size) {
+  const size_t capacity = write_data_.size();
+  Buffer data = write_data_.Share(0, size);
+  if (size > capacity) {
+    const Buffer overflow = message_.Share(kWriteHeaderSize + capacity, size - capacity);
+    data = JoinBuffers({data, overflow});
+  } else if (size <= capacity / 2) {
+    data = Buffer::CopyFrom(data.view());
+    if (++small_write_count_ < kMaxSmallWriteCount) return data;
+  }
+  small_write_count_ = 0;
+  write_data_ = MutableBuffer((size + kPageSize - 1) / kPageSize * kPageSize);
+  return data;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,28 @@
+#pragma once
+
+// Commands to a running mount. They are reads of reserved extended attributes in the "system"
+// namespace, for which the kernel needs no attributes of the inode: they work without the hive.
+
+#include <string>
+
+#include "async/task.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "protocol/control_host_status.h"
+
+namespace hivefs {
+
+class FuseRequest;
+
+// Blocking calls from another process. `path` is the mount point, or any path below it.
+Result<HostStatus> QueryMountStatus(const std::string& path);
+// Returns once all earlier changes are committed, or fails with kTimeout.
+Status RequestMountDrain(const std::string& path, std::optional<Duration> timeout);
+
+// For example "3 records (1.50 MiB)".
+std::string FormatBacklog(const HostStatus& status);
+
+bool IsMountControlName(std::string_view xattr_name);
+Task<Status> HandleMountControl(FuseRequest& request, std::string xattr_name, size_t capacity);
+
+}  // namespace hivefs

@@ -1,0 +1,134 @@
+// Requests on directories and their entries.
+
+#include <linux/fuse.h>
+
+#include <cstdio>
+#include <span>
+
+#include "fuse/fuse_operations.h"
+
+namespace hivefs {
+namespace {
+
+Task<Status> HandleLookup(FuseRequest& request, std::string name) {
+  co_return request.ReplyEntry(
+      co_await request.filesystem().Lookup(request.inode(), std::move(name)));
+}
+
+Task<Status> HandleMakeNode(FuseRequest& request, std::string name, mode_t mode, dev_t device) {
+  request.DeclareChange(request.inode(), name);
+  co_return request.ReplyEntry(co_await request.filesystem().MakeNode(
+      request.GetCaller(), request.inode(), std::move(name), mode, device));
+}
+
+Task<Status> HandleMakeDirectory(FuseRequest& request, std::string name, mode_t mode) {
+  return HandleMakeNode(request, std::move(name), S_IFDIR | (mode & ALLPERMS), 0);
+}
+
+Task<Status> HandleMakeSymlink(FuseRequest& request, std::string name, std::string target) {
+  request.DeclareChange(request.inode(), name);
+  co_return request.ReplyEntry(co_await request.filesystem().MakeSymlink(
+      request.GetCaller(), request.inode(), std::move(name), std::move(target)));
+}
+
+Task<Status> HandleLink(FuseRequest& request, std::string name, InodeId target) {
+  request.DeclareChange(request.inode(), name);
+  co_return request.ReplyEntry(
+      co_await request.filesystem().Link(target, request.inode(), std::move(name)));
+}
+
+Task<Status> HandleUnlink(FuseRequest& request, std::string name) {
+  request.DeclareChange(request.inode(), name);
+  co_return co_await request.filesystem().Unlink(request.inode(), std::move(name));
+}
+
+Task<Status> HandleRemoveDirectory(FuseRequest& request, std::string name) {
+  request.DeclareChange(request.inode(), name);
+  co_return co_await request.filesystem().RemoveDirectory(request.inode(), std::move(name));
+}
+
+Task<Status> RenameEntry(FuseRequest& request, std::string name, InodeId new_parent,
+                         std::string new_name, unsigned flags) {
+  if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
+    co_return Status::FromErrno(EINVAL);
+  }
+  RenameMode mode = RenameMode::kReplace;
+  if (flags == RENAME_NOREPLACE) mode = RenameMode::kNoReplace;
+  if (flags == RENAME_EXCHANGE) mode = RenameMode::kExchange;
+  co_return co_await request.filesystem().Rename(request.inode(), std::move(name), new_parent,
+                                                 std::move(new_name), mode);
+}
+
+// Declares its changes before it starts, so that it waits for a blocked `new_parent` too.
+Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new_parent,
+                          std::string new_name, unsigned flags) {
+  request.DeclareChange(request.inode(), name);
+  request.DeclareChange(InodeId{new_parent}, new_name);
+  return RenameEntry(request, std::move(name), InodeId{new_parent}, std::move(new_name), flags);
+}
+
+// Returns false if `entry` does not fit in `space`, which it otherwise advances.
+bool AddListedEntry(const ListedEntry& entry, bool with_attributes, std::span<char>& space) {
+  fuse_entry_param parameters = entry.entry ? ConvertToFuseEntry(*entry.entry) : fuse_entry_param{};
+  if (!entry.entry) {
+    parameters.attr.st_ino = entry.inode.value;
+    parameters.attr.st_mode = entry.type;
+  }
+  const auto cookie = static_cast<off_t>(entry.cookie);
+  const char* name = entry.name.c_str();
+  const size_t size =
+      with_attributes
+          ? fuse_add_direntry_plus(nullptr, space.data(), space.size(), name, &parameters, cookie)
+          : fuse_add_direntry(nullptr, space.data(), space.size(), name, &parameters.attr, cookie);
+  if (size > space.size()) return false;
+  space = space.subspan(size);
+  return true;
+}
+
+template <bool kWithAttributes>
+Task<Status> HandleReadDirectory(FuseRequest& request, size_t size, off_t cookie, FuseFile) {
+  // The kernel discards entries beyond the caller's buffer, which is 32 KiB with glibc.
+  constexpr size_t kMaxEntryCount = 1024;
+  constexpr size_t kMinEntrySize =
+      (kWithAttributes ? FUSE_NAME_OFFSET_DIRENTPLUS : FUSE_NAME_OFFSET) + 8;
+  const std::vector<ListedEntry> entries =
+      HIVEFS_CO_TRY(co_await request.filesystem().ReadDirectory(
+          request.inode(), cookie, std::min(kMaxEntryCount, size / kMinEntrySize),
+          kWithAttributes));
+  const MutableBuffer reply(size);
+  std::span<char> space(reply.data(), size);
+  for (const ListedEntry& entry : entries) {
+    if (!AddListedEntry(entry, kWithAttributes, space)) break;
+  }
+  request.SendReply(fuse_reply_buf, reply.data(), size - space.size());
+  co_return Status();
+}
+
+Task<Status> HandleSyncDirectory(FuseRequest& request, int /*data_only*/, FuseFile) {
+  co_return co_await request.filesystem().SyncDirectory(request.inode());
+}
+
+}  // namespace
+
+// Without callbacks, libfuse accepts OPENDIR and RELEASEDIR, with the kernel's listing cache off.
+// FORGET needs none either: inode ids are never reused, so nothing depends on lookup counts.
+void AddNameOperations(fuse_lowlevel_ops& operations) {
+  operations.lookup = DispatchRequest<HandleLookup>;
+  operations.mknod = DispatchRequest<HandleMakeNode>;
+  operations.mkdir = DispatchRequest<HandleMakeDirectory>;
+  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
+                          const char* name) {
+    DispatchRequest<HandleMakeSymlink>(request, parent, name, target);
+  };
+  operations.link = [](fuse_req_t request, fuse_ino_t target, fuse_ino_t parent, const char* name) {
+    DispatchRequest<HandleLink>(request, parent, name, InodeId{target});
+  };
+  operations.unlink = DispatchRequest<HandleUnlink>;
+  operations.rmdir = DispatchRequest<HandleRemoveDirectory>;
+  operations.rename = DispatchRequest<HandleRename>;
+  operations.readdir = DispatchRequest<HandleReadDirectory<false>>;
+  operations.readdirplus = DispatchRequest<HandleReadDirectory<true>>;
+  operations.fsyncdir = DispatchRequest<HandleSyncDirectory>;
+}
+
+}  // namespace hivefs
