@@ -16,6 +16,10 @@ class CommandRegistration {
   explicit CommandRegistration(void (*add_command)(CLI::App& program)) noexcept;
 };
 
+// Adds a subcommand whose help ends with an example: its full name and `example_arguments`.
+CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                     const std::string& example_arguments);
+
 // Runs `action` if the command line selects `command`. An error is printed and sets exit status 1.
 void SetAction(CLI::App& command, std::function<Status()> action);
 

@@ -21,6 +21,16 @@ CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&)) noexcep
   GetCommands().push_back(add_command);
 }
 
+CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                     const std::string& example_arguments) {
+  CLI::App* command = parent.add_subcommand(name, description);
+  std::string example = example_arguments;
+  for (const CLI::App* level = command; level != nullptr; level = level->get_parent()) {
+    example.insert(0, level->get_name() + " ");
+  }
+  return *command->footer("Example:\n  " + example);
+}
+
 void SetAction(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
     const Status status = action();

@@ -29,6 +29,16 @@ void AddConfigOption(CLI::App& command, std::string& path, const std::string& de
       ->capture_default_str();
 }
 
+void AddDataDirectoryOption(CLI::App& command, std::vector<std::string>& paths) {
+  paths = {"/var/lib/hivefs/{name}"};
+  command
+      .add_option("--data-directory", paths,
+                  "Where a node stores data; repeat for each disk. {name} is the node's name")
+      ->type_name("DIRECTORY")
+      ->allow_extra_args(false)
+      ->capture_default_str();
+}
+
 void AddJsonFlag(CLI::App& command, bool& use_json) {
   command.add_flag("--json", use_json, "Print JSON");
 }

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 
@@ -17,6 +18,7 @@ namespace hivefs {
 // Adds --config, which defaults to $HIVEFS_CONFIG and then to /etc/hivefs/`default_name`.
 void AddConfigOption(CLI::App& command, std::string& path,
                      const std::string& default_name = "admin.toml");
+void AddDataDirectoryOption(CLI::App& command, std::vector<std::string>& paths);
 void AddJsonFlag(CLI::App& command, bool& use_json);
 // These accept what ParseSize and ParseDuration accept.
 CLI::Option* AddSizeOption(CLI::App& command, const std::string& name,

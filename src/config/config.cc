@@ -174,7 +174,8 @@ class TableReader {
 // Formats the keys that are set, in the order of the schema.
 class TableWriter {
  public:
-  explicit TableWriter(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  TableWriter(std::string directory, const std::string& root_directory)
+      : directory_(std::move(directory)), root_prefix_(root_directory + "/") {}
 
   template <typename Field, typename Syntax>
   void VisitKey(std::string_view key, const Field& field, Syntax syntax,
@@ -200,10 +201,9 @@ class TableWriter {
     for (std::string& element : elements) element = FormatValue(element, syntax);
     return fmt::format("[{}]", fmt::join(elements, ", "));
   }
-  // A path inside the file's directory is relative, so that the directory can be copied.
   std::string FormatValue(const std::string& path, AsPath /*syntax*/) const {
-    const std::string relative_path = std::filesystem::path(path).lexically_relative(directory_);
-    return QuoteString(relative_path.starts_with("..") ? path : relative_path);
+    if (!path.starts_with(root_prefix_)) return QuoteString(path);
+    return QuoteString(std::filesystem::path(path).lexically_relative(directory_));
   }
   static std::string FormatValue(const std::string& address, AsAddress /*syntax*/) {
     return QuoteString(address);
@@ -222,7 +222,8 @@ class TableWriter {
     return fmt::to_string(id.value);
   }
 
-  std::filesystem::path directory_;
+  std::string directory_;
+  std::string root_prefix_;
   std::string text_;
 };
 
@@ -265,8 +266,8 @@ Result<Config> LoadConfig(const std::string& path) {
   return config;
 }
 
-std::string FormatConfig(const Config& config) {
-  TableWriter writer(std::filesystem::path(config.path).parent_path());
+std::string FormatConfig(const Config& config, const std::string& root_directory) {
+  TableWriter writer(GetParentPath(config.path), root_directory);
   VisitTopLevelKeys(config, writer);
   if (config.node) {
     writer.StartTable("node");

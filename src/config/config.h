@@ -23,6 +23,8 @@ struct NodeConfig {
   std::optional<uint64_t> capacity_bytes;
   std::optional<Duration> gc_interval;
   std::optional<Duration> dead_node_timeout;
+
+  bool operator==(const NodeConfig&) const = default;
 };
 
 // The [mount] table: defaults for the options of `hivefs mount`.
@@ -46,12 +48,15 @@ struct Config {
   std::string fault_directory;  // Enables fault injection (src/fault), with its state here.
   std::optional<NodeConfig> node;
   MountConfig mount;
+
+  bool operator==(const Config&) const = default;
 };
 
 // An error names the file, the line and the key.
 Result<Config> LoadConfig(const std::string& path);
-// Returns TOML that LoadConfig reads back from `config.path`.
-std::string FormatConfig(const Config& config);
+// Returns TOML that LoadConfig reads back from `config.path`. Paths inside `root_directory` are
+// relative, so that it can be moved or copied as a whole.
+std::string FormatConfig(const Config& config, const std::string& root_directory);
 
 // Succeeds for "host:port" and "[IPv6 address]:port".
 Status CheckAddress(std::string_view address);

@@ -9,7 +9,7 @@ struct ControlOptions {
   // The pause between garbage collection epochs.
   Duration gc_interval = 60s;
   // The replicas of a node that is silent for this long move to other nodes.
-  Duration dead_node_timeout = 60s;
+  Duration dead_node_timeout = 30s;
 };
 
 }  // namespace hivefs

@@ -37,8 +37,18 @@ class Placer {
   }
 
   // Has no effect if every candidate already has a replica.
-  void EvacuateReplica(ShardInfo& shard, NodeId source) {
-    if (const NodeId target = SelectNode(shard, source)) MoveReplica(shard, source, target);
+  void EvacuateReplica(ShardInfo& shard, NodeId source, bool is_source_dead) {
+    const NodeId target = SelectNode(shard, source);
+    if (!target) return;
+    MoveReplica(shard, source, target);
+    if (is_source_dead && shard.leaving_nodes.size() == 1) shard.substitute_node = target;
+  }
+
+  // A node that returns already has most of the shard, so it needs less repair than its substitute.
+  void UndoSubstitution(ShardInfo& shard) {
+    if (shard.substitute_node && candidates_.contains(shard.leaving_nodes.front())) {
+      MoveReplica(shard, shard.substitute_node, shard.leaving_nodes.front());
+    }
   }
 
   // Moves one replica if that separates two replicas of a rack, or else evens out the nodes.
@@ -102,6 +112,7 @@ class Placer {
     CountReplicas(shard, 1);
     std::erase(shard.leaving_nodes, target);
     shard.leaving_nodes.push_back(source);
+    shard.substitute_node = {};
     ++move_counts_[target];
   }
 
@@ -140,10 +151,6 @@ class Placer {
   std::map<NodeId, uint32_t> move_counts_;
 };
 
-std::array<std::span<ShardInfo>, 3> GetShardsByKind(ShardMap& map) {
-  return {std::span(&map.control_shard, 1), map.metadata_shards, map.chunk_shards};
-}
-
 std::vector<ShardInfo> SplitRange(uint32_t first_id, uint32_t shard_count, uint32_t range_size) {
   std::vector<ShardInfo> shards;
   shards.reserve(shard_count);
@@ -176,27 +183,33 @@ Status CheckLayout(const PoolLayout& layout) {
   return {};
 }
 
-bool IsAnyReplicaMoving(const ShardMap& map) {
-  return std::ranges::any_of(map.ListShards(),
-                             [](const ShardInfo* shard) { return !shard->leaving_nodes.empty(); });
-}
-
 void EvacuateNodes(ShardMap& map, const PlacementConditions& conditions,
                    const std::set<NodeId>& candidates) {
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
     Placer placer(map, shards, candidates);
     for (ShardInfo& shard : shards) {
       if (!conditions.available_shards.contains(shard.id)) continue;
+      placer.UndoSubstitution(shard);
       const auto source = std::ranges::find_if(shard.nodes, [&](NodeId node) {
         return conditions.dead_nodes.contains(node) ||
                (map.FindNode(node)->is_removing && shard.leaving_nodes.empty());
       });
-      if (source != shard.nodes.end()) placer.EvacuateReplica(shard, *source);
+      if (source == shard.nodes.end()) continue;
+      placer.EvacuateReplica(shard, *source, conditions.dead_nodes.contains(*source));
     }
   }
 }
 
 }  // namespace
+
+std::array<std::span<ShardInfo>, 3> GetShardsByKind(ShardMap& map) {
+  return {std::span(&map.control_shard, 1), map.metadata_shards, map.chunk_shards};
+}
+
+uint64_t CountMovingShards(const ShardMap& map) {
+  return std::ranges::count_if(
+      map.ListShards(), [](const ShardInfo* shard) { return !shard->leaving_nodes.empty(); });
+}
 
 Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nodes) {
   HIVEFS_TRY(ValidateIdentityName(node.name).WithContext("node name"));
@@ -260,11 +273,11 @@ ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions) {
            std::ranges::all_of(shard->nodes,
                                [&](NodeId node) { return candidates.contains(node); });
   });
-  if (!is_stable || IsAnyReplicaMoving(map)) return map;
+  if (!is_stable || CountMovingShards(map) != 0) return map;
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
     Placer placer(map, shards, candidates);
     for (ShardInfo& shard : shards) placer.RebalanceShard(shard);
-    if (!IsAnyReplicaMoving(map)) placer.BalanceLeaders();
+    if (CountMovingShards(map) == 0) placer.BalanceLeaders();
   }
   return map;
 }

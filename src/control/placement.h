@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <set>
 #include <span>
 #include <vector>
@@ -36,6 +37,10 @@ struct PlacementConditions {
 // Returns `map` with the next moves started: replicas leave dead and removing nodes, and if there
 // is nothing else to do, they spread over racks and nodes. The version is unchanged.
 ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions);
+
+// The control shard, the metadata shards and the chunk shards.
+std::array<std::span<ShardInfo>, 3> GetShardsByKind(ShardMap& map);
+uint64_t CountMovingShards(const ShardMap& map);
 
 // Fails if `node` is malformed, or shares its name or address with one of `existing_nodes`.
 Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nodes);

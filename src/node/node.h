@@ -7,7 +7,7 @@
 #include "async/task.h"
 #include "control/control_options.h"
 #include "io/environment.h"
-#include "protocol/shard_map.h"
+#include "rpc/shard_router.h"
 
 namespace hivefs {
 
@@ -24,13 +24,15 @@ struct NodeOptions {
   ControlOptions control;
 };
 
-// One hive node. It is created and destroyed on the main loop; destroying it equals a crash.
+// One hive node, used on the main loop. Destroying it equals a crash, and requires that no other
+// loop is running.
 class Node {
  public:
   // Returns once the node listens, without waiting for any peer.
   static Task<Result<std::unique_ptr<Node>>> Start(Environment& environment, NodeOptions options);
   virtual ~Node() = default;
 
+  virtual ShardRouter& GetRouter() = 0;
   // Hands this node's leaderships to other replicas, so that a planned stop causes no election.
   virtual Task<> TransferLeaderships() = 0;
 };

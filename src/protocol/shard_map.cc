@@ -34,6 +34,10 @@ const ShardInfo& ShardMap::GetChunkShard(const ChunkHash& hash) const {
   return GetShardByRange(chunk_shards, hash.GetPrefix());
 }
 
+bool ShardMap::IsChunkShard(ShardId id) const {
+  return std::ranges::find(chunk_shards, id, &ShardInfo::id) != chunk_shards.end();
+}
+
 const ShardInfo* ShardMap::FindShard(ShardId id) const {
   if (id == control_shard.id) return &control_shard;
   for (const auto* shards : {&metadata_shards, &chunk_shards}) {
@@ -41,6 +45,18 @@ const ShardInfo* ShardMap::FindShard(ShardId id) const {
     if (shard != shards->end()) return &*shard;
   }
   return nullptr;
+}
+
+Result<const NodeInfo*> ShardMap::GetNodeByName(std::string_view name) const {
+  const auto node = std::ranges::find(nodes, name, &NodeInfo::name);
+  if (node != nodes.end()) return &*node;
+  return MakeError(ErrorCode::kNotFound,
+                   "the pool has no node {:?}; `hivefs node list` shows the names", name);
+}
+
+std::string ShardMap::GetNodeName(NodeId id) const {
+  const NodeInfo* node = FindNode(id);
+  return node != nullptr ? node->name : fmt::format("node id {}", id);
 }
 
 const NodeInfo* ShardMap::FindNode(NodeId id) const {

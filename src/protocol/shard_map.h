@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/status.h"
 #include "chunking/parameters.h"
 #include "protocol/method.h"
 
@@ -43,6 +44,8 @@ struct ShardInfo {
   // Nodes that were replaced in `nodes`. They keep their replicas, and serve chunk bytes, until the
   // Raft membership equals `nodes` and the repair queues of `nodes` have caught up.
   std::vector<NodeId> leaving_nodes;
+  // The member of `nodes` that replaces a dead leaving node. The move is undone if that returns.
+  NodeId substitute_node;
 
   // True for `nodes` and `leaving_nodes`.
   bool HasReplicaOn(NodeId node) const;
@@ -65,9 +68,13 @@ struct ShardMap {
 
   const ShardInfo& GetMetadataShard(InodeId inode) const;
   const ShardInfo& GetChunkShard(const ChunkHash& hash) const;
+  bool IsChunkShard(ShardId id) const;
   // These return nullptr for an unknown id.
   const ShardInfo* FindShard(ShardId id) const;
   const NodeInfo* FindNode(NodeId id) const;
+  Result<const NodeInfo*> GetNodeByName(std::string_view name) const;
+  // Returns "node id N" for an unknown id.
+  std::string GetNodeName(NodeId id) const;
   // The control shard, the metadata shards and the chunk shards.
   std::vector<const ShardInfo*> ListShards() const;
 

@@ -1,0 +1,100 @@
+#include "admin/hosts.h"
+
+#include "admin/inode_paths.h"
+#include "control/node_requests.h"
+#include "protocol/metadata_admin.h"
+#include "rpc/fan_out.h"
+
+namespace hivefs {
+namespace {
+
+// Every mount is connected to every node; a few relays cover nodes that are down or just started.
+constexpr size_t kRelayNodeCount = 3;
+
+Task<> QueryHostStatuses(ShardRouter& router, std::map<JournalId, HostSummary>& hosts,
+                         TimePoint deadline) {
+  QueryHostsRequest request;
+  for (const auto& [journal, host] : hosts) request.journals.push_back(journal);
+  std::vector<NodeInfo> nodes = router.GetShardMap()->nodes;
+  for (bool has_reply = false; !has_reply && !nodes.empty();) {
+    std::vector<NodeInfo> relays;
+    for (; relays.size() < kRelayNodeCount && !nodes.empty(); nodes.pop_back()) {
+      relays.push_back(nodes.back());
+    }
+    for (const auto& reply : co_await CallNodes(router.GetEndpoint(), relays, request, deadline)) {
+      if (!reply.ok()) continue;
+      has_reply = true;
+      for (const auto& [journal, status] : reply->statuses) hosts[journal].status = status;
+    }
+  }
+}
+
+}  // namespace
+
+std::string_view HostSummary::GetStateName() const {
+  if (is_evicted) return "evicted";
+  return status ? "connected" : "offline";
+}
+
+bool HostSummary::MayHoldUncommittedData() const {
+  if (status) return status->backlog_bytes != 0 || status->backlog_record_count != 0;
+  return owned_inode_count != 0 || retained_file_count != 0 || prepare_count != 0;
+}
+
+Task<Result<std::vector<HostSummary>>> ListHosts(ShardRouter& router, uint32_t max_path_count,
+                                                 TimePoint deadline) {
+  const auto replies = HIVEFS_CO_TRY(
+      CollectValues(co_await CallShards(router, router.GetShardMap()->metadata_shards,
+                                        ListJournalsRequest{max_path_count}, deadline)));
+  std::map<JournalId, HostSummary> hosts;
+  std::map<JournalId, std::vector<InodeId>> inodes_by_owner;
+  std::vector<InodeId> inodes;
+  for (const ListJournalsReply& reply : replies) {
+    for (const JournalSummary& summary : reply.journals) {
+      HostSummary& host = hosts[summary.mount.journal];
+      if (!summary.host_name.empty()) host.name = summary.host_name;
+      host.journal = summary.mount.journal;
+      host.is_evicted |= summary.is_evicted;
+      host.prepare_count += summary.prepare_count;
+      host.retained_file_count += summary.retained_file_count;
+      host.owned_inode_count += summary.owned_inode_count;
+      for (const InodeId inode : summary.owned_inodes) {
+        if (inodes_by_owner[host.journal].size() == max_path_count) break;
+        inodes_by_owner[host.journal].push_back(inode);
+        inodes.push_back(inode);
+      }
+    }
+  }
+  const auto paths = co_await FindInodePaths(router, std::move(inodes), deadline);
+  co_await QueryHostStatuses(router, hosts, deadline);
+
+  std::vector<HostSummary> summaries;
+  for (auto& [journal, host] : hosts) {
+    for (const InodeId inode : inodes_by_owner[journal])
+      host.owned_paths.push_back(paths.at(inode));
+    std::ranges::sort(host.owned_paths);
+    summaries.push_back(std::move(host));
+  }
+  std::ranges::sort(summaries, [](const HostSummary& left, const HostSummary& right) {
+    return std::pair(strverscmp(left.name.c_str(), right.name.c_str()), left.journal) <
+           std::pair(0, right.journal);
+  });
+  co_return summaries;
+}
+
+Task<Status> EvictJournalOnAllShards(ShardRouter& router, JournalId journal, TimePoint deadline) {
+  co_return CollectValues(co_await CallShards(router, router.GetShardMap()->metadata_shards,
+                                              EvictJournalRequest{journal}, deadline))
+      .status();
+}
+
+Task<Status> ForgetJournalOnAllShards(ShardRouter& router, JournalId journal, TimePoint deadline) {
+  HIVEFS_CO_TRY(co_await EvictJournalOnAllShards(router, journal, deadline));
+  co_return CollectValues(co_await CallShards(router, router.GetShardMap()->metadata_shards,
+                                              ForgetJournalRequest{journal}, deadline))
+      .status();
+}
+
+std::string FormatJournalId(JournalId journal) { return fmt::format("{:016x}", journal.value); }
+
+}  // namespace hivefs

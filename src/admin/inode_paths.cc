@@ -1,0 +1,91 @@
+#include "admin/inode_paths.h"
+
+#include <filesystem>
+
+#include "async/wait.h"
+#include "protocol/metadata_admin.h"
+
+namespace hivefs {
+namespace {
+
+struct ParentLink {
+  InodeId parent;  // 0 if the inode could not be read.
+  std::string name;
+};
+
+using ParentLinks = std::map<InodeId, ParentLink>;
+
+// Reads `inodes` and their ancestors, one level at a time.
+Task<ParentLinks> FetchParentLinks(ShardRouter& router, std::vector<InodeId> inodes,
+                                   TimePoint deadline) {
+  const auto map = router.GetShardMap();
+  ParentLinks links{{kRootInode, {}}};
+  while (!inodes.empty()) {
+    std::map<ShardId, InspectInodesRequest> requests;
+    for (const InodeId inode : std::exchange(inodes, {})) {
+      if (!inode || links.contains(inode)) continue;
+      std::vector<InodeId>& batch = requests[map->GetMetadataShard(inode).id].inodes;
+      if (batch.size() == kMaxReplyEntryCount) {
+        inodes.push_back(inode);
+      } else {
+        batch.push_back(inode);
+        links[inode] = {};
+      }
+    }
+    std::vector<Task<Result<InspectInodesReply>>> calls;
+    calls.reserve(requests.size());
+    for (const auto& [shard, request] : requests)
+      calls.push_back(router.Call(shard, request, deadline));
+    for (const Result<InspectInodesReply>& reply : co_await AwaitAll(std::move(calls))) {
+      if (!reply.ok()) continue;
+      for (const Inode& inode : reply->inodes) {
+        links[inode.id] = {inode.parent, inode.name};
+        inodes.push_back(inode.parent);
+      }
+    }
+  }
+  co_return links;
+}
+
+std::string JoinPath(const ParentLinks& links, InodeId inode) {
+  std::string path;
+  // The bound matters because concurrent renames can make the links form a cycle.
+  for (size_t depth = 0; depth < links.size(); ++depth) {
+    if (inode == kRootInode) return path.empty() ? "/" : path;
+    const auto link = links.find(inode);
+    if (link == links.end() || !link->second.parent) break;
+    path.insert(0, "/" + link->second.name);
+    inode = link->second.parent;
+  }
+  return fmt::format("<inode {}>{}", inode, path);
+}
+
+}  // namespace
+
+Task<std::map<InodeId, std::string>> FindInodePaths(ShardRouter& router,
+                                                    std::vector<InodeId> inodes,
+                                                    TimePoint deadline) {
+  const ParentLinks links = co_await FetchParentLinks(router, inodes, deadline);
+  std::map<InodeId, std::string> paths;
+  for (const InodeId inode : inodes) paths[inode] = JoinPath(links, inode);
+  co_return paths;
+}
+
+Task<Result<Inode>> LookupPath(ShardRouter& router, std::string path, TimePoint deadline) {
+  const auto map = router.GetShardMap();
+  InodeId inode = kRootInode;
+  const auto components = std::filesystem::path("/" + path).lexically_normal().relative_path();
+  for (const std::filesystem::path& name : components) {
+    if (name.empty()) continue;
+    const LookupRequest request{.directory = inode, .name = name};
+    const LookupReply reply =
+        HIVEFS_CO_TRY(co_await router.Call(map->GetMetadataShard(inode).id, request, deadline));
+    if (!reply.entry) co_return Status::FromErrno(ENOENT, name.string());
+    inode = reply.entry->inode;
+  }
+  const GetInodeRequest request{.inode = inode};
+  co_return HIVEFS_CO_TRY(co_await router.Call(map->GetMetadataShard(inode).id, request, deadline))
+      .view.inode;
+}
+
+}  // namespace hivefs

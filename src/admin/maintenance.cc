@@ -1,0 +1,72 @@
+#include "admin/maintenance.h"
+
+#include "control/node_requests.h"
+#include "control/placement.h"
+#include "protocol/control.h"
+#include "rpc/fan_out.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+Task<Result<ShardMap>> WaitForPlacement(ShardRouter& router, const StepCallback& report_step,
+                                        std::function<bool(const ControlStatus&)> is_finished) {
+  while (true) {
+    const ControlStatus status =
+        HIVEFS_CO_TRY(co_await router.Call(kControlShard, GetControlStatusRequest{}));
+    router.UpdateShardMap(status.map);
+    if (is_finished(status)) co_return status.map;
+    const uint64_t moving_count = CountMovingShards(status.map);
+    report_step(moving_count == 0 ? "waiting for silent nodes to return or be replaced"
+                                  : fmt::format("moving the replicas of {} shards", moving_count));
+    co_await SleepFor(kPollInterval);
+  }
+}
+
+Task<Status> SettleNode(RpcEndpoint& endpoint, NodeInfo node, bool scrubs) {
+  HIVEFS_CO_TRY(co_await endpoint.Call(node.address, ShardId{}, SettleChunksRequest{scrubs}));
+  co_return (co_await endpoint.Call(node.address, ShardId{}, CompactNodeRequest{})).status();
+}
+
+}  // namespace
+
+Task<Result<std::vector<std::string>>> SettlePool(ShardRouter& router, bool scrubs,
+                                                  StepCallback report_step) {
+  report_step("re-chunking files and collecting garbage");
+  HIVEFS_CO_TRY(co_await router.Call(kControlShard, RunGcRequest{}));
+  std::vector<std::string> down_nodes;
+  // A replica that moves meanwhile leaves garbage behind, so the nodes then settle again.
+  for (uint64_t settled_version = 0;;) {
+    const ShardMap map = HIVEFS_CO_TRY(
+        co_await WaitForPlacement(router, report_step, &ControlStatus::is_placement_settled));
+    if (std::exchange(settled_version, map.version) == map.version) co_return down_nodes;
+    report_step(scrubs ? "scrubbing, repairing and compacting" : "repairing and compacting");
+    std::vector<Task<Status>> calls;
+    calls.reserve(map.nodes.size());
+    for (const NodeInfo& node : map.nodes)
+      calls.push_back(SettleNode(router.GetEndpoint(), node, scrubs));
+    const std::vector<Status> outcomes = co_await AwaitAll(std::move(calls));
+    down_nodes.clear();
+    for (size_t index = 0; index < outcomes.size(); ++index) {
+      const ErrorCode code = outcomes[index].code();
+      if (code == ErrorCode::kUnavailable) {
+        down_nodes.push_back(map.nodes[index].name);
+      } else if (code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kNotLeader) {
+        settled_version = 0;  // The node is stopping or starting.
+      } else {
+        HIVEFS_CO_TRY(outcomes[index].WithContext(map.nodes[index].name));
+      }
+    }
+    if (settled_version == 0) co_await SleepFor(kPollInterval);
+  }
+}
+
+Task<Status> WaitForNodeRemoval(ShardRouter& router, NodeId node, StepCallback report_step) {
+  const auto is_removed = [node](const ControlStatus& status) {
+    return status.map.FindNode(node) == nullptr;
+  };
+  co_return (co_await WaitForPlacement(router, report_step, is_removed)).status();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,25 @@
+#pragma once
+
+// Operations that wait for the pool's background work. They retry for as long as a shard has no
+// leader, so a caller that needs a timeout cancels them.
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+// Receives a description of the current step.
+using StepCallback = std::function<void(const std::string&)>;
+
+// Runs re-chunking, garbage collection, replica moves, repair and compaction, until all that was
+// committed before the call has settled. Returns the names of the nodes that were down.
+Task<Result<std::vector<std::string>>> SettlePool(ShardRouter& router, bool scrubs,
+                                                  StepCallback report_step);
+
+// Returns once `node`, after a RemoveNodeRequest, has left the shard map.
+Task<Status> WaitForNodeRemoval(ShardRouter& router, NodeId node, StepCallback report_step);
+
+}  // namespace hivefs

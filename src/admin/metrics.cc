@@ -1,0 +1,118 @@
+#include "admin/metrics.h"
+
+#include "control/placement.h"
+
+namespace hivefs {
+namespace {
+
+class MetricWriter {
+ public:
+  explicit MetricWriter(std::string_view subsystem) : subsystem_(subsystem) {}
+
+  // A name that ends in "_total" is a counter; any other is a gauge.
+  void AddMetric(std::string_view name, auto value, std::string_view help) {
+    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0} {3}\n",
+                         fmt::format("hivefs_{}_{}", subsystem_, name), help,
+                         name.ends_with("_total") ? "counter" : "gauge", value);
+  }
+  const std::string& text() const { return text_; }
+
+ private:
+  std::string_view subsystem_;
+  std::string text_;
+};
+
+double ConvertToSeconds(uint64_t milliseconds) { return static_cast<double>(milliseconds) / 1000; }
+
+void AddChunkMetrics(const NodeReport& report, MetricWriter& writer) {
+  const ChunkNodeStatistics& chunks = report.chunks;
+  writer.AddMetric("capacity_bytes", chunks.capacity_bytes, "Space for chunks.");
+  writer.AddMetric("available_bytes", chunks.available_bytes, "Space until writers get ENOSPC.");
+  writer.AddMetric("stored_bytes", chunks.stored_bytes, "Live chunks, after compression.");
+  writer.AddMetric("container_bytes", chunks.container_bytes, "Container files, with garbage.");
+  writer.AddMetric("failed_disks", chunks.failed_directories.size(), "Unusable data directories.");
+  writer.AddMetric("repair_queue_chunks",
+                   report.SumChunkShards(&ChunkShardStatistics::repair_count),
+                   "Chunks that await repair.");
+  const ChunkStoreCounters& counters = chunks.counters;
+  writer.AddMetric("offered_chunks_total", counters.offered_count, "Chunks that hosts offered.");
+  writer.AddMetric("duplicate_chunks_total", counters.duplicate_count, "Offers of stored chunks.");
+  writer.AddMetric("damaged_chunks_total", counters.damaged_count, "Damaged copies found.");
+  writer.AddMetric("deleted_chunks_total", counters.deleted_count, "Chunks that GC deleted.");
+  writer.AddMetric("uploaded_bytes_total", counters.uploaded_bytes, "Bytes received in uploads.");
+  writer.AddMetric("read_bytes_total", counters.read_bytes, "Bytes sent to readers.");
+  writer.AddMetric("cache_hit_bytes_total", counters.cache_hit_bytes, "Bytes read from memory.");
+  writer.AddMetric("repaired_bytes_total", counters.repaired_bytes, "Bytes fetched by repair.");
+  writer.AddMetric("compacted_bytes_total", counters.compacted_bytes, "Bytes compacted.");
+  writer.AddMetric("scrubbed_bytes_total", counters.scrubbed_bytes, "Bytes verified by scrub.");
+}
+
+}  // namespace
+
+std::string FormatNodeMetrics(const NodeReport& report) {
+  MetricWriter writer("node");
+  writer.AddMetric("uptime_seconds", ConvertToSeconds(report.uptime_ms), "Time since the start.");
+  writer.AddMetric("replicas", report.replicas.size(), "Open Raft replicas.");
+  writer.AddMetric("leaders", report.CountLeaderships(), "Shards that this node leads.");
+  const RaftHostStatistics& raft = report.raft;
+  writer.AddMetric("elections_total", raft.election_count, "Elections won, with transfers.");
+  writer.AddMetric("applied_entries_total", raft.applied_entry_count, "Raft entries applied.");
+  writer.AddMetric("snapshots_total", raft.installed_snapshot_count, "Raft snapshots installed.");
+  writer.AddMetric("log_syncs_total", raft.log_sync_count, "Syncs of the Raft log.");
+  writer.AddMetric("log_written_bytes_total", raft.log_written_bytes, "Raft log bytes written.");
+  AddChunkMetrics(report, writer);
+  return writer.text();
+}
+
+std::string FormatPoolMetrics(const PoolStatus& status) {
+  MetricWriter writer("pool");
+  writer.AddMetric("health", static_cast<int>(status.health), "0 ok, 1 degraded, 2 unavailable.");
+  writer.AddMetric("down_nodes", status.node_errors.size(), "Nodes that do not answer.");
+  writer.AddMetric("leaderless_shards", status.leaderless_shards.size(), "Shards with no leader.");
+  writer.AddMetric("moving_shards", CountMovingShards(status.map), "Shards with a moving replica.");
+  // Partial sums would look like lost data.
+  if (!status.leaderless_shards.empty()) return writer.text();
+  writer.AddMetric("inodes", status.metadata.inode_count, "Files and directories.");
+  writer.AddMetric("logical_bytes", status.metadata.logical_bytes, "The sizes of all files.");
+  writer.AddMetric("distinct_bytes", status.totals.distinct_bytes, "One copy of each chunk.");
+  writer.AddMetric("stored_bytes", status.totals.stored_bytes, "All replicas, after compression.");
+  writer.AddMetric("condemned_bytes", status.totals.condemned_bytes, "Chunks that await GC.");
+  writer.AddMetric("chunks", status.totals.chunk_count, "Distinct chunks.");
+  if (status.control) {
+    const GcProgress& gc = status.control->gc;
+    writer.AddMetric("gc_epochs_total", gc.finished_epoch, "Finished GC epochs.");
+    writer.AddMetric("gc_running", gc.started_epoch - gc.finished_epoch, "1 during a GC epoch.");
+  }
+  if (status.hosts) {
+    const auto count = std::ranges::count_if(*status.hosts, [](const HostSummary& host) {
+      return !host.status && host.MayHoldUncommittedData();
+    });
+    writer.AddMetric("offline_writers", count, "Offline hosts that may hold uncommitted data.");
+  }
+  return writer.text();
+}
+
+std::string FormatHostMetrics(const HostStatus& status) {
+  MetricWriter writer("mount");
+  writer.AddMetric("backlog_bytes", status.backlog_bytes, "Written and not yet committed.");
+  writer.AddMetric("backlog_records", status.backlog_record_count, "Uncommitted journal records.");
+  writer.AddMetric("backlog_age_seconds", ConvertToSeconds(status.backlog_age_ms),
+                   "Age of the oldest uncommitted record.");
+  writer.AddMetric("journal_used_bytes", status.journal_used_bytes, "Journal space in use.");
+  writer.AddMetric("journal_capacity_bytes", status.journal_capacity_bytes, "Journal space.");
+  writer.AddMetric("written_bytes_total", status.written_bytes, "Bytes that applications wrote.");
+  writer.AddMetric("read_bytes_total", status.read_bytes, "Bytes that applications read.");
+  writer.AddMetric("uploaded_bytes_total", status.uploaded_bytes, "Chunk bytes sent.");
+  writer.AddMetric("downloaded_bytes_total", status.downloaded_bytes, "Chunk bytes received.");
+  writer.AddMetric("operations_total", status.operation_count, "Filesystem operations.");
+  return writer.text();
+}
+
+std::string FormatCredentialMetrics(Timestamp expiry_time) {
+  MetricWriter writer("credential");
+  writer.AddMetric("expiry_timestamp_seconds", expiry_time.seconds,
+                   "When the certificate expires.");
+  return writer.text();
+}
+
+}  // namespace hivefs

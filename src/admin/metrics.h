@@ -1,0 +1,16 @@
+#pragma once
+
+// Metrics in the Prometheus text format (docs/monitoring.md).
+
+#include <string>
+
+#include "admin/pool_status.h"
+
+namespace hivefs {
+
+std::string FormatNodeMetrics(const NodeReport& report);
+std::string FormatPoolMetrics(const PoolStatus& status);
+std::string FormatHostMetrics(const HostStatus& status);
+std::string FormatCredentialMetrics(Timestamp expiry_time);
+
+}  // namespace hivefs

@@ -1,0 +1,127 @@
+#include "admin/pool_directory.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <random>
+
+#include "config/paths.h"
+#include "io/credentials.h"
+#include "io/posix_file.h"
+#include "node/node_files.h"
+
+namespace hivefs {
+namespace {
+
+Result<Config> WriteMemberFiles(const Config& admin, const std::string& name, Role role,
+                                Config config) {
+  const std::string directory = GetMemberDirectory(admin, name);
+  const std::string path_stem = directory + (role == Role::kNode ? "/node" : "/host");
+  config.path = path_stem + ".toml";
+  config.credential_path = path_stem + ".pem";
+  HIVEFS_TRY(WriteCredential(admin, role, name, config.credential_path));
+  HIVEFS_TRY(SaveConfig(admin, config));
+  return config;
+}
+
+}  // namespace
+
+std::string GetAdminConfigPath(const std::string& pool_directory) {
+  return GetAbsolutePath(pool_directory + "/admin.toml");
+}
+
+std::string GetMemberDirectory(const Config& admin, const std::string& name) {
+  return GetParentPath(admin.path) + "/config/" + name;
+}
+
+PoolId GeneratePoolId() {
+  std::random_device device;
+  return {std::uniform_int_distribution<uint64_t>(1)(device)};
+}
+
+NodeInfo ParseNodeSpecification(std::string_view text, NodeId id) {
+  NodeInfo node{.id = id, .name = fmt::format("node-{}", id.value - 1)};
+  if (const size_t offset = text.find('='); offset != std::string_view::npos) {
+    node.name = text.substr(0, offset);
+    text.remove_prefix(offset + 1);
+  }
+  const size_t rack_offset = text.find('@');
+  if (rack_offset != std::string_view::npos) node.rack = text.substr(rack_offset + 1);
+  node.address = text.substr(0, rack_offset);
+  return node;
+}
+
+Result<Config> CreateAdminCredentials(const std::string& pool_directory, const ShardMap& map) {
+  const std::string directory = GetAbsolutePath(pool_directory);
+  Config admin{.path = GetAdminConfigPath(directory),
+               .node_addresses = ListNodeAddresses(map),
+               .credential_path = directory + "/admin.pem",
+               .authority_path = directory + "/authority.pem"};
+  for (const std::string& path : {admin.path, admin.authority_path}) {
+    if (!PathExists(path)) continue;
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "{} belongs to an existing pool; choose another directory", path);
+  }
+  HIVEFS_TRY(CreateLocalDirectories(directory));
+  HIVEFS_TRY(ReplaceFileContents(admin.authority_path, CreateCertificateAuthority()));
+  HIVEFS_TRY(WriteCredential(admin, Role::kAdmin, "admin", admin.credential_path));
+  return admin;
+}
+
+Config CreateDefaultNodeSettings(std::vector<std::string> data_directories) {
+  return {.http_address = "127.0.0.1:7480",
+          .node = NodeConfig{.data_directories = std::move(data_directories)}};
+}
+
+Config CreateDefaultHostSettings(const std::string& name) {
+  return {.http_address = "127.0.0.1:7481",
+          .mount = {.journal_path = "/var/lib/hivefs/" + name + ".journal"}};
+}
+
+Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId node,
+                              Config settings) {
+  HIVEFS_CHECK(settings.node.has_value());
+  const std::string& name = map.FindNode(node)->name;
+  const std::string map_path = GetMemberDirectory(admin, name) + "/pool.map";
+  settings.node_addresses = ListNodeAddresses(map);
+  settings.node->id = node;
+  settings.node->shard_map_path = map_path;
+  for (std::string& path : settings.node->data_directories) {
+    path = GetAbsolutePath(absl::StrReplaceAll(path, {{"{name}", name}}));
+  }
+  HIVEFS_TRY(CreateLocalDirectories(GetParentPath(map_path)));
+  HIVEFS_TRY(ReplaceFileContents(map_path, EncodeShardMapFile(map)));
+  return WriteMemberFiles(admin, name, Role::kNode, std::move(settings));
+}
+
+Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role role,
+                              Config settings) {
+  settings.node_addresses = admin.node_addresses;
+  return WriteMemberFiles(admin, name, role, std::move(settings));
+}
+
+Status WriteCredential(const Config& admin, Role role, const std::string& name,
+                       const std::string& path) {
+  if (admin.authority_path.empty()) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "{} has no `authority` key, so it cannot issue credentials; use the "
+                     "admin.toml that `hivefs init` wrote",
+                     admin.path);
+  }
+  const std::string authority = HIVEFS_TRY(ReadFileContents(admin.authority_path));
+  const std::string credential = HIVEFS_TRY(IssueCredential(authority, role, name));
+  HIVEFS_TRY(CreateLocalDirectories(GetParentPath(path)));
+  return ReplaceFileContents(path, credential);
+}
+
+Status SaveConfig(const Config& admin, const Config& config) {
+  return ReplaceFileContents(config.path, FormatConfig(config, GetParentPath(admin.path)), 0644);
+}
+
+std::vector<std::string> ListNodeAddresses(const ShardMap& map) {
+  std::vector<std::string> addresses;
+  addresses.reserve(map.nodes.size());
+  for (const NodeInfo& node : map.nodes) addresses.push_back(node.address);
+  return addresses;
+}
+
+}  // namespace hivefs

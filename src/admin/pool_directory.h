@@ -1,0 +1,46 @@
+#pragma once
+
+// The files that an administrator creates and then copies to each machine:
+//
+//   admin.toml, admin.pem, authority.pem
+//   config/NAME/node.toml, node.pem, pool.map
+//   config/NAME/host.toml, host.pem
+
+#include <string>
+
+#include "config/config.h"
+#include "io/network.h"
+#include "protocol/shard_map.h"
+
+namespace hivefs {
+
+std::string GetAdminConfigPath(const std::string& pool_directory);
+// The directory for the files of one node or host.
+std::string GetMemberDirectory(const Config& admin, const std::string& name);
+
+PoolId GeneratePoolId();
+// Splits "[NAME=]HOST:PORT[@RACK]", with no validation. The default name is node-N, for id N + 1.
+NodeInfo ParseNodeSpecification(std::string_view text, NodeId id);
+
+// Creates the authority and the administrator's credential, and returns the administrator's
+// configuration. The caller saves that last, because its presence marks a complete pool.
+Result<Config> CreateAdminCredentials(const std::string& pool_directory, const ShardMap& map);
+
+// The optional keys that `init`, `node add` and `host add` write.
+Config CreateDefaultNodeSettings(std::vector<std::string> data_directories);
+Config CreateDefaultHostSettings(const std::string& name);
+
+// These write a new credential and a configuration file. `settings` supplies the optional keys,
+// and for a node its data directories, in which "{name}" stands for its name.
+Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId node,
+                              Config settings);
+Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role role,
+                              Config settings);
+
+// Replaces the file at `path` by a new credential from the authority of `admin`.
+Status WriteCredential(const Config& admin, Role role, const std::string& name,
+                       const std::string& path);
+Status SaveConfig(const Config& admin, const Config& config);
+std::vector<std::string> ListNodeAddresses(const ShardMap& map);
+
+}  // namespace hivefs

@@ -1,0 +1,155 @@
+#include "admin/pool_status.h"
+
+#include "admin/pool_warnings.h"
+#include "rpc/fan_out.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kAvailabilityPollInterval = 50ms;
+constexpr uint32_t kMaxOwnedPathCount = 3;
+
+// The leader's figures, or else those of any replica.
+const ChunkShardStatistics* FindShardStatistics(const NodeReports& reports, ShardId shard) {
+  if (const NodeReport* leader = FindLeaderReport(reports, shard))
+    return leader->FindChunkShard(shard);
+  for (const auto& [node, report] : reports) {
+    if (const ChunkShardStatistics* statistics = report.FindChunkShard(shard)) return statistics;
+  }
+  return nullptr;
+}
+
+void ComputeTotals(PoolStatus& status) {
+  PoolTotals& totals = status.totals;
+  for (const ShardInfo& shard : status.map.chunk_shards) {
+    const ChunkShardStatistics* statistics = FindShardStatistics(status.reports, shard.id);
+    if (statistics == nullptr) continue;
+    totals.chunk_count += statistics->chunk_count;
+    totals.distinct_bytes += statistics->distinct_bytes;
+    totals.condemned_bytes += statistics->condemned_bytes;
+  }
+  for (const auto& [node, report] : status.reports) {
+    totals.stored_bytes += report.chunks.stored_bytes;
+    totals.container_bytes += report.chunks.container_bytes;
+    totals.capacity_bytes += report.chunks.capacity_bytes;
+    totals.available_bytes += report.chunks.available_bytes;
+    totals.uploaded_bytes += report.chunks.counters.uploaded_bytes;
+    totals.read_bytes += report.chunks.counters.read_bytes;
+    totals.unrepairable_count += report.SumChunkShards(&ChunkShardStatistics::unrepairable_count);
+    const uint64_t repair_count = report.SumChunkShards(&ChunkShardStatistics::repair_count);
+    totals.repair_count += repair_count;
+
+    const uint64_t held_count = report.SumChunkShards(&ChunkShardStatistics::held_count);
+    if (repair_count == 0 || held_count == 0 || report.repair_bytes_per_second == 0) continue;
+    const uint64_t repair_bytes = report.chunks.stored_bytes / held_count * repair_count;
+    const Duration remaining =
+        std::chrono::seconds(1 + (repair_bytes / report.repair_bytes_per_second));
+    status.remaining_repair_time = std::max(remaining, status.remaining_repair_time.value_or(0s));
+  }
+}
+
+Task<> CollectControlStatus(ShardRouter& router, PoolStatus& status) {
+  if (FindLeaderReport(status.reports, kControlShard) == nullptr) co_return;
+  auto reply =
+      co_await router.Call(kControlShard, GetControlStatusRequest{}, GetTime() + kRequestTimeout);
+  if (reply.ok()) {
+    status.control = *std::move(reply);
+  } else {
+    status.leaderless_shards.push_back(kControlShard);
+  }
+}
+
+Task<> CollectMetadataStatus(ShardRouter& router, PoolStatus& status) {
+  std::vector<ShardInfo> shards = status.map.metadata_shards;
+  size_t missing_count = std::erase_if(shards, [&](const ShardInfo& shard) {
+    return FindLeaderReport(status.reports, shard.id) == nullptr;
+  });
+  const auto replies = co_await CallShards(router, shards, GetMetadataStatisticsRequest{},
+                                           GetTime() + kRequestTimeout);
+  MetadataStatistics& total = status.metadata;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const Result<MetadataStatistics>& reply = replies[index];
+    if (!reply.ok()) {
+      status.leaderless_shards.push_back(shards[index].id);
+      ++missing_count;
+      continue;
+    }
+    total.inode_count += reply->inode_count;
+    total.orphan_count += reply->orphan_count;
+    total.logical_bytes += reply->logical_bytes;
+    total.mapped_bytes += reply->mapped_bytes;
+    total.prepared_reference_count += reply->prepared_reference_count;
+    total.unsealed_delta_count += reply->unsealed_delta_count;
+    total.rechunk_count += reply->rechunk_count;
+  }
+  if (missing_count != 0) co_return;
+  auto hosts = co_await ListHosts(router, kMaxOwnedPathCount, GetTime() + kRequestTimeout);
+  if (hosts.ok()) status.hosts = *std::move(hosts);
+}
+
+}  // namespace
+
+std::string_view GetHealthName(PoolHealth health) {
+  constexpr std::array kNames{"ok", "degraded", "unavailable"};
+  return kNames.at(static_cast<size_t>(health));
+}
+
+Task<PoolStatus> CollectNodeReports(ShardRouter& router) {
+  while (true) {
+    PoolStatus status{.map = *router.GetShardMap()};
+    const TimePoint deadline = GetTime() + kRequestTimeout;
+    auto replies = co_await CallNodes(router.GetEndpoint(), status.map.nodes,
+                                      GetNodeReportRequest{}, deadline);
+    for (size_t index = 0; index < replies.size(); ++index) {
+      const NodeInfo& node = status.map.nodes[index];
+      if (!replies[index].ok()) {
+        status.node_errors[node.id] = replies[index].status().message();
+        continue;
+      }
+      if (replies[index]->map_version > router.GetShardMap()->version) {
+        auto map = co_await CallNode(router.GetEndpoint(), node, GetShardMapRequest{}, deadline);
+        if (map.ok()) router.UpdateShardMap(*std::move(map));
+      }
+      status.reports[node.id] = *std::move(replies[index]);
+    }
+    if (router.GetShardMap()->version != status.map.version) continue;
+    for (const ShardInfo* shard : status.map.ListShards()) {
+      if (FindLeaderReport(status.reports, shard->id) == nullptr) {
+        status.leaderless_shards.push_back(shard->id);
+      }
+    }
+    ComputeTotals(status);
+    co_return status;
+  }
+}
+
+Task<PoolStatus> CollectPoolStatus(ShardRouter& router) {
+  PoolStatus status = co_await CollectNodeReports(router);
+  if (!status.leaderless_shards.empty()) {
+    // Reports that are sampled during a leadership transfer show no leader.
+    co_await SleepFor(2 * kAvailabilityPollInterval);
+    status = co_await CollectNodeReports(router);
+  }
+  co_await CollectControlStatus(router, status);
+  co_await CollectMetadataStatus(router, status);
+  status.warnings = ListPoolWarnings(status);
+  for (const PoolWarning& warning : status.warnings) {
+    status.health = std::max(status.health, warning.health);
+  }
+  co_return status;
+}
+
+Task<Status> WaitUntilAvailable(ShardRouter& router, TimePoint deadline) {
+  while (true) {
+    const PoolStatus status = co_await CollectNodeReports(router);
+    if (status.leaderless_shards.empty()) co_return Status();
+    if (GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout, "the pool is unavailable:\n{}",
+                          FormatWarnings(ListPoolWarnings(status)));
+    }
+    co_await SleepFor(kAvailabilityPollInterval);
+  }
+}
+
+}  // namespace hivefs

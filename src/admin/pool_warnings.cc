@@ -1,0 +1,203 @@
+#include "admin/pool_warnings.h"
+
+#include <set>
+
+#include "admin/formatting.h"
+#include "config/quantity.h"
+#include "control/placement.h"
+
+namespace hivefs {
+namespace {
+
+using Warnings = std::vector<PoolWarning>;
+
+constexpr uint64_t kMaxHealthyLagEntries = 1024;
+constexpr uint64_t kLowSpacePercent = 10;
+
+std::string SummarizeNodes(const ShardMap& map, const std::set<NodeId>& nodes) {
+  std::vector<std::string> names;
+  names.reserve(nodes.size());
+  for (const NodeId node : nodes) names.push_back(map.GetNodeName(node));
+  return SummarizeNames(names);
+}
+
+void CheckAvailability(const PoolStatus& status, Warnings& warnings) {
+  if (!status.leaderless_shards.empty()) {
+    warnings.push_back(
+        {"shards_unavailable", PoolHealth::kUnavailable,
+         fmt::format("{} of {} shards have no leader, so requests to them wait",
+                     status.leaderless_shards.size(), status.map.ListShards().size()),
+         "Start or reconnect the nodes that are down. A new pool needs all of its nodes once."});
+  }
+  for (const auto& [node, error] : status.node_errors) {
+    const std::string name = status.map.GetNodeName(node);
+    warnings.push_back(
+        {"node_down", PoolHealth::kDegraded, fmt::format("{} is down: {}", name, error),
+         fmt::format("Start it, or if it is lost, run `hivefs node remove {}`.", name)});
+  }
+}
+
+void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
+  for (const auto& [node, report] : status.reports) {
+    std::set<NodeId> awaited_nodes;
+    for (const RaftReplicaStatus& replica : report.replicas) {
+      for (const NodeId awaited : replica.awaited_nodes) {
+        if (!status.reports.contains(awaited)) awaited_nodes.insert(awaited);
+      }
+    }
+    if (awaited_nodes.empty()) continue;
+    const std::string name = status.map.GetNodeName(node);
+    const std::string awaited_names = SummarizeNodes(status.map, awaited_nodes);
+    warnings.push_back(
+        {"restart_wait", PoolHealth::kDegraded,
+         fmt::format("{} has restarted, and does not vote until it hears from {}", name,
+                     awaited_names),
+         fmt::format("Start {1}. If you cannot, and the disk of {0} is not a restored copy, run "
+                     "`hivefs node confirm-disk {0}`.",
+                     name, awaited_names)});
+  }
+}
+
+void CheckReplication(const PoolStatus& status, Warnings& warnings) {
+  std::set<NodeId> lagging_nodes;
+  for (const ShardInfo* shard : status.map.ListShards()) {
+    for (const NodeId node : shard->nodes) {
+      const auto report = status.reports.find(node);
+      if (report == status.reports.end()) continue;
+      const RaftReplicaStatus* replica = report->second.FindReplica(shard->id);
+      if (replica == nullptr || replica->is_recovering) lagging_nodes.insert(node);
+    }
+    const NodeReport* leader = FindLeaderReport(status.reports, shard->id);
+    if (leader == nullptr) continue;
+    for (const RaftFollowerStatus& follower : leader->FindReplica(shard->id)->followers) {
+      const bool is_lagging = !follower.is_responsive || follower.is_receiving_snapshot ||
+                              follower.lag_entries > kMaxHealthyLagEntries;
+      if (is_lagging && status.reports.contains(follower.node)) lagging_nodes.insert(follower.node);
+    }
+  }
+  if (lagging_nodes.empty()) return;
+  warnings.push_back({"catching_up", PoolHealth::kDegraded,
+                      "replicas are catching up on " + SummarizeNodes(status.map, lagging_nodes),
+                      "Wait before you stop another node. If this persists, check the network "
+                      "between the nodes."});
+}
+
+void CheckRepair(const PoolStatus& status, Warnings& warnings) {
+  if (status.totals.unrepairable_count != 0) {
+    warnings.push_back(
+        {"unrepairable", PoolHealth::kDegraded,
+         fmt::format("{} chunk replicas have no reachable intact copy",
+                     status.totals.unrepairable_count),
+         "Start the nodes that are down. `hivefs fsck --deep` names the affected files."});
+  }
+  if (status.totals.repair_count != 0) {
+    std::string message = fmt::format("{} chunk replicas await repair", status.totals.repair_count);
+    if (status.remaining_repair_time) {
+      message += ", which needs about " + FormatDuration(*status.remaining_repair_time);
+    }
+    warnings.push_back(
+        {"repairing", PoolHealth::kDegraded, message, "Wait before you stop another node."});
+  }
+  if (const uint64_t count = CountMovingShards(status.map); count != 0) {
+    warnings.push_back(
+        {"moving", PoolHealth::kDegraded,
+         fmt::format("{} shards are moving a replica to another node", count),
+         "Wait before you stop a node; `hivefs gc --wait` returns when they have moved."});
+  }
+}
+
+void CheckDisks(const PoolStatus& status, Warnings& warnings) {
+  std::set<NodeId> full_nodes;
+  std::set<NodeId> nearly_full_nodes;
+  for (const auto& [node, report] : status.reports) {
+    const ChunkNodeStatistics& chunks = report.chunks;
+    for (const std::string& directory : chunks.failed_directories) {
+      warnings.push_back(
+          {"disk_failed", PoolHealth::kDegraded,
+           fmt::format("{} cannot use {}", status.map.GetNodeName(node), EscapeName(directory)),
+           "Mount an empty disk at the same path, and restart the node."});
+    }
+    if (chunks.available_bytes == 0) {
+      full_nodes.insert(node);
+    } else if (chunks.available_bytes < chunks.capacity_bytes / 100 * kLowSpacePercent) {
+      nearly_full_nodes.insert(node);
+    }
+  }
+  const std::string action = "Delete files and run `hivefs gc --wait`, or run `hivefs node add`.";
+  if (!full_nodes.empty()) {
+    warnings.push_back(
+        {"pool_full", PoolHealth::kOk,
+         "writers get ENOSPC because no space is left on " + SummarizeNodes(status.map, full_nodes),
+         action});
+  } else if (!nearly_full_nodes.empty()) {
+    warnings.push_back({"low_space", PoolHealth::kOk,
+                        fmt::format("less than {}% of the space is left on {}", kLowSpacePercent,
+                                    SummarizeNodes(status.map, nearly_full_nodes)),
+                        action});
+  }
+}
+
+void CheckHosts(const std::vector<HostSummary>& hosts, Warnings& warnings) {
+  constexpr uint64_t kVisibilityLimitMs = 10'000;
+  std::vector<std::string> offline_names;
+  std::vector<std::string> evicted_names;
+  std::vector<std::string> lagging_names;
+  for (const HostSummary& host : hosts) {
+    if (!host.MayHoldUncommittedData()) continue;
+    if (host.is_evicted) {
+      evicted_names.push_back(host.name);
+    } else if (!host.status) {
+      offline_names.push_back(host.name);
+    } else if (host.status->backlog_age_ms > kVisibilityLimitMs) {
+      lagging_names.push_back(host.name);
+    }
+  }
+  if (!offline_names.empty()) {
+    warnings.push_back(
+        {"host_offline", PoolHealth::kOk,
+         "offline hosts may hold uncommitted writes, and keep their files locked: " +
+             SummarizeNames(offline_names),
+         "Mount them again with the same journals. `hivefs host list` shows the files; "
+         "`hivefs host evict NAME` unlocks them."});
+  }
+  if (!evicted_names.empty()) {
+    warnings.push_back({"host_evicted", PoolHealth::kOk,
+                        "space is held for evicted hosts: " + SummarizeNames(evicted_names),
+                        "Mount them again to export their writes to lost+found, or run `hivefs "
+                        "host forget NAME`."});
+  }
+  if (!lagging_names.empty()) {
+    warnings.push_back(
+        {"host_backlog", PoolHealth::kOk,
+         "writes older than 10 s are uncommitted on " + SummarizeNames(lagging_names),
+         "Check the logs and the network of these hosts."});
+  }
+}
+
+}  // namespace
+
+std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
+  Warnings warnings;
+  CheckAvailability(status, warnings);
+  CheckRestartWaits(status, warnings);
+  CheckReplication(status, warnings);
+  CheckRepair(status, warnings);
+  CheckDisks(status, warnings);
+  if (status.hosts) CheckHosts(*status.hosts, warnings);
+  if (status.control && !status.control->gc_error.empty()) {
+    warnings.push_back({"gc_delayed", PoolHealth::kOk,
+                        "garbage collection is delayed: " + status.control->gc_error,
+                        "It retries by itself. If this persists, read the logs of the nodes."});
+  }
+  return warnings;
+}
+
+std::string FormatWarnings(const std::vector<PoolWarning>& warnings) {
+  std::string text;
+  for (const PoolWarning& warning : warnings) {
+    text += fmt::format("  [{}] {}\n      {}\n", warning.code, warning.message, warning.action);
+  }
+  return text;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,209 @@
+#include "admin/status_output.h"
+
+#include "admin/pool_warnings.h"
+#include "config/quantity.h"
+#include "control/placement.h"
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxStatusHostCount = 10;
+
+std::string GetNodeStateName(const PoolStatus& status, const NodeInfo& node) {
+  if (!status.reports.contains(node.id)) return "down";
+  return node.is_removing ? "removing" : "up";
+}
+
+double ComputeDeduplicationRatio(const PoolStatus& status) {
+  if (status.totals.distinct_bytes == 0) return 1;
+  return static_cast<double>(status.metadata.mapped_bytes) /
+         static_cast<double>(status.totals.distinct_bytes);
+}
+
+JsonValue ConvertReportToJson(const NodeReport& report) {
+  const ChunkNodeStatistics& chunks = report.chunks;
+  return {{"version", report.program_version},
+          {"uptime_seconds", report.uptime_ms / 1000},
+          {"replica_count", report.replicas.size()},
+          {"leader_count", report.CountLeaderships()},
+          {"election_count", report.raft.election_count},
+          {"chunk_count", report.SumChunkShards(&ChunkShardStatistics::held_count)},
+          {"stored_bytes", chunks.stored_bytes},
+          {"container_bytes", chunks.container_bytes},
+          {"available_bytes", chunks.available_bytes},
+          {"repair_count", report.SumChunkShards(&ChunkShardStatistics::repair_count)},
+          {"repaired_bytes", chunks.counters.repaired_bytes},
+          {"damaged_count", chunks.counters.damaged_count},
+          {"uploaded_bytes", chunks.counters.uploaded_bytes},
+          {"read_bytes", chunks.counters.read_bytes}};
+}
+
+std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
+  const PoolTotals& totals = status.totals;
+  const MetadataStatistics& metadata = status.metadata;
+  const uint64_t unused_bytes =
+      totals.container_bytes - std::min(totals.container_bytes, totals.stored_bytes);
+  return {{"Logical:",
+           fmt::format("{} in {} inodes ({} without holes)", FormatSize(metadata.logical_bytes),
+                       metadata.inode_count, FormatSize(metadata.mapped_bytes))},
+          {"Distinct:",
+           fmt::format("{} in {} chunks ({:.2f}x deduplication)", FormatSize(totals.distinct_bytes),
+                       totals.chunk_count, ComputeDeduplicationRatio(status))},
+          {"Stored:",
+           fmt::format("{} in {} replicas, compressed; {} of {} available",
+                       FormatSize(totals.stored_bytes), status.map.replica_count,
+                       FormatSize(totals.available_bytes), FormatSize(totals.capacity_bytes))},
+          {"Pending:",
+           fmt::format("{} awaits GC; {} is unused in containers; {} references are held for hosts",
+                       FormatSize(totals.condemned_bytes), FormatSize(unused_bytes),
+                       metadata.prepared_reference_count)}};
+}
+
+}  // namespace
+
+JsonValue ConvertNodesToJson(const PoolStatus& status) {
+  JsonValue nodes = JsonValue::array();
+  for (const NodeInfo& node : status.map.nodes) {
+    nodes.push_back({{"id", node.id.value},
+                     {"name", node.name},
+                     {"address", node.address},
+                     {"rack", node.rack},
+                     {"state", GetNodeStateName(status, node)}});
+    const auto report = status.reports.find(node.id);
+    if (report != status.reports.end()) nodes.back().update(ConvertReportToJson(report->second));
+  }
+  return nodes;
+}
+
+JsonValue ConvertHostsToJson(const std::vector<HostSummary>& hosts) {
+  JsonValue entries = JsonValue::array();
+  for (const HostSummary& host : hosts) {
+    JsonValue paths = JsonValue::array();
+    for (const std::string& path : host.owned_paths) paths.push_back(EscapeName(path));
+    entries.push_back({{"name", host.name},
+                       {"journal", FormatJournalId(host.journal)},
+                       {"state", host.GetStateName()},
+                       {"may_hold_uncommitted_data", host.MayHoldUncommittedData()},
+                       {"prepare_count", host.prepare_count},
+                       {"retained_file_count", host.retained_file_count},
+                       {"owned_inode_count", host.owned_inode_count},
+                       {"owned_paths", paths}});
+    if (!host.status) continue;
+    entries.back().update({{"backlog_bytes", host.status->backlog_bytes},
+                           {"backlog_record_count", host.status->backlog_record_count},
+                           {"backlog_age_ms", host.status->backlog_age_ms},
+                           {"written_bytes", host.status->written_bytes},
+                           {"read_bytes", host.status->read_bytes},
+                           {"uploaded_bytes", host.status->uploaded_bytes},
+                           {"downloaded_bytes", host.status->downloaded_bytes}});
+  }
+  return entries;
+}
+
+JsonValue ConvertStatusToJson(const PoolStatus& status) {
+  JsonValue warnings = JsonValue::array();
+  for (const PoolWarning& warning : status.warnings) {
+    warnings.push_back(
+        {{"code", warning.code}, {"message", warning.message}, {"action", warning.action}});
+  }
+  const PoolTotals& totals = status.totals;
+  const std::optional<Duration>& repair_time = status.remaining_repair_time;
+  return {{"health", GetHealthName(status.health)},
+          {"warnings", warnings},
+          {"pool", fmt::format("{:016x}", status.map.pool.value)},
+          {"replica_count", status.map.replica_count},
+          {"inode_count", status.metadata.inode_count},
+          {"logical_bytes", status.metadata.logical_bytes},
+          {"mapped_bytes", status.metadata.mapped_bytes},
+          {"distinct_bytes", totals.distinct_bytes},
+          {"stored_bytes", totals.stored_bytes},
+          {"chunk_count", totals.chunk_count},
+          {"deduplication_ratio", ComputeDeduplicationRatio(status)},
+          {"condemned_bytes", totals.condemned_bytes},
+          {"container_bytes", totals.container_bytes},
+          {"capacity_bytes", totals.capacity_bytes},
+          {"available_bytes", totals.available_bytes},
+          {"prepared_reference_count", status.metadata.prepared_reference_count},
+          {"orphan_count", status.metadata.orphan_count},
+          {"rechunk_count", status.metadata.rechunk_count},
+          {"uploaded_bytes", totals.uploaded_bytes},
+          {"read_bytes", totals.read_bytes},
+          {"repair_count", totals.repair_count},
+          {"remaining_repair_seconds", repair_time ? JsonValue(*repair_time / 1s) : JsonValue()},
+          {"shard_count", status.map.ListShards().size()},
+          {"leaderless_shard_count", status.leaderless_shards.size()},
+          {"moving_shard_count", CountMovingShards(status.map)},
+          {"gc_epoch", status.control ? JsonValue(status.control->gc.finished_epoch) : JsonValue()},
+          {"nodes", ConvertNodesToJson(status)},
+          {"hosts", status.hosts ? ConvertHostsToJson(*status.hosts) : JsonValue()}};
+}
+
+std::string FormatNodeTable(const PoolStatus& status) {
+  std::vector<TableRow> rows{{"NAME", "ADDRESS", "RACK", "STATE", "UPTIME", "REPLICAS", "LEADERS",
+                              "STORED", "AVAILABLE", "REPAIRS"}};
+  for (const NodeInfo& node : status.map.nodes) {
+    rows.push_back({node.name, node.address, node.rack.empty() ? "-" : node.rack,
+                    GetNodeStateName(status, node)});
+    if (!status.reports.contains(node.id)) continue;
+    const NodeReport& report = status.reports.at(node.id);
+    rows.back().insert(
+        rows.back().end(),
+        {FormatDuration(report.uptime_ms * 1ms), std::to_string(report.replicas.size()),
+         std::to_string(report.CountLeaderships()), FormatSize(report.chunks.stored_bytes),
+         FormatSize(report.chunks.available_bytes),
+         std::to_string(report.SumChunkShards(&ChunkShardStatistics::repair_count))});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatHostTable(const std::vector<HostSummary>& hosts) {
+  std::vector<TableRow> rows{{"HOST", "JOURNAL", "STATE", "BACKLOG", "OWNED", "PATHS"}};
+  for (const HostSummary& host : hosts) {
+    std::string backlog = host.MayHoldUncommittedData() ? "unknown" : "none";
+    if (host.status && host.MayHoldUncommittedData()) {
+      backlog = fmt::format("{}, {} old", FormatSize(host.status->backlog_bytes),
+                            FormatDuration(host.status->backlog_age_ms * 1ms));
+    }
+    rows.push_back({host.name, FormatJournalId(host.journal), std::string(host.GetStateName()),
+                    backlog, std::to_string(host.owned_inode_count)});
+    const size_t path_column = rows.back().size();
+    for (const std::string& path : host.owned_paths) {
+      if (rows.back().size() > path_column) rows.emplace_back(path_column);
+      rows.back().push_back(EscapeName(path));
+    }
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatPoolStatus(const PoolStatus& status) {
+  std::vector<TableRow> rows{
+      {"Health:", std::string(GetHealthName(status.health))},
+      {"Nodes:", fmt::format("{} of {} up", status.reports.size(), status.map.nodes.size())}};
+  std::vector<HostSummary> busy_hosts;
+  if (status.hosts) {
+    std::ranges::copy_if(*status.hosts, std::back_inserter(busy_hosts),
+                         &HostSummary::MayHoldUncommittedData);
+    rows.push_back({"Hosts:", fmt::format("{} writers connected; {} may hold uncommitted data",
+                                          std::ranges::count(*status.hosts, "connected",
+                                                             &HostSummary::GetStateName),
+                                          busy_hosts.size())});
+  }
+  std::ranges::move(DescribeSpace(status), std::back_inserter(rows));
+  if (status.control) {
+    const GcProgress& gc = status.control->gc;
+    rows.push_back(
+        {"GC:", fmt::format("{} epochs finished{}; {} files await re-chunking", gc.finished_epoch,
+                            gc.started_epoch > gc.finished_epoch ? ", one running" : "",
+                            status.metadata.rechunk_count)});
+  }
+  std::string text = FormatTable(rows);
+  if (!busy_hosts.empty()) {
+    busy_hosts.resize(std::min(busy_hosts.size(), kMaxStatusHostCount));
+    text +=
+        "\nNot safe to switch off (`hivefs host list` shows all):\n" + FormatHostTable(busy_hosts);
+  }
+  if (!status.warnings.empty()) text += "\nWarnings:\n" + FormatWarnings(status.warnings);
+  return text;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,76 @@
+#include "admin/formatting.h"
+#include "admin/pool_status.h"
+#include "cli/pool_command.h"
+#include "cli/progress.h"
+#include "config/quantity.h"
+
+namespace hivefs {
+namespace {
+
+struct GcArguments {
+  std::string config_path;
+  bool waits = false;
+  bool scrubs = false;
+  bool use_json = false;
+  std::optional<Duration> timeout;
+};
+
+Task<Status> StartEpoch(ShardRouter& router, const GcArguments& arguments) {
+  const GcProgress progress = HIVEFS_CO_TRY(
+      co_await router.Call(kControlShard, StartGcRequest{}, GetTime() + kCommandTimeout));
+  fmt::print("{}", arguments.use_json
+                       ? FormatJson({{"gc_epoch", progress.finished_epoch}})
+                       : "Started a GC epoch. With --wait, GC runs to completion.\n");
+  co_return Status();
+}
+
+Task<Status> CollectGarbage(ShardRouter& router, const GcArguments& arguments) {
+  if (!arguments.waits) co_return co_await StartEpoch(router, arguments);
+  const PoolTotals before = (co_await CollectNodeReports(router)).totals;
+  std::vector<std::string> down_nodes;
+  HIVEFS_CO_TRY(co_await RunWithProgress(
+      router, arguments.timeout, [&](StepCallback report_step) -> Task<Status> {
+        down_nodes =
+            HIVEFS_CO_TRY(co_await SettlePool(router, arguments.scrubs, std::move(report_step)));
+        co_return Status();
+      }));
+  const PoolTotals after = (co_await CollectNodeReports(router)).totals;
+  if (arguments.use_json) {
+    fmt::print("{}", FormatJson({{"chunk_count_before", before.chunk_count},
+                                 {"chunk_count", after.chunk_count},
+                                 {"container_bytes_before", before.container_bytes},
+                                 {"container_bytes", after.container_bytes},
+                                 {"unrepairable_count", after.unrepairable_count},
+                                 {"down_nodes", down_nodes}}));
+    co_return Status();
+  }
+  fmt::print("Chunks: {} before, {} now. Disk use: {} before, {} now.\n", before.chunk_count,
+             after.chunk_count, FormatSize(before.container_bytes),
+             FormatSize(after.container_bytes));
+  if (!down_nodes.empty()) {
+    fmt::print("These nodes are down, and settle when they return: {}.\n",
+               SummarizeNames(down_nodes));
+  }
+  if (after.unrepairable_count != 0) {
+    fmt::print("{} replicas could not be repaired; run `hivefs fsck --deep`.\n",
+               after.unrepairable_count);
+  }
+  co_return Status();
+}
+
+void AddGcCommand(CLI::App& program) {
+  CLI::App& command = AddCommand(program, "gc", "Collect garbage now", "--wait");
+  GcArguments& arguments = SetPoolAction(command, CollectGarbage);
+  CLI::Option* wait = command.add_flag(
+      "--wait", arguments.waits,
+      "Also re-chunk, repair and compact, and return when all earlier commits have settled");
+  command.add_flag("--scrub", arguments.scrubs, "Also verify every stored chunk")->needs(wait);
+  AddDurationOption(command, "--timeout", arguments.timeout, "Stop waiting after this time")
+      ->needs(wait);
+  AddJsonFlag(command, arguments.use_json);
+}
+
+const CommandRegistration kRegistration(AddGcCommand);
+
+}  // namespace
+}  // namespace hivefs

@@ -1,0 +1,124 @@
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+#include <filesystem>
+
+#include "admin/file_report.h"
+#include "admin/formatting.h"
+#include "cli/pool_command.h"
+#include "config/quantity.h"
+
+namespace hivefs {
+namespace {
+
+struct InfoArguments {
+  std::string config_path;
+  std::string path;
+  std::optional<uint64_t> offset;
+  uint32_t max_extent_count = 1000;
+  bool use_json = false;
+};
+
+// Removes the mount point from a path inside a local mount, and returns any other path unchanged.
+std::string ConvertToPoolPath(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path local_path =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
+  for (auto ancestor = local_path; ancestor.has_relative_path();
+       ancestor = ancestor.parent_path()) {
+    struct stat attributes{};
+    struct statfs filesystem{};
+    if (stat(ancestor.c_str(), &attributes) == 0 && attributes.st_ino == kRootInode.value &&
+        statfs(ancestor.c_str(), &filesystem) == 0 && filesystem.f_type == FUSE_SUPER_MAGIC) {
+      return ("/" / local_path.lexically_relative(ancestor)).lexically_normal();
+    }
+  }
+  return path;
+}
+
+JsonValue ConvertReportToJson(const std::string& path, const FileReport& report) {
+  JsonValue extents = JsonValue::array();
+  for (const Extent& extent : report.extents) {
+    const ChunkReport& chunk = report.chunks.at(extent.hash);
+    JsonValue replicas = JsonValue::array();
+    for (const auto& [node, copy] : chunk.copies) {
+      replicas.push_back({{"node", node},
+                          {"path", EscapeName(copy.path)},
+                          {"offset", copy.offset},
+                          {"stored_size", copy.stored_size}});
+    }
+    extents.push_back({{"file_offset", extent.file_offset},
+                       {"length", extent.length},
+                       {"hash", extent.hash.ToHex()},
+                       {"chunk_offset", extent.chunk_offset},
+                       {"chunk_size", extent.chunk_size},
+                       {"reference_count", chunk.index_entry.reference_count},
+                       {"replicas", replicas}});
+  }
+  return {{"path", EscapeName(path)},
+          {"inode", report.inode.id.value},
+          {"size", report.inode.attributes.size},
+          {"mapped_bytes", report.inode.attributes.mapped_bytes},
+          {"owner", report.inode.owner.journal ? JsonValue(report.owner_name) : JsonValue()},
+          {"needs_rechunk", report.inode.needs_rechunk},
+          {"has_more_extents", report.has_more_extents},
+          {"extents", extents}};
+}
+
+std::string FormatReport(const std::string& path, const FileReport& report) {
+  const Inode& inode = report.inode;
+  std::string text =
+      FormatTable({{"Path:", EscapeName(path)},
+                   {"Inode:", std::to_string(inode.id.value)},
+                   {"Size:", fmt::format("{} bytes ({} without holes)", inode.attributes.size,
+                                         FormatSize(inode.attributes.mapped_bytes))},
+                   {"Owner:", inode.owner.journal ? report.owner_name : "none"}});
+  if (report.extents.empty()) return text;
+  constexpr size_t kHashDigitCount = 16;
+  std::vector<TableRow> rows{{"OFFSET", "LENGTH", "CHUNK", "REFERENCES", "REPLICAS"}};
+  for (const Extent& extent : report.extents) {
+    const ChunkReport& chunk = report.chunks.at(extent.hash);
+    std::string nodes;
+    for (const auto& [node, copy] : chunk.copies) nodes += node + " ";
+    rows.push_back({std::to_string(extent.file_offset), std::to_string(extent.length),
+                    extent.hash.ToHex().substr(0, kHashDigitCount),
+                    std::to_string(chunk.index_entry.reference_count), nodes});
+  }
+  text += "\n" + FormatTable(rows) + "\nReference counts are as of the last GC epoch.\n";
+  if (report.has_more_extents) {
+    text += fmt::format("More extents follow; continue with --offset {}.\n",
+                        report.extents.back().GetEnd());
+  }
+  return text;
+}
+
+Task<Status> PrintFileReport(ShardRouter& router, const InfoArguments& arguments) {
+  const std::string path = ConvertToPoolPath(arguments.path);
+  const Result<FileReport> report =
+      co_await CollectFileReport(router, path, arguments.offset.value_or(0),
+                                 arguments.max_extent_count, GetTime() + kCommandTimeout);
+  HIVEFS_CO_TRY(report.status().WithContext(EscapeName(path)));
+  fmt::print("{}", arguments.use_json ? FormatJson(ConvertReportToJson(path, *report))
+                                      : FormatReport(path, *report));
+  co_return Status();
+}
+
+void AddInfoCommand(CLI::App& program) {
+  CLI::App& command =
+      AddCommand(program, "info", "Show a file's owner, extents, reference counts and replicas",
+                 "/mnt/hive/images/base.img");
+  InfoArguments& arguments = SetPoolAction(command, PrintFileReport);
+  command.add_option("PATH", arguments.path, "A path in a local mount, or from the pool's root")
+      ->required();
+  AddSizeOption(command, "--offset", arguments.offset, "List extents from this file offset");
+  command.add_option("--max-extents", arguments.max_extent_count, "Extents to list")
+      ->check(CLI::Range(0, 100'000))
+      ->capture_default_str();
+  AddJsonFlag(command, arguments.use_json);
+}
+
+const CommandRegistration kRegistration(AddInfoCommand);
+
+}  // namespace
+}  // namespace hivefs

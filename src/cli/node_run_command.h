@@ -1,0 +1,9 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace hivefs {
+
+void AddNodeRunCommand(CLI::App& node_command);
+
+}  // namespace hivefs

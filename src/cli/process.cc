@@ -1,0 +1,94 @@
+#include "cli/process.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+#include <systemd/sd-daemon.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "io/posix_file.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kConnectTimeout = 3s;
+
+// What the child of Daemonize needs at NotifyReady.
+struct DaemonDescriptors {
+  FileDescriptor ready_pipe;
+  FileDescriptor log_file;
+  FileDescriptor null_device;
+};
+
+DaemonDescriptors& GetDaemonDescriptors() {
+  static DaemonDescriptors descriptors;
+  return descriptors;
+}
+
+[[noreturn]] void ExitWhenChildIsReady(pid_t child, const FileDescriptor& ready_pipe) {
+  char byte = 0;
+  if (read(ready_pipe.get(), &byte, 1) == 1) _exit(0);
+  int wait_status = 0;
+  waitpid(child, &wait_status, 0);
+  _exit(WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 1);
+}
+
+}  // namespace
+
+Status RunInEnvironment(const Config& config,
+                        const std::function<Task<Status>(LinuxEnvironment&)>& main) {
+  const auto environment = HIVEFS_TRY(LinuxEnvironment::Create({
+      .loop_count = config.event_loop_count.value_or(1),
+      .worker_count = config.worker_thread_count.value_or(1),
+      .credential_path = config.credential_path,
+      .fault_directory = config.fault_directory,
+  }));
+  return environment->Run(main(*environment));
+}
+
+Status RunWithPool(const std::string& config_path,
+                   const std::function<Task<Status>(Environment&, ShardRouter&)>& main) {
+  const Config config = HIVEFS_TRY(LoadConfig(config_path));
+  // A command reports unreachable nodes in its own output.
+  if (spdlog::get_level() == spdlog::level::info) spdlog::set_level(spdlog::level::err);
+  return RunInEnvironment(config, [&](Environment& environment) -> Task<Status> {
+    const auto endpoint = RpcEndpoint::Create(environment);
+    const auto router = HIVEFS_CO_TRY(co_await ShardRouter::Connect(
+        *endpoint, config.node_addresses, GetTime() + kConnectTimeout));
+    co_return co_await main(environment, *router);
+  });
+}
+
+Status Daemonize(const std::string& log_path) {
+  DaemonDescriptors& descriptors = GetDaemonDescriptors();
+  descriptors.log_file = HIVEFS_TRY(OpenDescriptor(log_path, O_WRONLY | O_CREAT | O_APPEND));
+  descriptors.null_device = HIVEFS_TRY(OpenDescriptor("/dev/null", O_RDONLY));
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return Status::FromErrno(errno, "pipe2");
+  const FileDescriptor read_end(pipe_ends[0]);
+  descriptors.ready_pipe = FileDescriptor(pipe_ends[1]);
+  const pid_t child = fork();
+  if (child < 0) return Status::FromErrno(errno, "fork");
+  if (child > 0) {
+    descriptors = {};
+    ExitWhenChildIsReady(child, read_end);
+  }
+  setsid();
+  return {};
+}
+
+void NotifyReady() {
+  sd_notify(0, "READY=1");
+  const DaemonDescriptors descriptors = std::exchange(GetDaemonDescriptors(), {});
+  if (!descriptors.ready_pipe.IsOpen()) return;
+  dup2(descriptors.null_device.get(), STDIN_FILENO);
+  dup2(descriptors.log_file.get(), STDOUT_FILENO);
+  dup2(descriptors.log_file.get(), STDERR_FILENO);
+  if (write(descriptors.ready_pipe.get(), "1", 1) != 1) {
+    spdlog::warn("the parent process exited before this daemon was ready");
+  }
+}
+
+}  // namespace hivefs

@@ -1,0 +1,47 @@
+#include "admin/status_output.h"
+#include "cli/pool_command.h"
+
+namespace hivefs {
+namespace {
+
+struct StatusArguments {
+  std::string config_path;
+  bool use_json = false;
+  bool requires_health = false;
+};
+
+Status PrintStatus(const StatusArguments& arguments) {
+  PoolStatus status;
+  const Status connected =
+      RunWithPool(arguments.config_path, [&](Environment&, ShardRouter& router) -> Task<Status> {
+        status = co_await CollectPoolStatus(router);
+        co_return Status();
+      });
+  if (connected.code() == ErrorCode::kUnavailable && arguments.use_json) {
+    status.health = PoolHealth::kUnavailable;
+    status.warnings = {
+        {"pool_unreachable", status.health, connected.message(), "Start the nodes."}};
+    fmt::print("{}", FormatJson(ConvertStatusToJson(status)));
+  }
+  HIVEFS_TRY(connected);
+  fmt::print("{}", arguments.use_json ? FormatJson(ConvertStatusToJson(status))
+                                      : FormatPoolStatus(status));
+  if (!arguments.requires_health || status.health == PoolHealth::kOk) return {};
+  return MakeError(ErrorCode::kUnavailable, "the pool is {}; follow the warnings",
+                   GetHealthName(status.health));
+}
+
+void AddStatusCommand(CLI::App& program) {
+  const auto arguments = std::make_shared<StatusArguments>();
+  CLI::App& command =
+      AddCommand(program, "status", "Show health, space and activity", "--config pool/admin.toml");
+  AddConfigOption(command, arguments->config_path);
+  AddJsonFlag(command, arguments->use_json);
+  command.add_flag("--check", arguments->requires_health, "Exit with status 1 unless health is ok");
+  SetAction(command, [arguments] { return PrintStatus(*arguments); });
+}
+
+const CommandRegistration kRegistration(AddStatusCommand);
+
+}  // namespace
+}  // namespace hivefs

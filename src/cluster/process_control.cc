@@ -1,0 +1,133 @@
+#include "cluster/process_control.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/statfs.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "cluster/daemon_process.h"
+#include "config/paths.h"
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxConcurrentActions = 64;
+constexpr Duration kStartTimeout = 180s;
+constexpr Duration kStopTimeout = 45s;
+constexpr Duration kKillTimeout = 120s;
+
+void SignalTargets(const ClusterTargets& targets, int signal_number) {
+  for (const ClusterTarget& target : targets) {
+    if (const auto process = DaemonProcess::Find(target.GetPidPath())) {
+      process->SendSignal(signal_number);
+    }
+  }
+}
+
+Status WaitForExit(const ClusterTargets& targets, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (const ClusterTarget& target : targets) {
+    const auto process = DaemonProcess::Find(target.GetPidPath());
+    if (process && !process->WaitForExit(deadline - std::chrono::steady_clock::now())) {
+      return MakeError(ErrorCode::kTimeout, "{} (pid {}) has not exited after {} s",
+                       target.GetName(), process->pid(), timeout / 1s);
+    }
+  }
+  return {};
+}
+
+// Detaches the mount of a host whose process has exited.
+Status RemoveStaleMount(const ClusterTarget& host) {
+  struct statfs information{};
+  if (statfs(host.GetMountPath().c_str(), &information) == 0 || errno == ENOENT) return {};
+  return RunProgram({"fusermount3", "-u", "-z", host.GetMountPath()});
+}
+
+Status StartTarget(const ClusterTarget& target) {
+  for (const std::string& path : {target.GetLogPath(), target.GetPidPath()}) {
+    HIVEFS_TRY(CreateLocalDirectories(GetParentPath(path)));
+  }
+  // Serializes concurrent starts of one target, which would overwrite its pid file.
+  const FileDescriptor lock = HIVEFS_TRY(OpenDescriptor(target.GetLogPath(), O_RDONLY | O_CREAT));
+  if (flock(lock.get(), LOCK_EX) != 0) return Status::FromErrno(errno, target.GetLogPath());
+  if (DaemonProcess::Find(target.GetPidPath())) return {};
+
+  std::vector<std::string> arguments{"node", "run"};
+  if (target.IsHost()) {
+    HIVEFS_TRY(RemoveStaleMount(target));
+    HIVEFS_TRY(CreateLocalDirectories(target.GetMountPath()));
+    HIVEFS_TRY(CreateLocalDirectories(target.GetStateDirectory()));
+    arguments = {"mount", target.GetMountPath(), "--foreground"};
+  }
+  arguments.insert(arguments.end(), {"--config", target.GetConfigPath()});
+  return DaemonProcess::Start(arguments, target.GetPidPath(), target.GetLogPath(), kStartTimeout);
+}
+
+Status TerminateTargets(const ClusterTargets& targets) {
+  SignalTargets(targets, SIGTERM);
+  const Status exited = WaitForExit(targets, kStopTimeout);
+  if (exited.ok()) return {};
+  spdlog::warn("{}; sending SIGKILL", exited.message());
+  return KillTargets(targets);
+}
+
+}  // namespace
+
+Status ForEachTarget(const ClusterTargets& targets,
+                     const std::function<Status(const ClusterTarget&)>& action) {
+  std::vector<Status> outcomes(targets.size());
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(targets.size(), kMaxConcurrentActions)) {
+    threads.emplace_back([&] {
+      for (size_t index = next_index++; index < targets.size(); index = next_index++) {
+        outcomes[index] = action(targets[index]).WithContext(targets[index].GetName());
+      }
+    });
+  }
+  threads.clear();
+  for (const Status& outcome : outcomes) HIVEFS_TRY(outcome);
+  return {};
+}
+
+Status StartTargets(const ClusterTargets& targets) {
+  HIVEFS_TRY(ForEachTarget(FilterTargets(targets, TargetKind::kNode), StartTarget));
+  return ForEachTarget(FilterTargets(targets, TargetKind::kHost), StartTarget);
+}
+
+Status StopTargets(const ClusterTargets& targets) {
+  const ClusterTargets hosts = FilterTargets(targets, TargetKind::kHost);
+  SignalTargets(targets, SIGCONT);
+  // Every step runs even if an earlier one fails, so that as little as possible is left behind.
+  const std::array outcomes{TerminateTargets(hosts), ForEachTarget(hosts, RemoveStaleMount),
+                            TerminateTargets(FilterTargets(targets, TargetKind::kNode))};
+  for (const Status& outcome : outcomes) HIVEFS_TRY(outcome);
+  return {};
+}
+
+Status KillTargets(const ClusterTargets& targets) {
+  SignalTargets(targets, SIGKILL);
+  return WaitForExit(targets, kKillTimeout);
+}
+
+Status PauseTargets(const ClusterTargets& targets) {
+  SignalTargets(targets, SIGSTOP);
+  for (const ClusterTarget& target : targets) {
+    const auto process = DaemonProcess::Find(target.GetPidPath());
+    while (process && !process->IsPaused() && !process->WaitForExit(1ms)) {
+      process->SendSignal(SIGSTOP);
+    }
+  }
+  return {};
+}
+
+Status ResumeTargets(const ClusterTargets& targets) {
+  SignalTargets(targets, SIGCONT);
+  return {};
+}
+
+}  // namespace hivefs

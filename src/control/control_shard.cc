@@ -1,0 +1,81 @@
+#include "control/control_shard.h"
+
+#include "control/gc_driver.h"
+#include "control/placement_driver.h"
+
+namespace hivefs {
+namespace {
+
+class ControlShard final : public StateMachine {
+ public:
+  ControlShard(ShardRouter& router, Replica& replica, ControlOptions options)
+      : router_(router), replica_(replica), options_(options), state_(router, replica) {
+    ServeRequests();
+  }
+
+  std::any Apply(uint64_t /*log_index*/, const Buffer& command) override {
+    return state_.ApplyCommand(command);
+  }
+
+  void StartLeading() override {
+    gc_driver_ = std::make_unique<GcDriver>(router_, replica_, state_, options_.gc_interval);
+    placement_driver_ =
+        std::make_unique<PlacementDriver>(router_, replica_, state_, options_.dead_node_timeout);
+  }
+
+  void StopLeading() override {
+    // Cancels the running handlers, which use the drivers.
+    registrations_.clear();
+    gc_driver_.reset();
+    placement_driver_.reset();
+    ServeRequests();
+  }
+
+  void ReloadState() override { state_.LoadFromStore(); }
+
+ private:
+  void ServeRequests() {
+    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, RevokeHostRequest>(
+        [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
+    ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest>(
+        [this](auto request) { return gc_driver_->HandleRequest(request); });
+    ServeOnLeader<GetControlStatusRequest>([this](auto) { return GetControlStatus(); });
+  }
+
+  template <typename... Requests>
+  void ServeOnLeader(auto handler) {
+    const auto guarded_handler = [this, handler]<typename Request>(
+                                     const Identity&,
+                                     Request request) -> Task<Result<typename Request::Reply>> {
+      HIVEFS_CO_TRY(replica_.CheckLeader());
+      co_return co_await handler(std::move(request));
+    };
+    RpcEndpoint& endpoint = router_.GetEndpoint();
+    (registrations_.push_back(endpoint.Serve<Requests>(kControlShard, guarded_handler)), ...);
+  }
+
+  Task<Result<ControlStatus>> GetControlStatus() {
+    HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
+    co_return ControlStatus{.map = *router_.GetShardMap(),
+                            .gc = state_.gc_progress(),
+                            .gc_error = gc_driver_->last_error(),
+                            .is_placement_settled = placement_driver_->IsSettled()};
+  }
+
+  ShardRouter& router_;
+  Replica& replica_;
+  const ControlOptions options_;
+  ControlState state_;
+  std::unique_ptr<GcDriver> gc_driver_;
+  std::unique_ptr<PlacementDriver> placement_driver_;
+  std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
+};
+
+}  // namespace
+
+std::unique_ptr<StateMachine> CreateControlShard(ShardRouter& router, Replica& replica,
+                                                 ControlOptions options) {
+  return std::make_unique<ControlShard>(router, replica, options);
+}
+
+}  // namespace hivefs

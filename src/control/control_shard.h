@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include "control/control_options.h"
+#include "raft/state_machine.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+// Creates the service of one control group replica, on the replica's loop. It serves
+// protocol/control.h through the router's endpoint. The references outlive the result.
+std::unique_ptr<StateMachine> CreateControlShard(ShardRouter& router, Replica& replica,
+                                                 ControlOptions options);
+
+}  // namespace hivefs

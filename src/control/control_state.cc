@@ -1,0 +1,71 @@
+#include "control/control_state.h"
+
+#include <variant>
+
+#include "base/codec.h"
+
+namespace hivefs {
+namespace {
+
+// A map takes effect only if it is the successor of the stored one.
+using ControlCommand = std::variant<ShardMap, GcProgress>;
+
+constexpr std::string_view kShardMapKey = "map";
+constexpr std::string_view kGcProgressKey = "gc";
+// Every initial node has this version as its seed, so it is not stored.
+constexpr uint64_t kInitialMapVersion = 1;
+
+Task<Status> CommitCommand(Replica& replica, ControlCommand command) {
+  const std::any result = HIVEFS_CO_TRY(co_await replica.Propose(EncodeToBuffer(command), {}));
+  if (std::any_cast<bool>(result)) co_return Status();
+  co_return MakeError(ErrorCode::kUnavailable, "the shard map changed concurrently");
+}
+
+}  // namespace
+
+ControlState::ControlState(ShardRouter& router, Replica& replica)
+    : router_(router), replica_(replica) {
+  LoadFromStore();
+}
+
+bool ControlState::ApplyCommand(const Buffer& command) {
+  const ControlCommand decoded = *Decode<ControlCommand>(command);
+  if (const auto* map = std::get_if<ShardMap>(&decoded)) {
+    if (map->version != map_version_ + 1) return false;
+    replica_.GetStore().Put(kShardMapKey, EncodeToString(*map));
+  } else {
+    replica_.GetStore().Put(kGcProgressKey, EncodeToString(std::get<GcProgress>(decoded)));
+  }
+  LoadFromStore();
+  return true;
+}
+
+void ControlState::LoadFromStore() {
+  map_version_ = kInitialMapVersion;
+  if (const auto value = replica_.GetStore().Get(kShardMapKey)) {
+    ShardMap map = *Decode<ShardMap>(*value);
+    map_version_ = map.version;
+    router_.UpdateShardMap(std::move(map));
+  }
+  const auto value = replica_.GetStore().Get(kGcProgressKey);
+  gc_progress_ = value ? *Decode<GcProgress>(*value) : GcProgress{};
+}
+
+Task<Result<ShardMap>> ControlState::UpdateShardMap(std::function<Status(ShardMap&)> modify) {
+  const Semaphore::Permit permit = co_await map_update_mutex_.Acquire();
+  HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
+  const std::shared_ptr<const ShardMap> current_map = router_.GetShardMap();
+  ShardMap map = *current_map;
+  HIVEFS_CO_TRY(modify(map));
+  if (map != *current_map) {
+    ++map.version;
+    HIVEFS_CO_TRY(co_await CommitCommand(replica_, map));
+  }
+  co_return map;
+}
+
+Task<Status> ControlState::CommitGcProgress(GcProgress progress) {
+  return CommitCommand(replica_, progress);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+
+#include "async/semaphore.h"
+#include "protocol/control.h"
+#include "raft/state_machine.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+// The replicated state of the control group: the shard map and the GC epoch. Each applied map goes
+// to the node's router, so the router of the leader has the current one.
+class ControlState {
+ public:
+  ControlState(ShardRouter& router, Replica& replica);
+
+  // Returns whether the command took effect.
+  bool ApplyCommand(const Buffer& command);
+  void LoadFromStore();
+  const GcProgress& gc_progress() const { return gc_progress_; }
+
+  // On the leader: commits what `modify` makes of the current map, and returns the result.
+  Task<Result<ShardMap>> UpdateShardMap(std::function<Status(ShardMap&)> modify);
+  // On the leader.
+  Task<Status> CommitGcProgress(GcProgress progress);
+
+ private:
+  ShardRouter& router_;
+  Replica& replica_;
+  uint64_t map_version_ = 0;
+  GcProgress gc_progress_;
+  Semaphore map_update_mutex_{1};
+};
+
+}  // namespace hivefs

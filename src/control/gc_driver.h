@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "async/notifier.h"
+#include "async/task_scope.h"
+#include "control/control_state.h"
+
+namespace hivefs {
+
+// Runs garbage collection epochs, for as long as this node leads the control group. An epoch seals
+// every metadata shard, and then has every chunk shard deliver and sweep. Each step is idempotent,
+// so a new leader repeats an unfinished epoch.
+class GcDriver {
+ public:
+  GcDriver(ShardRouter& router, Replica& replica, ControlState& state, Duration interval);
+
+  Task<Result<GcProgress>> HandleRequest(RunGcRequest request);
+  Task<Result<GcProgress>> HandleRequest(StartGcRequest request);
+  Task<Result<HoldGcReply>> HandleRequest(HoldGcRequest request);
+
+  // Empty unless the last attempt at the running epoch failed.
+  const std::string& last_error() const { return last_error_; }
+
+ private:
+  Task<> RequestPeriodicEpochs(Duration interval);
+  Task<Result<bool>> HasPendingWork();
+  // Returns the last of `epoch_count` epochs whose seals all follow this call.
+  uint64_t RequestEpochs(uint64_t epoch_count);
+  Task<> RunFreshEpochs(uint64_t epoch_count);
+  Task<> RunRequestedEpochs();
+  Task<Status> RunEpoch();
+  bool IsEpochRunning() const;
+
+  ShardRouter& router_;
+  Replica& replica_;
+  ControlState& state_;
+  uint64_t requested_epoch_ = 0;
+  uint64_t proposed_epoch_;  // The last one whose start may have been committed.
+  std::map<uint64_t, TimePoint> hold_deadlines_;
+  std::string last_error_;
+  Notifier state_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,45 @@
+#include "control/node_requests.h"
+
+#include <algorithm>
+
+namespace hivefs {
+
+const RaftReplicaStatus* NodeReport::FindReplica(ShardId shard) const {
+  const auto replica = std::ranges::lower_bound(replicas, shard, {}, &RaftReplicaStatus::shard);
+  return replica != replicas.end() && replica->shard == shard ? &*replica : nullptr;
+}
+
+const ChunkShardStatistics* NodeReport::FindChunkShard(ShardId shard) const {
+  const auto statistics = std::ranges::find(chunks.shards, shard, &ChunkShardStatistics::shard);
+  return statistics != chunks.shards.end() ? &*statistics : nullptr;
+}
+
+uint64_t NodeReport::SumChunkShards(uint64_t ChunkShardStatistics::* field) const {
+  uint64_t sum = 0;
+  for (const ChunkShardStatistics& statistics : chunks.shards) sum += statistics.*field;
+  return sum;
+}
+
+uint64_t NodeReport::CountLeaderships() const {
+  return std::ranges::count(replicas, RaftRole::kLeader, &RaftReplicaStatus::role);
+}
+
+const NodeReport* FindLeaderReport(const NodeReports& reports, ShardId shard) {
+  const NodeReport* leader_report = nullptr;
+  uint64_t highest_term = 0;
+  for (const auto& [node, report] : reports) {
+    const RaftReplicaStatus* replica = report.FindReplica(shard);
+    if (replica != nullptr && replica->role == RaftRole::kLeader && replica->term >= highest_term) {
+      leader_report = &report;
+      highest_term = replica->term;
+    }
+  }
+  return leader_report;
+}
+
+bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters) {
+  return replica.membership_index <= replica.commit_index && replica.learners.empty() &&
+         std::ranges::is_permutation(replica.voters, voters);
+}
+
+}  // namespace hivefs

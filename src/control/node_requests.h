@@ -1,0 +1,92 @@
+#pragma once
+
+// Requests to a node itself (ShardId 0). They need no quorum.
+
+#include <optional>
+#include <vector>
+
+#include "protocol/chunk_admin.h"
+#include "protocol/control_host_status.h"
+#include "raft/raft_host.h"
+
+namespace hivefs {
+
+struct NodeReport {
+  NodeId node;
+  std::string program_version;
+  uint64_t uptime_ms = 0;
+  uint64_t map_version = 0;                 // The local replicas follow this version.
+  std::vector<ShardId> changing_shards;     // This node is changing their membership.
+  std::vector<RaftReplicaStatus> replicas;  // In shard order, and sampled before `chunks`.
+  RaftHostStatistics raft;
+  ChunkNodeStatistics chunks;
+  uint64_t repair_bytes_per_second = 0;  // Over the last few seconds.
+
+  // These return nullptr if the node has no such replica.
+  const RaftReplicaStatus* FindReplica(ShardId shard) const;
+  const ChunkShardStatistics* FindChunkShard(ShardId shard) const;
+  uint64_t SumChunkShards(uint64_t ChunkShardStatistics::* field) const;
+  uint64_t CountLeaderships() const;
+};
+
+// The reports of the nodes that answered.
+using NodeReports = std::map<NodeId, NodeReport>;
+
+// Returns the report of the node that leads `shard` in the highest term, or nullptr.
+const NodeReport* FindLeaderReport(const NodeReports& reports, ShardId shard);
+// True if the committed membership consists of `voters`, in any order.
+bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters);
+
+struct GetNodeReportRequest {
+  static constexpr Method kMethod{"node.GetReport", kAllRoles};
+  using Reply = NodeReport;
+};
+
+// The control leader's periodic poll. Only a map that it confirms may change a Raft membership.
+struct SyncNodeRequest {
+  static constexpr Method kMethod{"node.Sync"};
+  using Reply = NodeReport;
+
+  uint64_t map_version = 0;
+  std::optional<ShardMap> map;  // Omitted if the node is known to have it.
+};
+
+struct MoveLeaderRequest {
+  static constexpr Method kMethod{"node.MoveLeader"};
+  using Reply = EmptyReply;
+
+  ShardId shard;
+  NodeId target;
+};
+
+struct ConfirmDiskReply {
+  uint64_t replica_count = 0;  // Those that were waiting.
+};
+
+// See RaftHost::ConfirmDisk.
+struct ConfirmDiskRequest {
+  static constexpr Method kMethod{"node.ConfirmDisk", kAdminRoles};
+  using Reply = ConfirmDiskReply;
+
+  bool accept_data_loss = false;
+};
+
+// Returns the unused disk space of the Raft log and the key-value store.
+struct CompactNodeRequest {
+  static constexpr Method kMethod{"node.Compact", kAdminRoles};
+  using Reply = EmptyReply;
+};
+
+struct QueryHostsReply {
+  std::map<JournalId, HostStatus> statuses;  // Of the mounts that answered within a second.
+};
+
+// Relays GetHostStatusRequest, because only nodes can call hosts.
+struct QueryHostsRequest {
+  static constexpr Method kMethod{"node.QueryHosts", kAdminRoles};
+  using Reply = QueryHostsReply;
+
+  std::vector<JournalId> journals;
+};
+
+}  // namespace hivefs

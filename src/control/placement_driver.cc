@@ -1,0 +1,212 @@
+#include "control/placement_driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "rpc/fan_out.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+constexpr Duration kPollIntervalDuringMoves = 200ms;
+constexpr Duration kPollTimeout = 5s;
+constexpr uint64_t kMaxNewLeaderLagEntries = 64;
+
+bool HasCompleteReplica(const ShardMap& map, const ShardInfo& shard, const NodeReport& report) {
+  if (!map.IsChunkShard(shard.id) ||
+      std::ranges::count(GetHolderNodes(map, shard), report.node) == 0) {
+    return true;
+  }
+  const ChunkShardStatistics* statistics = report.FindChunkShard(shard.id);
+  return statistics != nullptr && statistics->is_complete;
+}
+
+// A leader that lacks chunks would make hosts upload duplicates.
+bool IsReadyToLead(const NodeReport& report, const RaftReplicaStatus& leader) {
+  const ChunkShardStatistics* statistics = report.FindChunkShard(leader.shard);
+  if (statistics != nullptr && statistics->repair_count > statistics->unrepairable_count) {
+    return false;
+  }
+  const auto follower = std::ranges::find(leader.followers, report.node, &RaftFollowerStatus::node);
+  return follower != leader.followers.end() && follower->is_responsive &&
+         !follower->is_recovering && !follower->is_receiving_snapshot &&
+         follower->lag_entries <= kMaxNewLeaderLagEntries;
+}
+
+}  // namespace
+
+PlacementDriver::PlacementDriver(ShardRouter& router, Replica& replica, ControlState& state,
+                                 Duration dead_node_timeout)
+    : router_(router), replica_(replica), state_(state), dead_node_timeout_(dead_node_timeout) {
+  tasks_.Spawn(RunRounds());
+}
+
+Task<Result<ShardMap>> PlacementDriver::HandleRequest(AddNodeRequest request) {
+  return state_.UpdateShardMap([node = std::move(request.node)](ShardMap& map) mutable -> Status {
+    if (const auto existing = map.GetNodeByName(node.name); existing.ok()) {
+      node.id = (*existing)->id;
+      if (node == **existing) return {};
+    }
+    HIVEFS_TRY(CheckNewNode(node, map.nodes));
+    if (map.nodes.size() >= kMaxNodeCount) {
+      return MakeError(ErrorCode::kFailedPrecondition, "a pool is limited to {} nodes",
+                       kMaxNodeCount);
+    }
+    node.id = {++map.last_node_id.value};
+    map.nodes.push_back(node);
+    return {};
+  });
+}
+
+Task<Result<ShardMap>> PlacementDriver::HandleRequest(RemoveNodeRequest request) {
+  return state_.UpdateShardMap([request](ShardMap& map) -> Status {
+    const auto node = std::ranges::find(map.nodes, request.node, &NodeInfo::id);
+    if (node == map.nodes.end()) return {};
+    node->is_removing = true;
+    const size_t remaining_count = std::ranges::count(map.nodes, false, &NodeInfo::is_removing);
+    if (remaining_count >= map.control_shard.nodes.size()) return {};
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "removing {} would leave {} nodes, but the pool needs {}; first run `hivefs "
+                     "node add`",
+                     node->name, remaining_count, map.control_shard.nodes.size());
+  });
+}
+
+Task<Result<ShardMap>> PlacementDriver::HandleRequest(RevokeHostRequest request) {
+  Result<ShardMap> result = co_await state_.UpdateShardMap([&](ShardMap& map) {
+    Timestamp& time = map.revoked_hosts[request.host_name];
+    time = std::max(time, request.time);
+    return Status();
+  });
+  if (result.ok()) co_await PollNodes();
+  co_return result;
+}
+
+Task<> PlacementDriver::RunRounds() {
+  co_await YieldToLoop();
+  while (true) {
+    const Status outcome = co_await RunRound();
+    if (!outcome.ok()) spdlog::debug("placement round failed: {}", outcome.message());
+    const bool is_moving = CountMovingShards(*router_.GetShardMap()) != 0;
+    co_await SleepFor(is_moving ? kPollIntervalDuringMoves : kPollInterval);
+  }
+}
+
+Task<Status> PlacementDriver::RunRound() {
+  HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
+  reports_ = co_await PollNodes();
+  bool is_settled = false;
+  const ShardMap map = HIVEFS_CO_TRY(co_await state_.UpdateShardMap([&](ShardMap& next_map) {
+    const ShardMap previous_map = next_map;
+    FinishMoves(next_map);
+    next_map = PlanReplicaMoves(next_map, GetConditions(next_map, dead_node_timeout_));
+    const uint64_t moving_count = CountMovingShards(next_map);
+    if (next_map != previous_map) {
+      spdlog::info("proposing shard map version {}: {} of {} nodes answer, {} shards are moving",
+                   next_map.version + 1, reports_.size(), previous_map.nodes.size(), moving_count);
+    } else if (moving_count == 0) {
+      is_settled = reports_.size() == next_map.nodes.size() ||
+                   PlanReplicaMoves(next_map, GetConditions(next_map, 0s)) == next_map;
+    }
+    return Status();
+  }));
+  settled_map_version_ = is_settled ? map.version : 0;
+  MoveLeaders(map);
+  co_return Status();
+}
+
+Task<NodeReports> PlacementDriver::PollNodes() {
+  const auto map = router_.GetShardMap();
+  std::vector<Task<Result<NodeReport>>> calls;
+  for (const NodeInfo& node : map->nodes) {
+    SyncNodeRequest request{.map_version = map->version};
+    const auto report = reports_.find(node.id);
+    if (report == reports_.end() || report->second.map_version != map->version) request.map = *map;
+    calls.push_back(
+        CallNode(router_.GetEndpoint(), node, std::move(request), GetTime() + kPollTimeout));
+  }
+  std::vector<Result<NodeReport>> replies = co_await AwaitAll(std::move(calls));
+  NodeReports reports;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const NodeId node = map->nodes[index].id;
+    if (replies[index].ok() && replies[index]->node == node) {
+      reports[node] = *std::move(replies[index]);
+      silence_start_times_.erase(node);
+    } else {
+      silence_start_times_.try_emplace(node, GetTime());
+    }
+  }
+  co_return reports;
+}
+
+PlacementConditions PlacementDriver::GetConditions(const ShardMap& map,
+                                                   Duration dead_node_timeout) const {
+  PlacementConditions conditions;
+  for (const auto& [node, report] : reports_) conditions.live_nodes.insert(node);
+  for (const auto& [node, start_time] : silence_start_times_) {
+    if (GetTime() - start_time >= dead_node_timeout && !reports_.contains(node)) {
+      conditions.dead_nodes.insert(node);
+    }
+  }
+  for (const ShardInfo* shard : map.ListShards()) {
+    if (FindLeaderReport(reports_, shard->id) != nullptr)
+      conditions.available_shards.insert(shard->id);
+  }
+  return conditions;
+}
+
+bool PlacementDriver::IsMoveFinished(const ShardMap& map, const ShardInfo& shard) {
+  const NodeReport* leader_report = FindLeaderReport(reports_, shard.id);
+  if (leader_report == nullptr || leader_report->map_version != map.version) return false;
+  const RaftReplicaStatus& leader = *leader_report->FindReplica(shard.id);
+  if (!HasMembership(leader, shard.nodes) ||
+      std::ranges::count(leader_report->changing_shards, shard.id) != 0) {
+    return false;
+  }
+  // Only entries up to the membership change can owe their majority to a leaving node. A voter with
+  // an older map could undo that change if it became the leader.
+  return std::ranges::all_of(shard.nodes, [&](NodeId node) {
+    const auto report = reports_.find(node);
+    if (report == reports_.end() || report->second.map_version != map.version) return false;
+    const RaftReplicaStatus* replica = report->second.FindReplica(shard.id);
+    return replica != nullptr && replica->applied_index >= leader.membership_index &&
+           HasCompleteReplica(map, shard, report->second);
+  });
+}
+
+void PlacementDriver::FinishMoves(ShardMap& map) {
+  std::set<NodeId> occupied_nodes;
+  for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
+    for (ShardInfo& shard : shards) {
+      if (!shard.leaving_nodes.empty() && IsMoveFinished(map, shard)) {
+        shard.leaving_nodes.clear();
+        shard.substitute_node = {};
+      }
+      occupied_nodes.insert(shard.nodes.begin(), shard.nodes.end());
+      occupied_nodes.insert(shard.leaving_nodes.begin(), shard.leaving_nodes.end());
+    }
+  }
+  std::erase_if(map.nodes, [&](const NodeInfo& node) {
+    return node.is_removing && !occupied_nodes.contains(node.id);
+  });
+}
+
+void PlacementDriver::MoveLeaders(const ShardMap& map) {
+  const std::set<ShardId> previous_shards = std::exchange(transferable_shards_, {});
+  for (const ShardInfo* shard : map.ListShards()) {
+    const NodeReport* leader_report = FindLeaderReport(reports_, shard->id);
+    const auto preferred = reports_.find(shard->nodes.front());
+    if (leader_report == nullptr || preferred == reports_.end() || !shard->leaving_nodes.empty() ||
+        !IsReadyToLead(preferred->second, *leader_report->FindReplica(shard->id))) {
+      continue;
+    }
+    if (!previous_shards.contains(shard->id)) {
+      transferable_shards_.insert(shard->id);
+    } else if (const NodeInfo* leader = map.FindNode(leader_report->node)) {
+      router_.GetEndpoint().Send(leader->address, ShardId{},
+                                 MoveLeaderRequest{shard->id, preferred->first});
+    }
+  }
+}
+
+}  // namespace hivefs

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "async/notifier.h"
+#include "async/task_scope.h"
+#include "control/control_state.h"
+#include "control/node_requests.h"
+#include "control/placement.h"
+
+namespace hivefs {
+
+// Polls all nodes, for as long as this node leads the control group. It distributes the shard map,
+// starts and finishes replica moves, and returns leaderships to their preferred nodes.
+class PlacementDriver {
+ public:
+  PlacementDriver(ShardRouter& router, Replica& replica, ControlState& state,
+                  Duration dead_node_timeout);
+
+  Task<Result<ShardMap>> HandleRequest(AddNodeRequest request);
+  Task<Result<ShardMap>> HandleRequest(RemoveNodeRequest request);
+  Task<Result<ShardMap>> HandleRequest(RevokeHostRequest request);
+
+  // See ControlStatus::is_placement_settled.
+  bool IsSettled() const { return settled_map_version_ == router_.GetShardMap()->version; }
+
+ private:
+  Task<> RunRounds();
+  Task<Status> RunRound();
+  Task<NodeReports> PollNodes();
+  PlacementConditions GetConditions(const ShardMap& map, Duration dead_node_timeout) const;
+  bool IsMoveFinished(const ShardMap& map, const ShardInfo& shard);
+  void FinishMoves(ShardMap& map);
+  void MoveLeaders(const ShardMap& map);
+
+  ShardRouter& router_;
+  Replica& replica_;
+  ControlState& state_;
+  const Duration dead_node_timeout_;
+  NodeReports reports_;  // Of the last round.
+  std::map<NodeId, TimePoint> silence_start_times_;
+  // The shards whose preferred node was ready to lead in the last round.
+  std::set<ShardId> transferable_shards_;
+  uint64_t settled_map_version_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,92 @@
+#include "node/node.h"
+
+#include "node/node_service.h"
+
+namespace hivefs {
+namespace {
+
+class HiveNode final : public Node {
+ public:
+  HiveNode(Environment& environment, NodeOptions options, DataDirectories directories)
+      : components_{environment, std::move(options), std::move(directories)} {}
+
+  Task<Status> StartComponents() {
+    const std::optional<ShardMap> saved_map =
+        HIVEFS_CO_TRY(co_await components_.directories.LoadShardMap());
+    HIVEFS_CO_TRY(StartNetwork(saved_map));
+    HIVEFS_CO_TRY(co_await OpenStorage());
+    reconciler_ = std::make_unique<Reconciler>(components_, saved_map ? saved_map->version : 0);
+    if (const Status started = co_await reconciler_->Start(); !started.ok()) {
+      co_await components_.raft->Stop();
+      co_return started;
+    }
+    service_ = std::make_unique<NodeService>(components_, *reconciler_);
+    co_return Status();
+  }
+
+  ShardRouter& GetRouter() override { return *components_.router; }
+
+  Task<> TransferLeaderships() override {
+    // With no reports, the control leader does not move the leaderships back.
+    service_.reset();
+    return components_.raft->TransferAllLeaderships();
+  }
+
+ private:
+  Status StartNetwork(const std::optional<ShardMap>& saved_map) {
+    const NodeOptions& options = components_.options;
+    components_.endpoint = RpcEndpoint::Create(components_.environment);
+    components_.router = ShardRouter::Create(*components_.endpoint, options.seed_map);
+    if (saved_map) components_.router->UpdateShardMap(*saved_map);
+    components_.endpoint->SetRevokedHosts(components_.router->GetShardMap()->revoked_hosts);
+    return components_.endpoint->Listen(options.listen_address.empty()
+                                            ? options.seed_map.FindNode(options.id)->address
+                                            : options.listen_address);
+  }
+
+  Task<Status> OpenStorage() {
+    const NodeOptions& options = components_.options;
+    Environment& environment = components_.environment;
+    const std::string& first_directory = options.data_directories.front();
+    components_.store = HIVEFS_CO_TRY(environment.OpenKeyValueStore(
+        first_directory + "/store", {.memory_bytes = options.memory_bytes / 4}));
+
+    ChunkStoreOptions chunk_options{.node = options.id,
+                                    .memory_bytes = options.memory_bytes / 8 * 3,
+                                    .capacity_bytes = options.capacity_bytes};
+    for (const std::string& directory : options.data_directories) {
+      chunk_options.directories.push_back(directory + "/containers");
+    }
+    components_.chunk_store = HIVEFS_CO_TRY(co_await ChunkStore::Open(
+        environment, *components_.store, *components_.router, chunk_options));
+
+    const RaftHostOptions raft_options{.node = options.id,
+                                       .log_directory = first_directory + "/log",
+                                       .retained_entry_bytes = options.memory_bytes / 16,
+                                       .received_attachment_bytes = options.memory_bytes / 4};
+    components_.raft = HIVEFS_CO_TRY(co_await RaftHost::Open(environment, *components_.store,
+                                                             *components_.router, raft_options));
+    co_return Status();
+  }
+
+  NodeComponents components_;
+  std::unique_ptr<Reconciler> reconciler_;
+  std::unique_ptr<NodeService> service_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> Node::Start(Environment& environment, NodeOptions options) {
+  if (options.seed_map.FindNode(options.id) == nullptr) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the shard map has no node with id {}; correct node.id or node.shard_map",
+                        options.id);
+  }
+  DataDirectories directories = HIVEFS_CO_TRY(co_await DataDirectories::Open(
+      environment.GetDisk(), options.data_directories, options.seed_map.pool, options.id));
+  auto node = std::make_unique<HiveNode>(environment, std::move(options), std::move(directories));
+  HIVEFS_CO_TRY(co_await node->StartComponents());
+  co_return std::move(node);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,57 @@
+#include "node/node_files.h"
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/key.h"
+
+namespace hivefs {
+namespace {
+
+constexpr std::string_view kStampMagic = "HIVENODE";
+constexpr std::string_view kShardMapMagic = "HIVESMAP";
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kVersionOffset = 8;
+constexpr size_t kChecksumOffset = 12;
+constexpr size_t kHeaderSize = 16;
+
+std::string AddHeader(std::string_view magic, std::string_view body) {
+  return MakeKey(magic, kFormatVersion, ComputeCrc32c(body), body);
+}
+
+Result<std::string_view> RemoveHeader(std::string_view magic, std::string_view content) {
+  if (content.size() < kHeaderSize || !content.starts_with(magic)) {
+    return MakeError(ErrorCode::kCorruption, "the file does not start with a {} header", magic);
+  }
+  const auto version = ParseKeyPart<uint32_t>(content, kVersionOffset);
+  if (version != kFormatVersion) {
+    return MakeError(ErrorCode::kUnsupportedVersion,
+                     "the file has format version {}, but this program reads version {}; install a "
+                     "newer hivefs",
+                     version, kFormatVersion);
+  }
+  const std::string_view body = content.substr(kHeaderSize);
+  if (ComputeCrc32c(body) != ParseKeyPart<uint32_t>(content, kChecksumOffset)) {
+    return MakeError(ErrorCode::kCorruption, "the file's checksum does not match");
+  }
+  return body;
+}
+
+}  // namespace
+
+std::string EncodeStampFile(const DirectoryStamp& stamp) {
+  return AddHeader(kStampMagic, EncodeToString(stamp));
+}
+
+Result<DirectoryStamp> DecodeStampFile(std::string_view content) {
+  return Decode<DirectoryStamp>(HIVEFS_TRY(RemoveHeader(kStampMagic, content)));
+}
+
+std::string EncodeShardMapFile(const ShardMap& map) {
+  return AddHeader(kShardMapMagic, EncodeToString(map));
+}
+
+Result<ShardMap> DecodeShardMapFile(std::string_view content) {
+  return Decode<ShardMap>(HIVEFS_TRY(RemoveHeader(kShardMapMagic, content)));
+}
+
+}  // namespace hivefs

@@ -1,0 +1,25 @@
+#pragma once
+
+// The small files that identify a node's disks and its pool (docs/formats/node-directory.md).
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "protocol/shard_map.h"
+
+namespace hivefs {
+
+struct DirectoryStamp {
+  PoolId pool;
+  NodeId node;
+  uint32_t directory_index = 0;  // The position in NodeOptions::data_directories.
+};
+
+// The decoders fail with kUnsupportedVersion for a newer format, and otherwise with kCorruption.
+std::string EncodeStampFile(const DirectoryStamp& stamp);
+Result<DirectoryStamp> DecodeStampFile(std::string_view content);
+std::string EncodeShardMapFile(const ShardMap& map);
+Result<ShardMap> DecodeShardMapFile(std::string_view content);
+
+}  // namespace hivefs

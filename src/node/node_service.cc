@@ -1,0 +1,101 @@
+#include "node/node_service.h"
+
+#include "async/wait.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kHostQueryTimeout = 1s;
+constexpr Duration kRepairSampleInterval = 2s;
+
+}  // namespace
+
+template <typename... Requests>
+void NodeService::ServeRequests() {
+  const auto handler = [this](const Identity&, auto request) {
+    return this->HandleRequest(std::move(request));
+  };
+  (registrations_.push_back(components_.endpoint->Serve<Requests>(ShardId{}, handler)), ...);
+}
+
+NodeService::NodeService(NodeComponents& components, Reconciler& reconciler)
+    : components_(components), reconciler_(reconciler) {
+  ServeRequests<GetShardMapRequest, GetNodeReportRequest, SyncNodeRequest, MoveLeaderRequest,
+                ConfirmDiskRequest, CompactNodeRequest, QueryHostsRequest>();
+}
+
+uint64_t NodeService::UpdateRepairRate(uint64_t repaired_bytes) {
+  const Duration elapsed = GetTime() - repair_sample_time_;
+  if (elapsed >= kRepairSampleInterval && repaired_bytes >= sampled_repaired_bytes_) {
+    repair_bytes_per_second_ = (repaired_bytes - sampled_repaired_bytes_) * 1000 / (elapsed / 1ms);
+    repair_sample_time_ = GetTime();
+    sampled_repaired_bytes_ = repaired_bytes;
+  }
+  return repair_bytes_per_second_;
+}
+
+Task<Result<ShardMap>> NodeService::HandleRequest(GetShardMapRequest /*request*/) {
+  co_return *components_.router->GetShardMap();
+}
+
+Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*request*/) {
+  const std::set<ShardId>& changing_shards = reconciler_.changing_shards();
+  NodeReport report{.node = components_.options.id,
+                    .program_version = HIVEFS_VERSION,
+                    .uptime_ms = static_cast<uint64_t>((GetTime() - start_time_) / 1ms),
+                    .map_version = reconciler_.applied_map_version(),
+                    .changing_shards = {changing_shards.begin(), changing_shards.end()},
+                    .raft = components_.raft->GetStatistics()};
+  report.replicas = co_await components_.raft->GetReplicaStatuses();
+  report.chunks = co_await components_.chunk_store->GetStatistics();
+  report.repair_bytes_per_second = UpdateRepairRate(report.chunks.counters.repaired_bytes);
+  co_return report;
+}
+
+Task<Result<NodeReport>> NodeService::HandleRequest(SyncNodeRequest request) {
+  ShardRouter& router = *components_.router;
+  if (request.map) {
+    router.UpdateShardMap(*std::move(request.map));
+    components_.endpoint->SetRevokedHosts(router.GetShardMap()->revoked_hosts);
+  }
+  NodeReport report = HIVEFS_CO_TRY(co_await HandleRequest(GetNodeReportRequest{}));
+  if (router.GetShardMap()->version == request.map_version) {
+    reconciler_.ConfirmShardMap(report.replicas);
+  }
+  co_return report;
+}
+
+Task<Result<EmptyReply>> NodeService::HandleRequest(MoveLeaderRequest request) {
+  HIVEFS_CO_TRY(co_await components_.raft->TransferLeadership(request.shard, request.target));
+  co_return EmptyReply{};
+}
+
+Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest request) {
+  const uint64_t replica_count =
+      HIVEFS_CO_TRY(co_await components_.raft->ConfirmDisk(request.accept_data_loss));
+  co_return ConfirmDiskReply{replica_count};
+}
+
+Task<Result<EmptyReply>> NodeService::HandleRequest(CompactNodeRequest /*request*/) {
+  HIVEFS_CO_TRY(co_await components_.raft->CompactLog());
+  HIVEFS_CO_TRY(co_await components_.store->Compact());
+  co_return EmptyReply{};
+}
+
+Task<Result<QueryHostsReply>> NodeService::HandleRequest(QueryHostsRequest request) {
+  std::vector<Task<std::optional<Result<HostStatus>>>> calls;
+  calls.reserve(request.journals.size());
+  for (const JournalId journal : request.journals) {
+    calls.push_back(AwaitFor(
+        kHostQueryTimeout, components_.endpoint->Call(journal, ShardId{}, GetHostStatusRequest{})));
+  }
+  const auto outcomes = co_await AwaitAll(std::move(calls));
+  QueryHostsReply reply;
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    const std::optional<Result<HostStatus>>& outcome = outcomes[index];
+    if (outcome && outcome->ok()) reply.statuses[request.journals[index]] = **outcome;
+  }
+  co_return reply;
+}
+
+}  // namespace hivefs

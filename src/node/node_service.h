@@ -1,0 +1,35 @@
+#pragma once
+
+#include "control/node_requests.h"
+#include "node/reconciler.h"
+
+namespace hivefs {
+
+// Serves control/node_requests.h and GetShardMapRequest on the main loop.
+class NodeService {
+ public:
+  NodeService(NodeComponents& components, Reconciler& reconciler);
+
+ private:
+  template <typename... Requests>
+  void ServeRequests();
+  uint64_t UpdateRepairRate(uint64_t repaired_bytes);
+
+  Task<Result<ShardMap>> HandleRequest(GetShardMapRequest request);
+  Task<Result<NodeReport>> HandleRequest(GetNodeReportRequest request);
+  Task<Result<NodeReport>> HandleRequest(SyncNodeRequest request);
+  Task<Result<EmptyReply>> HandleRequest(MoveLeaderRequest request);
+  Task<Result<ConfirmDiskReply>> HandleRequest(ConfirmDiskRequest request);
+  Task<Result<EmptyReply>> HandleRequest(CompactNodeRequest request);
+  Task<Result<QueryHostsReply>> HandleRequest(QueryHostsRequest request);
+
+  NodeComponents& components_;
+  Reconciler& reconciler_;
+  const TimePoint start_time_ = GetTime();
+  TimePoint repair_sample_time_ = start_time_;
+  uint64_t sampled_repaired_bytes_ = 0;
+  uint64_t repair_bytes_per_second_ = 0;
+  std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,130 @@
+#include "node/reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/control_shard.h"
+#include "control/node_requests.h"
+#include "metadata/metadata_shard.h"
+#include "rpc/fan_out.h"
+
+namespace hivefs {
+namespace {
+
+// A node that the control leader has not polled for this long asks its peers for the map.
+constexpr Duration kPeerFetchInterval = 1s;
+
+}  // namespace
+
+Task<Status> Reconciler::Start() {
+  HIVEFS_CO_TRY(co_await ApplyShardMap());
+  tasks_.Spawn(FollowShardMap());
+  co_return Status();
+}
+
+void Reconciler::ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas) {
+  is_map_confirmed_ = true;
+  map_confirmed_.NotifyAll();
+  if (applied_map_ != components_.router->GetShardMap()) return;
+  for (const RaftReplicaStatus& replica : replicas) {
+    if (replica.role != RaftRole::kLeader) continue;
+    const ShardInfo& shard = *applied_map_->FindShard(replica.shard);
+    if (!HasMembership(replica, shard.nodes) && changing_shards_.insert(shard.id).second) {
+      tasks_.Spawn(ChangeMembership(shard));
+    }
+  }
+}
+
+Task<> Reconciler::FollowShardMap() {
+  while (true) {
+    if (!co_await AwaitFor(kPeerFetchInterval, map_confirmed_.Wait())) {
+      co_await FetchShardMapFromPeer();
+    }
+    if (applied_map_ == components_.router->GetShardMap() && !has_deferred_replicas_) continue;
+    const Status outcome = co_await ApplyShardMap();
+    if (!outcome.ok()) spdlog::error("cannot apply the shard map: {}", outcome.message());
+  }
+}
+
+// A wiped or restored node may be a voter that the control group itself is waiting for.
+Task<> Reconciler::FetchShardMapFromPeer() {
+  const auto known_map = components_.router->GetShardMap();
+  const NodeInfo& peer = known_map->nodes[GenerateRandom() % known_map->nodes.size()];
+  Result<ShardMap> map = co_await CallNode(*components_.endpoint, peer, GetShardMapRequest{},
+                                           GetTime() + kPeerFetchInterval);
+  if (map.ok()) components_.router->UpdateShardMap(*std::move(map));
+}
+
+Task<Status> Reconciler::ApplyShardMap() {
+  const std::shared_ptr<const ShardMap> map = components_.router->GetShardMap();
+  const bool was_confirmed = is_map_confirmed_;
+  const NodeId node = components_.options.id;
+  RaftHost& raft = *components_.raft;
+  components_.endpoint->SetRevokedHosts(map->revoked_hosts);
+  if (map->version > saved_map_version_) {
+    HIVEFS_CO_TRY(co_await components_.directories.SaveShardMap(*map));
+    saved_map_version_ = map->version;
+  }
+
+  // An unconfirmed map may be older than the stored replicas, so it removes none. Nor does it start
+  // a sole voter, which no peer could tell that the shard has moved. Ids are never reused, so a map
+  // without this node needs no confirmation.
+  const bool is_removed = map->FindNode(node) == nullptr;
+  const bool is_confirmed = is_removed || was_confirmed;
+  const std::vector<ShardId> stored_shards = raft.ListStoredGroups();
+  bool has_deferred_replicas = false;
+  for (const ShardInfo* shard : map->ListShards()) {
+    const bool is_assigned = shard->HasReplicaOn(node);
+    if (!is_assigned && !raft.IsGroupOpen(shard->id) &&
+        !std::ranges::binary_search(stored_shards, shard->id))
+      continue;
+    const bool is_sole_voter = shard->nodes.size() == 1 && shard->id != kControlShard;
+    if (!is_confirmed && (!is_assigned || is_sole_voter)) {
+      has_deferred_replicas = true;
+    } else if (!is_assigned) {
+      HIVEFS_CO_TRY(co_await raft.RemoveGroup(shard->id));
+      if (map->IsChunkShard(shard->id)) components_.chunk_store->ForgetShard(shard->id);
+      spdlog::info("removed the replica of shard {}", shard->id);
+    } else if (!raft.IsGroupOpen(shard->id)) {
+      HIVEFS_CO_TRY(co_await OpenReplica(*map, *shard));
+    }
+  }
+  has_deferred_replicas_ = has_deferred_replicas;
+  if (!has_deferred_replicas && !std::exchange(is_compaction_started_, true)) {
+    components_.chunk_store->StartCompaction();
+  }
+  if (is_removed) spdlog::warn("this node has been removed from the pool, and can be stopped");
+  applied_map_ = map;
+  co_return Status();
+}
+
+Task<Status> Reconciler::OpenReplica(const ShardMap& map, const ShardInfo& shard) {
+  const bool is_chunk_shard = map.IsChunkShard(shard.id);
+  const auto create_state_machine = [&parts = components_, is_chunk_shard](Replica& replica) {
+    if (is_chunk_shard) return parts.chunk_store->CreateShard(replica);
+    if (replica.GetShardId() == kControlShard) {
+      return CreateControlShard(*parts.router, replica, parts.options.control);
+    }
+    return CreateMetadataShard(parts.environment, *parts.router, replica);
+  };
+  return components_.raft->OpenGroup(shard.id, GetInitialVoters(shard), create_state_machine);
+}
+
+// Empty unless the shard may never have run, in which case this node helps to found it.
+std::vector<NodeId> Reconciler::GetInitialVoters(const ShardInfo& shard) const {
+  const ShardMap& seed_map = components_.options.seed_map;
+  const std::vector<NodeId>& voters = seed_map.FindShard(shard.id)->nodes;
+  const bool is_unmoved = seed_map.version == 1 && shard.leaving_nodes.empty() &&
+                          std::ranges::is_permutation(voters, shard.nodes);
+  return is_unmoved ? voters : std::vector<NodeId>();
+}
+
+Task<> Reconciler::ChangeMembership(ShardInfo shard) {
+  // The next confirmation retries, with the map of that time.
+  constexpr Duration kAttemptTimeout = 3s;
+  const Status outcome = co_await components_.raft->ChangeMembership(shard.id, shard.nodes, {},
+                                                                     GetTime() + kAttemptTimeout);
+  if (!outcome.ok()) spdlog::debug("membership of shard {}: {}", shard.id, outcome.message());
+  changing_shards_.erase(shard.id);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <set>
+
+#include "async/notifier.h"
+#include "async/task_scope.h"
+#include "chunk_store/chunk_store.h"
+#include "node/data_directories.h"
+#include "node/node.h"
+#include "raft/raft_host.h"
+
+namespace hivefs {
+
+// The parts of one node, in the order of their creation.
+struct NodeComponents {
+  Environment& environment;
+  NodeOptions options;
+  DataDirectories directories;
+  std::unique_ptr<RpcEndpoint> endpoint;
+  std::unique_ptr<ShardRouter> router;
+  std::unique_ptr<KeyValueStore> store;
+  std::unique_ptr<ChunkStore> chunk_store;
+  std::unique_ptr<RaftHost> raft;
+};
+
+// Makes this node's replicas, and the memberships of the groups that it leads, follow the shard
+// map.
+class Reconciler {
+ public:
+  Reconciler(NodeComponents& components, uint64_t saved_map_version)
+      : components_(components), saved_map_version_(saved_map_version) {}
+
+  // Opens the replicas of the router's map, and follows later maps in the background.
+  Task<Status> Start();
+  // The control leader has stated that the router's map is current. `replicas` is a fresh sample.
+  void ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas);
+
+  uint64_t applied_map_version() const { return applied_map_->version; }
+  const std::set<ShardId>& changing_shards() const { return changing_shards_; }
+
+ private:
+  Task<> FollowShardMap();
+  Task<> FetchShardMapFromPeer();
+  Task<Status> ApplyShardMap();
+  Task<Status> OpenReplica(const ShardMap& map, const ShardInfo& shard);
+  std::vector<NodeId> GetInitialVoters(const ShardInfo& shard) const;
+  Task<> ChangeMembership(ShardInfo shard);
+
+  NodeComponents& components_;
+  uint64_t saved_map_version_;
+  std::shared_ptr<const ShardMap> applied_map_;
+  bool is_map_confirmed_ = false;
+  bool has_deferred_replicas_ = false;
+  bool is_compaction_started_ = false;
+  std::set<ShardId> changing_shards_;
+  Notifier map_confirmed_;
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs

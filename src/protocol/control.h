@@ -1,0 +1,83 @@
+#pragma once
+
+// Requests to the leader of the control group (kControlShard). All are idempotent.
+
+#include "protocol/shard_map.h"
+
+namespace hivefs {
+
+// Assigns the node's id. It receives replicas once it runs.
+struct AddNodeRequest {
+  static constexpr Method kMethod{"control.AddNode", kAdminRoles};
+  using Reply = ShardMap;
+
+  NodeInfo node;
+};
+
+// Starts moving the node's replicas to other nodes.
+struct RemoveNodeRequest {
+  static constexpr Method kMethod{"control.RemoveNode", kAdminRoles};
+  using Reply = ShardMap;
+
+  NodeId node;
+};
+
+// Invalidates the credentials of a host that were issued until `time`, by the issuer's clock.
+// Returns when the reachable nodes refuse them.
+struct RevokeHostRequest {
+  static constexpr Method kMethod{"control.RevokeHost", kAdminRoles};
+  using Reply = ShardMap;
+
+  std::string host_name;
+  Timestamp time;
+};
+
+struct GcProgress {
+  uint64_t started_epoch = 0;
+  uint64_t finished_epoch = 0;
+};
+
+struct ControlStatus {
+  ShardMap map;
+  GcProgress gc;
+  std::string gc_error;  // Why the running epoch is delayed, if it is.
+  // No replica is moving, and none would move if the silent nodes were dead.
+  bool is_placement_settled = false;
+};
+
+struct GetControlStatusRequest {
+  static constexpr Method kMethod{"control.GetStatus", kAllRoles};
+  using Reply = ControlStatus;
+};
+
+// Re-chunks files, reaps orphans, and returns once two epochs that started afterwards have
+// finished.
+struct RunGcRequest {
+  static constexpr Method kMethod{"control.RunGc", kAdminRoles};
+  using Reply = GcProgress;
+};
+
+// Starts an epoch without waiting for it.
+struct StartGcRequest {
+  static constexpr Method kMethod{"control.StartGc", kAdminRoles};
+  using Reply = GcProgress;
+};
+
+inline constexpr Duration kMaxGcHoldDuration = 60s;
+
+struct HoldGcReply {
+  uint64_t epoch = 0;  // Sealed, delivered and swept on every shard; the next has not started.
+};
+
+// Runs one fresh epoch, and keeps the next from starting until `duration_ms` after the reply. A
+// repeat with the same `holder_id` renews the hold, or with duration 0 ends it. A change of leader
+// ends it too, so a holder compares the epochs of its replies.
+struct HoldGcRequest {
+  static constexpr Method kMethod{"control.HoldGc", kAdminRoles};
+  using Reply = HoldGcReply;
+
+  uint64_t holder_id = 0;
+  uint32_t duration_ms = 0;  // Clamped to kMaxGcHoldDuration.
+};
+
+}  // namespace hivefs
