@@ -111,18 +111,26 @@ struct ReapCommand {
 // Removes a bounded number of detached pages and obsolete deltas.
 struct RemoveGarbageCommand {};
 
+// Replaces a range by other, prepared chunks with equal bytes, and keeps the timestamps. Returns
+// the new content version, or kConflict if the inode is owned or has changed.
+struct RechunkCommand {
+  InodeId inode;
+  uint64_t content_version = 0;
+  std::optional<RangeUpdate> range;  // nullopt reports the first of rechunk_ranges complete.
+};
+
 bool HasGarbage(Tables& tables);
 
 Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command);
-Result<RechunkReply> ApplyCommand(ShardState& state, const RechunkRequest& command);
+Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command);
 
 using Command =
     std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictJournalRequest,
                  ForgetJournalRequest, ExecuteCommand, BeginCommand, DecideCommand, EndCommand,
                  VoteRequest, ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
-                 RemoveGarbageCommand, SealRequest, RechunkRequest>;
+                 RemoveGarbageCommand, SealRequest, RechunkCommand>;
 
 }  // namespace hivefs::metadata

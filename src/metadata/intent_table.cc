@@ -75,6 +75,10 @@ Task<> IntentTable::AwaitLinks(InodeId inode) {
   });
 }
 
+Task<> IntentTable::AwaitAllIntents() {
+  return AwaitMatching([](const Step& /*step*/) { return true; });
+}
+
 Task<> IntentTable::AwaitMatching(std::function<bool(const Step&)> matches) {
   std::vector<TransactionId> transactions;
   for (const auto& [transaction, intent] : intents_) {

@@ -14,7 +14,9 @@ Leader::Leader(const ShardContext& context)
       reads_(context, leases_, hosts_),
       executor_(context, leases_, hosts_),
       reaper_(context, hosts_),
-      sealed_run_(context) {
+      sealed_run_(context),
+      rechunker_(context, hosts_),
+      audit_source_(context) {
   scope_.Spawn(StartTerm());
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "metadata/audit_source.h"
 #include "metadata/executor.h"
 #include "metadata/read_service.h"
 #include "metadata/reaper.h"
+#include "metadata/rechunker.h"
 #include "metadata/sealed_run.h"
 
 namespace hivefs::metadata {
@@ -25,6 +27,10 @@ class Leader {
       co_return co_await reaper_.Handle(std::move(request));
     } else if constexpr (requires { sealed_run_.Handle(request); }) {
       co_return co_await sealed_run_.Handle(std::move(request));
+    } else if constexpr (requires { rechunker_.Handle(request); }) {
+      co_return co_await rechunker_.Handle(std::move(request));
+    } else if constexpr (requires { audit_source_.Handle(request); }) {
+      co_return co_await audit_source_.Handle(std::move(request));
     } else if constexpr (std::is_same_v<Request, RegisterRequest>) {
       co_return co_await context_.Propose(RegisterCommand{request, caller});
     } else {
@@ -54,6 +60,8 @@ class Leader {
   Executor executor_;
   Reaper reaper_;
   SealedRun sealed_run_;
+  Rechunker rechunker_;
+  AuditSource audit_source_;
   TaskScope scope_;
 };
 

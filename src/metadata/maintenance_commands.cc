@@ -64,20 +64,22 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command) {
   return EmptyReply{};
 }
 
-Result<RechunkReply> ApplyCommand(ShardState& state, const RechunkRequest& command) {
-  HIVEFS_TRY(CheckMount(state.tables, command.mount));
+Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command) {
   std::optional<Inode> inode = state.tables.FindInode(command.inode);
   if (!inode || inode->owner.journal || inode->content_version != command.content_version) {
     return MakeError(ErrorCode::kConflict, "inode {} is owned or not at content version {}",
                      command.inode, command.content_version);
   }
-  HIVEFS_TRY(
-      ValidateOperation(WriteOperation{command.inode, command.ranges, inode->attributes.size}));
-  for (const RangeUpdate& range : command.ranges) ReplaceExtents(state.tables, *inode, range);
-  if (!command.ranges.empty()) inode->content_version = state.tables.log_index();
-  if (command.is_complete) inode->needs_rechunk = false;
+  if (command.range) {
+    HIVEFS_TRY(
+        ValidateOperation(WriteOperation{command.inode, {*command.range}, inode->attributes.size}));
+    ReplaceExtents(state.tables, *inode, *command.range);
+    inode->content_version = state.tables.log_index();
+  } else if (!inode->rechunk_ranges.empty()) {
+    inode->rechunk_ranges.erase(inode->rechunk_ranges.begin());
+  }
   state.tables.PutInode(*inode);
-  return RechunkReply{inode->content_version};
+  return inode->content_version;
 }
 
 }  // namespace hivefs::metadata

@@ -44,8 +44,8 @@ class MetadataShard final : public StateMachine {
           TestLockRequest>();
     Serve<VoteRequest, ResolveRequest, AllocateSerialsRequest, ResolveEntryRequest,
           GetParentRequest>();
-    Serve<ReapOrphansRequest, SealRequest, PullDeltasRequest, ListRechunkCandidatesRequest,
-          RechunkRequest>();
+    Serve<ReapOrphansRequest, SealRequest, PullDeltasRequest, RechunkFilesRequest>();
+    Serve<PullRecountRequest, FindChunkUsersRequest, FindEntriesRequest, ListDirectoriesRequest>();
     Serve<GetMetadataStatisticsRequest, ListJournalsRequest, EvictJournalRequest,
           ForgetJournalRequest, InspectInodesRequest>();
   }

@@ -152,12 +152,6 @@ Task<Result<ListJournalsReply>> ReadService::Handle(ListJournalsRequest request)
   co_return reply;
 }
 
-Task<Result<ListRechunkCandidatesReply>> ReadService::Handle(ListRechunkCandidatesRequest request) {
-  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
-  co_return ListRechunkCandidatesReply{
-      context_.tables.ListInodes(MakeKey(kRechunkTag), request.after_inode, kMaxReplyEntryCount)};
-}
-
 Result<Inode> ReadService::GetInode(InodeId id) {
   std::optional<Inode> inode = context_.tables.FindInode(id);
   if (!inode) return Status::FromErrno(ESTALE, fmt::format("inode {}", id));

@@ -39,7 +39,6 @@ class ReadService {
   Task<Result<InspectInodesReply>> Handle(InspectInodesRequest request);
   Task<Result<MetadataStatistics>> Handle(GetMetadataStatisticsRequest request);
   Task<Result<ListJournalsReply>> Handle(ListJournalsRequest request);
-  Task<Result<ListRechunkCandidatesReply>> Handle(ListRechunkCandidatesRequest request);
 
  private:
   Result<Inode> GetInode(InodeId id);

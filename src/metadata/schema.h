@@ -28,6 +28,11 @@ inline constexpr char kOrphanTag = 'U';       // inode -> vector<JournalId> that
 inline constexpr char kRetainedTag = 'V';     // journal, inode -> InodeId of the copy
 inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> vector<Extent>
 
+// In the local store, for DeltaSorter: bucket, spill number -> vector<ReferenceDelta>
+inline constexpr char kSealedRunTag = 's';
+inline constexpr char kReferenceRecountTag = 'r';
+inline constexpr char kLinkRecountTag = 'l';
+
 // The key offsets of the first and second part, where the first has 8 bytes.
 inline constexpr size_t kFirstPartOffset = 1;
 inline constexpr size_t kSecondPartOffset = 9;

@@ -97,15 +97,37 @@ void ApplyLinkStep(Inode& inode, const LinkStep& step) {
   }
 }
 
+// Keeps the list short by merging the nearest neighbours.
+void AddRechunkRange(Inode& inode, uint64_t begin, uint64_t end) {
+  constexpr size_t kMaxRangeCount = 16;
+  auto& ranges = inode.rechunk_ranges;
+  ranges.emplace(std::ranges::upper_bound(ranges, std::pair(begin, end)), begin, end);
+  const auto get_gap = [&](size_t index) {
+    return static_cast<int64_t>(ranges[index + 1].first - ranges[index].second);
+  };
+  while (ranges.size() > 1) {
+    size_t nearest = 0;
+    for (size_t index = 1; index + 1 < ranges.size(); ++index) {
+      if (get_gap(index) < get_gap(nearest)) nearest = index;
+    }
+    if (ranges.size() <= kMaxRangeCount && get_gap(nearest) > kMaxChunkSize) return;
+    ranges[nearest].second = std::max(ranges[nearest].second, ranges[nearest + 1].second);
+    ranges.erase(ranges.begin() + static_cast<ptrdiff_t>(nearest) + 1);
+  }
+}
+
 void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperation& change) {
   const uint64_t old_size = inode.attributes.size;
   TakeValue(ApplySetAttributes(change, inode));
   const uint64_t size = inode.attributes.size;
-  if (size != old_size) inode.content_version = tables.log_index();
-  if (size >= old_size) return;
-  TruncateExtents(tables, inode, size);
-  // A clipped last chunk differs from the one that a sequential write would leave.
-  inode.needs_rechunk = inode.attributes.mapped_bytes > 0;
+  if (size == old_size) return;
+  inode.content_version = tables.log_index();
+  if (size < old_size) TruncateExtents(tables, inode, size);
+  if (inode.attributes.mapped_bytes == 0) {
+    inode.rechunk_ranges.clear();
+  } else {
+    AddRechunkRange(inode, std::min(size, old_size), std::min(size, old_size));
+  }
 }
 
 void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
@@ -120,6 +142,8 @@ void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
                         [&](const WriteOperation& write) {
                           for (const RangeUpdate& range : write.ranges) {
                             ReplaceExtents(tables, inode, range);
+                            if (!write.needs_rechunk) continue;
+                            AddRechunkRange(inode, range.offset, range.offset + range.length);
                           }
                           ApplyWriteAttributes(write, inode);
                           inode.content_version = tables.log_index();

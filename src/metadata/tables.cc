@@ -10,7 +10,7 @@ constexpr size_t kMaxCachedJournalCount = 4096;
 bool IsOrphan(const Inode& inode) { return inode.id && inode.attributes.link_count == 0; }
 
 bool IsRechunkCandidate(const Inode& inode) {
-  return inode.needs_rechunk && !inode.owner.journal && inode.attributes.link_count > 0;
+  return !inode.rechunk_ranges.empty() && inode.attributes.link_count > 0;
 }
 
 // `factor` is 1 or, in modular arithmetic, -1.

@@ -50,6 +50,10 @@ class Tables {
       return true;
     });
   }
+  // A point-in-time cursor over the keys that start with `prefix`, for long scans outside commands.
+  std::unique_ptr<KeyValueIterator> OpenIterator(std::string_view prefix) {
+    return store_.OpenIterator(prefix, GetPrefixEnd(prefix));
+  }
   std::vector<std::string> ListKeys(std::string_view begin, std::string_view end,
                                     size_t max_count = SIZE_MAX);
   // Lists an index whose keys are `prefix` and an inode number.

@@ -68,8 +68,10 @@ struct Inode {
   // The whole file map, unless has_extent_pages.
   std::vector<Extent> inline_extents;
   bool has_extent_pages = false;
-  bool needs_rechunk = false;
   std::vector<MapSegment> map_segments;
+  // Sorted ranges [first, second] near which chunk boundaries may differ from those of a sequential
+  // write.
+  std::vector<std::pair<uint64_t, uint64_t>> rechunk_ranges;
 
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   bool IsRegularFile() const { return S_ISREG(attributes.mode); }

@@ -140,7 +140,6 @@ void ApplyWriteAttributes(const WriteOperation& operation, Inode& inode) {
     inode.attributes.modify_time = *operation.time;
     inode.attributes.change_time = *operation.time;
   }
-  inode.needs_rechunk = inode.needs_rechunk || operation.needs_rechunk;
 }
 
 }  // namespace hivefs

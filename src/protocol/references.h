@@ -49,34 +49,10 @@ struct PullDeltasRequest {
   uint32_t max_count = kMaxReplyDeltaCount;
 };
 
-struct ListRechunkCandidatesReply {
-  std::vector<InodeId> inodes;  // Sorted; empty at the end.
-};
-
-// Lists linked, unowned files with needs_rechunk.
-struct ListRechunkCandidatesRequest {
-  static constexpr Method kMethod{"metadata.ListRechunkCandidates"};
-  using Reply = ListRechunkCandidatesReply;
-
-  InodeId after_inode;
-};
-
-struct RechunkReply {
-  uint64_t content_version = 0;
-};
-
-// Replaces ranges by other chunks with equal bytes, and keeps the timestamps. The chunks are
-// prepared and stored as for a write. Fails with kConflict if the inode is owned or its
-// content_version differs, which a retry of an applied request also gets.
-struct RechunkRequest {
-  static constexpr Method kMethod{"metadata.Rechunk"};
-  using Reply = RechunkReply;
-
-  MountId mount;
-  InodeId inode;
-  uint64_t content_version = 0;
-  std::vector<RangeUpdate> ranges;
-  bool is_complete = false;  // Clears needs_rechunk.
+// Re-chunks every unowned file that needs it. Leaders also do this periodically for idle files.
+struct RechunkFilesRequest {
+  static constexpr Method kMethod{"metadata.RechunkFiles", kAdminRoles};
+  using Reply = EmptyReply;
 };
 
 }  // namespace hivefs

@@ -1,0 +1,182 @@
+#include "metadata/audit_source.h"
+
+#include "async/wait.h"
+#include "metadata/sealed_run.h"
+
+namespace hivefs::metadata {
+namespace {
+
+constexpr size_t kRowsPerYield = 256;
+
+using Deltas = std::vector<ReferenceDelta>;
+
+InodeId GetKeyInode(const KeyValueIterator& row) {
+  return {ParseKeyPart<uint64_t>(row.key(), kFirstPartOffset)};
+}
+
+// `row` is an inode or an extent page.
+std::vector<Extent> DecodeExtents(const KeyValueIterator& row) {
+  if (row.key().front() == kInodeTag) return Decode<Inode>(row.value())->inline_extents;
+  return *Decode<std::vector<Extent>>(row.value());
+}
+
+Task<> VisitRows(KeyValueIterator& row, absl::FunctionRef<void()> visitor) {
+  for (size_t row_count = 1; row.IsValid(); row.Next(), ++row_count) {
+    visitor();
+    if (row_count % kRowsPerYield == 0) co_await YieldToLoop();
+  }
+}
+
+Task<> CountRows(KeyValueIterator& row, DeltaSorter& sorter,
+                 void (*count_row)(const KeyValueIterator&, Deltas&)) {
+  while (row.IsValid()) {
+    Deltas deltas;
+    for (size_t index = 0; index < kRowsPerYield && row.IsValid(); ++index, row.Next()) {
+      count_row(row, deltas);
+    }
+    co_await sorter.Add(std::move(deltas));
+  }
+}
+
+void CountExtents(const KeyValueIterator& row, Deltas& deltas) {
+  for (const Extent& extent : DecodeExtents(row)) deltas.push_back({extent.hash, 1});
+}
+
+void CountPrepare(const KeyValueIterator& row, Deltas& deltas) {
+  for (const ChunkHash& hash : TakeValue(Decode<std::vector<ChunkHash>>(row.value()))) {
+    deltas.push_back({hash, 1});
+  }
+}
+
+void SubtractUnsealedDeltas(const KeyValueIterator& row, Deltas& deltas) {
+  for (const ReferenceDelta& unsealed : TakeValue(Decode<Deltas>(row.value()))) {
+    deltas.push_back({unsealed.hash, -unsealed.delta});
+  }
+}
+
+void CountEntry(const KeyValueIterator& row, Deltas& deltas) {
+  const StoredEntry entry = *Decode<StoredEntry>(row.value());
+  deltas.push_back({MakeLinkKey(entry.inode, entry.type, GetKeyInode(row)), 1});
+}
+
+void SubtractLinks(const KeyValueIterator& row, Deltas& deltas) {
+  const Inode inode = *Decode<Inode>(row.value());
+  const int64_t link_count = inode.attributes.link_count;
+  deltas.push_back({MakeLinkKey(inode.id, inode.attributes.mode, inode.parent),
+                    -(inode.IsDirectory() ? std::min<int64_t>(link_count, 1) : link_count)});
+}
+
+}  // namespace
+
+AuditSource::AuditSource(const ShardContext& context)
+    : context_(context),
+      references_{{context.environment, context.replica.GetLocalStore(), kReferenceRecountTag}},
+      links_{{context.environment, context.replica.GetLocalStore(), kLinkRecountTag}} {}
+
+Task<Result<PullDeltasReply>> AuditSource::Handle(PullRecountRequest request) {
+  const bool counts_links = request.kind == RecountKind::kLinks;
+  Recount& recount = counts_links ? links_ : references_;
+  const Semaphore::Permit permit = co_await recount.mutex.Acquire();
+  if (!recount.audit_numbers.contains(request.audit_number)) {
+    std::set<uint64_t> audit_numbers = std::exchange(recount.audit_numbers, {});
+    if (std::exchange(recount.epoch, request.page.epoch) != request.page.epoch) {
+      audit_numbers.clear();
+    }
+    HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+    co_await recount.sorter.Clear();
+    if (counts_links) {
+      co_await CountLinks(recount.sorter);
+    } else {
+      HIVEFS_CO_TRY(co_await CountReferences(recount.sorter, recount.epoch));
+    }
+    co_await recount.sorter.Finish();
+    audit_numbers.insert(request.audit_number);
+    recount.audit_numbers = std::move(audit_numbers);
+  }
+  co_return recount.sorter.Read(request.page);
+}
+
+// The present references, less the deltas since the seal, are the references as of the seal.
+Task<Status> AuditSource::CountReferences(DeltaSorter& sorter, uint64_t epoch) {
+  Tables& tables = context_.tables;
+  HIVEFS_CO_TRY(CheckSealedEpoch(tables, epoch));
+  const auto inodes = tables.OpenIterator(MakeKey(kInodeTag));
+  const auto pages = tables.OpenIterator(MakeKey(kExtentTag));
+  const auto prepares = tables.OpenIterator(MakeKey(kPrepareTag));
+  const auto outbox = tables.OpenIterator(MakeKey(kDeltaTag, epoch + 1));
+  co_await CountRows(*inodes, sorter, CountExtents);
+  co_await CountRows(*pages, sorter, CountExtents);
+  co_await CountRows(*prepares, sorter, CountPrepare);
+  co_await CountRows(*outbox, sorter, SubtractUnsealedDeltas);
+  co_return Status();
+}
+
+Task<> AuditSource::CountLinks(DeltaSorter& sorter) {
+  const auto entries = context_.tables.OpenIterator(MakeKey(kEntryTag));
+  const auto inodes = context_.tables.OpenIterator(MakeKey(kInodeTag));
+  co_await CountRows(*entries, sorter, CountEntry);
+  co_await CountRows(*inodes, sorter, SubtractLinks);
+}
+
+Task<Result<std::vector<InodeId>>> AuditSource::Handle(FindChunkUsersRequest request) {
+  const std::set hashes(request.hashes.begin(), request.hashes.end());
+  std::set<InodeId> users;
+  for (const char tag : {kInodeTag, kExtentTag}) {
+    const auto row = context_.tables.OpenIterator(MakeKey(tag));
+    co_await VisitRows(*row, [&] {
+      for (const Extent& extent : DecodeExtents(*row)) {
+        if (users.size() < kMaxAuditExampleCount && hashes.contains(extent.hash)) {
+          users.insert(GetKeyInode(*row));
+        }
+      }
+    });
+  }
+  co_return std::vector(users.begin(), users.end());
+}
+
+Task<Result<std::vector<FoundEntry>>> AuditSource::Handle(FindEntriesRequest request) {
+  co_await context_.intents.AwaitAllIntents();
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  const std::set inodes(request.inodes.begin(), request.inodes.end());
+  std::vector<FoundEntry> entries;
+  const auto row = context_.tables.OpenIterator(MakeKey(kEntryTag));
+  co_await VisitRows(*row, [&] {
+    const StoredEntry entry = *Decode<StoredEntry>(row->value());
+    if (!inodes.contains(entry.inode)) return;
+    entries.push_back({GetKeyInode(*row), entry.name, entry.inode, entry.type});
+  });
+  co_return entries;
+}
+
+// Joins the inodes with the entries; both are sorted by inode number.
+Task<Result<std::vector<DirectorySummary>>> AuditSource::Handle(ListDirectoriesRequest request) {
+  const auto open_iterator = [&](char tag) {
+    return context_.replica.GetStore().OpenIterator(MakeKey(tag, request.after_inode.value + 1),
+                                                    GetPrefixEnd(MakeKey(tag)));
+  };
+  const auto get_position = [](const KeyValueIterator& row) {
+    return row.IsValid() ? GetKeyInode(row) : InodeId{UINT64_MAX};
+  };
+  const auto inodes = open_iterator(kInodeTag);
+  const auto entries = open_iterator(kEntryTag);
+  std::vector<DirectorySummary> summaries;
+  size_t row_count = 0;
+  while ((inodes->IsValid() || entries->IsValid()) && summaries.size() < kMaxReplyEntryCount) {
+    DirectorySummary summary{std::min(get_position(*inodes), get_position(*entries))};
+    if (get_position(*inodes) == summary.id) {
+      const Inode inode = *Decode<Inode>(inodes->value());
+      if (inode.IsDirectory()) summary = {inode.id, inode.parent, inode.attributes.link_count};
+      inodes->Next();
+    }
+    const bool has_entries = get_position(*entries) == summary.id;
+    for (; get_position(*entries) == summary.id; entries->Next()) {
+      if (S_ISDIR(Decode<StoredEntry>(entries->value())->type)) ++summary.subdirectory_count;
+      if (++row_count % kRowsPerYield == 0) co_await YieldToLoop();
+    }
+    if (has_entries || summary.link_count > 0) summaries.push_back(summary);
+    if (++row_count % kRowsPerYield == 0) co_await YieldToLoop();
+  }
+  co_return summaries;
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <set>
+
+#include "async/semaphore.h"
+#include "metadata/delta_sorter.h"
+#include "metadata/shard_context.h"
+#include "protocol/audit.h"
+
+namespace hivefs::metadata {
+
+// Answers an audit from scans of the stored keys. It uses neither the file map code nor the
+// statistics, whose results it is there to check.
+class AuditSource {
+ public:
+  explicit AuditSource(const ShardContext& context);
+
+  Task<Result<PullDeltasReply>> Handle(PullRecountRequest request);
+  Task<Result<std::vector<InodeId>>> Handle(FindChunkUsersRequest request);
+  Task<Result<std::vector<FoundEntry>>> Handle(FindEntriesRequest request);
+  Task<Result<std::vector<DirectorySummary>>> Handle(ListDirectoriesRequest request);
+
+ private:
+  struct Recount {
+    DeltaSorter sorter;
+    uint64_t epoch = 0;
+    std::set<uint64_t> audit_numbers;  // The audits that started before the sorter's scan.
+    Semaphore mutex{1};
+  };
+
+  Task<Status> CountReferences(DeltaSorter& sorter, uint64_t epoch);
+  Task<> CountLinks(DeltaSorter& sorter);
+
+  const ShardContext& context_;
+  Recount references_;
+  Recount links_;
+};
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,97 @@
+#include "metadata/delta_sorter.h"
+
+#include "async/wait.h"
+#include "metadata/tables.h"
+
+namespace hivefs::metadata {
+namespace {
+
+constexpr uint32_t kBucketPrefixCount = 16;
+constexpr size_t kKeysPerYield = 256;
+
+uint32_t GetBucket(const ReferenceDelta& delta) {
+  return delta.hash.GetPrefix() / kBucketPrefixCount;
+}
+
+}  // namespace
+
+Task<> DeltaSorter::Clear() {
+  deltas_ = std::vector<ReferenceDelta>();
+  spill_count_ = 0;
+  for (std::string begin = MakeKey(tag_);;) {
+    std::vector<std::string> keys;
+    store_.Scan(begin, GetPrefixEnd(MakeKey(tag_)),
+                [&](std::string_view key, std::string_view /*value*/) {
+                  keys.emplace_back(key);
+                  return keys.size() < kKeysPerYield;
+                });
+    if (keys.empty()) co_return;
+    for (const std::string& key : keys) store_.Delete(key);
+    begin = keys.back();
+    co_await YieldToLoop();
+  }
+}
+
+Task<> DeltaSorter::Add(std::vector<ReferenceDelta> deltas) {
+  deltas_.insert(deltas_.end(), deltas.begin(), deltas.end());
+  co_await YieldToLoop();
+  if (deltas_.size() < max_memory_count_) co_return;
+  co_await NetInMemory();
+  if (deltas_.size() < max_memory_count_ / 2) co_return;
+  size_t key_count = 0;
+  for (auto begin = deltas_.begin(); begin != deltas_.end();) {
+    const uint32_t bucket = GetBucket(*begin);
+    const auto end = std::ranges::upper_bound(begin, deltas_.end(), bucket, {}, GetBucket);
+    store_.Put(MakeKey(tag_, bucket, spill_count_), EncodeToString(std::vector(begin, end)));
+    begin = end;
+    if (++key_count % kKeysPerYield == 0) co_await YieldToLoop();
+  }
+  ++spill_count_;
+  deltas_.clear();
+}
+
+Task<> DeltaSorter::Finish() {
+  co_await NetInMemory();
+  deltas_.shrink_to_fit();
+}
+
+Task<> DeltaSorter::NetInMemory() {
+  deltas_ = co_await environment_.RunOnWorker([deltas = std::move(deltas_)]() mutable {
+    NetDeltas(deltas);
+    return std::move(deltas);
+  });
+}
+
+PullDeltasReply DeltaSorter::Read(const PullDeltasRequest& request) {
+  const size_t max_count = std::clamp(request.max_count, 1U, kMaxReplyDeltaCount);
+  const uint32_t begin =
+      std::max(request.prefix_begin, request.after_hash.value_or(ChunkHash{}).GetPrefix());
+  const uint32_t end = std::min(request.prefix_end, kHashPrefixCount);
+  PullDeltasReply reply;
+  for (uint32_t bucket = begin / kBucketPrefixCount; bucket * kBucketPrefixCount < end; ++bucket) {
+    for (const ReferenceDelta& delta : ReadBucket(bucket)) {
+      const uint32_t prefix = delta.hash.GetPrefix();
+      if (prefix < begin || prefix >= end || delta.hash <= request.after_hash) continue;
+      if (reply.deltas.size() == max_count) return reply;
+      reply.deltas.push_back(delta);
+    }
+  }
+  reply.is_end = true;
+  return reply;
+}
+
+std::vector<ReferenceDelta> DeltaSorter::ReadBucket(uint32_t bucket) {
+  const auto in_memory = std::ranges::equal_range(deltas_, bucket, {}, GetBucket);
+  std::vector deltas(in_memory.begin(), in_memory.end());
+  if (spill_count_ == 0) return deltas;
+  store_.Scan(MakeKey(tag_, bucket), MakeKey(tag_, bucket + 1),
+              [&](std::string_view /*key*/, std::string_view value) {
+                std::ranges::copy(*Decode<std::vector<ReferenceDelta>>(value),
+                                  std::back_inserter(deltas));
+                return true;
+              });
+  NetDeltas(deltas);
+  return deltas;
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,96 @@
+#include <random>
+
+#include "unit/metadata/shard_state_fixture.h"
+
+namespace hivefs::metadata {
+namespace {
+
+// For each byte of a file: its chunk and the offset in it, or nullopt in a hole.
+using ByteMap = std::vector<std::optional<std::pair<ChunkHash, uint32_t>>>;
+
+void MapBytes(const std::vector<Extent>& extents, ByteMap& bytes) {
+  for (const Extent& extent : extents) {
+    for (uint32_t index = 0; index < extent.length; ++index) {
+      bytes.at(extent.file_offset + index) = {extent.hash, extent.chunk_offset + index};
+    }
+  }
+}
+
+class FileMapTest : public ShardStateTest {
+ protected:
+  void Write(const WriteOperation& write) {
+    TakeValue(Apply(MakeCommit(write)));
+    const RangeUpdate& range = write.ranges[0];
+    expected_.resize(std::max(expected_.size(), write.min_size));
+    std::fill_n(expected_.data() + range.offset, range.length, std::nullopt);
+    MapBytes(range.extents, expected_);
+  }
+
+  void Truncate(uint64_t size) {
+    TakeValue(Apply(MakeCommit(SetAttributesOperation{.inode = file_, .size = size})));
+    expected_.resize(size);
+  }
+
+  void CheckMap() {
+    std::vector<Extent> extents;
+    for (uint64_t offset = 0; offset < kMaxFileSize;) {
+      const GetExtentsReply page = ReadExtents(tables_, GetInode(file_), offset, 100);
+      extents.insert(extents.end(), page.extents.begin(), page.extents.end());
+      offset = page.end_offset;
+    }
+    ByteMap actual(GetInode(file_).attributes.size);
+    MapBytes(extents, actual);
+    ASSERT_TRUE(actual == expected_);
+    ASSERT_EQ(GetInode(file_).attributes.mapped_bytes,
+              actual.size() - std::count(actual.begin(), actual.end(), std::nullopt));
+    if (HasGarbage(tables_)) return;
+    ReferenceCounts counts;
+    for (const Extent& extent : extents) ++counts[extent.hash];
+    ASSERT_TRUE(counts == GetReferenceCounts());
+  }
+
+  void RunRandomOperations(int operation_count, uint32_t max_extent_count, uint64_t max_offset) {
+    std::mt19937 random(max_extent_count);
+    for (int index = 0; index < operation_count; ++index) {
+      WriteOperation write =
+          MakeWrite(file_, random() % max_offset, 1 + (random() % max_extent_count),
+                    1 + (random() % 5), random());
+      const uint32_t choice = random() % 16;
+      if (choice == 0) write.ranges[0].extents.clear();
+      if (choice < 12) Write(write);
+      if (choice >= 12) Truncate(choice == 12 ? 0 : random() % max_offset);
+      if (random() % 4 == 0) TakeValue(Apply(RemoveGarbageCommand{}));
+      ASSERT_NO_FATAL_FAILURE(CheckMap()) << index;
+    }
+  }
+
+  InodeId file_ = CreateInode("file");
+  ByteMap expected_;
+};
+
+TEST_F(FileMapTest, InlineMapMatchesModel) { RunRandomOperations(800, 2, 30); }
+
+TEST_F(FileMapTest, PagedMapMatchesModel) { RunRandomOperations(300, 200, 2000); }
+
+TEST_F(FileMapTest, MapWithDetachedTailsMatchesModel) {
+  RunRandomOperations(24, 50'000, 20'000);
+  EXPECT_FALSE(GetInode(file_).map_segments.empty());
+  RemoveGarbage();
+  CheckMap();
+}
+
+TEST_F(FileMapTest, LargeOrphanIsRemovedInPages) {
+  Write(MakeWrite(file_, 0, 50'000, 1, 0));
+  TakeValue(Execute(kMountA, UnlinkOperation{kRootInode, "file"}));
+  ReleaseInode(file_);
+  TakeValue(Apply(ReapCommand{{{file_, {}}}}));
+  EXPECT_GT(GetReferenceCounts().size(), 40'000U);
+  RemoveGarbage();
+  EXPECT_TRUE(GetReferenceCounts().empty());
+  EXPECT_TRUE(tables_.ListInodes(MakeKey(kExtentTag)).empty());
+  EXPECT_EQ(tables_.statistics().orphan_count, 0U);
+  EXPECT_EQ(tables_.statistics().logical_bytes, 0U);
+}
+
+}  // namespace
+}  // namespace hivefs::metadata
