@@ -22,7 +22,8 @@ struct HostComponents;
 // operation is cancelled only just before the Filesystem is destroyed. Destruction without Shutdown
 // equals a crash of the process.
 //
-// Inode ids are never reused, so there are no lookup counts. One that no longer exists gives ESTALE.
+// Inode ids are never reused, so there are no lookup counts. One that no longer exists gives
+// ESTALE.
 //
 // A namespace or attribute change is durable on return, except on a file that is open for writing
 // (Create included), where Flush or Sync makes it so.
@@ -97,6 +98,9 @@ class Filesystem {
   Task<Status> SetLock(Caller caller, FileHandleId handle, FileLock lock, bool wait);
 
  private:
+  // Counts one operation.
+  HostComponents& BeginOperation();
+
   std::unique_ptr<HostComponents> host_;
 };
 

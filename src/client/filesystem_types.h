@@ -75,6 +75,7 @@ struct AttributeChange {
 struct WriteFlags {
   int open_flags = 0;         // The current flags of the descriptor: O_APPEND, O_SYNC, O_DSYNC.
   bool is_writeback = false;  // A mapped page; open_flags is ignored.
+  InterruptFlag interrupt;
 };
 
 struct ListedEntry {

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "async/notifier.h"
+#include "client/cache/directory_cache.h"
+#include "client/cache/lease_cache.h"
+#include "client/data/file_content.h"
+
+namespace hivefs {
+
+struct HostInode;
+// A copy of this pointer keeps the inode in the cache.
+using HostInodePointer = std::shared_ptr<HostInode>;
+
+enum class OwnershipState : uint8_t {
+  kUnowned,
+  kOwned,
+  kDraining,   // Still owned, but no new change may start.
+  kReleasing,  // The release was sent, so another host may already own the inode.
+};
+
+// One open file description.
+struct OpenFile {
+  HostInodePointer inode;
+  uint32_t uid = 0;  // Of the opener.
+  bool is_writable = false;
+  bool expects_flush = false;    // It is writable, and none of its descriptors was closed yet.
+  bool is_direct = false;        // It bypasses the kernel's page cache.
+  bool holds_ownership = false;  // It keeps the host from releasing the inode.
+  bool uses_locks = false;
+  std::optional<uint64_t> flock_owner;
+  // The value of HostInode::page_generation that the kernel's pages had when the open returned.
+  uint64_t page_generation = 0;
+};
+
+struct HostDirectory {
+  struct RecentLookup {
+    std::string name;
+    EntryTarget target;
+    TimePoint expiry;
+  };
+
+  // Current while the directory is owned, or under `interest`.
+  DirectoryCache entries;
+  LeaseCache::InterestPointer interest;
+  // The latest uncacheable lookups. The kernel looks up each name just before it changes it.
+  std::vector<RecentLookup> recent_lookups;
+  uint32_t miss_count = 0;
+  bool is_prefetching = false;
+
+  std::optional<EntryTarget> FindRecentLookup(const std::string& name) const {
+    const auto found = std::ranges::find(recent_lookups, name, &RecentLookup::name);
+    if (found == recent_lookups.end() || found->expiry < GetTime()) return std::nullopt;
+    return found->target;
+  }
+};
+
+// What a host knows about one inode.
+struct HostInode {
+  // The newest known state; of an owned inode, with all local changes except the file map.
+  Inode state;
+  LeaseCache::InterestPointer interest;
+  std::unique_ptr<HostDirectory> directory;  // Set if it is a directory.
+  std::shared_ptr<FileContent> content;      // Set while a regular file is open or owned.
+  std::vector<OpenFile*> handles;
+  Notifier changed;  // The ownership, handles, locks or prefetch.
+
+  OwnershipState ownership = OwnershipState::kUnowned;
+  bool is_in_transition = false;  // See OwnershipManager::Transition.
+  uint32_t pin_count = 0;         // Changes in progress that need the ownership to stay.
+  bool has_locks = false;
+  TimePoint last_change_time;
+  TimePoint last_lookup_time;
+  uint64_t release_tick = 0;    // The reply to an earlier request may lack local changes.
+  Sequence last_name_sequence;  // Of the last namespace record of this ownership.
+
+  // The kernel's pages are current if these are equal.
+  uint64_t page_generation = 1;
+  uint64_t kernel_page_generation = 0;
+
+  std::list<InodeId>::iterator lru_position;
+  uint64_t charged_bytes = 0;
+
+  InodeId id() const { return state.id; }
+  bool IsOwned() const {
+    return ownership == OwnershipState::kOwned || ownership == OwnershipState::kDraining;
+  }
+  bool AcceptsRecords() const { return ownership == OwnershipState::kOwned; }
+  bool HasWritableHandle() const { return std::ranges::any_of(handles, &OpenFile::is_writable); }
+};
+
+// Keeps the host from starting to release an owned inode while it exists.
+class OwnershipPin {
+ public:
+  explicit OwnershipPin(HostInode& inode) : inode_(inode) { ++inode_.pin_count; }
+  OwnershipPin(const OwnershipPin&) = delete;
+  OwnershipPin& operator=(const OwnershipPin&) = delete;
+  ~OwnershipPin() { --inode_.pin_count; }
+
+ private:
+  HostInode& inode_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,115 @@
+#include "client/cache/kernel_grants.h"
+
+#include <algorithm>
+
+#include "async/wait.h"
+
+namespace hivefs {
+namespace {
+
+// The kernel starts a timeout when the caller resumes, and rounds it up to a scheduler tick.
+constexpr Duration kExpiryMargin = 20ms;
+// A notification does not affect a reply that the kernel has received but not yet applied.
+constexpr Duration kReplyApplyDelay = 5ms;
+// Hosts that change one directory hold its kernel lock while they wait for each other's
+// revocations, which need that lock. So a directory that another host changes gets no name grants.
+constexpr Duration kContentionDuration = 5s;
+
+bool IsExpired(TimePoint expiry, TimePoint now) { return expiry + kExpiryMargin <= now; }
+
+}  // namespace
+
+TimePoint KernelGrants::GrantAttributes(const Inode& inode, TimePoint expiry) {
+  if (cache_ == nullptr || expiry <= GetTime()) return {};
+  TimePoint& recorded = groups_[inode.cache_group].attribute_expiries[inode.id];
+  recorded = std::max(recorded, expiry);
+  return expiry;
+}
+
+TimePoint KernelGrants::GrantName(InodeId directory, const std::string& name, TimePoint expiry) {
+  const TimePoint now = GetTime();
+  if (cache_ == nullptr || expiry <= now) return {};
+  Group& group = groups_[directory];
+  if (now < group.contention_end_time) return {};
+  group.last_name_grant_time = now;
+  TimePoint& recorded = group.name_expiries[name];
+  recorded = std::max(recorded, expiry);
+  return expiry;
+}
+
+TimePoint KernelGrants::GetNameExpiry(InodeId directory, const std::string& name) const {
+  const auto group = groups_.find(directory);
+  if (group == groups_.end()) return {};
+  const auto found = group->second.name_expiries.find(name);
+  return found == group->second.name_expiries.end() ? TimePoint{} : found->second;
+}
+
+void KernelGrants::InheritName(InodeId directory, const std::string& name, TimePoint expiry,
+                               TimePoint limit) {
+  if (cache_ == nullptr || IsExpired(expiry, GetTime())) return;
+  groups_[directory].name_expiries[name] = expiry;
+  if (limit < expiry) std::ignore = cache_->InvalidateEntries(directory, {name});
+}
+
+Task<> KernelGrants::RevokeGroup(InodeId group) {
+  if (cache_ == nullptr) co_return;
+  groups_[group].contention_end_time = GetTime() + kContentionDuration;
+  co_await RevokeNames(group);
+  for (const auto& [inode, expiry] : std::exchange(groups_[group].attribute_expiries, {})) {
+    InvalidateAttributes(inode);
+  }
+}
+
+Task<> KernelGrants::RevokeInode(InodeId inode, InodeId group) {
+  if (inode == group) co_await RevokeNames(inode);
+  const auto found = groups_.find(group);
+  if (found != groups_.end() && found->second.attribute_expiries.erase(inode) > 0) {
+    InvalidateAttributes(inode);
+  }
+}
+
+Task<> KernelGrants::RevokeNames(InodeId directory) {
+  const auto found = groups_.find(directory);
+  if (found == groups_.end() || found->second.name_expiries.empty()) co_return;
+  // The grants stay recorded meanwhile, so that a concurrent revocation waits too.
+  const std::map<std::string, TimePoint> grants(found->second.name_expiries.begin(),
+                                                found->second.name_expiries.end());
+  const TimePoint grant_time = found->second.last_name_grant_time;
+  if (GetTime() < grant_time + kReplyApplyDelay) co_await SleepUntil(grant_time + kReplyApplyDelay);
+
+  std::vector<std::string> names;
+  TimePoint last_expiry;
+  const TimePoint now = GetTime();
+  for (const auto& [name, expiry] : grants) {
+    if (!IsExpired(expiry, now)) names.push_back(name);
+    last_expiry = std::max(last_expiry, expiry);
+  }
+  if (cache_ == nullptr || names.empty()) co_return;
+  co_await AwaitUntil(last_expiry + kExpiryMargin,
+                      cache_->InvalidateEntries(directory, std::move(names)));
+  Group& group = groups_[directory];
+  if (group.last_name_grant_time == grant_time) group.name_expiries.clear();
+}
+
+void KernelGrants::InvalidateAttributes(InodeId inode) {
+  if (cache_ != nullptr) cache_->InvalidateAttributes(inode);
+}
+
+Future<> KernelGrants::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) {
+  return cache_ != nullptr ? cache_->InvalidatePages(inode, offset, length)
+                           : MakeReadyFuture(Unit{});
+}
+
+void KernelGrants::RemoveExpiredGrants() {
+  const TimePoint now = GetTime();
+  const auto is_expired = [now](const auto& grant) { return IsExpired(grant.second, now); };
+  absl::erase_if(groups_, [&](auto& item) {
+    Group& group = item.second;
+    absl::erase_if(group.attribute_expiries, is_expired);
+    absl::erase_if(group.name_expiries, is_expired);
+    return group.attribute_expiries.empty() && group.name_expiries.empty() &&
+           group.contention_end_time <= now;
+  });
+}
+
+}  // namespace hivefs

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <string>
+
+#include "async/task.h"
+#include "client/kernel_cache.h"
+#include "protocol/inode.h"
+
+namespace hivefs {
+
+// Records which names and attributes the kernel may still use without asking, and revokes them.
+// Every grant expires within about a second, so a revocation that a kernel lock blocks ends then.
+class KernelGrants {
+ public:
+  void SetKernelCache(KernelCache* cache) { cache_ = cache; }
+
+  // These return the deadline for the reply, which is at most `expiry`.
+  TimePoint GrantAttributes(const Inode& inode, TimePoint expiry);
+  TimePoint GrantName(InodeId directory, const std::string& name, TimePoint expiry);
+  // Returns a time in the past if the kernel cannot use the name.
+  TimePoint GetNameExpiry(InodeId directory, const std::string& name) const;
+  // A rename moves a kernel entry, with its `expiry`, to a name that may be cached until `limit`.
+  void InheritName(InodeId directory, const std::string& name, TimePoint expiry, TimePoint limit);
+
+  Task<> RevokeGroup(InodeId group);
+  // Revokes the attributes of `inode`, and its entries if it is a directory.
+  Task<> RevokeInode(InodeId inode, InodeId group);
+  void InvalidateAttributes(InodeId inode);
+  Future<> InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
+  void RemoveExpiredGrants();
+
+ private:
+  struct Group {
+    absl::btree_map<InodeId, TimePoint> attribute_expiries;
+    absl::flat_hash_map<std::string, TimePoint> name_expiries;
+    TimePoint last_name_grant_time;
+    TimePoint contention_end_time;  // No name is granted before this.
+  };
+
+  Task<> RevokeNames(InodeId directory);
+
+  KernelCache* cache_ = nullptr;
+  absl::flat_hash_map<InodeId, Group> groups_;
+};
+
+}  // namespace hivefs

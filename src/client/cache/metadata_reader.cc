@@ -1,0 +1,229 @@
+#include "client/cache/metadata_reader.h"
+
+#include <cerrno>
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxRecentLookupCount = 4;
+constexpr Duration kRecentLookupLifetime = 20ms;
+// A name whose inode vanishes between the two reads of a lookup is read again.
+constexpr int kMaxLookupAttemptCount = 4;
+// The misses that cause a directory's first page to be prefetched, and then each further page.
+constexpr uint32_t kFirstPageMissCount = 2;
+constexpr uint32_t kNextPageMissCount = 8;
+
+TimePoint GetKernelExpiry(const HostInode& inode, const LeaseCache::InterestPointer& interest) {
+  if (inode.IsOwned()) return inode.is_in_transition ? TimePoint{} : GetTime() + kLeaseDuration;
+  return interest ? interest->GetExpiry() : TimePoint{};
+}
+
+Result<HostInodePointer> RequireDirectory(Result<HostInodePointer> inode) {
+  if (inode.ok() && !(*inode)->directory) return Status::FromErrno(ENOTDIR);
+  return inode;
+}
+
+}  // namespace
+
+Task<Result<HostInodePointer>> MetadataReader::GetInode(InodeId id) {
+  const HostInodePointer inode = host_.inodes.FindOrInsert(id);
+  while (!IsCurrent(*inode)) {
+    while (inode->ownership == OwnershipState::kReleasing) co_await inode->changed.Wait();
+    co_await host_.leases.RenewExpiredLease(inode->interest);
+    if (IsCurrent(*inode)) break;
+    HIVEFS_CO_TRY(co_await WaitForReplay(id));
+    LeaseCache::Read read(host_.leases, id);
+    GetInodeReply reply = HIVEFS_CO_TRY(co_await read.Call(GetInodeRequest{.inode = id}));
+    if (host_.inodes.AdoptView(read, std::move(reply.view))) break;
+  }
+  co_return inode;
+}
+
+Task<Result<HostInodePointer>> MetadataReader::GetDirectory(InodeId id) {
+  co_return RequireDirectory(co_await GetInode(id));
+}
+
+Task<Result<HostInodePointer>> MetadataReader::GetKnownInode(InodeId id) {
+  const HostInodePointer inode = host_.inodes.Find(id);
+  if (inode && inode->state.attributes.mode != 0) co_return inode;
+  co_return co_await GetInode(id);
+}
+
+Task<Result<HostInodePointer>> MetadataReader::GetKnownDirectory(InodeId id) {
+  co_return RequireDirectory(co_await GetKnownInode(id));
+}
+
+HostInodePointer MetadataReader::FindCurrentInode(InodeId id) {
+  const HostInodePointer inode = host_.inodes.Find(id);
+  return inode && IsCurrent(*inode) ? inode : nullptr;
+}
+
+Task<Result<HostInodePointer>> MetadataReader::Lookup(HostInodePointer parent, std::string name) {
+  if (name.size() > kMaxNameLength) co_return Status::FromErrno(ENAMETOOLONG);
+  for (int attempt = 1;; ++attempt) {
+    Result<HostInodePointer> target = co_await LookupOnce(parent, name);
+    if (target.status().ToErrno() != ESTALE || attempt == kMaxLookupAttemptCount) co_return target;
+  }
+}
+
+Task<Result<HostInodePointer>> MetadataReader::LookupOnce(HostInodePointer parent,
+                                                          std::string name) {
+  if (!HasCurrentEntries(*parent)) HIVEFS_CO_TRY(co_await PrepareEntryRead(parent));
+  const auto find_entry = [&] {
+    return HasCurrentEntries(*parent) ? parent->directory->entries.Find(name) : std::nullopt;
+  };
+  std::optional<EntryTarget> entry = find_entry();
+  if (!entry || (entry->inode && !FindCurrentInode(entry->inode) &&
+                 GetSlot(entry->inode) == GetSlot(parent->id()))) {
+    co_await PrefetchAfterMiss(parent, name);
+    entry = find_entry();
+  }
+  if (!entry) co_return co_await FetchEntry(parent, name);
+  if (!entry->inode) co_return HostInodePointer();
+  co_return co_await GetInode(entry->inode);
+}
+
+Task<Result<HostInodePointer>> MetadataReader::FetchEntry(HostInodePointer parent,
+                                                          std::string name) {
+  LeaseCache::Read read(host_.leases, parent->id());
+  LookupReply reply = HIVEFS_CO_TRY(co_await read.Call(LookupRequest{{}, parent->id(), name}));
+  DirectoryEntry entry = std::move(reply.entry).value_or(DirectoryEntry{});
+  if (DirectoryCache* entries = GetFillableEntries(*parent, read, reply.is_cacheable)) {
+    entries->Put(name, {entry.inode, entry.type});
+    host_.inodes.UpdateCharge(*parent);
+  } else {
+    auto& recent = parent->directory->recent_lookups;
+    recent.insert(recent.begin(),
+                  {name, {entry.inode, entry.type}, GetTime() + kRecentLookupLifetime});
+    recent.resize(std::min(recent.size(), kMaxRecentLookupCount));
+  }
+  const HostInodePointer target = AdoptEntryView(read, entry);
+  if (target || !entry.inode) co_return target;
+  co_return co_await GetInode(entry.inode);
+}
+
+Task<> MetadataReader::PrefetchAfterMiss(HostInodePointer parent, std::string name) {
+  HostDirectory& directory = *parent->directory;
+  if (directory.is_prefetching) {
+    while (directory.is_prefetching) co_await parent->changed.Wait();
+    co_return;
+  }
+  // A listing is useless if it cannot be cached, or if it would omit the inode.
+  if (!IsCurrent(*parent)) co_return;
+  const uint64_t known_cookie =
+      HasCurrentEntries(*parent) ? directory.entries.complete_cookie() : 0;
+  const HostInodePointer target =
+      host_.inodes.Find(directory.entries.Find(name).value_or(EntryTarget{}).inode);
+  if (target && target->state.owner.journal) co_return;
+  if (++directory.miss_count < (known_cookie == 0 ? kFirstPageMissCount : kNextPageMissCount)) {
+    co_return;
+  }
+  directory.miss_count = 0;
+  directory.is_prefetching = true;
+  // After a failure, the lookup's own request reports the error.
+  std::ignore = co_await FetchPage(parent, std::min(known_cookie, GetEntryCookie(name) - 1),
+                                   kMaxReplyEntryCount);
+  directory.is_prefetching = false;
+  parent->changed.NotifyAll();
+}
+
+Task<Result<std::vector<DirectoryEntry>>> MetadataReader::ListEntries(HostInodePointer parent,
+                                                                      uint64_t after_cookie,
+                                                                      size_t max_count) {
+  if (!HasCurrentEntries(*parent)) HIVEFS_CO_TRY(co_await PrepareEntryRead(parent));
+  uint64_t known_cookie = 0;
+  if (HasCurrentEntries(*parent)) {
+    const DirectoryCache& entries = parent->directory->entries;
+    if (auto listed = entries.List(after_cookie, max_count)) co_return *std::move(listed);
+    known_cookie = entries.complete_cookie();
+  }
+  const bool expects_caching = IsCurrent(*parent) && after_cookie <= known_cookie;
+  ReadDirectoryReply page = HIVEFS_CO_TRY(
+      co_await FetchPage(parent, after_cookie, expects_caching ? kMaxReplyEntryCount : max_count));
+  page.entries.resize(std::min(page.entries.size(), max_count));
+  co_return std::move(page.entries);
+}
+
+Task<Result<ReadDirectoryReply>> MetadataReader::FetchPage(HostInodePointer parent,
+                                                           uint64_t after_cookie,
+                                                           size_t max_count) {
+  LeaseCache::Read read(host_.leases, parent->id());
+  const auto count = static_cast<uint32_t>(std::min<size_t>(max_count, kMaxReplyEntryCount));
+  ReadDirectoryReply page = HIVEFS_CO_TRY(
+      co_await read.Call(ReadDirectoryRequest{{}, parent->id(), after_cookie, count}));
+  if (DirectoryCache* entries = GetFillableEntries(*parent, read, page.is_cacheable)) {
+    entries->PutPage(after_cookie, page);
+    host_.inodes.UpdateCharge(*parent);
+  }
+  for (DirectoryEntry& entry : page.entries) AdoptEntryView(read, entry);
+  co_return page;
+}
+
+// Returns the cache that may store the reply of `read`, or nullptr.
+DirectoryCache* MetadataReader::GetFillableEntries(HostInode& parent, LeaseCache::Read& read,
+                                                   bool is_cacheable) {
+  auto interest = read.GetInterest(parent.id(), is_cacheable);
+  if (!interest || parent.ownership != OwnershipState::kUnowned) return nullptr;
+  HostDirectory& directory = *parent.directory;
+  if (directory.interest != interest) directory.entries = {};
+  directory.interest = std::move(interest);
+  const bool has_space = directory.entries.memory_bytes() < host_.inodes.capacity_bytes() / 2;
+  return has_space ? &directory.entries : nullptr;
+}
+
+// Returns nullptr if the inode needs its own read.
+HostInodePointer MetadataReader::AdoptEntryView(LeaseCache::Read& read, DirectoryEntry& entry) {
+  std::optional<InodeView> view = std::exchange(entry.view, std::nullopt);
+  // This journal's uncommitted records are not in the view, and may be an earlier mount's.
+  if (!view || view->inode.owner.journal == host_.mount.journal) return nullptr;
+  return host_.inodes.AdoptView(read, *std::move(view));
+}
+
+Task<Status> MetadataReader::PrepareEntryRead(HostInodePointer parent) {
+  co_await host_.leases.RenewExpiredLease(parent->directory->interest);
+  co_return co_await WaitForReplay(parent->id());
+}
+
+Task<Status> MetadataReader::WaitForReplay(InodeId id) {
+  RecordPipeline& pipeline = *host_.pipeline;
+  const ShardId shard = host_.GetShardOf(id);
+  if (pipeline.IsReplayed(shard)) co_return Status();
+  HIVEFS_CO_TRY(co_await pipeline.WaitUntilRegistered(shard));
+  if (pipeline.GetInheritedOwnership(id) != InheritedOwnership::kReplaying) co_return Status();
+  co_return co_await pipeline.WaitUntilReplayed(shard);
+}
+
+bool MetadataReader::IsCurrent(const HostInode& inode) {
+  return inode.IsOwned() || host_.leases.CheckInterest(inode.interest);
+}
+
+bool MetadataReader::HasCurrentEntries(const HostInode& parent) {
+  return parent.IsOwned() || host_.leases.CheckInterest(parent.directory->interest);
+}
+
+AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
+  inode.last_lookup_time = GetTime();
+  if (inode.IsOwned() && inode.content) {
+    inode.state.attributes.mapped_bytes = inode.content->GetMappedBytes();
+  }
+  return {inode.id(), inode.state.attributes,
+          host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest))};
+}
+
+EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::string& name,
+                                          HostInode* target) {
+  EntryReply reply;
+  if (target != nullptr) reply.target = MakeAttributeReply(*target);
+  // The entry may have changed while the caller read its inode.
+  const std::optional<EntryTarget> entry = parent.directory->entries.Find(name);
+  if (entry && entry->inode == reply.target.inode) {
+    reply.valid_until = host_.kernel.GrantName(parent.id(), name, GetNameExpiry(parent));
+  }
+  return reply;
+}
+
+TimePoint MetadataReader::GetNameExpiry(const HostInode& parent) {
+  return GetKernelExpiry(parent, parent.directory->interest);
+}
+
+}  // namespace hivefs

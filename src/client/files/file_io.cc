@@ -1,0 +1,138 @@
+#include "client/files/file_io.h"
+
+#include <fcntl.h>
+
+#include <cerrno>
+
+#include "protocol/inode_update.h"
+
+namespace hivefs {
+namespace {
+
+Status CheckRange(uint64_t offset, uint64_t length) {
+  return offset > kMaxFileSize || length > kMaxFileSize - offset ? Status::FromErrno(EFBIG)
+                                                                 : Status();
+}
+
+void RecordContentChange(HostInode& inode, Timestamp time) {
+  ApplyWriteAttributes({.min_size = inode.content->GetSize(), .time = time}, inode.state);
+}
+
+// `operation` cannot fail.
+void ChangeAttributes(HostInode& inode, SetAttributesOperation operation) {
+  TakeValue(ApplySetAttributes(operation, inode.state));
+  inode.content->SetAttributes(std::move(operation));
+}
+
+}  // namespace
+
+Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
+                                   InterruptFlag interrupt) {
+  if (!file->is_writable) co_return Status::FromErrno(EBADF);
+  const HostInodePointer& inode = file->inode;
+  const std::shared_ptr<FileContent> content = inode->content;
+  BusyRetry retry(host_.options.write_wait, std::move(interrupt));
+  while (!inode->AcceptsRecords()) {
+    const Status status = co_await ownership_.Acquire(inode);
+    if (!status.ok()) HIVEFS_CO_TRY(co_await retry.WaitAfter(status));
+  }
+  if (!file->holds_ownership && inode->kernel_page_generation != inode->page_generation) {
+    // Another host has written since the open. The request may hold a page lock, so it cannot wait.
+    std::ignore = host_.kernel.InvalidatePages(inode->id());
+  }
+  file->holds_ownership = true;
+  const OwnershipPin pin(*inode);
+  co_return co_await content->WaitForCapacity(byte_count);
+}
+
+Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags) {
+  const uint64_t length = data.size();
+  if (length == 0) co_return Status();
+  HIVEFS_CO_TRY(co_await PrepareChange(file, length, flags.interrupt));
+  HostInode& inode = *file->inode;
+  const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
+  // The kernel's offset for an append is its cached size, which another host may have changed.
+  const uint64_t file_offset = (open_flags & O_APPEND) != 0 ? inode.content->GetSize() : offset;
+  HIVEFS_CO_TRY(CheckRange(file_offset, length));
+  if (file->is_direct || (open_flags & O_DIRECT) != 0) RemovePrivileges(*file);
+  const Timestamp now = host_.GetWallTime();
+  inode.content->Write(file_offset, std::move(data), now);
+  RecordContentChange(inode, now);
+
+  if (file->is_direct && !flags.is_writeback) {
+    co_await InvalidateWrittenPages(file, file_offset, length);
+  } else if (file_offset != offset) {
+    // The kernel has copied the data into the wrong pages, which this request keeps locked.
+    ++inode.page_generation;
+    std::ignore = host_.kernel.InvalidatePages(inode.id());
+  }
+  if ((open_flags & O_DSYNC) != 0) co_return co_await Sync(file->inode);
+  co_return Status();
+}
+
+// The kernel does this itself only before a cached write.
+void FileIo::RemovePrivileges(const OpenFile& file) {
+  SetAttributesOperation operation{.inode = file.inode->id()};
+  if (!AddPrivilegeRemoval(file.inode->state, file.uid, operation)) return;
+  operation.time = host_.GetWallTime();
+  ChangeAttributes(*file.inode, std::move(operation));
+  host_.kernel.InvalidateAttributes(file.inode->id());
+}
+
+// Not every kernel drops the cached pages that a write through a direct handle replaces.
+Task<> FileIo::InvalidateWrittenPages(OpenFilePointer file, uint64_t offset, uint64_t length) {
+  HostInode& inode = *file->inode;
+  if (std::ranges::all_of(inode.handles, &OpenFile::is_direct)) {
+    ++inode.page_generation;
+  } else {
+    co_await host_.kernel.InvalidatePages(inode.id(), offset, length);
+  }
+}
+
+Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(FALLOC_FL_KEEP_SIZE | kZeroingModes)) != 0) {
+    co_return Status::FromErrno(EOPNOTSUPP);
+  }
+  HIVEFS_CO_TRY(CheckRange(offset, length));
+  HIVEFS_CO_TRY(co_await PrepareChange(file, 0, nullptr));
+  HostInode& inode = *file->inode;
+  const Timestamp now = host_.GetWallTime();
+  const uint64_t size = inode.content->GetSize();
+  if ((mode & kZeroingModes) != 0 && offset < size && length > 0) {
+    inode.content->PunchHole(offset, std::min(length, size - offset), now);
+    RecordContentChange(inode, now);
+  }
+  // A deduplicating pool cannot reserve space, so an allocation only sets the size.
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0 && offset + length > size) {
+    ChangeAttributes(
+        inode, {.inode = inode.id(), .size = offset + length, .modify_time = now, .time = now});
+  }
+  co_return Status();
+}
+
+Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer destination,
+                                     CloneRange range) {
+  const std::shared_ptr<FileContent> source_content = source->inode->content;
+  const uint64_t source_size = source_content->GetSize();
+  if (range.source_offset >= source_size || range.length == 0) co_return uint64_t{0};
+  range.length = std::min(range.length, source_size - range.source_offset);
+  HIVEFS_CO_TRY(CheckRange(range.destination_offset, range.length));
+  HIVEFS_CO_TRY(co_await PrepareChange(destination, 0, nullptr));
+  HostInode& inode = *destination->inode;
+  const OwnershipPin pin(inode);
+  const Timestamp now = host_.GetWallTime();
+  const uint64_t length =
+      HIVEFS_CO_TRY(co_await inode.content->CloneFrom(*source_content, range, now));
+  if (length > 0) RecordContentChange(inode, now);
+  co_return length;
+}
+
+Task<Status> FileIo::Sync(HostInodePointer inode) {
+  if (!inode->IsOwned()) co_return Status();
+  const std::shared_ptr<FileContent> content = inode->content;
+  HIVEFS_CO_TRY(co_await content->Sync());
+  co_return co_await host_.pipeline->WaitUntilDurable(inode->last_name_sequence);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,141 @@
+#include "client/files/handle_table.h"
+
+#include <fcntl.h>
+
+#include <cerrno>
+
+namespace hivefs {
+namespace {
+
+constexpr const char* kCapabilityName = "security.capability";
+
+}  // namespace
+
+Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flags) {
+  // The handle exists from the start, so that neither a recall nor the reaper takes the inode.
+  const FileHandleId handle = AddHandle(caller, host_.inodes.FindOrInsert(inode), flags);
+  const OpenFilePointer file = files_.at(handle);
+  const uint64_t known_size = file->inode->state.attributes.size;
+  if (const Status status = co_await PrepareFile(caller, file, flags); !status.ok()) {
+    Close(handle);
+    co_return status;
+  }
+  if (file->inode->state.attributes.size != known_size && (flags & O_TRUNC) == 0) {
+    // The kernel keeps its size across an open, and takes the offset of an append from it.
+    host_.kernel.InvalidateAttributes(inode);
+    file->is_direct = file->is_writable && (flags & O_APPEND) != 0;
+  }
+  co_return ChooseCaching(handle, *file, flags);
+}
+
+OpenReply HandleTable::OpenNewFile(const Caller& caller, const HostInodePointer& inode, int flags) {
+  const FileHandleId handle = AddHandle(caller, inode, flags);
+  return ChooseCaching(handle, *files_.at(handle), flags);
+}
+
+FileHandleId HandleTable::AddHandle(const Caller& caller, const HostInodePointer& inode,
+                                    int flags) {
+  const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
+  auto file = std::make_shared<OpenFile>(OpenFile{
+      .inode = inode, .uid = caller.uid, .is_writable = is_writable, .expects_flush = is_writable});
+  inode->handles.push_back(file.get());
+  ++last_handle_.value;
+  files_.emplace(last_handle_, std::move(file));
+  return last_handle_;
+}
+
+Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int flags) {
+  const HostInodePointer inode = file->inode;
+  HIVEFS_CO_TRY(co_await (file->is_writable ? reader_.GetKnownInode(inode->id())
+                                            : reader_.GetInode(inode->id())));
+  if (!inode->state.IsRegularFile()) {
+    co_return Status::FromErrno(inode->directory ? EISDIR : EINVAL);
+  }
+  if (file->is_writable) HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags));
+  if ((flags & O_TRUNC) == 0 || (file->is_writable && !file->holds_ownership)) co_return Status();
+
+  const Timestamp now = host_.GetWallTime();
+  SetAttributesOperation truncation{
+      .inode = inode->id(), .size = 0, .modify_time = now, .time = now};
+  if (AddPrivilegeRemoval(inode->state, caller.uid, truncation)) {
+    host_.kernel.InvalidateAttributes(inode->id());
+  }
+  co_return co_await attributes_.Apply(inode, std::move(truncation), caller.interrupt);
+}
+
+// An open that changes nothing succeeds without the ownership if a live owner keeps it.
+Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int flags) {
+  const HostInodePointer inode = file->inode;
+  HIVEFS_CO_TRY(host_.CheckWritable(inode->id()));
+  BusyRetry retry(host_.options.write_wait, caller.interrupt);
+  while (true) {
+    const Status status = co_await ownership_.Acquire(inode);
+    if (status.ok()) break;
+    if (IsDeclinedByOwner(status)) {
+      HIVEFS_CO_TRY(co_await reader_.GetInode(inode->id()));
+      if (inode->IsOwned() || !inode->state.owner.journal) continue;
+      if ((flags & O_TRUNC) == 0 || inode->state.attributes.size == 0) co_return Status();
+    }
+    HIVEFS_CO_TRY(co_await retry.WaitAfter(status));
+  }
+  file->holds_ownership = true;
+  co_return Status();
+}
+
+OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int flags) {
+  HostInode& inode = *file.inode;
+  if (!inode.content) inode.content = host_.contents.OpenContent(inode.state);
+  // A store to a mapping cannot wait for the ownership, and a direct handle cannot be mapped
+  // shared.
+  const bool lacks_ownership = file.is_writable && !file.holds_ownership;
+  // The page cache only adds a copy for a write-only handle, which cannot be mapped at all.
+  const bool is_bulk_writer = (flags & O_ACCMODE) == O_WRONLY && inode.handles.size() == 1;
+  file.is_direct = file.is_direct || lacks_ownership || is_bulk_writer;
+  file.page_generation = inode.page_generation;
+  return {.handle = handle,
+          .keep_cache = inode.kernel_page_generation == inode.page_generation,
+          .direct_io = file.is_direct};
+}
+
+void HandleTable::Close(FileHandleId handle) {
+  const auto entry = files_.extract(handle);
+  if (!entry) return;
+  const OpenFile& file = *entry.mapped();
+  HostInode& inode = *file.inode;
+  std::erase(inode.handles, &file);
+  if (file.is_writable && inode.AcceptsRecords() && !inode.HasWritableHandle()) {
+    inode.content->FinishWriting();
+    inode.last_change_time = GetTime();
+  }
+  if (inode.handles.empty() && !inode.IsOwned()) inode.content = nullptr;
+  inode.changed.NotifyAll();
+}
+
+Result<OpenFilePointer> HandleTable::GetFile(FileHandleId handle) {
+  const auto found = files_.find(handle);
+  if (found == files_.end()) return Status::FromErrno(EBADF);
+  // The kernel drops outdated pages after the reply to an open. A use of the handle proves that.
+  HostInode& inode = *found->second->inode;
+  inode.kernel_page_generation =
+      std::max(inode.kernel_page_generation, found->second->page_generation);
+  return found->second;
+}
+
+std::vector<FileHandleId> HandleTable::ListHandles() const {
+  std::vector<FileHandleId> handles;
+  handles.reserve(files_.size());
+  for (const auto& [handle, file] : files_) handles.push_back(handle);
+  return handles;
+}
+
+bool AddPrivilegeRemoval(const Inode& inode, uint32_t uid, SetAttributesOperation& operation) {
+  const uint32_t mode = inode.attributes.mode;
+  const uint32_t bits = mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  if (uid != 0 && bits != 0) operation.permissions = mode & ALLPERMS & ~bits;
+  if (!inode.xattrs.empty() && inode.xattrs.contains(kCapabilityName)) {
+    operation.xattrs.push_back({kCapabilityName});
+  }
+  return operation.permissions || !operation.xattrs.empty();
+}
+
+}  // namespace hivefs

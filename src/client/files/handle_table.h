@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/names/attribute_writer.h"
+
+namespace hivefs {
+
+using OpenFilePointer = std::shared_ptr<OpenFile>;
+
+// Opens and closes regular files, and decides how each handle may use the kernel's page cache.
+class HandleTable {
+ public:
+  HandleTable(HostContext& host, MetadataReader& reader, OwnershipManager& ownership,
+              AttributeWriter& attributes)
+      : host_(host), reader_(reader), ownership_(ownership), attributes_(attributes) {}
+
+  Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags);
+  // For a file that this host has just created.
+  OpenReply OpenNewFile(const Caller& caller, const HostInodePointer& inode, int flags);
+  void Close(FileHandleId handle);
+
+  // Fails with EBADF for a closed handle.
+  Result<OpenFilePointer> GetFile(FileHandleId handle);
+  std::vector<FileHandleId> ListHandles() const;
+
+ private:
+  FileHandleId AddHandle(const Caller& caller, const HostInodePointer& inode, int flags);
+  Task<Status> PrepareFile(Caller caller, OpenFilePointer file, int flags);
+  Task<Status> AcquireAtOpen(Caller caller, OpenFilePointer file, int flags);
+  OpenReply ChooseCaching(FileHandleId handle, OpenFile& file, int flags);
+
+  HostContext& host_;
+  MetadataReader& reader_;
+  OwnershipManager& ownership_;
+  AttributeWriter& attributes_;
+  std::map<FileHandleId, OpenFilePointer> files_;
+  FileHandleId last_handle_;
+};
+
+// Adds to `operation` the removal of the privileges that a change of content by `uid` ends: the
+// set-user-ID and set-group-ID bits, and file capabilities. Returns false if there are none.
+bool AddPrivilegeRemoval(const Inode& inode, uint32_t uid, SetAttributesOperation& operation);
+
+}  // namespace hivefs

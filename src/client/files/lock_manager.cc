@@ -1,0 +1,116 @@
+#include "client/files/lock_manager.h"
+
+#include <cerrno>
+
+namespace hivefs {
+namespace {
+
+// The kernel ends a flock lock only after close(2) has returned, so a conflict is checked again.
+constexpr Duration kFlockReleaseDelay = 30ms;
+
+bool IsReplacedBy(const FileLock& held, const FileLock& lock) {
+  return held.lock_owner == lock.lock_owner && held.is_flock == lock.is_flock &&
+         held.start <= lock.last && lock.start <= held.last;
+}
+
+}  // namespace
+
+Task<Result<std::optional<FileLock>>> LockManager::TestLock(OpenFilePointer file, FileLock lock) {
+  const InodeId id = file->inode->id();
+  file->uses_locks = true;
+  lock.journal = host_.mount.journal;
+  TestLockReply reply =
+      HIVEFS_CO_TRY(co_await host_.router->Call(host_.GetShardOf(id), TestLockRequest{id, lock}));
+  if (reply.conflict && reply.conflict->journal != lock.journal) reply.conflict->pid = 0;
+  co_return reply.conflict;
+}
+
+Task<Status> LockManager::SetLock(OpenFilePointer file, FileLock lock, bool wait,
+                                  InterruptFlag interrupt) {
+  file->uses_locks = true;
+  if (lock.is_flock) file->flock_owner = lock.lock_owner;
+  if (lock.type == LockType::kUnlock) co_return co_await Unlock(file->inode, lock);
+  HIVEFS_CO_TRY(co_await AcquireLock(file->inode, lock, wait, std::move(interrupt)));
+  RecordLock(*file->inode, lock);
+  co_return co_await RevalidateFile(file->inode);
+}
+
+Task<Status> LockManager::AcquireLock(HostInodePointer inode, FileLock lock, bool wait,
+                                      InterruptFlag interrupt) {
+  const InodeId id = inode->id();
+  while (locks_.contains(id) && locks_.at(id).pending_unlock_count > 0) {
+    co_await inode->changed.Wait();
+  }
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    const SetLockOperation operation{id, lock, wait && !is_first_attempt};
+    const Status status = (co_await executor_.Execute(id, operation)).status();
+    if (status.ToErrno() != EAGAIN) co_return status;
+    if (is_first_attempt && lock.is_flock) {
+      // As flock(2) says, a conversion first ends the old lock; two upgrades would deadlock.
+      HIVEFS_CO_TRY(co_await RemoveLocks(inode, lock.lock_owner, /*is_flock=*/true));
+      if (!wait) co_await SleepFor(kFlockReleaseDelay);
+    } else if (!wait) {
+      co_return status;
+    } else if (IsInterrupted(interrupt)) {
+      co_return Status::FromErrno(EINTR);
+    }
+  }
+}
+
+Task<Status> LockManager::Unlock(HostInodePointer inode, FileLock lock) {
+  const InodeId id = inode->id();
+  const auto found = locks_.find(id);
+  if (found == locks_.end() || std::ranges::none_of(found->second.held, [&](const FileLock& held) {
+        return IsReplacedBy(held, lock);
+      })) {
+    co_return Status();
+  }
+  ++found->second.pending_unlock_count;
+  // It fails only if the mount is fenced, which has ended its locks.
+  const Status status = (co_await executor_.Execute(id, SetLockOperation{id, lock})).status();
+  --locks_.at(id).pending_unlock_count;
+  RecordLock(*inode, lock);
+  co_return status;
+}
+
+Task<Status> LockManager::RemoveLocks(HostInodePointer inode, uint64_t lock_owner, bool is_flock) {
+  return Unlock(std::move(inode), {.is_flock = is_flock, .lock_owner = lock_owner});
+}
+
+Task<Status> LockManager::RemoveAllLocks() {
+  const auto locks = locks_;
+  for (const auto& [id, inode_locks] : locks) {
+    for (const FileLock& held : inode_locks.held) {
+      HIVEFS_CO_TRY(
+          co_await RemoveLocks(host_.inodes.FindOrInsert(id), held.lock_owner, held.is_flock));
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> LockManager::RevalidateFile(HostInodePointer inode) {
+  HIVEFS_CO_TRY(co_await reader_.GetInode(inode->id()));
+  const uint64_t generation = inode->page_generation;
+  if (inode->kernel_page_generation == generation) co_return Status();
+  co_await host_.kernel.InvalidatePages(inode->id());
+  inode->kernel_page_generation = std::max(inode->kernel_page_generation, generation);
+  co_return Status();
+}
+
+void LockManager::RecordLock(HostInode& inode, const FileLock& lock) {
+  InodeLocks& locks = locks_[inode.id()];
+  for (const FileLock& held : std::exchange(locks.held, {})) {
+    if (!IsReplacedBy(held, lock)) {
+      locks.held.push_back(held);
+      continue;
+    }
+    if (held.start < lock.start) locks.held.emplace_back(held).last = lock.start - 1;
+    if (held.last > lock.last) locks.held.emplace_back(held).start = lock.last + 1;
+  }
+  if (lock.type != LockType::kUnlock) locks.held.push_back(lock);
+  inode.has_locks = !locks.held.empty();
+  if (!inode.has_locks && locks.pending_unlock_count == 0) locks_.erase(inode.id());
+  inode.changed.NotifyAll();
+}
+
+}  // namespace hivefs

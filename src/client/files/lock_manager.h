@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "client/files/handle_table.h"
+
+namespace hivefs {
+
+// flock and fcntl locks. The inode's shard decides all conflicts, also within this host.
+class LockManager {
+ public:
+  LockManager(HostContext& host, MetadataReader& reader, RequestExecutor& executor)
+      : host_(host), reader_(reader), executor_(executor) {}
+
+  Task<Result<std::optional<FileLock>>> TestLock(OpenFilePointer file, FileLock lock);
+  // After a lock is granted, the host and its kernel see all earlier writes of other hosts.
+  Task<Status> SetLock(OpenFilePointer file, FileLock lock, bool wait, InterruptFlag interrupt);
+  // Ends all locks of one holder.
+  Task<Status> RemoveLocks(HostInodePointer inode, uint64_t lock_owner, bool is_flock);
+  Task<Status> RemoveAllLocks();
+
+ private:
+  struct InodeLocks {
+    std::vector<FileLock> held;
+    uint32_t pending_unlock_count = 0;
+  };
+
+  Task<Status> AcquireLock(HostInodePointer inode, FileLock lock, bool wait,
+                           InterruptFlag interrupt);
+  Task<Status> Unlock(HostInodePointer inode, FileLock lock);
+  Task<Status> RevalidateFile(HostInodePointer inode);
+  void RecordLock(HostInode& inode, const FileLock& lock);
+
+  HostContext& host_;
+  MetadataReader& reader_;
+  RequestExecutor& executor_;
+  std::map<InodeId, InodeLocks> locks_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,65 @@
+// The life cycle of a Filesystem. Its operations are in filesystem_*.cc.
+
+#include "client/filesystem.h"
+
+#include "client/host_components.h"
+
+namespace hivefs {
+
+Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environment,
+                                                            FilesystemOptions options) {
+  std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::Create(environment);
+  std::unique_ptr<ShardRouter> router = HIVEFS_CO_TRY(co_await ShardRouter::Connect(
+      *endpoint, options.node_addresses, GetTime() + options.connect_timeout));
+  const RecordPipelineOptions pipeline_options{
+      .journal_path = options.journal_path,
+      .journal_size = options.journal_size,
+      .memory_bytes = options.memory_bytes / kPipelineMemoryDivisor};
+  std::unique_ptr<RecordPipeline> pipeline =
+      HIVEFS_CO_TRY(co_await RecordPipeline::Open(environment, *router, pipeline_options));
+  std::unique_ptr<HostComponents> host(
+      new HostComponents{{environment, std::move(options), std::move(endpoint), std::move(router),
+                          std::move(pipeline)}});
+  co_return std::make_unique<Filesystem>(std::move(host));
+}
+
+Filesystem::Filesystem(std::unique_ptr<HostComponents> host) : host_(std::move(host)) {
+  host_->status_handler = host_->context.endpoint->Serve<GetHostStatusRequest>(
+      {}, [this](const Identity& /*caller*/, GetHostStatusRequest /*request*/) {
+        return MakeReadyFuture(Result<HostStatus>(GetHostStatus()));
+      });
+}
+
+Filesystem::~Filesystem() = default;
+
+HostComponents& Filesystem::BeginOperation() {
+  ++host_->operation_count;
+  return *host_;
+}
+
+void Filesystem::SetKernelCache(KernelCache* cache) { host_->context.kernel.SetKernelCache(cache); }
+
+Task<Status> Filesystem::Drain() { return host_->context.DrainAll(); }
+
+Task<Status> Filesystem::Shutdown() {
+  for (const FileHandleId handle : host_->handles.ListHandles()) host_->handles.Close(handle);
+  // The journal is synced first, because the hive may be unreachable.
+  HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
+  HIVEFS_CO_TRY(co_await host_->context.pipeline->WaitUntilAllDurable());
+  HIVEFS_CO_TRY(co_await Drain());
+  HIVEFS_CO_TRY(co_await host_->ownership.ReleaseAll());
+  co_return co_await host_->locks.RemoveAllLocks();
+}
+
+HostStatus Filesystem::GetHostStatus() {
+  HostStatus status{.operation_count = host_->operation_count};
+  host_->context.pipeline->FillStatus(status);
+  host_->context.contents.FillStatus(status);
+  return status;
+}
+
+Task<Result<FilesystemSpace>> Filesystem::GetSpace() {
+  co_return co_await BeginOperation().space.GetSpace();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,78 @@
+#include "client/filesystem.h"
+#include "client/host_components.h"
+
+namespace hivefs {
+
+Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags) {
+  return BeginOperation().handles.Open(std::move(caller), inode, flags);
+}
+
+Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  const std::shared_ptr<FileContent> content = file->inode->content;
+  co_return co_await content->Read(offset, length);
+}
+
+Task<Status> Filesystem::Write(FileHandleId handle, uint64_t offset, Buffer data,
+                               WriteFlags flags) {
+  OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  co_return co_await host_->io.Write(std::move(file), offset, std::move(data), std::move(flags));
+}
+
+Task<Status> Filesystem::Flush(FileHandleId handle, uint64_t lock_owner) {
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  const HostInodePointer inode = file->inode;
+  file->expects_flush = false;
+  Status status;
+  // A read-only handle may have created the file, but it does not sync for another writer.
+  if (file->is_writable || !inode->HasWritableHandle()) status = co_await host_->io.Sync(inode);
+  if (inode->has_locks) {
+    HIVEFS_CO_TRY(co_await host_->locks.RemoveLocks(inode, lock_owner, /*is_flock=*/false));
+  }
+  co_return status;
+}
+
+Task<> Filesystem::Release(FileHandleId handle) {
+  const Result<OpenFilePointer> file = BeginOperation().handles.GetFile(handle);
+  if (!file.ok()) co_return;
+  host_->handles.Close(handle);
+  if (const std::optional<uint64_t> lock_owner = (*file)->flock_owner) {
+    std::ignore = co_await host_->locks.RemoveLocks((*file)->inode, *lock_owner, /*is_flock=*/true);
+  }
+}
+
+Task<Status> Filesystem::Sync(FileHandleId handle) {
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  co_return co_await host_->io.Sync(file->inode);
+}
+
+Task<Status> Filesystem::Allocate(FileHandleId handle, int mode, uint64_t offset, uint64_t length) {
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  co_return co_await host_->io.Allocate(file, mode, offset, length);
+}
+
+Task<Result<uint64_t>> Filesystem::Seek(FileHandleId handle, uint64_t offset, int whence) {
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  const std::shared_ptr<FileContent> content = file->inode->content;
+  co_return co_await content->Seek(offset, whence);
+}
+
+Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range) {
+  HandleTable& handles = BeginOperation().handles;
+  const OpenFilePointer source = HIVEFS_CO_TRY(handles.GetFile(range.source));
+  const OpenFilePointer destination = HIVEFS_CO_TRY(handles.GetFile(range.destination));
+  co_return co_await host_->io.Clone(source, destination,
+                                     {range.source_offset, range.destination_offset, range.length});
+}
+
+Task<Result<std::optional<FileLock>>> Filesystem::TestLock(FileHandleId handle, FileLock lock) {
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  co_return co_await host_->locks.TestLock(file, lock);
+}
+
+Task<Status> Filesystem::SetLock(Caller caller, FileHandleId handle, FileLock lock, bool wait) {
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  co_return co_await host_->locks.SetLock(file, lock, wait, caller.interrupt);
+}
+
+}  // namespace hivefs

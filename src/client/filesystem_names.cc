@@ -1,0 +1,143 @@
+#include <fcntl.h>
+
+#include <cerrno>
+
+#include "client/filesystem.h"
+#include "client/host_components.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kDotCookie = 1;
+constexpr uint64_t kDotDotCookie = 2;
+
+// Opens the new file if `open_flags` is set.
+Task<Result<CreateReply>> CreateInode(HostComponents& host, Caller caller,
+                                      CreateOperation operation, std::optional<int> open_flags) {
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await host.reader.GetKnownDirectory(operation.parent));
+  operation.uid = caller.uid;
+  operation.gid = caller.gid;
+  operation.time = host.context.GetWallTime();
+  const HostInodePointer inode =
+      HIVEFS_CO_TRY(co_await host.names.Create(operation, caller.umask, open_flags.has_value()));
+  CreateReply reply{host.reader.MakeEntryReply(*parent, operation.name, inode.get())};
+  if (open_flags) reply.file = host.handles.OpenNewFile(caller, inode, *open_flags);
+  co_return reply;
+}
+
+Task<Result<EntryReply>> CreateUnopenedInode(HostComponents& host, Caller caller,
+                                             CreateOperation operation) {
+  const CreateReply reply = HIVEFS_CO_TRY(
+      co_await CreateInode(host, std::move(caller), std::move(operation), std::nullopt));
+  co_return reply.entry;
+}
+
+}  // namespace
+
+Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
+  MetadataReader& reader = BeginOperation().reader;
+  const HostInodePointer directory = HIVEFS_CO_TRY(co_await reader.GetKnownDirectory(parent));
+  const HostInodePointer target = HIVEFS_CO_TRY(co_await reader.Lookup(directory, name));
+  co_return reader.MakeEntryReply(*directory, name, target.get());
+}
+
+Task<Result<EntryReply>> Filesystem::MakeNode(Caller caller, InodeId parent, std::string name,
+                                              uint32_t mode, uint64_t device) {
+  return CreateUnopenedInode(
+      BeginOperation(), std::move(caller),
+      {.parent = parent, .name = std::move(name), .mode = mode, .device = device});
+}
+
+Task<Result<EntryReply>> Filesystem::MakeSymlink(Caller caller, InodeId parent, std::string name,
+                                                 std::string target) {
+  return CreateUnopenedInode(BeginOperation(), std::move(caller),
+                             {.parent = parent,
+                              .name = std::move(name),
+                              .mode = S_IFLNK | ACCESSPERMS,
+                              .symlink_target = std::move(target)});
+}
+
+Task<Result<CreateReply>> Filesystem::Create(Caller caller, InodeId parent, std::string name,
+                                             uint32_t mode, int flags) {
+  const CreateOperation operation{
+      .parent = parent, .name = std::move(name), .mode = S_IFREG | (mode & ALLPERMS)};
+  Result<CreateReply> reply = co_await CreateInode(BeginOperation(), caller, operation, flags);
+  if (reply.status().ToErrno() == EEXIST && (flags & O_EXCL) == 0) {
+    co_return Status::FromErrno(ESTALE);
+  }
+  co_return reply;
+}
+
+Task<Result<EntryReply>> Filesystem::Link(InodeId inode, InodeId parent, std::string name) {
+  HostComponents& host = BeginOperation();
+  const HostInodePointer directory = HIVEFS_CO_TRY(co_await host.reader.GetKnownDirectory(parent));
+  const LinkOperation operation{parent, name, inode, host.context.GetWallTime()};
+  const HostInodePointer target = HIVEFS_CO_TRY(co_await host.names.Link(operation));
+  co_return host.reader.MakeEntryReply(*directory, name, target.get());
+}
+
+Task<Status> Filesystem::Unlink(InodeId parent, std::string name) {
+  return BeginOperation().names.Unlink(
+      {parent, std::move(name), /*is_directory=*/false, host_->context.GetWallTime()});
+}
+
+Task<Status> Filesystem::RemoveDirectory(InodeId parent, std::string name) {
+  return BeginOperation().names.Unlink(
+      {parent, std::move(name), /*is_directory=*/true, host_->context.GetWallTime()});
+}
+
+Task<Status> Filesystem::Rename(InodeId parent, std::string name, InodeId new_parent,
+                                std::string new_name, RenameMode mode) {
+  HostContext& context = BeginOperation().context;
+  const RenameOperation operation{parent, name, new_parent, new_name, mode, context.GetWallTime()};
+  HIVEFS_CO_TRY(co_await host_->names.Rename(operation));
+
+  const auto inherit_name = [&](InodeId directory, const std::string& entry, TimePoint expiry) {
+    const HostInodePointer inode = context.inodes.Find(directory);
+    context.kernel.InheritName(directory, entry, expiry,
+                               inode ? MetadataReader::GetNameExpiry(*inode) : TimePoint{});
+  };
+  const TimePoint replaced_expiry = context.kernel.GetNameExpiry(new_parent, new_name);
+  inherit_name(new_parent, new_name, context.kernel.GetNameExpiry(parent, name));
+  if (mode == RenameMode::kExchange) inherit_name(parent, name, replaced_expiry);
+  co_return Status();
+}
+
+Task<Result<std::vector<ListedEntry>>> Filesystem::ReadDirectory(InodeId directory, uint64_t cookie,
+                                                                 size_t max_count,
+                                                                 bool with_attributes) {
+  MetadataReader& reader = BeginOperation().reader;
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await (cookie < kDotDotCookie ? reader.GetDirectory(directory)
+                                                     : reader.GetKnownDirectory(directory)));
+  std::vector<ListedEntry> listed;
+  if (cookie < kDotCookie) listed.push_back({".", directory, S_IFDIR, kDotCookie});
+  if (cookie < kDotDotCookie) {
+    const InodeId above = directory == kRootInode ? directory : parent->state.parent;
+    listed.push_back({"..", above, S_IFDIR, kDotDotCookie});
+  }
+  if (listed.size() >= max_count) {
+    listed.resize(max_count);
+    co_return listed;
+  }
+  std::vector<DirectoryEntry> entries = HIVEFS_CO_TRY(co_await reader.ListEntries(
+      parent, cookie <= kDotDotCookie ? 0 : cookie, max_count - listed.size()));
+  for (DirectoryEntry& entry : entries) {
+    listed.push_back({std::move(entry.name), entry.inode, entry.type, entry.cookie});
+    if (!with_attributes) continue;
+    if (const HostInodePointer target = reader.FindCurrentInode(entry.inode)) {
+      listed.back().entry = reader.MakeEntryReply(*parent, listed.back().name, target.get());
+    }
+  }
+  co_return listed;
+}
+
+Task<Status> Filesystem::SyncDirectory(InodeId directory) {
+  HostContext& context = BeginOperation().context;
+  const HostInodePointer inode = context.inodes.Find(directory);
+  co_return co_await context.pipeline->WaitUntilDurable(inode ? inode->last_name_sequence
+                                                              : Sequence{});
+}
+
+}  // namespace hivefs

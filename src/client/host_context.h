@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "client/cache/inode_cache.h"
+#include "client/cache/kernel_grants.h"
+#include "client/cache/lease_cache.h"
+#include "client/data/content_store.h"
+#include "client/filesystem_types.h"
+#include "client/push/record_pipeline.h"
+
+namespace hivefs {
+
+// Divisors of FilesystemOptions::memory_bytes.
+inline constexpr uint64_t kPipelineMemoryDivisor = 2;
+inline constexpr uint64_t kContentMemoryDivisor = 3;
+inline constexpr uint64_t kInodeMemoryDivisor = 6;
+
+// The connections and caches that all parts of a host share.
+struct HostContext {
+  Environment& environment;
+  const FilesystemOptions options;
+  const std::unique_ptr<RpcEndpoint> endpoint;
+  const std::unique_ptr<ShardRouter> router;
+  const std::unique_ptr<RecordPipeline> pipeline;
+
+  const MountId mount = pipeline->GetMountId();
+  ContentStore contents{*pipeline, options.memory_bytes / kContentMemoryDivisor};
+  LeaseCache leases{*router, mount};
+  InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
+  KernelGrants kernel;
+
+  ShardId GetShardOf(InodeId inode) const {
+    return router->GetShardMap()->GetMetadataShard(inode).id;
+  }
+  Timestamp GetWallTime() const { return environment.GetWallTime(); }
+  // EROFS, the permanent failure of the mount, or EBUSY if journal damage has locked `inode`.
+  Status CheckWritable(InodeId inode) const;
+  // These complete once the earlier changes of one inode, or of all, are committed.
+  Task<Status> DrainInode(HostInodePointer inode) const;
+  Task<Status> DrainAll();
+};
+
+}  // namespace hivefs

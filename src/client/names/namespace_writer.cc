@@ -1,0 +1,242 @@
+#include "client/names/namespace_writer.h"
+
+#include <cerrno>
+
+#include "client/names/entry_changes.h"
+#include "client/names/posix_acl.h"
+#include "protocol/inode_update.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint32_t kGrantedSerialCount = 1U << 16;
+// An owned directory keeps all entries in memory, up to this part of the host's limit.
+constexpr uint64_t kOwnedDirectoryMemoryDivisor = 4;
+
+// True if the host knows that the rename succeeds and needs no check for a cycle.
+bool IsSimpleRename(const RenameOperation& rename, const HostInode* source,
+                    const HostInode* replaced) {
+  if (source == nullptr || source == replaced) return false;
+  const bool is_exchange = rename.mode == RenameMode::kExchange;
+  if (rename.parent != rename.new_parent &&
+      (source->directory || (replaced != nullptr && replaced->directory))) {
+    return false;
+  }
+  if (replaced == nullptr) return !is_exchange;
+  return is_exchange || (rename.mode == RenameMode::kReplace &&
+                         IsKnownRemovable(*replaced, source->state.IsDirectory()));
+}
+
+}  // namespace
+
+Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation, uint32_t umask,
+                                                       bool is_opening) {
+  // The kernel has just revalidated the parent's attributes, to check the permission.
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
+  HIVEFS_CO_TRY(InheritPermissions(parent->state, umask, operation));
+  const Participants participants{parent};
+  HIVEFS_CO_TRY(CheckOperation(operation, participants));
+  const std::optional<EntryTarget> entry = parent->directory->entries.Find(operation.name);
+  bool is_record = entry && !entry->inode && CanJournal(participants);
+  if (is_record) {
+    operation.inode = HIVEFS_CO_TRY(co_await AllocateInodeId(parent->id()));
+    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  }
+  if (!is_record) {
+    operation.inode = {};
+    operation.acquire = is_opening || S_ISDIR(operation.mode);
+    co_return co_await CreateInHive(parent, std::move(operation));
+  }
+  const HostInodePointer inode =
+      ownership_.BeginOwnership(MakeInode(operation, operation.inode, host_.mount.journal));
+  SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
+  inode->last_name_sequence = parent->last_name_sequence;
+  if (!is_opening) {
+    HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(inode->last_name_sequence));
+  }
+  co_return inode;
+}
+
+Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer parent,
+                                                             CreateOperation operation) {
+  const Participants participants{std::move(parent)};
+  const ExecuteReply reply = HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
+  const auto state = std::ranges::find(reply.inodes, reply.target, &Inode::id);
+  if (state == reply.inodes.end()) co_return Status::FromErrno(ESTALE, "the new inode is removed");
+  if (!operation.acquire) co_return host_.inodes.FindOrInsert(reply.target);
+  if (state->owner.journal != host_.mount.journal) {
+    co_return MakeError(ErrorCode::kFenced, "the ownership of inode {} was broken", reply.target);
+  }
+  co_return ownership_.BeginOwnership(*state);
+}
+
+Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation) {
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
+  const HostInodePointer inode = HIVEFS_CO_TRY(co_await reader_.GetKnownInode(operation.inode));
+  const Participants participants{parent, inode};
+  HIVEFS_CO_TRY(CheckOperation(operation, participants));
+  uint32_t& link_count = inode->state.attributes.link_count;
+  const std::optional<EntryTarget> entry = parent->directory->entries.Find(operation.name);
+  bool is_record =
+      entry && !entry->inode && !inode->directory && link_count > 0 && link_count < kMaxLinkCount;
+  if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  if (!is_record) {
+    HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
+    HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
+    co_return inode;
+  }
+  SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
+  ++link_count;
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence));
+  co_return inode;
+}
+
+Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
+  const HostInodePointer inode = HIVEFS_CO_TRY(co_await ResolveName(parent, operation.name));
+  const Participants participants{parent, inode};
+  HIVEFS_CO_TRY(CheckOperation(operation, participants));
+  bool is_record =
+      inode && IsKnownRemovable(*inode, operation.is_directory) && !host_.pipeline->IsPoolFull();
+  if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  if (!is_record) co_return (co_await SendRequest(operation, participants)).status();
+  SetOwnedEntry(*parent, operation.name, nullptr, operation.time);
+  RemoveOwnedLink(*inode, operation.time);
+  co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
+}
+
+Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
+  const HostInodePointer new_parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.new_parent));
+  const HostInodePointer source = HIVEFS_CO_TRY(co_await ResolveName(parent, operation.name));
+  const HostInodePointer replaced =
+      HIVEFS_CO_TRY(co_await ResolveName(new_parent, operation.new_name));
+  const Participants participants{parent, new_parent, source, replaced};
+  HIVEFS_CO_TRY(CheckOperation(operation, participants));
+  const HostInodePointer swapped = operation.mode == RenameMode::kExchange ? replaced : nullptr;
+
+  // A tree or a file gets its new name only after its content is committed.
+  if ((source && source->directory) || (swapped && swapped->directory)) {
+    HIVEFS_CO_TRY(co_await host_.DrainAll());
+  }
+  bool is_record = IsSimpleRename(operation, source.get(), replaced.get());
+  if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  if (!is_record) {
+    if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
+    if (swapped) HIVEFS_CO_TRY(co_await host_.DrainInode(swapped));
+    co_return (co_await SendRequest(operation, participants)).status();
+  }
+  SetOwnedEntry(*parent, operation.name, swapped.get(), operation.time);
+  SetOwnedEntry(*new_parent, operation.new_name, source.get(), operation.time);
+  if (replaced && !swapped) RemoveOwnedLink(*replaced, operation.time);
+  co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
+}
+
+// The result is exact in an owned directory. Elsewhere it only selects the records to drain.
+Task<Result<HostInodePointer>> NamespaceWriter::ResolveName(HostInodePointer parent,
+                                                            std::string name) {
+  const HostDirectory& directory = *parent->directory;
+  std::optional<EntryTarget> entry;
+  if (parent->IsOwned() || host_.leases.CheckInterest(directory.interest)) {
+    entry = directory.entries.Find(name);
+  } else {
+    entry = directory.FindRecentLookup(name);
+  }
+  if (!entry) co_return co_await reader_.Lookup(parent, name);
+  if (!entry->inode) co_return HostInodePointer();
+  co_return co_await reader_.GetKnownInode(entry->inode);
+}
+
+Task<Result<InodeId>> NamespaceWriter::AllocateInodeId(InodeId parent) {
+  SerialRange& range = serial_ranges_[host_.GetShardOf(parent)];
+  if (range.next == range.end) {
+    const ExecuteReply reply = HIVEFS_CO_TRY(
+        co_await executor_.Execute(parent, GrantSerialsOperation{kGrantedSerialCount}));
+    range = {reply.first_serial, reply.first_serial + kGrantedSerialCount};
+  }
+  co_return MakeInodeId(range.next++, GetSlot(parent));
+}
+
+Status NamespaceWriter::CheckOperation(const Operation& operation,
+                                       const Participants& participants) const {
+  for (const HostInodePointer& inode : participants) {
+    if (inode) HIVEFS_TRY(host_.CheckWritable(inode->id()));
+  }
+  return ValidateOperation(operation);
+}
+
+bool NamespaceWriter::CanJournal(const Participants& participants) const {
+  const ShardId shard = host_.GetShardOf(participants.front()->id());
+  const uint64_t max_entry_bytes = host_.options.memory_bytes / kOwnedDirectoryMemoryDivisor;
+  return std::ranges::all_of(participants, [&](const HostInodePointer& inode) {
+    return !inode ||
+           (inode->AcceptsRecords() && inode->state.attributes.link_count > 0 &&
+            host_.GetShardOf(inode->id()) == shard &&
+            (!inode->directory || inode->directory->entries.memory_bytes() < max_entry_bytes));
+  });
+}
+
+Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
+                                                    Participants participants) {
+  if (!CanJournal(participants)) co_return false;
+  std::erase(participants, nullptr);
+  for (const HostInodePointer& inode : participants) {
+    inode->last_change_time = GetTime();
+    if (const auto content = inode->content) HIVEFS_CO_TRY(co_await content->Flush());
+  }
+  JournalReservation reservation = HIVEFS_CO_TRY(co_await host_.pipeline->Reserve(operation));
+  if (!CanJournal(participants)) co_return false;
+  std::vector<InodeId> targets;
+  for (const HostInodePointer& inode : participants) {
+    if (inode != participants.front()) targets.push_back(inode->id());
+  }
+  const Sequence sequence =
+      host_.pipeline->Append(std::move(reservation), std::move(operation),
+                             participants.front()->state.owner.generation, std::move(targets));
+  for (const HostInodePointer& inode : participants) inode->last_name_sequence = sequence;
+  co_return true;
+}
+
+Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
+                                                        Participants participants) {
+  std::erase(participants, nullptr);
+  std::map<InodeId, LeaseCache::InterestPointer> interests;
+  for (const HostInodePointer& inode : participants) {
+    // Writes commute with the request, so a removal does not wait for uploads.
+    if (inode->directory || inode->last_name_sequence != Sequence{}) {
+      HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
+    }
+    if (inode->directory) interests[inode->id()] = inode->directory->interest;
+  }
+  // The kernel holds the directory's lock meanwhile, so the wait for another owner is short.
+  BusyRetry retry(std::min(kBusyOwnerTimeout, host_.options.write_wait));
+  Result<ExecuteReply> reply = co_await executor_.Execute(participants.front()->id(), operation);
+  while (!reply.ok()) {
+    HIVEFS_CO_TRY(co_await retry.WaitAfter(reply.status()));
+    reply = co_await executor_.Execute(participants.front()->id(), operation);
+  }
+
+  for (const EntryChange& change : ListEntryChanges(operation, reply->target, reply->replaced)) {
+    const HostInodePointer parent = host_.inodes.Find(change.directory);
+    HostDirectory& directory = *parent->directory;
+    const HostInodePointer target = host_.inodes.Find(change.inode);
+    const uint32_t type = target ? target->state.attributes.mode & S_IFMT : 0;
+    directory.recent_lookups.clear();
+    directory.entries.Put(change.name, {change.inode, type});
+    // After an invalidation, another host's change may have followed this one.
+    if (!parent->IsOwned() &&
+        (!directory.interest || directory.interest != interests[change.directory] ||
+         directory.entries.memory_bytes() > host_.inodes.capacity_bytes())) {
+      directory.entries = {};
+    }
+    host_.inodes.UpdateCharge(*parent);
+  }
+  co_return reply;
+}
+
+}  // namespace hivefs

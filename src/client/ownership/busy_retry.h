@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cerrno>
+
+#include "async/wait.h"
+#include "client/filesystem_types.h"
+#include "protocol/metadata.h"
+
+namespace hivefs {
+
+inline bool IsInterrupted(const InterruptFlag& interrupt) { return interrupt && *interrupt; }
+
+inline bool IsDeclinedByOwner(const Status& status) {
+  return status.code() == ErrorCode::kBusy &&
+         status.detail() == static_cast<uint64_t>(BusyReason::kOwnerDeclined);
+}
+
+// Paces the attempts of a change that another host's ownership blocks.
+class BusyRetry {
+ public:
+  explicit BusyRetry(Duration timeout, InterruptFlag interrupt = nullptr)
+      : deadline_(GetTime() + timeout), interrupt_(std::move(interrupt)) {}
+
+  // Returns OK, after a delay, if the attempt that failed with `error` should be repeated.
+  Task<Status> WaitAfter(Status error) {
+    if (error.code() != ErrorCode::kBusy || GetTime() >= deadline_) co_return error;
+    if (IsInterrupted(interrupt_)) co_return Status::FromErrno(EINTR);
+    co_await SleepUntil(std::min(deadline_, GetTime() + delay_));
+    delay_ = std::min(2 * delay_, kMaxDelay);
+    co_return Status();
+  }
+
+ private:
+  static constexpr Duration kMaxDelay = 100ms;
+
+  const TimePoint deadline_;
+  const InterruptFlag interrupt_;
+  Duration delay_ = 1ms;
+};
+
+}  // namespace hivefs

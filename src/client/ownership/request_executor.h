@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/host_context.h"
+
+namespace hivefs {
+
+// Runs operations in the hive exactly once, and merges their results into the host's inodes.
+class RequestExecutor {
+ public:
+  explicit RequestExecutor(HostContext& host) : host_(host) {}
+
+  // Sends `operation` to the shard of `subject`. The caller has drained the records that it depends
+  // on, and updates the cached entries.
+  Task<Result<ExecuteReply>> Execute(InodeId subject, Operation operation);
+
+  uint64_t last_request_id() const { return last_request_id_; }
+  // True if a request up to `request_id` is unanswered and may have granted an ownership.
+  bool HasPendingGrant(uint64_t request_id) const;
+  Future<> WaitForReply() { return answered_.Wait(); }
+
+ private:
+  void AdoptReply(const Operation& operation, const ExecuteReply& reply, uint64_t start_tick);
+
+  HostContext& host_;
+  uint64_t last_request_id_ = 0;
+  std::map<ShardId, std::set<uint64_t>> unanswered_ids_;
+  std::set<uint64_t> granting_ids_;
+  Notifier answered_;
+};
+
+}  // namespace hivefs

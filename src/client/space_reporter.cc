@@ -1,0 +1,45 @@
+#include "client/space_reporter.h"
+
+#include "async/wait.h"
+#include "protocol/chunk_admin.h"
+#include "protocol/metadata_admin.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kQueryTimeout = 1s;
+constexpr Duration kResultLifetime = 1s;
+
+}  // namespace
+
+Task<FilesystemSpace> SpaceReporter::GetSpace() {
+  const std::shared_ptr<const ShardMap> map = host_.router->GetShardMap();
+  if (GetTime() >= expiry_) {
+    std::vector<Task<>> queries;
+    queries.reserve(map->nodes.size() + map->metadata_shards.size());
+    for (const NodeInfo& node : map->nodes) queries.push_back(QueryNode(node));
+    for (const ShardInfo& shard : map->metadata_shards) queries.push_back(QueryShard(shard.id));
+    co_await AwaitFor(kQueryTimeout, AwaitAll(std::move(queries)));
+    expiry_ = GetTime() + kResultLifetime;
+  }
+  FilesystemSpace space;
+  for (const NodeInfo& node : map->nodes) {
+    space.total_bytes += node_spaces_[node.id].total_bytes / map->replica_count;
+    space.available_bytes += node_spaces_[node.id].available_bytes / map->replica_count;
+  }
+  for (const ShardInfo& shard : map->metadata_shards) space.inode_count += inode_counts_[shard.id];
+  co_return space;
+}
+
+Task<> SpaceReporter::QueryNode(NodeInfo node) {
+  const auto reply =
+      co_await host_.endpoint->Call(node.address, {}, GetChunkNodeStatisticsRequest{});
+  if (reply.ok()) node_spaces_[node.id] = {reply->capacity_bytes, reply->available_bytes};
+}
+
+Task<> SpaceReporter::QueryShard(ShardId shard) {
+  const auto reply = co_await host_.router->Call(shard, GetMetadataStatisticsRequest{});
+  if (reply.ok()) inode_counts_[shard] = reply->inode_count;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "client/host_context.h"
+
+namespace hivefs {
+
+// Answers statfs from the nodes' statistics, in bytes of one replica.
+class SpaceReporter {
+ public:
+  explicit SpaceReporter(HostContext& host) : host_(host) {}
+
+  // Returns within a second, with the last known figures of the nodes that do not answer.
+  Task<FilesystemSpace> GetSpace();
+
+ private:
+  Task<> QueryNode(NodeInfo node);
+  Task<> QueryShard(ShardId shard);
+
+  HostContext& host_;
+  std::map<NodeId, FilesystemSpace> node_spaces_;
+  std::map<ShardId, uint64_t> inode_counts_;
+  TimePoint expiry_;
+};
+
+}  // namespace hivefs
