@@ -34,6 +34,7 @@ struct ChunkShardStatistics {
   uint64_t unrepairable_count = 0;  // Those of which no replica has an intact copy.
   // The replica is a holder, and durably has every repairable chunk of its applied entries.
   bool is_complete = false;
+  uint64_t applied_index = 0;
 };
 
 // To the leader.

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "chunk_store/shard_context.h"
+
+namespace hivefs {
+
+// Durable bytes of a log entry that has not been applied.
+struct StagedCopy {
+  ChunkHash hash;
+  ChunkLocation location;
+  ContainerPin pin;
+};
+
+// By log index. One index may have copies from several entries that replaced each other.
+using StagedCopyMap = std::map<uint64_t, std::vector<StagedCopy>>;
+
+// Writes the attachments of StoreChunksCommand entries to containers, and turns them into locations
+// when the entries are applied.
+class ChunkAttachmentStore {
+ public:
+  // `staged` outlives the replica, and starts with the records that a restart has recovered.
+  ChunkAttachmentStore(ChunkShardContext& shard, StagedCopyMap& staged)
+      : shard_(shard), staged_(staged) {}
+
+  Task<Status> PersistAttachment(uint64_t log_index, Buffer command, BufferList attachment);
+  Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command);
+  void ApplyCommand(uint64_t log_index, const StoreChunksCommand& command);
+
+  // Ends the staging of copies that no entry will use: those at applied indexes, and those past the
+  // end of the log. One whose chunk is indexed and absent is installed; the others become garbage.
+  void ReleaseAppliedCopies();
+  void ReleaseTruncatedCopies();
+
+ private:
+  void ReleaseCopies(StagedCopyMap::iterator begin, StagedCopyMap::iterator end);
+
+  ChunkShardContext& shard_;
+  StagedCopyMap& staged_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,46 @@
+#pragma once
+
+// The Raft commands of a chunk shard: docs/formats/chunk-index.md.
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/chunk.h"
+#include "protocol/references.h"
+
+namespace hivefs {
+
+struct StoredChunkHeader {
+  ChunkDescriptor descriptor;
+  Compression compression{};
+  uint32_t checksum = 0;  // The CRC32C of the stored bytes.
+};
+
+// Indexes or revives verified chunks. The attachment has one segment for each.
+struct StoreChunksCommand {
+  std::vector<StoredChunkHeader> chunks;
+};
+
+struct ReviveChunksCommand {
+  std::vector<ChunkHash> hashes;
+};
+
+// One page of the merged deltas of `epoch`. It applies only if `after_hash` is the watermark.
+struct DeliverDeltasCommand {
+  uint64_t epoch = 0;
+  std::optional<ChunkHash> after_hash;
+  std::optional<ChunkHash> last_hash;  // The new watermark; absent on the last page.
+  std::vector<ReferenceDelta> deltas;
+};
+
+// Sweeps about `max_count` candidates. It applies only while `epoch` is delivered and not swept.
+struct SweepChunksCommand {
+  uint64_t epoch = 0;
+  uint32_t max_count = 0;
+};
+
+using ChunkCommand =
+    std::variant<StoreChunksCommand, ReviveChunksCommand, DeliverDeltasCommand, SweepChunksCommand>;
+
+}  // namespace hivefs

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "chunk_store/chunk_commands.h"
+#include "raft/state_machine.h"
+
+namespace hivefs {
+
+struct ChunkIndexSummary {
+  uint32_t format_version = 1;
+  uint64_t chunk_count = 0;
+  uint64_t distinct_bytes = 0;
+  uint64_t condemned_count = 0;
+  uint64_t condemned_bytes = 0;
+
+  uint64_t delivered_epoch = 0;
+  std::optional<ChunkHash> delivery_watermark;  // Within delivered_epoch + 1.
+  uint64_t swept_epoch = 0;
+
+  // The candidate queue holds the batches [queue_begin, queue_end). The running sweep takes those
+  // before sweep_end.
+  uint64_t candidate_count = 0;
+  uint64_t queue_begin = 0;
+  uint64_t queue_end = 0;
+  uint64_t sweep_end = 0;
+};
+
+// The replicated state of a chunk shard: which chunks are stored, their reference counts and the
+// candidates for deletion. Every stored chunk with count 0 is in the candidate queue.
+class ChunkIndex {
+ public:
+  explicit ChunkIndex(ShardStore& store) : store_(store) { Reload(); }
+
+  // Call it after the content of the store has been replaced.
+  void Reload();
+
+  const ChunkIndexSummary& GetSummary() const { return summary_; }
+  // All fields are 0 for an unknown hash.
+  ChunkIndexEntry GetEntry(const ChunkHash& hash) const;
+  std::vector<std::pair<ChunkHash, ChunkIndexEntry>> ListEntries(
+      const std::optional<ChunkHash>& after_hash, size_t max_count) const;
+
+  // Returns, for each chunk, whether it was not stored before.
+  std::vector<bool> StoreChunks(const StoreChunksCommand& command);
+  void ReviveChunks(const ReviveChunksCommand& command);
+  void DeliverDeltas(const DeliverDeltasCommand& command);
+  // Returns the deleted chunks.
+  std::vector<ChunkHash> SweepChunks(const SweepChunksCommand& command);
+
+ private:
+  void PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry);
+  void SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch);
+  void SweepCandidate(const ChunkHash& hash, uint64_t epoch, std::vector<ChunkHash>& condemned,
+                      std::vector<ChunkHash>& deleted);
+  void PushCandidates(const std::vector<ChunkHash>& hashes);
+  std::vector<ChunkHash> PopCandidates(size_t max_count);
+  void SaveSummary();
+
+  ShardStore& store_;
+  ChunkIndexSummary summary_;
+};
+
+}  // namespace hivefs

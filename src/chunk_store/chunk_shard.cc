@@ -1,0 +1,211 @@
+#include "chunk_store/chunk_shard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/overloaded.h"
+#include "chunk_store/hash_keys.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kCatchUpTimeout = 20s;
+constexpr Duration kRepairDelay = 20ms;  // Lets a batch accumulate.
+constexpr Duration kRepairInterval = 1s;
+constexpr Duration kScrubInterval = 60s;
+constexpr uint64_t kScrubBatchCount = 16;
+constexpr std::string_view kScrubCursorKey = "s";
+
+}  // namespace
+
+template <typename Request, typename Component>
+void ChunkShard::ServeRequest(
+    Component& component, Task<Result<typename Request::Reply>> (Component::*handler)(Request)) {
+  handlers_.push_back(context_.node.router.GetEndpoint().Serve<Request>(
+      context_.id, [&component, handler](const Identity& /*caller*/, Request request) {
+        return (component.*handler)(std::move(request));
+      }));
+}
+
+ChunkShard::ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Replica& replica)
+    : registry_(registry),
+      container_state_(registry.GetContainerState(replica.GetShardId())),
+      context_(node, replica, container_state_->usage) {
+  RpcEndpoint& endpoint = node.router.GetEndpoint();
+  handlers_.push_back(endpoint.Serve<OfferRequest>(
+      context_.id, std::bind_front(&ChunkUploadService::HandleOffer, &uploads_)));
+  handlers_.push_back(endpoint.Serve<UploadRequest>(
+      context_.id, std::bind_front(&ChunkUploadService::HandleUpload, &uploads_)));
+  ServeRequest(reader_, &CopyReader::HandleRead);
+  ServeRequest(reader_, &CopyReader::HandleLocate);
+  ServeRequest(repairer_, &ChunkRepairer::HandleConfirmCopies);
+  ServeRequest(*this, &ChunkShard::HandleLookup);
+  ServeRequest(*this, &ChunkShard::HandleListIndex);
+  ServeRequest(*this, &ChunkShard::HandleListRecords);
+  ServeRequest(*this, &ChunkShard::HandleCollect);
+  ServeRequest(*this, &ChunkShard::HandleGetStatistics);
+  attachments_.ReleaseAppliedCopies();
+  scope_.Spawn(RunRepairLoop());
+  scope_.Spawn(RunScrubLoop());
+  registry_.AttachShard(context_.id, *this, scope_);
+}
+
+ChunkShard::~ChunkShard() { registry_.DetachShard(context_.id); }
+
+std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
+  ChunkIndex& index = context_.index;
+  std::visit(
+      Overloaded{
+          [&](const StoreChunksCommand& store) { attachments_.ApplyCommand(log_index, store); },
+          [&](const ReviveChunksCommand& revival) { index.ReviveChunks(revival); },
+          [&](const DeliverDeltasCommand& page) { index.DeliverDeltas(page); },
+          [&](const SweepChunksCommand& sweep) {
+            const std::vector<ChunkHash> deleted = index.SweepChunks(sweep);
+            for (const ChunkHash& hash : deleted) context_.copies.EraseChunk(hash);
+            context_.node.AddToCounter(&ChunkStoreCounters::deleted_count, deleted.size());
+          }},
+      *Decode<ChunkCommand>(command));
+  return {};
+}
+
+Task<Status> ChunkShard::PersistAttachment(uint64_t log_index, Buffer command,
+                                           BufferList attachment) {
+  return attachments_.PersistAttachment(log_index, std::move(command), std::move(attachment));
+}
+
+Task<Result<BufferList>> ChunkShard::LoadAttachment(uint64_t log_index, Buffer command) {
+  return attachments_.LoadAttachment(log_index, std::move(command));
+}
+
+void ChunkShard::ReloadState() {
+  context_.copies.RequestReconciliation();
+  context_.index.Reload();
+}
+
+ChunkShardStatistics ChunkShard::GetStatistics() {
+  const ChunkIndexSummary& summary = context_.index.GetSummary();
+  return {.shard = context_.id,
+          .is_leader = context_.replica.IsLeader(),
+          .chunk_count = summary.chunk_count,
+          .distinct_bytes = summary.distinct_bytes,
+          .condemned_count = summary.condemned_count,
+          .condemned_bytes = summary.condemned_bytes,
+          .candidate_count = summary.candidate_count,
+          .swept_epoch = summary.swept_epoch,
+          .held_count = context_.copies.GetCopyCount(),
+          .stored_bytes = context_.copies.GetStoredBytes(),
+          .repair_count = context_.copies.GetRepairCount(),
+          .unrepairable_count = repairer_.GetUnrepairableCount(),
+          .is_complete = repairer_.IsComplete(),
+          .applied_index = context_.replica.GetAppliedIndex()};
+}
+
+Task<> ChunkShard::Settle(bool scrubs) {
+  const Status status = co_await CatchUpWithLeader();
+  if (!status.ok()) spdlog::warn("settling an outdated replica: {}", status.message());
+  attachments_.ReleaseAppliedCopies();
+  if (status.ok()) attachments_.ReleaseTruncatedCopies();
+  if (scrubs) co_await ScrubCopies(std::nullopt, UINT64_MAX);
+  co_await repairer_.RunPass(true);
+  co_await repairer_.FlushRepairs();
+}
+
+Task<Result<LookupChunksReply>> ChunkShard::HandleLookup(LookupChunksRequest request) {
+  HIVEFS_CO_TRY(context_.CheckHashes(request.hashes));
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  LookupChunksReply reply;
+  for (const ChunkHash& hash : request.hashes)
+    reply.entries.push_back(context_.index.GetEntry(hash));
+  co_return reply;
+}
+
+Task<Result<ListChunkIndexReply>> ChunkShard::HandleListIndex(ListChunkIndexRequest request) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  const size_t max_count = std::clamp<size_t>(request.max_count, 1, kMaxRequestChunkCount);
+  const ChunkIndexSummary& summary = context_.index.GetSummary();
+  ListChunkIndexReply reply{.entries = context_.index.ListEntries(request.after_hash, max_count),
+                            .delivered_epoch = summary.delivered_epoch,
+                            .is_delivery_partial = summary.delivery_watermark.has_value()};
+  reply.is_end = reply.entries.size() < max_count;
+  co_return reply;
+}
+
+Task<Result<ListReplicaRecordsReply>> ChunkShard::HandleListRecords(
+    ListReplicaRecordsRequest request) {
+  HIVEFS_CO_TRY(co_await CatchUpWithLeader());
+  co_return co_await reader_.HandleListRecords(request);
+}
+
+Task<Result<ChunkShardStatistics>> ChunkShard::HandleCollect(CollectChunksRequest request) {
+  HIVEFS_CO_TRY(co_await collector_.CollectEpoch(request.epoch));
+  co_return GetStatistics();
+}
+
+Task<Result<ChunkShardStatistics>> ChunkShard::HandleGetStatistics(
+    GetChunkShardStatisticsRequest /*request*/) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  co_return GetStatistics();
+}
+
+Task<Status> ChunkShard::CatchUpWithLeader() {
+  const TimePoint deadline = GetTime() + kCatchUpTimeout;
+  const ChunkShardStatistics leader = HIVEFS_CO_TRY(
+      co_await context_.node.router.Call(context_.id, GetChunkShardStatisticsRequest{}, deadline));
+  while (context_.replica.GetAppliedIndex() < leader.applied_index) {
+    if (GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout,
+                          "shard {} has applied entry {}, and its leader entry {}", context_.id,
+                          context_.replica.GetAppliedIndex(), leader.applied_index);
+    }
+    co_await SleepFor(5ms);
+  }
+  co_return Status();
+}
+
+Task<> ChunkShard::RunRepairLoop() {
+  CopyTable& copies = context_.copies;
+  while (true) {
+    co_await SleepFor(kRepairDelay);
+    Future<> new_work = copies.WaitForWork();
+    attachments_.ReleaseAppliedCopies();
+    co_await repairer_.RunPass(false);
+    // A flush affects the whole node, so it waits for a pause unless a replica move depends on it.
+    if (!context_.GetShardInfo().leaving_nodes.empty()) co_await repairer_.FlushRepairs();
+    if (!co_await AwaitFor(kRepairInterval, std::move(new_work))) co_await repairer_.FlushRepairs();
+  }
+}
+
+Task<> ChunkShard::RunScrubLoop() {
+  const Duration period = context_.node.options.scrub_period;
+  const Duration interval = std::min(period, kScrubInterval);
+  ShardStore& store = context_.replica.GetLocalStore();
+  co_await SleepFor(Duration(GenerateRandom() % interval.count()));
+  while (true) {
+    co_await SleepFor(interval);
+    if (context_.copies.GetCopyCount() == 0) continue;
+    const std::optional<ChunkHash> cursor = co_await ScrubCopies(
+        FindStoredValue<ChunkHash>(store, kScrubCursorKey),
+        (context_.copies.GetCopyCount() / (period / interval)) + kScrubBatchCount);
+    if (cursor) {
+      store.Put(kScrubCursorKey, EncodeToString(*cursor));
+    } else {
+      store.Delete(kScrubCursorKey);
+    }
+  }
+}
+
+Task<std::optional<ChunkHash>> ChunkShard::ScrubCopies(std::optional<ChunkHash> cursor,
+                                                       uint64_t copy_count) {
+  for (uint64_t count = 0; count < copy_count; count += kScrubBatchCount) {
+    const std::vector<ChunkHash> hashes =
+        GetRowHashes(context_.copies.ListLocations(cursor, kScrubBatchCount));
+    for (const Result<LocatedChunk>& copy : co_await reader_.ReadCopies(hashes, true)) {
+      if (copy.ok())
+        context_.node.AddToCounter(&ChunkStoreCounters::scrubbed_bytes, copy->location.stored_size);
+    }
+    if (hashes.size() < kScrubBatchCount) co_return std::nullopt;
+    cursor = hashes.back();
+  }
+  co_return cursor;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "chunk_store/attachment_store.h"
+#include "chunk_store/collector.h"
+#include "chunk_store/repairer.h"
+#include "chunk_store/shard_registry.h"
+#include "chunk_store/upload_service.h"
+
+namespace hivefs {
+
+// One replica of a chunk shard. It applies commands, routes requests to its components, and
+// schedules their background work.
+class ChunkShard final : public StateMachine {
+ public:
+  ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Replica& replica);
+  ~ChunkShard() override;
+
+  std::any Apply(uint64_t log_index, const Buffer& command) override;
+  Task<Status> PersistAttachment(uint64_t log_index, Buffer command,
+                                 BufferList attachment) override;
+  Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command) override;
+  void StartLeading() override {}
+  void StopLeading() override {}
+  void ReloadState() override;
+
+  ChunkShardStatistics GetStatistics();
+  // The replica's part of SettleChunksRequest.
+  Task<> Settle(bool scrubs);
+  ChunkShardContext& GetContext() { return context_; }
+  CopyReader& GetReader() { return reader_; }
+
+ private:
+  template <typename Request, typename Component>
+  void ServeRequest(Component& component,
+                    Task<Result<typename Request::Reply>> (Component::*handler)(Request));
+
+  Task<Result<LookupChunksReply>> HandleLookup(LookupChunksRequest request);
+  Task<Result<ListChunkIndexReply>> HandleListIndex(ListChunkIndexRequest request);
+  Task<Result<ListReplicaRecordsReply>> HandleListRecords(ListReplicaRecordsRequest request);
+  Task<Result<ChunkShardStatistics>> HandleCollect(CollectChunksRequest request);
+  Task<Result<ChunkShardStatistics>> HandleGetStatistics(GetChunkShardStatisticsRequest request);
+
+  // Waits until this replica has applied every entry that committed before the call.
+  Task<Status> CatchUpWithLeader();
+  Task<> RunRepairLoop();
+  Task<> RunScrubLoop();
+  // Verifies up to `copy_count` copies after `cursor`. Returns the next cursor, nullopt at the end.
+  Task<std::optional<ChunkHash>> ScrubCopies(std::optional<ChunkHash> cursor, uint64_t copy_count);
+
+  ChunkShardRegistry& registry_;
+  const std::shared_ptr<ShardContainerState> container_state_;
+  ChunkShardContext context_;
+  ChunkAttachmentStore attachments_{context_, container_state_->staged};
+  ChunkUploadService uploads_{context_};
+  CopyReader reader_{context_};
+  ChunkCollector collector_{context_};
+  ChunkRepairer repairer_{context_, reader_};
+  std::vector<std::unique_ptr<HandlerRegistration>> handlers_;
+  TaskScope scope_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,159 @@
+#include "chunk_store/chunk_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "chunk_store/chunk_shard.h"
+#include "chunk_store/compactor.h"
+#include "chunk_store/container_recovery.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 1s;
+// A disk that fails this many checks in a row is not used again until the node restarts.
+constexpr int kMaxFailedCheckCount = 3;
+
+class ChunkStoreImpl final : public ChunkStore {
+ public:
+  ChunkStoreImpl(Environment& environment, KeyValueStore& store, ShardRouter& router,
+                 ChunkStoreOptions options)
+      : node_(environment, router, std::move(options)), compactor_(node_, store, registry_) {}
+
+  Task<Status> Start(KeyValueStore& store) {
+    ContainerTable& containers = node_.containers;
+    std::vector<Task<Status>> recoveries;
+    for (size_t index = 0; index < containers.GetDiskCount(); ++index) {
+      recoveries.push_back(RecoverContainers(containers, index, store, registry_));
+    }
+    const std::vector<Status> statuses = co_await AwaitAll(std::move(recoveries));
+    const bool has_working_disk = std::ranges::any_of(statuses, &Status::ok);
+    for (size_t index = 0; index < statuses.size(); ++index) {
+      if (statuses[index].ok()) {
+        scope_.Spawn(MonitorDisk(index));
+      } else if (has_working_disk && statuses[index].code() == ErrorCode::kErrno) {
+        MarkDiskFailed(index, statuses[index]);
+      } else {
+        co_return statuses[index];
+      }
+    }
+    // Uploads that were admitted together must fit the reserve of a small pool.
+    const uint64_t capacity_bytes = containers.GetSpace().capacity_bytes;
+    node_.credits.SetCapacity(
+        std::min(node_.options.memory_bytes / 2, std::max(capacity_bytes / 64, kMiB)));
+    ServeRequests();
+    co_return Status();
+  }
+
+  std::unique_ptr<StateMachine> CreateShard(Replica& replica) override {
+    return std::make_unique<ChunkShard>(node_, registry_, replica);
+  }
+
+  void StartCompaction() override {
+    registry_.ForgetUnopenedShards();
+    handlers_.push_back(node_.router.GetEndpoint().Serve<SettleChunksRequest>(
+        ShardId{}, [this](const Identity& /*caller*/, SettleChunksRequest request) {
+          return Settle(request.scrubs);
+        }));
+    scope_.Spawn([this]() -> Task<> {
+      while (true) {
+        co_await SleepFor(kMaintenanceInterval);
+        co_await compactor_.CheckpointContainers();
+        if (compaction_scope_.size() == 0) compaction_scope_.Spawn(compactor_.RunPass(false));
+      }
+    });
+  }
+
+  void ForgetShard(ShardId shard) override { registry_.ForgetShard(shard, node_.containers); }
+
+  Task<ChunkNodeStatistics> GetStatistics() override {
+    const auto shards = co_await registry_.RunOnAllShards(
+        [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
+    const ChunkSpace space = node_.containers.GetSpace();
+    ChunkNodeStatistics statistics{.capacity_bytes = space.capacity_bytes,
+                                   .available_bytes = space.available_bytes,
+                                   .container_bytes = node_.containers.GetTotalBytes(),
+                                   .failed_directories = node_.containers.ListFailedDirectories(),
+                                   .counters = node_.GetCounters()};
+    for (const std::optional<ChunkShardStatistics>& shard : shards) {
+      if (!shard) continue;
+      statistics.stored_bytes += shard->stored_bytes;
+      statistics.shards.push_back(*shard);
+    }
+    co_return statistics;
+  }
+
+ private:
+  void ServeRequests() {
+    RpcEndpoint& endpoint = node_.router.GetEndpoint();
+    handlers_.push_back(endpoint.Serve<GetChunkSpaceRequest>(
+        ShardId{},
+        [this](const Identity& /*caller*/, GetChunkSpaceRequest) -> Task<Result<ChunkSpace>> {
+          co_return node_.containers.GetSpace();
+        }));
+    handlers_.push_back(endpoint.Serve<GetChunkNodeStatisticsRequest>(
+        ShardId{},
+        [this](const Identity& /*caller*/, GetChunkNodeStatisticsRequest)
+            -> Task<Result<ChunkNodeStatistics>> { co_return co_await GetStatistics(); }));
+  }
+
+  Task<Result<ChunkNodeStatistics>> Settle(bool scrubs) {
+    if (scrubs) node_.containers.CloseFiles();
+    co_await registry_.RunOnAllShards([scrubs](ChunkShard& shard) -> Task<Unit> {
+      co_await shard.Settle(scrubs);
+      co_return Unit{};
+    });
+    co_await compactor_.RunPass(true);
+    co_return co_await GetStatistics();
+  }
+
+  Task<> MonitorDisk(size_t disk_index) {
+    ContainerTable& containers = node_.containers;
+    Status error;
+    for (int failed_count = 0; failed_count < kMaxFailedCheckCount;) {
+      co_await SleepFor(kMaintenanceInterval);
+      const Result<DiskSpace> space =
+          co_await containers.GetDisk().GetSpace(containers.GetDirectory(disk_index));
+      if (space.ok()) containers.SetDiskSpace(disk_index, *space);
+      error = space.status();
+      failed_count = space.ok() || containers.GetDiskCount() == 1 ? 0 : failed_count + 1;
+    }
+    MarkDiskFailed(disk_index, error);
+    co_await registry_.RunOnAllShards([](ChunkShard& shard) -> Task<Unit> {
+      shard.GetContext().copies.RequestReconciliation();
+      co_return Unit{};
+    });
+  }
+
+  void MarkDiskFailed(size_t disk_index, const Status& error) {
+    node_.containers.SetDiskSpace(disk_index, std::nullopt);
+    spdlog::error(
+        "data disk {} has failed, and its chunks will be repaired onto the other disks: {}",
+        node_.containers.GetDirectory(disk_index), error.message());
+  }
+
+  ChunkNodeContext node_;
+  ChunkShardRegistry registry_;
+  ContainerCompactor compactor_;
+  std::vector<std::unique_ptr<HandlerRegistration>> handlers_;
+  TaskScope compaction_scope_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<ChunkStore>>> ChunkStore::Open(Environment& environment,
+                                                           KeyValueStore& store,
+                                                           ShardRouter& router,
+                                                           ChunkStoreOptions options) {
+  if (options.directories.empty() || options.repair_bytes_per_second == 0 ||
+      options.compaction_bytes_per_second == 0 || options.scrub_period <= 0s) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the chunk store needs a directory, and positive rates and scrub_period");
+  }
+  auto chunk_store =
+      std::make_unique<ChunkStoreImpl>(environment, store, router, std::move(options));
+  HIVEFS_CO_TRY(co_await chunk_store->Start(store));
+  co_return std::move(chunk_store);
+}
+
+}  // namespace hivefs

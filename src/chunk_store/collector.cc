@@ -1,0 +1,124 @@
+#include "chunk_store/collector.h"
+
+#include <absl/container/btree_map.h>
+
+namespace hivefs {
+namespace {
+
+// A page is applied without yielding, so its size bounds the delay of foreground requests.
+constexpr uint32_t kCollectionPageCount = 512;
+constexpr size_t kMergeBufferCount = 65536;
+
+// Merges the sorted runs of all metadata shards in bounded memory.
+class DeltaMerger {
+ public:
+  // `request` selects the epoch, the range and the first hash.
+  DeltaMerger(ShardRouter& router, const PullDeltasRequest& request) : router_(router) {
+    const std::shared_ptr<const ShardMap> map = router.GetShardMap();
+    for (const ShardInfo& shard : map->metadata_shards) {
+      sources_.push_back({.shard = shard.id, .request = request});
+      sources_.back().request.max_count = static_cast<uint32_t>(std::clamp<size_t>(
+          kMergeBufferCount / map->metadata_shards.size(), 64, kMaxRequestChunkCount));
+    }
+  }
+
+  // Fills `deltas` and `last_hash`.
+  Task<Status> FillPage(DeliverDeltasCommand& page) {
+    for (uint32_t count = 0; count < kCollectionPageCount; ++count) {
+      while (!IsFirstSumFinal()) {
+        if (sources_.empty()) {
+          page.last_hash.reset();
+          co_return Status();
+        }
+        HIVEFS_CO_TRY(co_await PullSources());
+      }
+      const auto [hash, delta] = *sums_.begin();
+      sums_.erase(sums_.begin());
+      if (delta != 0) page.deltas.push_back({.hash = hash, .delta = delta});
+      page.last_hash = hash;
+    }
+    co_return Status();
+  }
+
+ private:
+  struct Source {
+    ShardId shard;
+    PullDeltasRequest request;
+    std::optional<ChunkHash> previous_after_hash;
+    bool is_end = false;
+  };
+
+  bool IsFirstSumFinal() const {
+    return !sums_.empty() && (sources_.empty() || sums_.begin()->first <= final_hash_);
+  }
+
+  // Keeps at most two replies of each source in sums_.
+  Task<Status> PullSources() {
+    std::vector<Task<Status>> pulls;
+    for (Source& source : sources_) {
+      if (source.previous_after_hash <= final_hash_) pulls.push_back(PullSource(source));
+    }
+    HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(pulls)));
+    std::erase_if(sources_, [](const Source& source) { return source.is_end; });
+    if (sources_.empty()) co_return Status();
+    final_hash_ = sources_.front().request.after_hash;
+    for (const Source& source : sources_)
+      final_hash_ = std::min(final_hash_, source.request.after_hash);
+    co_return Status();
+  }
+
+  Task<Status> PullSource(Source& source) {
+    const PullDeltasReply reply =
+        HIVEFS_CO_TRY(co_await router_.Call(source.shard, source.request, GetTime() + 30s));
+    for (const auto& [hash, delta] : reply.deltas) sums_[hash] += delta;
+    source.is_end = reply.is_end;
+    if (!reply.deltas.empty()) {
+      source.previous_after_hash =
+          std::exchange(source.request.after_hash, reply.deltas.back().hash);
+    }
+    co_return Status();
+  }
+
+  ShardRouter& router_;
+  std::vector<Source> sources_;  // Those with more deltas.
+  absl::btree_map<ChunkHash, int64_t> sums_;
+  std::optional<ChunkHash> final_hash_;  // All sources have been read up to this hash.
+};
+
+}  // namespace
+
+Task<Status> ChunkCollector::CollectEpoch(uint64_t epoch) {
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
+  const ChunkIndexSummary& summary = shard_.index.GetSummary();
+  if (epoch > summary.swept_epoch + 1) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "shard {} cannot collect epoch {} after epoch {}", shard_.id, epoch,
+                        summary.swept_epoch);
+  }
+  while (summary.delivered_epoch < epoch) HIVEFS_CO_TRY(co_await DeliverDeltas(epoch));
+  while (summary.swept_epoch < epoch) {
+    HIVEFS_CO_TRY(co_await shard_.ProposeCommand(
+        SweepChunksCommand{.epoch = epoch, .max_count = kCollectionPageCount}));
+  }
+  co_return Status();
+}
+
+Task<Status> ChunkCollector::DeliverDeltas(uint64_t epoch) {
+  const ChunkIndexSummary& summary = shard_.index.GetSummary();
+  std::optional<ChunkHash> watermark = summary.delivery_watermark;
+  DeltaMerger merger(shard_.node.router, {.epoch = epoch,
+                                          .prefix_begin = shard_.GetShardInfo().range_begin,
+                                          .prefix_end = shard_.GetShardInfo().range_end,
+                                          .after_hash = watermark});
+  // The watermarks differ if another leader has delivered pages meanwhile.
+  while (summary.delivered_epoch < epoch && summary.delivery_watermark == watermark) {
+    DeliverDeltasCommand page{.epoch = epoch, .after_hash = watermark};
+    HIVEFS_CO_TRY(co_await merger.FillPage(page));
+    watermark = page.last_hash;
+    HIVEFS_CO_TRY(co_await shard_.ProposeCommand(std::move(page)));
+  }
+  co_return Status();
+}
+
+}  // namespace hivefs

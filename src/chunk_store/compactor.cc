@@ -1,0 +1,208 @@
+#include "chunk_store/compactor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+
+#include "chunk_store/chunk_shard.h"
+#include "chunk_store/container_recovery.h"
+
+namespace hivefs {
+namespace {
+
+constexpr double kMaxLiveFraction = 0.5;
+constexpr double kUrgentMaxLiveFraction = 0.8;
+constexpr double kFullMaxLiveFraction = 0.9;
+// More than the padding of a few groups, so that compaction's own output is not due.
+constexpr uint64_t kMinGarbageBytes = 64 * kKiB;
+constexpr uint64_t kMoveWindowBytes = 16 * kMiB;
+constexpr size_t kMoveWindowCount = 512;
+constexpr Duration kCompactionRetryInterval = 30s;
+// A restart reads one header for each group written since the last flush.
+constexpr uint64_t kMaxUnflushedGroupCount = 32768;
+
+// Moves those of the shard's chunks that are still in `container`, and returns their size.
+Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<ChunkHash> hashes) {
+  ChunkShardContext& context = shard.GetContext();
+  std::erase_if(hashes, [&](const ChunkHash& hash) {
+    return context.copies.FindLocation(hash).value_or(ChunkLocation()).container != container;
+  });
+  std::vector<ContainerRecord> records;
+  std::vector<ChunkLocation> old_locations;
+  for (const Result<LocatedChunk>& copy : co_await shard.GetReader().ReadCopies(hashes, false)) {
+    if (!copy.ok()) continue;
+    records.push_back(
+        {.shard = context.id, .chunk = copy->chunk, .checksum = copy->location.checksum});
+    old_locations.push_back(copy->location);
+  }
+  if (records.empty()) co_return 0;
+  const Result<AppendedRecords> appended =
+      co_await context.node.background_writers.AppendRecords(records);
+  if (!appended.ok()) co_return 0;
+  uint64_t moved_bytes = 0;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const ChunkHash& hash = records[index].chunk.descriptor.hash;
+    if (context.copies.FindLocation(hash) != old_locations[index]) continue;
+    context.copies.PutLocation(hash, appended->locations[index]);
+    moved_bytes += old_locations[index].stored_size;
+  }
+  context.node.AddToCounter(&ChunkStoreCounters::compacted_bytes, moved_bytes);
+  co_return moved_bytes;
+}
+
+// Finds the records whose headers are damaged, by scanning all locations of the shard.
+Task<Unit> MoveUnlistedCopies(ChunkShard& shard, ContainerId container) {
+  const CopyTable& copies = shard.GetContext().copies;
+  std::optional<ChunkHash> cursor;
+  while (copies.UsesContainer(container)) {
+    const auto rows = copies.ListLocations(cursor, kMoveWindowBytes / kMaxChunkSize);
+    if (rows.empty()) break;
+    cursor = rows.back().first;
+    std::vector<ChunkHash> hashes;
+    for (const auto& [hash, location] : rows) {
+      if (location.container == container) hashes.push_back(hash);
+    }
+    co_await MoveCopies(shard, container, std::move(hashes));
+    co_await YieldToLoop();
+  }
+  co_return Unit{};
+}
+
+}  // namespace
+
+Task<> ContainerCompactor::CheckpointContainers() {
+  std::vector<ContainerSummary> containers = node_.containers.ListContainers();
+  std::erase_if(containers, [this](const ContainerSummary& container) {
+    return container.is_pinned || container.is_checkpointed ||
+           !node_.containers.IsAvailable(container.id);
+  });
+  if (containers.empty() || !co_await CommitShardWrites()) co_return;
+  KeyValueBatch batch;
+  for (const ContainerSummary& container : containers) {
+    if (!node_.containers.IsAvailable(container.id)) continue;  // Removed meanwhile.
+    batch.values[MakeContainerCheckpointKey(container.id)] = EncodeToString(container.size);
+    node_.containers.MarkCheckpointed(container.id);
+  }
+  store_.Write(batch);
+  const uint64_t group_count = node_.ingest_writers.GetGroupCount();
+  if (group_count > flushed_group_count_ + kMaxUnflushedGroupCount &&
+      (co_await store_.Flush()).ok()) {
+    flushed_group_count_ = group_count;
+  }
+}
+
+Task<> ContainerCompactor::RunPass(bool is_urgent) {
+  urgent_pass_count_ += is_urgent ? 1 : 0;
+  const absl::Cleanup end_urgency = [&] { urgent_pass_count_ -= is_urgent ? 1 : 0; };
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  if (is_urgent) retry_times_.clear();
+  const ChunkSpace space = node_.containers.GetSpace();
+  double max_live_fraction = is_urgent ? kUrgentMaxLiveFraction : kMaxLiveFraction;
+  if (space.available_bytes < space.capacity_bytes / 10) max_live_fraction = kFullMaxLiveFraction;
+
+  if (is_urgent) {
+    for (const ContainerSummary& container : node_.containers.ListContainers()) {
+      if (!container.is_pinned || !IsDue(container, max_live_fraction)) continue;
+      co_await node_.ingest_writers.SealContainer(container.id);
+      co_await node_.background_writers.SealContainer(container.id);
+    }
+  }
+  std::vector<ContainerSummary> due = node_.containers.ListContainers();
+  std::erase_if(due, [&](const ContainerSummary& container) {
+    return container.is_pinned || !IsDue(container, max_live_fraction);
+  });
+  std::ranges::sort(due, {}, [](const ContainerSummary& container) {
+    return static_cast<double>(container.live_bytes) / static_cast<double>(container.size + 1);
+  });
+  // Each removal costs a flush of the key-value store, so it waits for a part of the free space.
+  uint64_t moved_bytes = 0;
+  for (const ContainerSummary& container : due) {
+    retry_times_[container.id] = GetTime() + kCompactionRetryInterval;
+    if (container.live_bytes == 0) continue;
+    if (moved_bytes >= std::min(node_.containers.GetSpace().available_bytes / 8, 4 * kGiB)) {
+      co_await RemoveEmptyContainers();
+      moved_bytes = 0;
+    }
+    co_await EvacuateContainer(container.id);
+    moved_bytes += container.live_bytes;
+  }
+  if (!due.empty()) co_await RemoveEmptyContainers();
+  std::erase_if(retry_times_, [](const auto& retry) { return retry.second <= GetTime(); });
+}
+
+bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_live_fraction) const {
+  const bool has_enough_garbage = container.live_bytes + kMinGarbageBytes <= container.size &&
+                                  static_cast<double>(container.live_bytes) <
+                                      max_live_fraction * static_cast<double>(container.size);
+  if (container.live_bytes != 0 && !has_enough_garbage) return false;
+  const auto retry = retry_times_.find(container.id);
+  return (retry == retry_times_.end() || retry->second <= GetTime()) &&
+         node_.containers.IsAvailable(container.id);
+}
+
+Task<> ContainerCompactor::EvacuateContainer(ContainerId container) {
+  const Result<std::shared_ptr<File>> file = co_await node_.containers.OpenContainer(container);
+  Result<ContainerContents> contents = ContainerContents();
+  if (file.ok()) contents = co_await ScanContainer(*file, container);
+  if (contents.status().code() == ErrorCode::kUnsupportedVersion) co_return;
+  std::span<const ScannedRecord> records;
+  if (contents.ok()) records = contents->records;
+  while (!records.empty()) {
+    size_t count = 0;
+    for (uint64_t size = 0;
+         count < std::min(records.size(), kMoveWindowCount) && size < kMoveWindowBytes; ++count) {
+      size += records[count].location.stored_size;
+    }
+    co_await MoveRecords(container, records.first(count));
+    records = records.subspan(count);
+  }
+  co_await registry_.RunOnAllShards(
+      [container](ChunkShard& shard) { return MoveUnlistedCopies(shard, container); });
+}
+
+Task<> ContainerCompactor::MoveRecords(ContainerId container,
+                                       std::span<const ScannedRecord> records) {
+  std::map<ShardId, std::vector<ChunkHash>> shard_hashes;
+  for (const ScannedRecord& record : records) shard_hashes[record.shard].push_back(record.hash);
+  std::vector<Future<std::optional<uint64_t>>> moves;
+  moves.reserve(shard_hashes.size());
+  for (auto& [id, hashes] : shard_hashes) {
+    moves.push_back(
+        registry_.RunOnShard(id, [container, hashes = std::move(hashes)](ChunkShard& shard) {
+          return MoveCopies(shard, container, hashes);
+        }));
+  }
+  uint64_t moved_bytes = 0;
+  for (const auto& move : moves) moved_bytes += (co_await move).value_or(0);
+  if (urgent_pass_count_ == 0) co_await SleepUntil(limiter_.ChargeBytes(moved_bytes));
+}
+
+Task<> ContainerCompactor::RemoveEmptyContainers() {
+  ContainerTable& table = node_.containers;
+  std::vector<ContainerSummary> containers = table.ListContainers();
+  std::erase_if(containers, [&table](const ContainerSummary& container) {
+    return container.is_pinned || container.live_bytes != 0 || !table.IsAvailable(container.id);
+  });
+  // After a crash, no location and no entry that is applied again may need these containers.
+  if (containers.empty() || !co_await CommitShardWrites()) co_return;
+  if (!(co_await store_.Flush()).ok()) co_return;
+  for (const ContainerSummary& container : containers) {
+    const Status status = co_await table.GetDisk().RemoveFile(table.GetPath(container.id));
+    if (!status.ok() && status.ToErrno() != ENOENT) {
+      spdlog::warn("cannot remove an empty container: {}", status.message());
+      continue;
+    }
+    table.EraseContainer(container.id);
+    store_.Write({.values = {{MakeContainerCheckpointKey(container.id), std::nullopt}}});
+  }
+}
+
+Task<bool> ContainerCompactor::CommitShardWrites() {
+  const auto results = co_await registry_.RunOnAllShards([](ChunkShard& shard) -> Task<bool> {
+    shard.GetContext().replica.CommitStoreWrites();
+    co_return true;
+  });
+  co_return std::ranges::all_of(results, [](const auto& result) { return result.has_value(); });
+}
+
+}  // namespace hivefs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "async/semaphore.h"
+#include "chunk_store/shard_registry.h"
+
+namespace hivefs {
+
+// Checkpoints sealed containers, moves the live records out of those that are mostly garbage, and
+// removes the empty ones. It runs on the main loop.
+class ContainerCompactor {
+ public:
+  ContainerCompactor(ChunkNodeContext& node, KeyValueStore& store, ChunkShardRegistry& registry)
+      : node_(node),
+        store_(store),
+        registry_(registry),
+        limiter_(node.options.compaction_bytes_per_second) {}
+
+  // Bounds what a restart must scan.
+  Task<> CheckpointContainers();
+  // Passes run one at a time. An urgent one has no rate limit and a lower garbage threshold, and
+  // includes the open containers.
+  Task<> RunPass(bool is_urgent);
+
+ private:
+  bool IsDue(const ContainerSummary& container, double max_live_fraction) const;
+  Task<> EvacuateContainer(ContainerId container);
+  Task<> MoveRecords(ContainerId container, std::span<const ScannedRecord> records);
+  Task<> RemoveEmptyContainers();
+  // Hands every shard's buffered locations to the key-value store. False if a shard is not open.
+  Task<bool> CommitShardWrites();
+
+  ChunkNodeContext& node_;
+  KeyValueStore& store_;
+  ChunkShardRegistry& registry_;
+  BackgroundRateLimiter limiter_;
+  Semaphore mutex_{1};
+  int urgent_pass_count_ = 0;
+  uint64_t flushed_group_count_ = 0;
+  // A container with a damaged record stays until that is repaired or deleted.
+  std::map<ContainerId, TimePoint> retry_times_;
+};
+
+}  // namespace hivefs

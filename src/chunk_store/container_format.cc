@@ -1,0 +1,218 @@
+#include "chunk_store/container_format.h"
+
+#include <algorithm>
+#include <bit>
+#include <charconv>
+#include <cstring>
+
+#include "base/checksum.h"
+#include "chunking/parameters.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint32_t kGroupMagic = 0x47435648;  // "HVCG"
+constexpr uint32_t kContainerFormatVersion = 1;
+constexpr size_t kResynchronizationWindowSize = kMiB;
+constexpr std::array<char, kDiskBlockSize> kPadding{};
+
+struct GroupHeader {
+  uint32_t magic;
+  uint32_t version;
+  uint64_t container;
+  uint32_t offset;
+  uint32_t synced_size;
+  uint32_t record_count;
+  uint32_t records_checksum;
+  uint32_t reserved;
+  uint32_t checksum;  // Of the preceding fields.
+};
+
+struct ContainerRecordHeader {
+  std::array<uint8_t, 32> hash;
+  uint64_t log_index;
+  uint32_t shard;
+  uint32_t size;
+  uint32_t stored_size;
+  uint32_t checksum;
+  uint32_t compression;
+  uint32_t reserved;
+};
+
+static_assert(std::endian::native == std::endian::little);
+static_assert(sizeof(GroupHeader) == 40 && sizeof(ContainerRecordHeader) == kRecordHeaderSize);
+
+template <typename Header>
+std::string_view GetBytes(const Header& header) {
+  return {reinterpret_cast<const char*>(&header), sizeof(header)};
+}
+
+// Fields past the end of `bytes` are 0.
+template <typename Header>
+Header LoadHeader(std::string_view bytes) {
+  Header header{};
+  bytes.copy(reinterpret_cast<char*>(&header), sizeof(header));
+  return header;
+}
+
+uint32_t ComputeHeaderChecksum(const GroupHeader& header) {
+  return ComputeCrc32c(GetBytes(header).substr(0, offsetof(GroupHeader, checksum)));
+}
+
+constexpr size_t GetHeadersSize(size_t record_count) {
+  return sizeof(GroupHeader) + (record_count * kRecordHeaderSize);
+}
+
+constexpr uint64_t GetPaddingSize(uint64_t offset) { return -offset % kDiskBlockSize; }
+
+Result<GroupHeader> DecodeGroupHeader(GroupPosition position, std::string_view bytes) {
+  const auto header = LoadHeader<GroupHeader>(bytes);
+  if (header.magic != kGroupMagic || header.checksum != ComputeHeaderChecksum(header) ||
+      header.container != position.container.value || header.offset != position.offset) {
+    return MakeError(ErrorCode::kCorruption, "no group header at offset {}", position.offset);
+  }
+  if (header.version != kContainerFormatVersion) {
+    return MakeError(ErrorCode::kUnsupportedVersion,
+                     "the container has format version {}, and this program supports {}",
+                     header.version, kContainerFormatVersion);
+  }
+  if (header.record_count > kMaxGroupRecordCount) {
+    return MakeError(ErrorCode::kCorruption, "record_count {} is too large", header.record_count);
+  }
+  return header;
+}
+
+// `window` holds the file's bytes from `position` on, as far as they have been read.
+Task<Result<DecodedRecordGroup>> ReadRecordGroup(File& file, GroupPosition position,
+                                                 Buffer window) {
+  const GroupHeader header = HIVEFS_CO_TRY(DecodeGroupHeader(position, window.view()));
+  const size_t headers_size = GetHeadersSize(header.record_count);
+  if (window.size() < headers_size) {
+    window = HIVEFS_CO_TRY(co_await file.Read(position.offset, headers_size));
+  }
+  co_return DecodeRecordGroup(position, window.view());
+}
+
+}  // namespace
+
+std::string GetContainerFileName(ContainerId container) {
+  return fmt::format("{:014x}.chunks", container.value);
+}
+
+std::optional<ContainerId> ParseContainerFileName(std::string_view name) {
+  ContainerId container;
+  std::from_chars(name.data(), name.data() + name.size(), container.value, 16);
+  if (name != GetContainerFileName(container)) return std::nullopt;
+  return container;
+}
+
+EncodedRecordGroup EncodeRecordGroup(GroupPosition position, uint32_t synced_size,
+                                     std::span<const ContainerRecord> records) {
+  HIVEFS_CHECK(records.size() <= kMaxGroupRecordCount);
+  EncodedRecordGroup group{.buffers = {Buffer()}};
+  std::string headers(sizeof(GroupHeader), '\0');
+  auto offset = static_cast<uint32_t>(position.offset + GetHeadersSize(records.size()));
+  for (const auto& [shard, log_index, chunk, checksum] : records) {
+    const auto stored_size = static_cast<uint32_t>(chunk.bytes.size());
+    group.locations.push_back(
+        {.container = position.container,
+         .offset = offset,
+         .header_distance = static_cast<uint32_t>(offset - position.offset - headers.size()),
+         .stored_size = stored_size,
+         .size = chunk.descriptor.size,
+         .compression = chunk.compression,
+         .checksum = checksum});
+    headers.append(
+        GetBytes(ContainerRecordHeader{.hash = chunk.descriptor.hash.bytes,
+                                       .log_index = log_index,
+                                       .shard = shard.value,
+                                       .size = chunk.descriptor.size,
+                                       .stored_size = stored_size,
+                                       .checksum = checksum,
+                                       .compression = static_cast<uint32_t>(chunk.compression)}));
+    group.buffers.push_back(chunk.bytes);
+    offset += stored_size;
+  }
+  GroupHeader header{
+      .magic = kGroupMagic,
+      .version = kContainerFormatVersion,
+      .container = position.container.value,
+      .offset = position.offset,
+      .synced_size = synced_size,
+      .record_count = static_cast<uint32_t>(records.size()),
+      .records_checksum = ComputeCrc32c(std::string_view(headers).substr(sizeof(GroupHeader)))};
+  header.checksum = ComputeHeaderChecksum(header);
+  headers.replace(0, sizeof(header), GetBytes(header));
+  group.buffers.front() = Buffer::FromString(std::move(headers));
+  group.buffers.emplace_back(nullptr, std::string_view(kPadding.data(), GetPaddingSize(offset)));
+  return group;
+}
+
+Result<DecodedRecordGroup> DecodeRecordGroup(GroupPosition position, std::string_view bytes) {
+  const GroupHeader header = HIVEFS_TRY(DecodeGroupHeader(position, bytes));
+  const size_t headers_size = GetHeadersSize(header.record_count);
+  const auto make_error = [&] {
+    return MakeError(ErrorCode::kCorruption, "damaged record headers at offset {}",
+                     position.offset);
+  };
+  if (bytes.size() < headers_size ||
+      ComputeCrc32c(bytes.substr(sizeof(header), headers_size - sizeof(header))) !=
+          header.records_checksum) {
+    return make_error();
+  }
+  DecodedRecordGroup group{.synced_size = header.synced_size};
+  uint64_t offset = position.offset + headers_size;
+  for (size_t start = sizeof(header); start < headers_size; start += kRecordHeaderSize) {
+    const auto record = LoadHeader<ContainerRecordHeader>(bytes.substr(start));
+    if (record.size > kMaxChunkSize || record.stored_size > record.size) return make_error();
+    group.records.push_back(
+        {.shard = {record.shard},
+         .log_index = record.log_index,
+         .hash = {record.hash},
+         .location = {.container = position.container,
+                      .offset = static_cast<uint32_t>(offset),
+                      .header_distance = static_cast<uint32_t>(offset - position.offset - start),
+                      .stored_size = record.stored_size,
+                      .size = record.size,
+                      .compression = static_cast<Compression>(record.compression),
+                      .checksum = record.checksum}});
+    offset += record.stored_size;
+  }
+  offset += GetPaddingSize(offset);
+  if (offset > UINT32_MAX) return make_error();
+  group.end_offset = static_cast<uint32_t>(offset);
+  return group;
+}
+
+bool MatchesRecordHeader(std::string_view header, const ChunkHash& hash,
+                         const ChunkLocation& location) {
+  const auto record = LoadHeader<ContainerRecordHeader>(header);
+  return record.hash == hash.bytes && record.size == location.size &&
+         record.stored_size == location.stored_size && record.checksum == location.checksum;
+}
+
+Task<Result<ContainerContents>> ScanContainer(std::shared_ptr<File> file, ContainerId container) {
+  ContainerContents contents;
+  contents.size = HIVEFS_CO_TRY(co_await file->GetSize());
+  Buffer window;
+  size_t window_size = kDiskBlockSize;
+  for (uint64_t offset = 0; offset < std::min<uint64_t>(contents.size, UINT32_MAX);) {
+    if (window.empty()) window = HIVEFS_CO_TRY(co_await file->Read(offset, window_size));
+    const Result<DecodedRecordGroup> group = co_await ReadRecordGroup(
+        *file, {.container = container, .offset = static_cast<uint32_t>(offset)}, window);
+    if (group.ok()) {
+      contents.records.insert(contents.records.end(), group->records.begin(), group->records.end());
+      contents.synced_size = std::max(contents.synced_size, group->synced_size);
+    } else if (group.status().code() != ErrorCode::kCorruption) {
+      co_return group.status();
+    }
+    // After damage, any later block may start a group.
+    const size_t distance = group.ok() ? group->end_offset - offset : kDiskBlockSize;
+    window_size = group.ok() ? kDiskBlockSize : kResynchronizationWindowSize;
+    window = window.Slice(std::min(distance, window.size()));
+    offset += distance;
+  }
+  co_return contents;
+}
+
+}  // namespace hivefs

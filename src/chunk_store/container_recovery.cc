@@ -1,0 +1,68 @@
+#include "chunk_store/container_recovery.h"
+
+#include "base/codec.h"
+#include "base/key.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kConcurrentRecoveryCount = 16;
+
+Task<Status> StageRecords(ContainerTable& table, ContainerId id, ContainerPin pin,
+                          ChunkShardRegistry& registry, Semaphore& slots) {
+  const Semaphore::Permit slot = co_await slots.Acquire();
+  const std::shared_ptr<File> file =
+      HIVEFS_CO_TRY(co_await table.GetDisk().OpenFile(table.GetPath(id), {.direct = true}));
+  // A killed process leaves groups that are readable but not yet durable.
+  HIVEFS_CO_TRY(co_await file->Sync());
+  const Result<ContainerContents> contents = co_await ScanContainer(file, id);
+  if (!contents.ok()) co_return contents.status().WithContext(table.GetPath(id));
+  table.GrowContainer(id, contents->size, false);
+  for (const ScannedRecord& record : contents->records) {
+    if (record.log_index == 0) continue;
+    if (record.location.offset >= contents->synced_size) {
+      const Result<Buffer> bytes = co_await table.ReadCopy(record.location);
+      if (bytes.status().code() == ErrorCode::kCorruption) continue;  // Torn.
+      if (!bytes.ok()) co_return bytes.status();
+    }
+    registry.GetContainerState(record.shard)
+        ->staged[record.log_index]
+        .push_back({.hash = record.hash, .location = record.location, .pin = pin});
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+std::string MakeContainerCheckpointKey(ContainerId container) { return MakeKey('C', container); }
+
+Task<Status> RecoverContainers(ContainerTable& table, size_t disk_index, KeyValueStore& store,
+                               ChunkShardRegistry& registry) {
+  Disk& disk = table.GetDisk();
+  const std::string& directory = table.GetDirectory(disk_index);
+  HIVEFS_CO_TRY(co_await disk.CreateDirectories(directory));
+  const std::vector<std::string> names = HIVEFS_CO_TRY(co_await disk.ListDirectory(directory));
+  const DiskSpace space = HIVEFS_CO_TRY(co_await disk.GetSpace(directory));
+  table.SetDiskSpace(disk_index, space);
+
+  Semaphore slots(kConcurrentRecoveryCount);
+  std::vector<Task<Status>> scans;
+  for (const std::string& name : names) {
+    const std::optional<ContainerId> id = ParseContainerFileName(name);
+    if (!id) continue;
+    ContainerPin pin = table.AddContainer(*id, disk_index);
+    if (!pin) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "container {} is also in {}",
+                          table.GetPath(*id), directory);
+    }
+    if (const std::optional<std::string> size = store.Get(MakeContainerCheckpointKey(*id))) {
+      table.GrowContainer(*id, *Decode<uint64_t>(*size), false);
+      table.MarkCheckpointed(*id);
+    } else {
+      scans.push_back(StageRecords(table, *id, std::move(pin), registry, slots));
+    }
+  }
+  co_return co_await AwaitAllOk(std::move(scans));
+}
+
+}  // namespace hivefs

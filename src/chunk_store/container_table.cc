@@ -1,0 +1,206 @@
+#include "chunk_store/container_table.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxOpenContainerCount = 512;
+
+constexpr uint64_t SubtractOrZero(uint64_t left, uint64_t right) {
+  return left - std::min(left, right);
+}
+
+}  // namespace
+
+ContainerTable::ContainerTable(Disk& disk, const std::vector<std::string>& directories,
+                               uint64_t capacity_bytes)
+    : disk_(disk),
+      directories_(directories),
+      capacity_bytes_(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes),
+      disk_spaces_(directories.size()) {}
+
+void ContainerTable::SetDiskSpace(size_t disk_index, std::optional<DiskSpace> space) {
+  const std::lock_guard lock(mutex_);
+  disk_spaces_[disk_index] = space;
+}
+
+std::vector<size_t> ContainerTable::RankDisks(uint64_t random_value) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<size_t> indexes;
+  std::vector<uint64_t> weight_sums;
+  uint64_t weight_sum = 0;
+  for (size_t index = 0; index < disk_spaces_.size(); ++index) {
+    const std::optional<DiskSpace>& space = disk_spaces_[index];
+    if (!space) continue;
+    weight_sum += space->available_bytes + 1;
+    indexes.push_back(index);
+    weight_sums.push_back(weight_sum);
+  }
+  if (weight_sum == 0) return indexes;
+  const auto selected = std::ranges::upper_bound(weight_sums, random_value % weight_sum);
+  std::swap(indexes.front(), indexes[selected - weight_sums.begin()]);
+  return indexes;
+}
+
+std::vector<std::string> ContainerTable::ListFailedDirectories() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> failed;
+  for (size_t index = 0; index < disk_spaces_.size(); ++index) {
+    if (!disk_spaces_[index]) failed.push_back(directories_[index]);
+  }
+  return failed;
+}
+
+ChunkSpace ContainerTable::GetSpace() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t capacity = total_bytes_;
+  for (const std::optional<DiskSpace>& space : disk_spaces_) {
+    if (!space) continue;
+    // The Raft log and the key-value store may share the disk.
+    capacity +=
+        SubtractOrZero(space->available_bytes, std::min(space->total_bytes / 8, 256 * kMiB));
+  }
+  capacity = std::min(capacity, capacity_bytes_);
+  const uint64_t compaction_reserve = std::max(capacity / 50, std::min(capacity / 16, 64 * kMiB));
+  const uint64_t journal_reserve =
+      std::clamp(capacity / 32, std::min(capacity / 8, 512 * kMiB), 128 * kGiB);
+  const uint64_t uploadable_bytes = SubtractOrZero(capacity, total_bytes_ + compaction_reserve);
+  return {.capacity_bytes = capacity,
+          .available_bytes = SubtractOrZero(uploadable_bytes, journal_reserve),
+          .uploadable_bytes = uploadable_bytes};
+}
+
+uint64_t ContainerTable::GetTotalBytes() const {
+  const std::lock_guard lock(mutex_);
+  return total_bytes_;
+}
+
+uint64_t ContainerTable::GetTargetContainerSize() const {
+  // Small enough to compact within the reserve, and large enough to bound the number of files.
+  const uint64_t capacity = GetSpace().capacity_bytes;
+  return std::clamp(capacity / 32768, std::clamp(capacity / 64, 256 * kKiB, 64 * kMiB), kGiB);
+}
+
+ContainerPin ContainerTable::AddContainer(ContainerId id, size_t disk_index) {
+  ContainerPin pin = std::make_shared<ContainerId>(id);
+  const std::lock_guard lock(mutex_);
+  const bool is_new =
+      containers_.emplace(id, Container{.disk_index = disk_index, .pin = pin}).second;
+  return is_new ? pin : nullptr;
+}
+
+void ContainerTable::GrowContainer(ContainerId id, uint64_t added_bytes, bool is_new) {
+  const std::lock_guard lock(mutex_);
+  Container& container = containers_.at(id);
+  container.size += added_bytes;
+  total_bytes_ += added_bytes;
+  if (std::optional<DiskSpace>& space = disk_spaces_[container.disk_index]; space && is_new) {
+    space->available_bytes = SubtractOrZero(space->available_bytes, added_bytes);
+  }
+}
+
+void ContainerTable::MarkCheckpointed(ContainerId id) {
+  const std::lock_guard lock(mutex_);
+  containers_.at(id).is_checkpointed = true;
+}
+
+void ContainerTable::EraseContainer(ContainerId id) {
+  std::shared_ptr<File> file;  // Closed after the mutex is released.
+  const std::lock_guard lock(mutex_);
+  Container& container = containers_.at(id);
+  file = std::move(container.file);
+  total_bytes_ -= container.size;
+  if (std::optional<DiskSpace>& space = disk_spaces_[container.disk_index]) {
+    space->available_bytes += container.size;
+  }
+  containers_.erase(id);
+}
+
+void ContainerTable::AddLiveBytes(ContainerId id, int64_t delta) {
+  const std::lock_guard lock(mutex_);
+  const auto container = containers_.find(id);
+  if (container != containers_.end()) container->second.live_bytes += delta;
+}
+
+bool ContainerTable::IsAvailable(ContainerId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto container = containers_.find(id);
+  return container != containers_.end() && disk_spaces_[container->second.disk_index];
+}
+
+std::vector<ContainerSummary> ContainerTable::ListContainers() const {
+  // A location is counted before its pin is released, and counting needs the mutex. So the
+  // live_bytes of an unpinned container can only fall.
+  const std::lock_guard lock(mutex_);
+  std::vector<ContainerSummary> summaries;
+  summaries.reserve(containers_.size());
+  for (const auto& [id, container] : containers_) {
+    summaries.push_back({.id = id,
+                         .size = container.size,
+                         .live_bytes = container.live_bytes,
+                         .is_pinned = !container.pin.expired(),
+                         .is_checkpointed = container.is_checkpointed});
+  }
+  return summaries;
+}
+
+std::string ContainerTable::GetPath(ContainerId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto container = containers_.find(id);
+  if (container == containers_.end()) return {};
+  return directories_[container->second.disk_index] + "/" + GetContainerFileName(id);
+}
+
+Task<Result<std::shared_ptr<File>>> ContainerTable::OpenContainer(ContainerId id) {
+  std::shared_ptr<File> file = FindOpenFile(id);
+  if (file) co_return file;
+  if (!IsAvailable(id)) {
+    co_return MakeError(ErrorCode::kNotFound, "container {} is on no working disk",
+                        GetContainerFileName(id));
+  }
+  file = HIVEFS_CO_TRY(co_await disk_.OpenFile(GetPath(id), {.direct = true, .read_only = true}));
+  CacheOpenFile(id, file);
+  co_return file;
+}
+
+Task<Result<Buffer>> ContainerTable::ReadCopy(ChunkLocation location) {
+  const std::shared_ptr<File> file = HIVEFS_CO_TRY(co_await OpenContainer(location.container));
+  Buffer bytes = HIVEFS_CO_TRY(co_await file->Read(location.offset, location.stored_size));
+  if (bytes.size() != location.stored_size || ComputeCrc32c(bytes.view()) != location.checksum) {
+    co_return MakeError(ErrorCode::kCorruption, "{}: wrong checksum of the {} bytes at offset {}",
+                        GetPath(location.container), location.stored_size, location.offset);
+  }
+  co_return bytes;
+}
+
+void ContainerTable::CloseFiles() {
+  const std::lock_guard lock(mutex_);
+  for (const ContainerId id : std::exchange(open_files_, {})) {
+    const auto container = containers_.find(id);
+    if (container != containers_.end()) container->second.file.reset();
+  }
+}
+
+std::shared_ptr<File> ContainerTable::FindOpenFile(ContainerId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto container = containers_.find(id);
+  if (container == containers_.end() || !disk_spaces_[container->second.disk_index]) return nullptr;
+  return container->second.file;
+}
+
+void ContainerTable::CacheOpenFile(ContainerId id, std::shared_ptr<File> file) {
+  const std::lock_guard lock(mutex_);
+  const auto container = containers_.find(id);
+  if (container == containers_.end() || container->second.file) return;
+  container->second.file = std::move(file);
+  open_files_.push_back(id);
+  if (open_files_.size() <= kMaxOpenContainerCount) return;
+  const auto oldest = containers_.find(open_files_.front());
+  if (oldest != containers_.end()) oldest->second.file.reset();
+  open_files_.pop_front();
+}
+
+}  // namespace hivefs

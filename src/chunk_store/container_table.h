@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "chunk_store/container_format.h"
+#include "protocol/chunk_admin.h"
+
+namespace hivefs {
+
+// While a pin exists, its container may hold records that are needed although no location names
+// them yet. So it is not compacted, and it is scanned after a restart.
+using ContainerPin = std::shared_ptr<const void>;
+
+struct ContainerSummary {
+  ContainerId id;
+  uint64_t size = 0;
+  uint64_t live_bytes = 0;  // The records that a location names, with their headers.
+  bool is_pinned = false;
+  bool is_checkpointed = false;  // A restart need not scan it.
+};
+
+// The containers and disks of one node, in memory. Thread-safe.
+class ContainerTable {
+ public:
+  // `capacity_bytes` is 0 if only the disks limit the containers.
+  ContainerTable(Disk& disk, const std::vector<std::string>& directories, uint64_t capacity_bytes);
+
+  Disk& GetDisk() const { return disk_; }
+  size_t GetDiskCount() const { return directories_.size(); }
+  const std::string& GetDirectory(size_t disk_index) const { return directories_[disk_index]; }
+  // nullopt marks the disk as failed.
+  void SetDiskSpace(size_t disk_index, std::optional<DiskSpace> space);
+  // The working disks. `random_value` selects the first, in proportion to free space.
+  std::vector<size_t> RankDisks(uint64_t random_value) const;
+  std::vector<std::string> ListFailedDirectories() const;
+  ChunkSpace GetSpace() const;
+  uint64_t GetTotalBytes() const;
+  // The size at which a container is sealed.
+  uint64_t GetTargetContainerSize() const;
+
+  // Returns nullptr if `id` is in use.
+  ContainerPin AddContainer(ContainerId id, size_t disk_index);
+  // `is_new` bytes are not yet reflected in the last SetDiskSpace.
+  void GrowContainer(ContainerId id, uint64_t added_bytes, bool is_new);
+  void MarkCheckpointed(ContainerId id);
+  void EraseContainer(ContainerId id);
+  // Has no effect for an unknown container.
+  void AddLiveBytes(ContainerId id, int64_t delta);
+  // False if the container is unknown or on a failed disk.
+  bool IsAvailable(ContainerId id) const;
+  std::vector<ContainerSummary> ListContainers() const;
+  // Empty for an unknown container.
+  std::string GetPath(ContainerId id) const;
+
+  // These fail with kNotFound unless the container is available.
+  Task<Result<std::shared_ptr<File>>> OpenContainer(ContainerId id);
+  // Returns the stored bytes. Fails with kCorruption if their checksum differs.
+  Task<Result<Buffer>> ReadCopy(ChunkLocation location);
+  // Later reads open their files again, and so notice those that have been removed.
+  void CloseFiles();
+
+ private:
+  struct Container {
+    size_t disk_index = 0;
+    uint64_t size = 0;
+    uint64_t live_bytes = 0;
+    bool is_checkpointed = false;
+    std::weak_ptr<const void> pin;
+    std::shared_ptr<File> file;
+  };
+
+  std::shared_ptr<File> FindOpenFile(ContainerId id) const;
+  void CacheOpenFile(ContainerId id, std::shared_ptr<File> file);
+
+  Disk& disk_;
+  const std::vector<std::string> directories_;
+  const uint64_t capacity_bytes_;
+
+  mutable std::mutex mutex_;
+  std::vector<std::optional<DiskSpace>> disk_spaces_;
+  absl::btree_map<ContainerId, Container> containers_;
+  std::deque<ContainerId> open_files_;  // Oldest first.
+  uint64_t total_bytes_ = 0;
+};
+
+}  // namespace hivefs

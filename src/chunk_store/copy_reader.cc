@@ -1,0 +1,166 @@
+#include "chunk_store/copy_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+
+#include "transfer/chunk_verification.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kConcurrentReadCount = 128;
+constexpr uint64_t kConcurrentAuditCount = 16;
+
+bool IsAbsenceError(const Status& status) {
+  return status.code() == ErrorCode::kNotFound ||
+         (status.code() == ErrorCode::kErrno && status.detail() == ENOENT);
+}
+
+}  // namespace
+
+CopyReader::CopyReader(ChunkShardContext& shard)
+    : shard_(shard), read_slots_(kConcurrentReadCount), audit_slots_(kConcurrentAuditCount) {}
+
+Task<Result<LocatedChunk>> CopyReader::ReadCopy(ChunkHash hash, bool verifies_hash) {
+  return ReadLocatedCopy(hash, shard_.copies.FindLocation(hash), verifies_hash);
+}
+
+Task<std::vector<Result<LocatedChunk>>> CopyReader::ReadCopies(const std::vector<ChunkHash>& hashes,
+                                                               bool verifies_hashes) {
+  std::vector<Task<Result<LocatedChunk>>> reads;
+  reads.reserve(hashes.size());
+  for (const ChunkHash& hash : hashes) reads.push_back(ReadCopy(hash, verifies_hashes));
+  return AwaitAll(std::move(reads));
+}
+
+Task<Result<LocatedChunk>> CopyReader::ReadLocatedCopy(ChunkHash hash,
+                                                       std::optional<ChunkLocation> location,
+                                                       bool verifies_hash) {
+  while (location) {
+    const ChunkLocation attempted = *location;
+    Result<EncodedChunk> chunk = co_await ReadLocation(hash, attempted, verifies_hash);
+    if (chunk.ok()) co_return LocatedChunk{.chunk = *std::move(chunk), .location = attempted};
+    // Compaction may have moved the copy and removed its container.
+    location = shard_.copies.FindLocation(hash);
+    if (location == attempted) {
+      ReportDamage(hash, chunk.status());
+      co_return chunk.status();
+    }
+  }
+  co_return Status(ErrorCode::kNotFound, "no copy");
+}
+
+Task<Result<EncodedChunk>> CopyReader::ReadLocation(ChunkHash hash, ChunkLocation location,
+                                                    bool verifies_hash) {
+  const Semaphore::Permit slot = co_await read_slots_.Acquire();
+  EncodedChunk chunk{.descriptor = {.hash = hash, .size = location.size},
+                     .compression = location.compression};
+  chunk.bytes = HIVEFS_CO_TRY(co_await shard_.node.containers.ReadCopy(location));
+  if (verifies_hash) {
+    HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorker(
+        [chunk] { return Status(VerifyChunk(chunk).status()); }));
+  }
+  co_return chunk;
+}
+
+Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) {
+  HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
+  ChunkNodeContext& node = shard_.node;
+  ReadChunksReply reply;
+  std::vector<Task<Result<LocatedChunk>>> reads;
+  uint64_t cached_bytes = 0;
+  uint64_t disk_bytes = 0;
+  for (const ChunkHash& hash : request.hashes) {
+    if (cached_bytes + disk_bytes + kMaxChunkSize > kMaxRequestChunkBytes) break;
+    EncodedChunk& chunk = reply.chunks.emplace_back();
+    if (!request.verifies_hashes) chunk = node.cache.FindChunk(hash).value_or(EncodedChunk());
+    cached_bytes += chunk.bytes.size();
+    if (!chunk.bytes.empty()) continue;
+    const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
+    if (location) disk_bytes += location->stored_size;
+    reads.push_back(ReadLocatedCopy(hash, location, request.verifies_hashes));
+  }
+  std::vector<Result<LocatedChunk>> copies = co_await AwaitAll(std::move(reads));
+  auto copy = copies.begin();
+  for (EncodedChunk& chunk : reply.chunks) {
+    if (!chunk.bytes.empty()) continue;
+    if (copy->ok()) {
+      chunk = std::move((*copy)->chunk);
+      node.cache.RecordRead(chunk);
+    }
+    ++copy;
+  }
+  node.AddToCounter(&ChunkStoreCounters::read_bytes, cached_bytes + disk_bytes);
+  node.AddToCounter(&ChunkStoreCounters::cache_hit_bytes, cached_bytes);
+  co_return reply;
+}
+
+Task<Result<LocateChunksReply>> CopyReader::HandleLocate(LocateChunksRequest request) {
+  HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
+  LocateChunksReply reply;
+  for (const ChunkHash& hash : request.hashes) {
+    std::optional<ChunkCopy>& copy = reply.copies.emplace_back();
+    const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
+    if (!location || shard_.copies.NeedsRepair(hash)) continue;
+    copy = ChunkCopy{.path = shard_.node.containers.GetPath(location->container),
+                     .offset = location->offset,
+                     .stored_size = location->stored_size};
+  }
+  co_return reply;
+}
+
+Task<Result<ListReplicaRecordsReply>> CopyReader::HandleListRecords(
+    ListReplicaRecordsRequest request) {
+  const size_t max_count = std::clamp<size_t>(request.max_count, 1, kMaxRequestChunkCount);
+  shard_.node.containers.CloseFiles();
+  ListReplicaRecordsReply reply;
+  while (reply.records.empty() && !reply.is_end) {
+    const auto rows = shard_.copies.ListLocations(request.after_hash, max_count);
+    reply.is_end = rows.size() < max_count;
+    std::vector<Task<Status>> audits;
+    audits.reserve(rows.size());
+    for (const auto& [hash, location] : rows)
+      audits.push_back(AuditCopy(hash, location, request.is_deep));
+    const std::vector<Status> statuses = co_await AwaitAll(std::move(audits));
+    for (size_t index = 0; index < rows.size(); ++index) {
+      request.after_hash = rows[index].first;
+      if (IsAbsenceError(statuses[index])) continue;
+      reply.records.push_back({.hash = rows[index].first, .is_corrupt = !statuses[index].ok()});
+    }
+  }
+  co_return reply;
+}
+
+Task<Status> CopyReader::AuditCopy(ChunkHash hash, ChunkLocation location, bool is_deep) {
+  const Semaphore::Permit slot = co_await audit_slots_.Acquire();
+  if (!is_deep && !shard_.copies.NeedsRepair(hash)) {
+    if ((co_await CheckRecordHeader(hash, location)).ok()) co_return Status();
+  }
+  // Reads do not use the header, so the bytes decide.
+  co_return (co_await ReadLocatedCopy(hash, location, true)).status();
+}
+
+Task<Status> CopyReader::CheckRecordHeader(ChunkHash hash, ChunkLocation location) {
+  const std::shared_ptr<File> file =
+      HIVEFS_CO_TRY(co_await shard_.node.containers.OpenContainer(location.container));
+  const uint32_t offset = location.offset - location.header_distance;
+  const Buffer header = HIVEFS_CO_TRY(co_await file->Read(offset, kRecordHeaderSize));
+  const uint64_t file_size = HIVEFS_CO_TRY(co_await file->GetSize());
+  if (!MatchesRecordHeader(header.view(), hash, location) ||
+      file_size < location.offset + location.stored_size) {
+    co_return MakeError(ErrorCode::kCorruption, "no complete record at offset {}", offset);
+  }
+  co_return Status();
+}
+
+void CopyReader::ReportDamage(const ChunkHash& hash, const Status& error) {
+  if (shard_.copies.NeedsRepair(hash)) return;
+  shard_.copies.EnqueueRepair(hash);
+  shard_.node.AddToCounter(&ChunkStoreCounters::damaged_count, 1);
+  if (GetTime() < next_warning_time_) return;
+  next_warning_time_ = GetTime() + 1s;
+  spdlog::warn("chunk {} is queued for repair: {}", hash.ToHex(), error.message());
+}
+
+}  // namespace hivefs

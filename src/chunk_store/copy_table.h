@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "async/notifier.h"
+#include "chunk_store/container_table.h"
+#include "raft/state_machine.h"
+
+namespace hivefs {
+
+// The copies of one shard in one container.
+struct ContainerUsage {
+  uint32_t copy_count = 0;
+  uint32_t stored_bytes = 0;
+
+  int64_t GetLiveBytes() const { return stored_bytes + (copy_count * int64_t{kRecordHeaderSize}); }
+};
+
+using ContainerUsageMap = absl::btree_map<ContainerId, ContainerUsage>;
+
+// The local state of one chunk shard replica: the locations of its copies, and its repair queue.
+// A damaged copy keeps its location until it is replaced, in case the read error was transient.
+class CopyTable {
+ public:
+  // `usage` is what `containers` counts as live for this shard. It outlives the replica.
+  CopyTable(ShardStore& store, ContainerTable& containers, ContainerUsageMap& usage);
+
+  std::optional<ChunkLocation> FindLocation(const ChunkHash& hash) const;
+  std::vector<std::pair<ChunkHash, ChunkLocation>> ListLocations(
+      const std::optional<ChunkHash>& after_hash, size_t max_count) const;
+  // For an indexed chunk: it has a copy that is not known to be damaged.
+  bool HoldsIndexedChunk(const ChunkHash& hash) const;
+  // Replaces any earlier copy, and ends the repair.
+  void PutLocation(const ChunkHash& hash, const ChunkLocation& location);
+  // The same, usually with no lookup, for a chunk that has just entered the index.
+  void PutNewLocation(const ChunkHash& hash, const ChunkLocation& location);
+  // Drops the copy, if any, and cancels the repair.
+  void EraseChunk(const ChunkHash& hash);
+
+  void EnqueueRepair(const ChunkHash& hash);
+  void DequeueRepair(const ChunkHash& hash);
+  bool NeedsRepair(const ChunkHash& hash) const;
+  std::vector<ChunkHash> ListRepairs(const std::optional<ChunkHash>& after_hash,
+                                     size_t max_count) const;
+  // Completes when a repair or a reconciliation is next requested.
+  Future<> WaitForWork() { return work_requested_.Wait(); }
+
+  // Records that this replica, as no holder, lacks an indexed chunk.
+  void MarkSparse();
+  bool IsSparse() const { return flags_.is_sparse; }
+  // A reconciliation compares all locations with the index.
+  void RequestReconciliation();
+  bool NeedsReconciliation() const { return flags_.needs_reconciliation; }
+  void BeginReconciliation();
+  void FinishReconciliation();
+
+  bool UsesContainer(ContainerId container) const { return usage_.contains(container); }
+  uint64_t GetCopyCount() const { return copy_count_; }
+  uint64_t GetStoredBytes() const { return stored_bytes_; }
+  uint64_t GetRepairCount() const { return repair_count_; }
+  // Counts all additions to the repair queue since construction.
+  uint64_t GetEnqueuedCount() const { return enqueued_count_; }
+
+ private:
+  struct Flags {
+    bool needs_reconciliation = false;
+    bool is_sparse = false;
+
+    bool operator==(const Flags&) const = default;
+  };
+
+  void InsertLocation(const ChunkHash& hash, const ChunkLocation& location);
+  // `sign` is 1 or -1.
+  void CountLocation(const ChunkLocation& location, int sign);
+  void SetFlags(Flags flags);
+
+  ShardStore& store_;
+  ContainerTable& containers_;
+  ContainerUsageMap& usage_;
+  Flags flags_;
+  Flags flags_since_reconciliation_began_;
+  uint64_t copy_count_ = 0;
+  uint64_t stored_bytes_ = 0;
+  uint64_t repair_count_ = 0;
+  uint64_t enqueued_count_ = 0;
+  Notifier work_requested_;
+};
+
+}  // namespace hivefs

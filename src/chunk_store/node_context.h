@@ -1,0 +1,69 @@
+#pragma once
+
+#include <algorithm>
+#include <mutex>
+
+#include "async/wait.h"
+#include "chunk_store/chunk_store.h"
+#include "chunk_store/container_writer.h"
+#include "chunk_store/read_cache.h"
+#include "chunk_store/space_monitor.h"
+#include "chunk_store/upload_credits.h"
+
+namespace hivefs {
+
+// Limits the byte rate of one kind of background work over all shards. Thread-safe.
+class BackgroundRateLimiter {
+ public:
+  explicit BackgroundRateLimiter(uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
+
+  // Counts finished work, and returns the time at which the caller may continue.
+  TimePoint ChargeBytes(uint64_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    next_time_ = std::max(next_time_, GetTime() - kBurstDuration) +
+                 Duration(byte_count * Duration(1s).count() / bytes_per_second_);
+    return next_time_;
+  }
+
+ private:
+  static constexpr Duration kBurstDuration = 100ms;
+
+  const uint64_t bytes_per_second_;
+  std::mutex mutex_;
+  TimePoint next_time_;
+};
+
+// What the chunk shard replicas of one node share. Created on the main loop, usable from any.
+class ChunkNodeContext {
+ public:
+  ChunkNodeContext(Environment& node_environment, ShardRouter& node_router,
+                   ChunkStoreOptions node_options)
+      : environment(node_environment), router(node_router), options(std::move(node_options)) {}
+
+  void AddToCounter(uint64_t ChunkStoreCounters::* counter, uint64_t amount) {
+    const std::lock_guard lock(counters_mutex_);
+    counters_.*counter += amount;
+  }
+  ChunkStoreCounters GetCounters() {
+    const std::lock_guard lock(counters_mutex_);
+    return counters_;
+  }
+
+  Environment& environment;
+  ShardRouter& router;
+  const ChunkStoreOptions options;
+  ContainerTable containers{environment.GetDisk(), options.directories, options.capacity_bytes};
+  ContainerWriterSet ingest_writers{containers};
+  ContainerWriterSet background_writers{containers};  // Repair and compaction.
+  UploadCredits credits{options.memory_bytes / 2};
+  UploadCredits repair_credits{options.memory_bytes / 8};
+  NodeReadCache cache{options.memory_bytes * 3 / 8};
+  SpaceMonitor space{router, options.node, containers};
+  BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
+
+ private:
+  std::mutex counters_mutex_;
+  ChunkStoreCounters counters_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,43 @@
+#include "chunk_store/read_cache.h"
+
+#include "base/key.h"
+#include "io/disk.h"
+
+namespace hivefs {
+namespace {
+
+// A direct read allocates whole blocks.
+uint64_t GetMemorySize(const EncodedChunk& chunk) {
+  return chunk.bytes.size() + (2 * kDiskBlockSize);
+}
+
+}  // namespace
+
+NodeReadCache::NodeReadCache(uint64_t capacity_bytes)
+    : capacity_bytes_(capacity_bytes), recent_reads_((capacity_bytes / (16 * kKiB)) + 1) {}
+
+std::optional<EncodedChunk> NodeReadCache::FindChunk(const ChunkHash& hash) {
+  const std::lock_guard lock(mutex_);
+  const auto position = positions_.find(hash);
+  if (position == positions_.end()) return std::nullopt;
+  chunks_.splice(chunks_.begin(), chunks_, position->second);
+  return chunks_.front();
+}
+
+void NodeReadCache::RecordRead(const EncodedChunk& chunk) {
+  const ChunkHash& hash = chunk.descriptor.hash;
+  const size_t slot = ParseKeyPart<uint32_t>(hash.view(), 4) % recent_reads_.size();
+  const auto fingerprint = ParseKeyPart<uint32_t>(hash.view(), 8);
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(recent_reads_[slot], fingerprint) != fingerprint || positions_.contains(hash))
+    return;
+  positions_[hash] = chunks_.insert(chunks_.begin(), chunk);
+  used_bytes_ += GetMemorySize(chunk);
+  while (used_bytes_ > capacity_bytes_) {
+    used_bytes_ -= GetMemorySize(chunks_.back());
+    positions_.erase(chunks_.back().descriptor.hash);
+    chunks_.pop_back();
+  }
+}
+
+}  // namespace hivefs

@@ -1,0 +1,208 @@
+#include "chunk_store/repairer.h"
+
+#include <absl/container/btree_map.h>
+
+#include "base/checksum.h"
+#include "chunk_store/hash_keys.h"
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kScanPageCount = 512;
+constexpr size_t kRepairBatchCount = 32;
+constexpr size_t kRepairPageCount = 4 * kRepairBatchCount;
+constexpr Duration kRepairReadTimeout = 20s;
+
+}  // namespace
+
+ChunkRepairer::ChunkRepairer(ChunkShardContext& shard, CopyReader& reader)
+    : shard_(shard),
+      reader_(reader),
+      fetcher_(shard.node.environment, shard.node.router, shard.node.options.node) {}
+
+Task<> ChunkRepairer::RunPass(bool is_urgent) {
+  urgent_pass_count_ += is_urgent ? 1 : 0;
+  const absl::Cleanup end_urgency = [&] { urgent_pass_count_ -= is_urgent ? 1 : 0; };
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  while (shard_.copies.NeedsReconciliation() || (shard_.copies.IsSparse() && shard_.IsHolder())) {
+    co_await Reconcile();
+  }
+  co_await DrainRepairQueue();
+  co_await DropSurplusCopies();
+}
+
+Task<> ChunkRepairer::FlushRepairs() {
+  const uint64_t batch_count = installed_batch_count_;
+  if (flushed_batch_count_ == batch_count) co_return;
+  co_await shard_.replica.FlushStores();
+  flushed_batch_count_ = std::max(flushed_batch_count_, batch_count);
+}
+
+Task<Result<ConfirmCopiesReply>> ChunkRepairer::HandleConfirmCopies(ConfirmCopiesRequest request) {
+  HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
+  const uint64_t map_version = shard_.node.router.GetShardMap()->version;
+  if (map_version != request.map_version) {
+    co_return MakeError(ErrorCode::kConflict, "the shard map has version {}, not {}", map_version,
+                        request.map_version);
+  }
+  ConfirmCopiesReply reply;
+  for (const ChunkHash& hash : request.hashes) {
+    const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
+    const bool is_held = location && shard_.node.containers.IsAvailable(location->container) &&
+                         !shard_.copies.NeedsRepair(hash);
+    reply.is_held.push_back(is_held ? 1 : 0);
+  }
+  co_await FlushRepairs();
+  co_return reply;
+}
+
+uint64_t ChunkRepairer::GetUnrepairableCount() const {
+  // Chunks that were enqueued since the last pass began have not been examined.
+  const uint64_t repair_count = shard_.copies.GetRepairCount();
+  const uint64_t unexamined_count = shard_.copies.GetEnqueuedCount() - examined_enqueued_count_;
+  return std::min(unrepairable_count_, repair_count - std::min(repair_count, unexamined_count));
+}
+
+bool ChunkRepairer::IsComplete() {
+  const CopyTable& copies = shard_.copies;
+  return shard_.IsHolder() && !copies.NeedsReconciliation() && !copies.IsSparse() &&
+         copies.GetRepairCount() == GetUnrepairableCount() &&
+         flushed_batch_count_ == installed_batch_count_;
+}
+
+Task<> ChunkRepairer::Reconcile() {
+  shard_.copies.BeginReconciliation();
+  for (auto cursor = ReconcilePage(std::nullopt); cursor; cursor = ReconcilePage(cursor)) {
+    co_await YieldToLoop();
+  }
+  shard_.copies.FinishReconciliation();
+}
+
+std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkHash>& after_hash) {
+  struct Presence {
+    bool is_indexed = false;
+    bool is_held = false;
+  };
+  const auto entries = shard_.index.ListEntries(after_hash, kScanPageCount);
+  const auto locations = shard_.copies.ListLocations(after_hash, kScanPageCount);
+  absl::btree_map<ChunkHash, Presence> chunks;
+  for (const auto& [hash, entry] : entries) chunks[hash].is_indexed = entry.size != 0;
+  for (const auto& [hash, location] : locations) {
+    chunks[hash].is_held = shard_.node.containers.IsAvailable(location.container);
+  }
+  // Both lists are complete for the first kScanPageCount hashes of their union.
+  size_t count = 0;
+  for (const auto& [hash, presence] : chunks) {
+    if (!presence.is_indexed) {
+      shard_.copies.EraseChunk(hash);
+    } else if (!presence.is_held) {
+      shard_.HandleAbsentChunk(hash);
+    }
+    if (++count == kScanPageCount) return hash;
+  }
+  return std::nullopt;
+}
+
+Task<> ChunkRepairer::DrainRepairQueue() {
+  const uint64_t enqueued_count = shard_.copies.GetEnqueuedCount();
+  uint64_t unrepairable_count = 0;
+  std::optional<ChunkHash> cursor;
+  while (shard_.copies.GetRepairCount() > 0) {
+    const std::vector<ChunkHash> hashes = shard_.copies.ListRepairs(cursor, kRepairPageCount);
+    if (hashes.empty()) break;
+    cursor = hashes.back();
+    std::vector<Task<uint64_t>> batches;
+    for (std::span remaining(hashes); !remaining.empty();) {
+      const std::span batch = remaining.first(std::min(remaining.size(), kRepairBatchCount));
+      batches.push_back(RepairChunks({batch.begin(), batch.end()}));
+      remaining = remaining.subspan(batch.size());
+    }
+    for (const uint64_t count : co_await AwaitAll(std::move(batches))) unrepairable_count += count;
+  }
+  unrepairable_count_ = unrepairable_count;
+  examined_enqueued_count_ = enqueued_count;
+}
+
+Task<uint64_t> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
+  const uint64_t expected_bytes = hashes.size() * ChunkingParameters().mean_size;
+  const Result<UploadCredit> credit =
+      co_await shard_.node.repair_credits.Acquire({}, expected_bytes, 0);
+  hashes = co_await SelectChunksToFetch(std::move(hashes));
+  if (hashes.empty() || shard_.node.containers.GetSpace().uploadable_bytes == 0) co_return 0;
+
+  uint64_t unrepairable_count = 0;
+  std::vector<ContainerRecord> records;
+  for (Result<EncodedChunk>& chunk :
+       co_await fetcher_.ReadEncodedChunks(std::move(hashes), GetTime() + kRepairReadTimeout)) {
+    if (chunk.status().code() == ErrorCode::kCorruption) ++unrepairable_count;
+    if (!chunk.ok() || !shard_.copies.NeedsRepair(chunk->descriptor.hash)) continue;
+    const uint32_t checksum = ComputeCrc32c(chunk->bytes.view());
+    records.push_back({.shard = shard_.id, .chunk = *std::move(chunk), .checksum = checksum});
+  }
+  if (!records.empty()) co_await InstallRecords(std::move(records));
+  co_return unrepairable_count;
+}
+
+Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(std::vector<ChunkHash> hashes) {
+  const std::vector<Result<LocatedChunk>> copies = co_await reader_.ReadCopies(hashes, true);
+  std::vector<ChunkHash> selected;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const ChunkHash& hash = hashes[index];
+    const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
+    if (shard_.index.GetEntry(hash).size == 0) {
+      shard_.copies.EraseChunk(hash);
+    } else if (copies[index].ok() && copies[index]->location == location) {
+      shard_.copies.DequeueRepair(hash);  // The read error was transient.
+    } else if (!location && !shard_.IsHolder()) {
+      shard_.copies.MarkSparse();
+      shard_.copies.DequeueRepair(hash);
+    } else if (shard_.copies.NeedsRepair(hash)) {
+      selected.push_back(hash);
+    }
+  }
+  co_return selected;
+}
+
+Task<> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> records) {
+  uint64_t byte_count = 0;
+  {
+    const Result<AppendedRecords> appended =
+        co_await shard_.node.background_writers.AppendRecords(records);
+    if (!appended.ok()) co_return;
+    for (size_t index = 0; index < records.size(); ++index) {
+      const ChunkHash& hash = records[index].chunk.descriptor.hash;
+      if (!shard_.copies.NeedsRepair(hash)) continue;  // Deleted or uploaded meanwhile.
+      shard_.copies.PutLocation(hash, appended->locations[index]);
+      byte_count += records[index].chunk.bytes.size();
+    }
+  }
+  records.clear();
+  ++installed_batch_count_;
+  shard_.node.AddToCounter(&ChunkStoreCounters::repaired_bytes, byte_count);
+  if (urgent_pass_count_ == 0)
+    co_await SleepUntil(shard_.node.repair_limiter.ChargeBytes(byte_count));
+}
+
+Task<> ChunkRepairer::DropSurplusCopies() {
+  const auto is_surplus = [this] {
+    // A leaving replica is removed as a whole.
+    return !shard_.IsHolder() &&
+           std::ranges::count(shard_.GetShardInfo().nodes, shard_.node.options.node) > 0;
+  };
+  std::optional<ChunkHash> cursor;
+  while (shard_.copies.GetCopyCount() > 0 && is_surplus()) {
+    const std::vector<ChunkHash> hashes =
+        GetRowHashes(shard_.copies.ListLocations(cursor, kScanPageCount));
+    if (hashes.empty()) break;
+    cursor = hashes.back();
+    const std::vector<bool> is_confirmed = co_await shard_.ConfirmHolderCopies(hashes, true);
+    if (std::ranges::count(is_confirmed, true) == 0 || !is_surplus())
+      break;  // A holder is down or behind.
+    shard_.copies.MarkSparse();
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (is_confirmed[index]) shard_.copies.EraseChunk(hashes[index]);
+    }
+  }
+}
+
+}  // namespace hivefs

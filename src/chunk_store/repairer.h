@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "chunk_store/copy_reader.h"
+#include "transfer/chunk_fetcher.h"
+
+namespace hivefs {
+
+// Makes one replica's copies equal to what it should hold: it reconciles them with the index,
+// fetches the chunks in the repair queue, and drops surplus copies.
+class ChunkRepairer {
+ public:
+  ChunkRepairer(ChunkShardContext& shard, CopyReader& reader);
+
+  // Does all pending work once. Passes run one at a time; while an urgent one runs or waits, there
+  // is no rate limit.
+  Task<> RunPass(bool is_urgent);
+  // Makes the locations of all repaired copies durable. A restart does not recover them.
+  Task<> FlushRepairs();
+  Task<Result<ConfirmCopiesReply>> HandleConfirmCopies(ConfirmCopiesRequest request);
+
+  uint64_t GetUnrepairableCount() const;
+  bool IsComplete();
+
+ private:
+  Task<> Reconcile();
+  // Returns the last hash that it compared, or nullopt at the end.
+  std::optional<ChunkHash> ReconcilePage(const std::optional<ChunkHash>& after_hash);
+  Task<> DrainRepairQueue();
+  // Returns the number of chunks of which no replica has an intact copy.
+  Task<uint64_t> RepairChunks(std::vector<ChunkHash> hashes);
+  // Dequeues and omits the chunks that need no bytes from a peer.
+  Task<std::vector<ChunkHash>> SelectChunksToFetch(std::vector<ChunkHash> hashes);
+  Task<> InstallRecords(std::vector<ContainerRecord> records);
+  Task<> DropSurplusCopies();
+
+  ChunkShardContext& shard_;
+  CopyReader& reader_;
+  ChunkFetcher fetcher_;
+  Semaphore mutex_{1};
+  int urgent_pass_count_ = 0;
+  uint64_t installed_batch_count_ = 0;
+  uint64_t flushed_batch_count_ = 0;
+  uint64_t unrepairable_count_ = 0;
+  uint64_t examined_enqueued_count_ = 0;  // GetEnqueuedCount at the start of the last pass.
+};
+
+}  // namespace hivefs

@@ -1,0 +1,81 @@
+#include "chunk_store/shard_context.h"
+
+namespace hivefs {
+
+ChunkShardContext::ChunkShardContext(ChunkNodeContext& node_context, Replica& raft_replica,
+                                     ContainerUsageMap& usage)
+    : node(node_context),
+      replica(raft_replica),
+      id(replica.GetShardId()),
+      index(replica.GetStore()),
+      copies(replica.GetLocalStore(), node.containers, usage) {}
+
+const ShardInfo& ChunkShardContext::GetShardInfo() {
+  RefreshPlacement();
+  return *info_;
+}
+
+bool ChunkShardContext::IsHolder() {
+  RefreshPlacement();
+  return std::ranges::find(holders_, node.options.node) != holders_.end();
+}
+
+Status ChunkShardContext::CheckHashes(const std::vector<ChunkHash>& hashes) {
+  if (hashes.size() > kMaxRequestChunkCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "the request has {} chunks; the limit is {}",
+                     hashes.size(), kMaxRequestChunkCount);
+  }
+  const ShardInfo& info = GetShardInfo();
+  for (const ChunkHash& hash : hashes) {
+    if (hash.GetPrefix() < info.range_begin || hash.GetPrefix() >= info.range_end) {
+      return MakeError(ErrorCode::kInvalidArgument, "chunk {} does not belong to shard {}",
+                       hash.ToHex(), id);
+    }
+  }
+  return {};
+}
+
+void ChunkShardContext::HandleAbsentChunk(const ChunkHash& hash) {
+  if (IsHolder()) {
+    copies.EnqueueRepair(hash);
+  } else {
+    copies.MarkSparse();
+  }
+}
+
+Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<ChunkHash> hashes,
+                                                               bool needs_all_holders) {
+  RefreshPlacement();
+  std::vector<bool> is_confirmed(hashes.size());
+  const ConfirmCopiesRequest request{.hashes = std::move(hashes), .map_version = map_->version};
+  std::vector<Task<Result<ConfirmCopiesReply>>> calls;
+  calls.reserve(holders_.size());
+  for (const NodeId holder : holders_) {
+    calls.push_back(node.router.GetEndpoint().Call(map_->FindNode(holder)->address, id, request));
+  }
+  const std::vector<Result<ConfirmCopiesReply>> replies = co_await AwaitAll(std::move(calls));
+  RefreshPlacement();
+  if (map_->version != request.map_version) co_return is_confirmed;
+  for (size_t hash_index = 0; hash_index < is_confirmed.size(); ++hash_index) {
+    const auto copy_count = std::ranges::count_if(replies, [&](const auto& reply) {
+      return reply.ok() && hash_index < reply->is_held.size() && reply->is_held[hash_index] != 0;
+    });
+    is_confirmed[hash_index] = copy_count >= (needs_all_holders ? std::ssize(replies) : 1);
+  }
+  co_return is_confirmed;
+}
+
+Task<Status> ChunkShardContext::ProposeCommand(ChunkCommand command, BufferList attachment) {
+  co_return (co_await replica.Propose(EncodeToBuffer(command), std::move(attachment))).status();
+}
+
+void ChunkShardContext::RefreshPlacement() {
+  std::shared_ptr<const ShardMap> map = node.router.GetShardMap();
+  if (map == map_) return;
+  map_ = std::move(map);
+  info_ = map_->FindShard(id);
+  HIVEFS_CHECK(info_ != nullptr, "shard {} is not in the shard map", id);
+  holders_ = GetHolderNodes(*map_, *info_);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "chunk_store/chunk_index.h"
+#include "chunk_store/copy_table.h"
+#include "chunk_store/node_context.h"
+
+namespace hivefs {
+
+// The state that the components of one chunk shard replica share.
+class ChunkShardContext {
+ public:
+  ChunkShardContext(ChunkNodeContext& node_context, Replica& raft_replica,
+                    ContainerUsageMap& usage);
+
+  // This shard in the node's current map. Valid until the next call.
+  const ShardInfo& GetShardInfo();
+  bool IsHolder();
+  // Fails with kInvalidArgument for too many hashes, or one of another shard.
+  Status CheckHashes(const std::vector<ChunkHash>& hashes);
+  // Records that an indexed chunk has no copy here.
+  void HandleAbsentChunk(const ChunkHash& hash);
+  // For a replica that is no holder. Returns for each hash whether all holders, or with
+  // `needs_all_holders` false any of them, have a durable copy under the present shard map.
+  Task<std::vector<bool>> ConfirmHolderCopies(std::vector<ChunkHash> hashes,
+                                              bool needs_all_holders);
+  Task<Status> ProposeCommand(ChunkCommand command, BufferList attachment = {});
+
+  ChunkNodeContext& node;
+  Replica& replica;
+  const ShardId id;
+  ChunkIndex index;
+  CopyTable copies;
+
+ private:
+  void RefreshPlacement();
+
+  std::shared_ptr<const ShardMap> map_;
+  const ShardInfo* info_ = nullptr;
+  std::vector<NodeId> holders_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,91 @@
+#include "chunk_store/upload_credits.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+namespace hivefs {
+
+struct UploadCredits::State {
+  struct Waiter {
+    uint64_t byte_count = 0;
+    uint64_t memory_bytes = 0;
+    Promise<Result<UploadCredit>> promise;
+  };
+
+  std::mutex mutex;
+  uint64_t capacity_bytes = 0;
+  uint64_t granted_bytes = 0;
+  uint64_t max_waiting_memory_bytes = 0;
+  uint64_t waiting_memory_bytes = 0;
+  // Virtual time counts bytes. Waiters are ordered by their virtual start time.
+  uint64_t virtual_time = 0;
+  absl::flat_hash_map<std::string, uint64_t> host_finish_times;
+  std::multimap<uint64_t, Waiter> waiters;
+};
+
+UploadCredits::UploadCredits(uint64_t capacity_bytes) : state_(std::make_shared<State>()) {
+  state_->capacity_bytes = capacity_bytes;
+  state_->max_waiting_memory_bytes = capacity_bytes / 2;
+}
+
+UploadCredits::~UploadCredits() {
+  const std::lock_guard lock(state_->mutex);
+  state_->waiters.clear();
+}
+
+Future<Result<UploadCredit>> UploadCredits::Acquire(const std::string& host_name,
+                                                    uint64_t byte_count, uint64_t memory_bytes) {
+  const State::Waiter waiter{.byte_count = byte_count, .memory_bytes = memory_bytes};
+  {
+    const std::lock_guard lock(state_->mutex);
+    if (state_->waiting_memory_bytes > state_->max_waiting_memory_bytes) {
+      return MakeReadyFuture<Result<UploadCredit>>(
+          MakeError(ErrorCode::kUnavailable, "{} requests are waiting for upload credits",
+                    state_->waiters.size()));
+    }
+    uint64_t& finish_time = state_->host_finish_times[host_name];
+    const uint64_t start_time = std::max(finish_time, state_->virtual_time);
+    finish_time = start_time + byte_count;
+    state_->waiters.emplace(start_time, waiter);
+    state_->waiting_memory_bytes += memory_bytes;
+  }
+  GrantCredits(state_, 0);
+  return waiter.promise.GetFuture();
+}
+
+void UploadCredits::SetCapacity(uint64_t capacity_bytes) {
+  const std::lock_guard lock(state_->mutex);
+  state_->capacity_bytes = capacity_bytes;
+}
+
+void UploadCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes) {
+  std::vector<State::Waiter> granted;
+  {
+    const std::lock_guard lock(state->mutex);
+    state->granted_bytes -= returned_bytes;
+    while (!state->waiters.empty()) {
+      auto& [start_time, waiter] = *state->waiters.begin();
+      if (state->granted_bytes > 0 &&
+          state->granted_bytes + waiter.byte_count > state->capacity_bytes) {
+        break;
+      }
+      state->virtual_time = start_time;
+      state->granted_bytes += waiter.byte_count;
+      state->waiting_memory_bytes -= waiter.memory_bytes;
+      granted.push_back(std::move(waiter));
+      state->waiters.erase(state->waiters.begin());
+    }
+    if (state->waiters.empty()) state->host_finish_times.clear();
+  }
+  for (const State::Waiter& waiter : granted) {
+    waiter.promise.SetValue(
+        UploadCredit(state.get(), [state, byte_count = waiter.byte_count](const void* /*pointer*/) {
+          GrantCredits(state, byte_count);
+        }));
+  }
+}
+
+}  // namespace hivefs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "async/future.h"
+#include "base/status.h"
+
+namespace hivefs {
+
+// Returns its bytes when the last copy is destroyed. It may outlive its UploadCredits.
+using UploadCredit = std::shared_ptr<const void>;
+
+// Bounds the bytes that hosts are uploading to one node. Waiting hosts get equal byte rates, by
+// start-time fair queueing. Thread-safe.
+class UploadCredits {
+ public:
+  explicit UploadCredits(uint64_t capacity_bytes);
+  UploadCredits(const UploadCredits&) = delete;
+  UploadCredits& operator=(const UploadCredits&) = delete;
+  ~UploadCredits();
+
+  // The request occupies `memory_bytes` while it waits. Fails with kUnavailable if the waiting
+  // requests already occupy too much.
+  Future<Result<UploadCredit>> Acquire(const std::string& host_name, uint64_t byte_count,
+                                       uint64_t memory_bytes);
+  void SetCapacity(uint64_t capacity_bytes);
+
+ private:
+  struct State;
+
+  static void GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes);
+
+  const std::shared_ptr<State> state_;
+};
+
+}  // namespace hivefs

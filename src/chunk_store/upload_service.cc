@@ -1,0 +1,229 @@
+#include "chunk_store/upload_service.h"
+
+#include "base/checksum.h"
+#include "transfer/chunk_verification.h"
+
+namespace hivefs {
+namespace {
+
+// Uploads that arrive while this many entries are uncommitted share the next entry.
+constexpr uint64_t kConcurrentProposalCount = 4;
+// The claim of an upload that has arrived. Callers use odd ids.
+constexpr uint64_t kArrivedClaimId = 2;
+
+Status CheckChunkSize(const ChunkDescriptor& chunk, size_t stored_size) {
+  if (chunk.size > 0 && chunk.size <= kMaxChunkSize && stored_size <= chunk.size) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "chunk {} has size {} and stored size {}; expected 1 <= stored size <= size <= {}",
+      chunk.hash.ToHex(), chunk.size, stored_size, kMaxChunkSize);
+}
+
+Result<std::vector<ContainerRecord>> VerifyUpload(std::vector<EncodedChunk> chunks) {
+  std::vector<ContainerRecord> records;
+  records.reserve(chunks.size());
+  for (EncodedChunk& chunk : chunks) {
+    const Result<Buffer> bytes = VerifyChunk(chunk);
+    if (!bytes.ok()) return Status(ErrorCode::kInvalidArgument, bytes.status().message());
+    const uint32_t checksum = ComputeCrc32c(chunk.bytes.view());
+    records.push_back({.chunk = std::move(chunk), .checksum = checksum});
+  }
+  return records;
+}
+
+}  // namespace
+
+ChunkUploadService::ChunkUploadService(ChunkShardContext& shard)
+    : shard_(shard), proposal_slots_(kConcurrentProposalCount) {}
+
+Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
+                                                         OfferRequest request) {
+  HIVEFS_CO_TRY(shard_.replica.CheckLeader());
+  std::vector<ChunkHash> hashes;
+  hashes.reserve(request.chunks.size());
+  for (const ChunkDescriptor& chunk : request.chunks) hashes.push_back(chunk.hash);
+  HIVEFS_CO_TRY(shard_.CheckHashes(hashes));
+  if (request.waits_for_uploads) co_await claims_.WaitForRelease(hashes, request.claim_id);
+
+  OfferReply reply;
+  reply.is_pool_full =
+      co_await shard_.node.space.CheckSpace(shard_.id, 0) != SpaceLevel::kAvailable;
+  reply.answers = HIVEFS_CO_TRY(co_await LookUpAndRevive(hashes));
+  HIVEFS_CO_TRY(co_await ClaimMissingChunks(caller, request, reply.answers));
+  shard_.node.AddToCounter(&ChunkStoreCounters::offered_count, hashes.size());
+  shard_.node.AddToCounter(&ChunkStoreCounters::duplicate_count,
+                           std::ranges::count(reply.answers, OfferAnswer::kStored));
+  co_return reply;
+}
+
+Task<Result<std::vector<OfferAnswer>>> ChunkUploadService::LookUpAndRevive(
+    const std::vector<ChunkHash>& hashes) {
+  std::vector<OfferAnswer> answers(hashes.size(), OfferAnswer::kMissing);
+  HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
+  while (true) {
+    ReviveChunksCommand revival;
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (answers[index] == OfferAnswer::kStored) continue;
+      const ChunkIndexEntry entry = shard_.index.GetEntry(hashes[index]);
+      if (entry.size == 0) {
+        answers[index] = OfferAnswer::kMissing;
+      } else if (entry.condemned_epoch != 0) {
+        revival.hashes.push_back(hashes[index]);
+      } else {
+        answers[index] = shard_.copies.HoldsIndexedChunk(hashes[index]) ? OfferAnswer::kStored
+                                                                        : OfferAnswer::kRepairing;
+      }
+    }
+    if (revival.hashes.empty()) break;
+    // A sweep may precede the revival in the log, so the entries are read again.
+    HIVEFS_CO_TRY(co_await shard_.ProposeCommand(std::move(revival)));
+  }
+  if (shard_.copies.IsSparse() && !shard_.IsHolder()) co_await ConfirmAtHolders(hashes, answers);
+  co_return answers;
+}
+
+Task<> ChunkUploadService::ConfirmAtHolders(const std::vector<ChunkHash>& hashes,
+                                            std::vector<OfferAnswer>& answers) {
+  std::vector<ChunkHash> absent;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (answers[index] == OfferAnswer::kRepairing) absent.push_back(hashes[index]);
+  }
+  if (absent.empty()) co_return;
+  const std::vector<bool> is_confirmed =
+      co_await shard_.ConfirmHolderCopies(std::move(absent), false);
+  size_t absent_index = 0;
+  for (OfferAnswer& answer : answers) {
+    if (answer == OfferAnswer::kRepairing && is_confirmed[absent_index++])
+      answer = OfferAnswer::kStored;
+  }
+}
+
+Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
+                                                    const OfferRequest& request,
+                                                    std::vector<OfferAnswer>& answers) {
+  std::vector<ChunkHash> hashes;
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < answers.size(); ++index) {
+    if (answers[index] == OfferAnswer::kStored) continue;
+    const ChunkDescriptor& chunk = request.chunks[index];
+    const std::shared_ptr<UploadClaim> claim = claims_.FindClaim(chunk.hash);
+    if (claim && claim->id != request.claim_id) {
+      answers[index] = OfferAnswer::kInFlight;
+    } else {
+      hashes.push_back(chunk.hash);
+      byte_count += chunk.size;
+    }
+  }
+  if (request.claim_id == 0 || hashes.empty()) co_return Status();
+
+  const std::shared_ptr<UploadClaim> claim = claims_.AddClaim(request.claim_id, std::move(hashes));
+  absl::Cleanup release_claim = [&] { claims_.Release(*claim); };
+  const uint64_t memory_bytes = (2 * kKiB) + (4 * sizeof(ChunkDescriptor) * answers.size());
+  claim->credit = HIVEFS_CO_TRY(co_await shard_.node.credits.Acquire(
+      caller.name, std::min<uint64_t>(byte_count, kMaxRequestChunkBytes), memory_bytes));
+  std::move(release_claim).Cancel();
+  claims_.ReleaseAfterTimeout(claim);
+  co_return Status();
+}
+
+Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& caller,
+                                                           UploadRequest request) {
+  HIVEFS_CO_TRY(shard_.replica.CheckLeader());
+  std::vector<ChunkHash> hashes;
+  uint64_t size = 0;
+  uint64_t stored_size = 0;
+  for (const EncodedChunk& chunk : request.chunks) {
+    HIVEFS_CO_TRY(CheckChunkSize(chunk.descriptor, chunk.bytes.size()));
+    hashes.push_back(chunk.descriptor.hash);
+    size += chunk.descriptor.size;
+    stored_size += chunk.bytes.size();
+  }
+  HIVEFS_CO_TRY(shard_.CheckHashes(hashes));
+  if (size == 0 || size > kMaxRequestChunkBytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the upload has {} bytes; expected 1 to {}",
+                        size, kMaxRequestChunkBytes);
+  }
+  shard_.node.AddToCounter(&ChunkStoreCounters::uploaded_bytes, stored_size);
+
+  const std::shared_ptr<UploadClaim> announced = claims_.FindClaim(hashes.front());
+  const std::shared_ptr<UploadClaim> claim = claims_.AddClaim(kArrivedClaimId, std::move(hashes));
+  const absl::Cleanup release_claim = [&] { claims_.Release(*claim); };
+  if (announced && announced->id != kArrivedClaimId) {
+    claim->credit = announced->credit;
+    claims_.Release(*announced);
+  }
+  if (!claim->credit) {
+    claim->credit =
+        HIVEFS_CO_TRY(co_await shard_.node.credits.Acquire(caller.name, stored_size, stored_size));
+  }
+
+  const SpaceLevel level = co_await shard_.node.space.CheckSpace(shard_.id, stored_size);
+  if (level == SpaceLevel::kExhausted) {
+    co_return MakeError(ErrorCode::kNoSpace,
+                        "a node of shard {} is full; delete files or add nodes", shard_.id);
+  }
+  std::vector<ContainerRecord> records = HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorker(
+      [chunks = std::move(request.chunks)]() mutable { return VerifyUpload(std::move(chunks)); }));
+  HIVEFS_CO_TRY(co_await StoreRecords(std::move(records)));
+  co_return UploadReply{.is_pool_full = level != SpaceLevel::kAvailable};
+}
+
+Task<Status> ChunkUploadService::StoreRecords(std::vector<ContainerRecord> records) {
+  while (!records.empty()) {
+    // A chunk that is stored, or part of an older entry, needs only the linearizable check.
+    std::vector<ContainerRecord> duplicates;
+    std::vector<ChunkHash> duplicate_hashes;
+    std::vector<std::shared_ptr<Proposal>> awaited;
+    for (ContainerRecord& record : std::exchange(records, {})) {
+      const ChunkHash& hash = record.chunk.descriptor.hash;
+      if (const auto proposal = proposals_.find(hash); proposal != proposals_.end()) {
+        awaited.push_back(proposal->second);
+      } else if (shard_.index.GetEntry(hash).size == 0 || !shard_.copies.HoldsIndexedChunk(hash)) {
+        awaited.push_back(AddToProposal(record));
+        continue;
+      }
+      duplicate_hashes.push_back(hash);
+      duplicates.push_back(std::move(record));
+    }
+    for (const std::shared_ptr<Proposal>& proposal : awaited) {
+      while (!proposal->outcome) co_await proposal->finished.Wait();
+      HIVEFS_CO_TRY(*proposal->outcome);
+    }
+    if (duplicates.empty()) break;
+    const std::vector<OfferAnswer> answers =
+        HIVEFS_CO_TRY(co_await LookUpAndRevive(duplicate_hashes));
+    for (size_t index = 0; index < answers.size(); ++index) {
+      if (answers[index] != OfferAnswer::kStored) records.push_back(std::move(duplicates[index]));
+    }
+  }
+  co_return Status();
+}
+
+std::shared_ptr<ChunkUploadService::Proposal> ChunkUploadService::AddToProposal(
+    const ContainerRecord& record) {
+  if (!open_proposal_ || open_proposal_->byte_count >= kMaxRequestChunkBytes ||
+      open_proposal_->attachment.size() == kMaxRequestChunkCount) {
+    open_proposal_ = std::make_shared<Proposal>();
+    scope_.Spawn(RunProposal(open_proposal_));
+  }
+  open_proposal_->command.chunks.push_back({.descriptor = record.chunk.descriptor,
+                                            .compression = record.chunk.compression,
+                                            .checksum = record.checksum});
+  open_proposal_->attachment.push_back(record.chunk.bytes);
+  open_proposal_->byte_count += record.chunk.bytes.size();
+  proposals_[record.chunk.descriptor.hash] = open_proposal_;
+  return open_proposal_;
+}
+
+Task<> ChunkUploadService::RunProposal(std::shared_ptr<Proposal> proposal) {
+  co_await YieldToLoop();
+  const Semaphore::Permit slot = co_await proposal_slots_.Acquire();
+  if (open_proposal_ == proposal) open_proposal_.reset();
+  proposal->outcome =
+      co_await shard_.ProposeCommand(proposal->command, std::move(proposal->attachment));
+  for (const StoredChunkHeader& chunk : proposal->command.chunks)
+    proposals_.erase(chunk.descriptor.hash);
+  proposal->finished.NotifyAll();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "async/semaphore.h"
+#include "chunk_store/shard_context.h"
+#include "chunk_store/upload_claims.h"
+
+namespace hivefs {
+
+// The leader's handling of Offer and Upload for one shard.
+class ChunkUploadService {
+ public:
+  explicit ChunkUploadService(ChunkShardContext& shard);
+
+  Task<Result<OfferReply>> HandleOffer(const Identity& caller, OfferRequest request);
+  Task<Result<UploadReply>> HandleUpload(const Identity& caller, UploadRequest request);
+
+ private:
+  // One log entry, which merges concurrent uploads.
+  struct Proposal {
+    StoreChunksCommand command;
+    BufferList attachment;
+    uint64_t byte_count = 0;
+    std::optional<Status> outcome;
+    Notifier finished;
+  };
+
+  // The linearizable part of an Offer. It never answers kInFlight.
+  Task<Result<std::vector<OfferAnswer>>> LookUpAndRevive(const std::vector<ChunkHash>& hashes);
+  Task<> ConfirmAtHolders(const std::vector<ChunkHash>& hashes, std::vector<OfferAnswer>& answers);
+  Task<Status> ClaimMissingChunks(const Identity& caller, const OfferRequest& request,
+                                  std::vector<OfferAnswer>& answers);
+
+  Task<Status> StoreRecords(std::vector<ContainerRecord> records);
+  std::shared_ptr<Proposal> AddToProposal(const ContainerRecord& record);
+  Task<> RunProposal(std::shared_ptr<Proposal> proposal);
+
+  ChunkShardContext& shard_;
+  UploadClaims claims_;
+  Semaphore proposal_slots_;
+  std::shared_ptr<Proposal> open_proposal_;
+  absl::flat_hash_map<ChunkHash, std::shared_ptr<Proposal>> proposals_;
+  TaskScope scope_;
+};
+
+}  // namespace hivefs
