@@ -18,9 +18,9 @@ struct HostComponents;
 // One mounted host, with inode-based operations that mirror the low-level FUSE interface. It
 // belongs to the main loop. Status::ToErrno gives an application's error.
 //
-// The caller checks permissions, and serializes changes of one directory as the kernel does. An
-// operation is cancelled only just before the Filesystem is destroyed. Destruction without Shutdown
-// equals a crash of the process.
+// The caller checks permissions, clears set-ID bits at writes, and serializes changes of one
+// directory as the kernel does. An operation is cancelled only just before the Filesystem is
+// destroyed. Destruction without Shutdown equals a crash of the process.
 //
 // Inode ids are never reused, so there are no lookup counts. One that no longer exists gives
 // ESTALE.

@@ -22,7 +22,7 @@ Task<Result<CreateReply>> CreateInode(HostComponents& host, Caller caller,
   const HostInodePointer inode =
       HIVEFS_CO_TRY(co_await host.names.Create(operation, caller.umask, open_flags.has_value()));
   CreateReply reply{host.reader.MakeEntryReply(*parent, operation.name, inode.get())};
-  if (open_flags) reply.file = host.handles.OpenNewFile(caller, inode, *open_flags);
+  if (open_flags) reply.file = host.handles.OpenNewFile(inode, *open_flags);
   co_return reply;
 }
 

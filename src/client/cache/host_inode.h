@@ -26,7 +26,6 @@ enum class OwnershipState : uint8_t {
 // One open file description.
 struct OpenFile {
   HostInodePointer inode;
-  uint32_t uid = 0;  // Of the opener.
   bool is_writable = false;
   bool expects_flush = false;    // It is writable, and none of its descriptors was closed yet.
   bool is_direct = false;        // It bypasses the kernel's page cache.

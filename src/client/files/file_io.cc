@@ -54,7 +54,6 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   // The kernel's offset for an append is its cached size, which another host may have changed.
   const uint64_t file_offset = (open_flags & O_APPEND) != 0 ? inode.content->GetSize() : offset;
   HIVEFS_CO_TRY(CheckRange(file_offset, length));
-  if (file->is_direct || (open_flags & O_DIRECT) != 0) RemovePrivileges(*file);
   const Timestamp now = host_.GetWallTime();
   inode.content->Write(file_offset, std::move(data), now);
   RecordContentChange(inode, now);
@@ -68,15 +67,6 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   }
   if ((open_flags & O_DSYNC) != 0) co_return co_await Sync(file->inode);
   co_return Status();
-}
-
-// The kernel does this itself only before a cached write.
-void FileIo::RemovePrivileges(const OpenFile& file) {
-  SetAttributesOperation operation{.inode = file.inode->id()};
-  if (!AddPrivilegeRemoval(file.inode->state, file.uid, operation)) return;
-  operation.time = host_.GetWallTime();
-  ChangeAttributes(*file.inode, std::move(operation));
-  host_.kernel.InvalidateAttributes(file.inode->id());
 }
 
 // Not every kernel drops the cached pages that a write through a direct handle replaces.

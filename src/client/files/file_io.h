@@ -19,7 +19,6 @@ class FileIo {
  private:
   // Until the caller next suspends, the file accepts a change of `byte_count` bytes.
   Task<Status> PrepareChange(OpenFilePointer file, uint64_t byte_count, InterruptFlag interrupt);
-  void RemovePrivileges(const OpenFile& file);
   Task<> InvalidateWrittenPages(OpenFilePointer file, uint64_t offset, uint64_t length);
 
   HostContext& host_;

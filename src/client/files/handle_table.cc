@@ -5,15 +5,10 @@
 #include <cerrno>
 
 namespace hivefs {
-namespace {
-
-constexpr const char* kCapabilityName = "security.capability";
-
-}  // namespace
 
 Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flags) {
   // The handle exists from the start, so that neither a recall nor the reaper takes the inode.
-  const FileHandleId handle = AddHandle(caller, host_.inodes.FindOrInsert(inode), flags);
+  const FileHandleId handle = AddHandle(host_.inodes.FindOrInsert(inode), flags);
   const OpenFilePointer file = files_.at(handle);
   const uint64_t known_size = file->inode->state.attributes.size;
   if (const Status status = co_await PrepareFile(caller, file, flags); !status.ok()) {
@@ -28,16 +23,15 @@ Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flag
   co_return ChooseCaching(handle, *file, flags);
 }
 
-OpenReply HandleTable::OpenNewFile(const Caller& caller, const HostInodePointer& inode, int flags) {
-  const FileHandleId handle = AddHandle(caller, inode, flags);
+OpenReply HandleTable::OpenNewFile(const HostInodePointer& inode, int flags) {
+  const FileHandleId handle = AddHandle(inode, flags);
   return ChooseCaching(handle, *files_.at(handle), flags);
 }
 
-FileHandleId HandleTable::AddHandle(const Caller& caller, const HostInodePointer& inode,
-                                    int flags) {
+FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
-  auto file = std::make_shared<OpenFile>(OpenFile{
-      .inode = inode, .uid = caller.uid, .is_writable = is_writable, .expects_flush = is_writable});
+  auto file = std::make_shared<OpenFile>(
+      OpenFile{.inode = inode, .is_writable = is_writable, .expects_flush = is_writable});
   inode->handles.push_back(file.get());
   ++last_handle_.value;
   files_.emplace(last_handle_, std::move(file));
@@ -57,9 +51,6 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   const Timestamp now = host_.GetWallTime();
   SetAttributesOperation truncation{
       .inode = inode->id(), .size = 0, .modify_time = now, .time = now};
-  if (AddPrivilegeRemoval(inode->state, caller.uid, truncation)) {
-    host_.kernel.InvalidateAttributes(inode->id());
-  }
   co_return co_await attributes_.Apply(inode, std::move(truncation), caller.interrupt);
 }
 
@@ -126,16 +117,6 @@ std::vector<FileHandleId> HandleTable::ListHandles() const {
   handles.reserve(files_.size());
   for (const auto& [handle, file] : files_) handles.push_back(handle);
   return handles;
-}
-
-bool AddPrivilegeRemoval(const Inode& inode, uint32_t uid, SetAttributesOperation& operation) {
-  const uint32_t mode = inode.attributes.mode;
-  const uint32_t bits = mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
-  if (uid != 0 && bits != 0) operation.permissions = mode & ALLPERMS & ~bits;
-  if (!inode.xattrs.empty() && inode.xattrs.contains(kCapabilityName)) {
-    operation.xattrs.push_back({kCapabilityName});
-  }
-  return operation.permissions || !operation.xattrs.empty();
 }
 
 }  // namespace hivefs

@@ -18,7 +18,7 @@ class HandleTable {
 
   Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags);
   // For a file that this host has just created.
-  OpenReply OpenNewFile(const Caller& caller, const HostInodePointer& inode, int flags);
+  OpenReply OpenNewFile(const HostInodePointer& inode, int flags);
   void Close(FileHandleId handle);
 
   // Fails with EBADF for a closed handle.
@@ -26,7 +26,7 @@ class HandleTable {
   std::vector<FileHandleId> ListHandles() const;
 
  private:
-  FileHandleId AddHandle(const Caller& caller, const HostInodePointer& inode, int flags);
+  FileHandleId AddHandle(const HostInodePointer& inode, int flags);
   Task<Status> PrepareFile(Caller caller, OpenFilePointer file, int flags);
   Task<Status> AcquireAtOpen(Caller caller, OpenFilePointer file, int flags);
   OpenReply ChooseCaching(FileHandleId handle, OpenFile& file, int flags);
@@ -38,9 +38,5 @@ class HandleTable {
   std::map<FileHandleId, OpenFilePointer> files_;
   FileHandleId last_handle_;
 };
-
-// Adds to `operation` the removal of the privileges that a change of content by `uid` ends: the
-// set-user-ID and set-group-ID bits, and file capabilities. Returns false if there are none.
-bool AddPrivilegeRemoval(const Inode& inode, uint32_t uid, SetAttributesOperation& operation);
 
 }  // namespace hivefs
