@@ -1,0 +1,198 @@
+// Random schedules of messages, syncs, crashes, disk restores and membership changes.
+
+#include <absl/strings/numbers.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "raft/membership_plan.h"
+#include "unit/raft/core_cluster.h"
+
+namespace hivefs {
+namespace {
+
+class RandomSchedule {
+ public:
+  explicit RandomSchedule(uint64_t seed)
+      : node_count_(seed % 2 == 0 ? 3 : 6),
+        cluster_(node_count_, seed % 4 == 1 ? 5 : 3, seed),
+        fault_interval_(uint64_t{15} << cluster_.DrawBelow(4)) {
+    target_.voters = cluster_.GetCore(1).membership().voters;
+  }
+
+  RaftCoreCluster& cluster() { return cluster_; }
+  uint64_t restore_count() const { return restore_count_; }
+
+  void RunStep() {
+    const auto node = static_cast<uint32_t>(1 + cluster_.DrawBelow(node_count_));
+    const uint64_t choice = cluster_.DrawBelow(100);
+    if (cluster_.DrawBelow(fault_interval_) == 0) {
+      InjectFault(node);
+    } else if (choice < 60) {
+      DeliverRandomMessage();
+    } else if (choice < 85) {
+      cluster_.SyncNextWrite(node);
+    } else if (choice < 91) {
+      cluster_.RunTick();
+    } else if (!cluster_.IsRunning(node)) {
+      cluster_.StartNode(node);
+    } else if (cluster_.GetCore(node).CheckProposalsAllowed().ok()) {
+      ActAsLeader(node);
+    }
+  }
+
+  // Without faults, the group must reach the target membership and commit a new entry everywhere.
+  bool HealAndConverge() {
+    cluster_.HealLinks();
+    for (uint32_t node = 1; node <= node_count_; ++node) cluster_.StartNode(node);
+    cluster_.RunFor(3s);
+    if (!cluster_.ChangeMembers(target_)) return false;
+    const uint64_t index = cluster_.ProposeCommand(cluster_.FindLeader());
+    return cluster_.RunUntil([&] {
+      return std::ranges::all_of(target_.voters, [&](NodeId node) {
+        return cluster_.HasApplied(node.value, index) && cluster_.GetCore(node.value).IsQuiescent();
+      });
+    });
+  }
+
+  std::string DescribeNodes() {
+    std::string text = fmt::format("target [{}]\n", fmt::join(target_.voters, ","));
+    for (uint32_t node = 1; node <= node_count_; ++node) {
+      const RaftCore& core = cluster_.GetCore(node);
+      const RaftReplicaStatus status = core.GetStatus();
+      text += fmt::format(
+          "node {}: term {} leader {} voters [{}] learners [{}] at {} last {}.{} commit {} "
+          "recovering {} disk {} awaits [{}]\n",
+          node, status.term, status.leader, fmt::join(status.voters, ","),
+          fmt::join(status.learners, ","), status.membership_index,
+          core.log().GetLastPosition().term, status.last_index, status.commit_index,
+          status.is_recovering, static_cast<int>(core.disk_condition()),
+          fmt::join(status.awaited_nodes, ","));
+    }
+    return text;
+  }
+
+ private:
+  void DeliverRandomMessage() {
+    std::deque<RaftMessage>& messages = cluster_.messages();
+    if (!delayed_messages_.empty() && cluster_.DrawBelow(30) == 0) {
+      const uint64_t age = cluster_.DrawBelow(std::min<uint64_t>(delayed_messages_.size(), 8));
+      cluster_.DeliverMessage(delayed_messages_[delayed_messages_.size() - 1 - age]);
+    }
+    if (messages.empty()) return;
+    if (cluster_.DrawBelow(4) == 0)
+      std::swap(messages[0], messages[cluster_.DrawBelow(messages.size())]);
+    RaftMessage message = std::move(messages.front());
+    messages.pop_front();
+    if (cluster_.DrawBelow(12) == 0) {
+      delayed_messages_.push_back(std::move(message));
+    } else {
+      cluster_.DeliverMessage(std::move(message));
+    }
+  }
+
+  void ActAsLeader(uint32_t node) {
+    cluster_.DeliverNextSnapshot(node);
+    cluster_.StartRead(node);
+    if (cluster_.DrawBelow(4) != 0) cluster_.ProposeCommand(node, cluster_.DrawBelow(2) == 0);
+    AdvanceRaftMembership(cluster_.GetCore(node), target_);
+    cluster_.ProcessOutput(node);
+  }
+
+  void InjectFault(uint32_t node) {
+    const auto peer = static_cast<uint32_t>(1 + cluster_.DrawBelow(node_count_));
+    switch (cluster_.DrawBelow(12)) {
+      case 0:
+        return cluster_.CrashNode(node);
+      case 1:
+        return cluster_.CutLink(node, peer);
+      case 2:
+        return cluster_.IsolateNode(node);
+      case 3:
+        return backups_[node].push_back(cluster_.CopyDisk(node));
+      case 4:
+      case 5:
+        return RestoreDisk(node);
+      case 6:
+        return DrawTarget();
+      case 7:
+        if (cluster_.IsRunning(node)) cluster_.TrimLog(node);
+        return;
+      case 8:
+        if (cluster_.IsRunning(node))
+          std::ignore = cluster_.GetCore(node).StartLeadershipTransfer({peer});
+        return;
+      default:
+        return cluster_.HealLinks();
+    }
+  }
+
+  // A group survives one lost disk at a time, so the previous victim must have caught up.
+  void RestoreDisk(uint32_t node) {
+    if (restored_node_ != 0 && restored_node_ != node &&
+        !(cluster_.IsRunning(restored_node_) &&
+          !cluster_.GetCore(restored_node_).IsAwaitingPeers() &&
+          cluster_.HasApplied(restored_node_, cluster_.GetCommittedIndex()))) {
+      return;
+    }
+    restored_node_ = node;
+    ++restore_count_;
+    const std::vector<RaftCoreCluster::DiskImage>& backups = backups_[node];
+    const uint64_t index = cluster_.DrawBelow(backups.size() + 1);
+    cluster_.RestartWithDisk(
+        node, index < backups.size() ? backups[index] : RaftCoreCluster::MakeEmptyDisk());
+  }
+
+  void DrawTarget() {
+    RaftMemberSets target;
+    for (uint32_t node = 1; node <= node_count_; ++node) {
+      const uint64_t choice = cluster_.DrawBelow(node_count_ + 1);
+      if (choice < 3) target.voters.push_back({node});
+      if (choice == 3) target.learners.push_back({node});
+    }
+    if (target.voters.size() >= 3) target_ = target;
+  }
+
+  const uint32_t node_count_;
+  RaftCoreCluster cluster_;
+  const uint64_t fault_interval_;
+  RaftMemberSets target_;
+  std::vector<RaftMessage> delayed_messages_;
+  std::map<uint32_t, std::vector<RaftCoreCluster::DiskImage>> backups_;
+  uint32_t restored_node_ = 0;
+  uint64_t restore_count_ = 0;
+};
+
+uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);
+  uint64_t value = 0;
+  return text != nullptr && absl::SimpleAtoi(text, &value) ? value : default_value;
+}
+
+TEST(RaftCoreRandomTest, StaysSafeAndConverges) {
+  const uint64_t first_seed = GetEnvironmentNumber("HIVEFS_FIRST_SEED", 1);
+  const uint64_t seed_count = GetEnvironmentNumber("HIVEFS_SEED_COUNT", 400);
+  RaftCoreCluster::Counters totals;
+  uint64_t restore_count = 0;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomSchedule schedule(seed);
+    for (int step = 0; step < 10000 && !HasFailure(); ++step) schedule.RunStep();
+    ASSERT_FALSE(HasFailure());
+    ASSERT_TRUE(schedule.HealAndConverge()) << schedule.DescribeNodes();
+    const RaftCoreCluster::Counters& counters = schedule.cluster().counters();
+    totals.completed_read_count += counters.completed_read_count;
+    totals.installed_snapshot_count += counters.installed_snapshot_count;
+    totals.loaded_attachment_count += counters.loaded_attachment_count;
+    totals.replaced_entry_count += counters.replaced_entry_count;
+    restore_count += schedule.restore_count();
+  }
+  EXPECT_GT(totals.completed_read_count, 0U);
+  EXPECT_GT(totals.installed_snapshot_count, 0U);
+  EXPECT_GT(totals.loaded_attachment_count, 0U);
+  EXPECT_GT(totals.replaced_entry_count, 0U);
+  EXPECT_GT(restore_count, 0U);
+}
+
+}  // namespace
+}  // namespace hivefs

@@ -1,0 +1,158 @@
+#include <gtest/gtest.h>
+
+#include "raft/membership_plan.h"
+#include "unit/raft/core_cluster.h"
+
+namespace hivefs {
+namespace {
+
+class RaftCoreTest : public testing::Test {
+ protected:
+  RaftCoreTest() { cluster_.RunFor(1s); }
+
+  RaftCoreCluster cluster_{4, 3};
+};
+
+TEST(RaftCoreStartTest, ElectsPreferredLeaderAtOnce) {
+  RaftCoreCluster cluster(3, 3);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.FindLeader() != 0; }, 200ms));
+  EXPECT_EQ(cluster.FindLeader(), 1U);
+}
+
+TEST(RaftCoreStartTest, SoleVoterCommitsAlone) {
+  RaftCoreCluster cluster(1, 1);
+  cluster.DrainEvents();
+  const uint64_t index = cluster.ProposeCommand(1);
+  EXPECT_LT(cluster.GetCommittedIndex(), index);
+  cluster.DrainEvents();
+  EXPECT_TRUE(cluster.HasApplied(1, index));
+}
+
+TEST_F(RaftCoreTest, IdleGroupSendsNothingEvenWithDeadFollower) {
+  cluster_.CrashNode(3);
+  cluster_.ProposeCommand(1);
+  cluster_.RunFor(2s);
+  const uint64_t message_count = cluster_.counters().message_count;
+  cluster_.RunFor(60s);
+  EXPECT_EQ(cluster_.counters().message_count, message_count);
+  EXPECT_TRUE(cluster_.GetCore(1).IsQuiescent());
+  EXPECT_TRUE(cluster_.GetCore(2).IsQuiescent());
+}
+
+TEST_F(RaftCoreTest, CommitsOnlyAfterMajorityHasSynced) {
+  cluster_.SetDiskStalled(1, true);
+  cluster_.SetDiskStalled(2, true);
+  const uint64_t index = cluster_.ProposeCommand(1);
+  cluster_.RunFor(10s);
+  EXPECT_LT(cluster_.GetCommittedIndex(), index);
+  // The leader has sent the entry before its own sync, and the slow disks caused no election.
+  cluster_.SetDiskStalled(2, false);
+  cluster_.DrainEvents();
+  EXPECT_EQ(cluster_.GetCore(1).commit_index(), index);
+  EXPECT_EQ(cluster_.FindLeader(), 1U);
+}
+
+TEST_F(RaftCoreTest, IsolatedFollowerDoesNotDisturbLeader) {
+  const uint64_t term = cluster_.GetCore(1).term();
+  cluster_.CutLink(1, 3);
+  cluster_.RunFor(20s);
+  cluster_.HealLinks();
+  cluster_.RunFor(1s);
+  EXPECT_EQ(cluster_.GetCore(3).leader(), NodeId{1});
+  EXPECT_EQ(cluster_.GetCore(3).term(), term);
+}
+
+TEST_F(RaftCoreTest, IsolatedLeaderConfirmsNoReadAndStepsDown) {
+  cluster_.IsolateNode(1);
+  cluster_.StartRead(1);
+  cluster_.RunFor(2s);
+  EXPECT_EQ(cluster_.counters().completed_read_count, 0U);
+  EXPECT_FALSE(cluster_.GetCore(1).IsLeader());
+  EXPECT_EQ(cluster_.FindLeader(), 2U);
+}
+
+TEST_F(RaftCoreTest, LeaderThatReceivesNothingIsReplaced) {
+  cluster_.CutLink(2, 1);
+  cluster_.CutLink(3, 1);
+  EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() > 1; }, 3s));
+}
+
+TEST_F(RaftCoreTest, ConcurrentReadsShareRounds) {
+  const uint64_t message_count = cluster_.counters().message_count;
+  for (int read = 0; read < 100; ++read) cluster_.StartRead(1);
+  cluster_.DrainEvents();
+  EXPECT_EQ(cluster_.counters().completed_read_count, 100U);
+  EXPECT_LE(cluster_.counters().message_count - message_count, 8U);
+}
+
+TEST_F(RaftCoreTest, NewLeaderReloadsAttachmentOfUncommittedEntry) {
+  cluster_.CutLink(1, 3);
+  cluster_.CutLink(2, 1);
+  const uint64_t index = cluster_.ProposeCommand(1, /*has_attachment=*/true);
+  cluster_.DrainEvents();
+  EXPECT_TRUE(cluster_.GetCore(2).log().GetEntry(index).attachment.empty());
+  cluster_.CrashNode(1);
+  ASSERT_TRUE(cluster_.RunUntil([&] { return cluster_.HasApplied(3, index); }));
+  EXPECT_EQ(cluster_.counters().loaded_attachment_count, 1U);
+}
+
+TEST_F(RaftCoreTest, DeadFollowerHoldsNoAttachment) {
+  cluster_.CrashNode(3);
+  const uint64_t index = cluster_.ProposeCommand(1, /*has_attachment=*/true);
+  EXPECT_FALSE(cluster_.GetCore(1).log().GetEntry(index).attachment.empty());
+  cluster_.DrainEvents();
+  EXPECT_TRUE(cluster_.GetCore(1).log().GetEntry(index).attachment.empty());
+}
+
+TEST_F(RaftCoreTest, TransferCompletesPendingProposals) {
+  const uint64_t index = cluster_.ProposeCommand(1);
+  ASSERT_TRUE(cluster_.GetCore(1).StartLeadershipTransfer({3}).ok());
+  EXPECT_EQ(cluster_.GetCore(1).CheckProposalsAllowed().code(), ErrorCode::kUnavailable);
+  cluster_.DrainEvents();
+  EXPECT_EQ(cluster_.FindLeader(), 3U);
+  EXPECT_TRUE(cluster_.HasApplied(3, index));
+}
+
+TEST_F(RaftCoreTest, ReplacesDeadVoter) {
+  cluster_.CrashNode(3);
+  ASSERT_TRUE(cluster_.ChangeVoters({1, 2, 4}));
+  cluster_.CrashNode(1);
+  ASSERT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() != 0; }));
+  const uint64_t index = cluster_.ProposeCommand(cluster_.FindLeader());
+  EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.HasApplied(4, index); }));
+}
+
+TEST_F(RaftCoreTest, KeepsLiveVoterUntilSuccessorIsReady) {
+  cluster_.CrashNode(4);
+  EXPECT_FALSE(cluster_.ChangeVoters({2, 3, 4}));
+  EXPECT_EQ(cluster_.GetCore(1).membership().voters, MakeNodeIds({1, 2, 3}));
+  cluster_.StartNode(4);
+  EXPECT_TRUE(cluster_.ChangeVoters({2, 3, 4}));
+  EXPECT_EQ(cluster_.FindLeader(), 2U);
+}
+
+TEST(RaftCoreMembershipTest, MovesSoleVoter) {
+  RaftCoreCluster cluster(2, 1);
+  EXPECT_TRUE(cluster.ChangeVoters({2}));
+  EXPECT_EQ(cluster.FindLeader(), 2U);
+}
+
+TEST(RaftCoreMembershipTest, RejectsInvalidMembers) {
+  EXPECT_FALSE(ValidateRaftMembers({}).ok());
+  EXPECT_FALSE(ValidateRaftMembers({.voters = MakeNodeIds({0})}).ok());
+  EXPECT_FALSE(ValidateRaftMembers({MakeNodeIds({1, 2}), MakeNodeIds({2})}).ok());
+  EXPECT_TRUE(ValidateRaftMembers({MakeNodeIds({1, 2}), MakeNodeIds({3})}).ok());
+}
+
+TEST_F(RaftCoreTest, IgnoresMalformedMembershipEntry) {
+  const RaftCore& follower = cluster_.GetCore(2);
+  const RaftPosition last = follower.log().GetLastPosition();
+  const RaftEntry entry{
+      .term = last.term, .type = RaftEntryType::kMembership, .command = Buffer::CopyFrom("\xff")};
+  cluster_.DeliverMessage({.header = {.sender = {1}, .receiver = {2}, .term = last.term},
+                           .body = RaftAppendRequest{.previous = last, .entries = {entry}}});
+  EXPECT_EQ(follower.log().GetLastPosition(), last);
+}
+
+}  // namespace
+}  // namespace hivefs

@@ -1,0 +1,165 @@
+#include <gtest/gtest.h>
+
+#include "unit/raft/core_cluster.h"
+
+namespace hivefs {
+namespace {
+
+// Nodes 1 to 3 vote and node 1 leads. Nodes 4 and 5 can join.
+class RaftRestartRuleTest : public testing::Test {
+ protected:
+  RaftRestartRuleTest() { cluster_.RunFor(1s); }
+
+  // Commits an entry on nodes 1 and 2 only, stops node 1 and gives node 2 `disk`.
+  void ExpectStallUntilLastCopyReturns(RaftCoreCluster::DiskImage disk) {
+    cluster_.IsolateNode(3);
+    const uint64_t index = cluster_.ProposeCommand(1);
+    cluster_.DrainEvents();
+    ASSERT_EQ(cluster_.GetCommittedIndex(), index);
+    cluster_.CrashNode(1);
+    cluster_.RestartWithDisk(2, std::move(disk));
+    cluster_.HealLinks();
+    EXPECT_FALSE(WaitForLeader());
+    EXPECT_EQ(cluster_.GetCore(2).GetStatus().awaited_nodes, MakeNodeIds({1}));
+    cluster_.StartNode(1);
+    EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.HasApplied(2, index); }));
+  }
+
+  bool WaitForLeader() {
+    return cluster_.RunUntil([&] { return cluster_.FindLeader() != 0; });
+  }
+
+  void DeliverQueuedMessages() {
+    for (const RaftMessage& message : std::exchange(cluster_.messages(), {})) {
+      cluster_.DeliverMessage(message);
+    }
+  }
+
+  RaftCoreCluster cluster_{5, 3};
+};
+
+TEST_F(RaftRestartRuleTest, H17RestoredDiskWaitsForAllVoters) {
+  ExpectStallUntilLastCopyReturns(cluster_.CopyDisk(2));
+}
+
+TEST_F(RaftRestartRuleTest, EmptyDiskWaitsForAllVoters) {
+  ExpectStallUntilLastCopyReturns(RaftCoreCluster::MakeEmptyDisk());
+}
+
+TEST_F(RaftRestartRuleTest, H17LeaderSyncsBeforeItResponds) {
+  const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(2);
+  cluster_.SetDiskStalled(1, true);
+  cluster_.ProposeCommand(1);
+  cluster_.DrainEvents();
+  cluster_.RestartWithDisk(2, backup);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.GetCore(2).GetStatus().awaited_nodes, MakeNodeIds({1}));
+  cluster_.SetDiskStalled(1, false);
+  cluster_.DrainEvents();
+  EXPECT_FALSE(cluster_.GetCore(2).IsAwaitingPeers());
+}
+
+TEST_F(RaftRestartRuleTest, LeaderForgetsAcknowledgementsOfPreviousProcess) {
+  const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(2);
+  cluster_.CutLink(1, 3);
+  const uint64_t index = cluster_.ProposeCommand(1);
+  DeliverQueuedMessages();
+  cluster_.SyncNextWrite(2);
+  const RaftMessage acknowledgement = cluster_.messages().back();
+  DeliverQueuedMessages();
+  cluster_.RestartWithDisk(2, backup);
+  DeliverQueuedMessages();
+  cluster_.DeliverMessage(acknowledgement);
+  cluster_.SyncNextWrite(1);
+  EXPECT_LT(cluster_.GetCommittedIndex(), index);
+}
+
+TEST_F(RaftRestartRuleTest, RecoveredReplicaSupportsNoCandidateBehindReportedPosition) {
+  const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(2);
+  cluster_.CutLink(1, 3);
+  cluster_.ProposeCommand(1);
+  cluster_.DrainEvents();
+  cluster_.RestartWithDisk(2, backup);
+  DeliverQueuedMessages();
+  DeliverQueuedMessages();
+  ASSERT_FALSE(cluster_.GetCore(2).GetStatus().is_recovering);
+  cluster_.CrashNode(1);
+  EXPECT_FALSE(WaitForLeader());
+  EXPECT_EQ(cluster_.GetCore(2).GetStatus().awaited_nodes, MakeNodeIds({1}));
+}
+
+TEST_F(RaftRestartRuleTest, H18RestoredDiskAsksVotersOfNewestMembership) {
+  const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(1);
+  ASSERT_TRUE(cluster_.ChangeVoters({1, 4, 5}));
+  cluster_.IsolateNode(5);
+  const uint64_t index = cluster_.ProposeCommand(1);
+  cluster_.DrainEvents();
+  cluster_.CrashNode(4);
+  cluster_.RestartWithDisk(1, backup);
+  cluster_.HealLinks();
+  EXPECT_FALSE(WaitForLeader());
+  EXPECT_EQ(cluster_.GetCore(1).GetStatus().awaited_nodes, MakeNodeIds({4}));
+  cluster_.StartNode(4);
+  EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.HasApplied(1, index); }));
+}
+
+TEST_F(RaftRestartRuleTest, AsksLearnerThatTwoVotersMayHavePromoted) {
+  const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(1);
+  cluster_.GetCore(1).ProposeMembership(MakeNodeIds({1, 2}), MakeNodeIds({4}));
+  cluster_.ProcessOutput(1);
+  cluster_.RunFor(1s);
+  cluster_.IsolateNode(2);
+  ASSERT_TRUE(cluster_.ChangeVoters({1, 2, 4}));
+  cluster_.CrashNode(4);
+  cluster_.RestartWithDisk(1, backup);
+  cluster_.HealLinks();
+  EXPECT_FALSE(WaitForLeader());
+  EXPECT_EQ(cluster_.GetCore(1).GetStatus().awaited_nodes, MakeNodeIds({4}));
+}
+
+TEST_F(RaftRestartRuleTest, RemovedReplicasDoNotReviveOutdatedMembership) {
+  const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(1);
+  ASSERT_TRUE(cluster_.ChangeVoters({1, 4, 5}));
+  for (const uint32_t node : {4, 5}) cluster_.CrashNode(node);
+  for (const uint32_t node : {2, 3}) {
+    cluster_.RestartWithDisk(node,
+                             RaftCoreCluster::MakeEmptyDisk(RaftDiskCondition::kRemovedFromGroup));
+  }
+  cluster_.RestartWithDisk(1, backup);
+  EXPECT_FALSE(WaitForLeader());
+}
+
+TEST_F(RaftRestartRuleTest, ConfirmDiskEndsStallWithoutQuorum) {
+  cluster_.CrashNode(1);
+  cluster_.RestartNode(2);
+  EXPECT_FALSE(WaitForLeader());
+  EXPECT_TRUE(cluster_.GetCore(2).ConfirmDisk());
+  EXPECT_TRUE(WaitForLeader());
+}
+
+TEST(RaftRestartRuleSizeTest, RemovalOfSilentVoterEndsRecovery) {
+  RaftCoreCluster cluster(5, 5);
+  cluster.RunFor(1s);
+  cluster.CrashNode(5);
+  cluster.RestartNode(4);
+  cluster.RunFor(5s);
+  EXPECT_TRUE(cluster.GetCore(4).IsAwaitingPeers());
+  ASSERT_TRUE(cluster.ChangeVoters({1, 2, 3, 4}));
+  EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.GetCore(4).IsAwaitingPeers(); }, 1s));
+}
+
+TEST(RaftRestartRuleSizeTest, SoleVoterWithDamagedLogWaitsForOperator) {
+  RaftCoreCluster cluster(1, 1);
+  cluster.DrainEvents();
+  RaftCoreCluster::DiskImage disk = cluster.CopyDisk(1);
+  disk.state.hard_state.disk_condition = RaftDiskCondition::kDamaged;
+  cluster.RestartWithDisk(1, disk);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.FindLeader(), 0U);
+  EXPECT_TRUE(cluster.GetCore(1).ConfirmDisk());
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.FindLeader(), 1U);
+}
+
+}  // namespace
+}  // namespace hivefs
