@@ -11,6 +11,8 @@
 #include <bit>
 #include <cstring>
 
+#include "chunking/hash_avx512.h"
+
 extern "C" {
 #include <blake3_impl.h>
 }
@@ -40,18 +42,19 @@ size_t PadLanes(LaneInputs& inputs, size_t count) {
   return padded_count;
 }
 
-// Reads consecutive leaves, and copies only those that span segments.
+// Reads consecutive leaves, and copies only those that are partial or span segments.
 class LeafReader {
  public:
   explicit LeafReader(const Buffer* segments) : next_segment_(segments) {}
 
-  // The result is valid until the next call with the same `lane`.
+  // The result is padded with zeros, and valid until the next call with the same `lane`.
   const uint8_t* ReadLeaf(size_t lane, size_t size) {
     const char* leaf = copies_[lane].data();
+    if (size < kLeafSize) copies_[lane].fill(0);
     for (size_t offset = 0; offset < size;) {
       while (remaining_.empty()) remaining_ = (next_segment_++)->view();
       const size_t length = std::min(size - offset, remaining_.size());
-      if (length == size) {
+      if (length == kLeafSize) {
         leaf = remaining_.data();
       } else {
         std::memcpy(&copies_[lane][offset], remaining_.data(), length);
@@ -82,6 +85,28 @@ ChainingValue HashSingleLeaf(const uint8_t* leaf, size_t size, size_t index, boo
   return value;
 }
 
+// Hashes the next `size` bytes, at most kLaneCount leaves. May write kLaneCount `values`.
+void HashLeaves(LeafReader& reader, size_t size, size_t first_index, ChainingValue* values) {
+  const size_t full_count = size / kLeafSize;
+  LaneInputs inputs{};
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    const size_t offset = lane * kLeafSize;
+    inputs[lane] =
+        offset < size ? reader.ReadLeaf(lane, std::min(kLeafSize, size - offset)) : inputs[0];
+  }
+  auto* const output = reinterpret_cast<uint8_t*>(values);
+  if (HashLeavesAvx512(inputs.data(), size, first_index, output)) return;
+  if (full_count > 0) {
+    LaneInputs padded = inputs;
+    blake3_hash_many(padded.data(), PadLanes(padded, full_count), kLeafSize / kBlockSize, IV,
+                     first_index, true, 0, CHUNK_START, CHUNK_END, output);
+  }
+  if (const size_t remainder = size % kLeafSize; remainder != 0) {
+    values[full_count] =
+        HashSingleLeaf(inputs[full_count], remainder, first_index + full_count, false);
+  }
+}
+
 // Replaces the first `count` of `values` by the next level of the tree, and returns its size.
 size_t HashParents(ChainingValue* values, size_t count) {
   for (size_t first = 0; first < count / 2; first += kLaneCount) {
@@ -105,19 +130,11 @@ ChunkHash HashSegments(const Buffer* segments, size_t size) {
   if (size <= kLeafSize) {
     return std::bit_cast<ChunkHash>(HashSingleLeaf(reader.ReadLeaf(0, size), size, 0, true));
   }
-  size_t count = size / kLeafSize;
+  size_t count = (size + kLeafSize - 1) / kLeafSize;
   absl::InlinedVector<ChainingValue, 256 + kLaneCount> values(count + kLaneCount);
   for (size_t first = 0; first < count; first += kLaneCount) {
-    const size_t leaf_count = std::min(kLaneCount, count - first);
-    LaneInputs inputs{};
-    for (size_t lane = 0; lane < leaf_count; ++lane)
-      inputs[lane] = reader.ReadLeaf(lane, kLeafSize);
-    blake3_hash_many(inputs.data(), PadLanes(inputs, leaf_count), kLeafSize / kBlockSize, IV, first,
-                     true, 0, CHUNK_START, CHUNK_END, reinterpret_cast<uint8_t*>(&values[first]));
-  }
-  if (const size_t remainder = size % kLeafSize; remainder != 0) {
-    values[count] = HashSingleLeaf(reader.ReadLeaf(0, remainder), remainder, count, false);
-    ++count;
+    HashLeaves(reader, std::min(kLaneCount * kLeafSize, size - first * kLeafSize), first,
+               &values[first]);
   }
   while (count > 1) count = HashParents(values.data(), count);
   return std::bit_cast<ChunkHash>(values[0]);
