@@ -17,6 +17,8 @@ class ContentStore {
 
   // `inode` comes from the hive or from MakeInode, and this host has not changed its content since.
   std::unique_ptr<FileContent> OpenContent(const Inode& inode);
+  // Starts to download the chunks of `extents`, unless many downloads are running.
+  void PrefetchExtents(const std::vector<Extent>& extents);
 
   // FileContent::Flush for all files. Call it before RecordPipeline::WaitUntilAllCommitted.
   Task<Status> FlushAll();

@@ -13,6 +13,7 @@ struct ContentComponents;
 class FileReader;
 class FileView;
 class FileWriter;
+class ShardPipeline;
 
 struct CloneRange {
   uint64_t source_offset = 0;
@@ -73,6 +74,8 @@ class FileContent {
 
  private:
   FileWriter& GetWriter();
+  ShardPipeline& GetShard() const;
+  Sequence GetUncommittedSequence() const;
 
   ContentComponents& components_;
   uint64_t generation_ = 0;  // Of the ownership, or 0.

@@ -20,12 +20,7 @@ struct RecordPipelineOptions {
   uint64_t memory_bytes = 192 * kMiB;  // For write buffers, uploads and uncommitted records.
 };
 
-// The state of an ownership that was granted to an earlier mount of this journal.
-enum class InheritedOwnership : uint8_t {
-  kNone,       // There was none, or its release has committed.
-  kReplaying,  // The pipeline releases it after the replay of its shard.
-  kLocked,     // Journal damage affected the inode. It stays owned until an operator acts.
-};
+enum class InheritedOwnership : uint8_t { kNone, kReplaying, kLocked };
 
 // Journals a host's changes and commits each exactly once, in append order per shard. It belongs to
 // the main loop, and outlives the tasks that it returns. No wait has a timeout, and each may be
@@ -34,7 +29,7 @@ class RecordPipeline {
  public:
   // Recovers the journal, announces it, keeps the nodes connected, and registers with all shards,
   // waiting about a second at most for unavailable ones. The replay continues in the background. An
-  // evicted or outdated journal is first salvaged, and continues under a new id.
+  // evicted, outdated or damaged journal is first salvaged, and continues under a new id.
   static Task<Result<std::unique_ptr<RecordPipeline>>> Open(Environment& environment,
                                                             ShardRouter& router,
                                                             RecordPipelineOptions options);
@@ -50,11 +45,15 @@ class RecordPipeline {
   bool IsPoolFull() const;
 
   Task<Status> WaitUntilRegistered(ShardId shard);
-  // The records of earlier mounts are committed, and their ownerships are released or locked.
+  // The records of earlier mounts are committed, and their ownerships are released.
   Task<Status> WaitUntilReplayed(ShardId shard);
   bool IsReplayed(ShardId shard) const;
-  // kReplaying for every inode of a shard that is not registered yet.
-  InheritedOwnership GetInheritedOwnership(InodeId inode) const;
+  // True if an earlier mount owned `inode`, until the pipeline has released it after the replay.
+  // True for every inode of a shard that is not registered yet.
+  bool IsInherited(InodeId inode) const;
+  InheritedOwnership GetInheritedOwnership(InodeId inode) const {
+    return IsInherited(inode) ? InheritedOwnership::kReplaying : InheritedOwnership::kNone;
+  }
 
   // Waits for the journal space of `operation`. The reservation also fits any operation whose
   // names, symlink target and xattrs are at most 1 KiB longer.
@@ -74,6 +73,8 @@ class RecordPipeline {
   Task<Status> WaitUntilCommitted(InodeId inode);
   // The same for all records, those of earlier mounts included.
   Task<Status> WaitUntilAllCommitted();
+  // WaitUntilAllCommitted; then also their Prepares and journal space are durably released.
+  Task<Status> Drain();
 
   // Waits until the inode's records are committed, and then its release. Concurrent releases share
   // requests. Cancellation does not withdraw a release that is already queued.

@@ -1,0 +1,199 @@
+#include "client/data/file_writer.h"
+
+#include "async/wait.h"
+#include "client/data/record_journaling.h"
+
+namespace hivefs {
+namespace {
+
+// A batch is sealed at the lower size if the chunker is idle, and otherwise grows.
+constexpr uint64_t kMinBatchBytes = 1 * kMiB;
+constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
+constexpr uint64_t kChangeBacklogBytes = 512;
+// A change is chunked at the first tick, cut at the third, and journaled at the fourth.
+constexpr Duration kTimerInterval = 25ms;
+
+}  // namespace
+
+FileWriter::FileWriter(ContentComponents& components, std::shared_ptr<FileView> view,
+                       uint64_t generation)
+    : components_(components),
+      view_(std::move(view)),
+      shard_(components.push.GetShard(view_->GetInode())),
+      generation_(generation),
+      chunker_(components.push.environment, view_->GetInode(),
+               components.push.router.GetShardMap()->chunking) {}
+
+FileWriter::~FileWriter() { components_.dirty_writers.erase(view_->GetInode()); }
+
+void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
+  BufferedWrite write{.offset = offset, .data = std::move(data), .time = time};
+  const uint64_t cost =
+      write.GetBacklogBytes() + (stream_end_ == offset ? 0 : Journal::GetAppendCost(0));
+  // A record also holds the chunk overheads and the end of the preceding batch.
+  const uint64_t max_cost =
+      std::min(kMaxBatchBytes, components_.push.journal->GetMaxReservationBytes() / 3);
+  if (open_batch_cost_ + cost > max_cost) SealBatch(StreamCut::kNone);
+  if (stream_end_ != offset) {
+    if (!open_batch_.starts_stream) SealBatch(StreamCut::kForced);
+    open_batch_.starts_stream = true;
+    open_batch_.is_scattered = !open_batch_.writes.empty();
+  }
+  write.serial = StartChange(write.GetBacklogBytes());
+  view_->WriteBytes(write.serial, offset, write.data);
+  stream_end_ = write.GetEnd();
+  open_batch_cost_ += cost;
+  open_batch_.writes.push_back(std::move(write));
+  if (open_batch_cost_ >= kMinBatchBytes && sealed_.empty()) SealBatch(StreamCut::kNone);
+}
+
+void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {
+  SealBatch(StreamCut::kForced);
+  const auto* change = std::get_if<SetAttributesOperation>(&operation);
+  if (change == nullptr || (change->size && change->size < stream_end_)) stream_end_.reset();
+  cut_serial_ = StartChange(kChangeBacklogBytes);
+  view_->ApplyChange(cut_serial_, operation, chunks);
+  EnqueueSealed(
+      StagedRecord{std::move(operation), std::move(chunks), cut_serial_, kChangeBacklogBytes});
+}
+
+void FileWriter::FinishStream() {
+  if (!stream_end_) return;
+  StartChange(0);
+  SealBatch(StreamCut::kFinal);
+}
+
+Future<Status> FileWriter::Flush() {
+  DemandJournaling(last_serial_);
+  SealBatch(StreamCut::kForced);
+  if (!IsDirty() || !journal_error_.ok()) return MakeReadyFuture(journal_error_);
+  return flushes_.emplace(last_serial_, Promise<Status>())->second.GetFuture();
+}
+
+uint64_t FileWriter::StartChange(uint64_t backlog_bytes) {
+  if (!IsDirty()) components_.dirty_writers[view_->GetInode()] = this;
+  components_.push.throttle.RecordAccepted(backlog_bytes, GetTime());
+  view_->backlog_bytes += backlog_bytes;
+  ++last_serial_;
+  if (!std::exchange(is_timer_running_, true)) scope_.Spawn(RunTimer());
+  return last_serial_;
+}
+
+void FileWriter::SealBatch(StreamCut cut) {
+  if (cut == StreamCut::kNone ? open_batch_.writes.empty() : cut_serial_ == last_serial_) return;
+  if (open_batch_.is_scattered) cut = StreamCut::kFinal;
+  if (cut != StreamCut::kNone) cut_serial_ = last_serial_;
+  if (cut == StreamCut::kFinal) stream_end_.reset();
+  open_batch_.cut = cut;
+  open_batch_.serial = last_serial_;
+  open_batch_.file_size = view_->GetSize();
+  open_batch_cost_ = 0;
+  EnqueueSealed(std::exchange(open_batch_, {}));
+}
+
+void FileWriter::EnqueueSealed(std::variant<FileWriteBatch, StagedRecord> change) {
+  sealed_.push_back(std::move(change));
+  if (sealed_.size() == 1) scope_.Spawn(ChunkSealedBatches());
+}
+
+Task<> FileWriter::ChunkSealedBatches() {
+  for (; !sealed_.empty(); sealed_.pop_front()) {
+    if (auto* batch = std::get_if<FileWriteBatch>(&sealed_.front())) {
+      auto [new_chunks, record] = co_await chunker_.ChunkBatch(std::move(*batch));
+      shard_.PushChunks(new_chunks);
+      if (record) {
+        if (const auto* write = std::get_if<WriteOperation>(&record->operation)) {
+          view_->ReplaceBytes(record->serial, *write, record->chunks);
+        }
+        StageRecord(*std::move(record));
+      }
+    } else {
+      StageRecord(std::get<StagedRecord>(std::move(sealed_.front())));
+    }
+    if (open_batch_cost_ >= kMinBatchBytes && sealed_.size() == 1) SealBatch(StreamCut::kNone);
+  }
+}
+
+void FileWriter::StageRecord(StagedRecord record) {
+  staged_serial_ = record.serial;
+  const bool was_idle = staged_.empty();
+  const uint64_t max_cost = components_.push.journal->GetMaxReservationBytes();
+  std::ranges::move(DivideRecord(std::move(record), max_cost), std::back_inserter(staged_));
+  if (was_idle) scope_.Spawn(JournalStagedRecords());
+}
+
+void FileWriter::DemandJournaling(uint64_t serial) {
+  if (serial <= demanded_serial_) return;
+  demanded_serial_ = serial;
+  if (!staged_.empty()) wakeup_.SetValue();
+}
+
+Task<> FileWriter::JournalStagedRecords() {
+  for (; !staged_.empty(); staged_.pop_front()) {
+    StagedRecord& record = staged_.front();
+    while (record.serial > demanded_serial_) {
+      PendingChunk* chunk = FindUnstoredChunk(record.chunks);
+      if (chunk == nullptr) break;
+      wakeup_ = {};
+      chunk->AddWaiter(wakeup_);
+      co_await wakeup_.GetFuture();
+    }
+    if (!std::holds_alternative<std::monostate>(record.operation)) {
+      journal_error_ = co_await JournalRecord(record);
+    }
+    if (journal_error_.ok() && !record.is_partial) journaled_serial_ = record.serial;
+    CompleteFlushes();
+    if (!journal_error_.ok()) {
+      // The record stays first, so that no later one is journaled.
+      components_.push.SetFailure(journal_error_);
+      co_return;
+    }
+  }
+}
+
+Task<Status> FileWriter::JournalRecord(StagedRecord& record) {
+  JournalReservation reservation =
+      HIVEFS_CO_TRY(co_await components_.push.ReserveJournalSpace(GetJournalCost(record)));
+  AppendUnconfirmedChunks(components_.push, reservation, record);
+  const auto on_committed = [weak_view = std::weak_ptr(view_), serial = record.serial,
+                             backlog_bytes = record.backlog_bytes](const Operation& operation) {
+    if (const auto view = weak_view.lock()) {
+      view->CommitRecord(serial, operation);
+      view->backlog_bytes -= backlog_bytes;
+    }
+  };
+  shard_.AppendRecord(
+      reservation,
+      {.payload = {{.operation = std::move(record.operation), .generation = generation_}},
+       .chunks = std::move(record.chunks),
+       .byte_count = record.backlog_bytes,
+       .on_committed = on_committed});
+  co_return Status();
+}
+
+void FileWriter::CompleteFlushes() {
+  if (!IsDirty()) components_.dirty_writers.erase(view_->GetInode());
+  while (!flushes_.empty() &&
+         (flushes_.begin()->first <= journaled_serial_ || !journal_error_.ok())) {
+    flushes_.extract(flushes_.begin()).mapped().SetValue(journal_error_);
+  }
+}
+
+Task<> FileWriter::RunTimer() {
+  std::array<uint64_t, 3> tick_serials{};  // The last serial at the preceding ticks, oldest first.
+  while (IsDirty() && journal_error_.ok()) {
+    co_await SleepFor(kTimerInterval);
+    // A record is due if its first change is.
+    for (const StagedRecord& record : staged_) {
+      if (std::max(demanded_serial_, journaled_serial_) >= tick_serials[0]) break;
+      DemandJournaling(record.serial);
+    }
+    if (sealed_.empty()) {
+      SealBatch(staged_serial_ < tick_serials[1] ? StreamCut::kForced : StreamCut::kNone);
+    }
+    tick_serials = {tick_serials[1], tick_serials[2], last_serial_};
+  }
+  is_timer_running_ = false;
+}
+
+}  // namespace hivefs

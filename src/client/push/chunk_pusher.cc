@@ -1,0 +1,150 @@
+#include "client/push/chunk_pusher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "async/wait.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
+constexpr size_t kMaxBatchChunkCount = 4096;
+constexpr uint64_t kMaxInlineJoinBytes = 256 * kKiB;
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kConfirmationDelay = 100ms;
+
+void SettleChunk(PendingChunk& chunk, PendingChunkState state) {
+  chunk.state = state;
+  chunk.data.clear();
+  chunk.memory_guard.reset();
+  for (const Promise<>& waiter : std::exchange(chunk.waiters, {})) waiter.SetValue();
+}
+
+std::vector<ChunkDescriptor> ListDescriptors(const PendingChunkList& chunks) {
+  std::vector<ChunkDescriptor> descriptors;
+  descriptors.reserve(chunks.size());
+  for (const auto& chunk : chunks) descriptors.push_back(chunk->descriptor);
+  return descriptors;
+}
+
+// Removes the chunks that are settled, or that no change names any more.
+void EraseFinishedChunks(PendingChunkList& chunks) {
+  std::erase_if(chunks, [](const auto& chunk) {
+    return chunk->state != PendingChunkState::kPushing || chunk.use_count() == 1;
+  });
+}
+
+}  // namespace
+
+ChunkPusher::ChunkPusher(Environment& environment, Journal& journal, ChunkUploader& uploader,
+                         uint64_t max_in_flight_bytes, std::function<void(uint64_t)> on_uploaded)
+    : environment_(environment),
+      journal_(journal),
+      uploader_(uploader),
+      max_batch_bytes_(std::min(kMaxBatchBytes, max_in_flight_bytes / 4)),
+      on_uploaded_(std::move(on_uploaded)),
+      in_flight_bytes_(max_in_flight_bytes) {}
+
+void ChunkPusher::EnqueueChunks(const PendingChunkList& chunks) {
+  PendingChunkList remote_chunks;
+  for (const auto& chunk : chunks) {
+    if (chunk->HasLocalBytes()) {
+      queue_.push_back(chunk);
+    } else {
+      remote_chunks.push_back(chunk);
+    }
+  }
+  if (!remote_chunks.empty()) scope_.Spawn(ConfirmChunks(std::move(remote_chunks)));
+  if (!std::exchange(is_dispatching_, true)) scope_.Spawn(DispatchBatches());
+}
+
+Task<> ChunkPusher::DispatchBatches() {
+  while (!queue_.empty()) {
+    PendingChunkList chunks;
+    uint64_t byte_count = 0;
+    while (!queue_.empty() && byte_count <= max_batch_bytes_ &&
+           chunks.size() < kMaxBatchChunkCount) {
+      byte_count += queue_.front()->descriptor.size;
+      chunks.push_back(std::move(queue_.front()));
+      queue_.pop_front();
+    }
+    Semaphore::Permit permit = co_await in_flight_bytes_.Acquire(byte_count);
+    scope_.Spawn(StoreBatch(std::move(chunks), std::move(permit)));
+  }
+  is_dispatching_ = false;
+}
+
+Task<> ChunkPusher::StoreBatch(PendingChunkList chunks, Semaphore::Permit permit) {
+  const Status status = co_await UploadChunks(chunks);
+  if (status.ok()) co_return;
+  spdlog::warn("upload of {} chunks failed and will be retried: {}", chunks.size(),
+               status.message());
+  // The permit bounds the rate of retries.
+  co_await SleepFor(kRetryDelay);
+  permit = {};
+  EraseFinishedChunks(chunks);
+  EnqueueChunks(chunks);
+}
+
+Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks) {
+  return uploader_.StoreChunks({.chunks = ListDescriptors(chunks),
+                                .load_chunks =
+                                    [this, &chunks](std::vector<size_t> indexes) {
+                                      return LoadChunks(chunks, std::move(indexes));
+                                    },
+                                .on_stored =
+                                    [this, &chunks](size_t index, bool was_uploaded) {
+                                      SettleChunk(*chunks[index], PendingChunkState::kStored);
+                                      if (was_uploaded)
+                                        on_uploaded_(chunks[index]->descriptor.size);
+                                    }});
+}
+
+// For chunks that the host cannot upload: those of a clone, and those that the journal omitted.
+Task<> ChunkPusher::ConfirmChunks(PendingChunkList chunks) {
+  while (true) {
+    const auto answers = co_await uploader_.OfferChunks(ListDescriptors(chunks));
+    if (!answers.ok()) spdlog::warn("offer will be retried: {}", answers.status().message());
+    for (size_t index = 0; answers.ok() && index < chunks.size(); ++index) {
+      const OfferAnswer answer = (*answers)[index];
+      if (answer == OfferAnswer::kStored) SettleChunk(*chunks[index], PendingChunkState::kStored);
+      if (answer == OfferAnswer::kMissing) SettleChunk(*chunks[index], PendingChunkState::kLost);
+    }
+    EraseFinishedChunks(chunks);
+    if (chunks.empty()) co_return;
+    co_await SleepFor(answers.ok() ? kConfirmationDelay : kRetryDelay);
+  }
+}
+
+Task<Result<std::vector<Buffer>>> ChunkPusher::LoadChunks(const PendingChunkList& chunks,
+                                                          std::vector<size_t> indexes) {
+  std::vector<BufferList> segments(indexes.size());
+  std::vector<Task<Status>> reads;
+  uint64_t join_bytes = 0;
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    PendingChunk& chunk = *chunks[indexes[position]];
+    segments[position] = chunk.data;
+    if (chunk.data.empty()) reads.push_back(ReadJournaledChunk(chunk, segments[position]));
+    if (chunk.data.size() > 1) join_bytes += chunk.descriptor.size;
+  }
+  HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(reads)));
+  auto join_segments = [segments = std::move(segments)] {
+    std::vector<Buffer> buffers;
+    buffers.reserve(segments.size());
+    for (const BufferList& data : segments) buffers.push_back(JoinBuffers(data));
+    return buffers;
+  };
+  if (join_bytes <= kMaxInlineJoinBytes) co_return join_segments();
+  co_return co_await environment_.RunOnWorker(std::move(join_segments));
+}
+
+Task<Status> ChunkPusher::ReadJournaledChunk(PendingChunk& chunk, BufferList& data) {
+  HIVEFS_CHECK(chunk.location.has_value());
+  const Result<Buffer> bytes = co_await journal_.ReadChunk(*chunk.location);
+  if (bytes.ok()) data = {*bytes};
+  // The retry asks whether the hive has the chunk from another source.
+  if (bytes.status().code() == ErrorCode::kCorruption) chunk.location.reset();
+  co_return bytes.status();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+
+#include "async/semaphore.h"
+#include "client/journal/journal.h"
+#include "client/push/pending_chunk.h"
+#include "transfer/chunk_uploader.h"
+
+namespace hivefs {
+
+// Offers and uploads prepared chunks, in batches that span files and metadata shards. It retries
+// until each chunk is stored or lost.
+class ChunkPusher {
+ public:
+  // `on_uploaded` gets the size of each chunk that the hive lacked.
+  ChunkPusher(Environment& environment, Journal& journal, ChunkUploader& uploader,
+              uint64_t max_in_flight_bytes, std::function<void(uint64_t)> on_uploaded);
+
+  // The Prepare of `chunks` has committed.
+  void EnqueueChunks(const PendingChunkList& chunks);
+
+ private:
+  Task<> DispatchBatches();
+  Task<> StoreBatch(PendingChunkList chunks, Semaphore::Permit permit);
+  Task<Status> UploadChunks(const PendingChunkList& chunks);
+  Task<> ConfirmChunks(PendingChunkList chunks);
+  Task<Result<std::vector<Buffer>>> LoadChunks(const PendingChunkList& chunks,
+                                               std::vector<size_t> indexes);
+  Task<Status> ReadJournaledChunk(PendingChunk& chunk, BufferList& data);
+
+  Environment& environment_;
+  Journal& journal_;
+  ChunkUploader& uploader_;
+  const uint64_t max_batch_bytes_;
+  const std::function<void(uint64_t)> on_uploaded_;
+  Semaphore in_flight_bytes_;
+  std::deque<std::shared_ptr<PendingChunk>> queue_;
+  bool is_dispatching_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "async/future.h"
+#include "client/journal/journal_types.h"
+#include "protocol/chunk.h"
+
+namespace hivefs {
+
+enum class PendingChunkState : uint8_t {
+  kPushing,
+  kStored,  // Confirmed after its Prepare committed, so the host needs no copy of the bytes.
+  kLost,    // Neither the host nor the hive has the bytes.
+};
+
+// A chunk that uncommitted changes of one metadata shard name.
+struct PendingChunk {
+  ChunkDescriptor descriptor;
+  PendingChunkState state = PendingChunkState::kPushing;
+  BufferList data;  // Dropped once it is stored, and possibly once it is journaled.
+  std::optional<JournalChunkLocation> location;
+  // The Prepare is released when all of its chunks are destroyed.
+  std::shared_ptr<void> prepare_guard;
+  std::shared_ptr<void> memory_guard;  // Accounts for `data` after it is journaled.
+  std::vector<Promise<>> waiters;      // Completed when the state changes.
+
+  bool HasLocalBytes() const { return !data.empty() || location.has_value(); }
+  void AddWaiter(const Promise<>& waiter) {
+    std::erase_if(waiters, [](const Promise<>& other) { return other.IsAbandoned(); });
+    waiters.push_back(waiter);
+  }
+};
+
+using PendingChunkList = std::vector<std::shared_ptr<PendingChunk>>;
+
+// Returns the last chunk that is not stored, or nullptr.
+inline PendingChunk* FindUnstoredChunk(const PendingChunkList& chunks) {
+  for (size_t index = chunks.size(); index-- > 0;) {
+    if (chunks[index]->state != PendingChunkState::kStored) return chunks[index].get();
+  }
+  return nullptr;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <map>
+
+#include "client/push/pending_chunk.h"
+#include "client/push/record_payload.h"
+#include "protocol/shard_map.h"
+
+namespace hivefs {
+
+// A record that is not known to be committed.
+struct PendingRecord {
+  RecordPayload payload;
+  PendingChunkList chunks;  // Those of a WriteOperation.
+  uint64_t byte_count = 0;  // Its share of the WriteThrottle's backlog.
+  absl::AnyInvocable<void(const Operation&)> on_committed;
+  uint64_t position = 0;  // The lowest journal position of the record and its chunks.
+  size_t payload_size = 0;
+  TimePoint append_time;
+};
+
+using RecordsByShard = std::map<ShardId, std::vector<PendingRecord>>;
+
+// Decodes the records of `recovery`, and locates their chunks. A damaged record becomes a skip
+// record, with its inode as the only target and with no predecessor.
+Result<RecordsByShard> DecodeRecoveredRecords(const JournalRecovery& recovery, const ShardMap& map);
+
+}  // namespace hivefs

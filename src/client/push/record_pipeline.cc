@@ -1,0 +1,149 @@
+#include "client/push/record_pipeline.h"
+
+#include "async/wait.h"
+#include "client/push/push_components.h"
+#include "client/push/registration.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kRegistrationTimeout = 1s;
+constexpr uint64_t kOperationSlackBytes = 1 * kKiB;
+
+RegisterRequest MakeRegisterRequest(const Journal& journal, Sequence journal_end) {
+  return {{journal.GetId(), journal.GetMountEpoch()}, GenerateRandom(), journal_end};
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& environment,
+                                                                   ShardRouter& router,
+                                                                   RecordPipelineOptions options) {
+  const JournalOptions journal_options{
+      .path = options.journal_path,
+      .pool = router.GetShardMap()->pool,
+      .size_bytes = options.journal_size,
+      .max_buffered_bytes = std::clamp(options.memory_bytes / 6, 2 * kMiB, 32 * kMiB)};
+  const std::shared_ptr<Journal> journal =
+      HIVEFS_CO_TRY(co_await Journal::Open(environment, journal_options));
+  JournalRecovery recovery = journal->TakeRecovery();
+  RegisterRequest request = MakeRegisterRequest(*journal, recovery.last_sequence);
+  router.GetEndpoint().AnnounceJournal(journal->GetId());
+  router.KeepNodesConnected();
+  ShardRegistrations registrations =
+      HIVEFS_CO_TRY(co_await RegisterWithShards(router, request, GetTime() + kRegistrationTimeout));
+
+  if (!recovery.damage.empty() || HasOutcome(registrations, RegisterOutcome::kOutdated) ||
+      HasOutcome(registrations, RegisterOutcome::kEvicted)) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "journal {} is evicted, outdated or damaged", options.journal_path);
+  }
+
+  auto components = std::make_unique<PushComponents>(environment, router, journal, request.mount,
+                                                     options.memory_bytes);
+  RecordsByShard records = HIVEFS_CO_TRY(DecodeRecoveredRecords(recovery, *router.GetShardMap()));
+  // All shards hold their journal space before any releases some.
+  for (auto& [id, shard] : components->shards) shard.LoadRecoveredRecords(std::move(records[id]));
+  for (auto& [id, shard] : components->shards) {
+    if (registrations.contains(id)) {
+      shard.StartReplay(std::move(registrations[id]));
+    } else {
+      shard.StartRegistration(request);
+    }
+  }
+  co_return std::make_unique<RecordPipeline>(std::move(components));
+}
+
+RecordPipeline::RecordPipeline(std::unique_ptr<PushComponents> components)
+    : components_(std::move(components)) {}
+
+RecordPipeline::~RecordPipeline() = default;
+
+MountId RecordPipeline::GetMountId() const { return components_->mount; }
+
+const Status& RecordPipeline::GetFailure() const { return components_->failure; }
+
+void RecordPipeline::FillStatus(HostStatus& status) const {
+  status.backlog_bytes = components_->throttle.GetBacklogBytes();
+  status.backlog_record_count = 0;
+  status.backlog_age_ms = 0;
+  for (const auto& [id, shard] : components_->shards) shard.AddBacklog(status);
+  status.journal_used_bytes = components_->journal->GetUsedBytes();
+  status.journal_capacity_bytes = components_->journal->GetCapacityBytes();
+  status.uploaded_bytes = components_->uploader.GetStatistics().uploaded_bytes;
+}
+
+bool RecordPipeline::IsPoolFull() const { return components_->uploader.IsPoolFull(); }
+
+Task<Status> RecordPipeline::WaitUntilRegistered(ShardId shard) {
+  return components_->shards.at(shard).WaitUntilRegistered();
+}
+
+Task<Status> RecordPipeline::WaitUntilReplayed(ShardId shard) {
+  return components_->shards.at(shard).WaitUntilReplayed();
+}
+
+bool RecordPipeline::IsReplayed(ShardId shard) const {
+  return components_->shards.at(shard).IsReplayed();
+}
+
+bool RecordPipeline::IsInherited(InodeId inode) const {
+  return components_->GetShard(inode).IsInherited(inode);
+}
+
+Task<Result<JournalReservation>> RecordPipeline::Reserve(const Operation& operation) {
+  return [](PushComponents& components, uint64_t byte_count) -> Task<Result<JournalReservation>> {
+    HIVEFS_CO_TRY(components.failure);
+    co_return co_await components.ReserveJournalSpace(byte_count);
+  }(*components_, Journal::GetAppendCost(GetMaxPayloadSize(operation) + kOperationSlackBytes));
+}
+
+Sequence RecordPipeline::Append(JournalReservation reservation, Operation operation,
+                                uint64_t generation, std::vector<InodeId> targets) {
+  std::erase(targets, InodeId{});
+  PendingRecord record{
+      {{.operation = std::move(operation), .generation = generation}, std::move(targets)}};
+  ShardPipeline& shard = components_->GetShard(ListChangedInodes(record.payload).front());
+  return shard.AppendRecord(reservation, std::move(record));
+}
+
+Task<Status> RecordPipeline::WaitUntilDurable(Sequence sequence) {
+  return components_->CheckSync(components_->journal->SyncThrough(sequence));
+}
+
+Task<Status> RecordPipeline::WaitUntilAllDurable() {
+  return components_->CheckSync(components_->journal->Sync());
+}
+
+bool RecordPipeline::HasUncommittedRecords(InodeId inode) const {
+  return components_->GetShard(inode).GetUncommittedSequence(inode) != Sequence{};
+}
+
+Task<Status> RecordPipeline::WaitUntilCommitted(InodeId inode) {
+  ShardPipeline& shard = components_->GetShard(inode);
+  return shard.WaitUntilCommitted(shard.GetUncommittedSequence(inode));
+}
+
+Task<Status> RecordPipeline::WaitUntilAllCommitted() {
+  std::vector<Task<Status>> waits;
+  waits.reserve(components_->shards.size());
+  for (auto& [id, shard] : components_->shards) {
+    waits.push_back(shard.WaitUntilCommitted(shard.GetLastSequence()));
+  }
+  return AwaitAllOk(std::move(waits));
+}
+
+Task<Status> RecordPipeline::Drain() {
+  HIVEFS_CO_TRY(co_await WaitUntilAllCommitted());
+  std::vector<Task<Status>> waits;
+  waits.push_back(components_->journal->Checkpoint());
+  for (auto& [id, shard] : components_->shards) waits.push_back(shard.CommitReleases({}));
+  co_return co_await AwaitAllOk(std::move(waits));
+}
+
+Task<Status> RecordPipeline::ReleaseOwnership(OwnedInode inode) {
+  HIVEFS_CO_TRY(co_await WaitUntilCommitted(inode.inode));
+  co_return co_await components_->GetShard(inode.inode).CommitReleases({inode});
+}
+
+}  // namespace hivefs

@@ -1,0 +1,242 @@
+#include "client/push/shard_pipeline.h"
+
+#include "async/wait.h"
+#include "client/push/push_components.h"
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxPrepareHashCount = 4096;
+constexpr size_t kMaxCommitRecordCount = 2048;
+constexpr size_t kMaxCommitBytes = 1 * kMiB;
+// A record that nobody awaits is held this long. It then shares its Commit with others, and its
+// journal sync with an application's fsync instead of delaying that.
+constexpr Duration kCommitDelay = 5ms;
+constexpr Duration kPrepareReleaseDelay = 200ms;
+
+}  // namespace
+
+void ShardPipeline::LoadRecoveredRecords(std::vector<PendingRecord> records) {
+  for (PendingRecord& record : records) {
+    components_.throttle.RecordAccepted(record.byte_count, GetTime());
+    EnqueueRecord(std::move(record));
+  }
+}
+
+void ShardPipeline::StartRegistration(RegisterRequest request) {
+  scope_.Spawn([this, request]() -> Task<> {
+    Result<RegisterReply> reply = co_await components_.router.Call(id_, request);
+    if (!reply.ok()) {
+      components_.SetFailure(reply.status());
+    } else if (reply->outcome != RegisterOutcome::kRegistered) {
+      components_.SetFailure(MakeError(
+          ErrorCode::kFenced, "shard {} reports that the journal is evicted or outdated", id_));
+    } else {
+      StartReplay(*std::move(reply));
+    }
+  });
+}
+
+void ShardPipeline::StartReplay(RegisterReply registration) {
+  is_registered_ = true;
+  last_sequence_ = std::max(last_sequence_, registration.watermark);
+  for (const OwnedInode& owned : registration.owned_inodes) inherited_inodes_.insert(owned.inode);
+  RemoveCommittedRecords(registration.watermark);
+  for (const PendingRecord& record : records_) PushChunks(record.chunks);
+  scope_.Spawn(RunCommitLoop());
+  scope_.Spawn(FinishReplay(std::move(registration)));
+}
+
+Task<> ShardPipeline::FinishReplay(RegisterReply registration) {
+  if (!(co_await WaitUntilCommitted(last_sequence_)).ok()) co_return;
+  if (registration.has_earlier_prepares || !registration.owned_inodes.empty()) {
+    next_commit_.release_earlier_prepares = registration.has_earlier_prepares;
+    if (!(co_await CommitReleases(std::move(registration.owned_inodes))).ok()) co_return;
+  }
+  inherited_inodes_ = {};
+  is_replayed_ = true;
+  progress_.NotifyAll();
+}
+
+void ShardPipeline::PushChunks(const PendingChunkList& chunks) {
+  unprepared_chunks_.insert(unprepared_chunks_.end(), chunks.begin(), chunks.end());
+  if (!chunks.empty() && !std::exchange(is_preparing_, true)) scope_.Spawn(SendPrepares());
+}
+
+Task<> ShardPipeline::SendPrepares() {
+  while (!unprepared_chunks_.empty()) {
+    PrepareRequest request{components_.mount, ++last_prepare_id_};
+    PendingChunkList chunks;
+    while (!unprepared_chunks_.empty() && chunks.size() < kMaxPrepareHashCount) {
+      request.hashes.push_back(unprepared_chunks_.front()->descriptor.hash);
+      chunks.push_back(std::move(unprepared_chunks_.front()));
+      unprepared_chunks_.pop_front();
+    }
+    std::ranges::sort(request.hashes);
+    request.hashes.erase(std::ranges::unique(request.hashes).begin(), request.hashes.end());
+    const auto reply = co_await components_.router.Call(id_, request);
+    if (!reply.ok()) {
+      components_.SetFailure(reply.status().WithContext(fmt::format("Prepare on shard {}", id_)));
+      co_return;
+    }
+    const std::shared_ptr<void> guard = MakePrepareGuard(request.prepare_id);
+    for (const auto& chunk : chunks) chunk->prepare_guard = guard;
+    components_.pusher.EnqueueChunks(chunks);
+  }
+  is_preparing_ = false;
+}
+
+std::shared_ptr<void> ShardPipeline::MakePrepareGuard(uint64_t prepare_id) {
+  return {this, [prepare_id, lifetime = std::weak_ptr(lifetime_)](ShardPipeline* shard) {
+            if (lifetime.expired()) return;
+            shard->next_commit_.released_prepare_ids.push_back(prepare_id);
+            if (shard->release_deadline_ != kNoDeadline) return;
+            shard->release_deadline_ = GetTime() + kPrepareReleaseDelay;
+            shard->wakeup_.SetValue();
+          }};
+}
+
+Sequence ShardPipeline::AppendRecord(JournalReservation& reservation, PendingRecord record) {
+  HIVEFS_CHECK(is_registered_, "shard {} is not registered", id_);
+  Journal& journal = *components_.journal;
+  record.payload.record.sequence = journal.GetNextSequence();
+  record.payload.record.predecessor = last_sequence_;
+  Buffer payload = EncodeRecordPayload(record.payload);
+  record.payload_size = payload.size();
+  const InodeId subject = ListChangedInodes(record.payload).front();
+  record.position = journal.AppendRecord(reservation, subject, std::move(payload)).position;
+  for (const auto& chunk : record.chunks) {
+    if (chunk->state == PendingChunkState::kStored || !chunk->location) continue;
+    record.position = std::min(record.position, chunk->location->position);
+  }
+  if (records_.empty()) wakeup_.SetValue();
+  EnqueueRecord(std::move(record));
+  return last_sequence_;
+}
+
+void ShardPipeline::EnqueueRecord(PendingRecord record) {
+  last_sequence_ = record.payload.record.sequence;
+  for (const InodeId inode : ListChangedInodes(record.payload)) {
+    uncommitted_sequences_[inode] = last_sequence_;
+  }
+  record.append_time = GetTime();
+  components_.RetainRecord(record);
+  records_.push_back(std::move(record));
+}
+
+void ShardPipeline::RemoveCommittedRecords(Sequence watermark) {
+  watermark_ = std::max(watermark_, watermark);
+  for (; !records_.empty() && records_.front().payload.record.sequence <= watermark_;
+       records_.pop_front()) {
+    PendingRecord& record = records_.front();
+    for (const InodeId inode : ListChangedInodes(record.payload)) {
+      if (GetUncommittedSequence(inode) <= watermark_) uncommitted_sequences_.erase(inode);
+    }
+    if (record.on_committed) record.on_committed(record.payload.record.operation);
+    components_.ReleaseRecord(record);
+  }
+  components_.ReleaseJournalSpace();
+  progress_.NotifyAll();
+}
+
+Task<> ShardPipeline::RunCommitLoop() {
+  while (true) {
+    wakeup_ = {};
+    if (const TimePoint deadline = ScheduleCommit(); deadline > GetTime()) {
+      co_await AwaitUntil(deadline, wakeup_.GetFuture());
+    } else if (const Status status = co_await SendCommit(); !status.ok()) {
+      components_.SetFailure(status.WithContext(fmt::format("Commit on shard {}", id_)));
+      co_return;
+    }
+  }
+}
+
+TimePoint ShardPipeline::ScheduleCommit() {
+  if (records_.empty()) return release_deadline_;
+  const PendingRecord& record = records_.front();
+  if (PendingChunk* chunk = FindUnstoredChunk(record.chunks)) {
+    if (chunk->state == PendingChunkState::kLost) {
+      components_.SetFailure(
+          MakeError(ErrorCode::kCorruption, "chunk {} of inode {} is damaged in the journal",
+                    chunk->descriptor.hash.ToHex(), ListSubjectInodes(record.payload).front()));
+    }
+    chunk->AddWaiter(wakeup_);
+    return release_deadline_;
+  }
+  if (record.payload.record.sequence <= awaited_sequence_) return GetTime();
+  return std::min(release_deadline_, record.append_time + kCommitDelay);
+}
+
+Task<Status> ShardPipeline::SendCommit() {
+  CommitRequest request = std::exchange(next_commit_, {});
+  request.mount = components_.mount;
+  release_deadline_ = kNoDeadline;
+  ++started_commit_count_;
+  size_t byte_count = 0;
+  for (const PendingRecord& record : records_) {
+    if (request.records.size() == kMaxCommitRecordCount || byte_count >= kMaxCommitBytes ||
+        FindUnstoredChunk(record.chunks) != nullptr) {
+      break;
+    }
+    request.records.push_back(record.payload.record);
+    byte_count += record.payload_size;
+  }
+  if (!request.records.empty()) {
+    HIVEFS_CO_TRY(co_await components_.journal->SyncThrough(request.records.back().sequence));
+  }
+  const CommitReply reply = HIVEFS_CO_TRY(co_await components_.router.Call(id_, request));
+  ++finished_commit_count_;
+  RemoveCommittedRecords(reply.watermark);
+  co_return Status();
+}
+
+Sequence ShardPipeline::GetUncommittedSequence(InodeId inode) const {
+  const auto found = uncommitted_sequences_.find(inode);
+  return found == uncommitted_sequences_.end() ? Sequence{} : found->second;
+}
+
+void ShardPipeline::AddBacklog(HostStatus& status) const {
+  if (records_.empty()) return;
+  status.backlog_record_count += records_.size();
+  const auto age_ms = static_cast<uint64_t>((GetTime() - records_.front().append_time) / 1ms);
+  status.backlog_age_ms = std::max(status.backlog_age_ms, age_ms);
+}
+
+Task<Status> ShardPipeline::WaitUntil(std::function<bool()> condition) {
+  while (!condition()) {
+    HIVEFS_CO_TRY(components_.failure);
+    co_await progress_.Wait();
+  }
+  co_return Status();
+}
+
+Task<Status> ShardPipeline::WaitUntilRegistered() {
+  return WaitUntil([this] { return is_registered_; });
+}
+
+Task<Status> ShardPipeline::WaitUntilReplayed() {
+  return WaitUntil([this] { return is_replayed_; });
+}
+
+Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence) {
+  if (sequence > std::max(awaited_sequence_, watermark_)) {
+    awaited_sequence_ = sequence;
+    wakeup_.SetValue();
+  }
+  return WaitUntil([this, sequence] { return watermark_ >= sequence; });
+}
+
+Task<Status> ShardPipeline::CommitReleases(std::vector<OwnedInode> inodes) {
+  std::vector<OwnedInode>& released_inodes = next_commit_.released_inodes;
+  released_inodes.insert(released_inodes.end(), inodes.begin(), inodes.end());
+  uint64_t commit_count = started_commit_count_;
+  if (!released_inodes.empty() || !next_commit_.released_prepare_ids.empty() ||
+      next_commit_.release_earlier_prepares) {
+    ++commit_count;
+    release_deadline_ = GetTime();
+    wakeup_.SetValue();
+  }
+  co_return co_await WaitUntil([&] { return finished_commit_count_ >= commit_count; });
+}
+
+}  // namespace hivefs

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "async/notifier.h"
+#include "async/task_scope.h"
+#include "client/journal/journal.h"
+#include "client/push/pending_record.h"
+#include "protocol/control_host_status.h"
+#include "protocol/metadata.h"
+
+namespace hivefs {
+
+struct PushComponents;
+
+// Sends one mount's Prepares and Commits to one metadata shard. One request of each kind is in
+// flight, so batches grow with the load. Waits end early with the failure of the PushComponents.
+class ShardPipeline {
+ public:
+  ShardPipeline(PushComponents& components, ShardId id) : components_(components), id_(id) {}
+
+  // Queues the records of earlier mounts, before StartReplay.
+  void LoadRecoveredRecords(std::vector<PendingRecord> records);
+  // Registers in the background, and then starts the replay.
+  void StartRegistration(RegisterRequest request);
+  // Commits the recovered records above the watermark. Then releases the ownerships and Prepares
+  // that `registration` lists.
+  void StartReplay(RegisterReply registration);
+
+  // Prepares `chunks`, and then has them stored.
+  void PushChunks(const PendingChunkList& chunks);
+  // Journals `record`, each of whose chunks is pushed, and is either journaled or stored.
+  Sequence AppendRecord(JournalReservation& reservation, PendingRecord record);
+
+  bool IsReplayed() const { return is_replayed_; }
+  bool IsInherited(InodeId inode) const {
+    return !is_registered_ || inherited_inodes_.contains(inode);
+  }
+  Sequence GetLastSequence() const { return last_sequence_; }
+  // The last uncommitted record that changes `inode`, or {0, 0}.
+  Sequence GetUncommittedSequence(InodeId inode) const;
+  void AddBacklog(HostStatus& status) const;
+
+  Task<Status> WaitUntilRegistered();
+  Task<Status> WaitUntilReplayed();
+  Task<Status> WaitUntilCommitted(Sequence sequence);
+  // Waits until the release of `inodes`, and of the Prepares that no chunk needs, has committed.
+  Task<Status> CommitReleases(std::vector<OwnedInode> inodes);
+  void NotifyWaiters() { progress_.NotifyAll(); }
+
+ private:
+  Task<> FinishReplay(RegisterReply registration);
+  void EnqueueRecord(PendingRecord record);
+  void RemoveCommittedRecords(Sequence watermark);
+  Task<Status> WaitUntil(std::function<bool()> condition);
+
+  Task<> SendPrepares();
+  std::shared_ptr<void> MakePrepareGuard(uint64_t prepare_id);
+
+  Task<> RunCommitLoop();
+  // When the next Commit is due. A change of the result completes wakeup_.
+  TimePoint ScheduleCommit();
+  Task<Status> SendCommit();
+
+  PushComponents& components_;
+  const ShardId id_;
+  bool is_registered_ = false;
+  bool is_replayed_ = false;
+  absl::flat_hash_set<InodeId> inherited_inodes_;
+
+  std::deque<std::shared_ptr<PendingChunk>> unprepared_chunks_;
+  bool is_preparing_ = false;
+  uint64_t last_prepare_id_ = 0;
+
+  std::deque<PendingRecord> records_;
+  absl::flat_hash_map<InodeId, Sequence> uncommitted_sequences_;
+  Sequence last_sequence_;
+  Sequence watermark_;
+  Sequence awaited_sequence_;  // Records up to this one are sent without delay.
+
+  CommitRequest next_commit_;  // Collects releases.
+  TimePoint release_deadline_ = kNoDeadline;
+  uint64_t started_commit_count_ = 0;
+  uint64_t finished_commit_count_ = 0;
+
+  Promise<> wakeup_;
+  Notifier progress_;
+  TaskScope scope_;
+  // Expires first, so that no chunk releases its Prepare during or after the destruction.
+  const std::shared_ptr<Unit> lifetime_ = std::make_shared<Unit>();
+};
+
+}  // namespace hivefs

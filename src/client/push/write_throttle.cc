@@ -1,0 +1,77 @@
+#include "client/push/write_throttle.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace hivefs {
+namespace {
+
+// The backlog limit is the sum of a constant, the bytes uploaded in kUploadWindow, and the bytes
+// committed in kCommitWindow. The last term only keeps duplicates pipelined: their rate says
+// nothing about how fast new data would drain.
+constexpr uint64_t kInitialBacklogBytes = 4 * kMiB;
+constexpr Duration kUploadWindow = 1500ms;
+constexpr Duration kCommitWindow = 200ms;
+constexpr uint64_t kSmallFileBacklogBytes = 256 * kKiB;
+// A host whose backlog does not move for this long counts as disconnected.
+constexpr Duration kStallTimeout = 5s;
+
+}  // namespace
+
+void WriteThrottle::DecayingSum::AddTerm(uint64_t term, TimePoint now) {
+  sum_ = GetSum(now) + term;
+  update_time_ = now;
+}
+
+uint64_t WriteThrottle::DecayingSum::GetSum(TimePoint now) const {
+  const double age = std::chrono::duration<double>(now - update_time_) / time_constant_;
+  return static_cast<uint64_t>(static_cast<double>(sum_) * std::exp(-age));
+}
+
+WriteThrottle::WriteThrottle(uint64_t memory_bytes)
+    : max_buffered_bytes_(memory_bytes / 2),
+      max_retained_bytes_(memory_bytes / 4),
+      uploaded_bytes_(kUploadWindow),
+      committed_bytes_(kCommitWindow) {}
+
+bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) const {
+  const auto is_below_limit = [&](uint64_t byte_count, uint64_t limit) {
+    return byte_count <= limit + (file_backlog_bytes < kSmallFileBacklogBytes ? limit / 4 : 0);
+  };
+  if (!is_below_limit(buffered_bytes_, max_buffered_bytes_)) return false;
+  if (is_disconnected_ || now - progress_time_ > kStallTimeout) return true;
+  return is_below_limit(backlog_bytes_,
+                        kInitialBacklogBytes + uploaded_bytes_.GetSum(now) +
+                            std::min(committed_bytes_.GetSum(now), max_buffered_bytes_));
+}
+
+void WriteThrottle::RecordAccepted(uint64_t byte_count, TimePoint now) {
+  if (backlog_bytes_ == 0) RecordProgress(now);
+  buffered_bytes_ += byte_count;
+  backlog_bytes_ += byte_count;
+}
+
+void WriteThrottle::RecordCommitted(uint64_t byte_count, TimePoint now) {
+  backlog_bytes_ -= byte_count;
+  committed_bytes_.AddTerm(byte_count, now);
+  RecordProgress(now);
+}
+
+void WriteThrottle::RecordUploaded(uint64_t byte_count, TimePoint now) {
+  uploaded_bytes_.AddTerm(byte_count, now);
+  RecordProgress(now);
+}
+
+void WriteThrottle::RecordProgress(TimePoint now) {
+  progress_time_ = now;
+  is_disconnected_ = false;
+}
+
+std::shared_ptr<void> WriteThrottle::RetainMemory(uint64_t byte_count) {
+  if (*retained_bytes_ + byte_count > max_retained_bytes_) return nullptr;
+  *retained_bytes_ += byte_count;
+  return {retained_bytes_.get(),
+          [total = retained_bytes_, byte_count](uint64_t* /*unused*/) { *total -= byte_count; }};
+}
+
+}  // namespace hivefs

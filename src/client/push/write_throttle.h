@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/units.h"
+
+namespace hivefs {
+
+// Decides when writers wait. It bounds the memory of data that is not journaled yet, and keeps a
+// connected host's backlog within a few seconds of its measured drain rate. It does no I/O.
+class WriteThrottle {
+ public:
+  explicit WriteThrottle(uint64_t memory_bytes);
+
+  // `file_backlog_bytes` is the writer's own share of the backlog. A file with a small share has
+  // higher limits, so that it does not wait behind bulk writers.
+  bool AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) const;
+
+  // A change passes these three steps with the same `byte_count`.
+  void RecordAccepted(uint64_t byte_count, TimePoint now);
+  void RecordJournaled(uint64_t byte_count) { buffered_bytes_ -= byte_count; }
+  void RecordCommitted(uint64_t byte_count, TimePoint now);
+  void RecordUploaded(uint64_t byte_count, TimePoint now);
+  // Lets writers fill the journal, until the next upload or commit completes.
+  void RecordDisconnection() { is_disconnected_ = true; }
+
+  // Returns a guard that allows `byte_count` journaled bytes to stay in memory, or nullptr.
+  std::shared_ptr<void> RetainMemory(uint64_t byte_count);
+
+  uint64_t GetBacklogBytes() const { return backlog_bytes_; }
+  TimePoint GetProgressTime() const { return progress_time_; }
+
+ private:
+  // A sum whose terms decay exponentially: a rate multiplied by the time constant.
+  class DecayingSum {
+   public:
+    explicit DecayingSum(Duration time_constant) : time_constant_(time_constant) {}
+    void AddTerm(uint64_t term, TimePoint now);
+    uint64_t GetSum(TimePoint now) const;
+
+   private:
+    Duration time_constant_;
+    uint64_t sum_ = 0;
+    TimePoint update_time_;
+  };
+
+  void RecordProgress(TimePoint now);
+
+  const uint64_t max_buffered_bytes_;
+  const uint64_t max_retained_bytes_;
+  uint64_t buffered_bytes_ = 0;  // Accepted and not journaled.
+  uint64_t backlog_bytes_ = 0;   // Accepted and not committed.
+  const std::shared_ptr<uint64_t> retained_bytes_ = std::make_shared<uint64_t>();
+  DecayingSum uploaded_bytes_;
+  DecayingSum committed_bytes_;
+  TimePoint progress_time_;
+  bool is_disconnected_ = false;
+};
+
+}  // namespace hivefs
