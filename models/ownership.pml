@@ -84,10 +84,14 @@ proctype run_application(byte host) {
   for (round : 1 .. ROUND_COUNT) {
     atomic { lock_holder == NO_HOST -> lock_holder = host };
     has_lock[host] = true;
+    if
+    :: true ->
 #ifndef BUG_NO_REVALIDATION_AT_LOCK
-    revalidate_cache();
+       revalidate_cache();
 #endif
-    assert(cached_value[host] == increment_count);
+       assert(cached_value[host] == increment_count)
+    :: true /* A write with no read before it. */
+    fi;
     if
     :: atomic { state[host] == OWNED -> write_counter() }
     :: state[host] != OWNED ->
