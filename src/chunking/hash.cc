@@ -26,6 +26,8 @@ static_assert(std::endian::native == std::endian::little);
 constexpr size_t kLeafSize = BLAKE3_CHUNK_LEN;
 constexpr size_t kBlockSize = BLAKE3_BLOCK_LEN;
 constexpr size_t kLaneCount = 16;
+// The library's AVX2 kernel loads this many bytes past the end of an input.
+constexpr size_t kOverreadSize = 16;
 
 struct ChainingValue {
   ChainingValue() {}  // NOLINT: a vector of these must not be zeroed.
@@ -42,7 +44,7 @@ size_t PadLanes(LaneInputs& inputs, size_t count) {
   return padded_count;
 }
 
-// Reads consecutive leaves, and copies only those that are partial or span segments.
+// Reads consecutive leaves, and copies only those at the end of a segment.
 class LeafReader {
  public:
   explicit LeafReader(const Buffer* segments) : next_segment_(segments) {}
@@ -54,7 +56,7 @@ class LeafReader {
     for (size_t offset = 0; offset < size;) {
       while (remaining_.empty()) remaining_ = (next_segment_++)->view();
       const size_t length = std::min(size - offset, remaining_.size());
-      if (length == kLeafSize) {
+      if (length == kLeafSize && remaining_.size() >= kLeafSize + kOverreadSize) {
         leaf = remaining_.data();
       } else {
         std::memcpy(&copies_[lane][offset], remaining_.data(), length);
@@ -68,7 +70,7 @@ class LeafReader {
  private:
   const Buffer* next_segment_;
   std::string_view remaining_;
-  std::array<std::array<char, kLeafSize>, kLaneCount> copies_;
+  std::array<std::array<char, kLeafSize + kOverreadSize>, kLaneCount> copies_;
 };
 
 ChainingValue HashSingleLeaf(const uint8_t* leaf, size_t size, size_t index, bool is_root) {

@@ -73,7 +73,9 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, off_t offset, FuseFil
 // The bytes are in the request's extras, not in the buffer that libfuse has seen.
 Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t offset,
                          FuseFile file) {
-  const WriteFlags flags{.open_flags = file.info.flags, .is_writeback = file.info.writepage != 0};
+  const WriteFlags flags{.open_flags = file.info.flags,
+                         .is_writeback = file.info.writepage != 0,
+                         .interrupt = request.GetCaller().interrupt};
   request.DeclareChange(request.inode());
   if (!flags.is_writeback) HIVEFS_CO_TRY(co_await RemovePrivileges(request));
   HIVEFS_CO_TRY(co_await request.filesystem().Write(file.GetHandle(), offset,

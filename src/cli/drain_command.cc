@@ -1,0 +1,44 @@
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <future>
+
+#include "cli/command.h"
+#include "cli/options.h"
+#include "fuse/mount_control.h"
+
+namespace hivefs {
+namespace {
+
+struct DrainArguments {
+  std::string mount_point;
+  std::optional<Duration> timeout;
+};
+
+Status RunDrain(const DrainArguments& arguments) {
+  auto drain =
+      std::async(std::launch::async, RequestMountDrain, arguments.mount_point, arguments.timeout);
+  bool has_progress_line = false;
+  while (isatty(STDERR_FILENO) != 0 && drain.wait_for(500ms) == std::future_status::timeout) {
+    if (const auto status = QueryMountStatus(arguments.mount_point); status.ok()) {
+      fmt::print(stderr, "\r\033[KDraining: {} left", FormatBacklog(*status));
+      has_progress_line = true;
+    }
+  }
+  if (has_progress_line) fmt::print(stderr, "\r\033[K");
+  return drain.get();
+}
+
+const CommandRegistration kDrainCommand([](CLI::App& program) {
+  const auto arguments = std::make_shared<DrainArguments>();
+  CLI::App& command = AddCommand(
+      program, "drain", "Wait until all earlier writes of a mount are committed in the hive",
+      "/mnt/hive --timeout 60");
+  command.add_option("MOUNTPOINT", arguments->mount_point, "A hivefs mount")->required();
+  AddDurationOption(command, "--timeout", arguments->timeout,
+                    "Fail after this many seconds (default: no limit)");
+  SetAction(command, [arguments] { return RunDrain(*arguments); });
+});
+
+}  // namespace
+}  // namespace hivefs
