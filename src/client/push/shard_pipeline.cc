@@ -37,12 +37,22 @@ void ShardPipeline::StartRegistration(RegisterRequest request) {
   });
 }
 
-void ShardPipeline::StartReplay(RegisterReply registration) {
+void ShardPipeline::StartReplay(RegisterReply registration,
+                                const std::function<bool(InodeId)>& stays_owned) {
   is_registered_ = true;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
-  for (const OwnedInode& owned : registration.owned_inodes) inherited_inodes_.insert(owned.inode);
   RemoveCommittedRecords(registration.watermark);
-  for (const PendingRecord& record : records_) PushChunks(record.chunks);
+  std::vector<OwnedInode>& owned_inodes = registration.owned_inodes;
+  PendingChunkList chunks;
+  for (const PendingRecord& record : records_) {
+    chunks.insert(chunks.end(), record.chunks.begin(), record.chunks.end());
+    const auto* create = std::get_if<CreateOperation>(&record.payload.record.operation);
+    if (create != nullptr && create->acquire) owned_inodes.push_back({create->inode, 1});
+  }
+  std::erase_if(owned_inodes,
+                [&](OwnedInode owned) { return stays_owned && stays_owned(owned.inode); });
+  for (const OwnedInode& owned : owned_inodes) inherited_inodes_.insert(owned.inode);
+  PushChunks(chunks);
   scope_.Spawn(RunCommitLoop());
   scope_.Spawn(FinishReplay(std::move(registration)));
 }

@@ -26,9 +26,11 @@ class ShardPipeline {
   void LoadRecoveredRecords(std::vector<PendingRecord> records);
   // Registers in the background, and then starts the replay.
   void StartRegistration(RegisterRequest request);
-  // Commits the recovered records above the watermark. Then releases the ownerships and Prepares
-  // that `registration` lists.
-  void StartReplay(RegisterReply registration);
+  // Commits the recovered records above the watermark. Then releases the Prepares and ownerships
+  // that `registration` lists, and the inodes that the records create, except those for which
+  // `stays_owned` is true.
+  void StartReplay(RegisterReply registration,
+                   const std::function<bool(InodeId)>& stays_owned = {});
 
   // Prepares `chunks`, and then has them stored.
   void PushChunks(const PendingChunkList& chunks);
