@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/mount.h>
 #include <sys/statfs.h>
 
 #include <atomic>
@@ -37,6 +38,16 @@ Status WaitForExit(const ClusterTargets& targets, Duration timeout) {
                        target.GetName(), process->pid(), timeout / 1s);
     }
   }
+  return {};
+}
+
+// A killed mount's thread can wait in the kernel for a request that nobody will answer. The open
+// descriptor makes the unmount itself fail, so only the connection ends.
+Status AbortFuseConnection(const ClusterTarget& host) {
+  const auto process = DaemonProcess::Find(host.GetPidPath());
+  if (!process || process->WaitForExit(100ms)) return {};
+  const Result<FileDescriptor> mount_root = OpenDescriptor(host.GetMountPath(), O_PATH);
+  if (mount_root.ok()) umount2(host.GetMountPath().c_str(), MNT_FORCE);
   return {};
 }
 
@@ -111,6 +122,7 @@ Status StopTargets(const ClusterTargets& targets) {
 
 Status KillTargets(const ClusterTargets& targets) {
   SignalTargets(targets, SIGKILL);
+  HIVEFS_TRY(ForEachTarget(FilterTargets(targets, TargetKind::kHost), AbortFuseConnection));
   return WaitForExit(targets, kKillTimeout);
 }
 

@@ -1,0 +1,146 @@
+#include "control/placement.h"
+
+#include <gmock/gmock.h>
+
+namespace hivefs {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+using testing::UnorderedElementsAreArray;
+
+NodeInfo CreateNode(uint32_t id, uint32_t rack_count) {
+  return {NodeId{id}, fmt::format("n{}", id), fmt::format("n{}:7400", id),
+          rack_count == 0 ? "" : fmt::format("rack{}", id % rack_count)};
+}
+
+PoolLayout CreateLayout(uint32_t node_count, uint32_t rack_count = 0, uint32_t replica_count = 3) {
+  PoolLayout layout{.pool = PoolId{1}, .replica_count = replica_count};
+  for (uint32_t id = 1; id <= node_count; ++id) layout.nodes.push_back(CreateNode(id, rack_count));
+  return layout;
+}
+
+PlacementConditions CreateConditions(const ShardMap& map, const std::set<NodeId>& dead_nodes = {}) {
+  PlacementConditions conditions{.dead_nodes = dead_nodes};
+  for (const NodeInfo& node : map.nodes) {
+    if (!dead_nodes.contains(node.id)) conditions.live_nodes.insert(node.id);
+  }
+  for (const ShardInfo* shard : map.ListShards()) conditions.available_shards.insert(shard->id);
+  return conditions;
+}
+
+// The largest difference between two nodes, in the first `position_count` nodes of the chunk
+// shards.
+uint32_t MeasureImbalance(const ShardMap& map, size_t position_count) {
+  std::vector<uint32_t> counts(map.nodes.size());
+  for (const ShardInfo& shard : map.chunk_shards) {
+    for (const NodeId node : std::span(shard.nodes).first(position_count)) ++counts[node.value - 1];
+  }
+  return std::ranges::max(counts) - std::ranges::min(counts);
+}
+
+// Plans and finishes moves until nothing changes, and returns their number.
+uint64_t RunMoves(ShardMap& map) {
+  uint64_t move_count = 0;
+  for (ShardMap previous_map; previous_map != map;) {
+    previous_map = std::exchange(map, PlanReplicaMoves(map, CreateConditions(map)));
+    move_count += CountMovingShards(map);
+    for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
+      for (ShardInfo& shard : shards) shard.leaving_nodes.clear();
+    }
+  }
+  return move_count;
+}
+
+void ExpectDistinctRacks(const ShardMap& map) {
+  for (const ShardInfo* shard : map.ListShards()) {
+    std::set<std::string> racks;
+    for (const NodeId node : shard->nodes) racks.insert(map.FindNode(node)->rack);
+    EXPECT_EQ(racks.size(), shard->nodes.size()) << shard->id.value;
+  }
+}
+
+TEST(PlacementTest, InitialMapIsBalancedAndNeedsNoMove) {
+  for (uint32_t node_count = 3; node_count <= 32; ++node_count) {
+    const ShardMap map = *CreateInitialShardMap(CreateLayout(node_count));
+    EXPECT_EQ(MeasureImbalance(map, 3), 0) << node_count;
+    EXPECT_EQ(MeasureImbalance(map, 1), 0) << node_count;
+    EXPECT_TRUE(PlanReplicaMoves(map, CreateConditions(map)) == map) << node_count;
+  }
+}
+
+TEST(PlacementTest, LargePoolUsesDistinctRacksAndCoversAllPrefixes) {
+  PoolLayout layout = CreateLayout(24, 4);
+  layout.metadata_shard_count = 256;
+  layout.chunk_shard_count = 1024;
+  const ShardMap map = *CreateInitialShardMap(layout);
+  ExpectDistinctRacks(map);
+  EXPECT_LE(MeasureImbalance(map, 3), 1);
+  EXPECT_LE(MeasureImbalance(map, 1), 1);
+  uint32_t range_end = 0;
+  for (const ShardInfo& shard : map.chunk_shards) {
+    EXPECT_EQ(shard.range_begin, std::exchange(range_end, shard.range_end));
+  }
+  EXPECT_EQ(range_end, kHashPrefixCount);
+}
+
+TEST(PlacementTest, VoterCountFollowsReplicaCount) {
+  for (const auto& [replica_count, voter_count] :
+       {std::pair{1, 1}, {2, 3}, {3, 3}, {4, 4}, {5, 5}}) {
+    const ShardMap map = *CreateInitialShardMap(CreateLayout(6, 0, replica_count));
+    EXPECT_EQ(map.chunk_shards.front().nodes.size(), voter_count);
+    EXPECT_EQ(map.metadata_shards.front().nodes.size(), std::max(3, voter_count));
+  }
+}
+
+TEST(PlacementTest, RefusesInvalidLayouts) {
+  EXPECT_THAT(CreateInitialShardMap(CreateLayout(2)).status().message(),
+              HasSubstr("3 replicas need at least 3 nodes"));
+  EXPECT_THAT(CreateInitialShardMap(CreateLayout(6, 0, 6)).status().message(),
+              HasSubstr("from 1 to 5"));
+  PoolLayout layout = CreateLayout(3);
+  layout.nodes[2].address = layout.nodes[0].address;
+  EXPECT_EQ(CreateInitialShardMap(layout).status().code(), ErrorCode::kAlreadyExists);
+}
+
+TEST(PlacementTest, DeadNodeIsReplacedAndRestoredIfItReturns) {
+  const NodeId dead_node{2};
+  const ShardMap initial = *CreateInitialShardMap(CreateLayout(9, 3));
+  const ShardMap replaced = PlanReplicaMoves(initial, CreateConditions(initial, {dead_node}));
+  const ShardMap restored = PlanReplicaMoves(replaced, CreateConditions(replaced));
+  ExpectDistinctRacks(replaced);
+  for (const ShardInfo* shard : initial.ListShards()) {
+    EXPECT_THAT(replaced.FindShard(shard->id)->nodes, Not(Contains(dead_node)));
+    EXPECT_THAT(restored.FindShard(shard->id)->nodes, UnorderedElementsAreArray(shard->nodes));
+    if (shard->HasReplicaOn(dead_node)) {
+      EXPECT_THAT(replaced.FindShard(shard->id)->leaving_nodes, ElementsAre(dead_node));
+    }
+  }
+}
+
+TEST(PlacementTest, NothingMovesForBriefSilenceOrWithoutLeaders) {
+  const ShardMap map = *CreateInitialShardMap(CreateLayout(6));
+  PlacementConditions conditions = CreateConditions(map);
+  conditions.live_nodes.erase(NodeId{1});
+  EXPECT_TRUE(PlanReplicaMoves(map, conditions) == map);
+  conditions.dead_nodes.insert(NodeId{1});
+  conditions.available_shards.clear();
+  EXPECT_TRUE(PlanReplicaMoves(map, conditions) == map);
+}
+
+TEST(PlacementTest, AddedNodeReceivesItsShareWithFewOtherMoves) {
+  PoolLayout layout = CreateLayout(24, 8);
+  layout.chunk_shard_count = 1024;
+  ShardMap map = *CreateInitialShardMap(layout);
+  map.nodes.push_back(CreateNode(25, 8));
+  const uint64_t share = 3 * map.ListShards().size() / map.nodes.size();
+  EXPECT_LE(RunMoves(map), share + (share / 10));
+  EXPECT_LE(MeasureImbalance(map, 3), 1);
+  EXPECT_LE(MeasureImbalance(map, 1), 1);
+  ExpectDistinctRacks(map);
+}
+
+}  // namespace
+}  // namespace hivefs
