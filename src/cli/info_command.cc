@@ -61,7 +61,6 @@ JsonValue ConvertReportToJson(const std::string& path, const FileReport& report)
           {"size", report.inode.attributes.size},
           {"mapped_bytes", report.inode.attributes.mapped_bytes},
           {"owner", report.inode.owner.journal ? JsonValue(report.owner_name) : JsonValue()},
-          {"needs_rechunk", report.inode.needs_rechunk},
           {"has_more_extents", report.has_more_extents},
           {"extents", extents}};
 }

@@ -34,6 +34,10 @@ class Placer {
       while (shard.nodes.size() < voter_count) shard.nodes.push_back(SelectNode(shard, NodeId{}));
       CountReplicas(shard, 1);
     }
+    while (StartRebalanceMove()) {
+      for (ShardInfo& shard : shards_) shard.leaving_nodes.clear();
+      move_counts_.clear();
+    }
   }
 
   // Has no effect if every candidate already has a replica.
@@ -51,21 +55,27 @@ class Placer {
     }
   }
 
-  // Moves one replica if that separates two replicas of a rack, or else evens out the nodes.
-  void RebalanceShard(ShardInfo& shard) {
+  // Starts the move that best separates the replicas of a rack, or else best evens out the nodes.
+  // Returns false if no move helps.
+  bool StartRebalanceMove() {
     std::pair<int64_t, int64_t> best_gain{0, 1};
-    std::pair<NodeId, NodeId> best_move;
-    for (const NodeId source : shard.nodes) {
-      const NodeId target = SelectNode(shard, source);
-      if (!target || move_counts_[target] >= kMaxRebalanceMovesPerNode) continue;
-      const std::pair gain{
-          CountRackPeers(shard, source, source) - CountRackPeers(shard, target, source),
-          replica_counts_[source] - replica_counts_[target]};
-      if (gain <= best_gain) continue;
-      best_gain = gain;
-      best_move = {source, target};
+    std::tuple<ShardInfo*, NodeId, NodeId> best_move;
+    for (ShardInfo& shard : shards_) {
+      if (!shard.leaving_nodes.empty()) continue;
+      for (const NodeId source : shard.nodes) {
+        const NodeId target = SelectNode(shard, source);
+        if (!target || move_counts_[target] >= kMaxRebalanceMovesPerNode) continue;
+        const std::pair gain{
+            CountRackPeers(shard, source, source) - CountRackPeers(shard, target, source),
+            replica_counts_[source] - replica_counts_[target]};
+        if (gain <= best_gain) continue;
+        best_gain = gain;
+        best_move = {&shard, source, target};
+      }
     }
-    if (best_move.first) MoveReplica(shard, best_move.first, best_move.second);
+    const auto [shard, source, target] = best_move;
+    if (shard != nullptr) MoveReplica(*shard, source, target);
+    return shard != nullptr;
   }
 
   void BalanceLeaders() {
@@ -276,7 +286,8 @@ ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions) {
   if (!is_stable || CountMovingShards(map) != 0) return map;
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
     Placer placer(map, shards, candidates);
-    for (ShardInfo& shard : shards) placer.RebalanceShard(shard);
+    while (placer.StartRebalanceMove()) {
+    }
     if (CountMovingShards(map) == 0) placer.BalanceLeaders();
   }
   return map;

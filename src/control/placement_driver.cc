@@ -95,24 +95,34 @@ Task<> PlacementDriver::RunRounds() {
 Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   reports_ = co_await PollNodes();
-  bool is_settled = false;
-  const ShardMap map = HIVEFS_CO_TRY(co_await state_.UpdateShardMap([&](ShardMap& next_map) {
-    const ShardMap previous_map = next_map;
-    FinishMoves(next_map);
-    next_map = PlanReplicaMoves(next_map, GetConditions(next_map, dead_node_timeout_));
-    const uint64_t moving_count = CountMovingShards(next_map);
-    if (next_map != previous_map) {
-      spdlog::info("proposing shard map version {}: {} of {} nodes answer, {} shards are moving",
-                   next_map.version + 1, reports_.size(), previous_map.nodes.size(), moving_count);
-    } else if (moving_count == 0) {
-      is_settled = reports_.size() == next_map.nodes.size() ||
-                   PlanReplicaMoves(next_map, GetConditions(next_map, 0s)) == next_map;
-    }
+  MoveLeaders(HIVEFS_CO_TRY(co_await state_.UpdateShardMap([this](ShardMap& map) {
+    UpdatePlacement(map);
     return Status();
-  }));
-  settled_map_version_ = is_settled ? map.version : 0;
-  MoveLeaders(map);
+  })));
   co_return Status();
+}
+
+void PlacementDriver::UpdatePlacement(ShardMap& map) {
+  if (settled_map_version_ == map.version && reports_.size() == map.nodes.size() &&
+      was_every_node_live_)
+    return;
+  was_every_node_live_ = reports_.size() == map.nodes.size();
+  settled_map_version_ = 0;
+  const ShardMap previous_map = map;
+  FinishMoves(map);
+  map = PlanReplicaMoves(map, GetConditions(map, dead_node_timeout_));
+  if (map != previous_map) {
+    spdlog::info("proposing shard map version {}: {} of {} nodes answer, {} shards are moving",
+                 map.version + 1, reports_.size(), previous_map.nodes.size(),
+                 CountMovingShards(map));
+    return;
+  }
+  const PlacementConditions worst_case = GetConditions(map, 0s);
+  if (CountMovingShards(map) == 0 &&
+      worst_case.available_shards.size() == map.ListShards().size() &&
+      PlanReplicaMoves(map, worst_case) == map) {
+    settled_map_version_ = map.version;
+  }
 }
 
 Task<NodeReports> PlacementDriver::PollNodes() {

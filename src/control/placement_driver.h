@@ -30,6 +30,7 @@ class PlacementDriver {
   Task<NodeReports> PollNodes();
   PlacementConditions GetConditions(const ShardMap& map, Duration dead_node_timeout) const;
   bool IsMoveFinished(const ShardMap& map, const ShardInfo& shard);
+  void UpdatePlacement(ShardMap& map);
   void FinishMoves(ShardMap& map);
   void MoveLeaders(const ShardMap& map);
 
@@ -42,6 +43,7 @@ class PlacementDriver {
   // The shards whose preferred node was ready to lead in the last round.
   std::set<ShardId> transferable_shards_;
   uint64_t settled_map_version_ = 0;
+  bool was_every_node_live_ = false;  // When the placement was last planned.
   TaskScope tasks_;
 };
 
