@@ -1,8 +1,8 @@
 #include "admin/file_report.h"
 
-#include "admin/inode_paths.h"
 #include "async/wait.h"
 #include "protocol/metadata_admin.h"
+#include "transfer/inode_paths.h"
 
 namespace hivefs {
 namespace {

@@ -1,9 +1,9 @@
 #include "admin/hosts.h"
 
-#include "admin/inode_paths.h"
 #include "control/node_requests.h"
 #include "protocol/metadata_admin.h"
 #include "rpc/fan_out.h"
+#include "transfer/inode_paths.h"
 
 namespace hivefs {
 namespace {

@@ -1,4 +1,4 @@
-#include "admin/inode_paths.h"
+#include "transfer/inode_paths.h"
 
 #include <filesystem>
 
