@@ -39,7 +39,10 @@ HostComponents& Filesystem::BeginOperation() {
 
 void Filesystem::SetKernelCache(KernelCache* cache) { host_->context.kernel.SetKernelCache(cache); }
 
-Task<Status> Filesystem::Drain() { return host_->context.DrainAll(); }
+Task<Status> Filesystem::Drain() {
+  HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
+  co_return co_await host_->context.pipeline->Drain();
+}
 
 Task<Status> Filesystem::Shutdown() {
   for (const FileHandleId handle : host_->handles.ListHandles()) host_->handles.Close(handle);

@@ -4,12 +4,8 @@
 
 namespace hivefs {
 
-Status HostContext::CheckWritable(InodeId inode) const {
-  if (options.read_only) return Status::FromErrno(EROFS);
-  if (pipeline->GetInheritedOwnership(inode) == InheritedOwnership::kLocked) {
-    return Status::FromErrno(EBUSY, fmt::format("inode {} has damaged journal records", inode));
-  }
-  return pipeline->GetFailure();
+Status HostContext::CheckWritable() const {
+  return options.read_only ? Status::FromErrno(EROFS) : pipeline->GetFailure();
 }
 
 Task<Status> HostContext::DrainInode(HostInodePointer inode) const {

@@ -34,8 +34,8 @@ struct HostContext {
     return router->GetShardMap()->GetMetadataShard(inode).id;
   }
   Timestamp GetWallTime() const { return environment.GetWallTime(); }
-  // EROFS, the permanent failure of the mount, or EBUSY if journal damage has locked `inode`.
-  Status CheckWritable(InodeId inode) const;
+  // EROFS, or the permanent failure of the mount.
+  Status CheckWritable() const;
   // These complete once the earlier changes of one inode, or of all, are committed.
   Task<Status> DrainInode(HostInodePointer inode) const;
   Task<Status> DrainAll();

@@ -189,7 +189,7 @@ Task<Status> MetadataReader::WaitForReplay(InodeId id) {
   const ShardId shard = host_.GetShardOf(id);
   if (pipeline.IsReplayed(shard)) co_return Status();
   HIVEFS_CO_TRY(co_await pipeline.WaitUntilRegistered(shard));
-  if (pipeline.GetInheritedOwnership(id) != InheritedOwnership::kReplaying) co_return Status();
+  if (!pipeline.IsInherited(id)) co_return Status();
   co_return co_await pipeline.WaitUntilReplayed(shard);
 }
 

@@ -57,7 +57,7 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
 // An open that changes nothing succeeds without the ownership if a live owner keeps it.
 Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int flags) {
   const HostInodePointer inode = file->inode;
-  HIVEFS_CO_TRY(host_.CheckWritable(inode->id()));
+  HIVEFS_CO_TRY(host_.CheckWritable());
   BusyRetry retry(host_.options.write_wait, caller.interrupt);
   while (true) {
     const Status status = co_await ownership_.Acquire(inode);

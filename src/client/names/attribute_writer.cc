@@ -7,7 +7,7 @@ namespace hivefs {
 
 Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperation operation,
                                     InterruptFlag interrupt) {
-  HIVEFS_CO_TRY(host_.CheckWritable(inode->id()));
+  HIVEFS_CO_TRY(host_.CheckWritable());
   HIVEFS_CO_TRY(ValidateOperation(operation));
   HIVEFS_CO_TRY(ReconcileAclAndMode(inode->state, operation));
   const auto start_attempt = [&] {

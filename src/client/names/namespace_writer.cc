@@ -36,7 +36,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
   HIVEFS_CO_TRY(InheritPermissions(parent->state, umask, operation));
   const Participants participants{parent};
-  HIVEFS_CO_TRY(CheckOperation(operation, participants));
+  HIVEFS_CO_TRY(CheckOperation(operation));
   const std::optional<EntryTarget> entry = parent->directory->entries.Find(operation.name);
   bool is_record = entry && !entry->inode && CanJournal(participants);
   if (is_record) {
@@ -76,7 +76,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation) {
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
   const HostInodePointer inode = HIVEFS_CO_TRY(co_await reader_.GetKnownInode(operation.inode));
   const Participants participants{parent, inode};
-  HIVEFS_CO_TRY(CheckOperation(operation, participants));
+  HIVEFS_CO_TRY(CheckOperation(operation));
   uint32_t& link_count = inode->state.attributes.link_count;
   const std::optional<EntryTarget> entry = parent->directory->entries.Find(operation.name);
   bool is_record =
@@ -98,7 +98,7 @@ Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
   const HostInodePointer inode = HIVEFS_CO_TRY(co_await ResolveName(parent, operation.name));
   const Participants participants{parent, inode};
-  HIVEFS_CO_TRY(CheckOperation(operation, participants));
+  HIVEFS_CO_TRY(CheckOperation(operation));
   bool is_record =
       inode && IsKnownRemovable(*inode, operation.is_directory) && !host_.pipeline->IsPoolFull();
   if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
@@ -117,7 +117,7 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
   const HostInodePointer replaced =
       HIVEFS_CO_TRY(co_await ResolveName(new_parent, operation.new_name));
   const Participants participants{parent, new_parent, source, replaced};
-  HIVEFS_CO_TRY(CheckOperation(operation, participants));
+  HIVEFS_CO_TRY(CheckOperation(operation));
   const HostInodePointer swapped = operation.mode == RenameMode::kExchange ? replaced : nullptr;
 
   // A tree or a file gets its new name only after its content is committed.
@@ -162,11 +162,8 @@ Task<Result<InodeId>> NamespaceWriter::AllocateInodeId(InodeId parent) {
   co_return MakeInodeId(range.next++, GetSlot(parent));
 }
 
-Status NamespaceWriter::CheckOperation(const Operation& operation,
-                                       const Participants& participants) const {
-  for (const HostInodePointer& inode : participants) {
-    if (inode) HIVEFS_TRY(host_.CheckWritable(inode->id()));
-  }
+Status NamespaceWriter::CheckOperation(const Operation& operation) const {
+  HIVEFS_TRY(host_.CheckWritable());
   return ValidateOperation(operation);
 }
 

@@ -83,8 +83,7 @@ Task<Result<RecallOutcome>> HostCallbackService::ReleaseUnknownOwnership(HostIno
   RecordPipeline& pipeline = *host_.pipeline;
   HIVEFS_CO_TRY(co_await pipeline.WaitUntilReplayed(host_.GetShardOf(inode->id())));
   const auto transition = co_await OwnershipManager::Transition::Begin(inode);
-  if (inode->IsOwned() ||
-      pipeline.GetInheritedOwnership(inode->id()) == InheritedOwnership::kLocked) {
+  if (inode->IsOwned()) {
     HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
     co_return RecallOutcome::kDeclined;
   }
