@@ -1,6 +1,6 @@
 #pragma once
 
-// Injects faults into another process, which runs with LinuxEnvironmentOptions::fault_directory.
+// Injects faults into another process, which runs with an injector (fault/injector.h).
 // Each process has a fault directory of its own, on the same filesystem as its data and outside its
 // data directory. The process creates it.
 

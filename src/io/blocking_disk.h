@@ -13,6 +13,31 @@
 namespace hivefs {
 
 std::vector<iovec> MakeIoVectors(const BufferList& data);
+MutableBuffer CopyToAlignedBuffer(const BufferList& data);
+
+// A read that is widened to multiples of an alignment.
+class AlignedRead {
+ public:
+  AlignedRead(uint64_t offset, size_t length, size_t alignment)
+      : padding_(offset % alignment),
+        length_(length),
+        offset_(offset - padding_),
+        buffer_((padding_ + length + alignment - 1) / alignment * alignment,
+                std::max(alignment, alignof(std::max_align_t))) {}
+
+  uint64_t offset() const { return offset_; }
+  std::span<char> GetDestination() const { return {buffer_.data(), buffer_.size()}; }
+  bool IsComplete(size_t read_size) const { return read_size >= padding_ + length_; }
+  Buffer GetResult(size_t read_size) const {
+    return buffer_.Share(0, read_size).Slice(std::min(padding_, read_size), length_);
+  }
+
+ private:
+  size_t padding_;
+  size_t length_;
+  uint64_t offset_;
+  MutableBuffer buffer_;
+};
 
 class BlockingFile {
  public:

@@ -4,7 +4,7 @@
 #include "io/network.h"
 
 namespace rocksdb {
-class Env;
+class FileSystem;
 }
 
 namespace hivefs {
@@ -16,7 +16,7 @@ class FaultInjector {
 
   virtual BlockingDisk& GetDisk() = 0;
   // Routes RocksDB's file access through GetDisk.
-  virtual rocksdb::Env& GetRocksDbEnvironment() = 0;
+  virtual std::shared_ptr<rocksdb::FileSystem> GetRocksDbFileSystem() = 0;
   virtual std::unique_ptr<Network> WrapNetwork(std::unique_ptr<Network> network) = 0;
 };
 

@@ -13,37 +13,6 @@ bool IsBlockAligned(const Buffer& segment) {
          (reinterpret_cast<uintptr_t>(segment.data()) | segment.size()) % kDiskBlockSize == 0;
 }
 
-Buffer CopyToAlignedBuffer(const BufferList& data) {
-  const MutableBuffer copy(GetTotalSize(data), kDiskBlockSize);
-  char* output = copy.data();
-  for (const Buffer& segment : data) output += segment.view().copy(output, segment.size());
-  return copy.Share();
-}
-
-// A read that is widened to multiples of an alignment.
-class AlignedRead {
- public:
-  AlignedRead(uint64_t offset, size_t length, size_t alignment)
-      : padding_(offset % alignment),
-        length_(length),
-        offset_(offset - padding_),
-        buffer_((padding_ + length + alignment - 1) / alignment * alignment,
-                std::max(alignment, alignof(std::max_align_t))) {}
-
-  uint64_t offset() const { return offset_; }
-  std::span<char> GetDestination() const { return {buffer_.data(), buffer_.size()}; }
-  bool IsComplete(size_t read_size) const { return read_size >= padding_ + length_; }
-  Buffer GetResult(size_t read_size) const {
-    return buffer_.Share(0, read_size).Slice(std::min(padding_, read_size), length_);
-  }
-
- private:
-  size_t padding_;
-  size_t length_;
-  uint64_t offset_;
-  MutableBuffer buffer_;
-};
-
 // A transfer that io_uring leaves incomplete is repeated with blocking calls, which tell the end of
 // the file, a full disk and an interruption apart.
 bool IsIncomplete(int result) { return result >= 0 || result == -EAGAIN || result == -EINTR; }
@@ -88,7 +57,7 @@ class LinuxFile final : public File {
     HIVEFS_CHECK(!requires_alignment_ || (offset | size) % kDiskBlockSize == 0,
                  "unaligned write of {} bytes at offset {} of {}", size, offset, file_->path());
     if (data.size() > IOV_MAX || (is_direct_ && !std::ranges::all_of(data, IsBlockAligned))) {
-      data = {CopyToAlignedBuffer(data)};
+      data = {CopyToAlignedBuffer(data).Share()};
     }
     const Promise<Status> promise;
     std::vector<iovec> vectors = MakeIoVectors(data);

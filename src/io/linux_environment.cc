@@ -32,7 +32,7 @@ class ThreadedEnvironment final : public LinuxEnvironment {
         loops_(options.loop_count),
         worker_threads_("worker", options.worker_count),
         disk_threads_("disk", kDiskThreadsPerLoop * options.loop_count),
-        disk_(CreateLinuxDisk(faults_ ? faults_->GetDisk() : plain_disk_, disk_threads_,
+        disk_(CreateLinuxDisk(GetBlockingDisk(), disk_threads_,
                               /*use_io_ring=*/!faults_)),
         network_(faults_ ? faults_->WrapNetwork(std::move(network)) : std::move(network)),
         previous_loop_(LinuxEventLoop::SetCurrent(&loops_.front())) {
@@ -81,8 +81,8 @@ class ThreadedEnvironment final : public LinuxEnvironment {
 
   Result<std::unique_ptr<KeyValueStore>> OpenKeyValueStore(std::string directory,
                                                            KeyValueOptions options) override {
-    return OpenRocksDbStore(*this, directory, options,
-                            faults_ ? &faults_->GetRocksDbEnvironment() : nullptr);
+    return OpenRocksDbStore(*this, directory, options, GetBlockingDisk(),
+                            faults_ ? faults_->GetRocksDbFileSystem() : nullptr);
   }
 
   Timestamp GetWallTime() override {
@@ -100,6 +100,8 @@ class ThreadedEnvironment final : public LinuxEnvironment {
   }
 
  private:
+  BlockingDisk& GetBlockingDisk() { return faults_ ? faults_->GetDisk() : plain_disk_; }
+
   const std::shared_ptr<FaultInjector> faults_;
   std::vector<LinuxEventLoop> loops_;
   std::vector<EventLoop*> loop_pointers_;

@@ -18,9 +18,7 @@ struct LinuxEnvironmentOptions {
   // A credential file (io/credentials.h), reloaded when it changes. If empty, the network refuses
   // to listen and connect.
   std::string credential_path;
-  // This process's own directory for injected faults (fault/fault_control.h). If empty, fault
-  // injection is off.
-  std::string fault_directory;
+  std::string fault_directory;  // Unused.
   // From CreateFaultInjector, or null for no fault injection.
   std::shared_ptr<FaultInjector> fault_injector;
 };

@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "io/blocking_disk.h"
+#include "io/rocksdb_manifest.h"
 #include "io/thread_pool.h"
 
 namespace hivefs {
@@ -65,8 +65,13 @@ Status ConvertStatus(const rocksdb::Status& status, const std::string& directory
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(Environment& environment, std::unique_ptr<rocksdb::DB> database)
-      : environment_(environment), database_(std::move(database)) {}
+  RocksDbStore(Environment& environment, std::shared_ptr<BlockingFile> lock,
+               std::unique_ptr<rocksdb::Env> database_environment,
+               std::unique_ptr<rocksdb::DB> database)
+      : environment_(environment),
+        lock_(std::move(lock)),
+        database_environment_(std::move(database_environment)),
+        database_(std::move(database)) {}
   ~RocksDbStore() override { database_->DisableManualCompaction(); }
 
   std::optional<std::string> Get(std::string_view key) override {
@@ -95,10 +100,8 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Future<Status> Flush() override {
-    return flush_thread_.Submit([this] {
-      rocksdb::FlushOptions options;
-      return ConvertStatus(database_->Flush(options), database_->GetName());
-    });
+    return flush_thread_.Submit(
+        [this] { return ConvertStatus(database_->Flush({}), database_->GetName()); });
   }
 
   Future<Status> Compact() override {
@@ -144,6 +147,8 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Environment& environment_;
+  const std::shared_ptr<BlockingFile> lock_;
+  const std::unique_ptr<rocksdb::Env> database_environment_;
   const std::unique_ptr<rocksdb::DB> database_;
   ThreadPool flush_thread_{"store-flush", 1};
   ThreadPool compaction_thread_{"store-compact", 1};
@@ -151,16 +156,23 @@ class RocksDbStore final : public KeyValueStore {
 
 }  // namespace
 
-Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(Environment& environment,
-                                                        const std::string& directory,
-                                                        KeyValueOptions options,
-                                                        rocksdb::Env* files) {
+Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(
+    Environment& environment, const std::string& directory, KeyValueOptions options,
+    BlockingDisk& disk, std::shared_ptr<rocksdb::FileSystem> files) {
   HIVEFS_TRY(BlockingDisk::CreateDirectories(directory));
+  // RocksDB takes its own lock only after the MANIFEST has been repaired.
+  auto lock = HIVEFS_TRY(disk.OpenFile(directory + "/IN-USE", {.create = true, .lock = true}));
+  HIVEFS_TRY(RemoveUnsyncedManifestTail(disk, directory));
   rocksdb::Options database_options = MakeOptions(options.memory_bytes);
-  if (files != nullptr) database_options.env = files;
+  if (!files) files = rocksdb::FileSystem::Default();
+  auto database_environment =
+      rocksdb::NewCompositeEnv(TrackSyncedManifestLength(std::move(files), disk));
+  database_options.env = database_environment.get();
   rocksdb::DB* database = nullptr;
   HIVEFS_TRY(ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory));
-  return std::make_unique<RocksDbStore>(environment, std::unique_ptr<rocksdb::DB>(database));
+  return std::make_unique<RocksDbStore>(environment, std::move(lock),
+                                        std::move(database_environment),
+                                        std::unique_ptr<rocksdb::DB>(database));
 }
 
 }  // namespace hivefs

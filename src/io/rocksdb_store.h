@@ -1,9 +1,10 @@
 #pragma once
 
+#include "io/blocking_disk.h"
 #include "io/environment.h"
 
 namespace rocksdb {
-class Env;
+class FileSystem;
 }
 
 namespace hivefs {
@@ -12,7 +13,7 @@ namespace hivefs {
 // access.
 Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(Environment& environment,
                                                         const std::string& directory,
-                                                        KeyValueOptions options,
-                                                        rocksdb::Env* files);
+                                                        KeyValueOptions options, BlockingDisk& disk,
+                                                        std::shared_ptr<rocksdb::FileSystem> files);
 
 }  // namespace hivefs

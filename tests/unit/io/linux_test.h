@@ -50,6 +50,31 @@ class LinuxTest : public testing::Test {
     return bytes;
   }
 
+  using StreamResult = Result<std::unique_ptr<Stream>>;
+
+  static Task<StreamResult> AcceptStream(Listener& listener) {
+    const auto pending = TakeValue(co_await listener.Accept());
+    co_return co_await pending->RunHandshake();
+  }
+
+  // Returns the client's and the server's outcome.
+  static Task<std::vector<StreamResult>> ConnectNetworks(Network& client, Network& server) {
+    const auto listener = TakeValue(server.Listen("127.0.0.1:0"));
+    std::vector<Task<StreamResult>> tasks;
+    tasks.push_back(client.Connect(listener->GetAddress()));
+    tasks.push_back(AcceptStream(*listener));
+    co_return co_await AwaitAll(std::move(tasks));
+  }
+
+  static Task<std::string> ReadBytes(Stream& stream, size_t size) {
+    std::string bytes(size, '\0');
+    for (size_t offset = 0; offset < size;) {
+      const size_t capacity = std::min(size - offset, 1 + (offset * 7919 % 50000));
+      offset += TakeValue(co_await stream.Read(&bytes[offset], capacity));
+    }
+    co_return bytes;
+  }
+
   const std::string& authority() const { return authority_; }
 
  private:

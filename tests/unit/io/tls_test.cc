@@ -9,31 +9,7 @@ namespace hivefs {
 namespace {
 
 using testing::HasSubstr;
-using StreamResult = Result<std::unique_ptr<Stream>>;
 using TlsTest = LinuxTest;
-
-Task<StreamResult> AcceptStream(Listener& listener) {
-  const auto pending = TakeValue(co_await listener.Accept());
-  co_return co_await pending->RunHandshake();
-}
-
-// Returns the client's and the server's outcome.
-Task<std::vector<StreamResult>> ConnectNetworks(Network& client, Network& server) {
-  const auto listener = TakeValue(server.Listen("127.0.0.1:0"));
-  std::vector<Task<StreamResult>> tasks;
-  tasks.push_back(client.Connect(listener->GetAddress()));
-  tasks.push_back(AcceptStream(*listener));
-  co_return co_await AwaitAll(std::move(tasks));
-}
-
-Task<std::string> ReadBytes(Stream& stream, size_t size) {
-  std::string bytes(size, '\0');
-  for (size_t offset = 0; offset < size;) {
-    const size_t capacity = std::min(size - offset, 1 + (offset * 7919 % 50000));
-    offset += TakeValue(co_await stream.Read(&bytes[offset], capacity));
-  }
-  co_return bytes;
-}
 
 // A client on OpenSSL's own record layer, with padding and a key update. It sends `message` and
 // returns as many bytes of the answer. An empty `credential_path` presents no certificate.

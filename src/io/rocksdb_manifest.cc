@@ -1,0 +1,123 @@
+#include "io/rocksdb_manifest.h"
+
+#include <filesystem>
+
+#include "base/checksum.h"
+#include "base/key.h"
+
+namespace hivefs {
+namespace {
+
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+
+constexpr const char* kRecordFileName = "/SYNCED-MANIFEST";
+constexpr uint32_t kRecordVersion = 1;
+constexpr size_t kRecordHeaderSize = 16;
+
+// Big-endian CRC32C (of the rest), version and length; then the MANIFEST's name.
+std::string EncodeRecord(uint64_t length, std::string_view name) {
+  const std::string body = MakeKey(kRecordVersion, length, name);
+  return MakeKey(ComputeCrc32c(body), body);
+}
+
+Status RecordManifestLength(BlockingDisk& disk, const std::filesystem::path& manifest,
+                            uint64_t length) {
+  const std::string path = manifest.parent_path().string() + kRecordFileName;
+  const auto file = HIVEFS_TRY(disk.OpenFile(path + ".new", {.create = true}));
+  HIVEFS_TRY(file->Truncate(0));
+  HIVEFS_TRY(
+      file->Write(0, {Buffer::FromString(EncodeRecord(length, manifest.filename().string()))}));
+  HIVEFS_TRY(file->Sync());
+  HIVEFS_TRY(disk.RenameFile(file->path(), path));
+  return disk.SyncDirectory(manifest.parent_path());
+}
+
+class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  ManifestFile(std::unique_ptr<FSWritableFile> file, BlockingDisk& disk, std::string path)
+      : FSWritableFileOwnerWrapper(std::move(file)), disk_(disk), path_(std::move(path)) {}
+
+  IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
+    IOStatus status = target()->Sync(options, debug);
+    if (!status.ok()) return status;
+    return ToRocksDbStatus(RecordManifestLength(disk_, path_, GetFileSize(options, debug)));
+  }
+  IOStatus Fsync(const IOOptions& options, IODebugContext* debug) override {
+    return Sync(options, debug);
+  }
+
+ private:
+  BlockingDisk& disk_;
+  const std::string path_;
+};
+
+class ManifestTrackingFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  ManifestTrackingFileSystem(const std::shared_ptr<FileSystem>& files, BlockingDisk& disk)
+      : FileSystemWrapper(files), disk_(disk) {}
+
+  const char* Name() const override { return "ManifestTracking"; }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* result,
+                           IODebugContext* debug) override {
+    IOStatus status = target()->NewWritableFile(path, options, result, debug);
+    if (status.ok() && std::filesystem::path(path).filename().string().starts_with("MANIFEST-")) {
+      *result = std::make_unique<ManifestFile>(std::move(*result), disk_, path);
+    }
+    return status;
+  }
+
+ private:
+  BlockingDisk& disk_;
+};
+
+}  // namespace
+
+std::shared_ptr<rocksdb::FileSystem> TrackSyncedManifestLength(
+    std::shared_ptr<rocksdb::FileSystem> files, BlockingDisk& disk) {
+  return std::make_shared<ManifestTrackingFileSystem>(std::move(files), disk);
+}
+
+Status RemoveUnsyncedManifestTail(BlockingDisk& disk, const std::string& directory) {
+  const Result<std::string> current_name = ReadFileContents(directory + "/CURRENT");
+  if (current_name.status().ToErrno() == ENOENT) return {};
+  HIVEFS_TRY(current_name.status());
+  const std::string path = directory + kRecordFileName;
+  std::string record = HIVEFS_TRY(ReadFileContents(path));
+  record.resize(std::max(record.size(), kRecordHeaderSize));
+  const auto length = ParseKeyPart<uint64_t>(record, kRecordHeaderSize - sizeof(uint64_t));
+  const std::string name = record.substr(kRecordHeaderSize);
+  if (record != EncodeRecord(length, name)) {
+    return MakeError(ErrorCode::kCorruption, "{} is damaged or has a format other than version {}",
+                     path, kRecordVersion);
+  }
+  // A MANIFEST that was being replaced has no unsynced tail.
+  if (*current_name != name + "\n") return {};
+  const auto manifest = HIVEFS_TRY(disk.OpenFile(fmt::format("{}/{}", directory, name), {}));
+  if (const uint64_t size = HIVEFS_TRY(manifest->GetSize()); size < length) {
+    return MakeError(ErrorCode::kCorruption, "{} has {} bytes, but {} were synced",
+                     manifest->path(), size, length);
+  }
+  HIVEFS_TRY(manifest->Truncate(length));
+  HIVEFS_TRY(manifest->Sync());
+  // After a crash without power loss, the two files that were read may not be durable yet.
+  return disk.SyncDirectory(directory);
+}
+
+IOStatus ToRocksDbStatus(const Status& status) {
+  switch (status.ToErrno()) {
+    case 0:
+      return {};
+    case ENOENT:
+      return IOStatus::PathNotFound(status.message());
+    case ENOSPC:
+      return IOStatus::NoSpace(status.message());
+    default:
+      return IOStatus::IOError(status.message());
+  }
+}
+
+}  // namespace hivefs
