@@ -5,7 +5,9 @@
  * which stands for messages in flight.
  * Each BUG_* macro removes one rule, and must produce a violation. */
 #define NODE_COUNT 3
+#ifndef MAX_TERM
 #define MAX_TERM 2
+#endif
 #define MAX_LENGTH 2
 #define ALL_NODES 7
 
@@ -13,6 +15,7 @@
 #define IS_MAJORITY(nodes) ((nodes) == 3 || (nodes) >= 5)
 #define ENTRY(node, index) log[(node) * MAX_LENGTH + (index)]
 #define POSITION(node, count) ((count) == 0 -> 0 : ENTRY(node, (count) - 1) * 4 + (count))
+#define HOLDS(node, count) (synced_length[node] >= count && ENTRY(node, count - 1) == term[self])
 #define LAST(node) POSITION(node, length[node])
 
 mtype = { follower, candidate, leader };
@@ -40,6 +43,7 @@ bool has_backup, has_restored, has_lost_power;
 bool elected[MAX_TERM + 1];
 byte committed[MAX_LENGTH];
 byte commit_term[MAX_LENGTH];
+byte uninformed; /* the nodes that node 0 has not asked since the restore */
 
 hidden byte i;
 
@@ -104,10 +108,9 @@ inline replicate_log(peer) {
 
 inline request_recovery(peer) {
   awaited[self] & BIT(peer) ->
+  uninformed = (self == 0 -> uninformed & ~BIT(peer) : uninformed);
   synced_length[peer] = length[peer];
-#ifndef BUG_KEEP_VOTE
   votes[peer] = votes[peer] & ~BIT(self);
-#endif
 #ifndef BUG_KEEP_MATCH_INDEX
   match[peer * NODE_COUNT + self] = 0;
 #endif
@@ -137,6 +140,8 @@ inline commit_entries(count) {
   role[self] == leader && length[self] >= count && ENTRY(self, count - 1) == term[self] &&
     (synced_length[self] >= count) + (match[self * NODE_COUNT + left] >= count) +
     (match[self * NODE_COUNT + right] >= count) >= 2 ->
+  /* A majority holds the entry, unless the leader cannot know of the restore yet. */
+  assert((uninformed & BIT(self)) || HOLDS(0, count) + HOLDS(1, count) + HOLDS(2, count) >= 2);
   for (i : 0 .. count - 1) {
     if
     :: committed[i] == 0 -> committed[i] = ENTRY(self, i); commit_term[i] = term[self]
@@ -196,6 +201,7 @@ end:
       self == 0 && has_backup && !has_restored ->
       for (i : 0 .. MAX_LENGTH - 1) { ENTRY(0, i) = backup_log[i]; backup_log[i] = 0 }
       has_restored = true;
+      uninformed = ALL_NODES - BIT(0);
       term[0] = backup_term;
       has_voted[0] = backup_has_voted;
       synced_length[0] = backup_length;
