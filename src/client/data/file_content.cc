@@ -142,6 +142,10 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
       EIO, fmt::format("inode {} names a chunk that the hive lacks", source.view_->GetInode()));
 }
 
+void FileContent::FinishWriting() {
+  if (writer_) writer_->FinishStream();
+}
+
 Task<Status> FileContent::Flush() {
   if (!writer_) co_return Status();
   co_return co_await writer_->Flush();

@@ -20,8 +20,6 @@ struct RecordPipelineOptions {
   uint64_t memory_bytes = 192 * kMiB;  // For write buffers, uploads and uncommitted records.
 };
 
-enum class InheritedOwnership : uint8_t { kNone, kReplaying, kLocked };
-
 // Journals a host's changes and commits each exactly once, in append order per shard. It belongs to
 // the main loop, and outlives the tasks that it returns. No wait has a timeout, and each may be
 // cancelled. Waits for the hive end with GetFailure() once that is set.
@@ -51,9 +49,6 @@ class RecordPipeline {
   // True if an earlier mount owned `inode`, until the pipeline has released it after the replay.
   // True for every inode of a shard that is not registered yet.
   bool IsInherited(InodeId inode) const;
-  InheritedOwnership GetInheritedOwnership(InodeId inode) const {
-    return IsInherited(inode) ? InheritedOwnership::kReplaying : InheritedOwnership::kNone;
-  }
 
   // Waits for the journal space of `operation`. The reservation also fits any operation whose
   // names, symlink target and xattrs are at most 1 KiB longer.
