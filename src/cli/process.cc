@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "fault/injector.h"
 #include "io/posix_file.h"
 
 namespace hivefs {
@@ -39,11 +40,12 @@ DaemonDescriptors& GetDaemonDescriptors() {
 
 Status RunInEnvironment(const Config& config,
                         const std::function<Task<Status>(LinuxEnvironment&)>& main) {
+  const auto injector = HIVEFS_TRY(CreateFaultInjector(config.fault_directory));
   const auto environment = HIVEFS_TRY(LinuxEnvironment::Create({
       .loop_count = config.event_loop_count.value_or(1),
       .worker_count = config.worker_thread_count.value_or(1),
       .credential_path = config.credential_path,
-      .fault_directory = config.fault_directory,
+      .fault_injector = injector,
   }));
   return environment->Run(main(*environment));
 }

@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 
 #include <atomic>
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "cluster/daemon_process.h"
@@ -29,6 +31,36 @@ void SignalTargets(const ClusterTargets& targets, int signal_number) {
   }
 }
 
+// Changes if the target's disk is wiped or restored while it is stopped.
+std::string GetDiskFingerprint(const ClusterTarget& target) {
+  struct stat attributes{};
+  for (const char* name : {"/journal", "/node.stamp", "/disk-0/node.stamp"}) {
+    if (stat((target.GetStateDirectory() + name).c_str(), &attributes) == 0) break;
+  }
+  return fmt::format("{}.{:09}", attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec);
+}
+
+std::string GetFingerprintPath(const ClusterTarget& target) {
+  return target.GetPidPath() + ".disk";
+}
+
+Status RecordDiskFingerprint(const ClusterTarget& target) {
+  if (!PathExists(target.GetFaultDirectory()) || PathExists(GetFingerprintPath(target))) return {};
+  return ReplaceFileContents(GetFingerprintPath(target), GetDiskFingerprint(target));
+}
+
+// A later power cut must not undo the previous process's unsynced writes on a different disk.
+Status DiscardUndoLogOfReplacedDisk(const ClusterTarget& target) {
+  const Result<std::string> fingerprint = ReadFileContents(GetFingerprintPath(target));
+  if (!fingerprint.ok()) return {};
+  std::error_code error;
+  if (*fingerprint != GetDiskFingerprint(target)) {
+    std::filesystem::remove_all(target.GetFaultDirectory() + "/undo", error);
+  }
+  if (!error) std::filesystem::remove(GetFingerprintPath(target), error);
+  return error ? Status::FromErrno(error.value(), target.GetFaultDirectory()) : Status();
+}
+
 Status WaitForExit(const ClusterTargets& targets, Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (const ClusterTarget& target : targets) {
@@ -38,7 +70,7 @@ Status WaitForExit(const ClusterTargets& targets, Duration timeout) {
                        target.GetName(), process->pid(), timeout / 1s);
     }
   }
-  return {};
+  return ForEachTarget(targets, RecordDiskFingerprint);
 }
 
 // A killed mount's thread can wait in the kernel for a request that nobody will answer. The open
@@ -66,6 +98,7 @@ Status StartTarget(const ClusterTarget& target) {
   const FileDescriptor lock = HIVEFS_TRY(OpenDescriptor(target.GetLogPath(), O_RDONLY | O_CREAT));
   if (flock(lock.get(), LOCK_EX) != 0) return Status::FromErrno(errno, target.GetLogPath());
   if (DaemonProcess::Find(target.GetPidPath())) return {};
+  HIVEFS_TRY(DiscardUndoLogOfReplacedDisk(target));
 
   std::vector<std::string> arguments{"node", "run"};
   if (target.IsHost()) {

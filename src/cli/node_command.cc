@@ -1,0 +1,111 @@
+#include "admin/pool_directory.h"
+#include "admin/status_output.h"
+#include "cli/node_run_command.h"
+#include "cli/pool_command.h"
+#include "cli/progress.h"
+#include "rpc/fan_out.h"
+
+namespace hivefs {
+namespace {
+
+struct NodeArguments {
+  std::string config_path;
+  std::string node;
+  std::vector<std::string> data_directories;
+  std::optional<Duration> timeout;
+  bool accept_data_loss = false;
+  bool use_json = false;
+};
+
+Task<Status> ListNodes(ShardRouter& router, const NodeArguments& arguments) {
+  const PoolStatus status = co_await CollectNodeReports(router);
+  fmt::print("{}", arguments.use_json ? FormatJson({{"nodes", ConvertNodesToJson(status)}})
+                                      : FormatNodeTable(status));
+  co_return Status();
+}
+
+// The node that supplied the router's map may not have the newest one.
+Task<Result<NodeInfo>> FindNodeByName(ShardRouter& router, std::string name) {
+  const PoolStatus status = co_await CollectNodeReports(router);
+  co_return *HIVEFS_CO_TRY(status.map.GetNodeByName(name));
+}
+
+// Later commands, and the hosts that they add, must find the pool after all first nodes are gone.
+Result<Config> UpdateNodeAddresses(const std::string& config_path, const ShardMap& map) {
+  Config admin = HIVEFS_TRY(LoadConfig(config_path));
+  admin.node_addresses = ListNodeAddresses(map);
+  HIVEFS_TRY(SaveConfig(admin, admin));
+  return admin;
+}
+
+Task<Status> AddNode(ShardRouter& router, const NodeArguments& arguments) {
+  const NodeId next_id{router.GetShardMap()->last_node_id.value + 1};
+  const NodeInfo node = ParseNodeSpecification(arguments.node, next_id);
+  const ShardMap map = HIVEFS_CO_TRY(
+      co_await router.Call(kControlShard, AddNodeRequest{node}, GetTime() + kCommandTimeout));
+  const Config admin = HIVEFS_CO_TRY(UpdateNodeAddresses(arguments.config_path, map));
+  HIVEFS_CO_TRY(WriteNodeFiles(admin, map, HIVEFS_CO_TRY(map.GetNodeByName(node.name))->id,
+                               CreateDefaultNodeSettings(arguments.data_directories)));
+  fmt::print(
+      "Added {}. Copy the files of {} to /etc/hivefs on it, and start it; replicas then move to "
+      "it.\n",
+      node.name, GetMemberDirectory(admin, node.name));
+  co_return Status();
+}
+
+Task<Status> RemoveNode(ShardRouter& router, const NodeArguments& arguments) {
+  const NodeInfo node = HIVEFS_CO_TRY(co_await FindNodeByName(router, arguments.node));
+  HIVEFS_CO_TRY(
+      co_await router.Call(kControlShard, RemoveNodeRequest{node.id}, GetTime() + kCommandTimeout));
+  HIVEFS_CO_TRY(co_await RunWithProgress(router, arguments.timeout, [&](StepCallback report_step) {
+    return WaitForNodeRemoval(router, node.id, std::move(report_step));
+  }));
+  HIVEFS_CO_TRY(UpdateNodeAddresses(arguments.config_path, *router.GetShardMap()));
+  fmt::print("Removed {}. The pool no longer needs it or its disks.\n", node.name);
+  co_return Status();
+}
+
+Task<Status> ConfirmDisk(ShardRouter& router, const NodeArguments& arguments) {
+  const NodeInfo node = HIVEFS_CO_TRY(co_await FindNodeByName(router, arguments.node));
+  const ConfirmDiskReply reply = HIVEFS_CO_TRY(
+      co_await CallNode(router.GetEndpoint(), node, ConfirmDiskRequest{arguments.accept_data_loss},
+                        GetTime() + kCommandTimeout));
+  fmt::print("{} replicas on {} have stopped waiting.\n", reply.replica_count, node.name);
+  co_return Status();
+}
+
+void AddNodeCommand(CLI::App& program) {
+  CLI::App& node = AddCommand(program, "node", "Run and manage hive nodes", "list");
+  node.require_subcommand(1);
+  AddNodeRunCommand(node);
+
+  CLI::App& list = AddCommand(node, "list", "Show the state of each node", "--json");
+  AddJsonFlag(list, SetPoolAction(list, ListNodes).use_json);
+
+  CLI::App& add = AddCommand(node, "add", "Add a node, and write its configuration and credential",
+                             "n4=10.0.3.1:7400@rack4");
+  NodeArguments& add_arguments = SetPoolAction(add, AddNode);
+  add.add_option("NODE", add_arguments.node, "[NAME=]HOST:PORT[@RACK]")->required();
+  AddDataDirectoryOption(add, add_arguments.data_directories);
+
+  CLI::App& remove = AddCommand(
+      node, "remove", "Move the replicas of a live or dead node to others, and remove it", "n1");
+  NodeArguments& remove_arguments = SetPoolAction(remove, RemoveNode);
+  remove.add_option("NAME", remove_arguments.node, "The node")->required();
+  AddDurationOption(remove, "--timeout", remove_arguments.timeout,
+                    "Stop waiting after this time; the removal continues");
+
+  CLI::App& confirm = AddCommand(node, "confirm-disk",
+                                 "State that a restarted node's disk is no restored copy, so that "
+                                 "it stops waiting for a dead node",
+                                 "n2");
+  NodeArguments& confirm_arguments = SetPoolAction(confirm, ConfirmDisk);
+  confirm.add_option("NAME", confirm_arguments.node, "The node that waits")->required();
+  confirm.add_flag("--accept-data-loss", confirm_arguments.accept_data_loss,
+                   "Proceed although the disk is known to have been empty or damaged");
+}
+
+const CommandRegistration kRegistration(AddNodeCommand);
+
+}  // namespace
+}  // namespace hivefs

@@ -1,0 +1,100 @@
+#include "cli/node_run_command.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "cli/http_server.h"
+#include "cli/options.h"
+#include "cli/process.h"
+#include "config/quantity.h"
+#include "io/credentials.h"
+#include "io/posix_file.h"
+#include "node/node.h"
+#include "node/node_files.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kMinNodeMemoryBytes = 64 * kMiB;
+
+Result<NodeOptions> CreateNodeOptions(const Config& config) {
+  if (!config.node) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} has no [node] table; use the node.toml that `hivefs init` wrote",
+                     config.path);
+  }
+  const NodeConfig& node = *config.node;
+  const Result<ShardMap> map =
+      DecodeShardMapFile(HIVEFS_TRY(ReadFileContents(node.shard_map_path)));
+  HIVEFS_TRY(map.status().WithContext(node.shard_map_path));
+  NodeOptions options{.id = node.id,
+                      .seed_map = *map,
+                      .listen_address = node.listen_address,
+                      .data_directories = node.data_directories,
+                      .capacity_bytes = node.capacity_bytes.value_or(0)};
+  if (node.memory_bytes) options.memory_bytes = *node.memory_bytes;
+  if (node.gc_interval) options.control.gc_interval = *node.gc_interval;
+  if (node.dead_node_timeout) options.control.dead_node_timeout = *node.dead_node_timeout;
+  if (options.memory_bytes < kMinNodeMemoryBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}: node.memory is {}; the minimum is {}",
+                     config.path, FormatSize(options.memory_bytes),
+                     FormatSize(kMinNodeMemoryBytes));
+  }
+  return options;
+}
+
+// Two processes with one id would break consensus, so the id must be that of the credential.
+Result<NodeInfo> IdentifyNode(const Config& config, const NodeOptions& options) {
+  const Identity identity = HIVEFS_TRY(InspectCredentialFile(config.credential_path)).identity;
+  const NodeInfo* node = options.seed_map.FindNode(options.id);
+  if (node != nullptr && identity.role == Role::kNode && identity.name == node->name) return *node;
+  return MakeError(
+      ErrorCode::kPermissionDenied,
+      "{} is the credential of {} {}, not of the node with id {}; correct `credential` or "
+      "`node.id` in {}",
+      config.credential_path, GetRoleName(identity.role), identity.name, options.id, config.path);
+}
+
+Task<Status> ServeUntilStopSignal(LinuxEnvironment& environment, const Config& config) {
+  NodeOptions options = HIVEFS_CO_TRY(CreateNodeOptions(config));
+  const NodeInfo info = HIVEFS_CO_TRY(IdentifyNode(config, options));
+  const auto node = HIVEFS_CO_TRY(co_await Node::Start(environment, std::move(options)));
+  const auto http_server = StartNodeHttpServer(config, node->GetRouter(), info);
+  if (!http_server.ok()) spdlog::warn("{}; running without it", http_server.status().message());
+  const Future<int> stop_signal = environment.WaitForStopSignal();
+  spdlog::info("{} (hivefs {}) is serving at {}", info.name, HIVEFS_VERSION, info.address);
+  NotifyReady();
+
+  const int signal_number = co_await stop_signal;
+  spdlog::info("stopping on signal {}", signal_number);
+  co_await node->TransferLeaderships();
+  // All acknowledged state is durable, and every start recovers as from a crash.
+  _exit(0);
+}
+
+Status RunNode(const std::string& config_path) {
+  Config config = HIVEFS_TRY(LoadConfig(config_path));
+  const uint32_t half_core_count = std::thread::hardware_concurrency() / 2;
+  if (!config.event_loop_count) config.event_loop_count = std::clamp(half_core_count, 1U, 16U);
+  if (!config.worker_thread_count)
+    config.worker_thread_count = std::clamp(half_core_count, 2U, 16U);
+  umask(S_IRWXG | S_IRWXO);
+  return RunInEnvironment(config, [&](LinuxEnvironment& environment) {
+    return ServeUntilStopSignal(environment, config);
+  });
+}
+
+}  // namespace
+
+void AddNodeRunCommand(CLI::App& node_command) {
+  const auto config_path = std::make_shared<std::string>();
+  CLI::App& command = AddCommand(node_command, "run", "Run a hive node in the foreground",
+                                 "--config /etc/hivefs/node.toml");
+  AddConfigOption(command, *config_path, "node.toml");
+  SetAction(command, [config_path] { return RunNode(*config_path); });
+}
+
+}  // namespace hivefs
