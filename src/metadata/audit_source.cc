@@ -70,12 +70,16 @@ void SubtractLinks(const KeyValueIterator& row, Deltas& deltas) {
 
 AuditSource::AuditSource(const ShardContext& context)
     : context_(context),
-      references_{{context.environment, context.replica.GetLocalStore(), kReferenceRecountTag}},
-      links_{{context.environment, context.replica.GetLocalStore(), kLinkRecountTag}} {}
+      recounts_{{{{context.environment, context.replica.GetLocalStore(), kReferenceRecountTag}},
+                 {{context.environment, context.replica.GetLocalStore(), kExtentRecountTag}},
+                 {{context.environment, context.replica.GetLocalStore(), kLinkRecountTag}}}} {}
 
 Task<Result<PullDeltasReply>> AuditSource::Handle(PullRecountRequest request) {
-  const bool counts_links = request.kind == RecountKind::kLinks;
-  Recount& recount = counts_links ? links_ : references_;
+  const auto index = static_cast<size_t>(request.kind);
+  if (index >= recounts_.size()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "unknown recount kind {}", index);
+  }
+  Recount& recount = recounts_[index];
   const Semaphore::Permit permit = co_await recount.mutex.Acquire();
   if (!recount.audit_numbers.contains(request.audit_number)) {
     std::set<uint64_t> audit_numbers = std::exchange(recount.audit_numbers, {});
@@ -84,10 +88,10 @@ Task<Result<PullDeltasReply>> AuditSource::Handle(PullRecountRequest request) {
     }
     HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
     co_await recount.sorter.Clear();
-    if (counts_links) {
+    if (request.kind == RecountKind::kLinks) {
       co_await CountLinks(recount.sorter);
     } else {
-      HIVEFS_CO_TRY(co_await CountReferences(recount.sorter, recount.epoch));
+      HIVEFS_CO_TRY(co_await CountReferences(recount.sorter, request.kind, recount.epoch));
     }
     co_await recount.sorter.Finish();
     audit_numbers.insert(request.audit_number);
@@ -97,7 +101,7 @@ Task<Result<PullDeltasReply>> AuditSource::Handle(PullRecountRequest request) {
 }
 
 // The present references, less the deltas since the seal, are the references as of the seal.
-Task<Status> AuditSource::CountReferences(DeltaSorter& sorter, uint64_t epoch) {
+Task<Status> AuditSource::CountReferences(DeltaSorter& sorter, RecountKind kind, uint64_t epoch) {
   Tables& tables = context_.tables;
   HIVEFS_CO_TRY(CheckSealedEpoch(tables, epoch));
   const auto inodes = tables.OpenIterator(MakeKey(kInodeTag));
@@ -106,6 +110,7 @@ Task<Status> AuditSource::CountReferences(DeltaSorter& sorter, uint64_t epoch) {
   const auto outbox = tables.OpenIterator(MakeKey(kDeltaTag, epoch + 1));
   co_await CountRows(*inodes, sorter, CountExtents);
   co_await CountRows(*pages, sorter, CountExtents);
+  if (kind == RecountKind::kExtents) co_return Status();
   co_await CountRows(*prepares, sorter, CountPrepare);
   co_await CountRows(*outbox, sorter, SubtractUnsealedDeltas);
   co_return Status();

@@ -28,12 +28,11 @@ class AuditSource {
     Semaphore mutex{1};
   };
 
-  Task<Status> CountReferences(DeltaSorter& sorter, uint64_t epoch);
+  Task<Status> CountReferences(DeltaSorter& sorter, RecountKind kind, uint64_t epoch);
   Task<> CountLinks(DeltaSorter& sorter);
 
   const ShardContext& context_;
-  Recount references_;
-  Recount links_;
+  std::array<Recount, 3> recounts_;  // By RecountKind.
 };
 
 }  // namespace hivefs::metadata

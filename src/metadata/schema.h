@@ -31,6 +31,7 @@ inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -
 // In the local store, for DeltaSorter: bucket, spill number -> vector<ReferenceDelta>
 inline constexpr char kSealedRunTag = 's';
 inline constexpr char kReferenceRecountTag = 'r';
+inline constexpr char kExtentRecountTag = 'x';
 inline constexpr char kLinkRecountTag = 'l';
 
 // The key offsets of the first and second part, where the first has 8 bytes.

@@ -16,6 +16,8 @@ struct AuditId {
 enum class RecountKind : uint8_t {
   // Per chunk: the references in file maps and Prepares, as of the seal.
   kReferences,
+  // Per chunk: the extents at the time of the scan. Unlike a Prepare, an extent needs stored bytes.
+  kExtents,
   // Per MakeLinkKey: the directory entries, less the links that the inode records.
   kLinks,
 };

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "protocol/audit.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+// Lets this node check shards for AuditPool.
+[[nodiscard]] std::unique_ptr<HandlerRegistration> ServeAuditRequests(ShardRouter& router);
+
+}  // namespace hivefs

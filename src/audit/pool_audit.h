@@ -1,0 +1,21 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/audit.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+struct PoolAudit {
+  AuditFindings findings;
+  std::vector<InodeId> damaged_files;   // They use a chunk with no intact replica.
+  std::vector<InodeId> affected_files;  // They use a chunk with any problem.
+};
+
+// Audits all that was committed before the call, while the pool keeps serving. The nodes do the
+// work. It needs a leader for every shard.
+Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
+                                  std::function<void(std::string)> report_step);
+
+}  // namespace hivefs

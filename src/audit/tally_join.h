@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/audit.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs::audit {
+
+// What the sources say about one hash.
+struct Tally {
+  int64_t recount = 0;
+  int64_t extent_count = 0;
+  int64_t indexed_count = 0;
+  bool is_stored = false;
+  uint32_t intact_count = 0;  // On holders.
+  uint32_t surplus_count = 0;
+  uint32_t corrupt_count = 0;
+};
+
+struct TallyPage {
+  std::map<ChunkHash, Tally> tallies;  // Not empty unless is_end.
+  bool is_end = false;
+};
+
+// Returns the page after a hash.
+using TallySource = std::function<Task<Result<TallyPage>>(std::optional<ChunkHash>)>;
+
+// One source for each metadata shard. `request` selects the audit and the range.
+std::vector<TallySource> MakeRecountSources(ShardRouter& router, const PullRecountRequest& request);
+
+// Joins sorted sources by hash, with one page of each in memory.
+class TallyJoin {
+ public:
+  explicit TallyJoin(const std::vector<TallySource>& sources);
+
+  Task<Result<TallyPage>> ReadPage();
+
+ private:
+  struct Cursor {
+    TallySource source;
+    std::optional<ChunkHash> last_hash;
+    TallyPage page;
+  };
+
+  std::vector<Cursor> cursors_;
+};
+
+}  // namespace hivefs::audit

@@ -1,0 +1,91 @@
+#include "admin/formatting.h"
+#include "audit/pool_audit.h"
+#include "cli/pool_command.h"
+#include "cli/progress.h"
+#include "transfer/inode_paths.h"
+
+namespace hivefs {
+namespace {
+
+struct FsckArguments {
+  std::string config_path;
+  bool is_deep = false;
+  bool use_json = false;
+  std::optional<Duration> timeout;
+};
+
+Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit) {
+  const AuditFindings& findings = audit.findings;
+  std::vector<InodeId> inodes = audit.affected_files;
+  std::ranges::copy(audit.damaged_files, std::back_inserter(inodes));
+  for (const InodeProblem& problem : findings.inode_problems) inodes.push_back(problem.inode);
+  auto paths = co_await FindInodePaths(router, inodes, GetTime() + kCommandTimeout);
+  const auto list_paths = [&](const std::vector<InodeId>& files) {
+    std::set<std::string> names;
+    for (const InodeId file : files) names.insert(EscapeName(paths[file]));
+    return names;
+  };
+  std::vector<std::string> problems;
+  problems.reserve(findings.chunk_problems.size() + findings.inode_problems.size());
+  for (const ChunkProblem& problem : findings.chunk_problems) {
+    problems.push_back(fmt::format("chunk {}: {}", problem.hash.ToHex(), problem.description));
+  }
+  for (const InodeProblem& problem : findings.inode_problems) {
+    problems.push_back(EscapeName(paths[problem.inode] + " " + problem.description));
+  }
+  co_return JsonValue{{"chunk_count", findings.chunk_count},
+                      {"missing_chunks", findings.missing_chunks},
+                      {"corrupt_replicas", findings.corrupt_replicas},
+                      {"under_replicated_chunks", findings.under_replicated_chunks},
+                      {"over_replicated_chunks", findings.over_replicated_chunks},
+                      {"reference_count_mismatches", findings.reference_count_mismatches},
+                      {"namespace_errors", findings.namespace_errors},
+                      {"problems", problems},
+                      {"affected_paths", list_paths(audit.affected_files)},
+                      {"damaged_paths", list_paths(audit.damaged_files)}};
+}
+
+void PrintReport(const JsonValue& report) {
+  for (const auto& [key, value] : report.items()) {
+    std::string label = key;
+    std::ranges::replace(label, '_', ' ');
+    if (value.is_number()) {
+      fmt::print("{:28}{}\n", label, value.get<uint64_t>());
+    } else if (!value.empty()) {
+      fmt::print("{}:\n  {}\n", label, fmt::join(value.get<std::vector<std::string>>(), "\n  "));
+    }
+  }
+}
+
+Task<Status> CheckPool(ShardRouter& router, const FsckArguments& arguments) {
+  PoolAudit audit;
+  HIVEFS_CO_TRY(co_await RunWithProgress(
+      router, arguments.timeout, [&](StepCallback report_step) -> Task<Status> {
+        audit = HIVEFS_CO_TRY(co_await AuditPool(router, arguments.is_deep, report_step));
+        co_return Status();
+      }));
+  const JsonValue report = co_await MakeReport(router, audit);
+  if (arguments.use_json) {
+    fmt::print("{}", FormatJson(report));
+  } else {
+    PrintReport(report);
+  }
+  if (audit.findings.IsClean()) co_return Status();
+  co_return MakeError(ErrorCode::kCorruption,
+                      "the pool is not clean. Start any node that is down, run `hivefs gc --wait` "
+                      "to repair replicas, and write damaged files again from their source");
+}
+
+void AddFsckCommand(CLI::App& program) {
+  CLI::App& command =
+      AddCommand(program, "fsck", "Audit references, replicas and the namespace online", "--deep");
+  FsckArguments& arguments = SetPoolAction(command, CheckPool);
+  command.add_flag("--deep", arguments.is_deep, "Also read and hash every replica");
+  AddDurationOption(command, "--timeout", arguments.timeout, "Stop waiting after this time");
+  AddJsonFlag(command, arguments.use_json);
+}
+
+const CommandRegistration kRegistration(AddFsckCommand);
+
+}  // namespace
+}  // namespace hivefs
