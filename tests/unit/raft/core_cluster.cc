@@ -225,6 +225,10 @@ void RaftCoreCluster::DeliverMessage(RaftMessage message) {
   ProcessOutput(receiver);
 }
 
+void RaftCoreCluster::DeliverQueuedMessages() {
+  for (RaftMessage& message : std::exchange(messages_, {})) DeliverMessage(std::move(message));
+}
+
 bool RaftCoreCluster::SyncNextWrite(uint32_t node) {
   Node& owner = *nodes_.at(node);
   if (owner.unsynced_writes.empty() || owner.is_disk_stalled) return false;
@@ -285,7 +289,7 @@ void RaftCoreCluster::RunTick() {
 void RaftCoreCluster::DrainEvents() {
   for (bool has_progress = true; has_progress;) {
     has_progress = !messages_.empty();
-    for (RaftMessage& message : std::exchange(messages_, {})) DeliverMessage(std::move(message));
+    DeliverQueuedMessages();
     for (const auto& [number, node] : nodes_) {
       has_progress |= SyncNextWrite(number);
       has_progress |= DeliverNextSnapshot(number);

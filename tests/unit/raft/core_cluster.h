@@ -55,6 +55,7 @@ class RaftCoreCluster {
   // Single steps.
   std::deque<RaftMessage>& messages() { return messages_; }
   void DeliverMessage(RaftMessage message);
+  void DeliverQueuedMessages();
   bool SyncNextWrite(uint32_t node);
   bool DeliverNextSnapshot(uint32_t node);
   void TrimLog(uint32_t node);

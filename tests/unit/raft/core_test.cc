@@ -52,6 +52,25 @@ TEST_F(RaftCoreTest, CommitsOnlyAfterMajorityHasSynced) {
   EXPECT_EQ(cluster_.FindLeader(), 1U);
 }
 
+TEST_F(RaftCoreTest, CountsNoReplicasForEntryOfEarlierTerm) {
+  cluster_.CutLink(2, 1);
+  cluster_.CutLink(3, 1);
+  const uint64_t index = cluster_.ProposeCommand(1);
+  cluster_.DrainEvents();
+  cluster_.CrashNode(1);
+  for (int tick = 0; tick < 100 && cluster_.FindLeader() != 2; ++tick) {
+    cluster_.RunTick();
+    cluster_.DeliverQueuedMessages();
+    cluster_.SyncNextWrite(2);
+    cluster_.SyncNextWrite(3);
+  }
+  ASSERT_EQ(cluster_.FindLeader(), 2U);
+  RaftMessageHeader header = cluster_.messages().back().header;
+  std::swap(header.sender, header.receiver);
+  cluster_.DeliverMessage({.header = header, .body = RaftAppendAccepted{.match_index = index}});
+  EXPECT_LT(cluster_.GetCommittedIndex(), index);
+}
+
 TEST_F(RaftCoreTest, IsolatedFollowerDoesNotDisturbLeader) {
   const uint64_t term = cluster_.GetCore(1).term();
   cluster_.CutLink(1, 3);

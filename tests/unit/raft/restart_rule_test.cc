@@ -29,12 +29,6 @@ class RaftRestartRuleTest : public testing::Test {
     return cluster_.RunUntil([&] { return cluster_.FindLeader() != 0; });
   }
 
-  void DeliverQueuedMessages() {
-    for (const RaftMessage& message : std::exchange(cluster_.messages(), {})) {
-      cluster_.DeliverMessage(message);
-    }
-  }
-
   RaftCoreCluster cluster_{5, 3};
 };
 
@@ -63,12 +57,12 @@ TEST_F(RaftRestartRuleTest, LeaderForgetsAcknowledgementsOfPreviousProcess) {
   const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(2);
   cluster_.CutLink(1, 3);
   const uint64_t index = cluster_.ProposeCommand(1);
-  DeliverQueuedMessages();
+  cluster_.DeliverQueuedMessages();
   cluster_.SyncNextWrite(2);
   const RaftMessage acknowledgement = cluster_.messages().back();
-  DeliverQueuedMessages();
+  cluster_.DeliverQueuedMessages();
   cluster_.RestartWithDisk(2, backup);
-  DeliverQueuedMessages();
+  cluster_.DeliverQueuedMessages();
   cluster_.DeliverMessage(acknowledgement);
   cluster_.SyncNextWrite(1);
   EXPECT_LT(cluster_.GetCommittedIndex(), index);
@@ -80,12 +74,53 @@ TEST_F(RaftRestartRuleTest, RecoveredReplicaSupportsNoCandidateBehindReportedPos
   cluster_.ProposeCommand(1);
   cluster_.DrainEvents();
   cluster_.RestartWithDisk(2, backup);
-  DeliverQueuedMessages();
-  DeliverQueuedMessages();
+  cluster_.DeliverQueuedMessages();
+  cluster_.DeliverQueuedMessages();
   ASSERT_FALSE(cluster_.GetCore(2).GetStatus().is_recovering);
   cluster_.CrashNode(1);
   EXPECT_FALSE(WaitForLeader());
   EXPECT_EQ(cluster_.GetCore(2).GetStatus().awaited_nodes, MakeNodeIds({1}));
+}
+
+TEST_F(RaftRestartRuleTest, RecoveringReplicaCatchesUpButCountsInNoQuorum) {
+  cluster_.CrashNode(3);
+  cluster_.RestartNode(2);
+  const uint64_t index = cluster_.ProposeCommand(1);
+  cluster_.StartRead(1);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.GetCore(2).durable_index(), index);
+  EXPECT_LT(cluster_.GetCommittedIndex(), index);
+  EXPECT_EQ(cluster_.counters().completed_read_count, 0U);
+}
+
+TEST_F(RaftRestartRuleTest, RestoredReplicaDoesNotReviveDeposedLeader) {
+  const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(3);
+  cluster_.IsolateNode(1);
+  ASSERT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() == 2; }));
+  ASSERT_TRUE(cluster_.GetCore(1).IsLeader());
+  cluster_.HealLinks();
+  cluster_.CutLink(2, 1);
+  cluster_.RestartWithDisk(3, backup);
+  cluster_.DeliverQueuedMessages();
+  std::erase_if(cluster_.messages(), [](const RaftMessage& message) {
+    return !std::holds_alternative<RaftRecoveryResponse>(message.body);
+  });
+  cluster_.DeliverQueuedMessages();
+  cluster_.StartRead(1);
+  cluster_.DrainEvents();
+  EXPECT_EQ(cluster_.counters().completed_read_count, 0U);
+}
+
+TEST_F(RaftRestartRuleTest, PromotedVoterCountsOnlyOnceItHoldsItsPromotion) {
+  ASSERT_TRUE(cluster_.ChangeMembers({MakeNodeIds({1, 2}), MakeNodeIds({4})}));
+  cluster_.IsolateNode(2);
+  const uint64_t index = cluster_.ProposeCommand(1);
+  cluster_.DeliverQueuedMessages();
+  cluster_.CutLink(1, 4);
+  cluster_.GetCore(1).ProposeMembership(MakeNodeIds({1, 2, 4}), {});
+  cluster_.DrainEvents();
+  EXPECT_EQ(cluster_.GetCore(4).durable_index(), index);
+  EXPECT_LT(cluster_.GetCommittedIndex(), index);
 }
 
 TEST_F(RaftRestartRuleTest, H18RestoredDiskAsksVotersOfNewestMembership) {
