@@ -166,7 +166,8 @@ int RunVictim(const std::string& directory, Duration delay) {
   HIVEFS_CHECK(pipe2(pipe.data(), O_CLOEXEC) == 0);
   const FileDescriptor confirmations(pipe[0]);
   const std::string variable = "HIVEFS_TEST_VICTIM_DIRECTORY=" + directory;
-  const std::array<const char*, 2> variables = {variable.c_str()};
+  const std::string temporary_directory = "TMPDIR=" + directory;  // The victim cannot clean up.
+  const std::array<const char*, 3> variables = {variable.c_str(), temporary_directory.c_str()};
   const pid_t pid = fork();
   HIVEFS_CHECK(pid >= 0);
   if (pid == 0) {
