@@ -56,9 +56,9 @@ class Journal {
   virtual uint64_t GetMountEpoch() const = 0;
   // Returns what Open found, once. Those records keep their space until ReleaseBefore.
   virtual JournalRecovery TakeRecovery() = 0;
-  // Durably discards all records and continues under a new random id, in a new mount epoch. No
+  // Durably discards all records and continues under `new_id`, in a new mount epoch. No
   // append may run concurrently.
-  virtual Task<Status> ResetIdentity() = 0;
+  virtual Task<Status> ResetIdentity(JournalId new_id) = 0;
 
   // The part of a reservation that one append needs. Most of the overhead is for padding, and
   // becomes available again at the append.

@@ -29,11 +29,6 @@ std::string GetParentDirectory(const std::string& path) {
 
 }  // namespace
 
-void AssignJournalIdentity(JournalSuperblock& superblock) {
-  superblock.id = JournalId{std::max<uint64_t>(1, GenerateRandom())};
-  superblock.salt = GenerateRandom();
-}
-
 Task<Result<JournalFile>> JournalFile::OpenOrCreate(Disk& disk, std::string path, PoolId pool,
                                                     uint64_t size_bytes) {
   HIVEFS_CO_TRY(co_await disk.CreateDirectories(GetParentDirectory(path)));
@@ -100,8 +95,10 @@ Task<Status> JournalFile::Create(Disk& disk, std::string path, PoolId pool, uint
   file_ = HIVEFS_CO_TRY(co_await OpenLocked(disk, temporary_path, false));
   HIVEFS_CO_TRY(co_await file_->Truncate(0));
   HIVEFS_CO_TRY(co_await ExtendWithZeros(0, kJournalRingOffset + capacity));
-  JournalSuperblock superblock{.pool = pool, .capacity = capacity};
-  AssignJournalIdentity(superblock);
+  JournalSuperblock superblock{.pool = pool,
+                               .id = {std::max<uint64_t>(1, GenerateRandom())},
+                               .salt = GenerateRandom(),
+                               .capacity = capacity};
   HIVEFS_CO_TRY(co_await ReplaceSuperblocks(superblock));
   co_return co_await disk.RenameFile(temporary_path, path);
 }

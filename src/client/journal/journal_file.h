@@ -49,7 +49,4 @@ class JournalFile {
   bool has_lost_slot_ = false;
 };
 
-// Gives `superblock` a new random journal id and salt.
-void AssignJournalIdentity(JournalSuperblock& superblock);
-
 }  // namespace hivefs

@@ -46,7 +46,7 @@ RingJournal::RingJournal(Environment& environment, JournalOptions options, Journ
   tasks_.Spawn(RunTimerLoop());
 }
 
-Task<Status> RingJournal::ResetIdentity() {
+Task<Status> RingJournal::ResetIdentity(JournalId new_id) {
   const Semaphore::Permit timer_permit = co_await timer_mutex_.Acquire();
   HIVEFS_CO_TRY(co_await Sync());
   while (error_.ok() && is_syncing_) co_await progress_.Wait();
@@ -55,7 +55,8 @@ Task<Status> RingJournal::ResetIdentity() {
   // One superblock both drops the records and changes the id, so the old id never loses records.
   tail_position_ = head_.position;
   JournalSuperblock superblock = BuildSuperblock();
-  AssignJournalIdentity(superblock);
+  superblock.id = new_id;
+  superblock.salt = GenerateRandom();
   ++superblock.mount_epoch;
   superblock.epoch_position = head_.position;
   FinishSync(co_await file_.ReplaceSuperblocks(superblock));

@@ -22,7 +22,7 @@ class RingJournal final : public Journal {
   JournalId GetId() const override { return durable_.id; }
   uint64_t GetMountEpoch() const override { return durable_.mount_epoch; }
   JournalRecovery TakeRecovery() override { return std::exchange(recovery_, {}); }
-  Task<Status> ResetIdentity() override;
+  Task<Status> ResetIdentity(JournalId new_id) override;
 
   uint64_t GetMaxReservationBytes() const override { return durable_.capacity / 2; }
   Task<Result<JournalReservation>> Reserve(uint64_t byte_count) override;
