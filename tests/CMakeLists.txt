@@ -1,6 +1,26 @@
 find_package(GTest REQUIRED)
 
-file(GLOB_RECURSE unit_sources CONFIGURE_DEPENDS unit/*.cc)
-add_executable(unit_tests ${unit_sources})
-target_include_directories(unit_tests PRIVATE .)
-target_link_libraries(unit_tests PRIVATE hivefs_core GTest::gmock GTest::gtest_main)
+file(GLOB environment_sources CONFIGURE_DEPENDS simulation/environment/*.cc)
+add_library(simulated_environment STATIC ${environment_sources})
+target_include_directories(simulated_environment PUBLIC .)
+target_link_libraries(simulated_environment PUBLIC hivefs_core)
+
+add_executable(unit_tests)
+target_link_libraries(unit_tests PRIVATE GTest::gtest_main)
+
+# Each directory also has a program of its own, such as raft_tests, for a shorter build.
+file(GLOB unit_directories CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(directory ${unit_directories})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS unit/${directory}/*.cc)
+  if(sources)
+    add_library(${directory}_test_objects OBJECT ${sources})
+    target_link_libraries(${directory}_test_objects PUBLIC simulated_environment GTest::gmock)
+    target_link_libraries(unit_tests PRIVATE ${directory}_test_objects)
+    add_executable(${directory}_tests EXCLUDE_FROM_ALL)
+    target_link_libraries(${directory}_tests PRIVATE ${directory}_test_objects GTest::gtest_main)
+  endif()
+endforeach()
+
+if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/fuzz/CMakeLists.txt)
+  add_subdirectory(fuzz)
+endif()

@@ -1,0 +1,95 @@
+#include "simulation/environment/disk_image.h"
+
+#include <filesystem>
+
+namespace hivefs {
+namespace {
+
+void ApplyDirectoryChange(const SimulatedDiskImage::DirectoryChange& change,
+                          SimulatedDiskImage::FileMap& files) {
+  files.erase(change.removed_path);
+  if (!change.added_path.empty()) files[change.added_path] = change.file;
+}
+
+}  // namespace
+
+void SimulatedStoreImage::ApplyBatch(const KeyValueBatch& batch, Entries& entries) {
+  for (const auto& [begin, end] : batch.deleted_ranges) {
+    HIVEFS_CHECK(begin <= end, "a deleted range ends before it begins");
+    entries.erase(entries.lower_bound(begin), entries.lower_bound(end));
+  }
+  for (const auto& [key, value] : batch.values) {
+    if (value) {
+      entries.insert_or_assign(key, *value);
+    } else {
+      entries.erase(key);
+    }
+  }
+}
+
+void SimulatedStoreImage::FlushToVersion(uint64_t version) {
+  for (; durable_version < version && !unflushed_batches.empty(); ++durable_version) {
+    ApplyBatch(unflushed_batches.front(), durable_entries);
+    unflushed_batches.pop_front();
+  }
+}
+
+std::string SimulatedDiskImage::NormalizePath(const std::string& path) {
+  std::string normalized = (std::filesystem::path("/") / path).lexically_normal();
+  if (normalized.size() > 1 && normalized.ends_with('/')) normalized.pop_back();
+  return normalized;
+}
+
+std::string SimulatedDiskImage::GetParentPath(const std::string& path) {
+  return path.substr(0, std::max<size_t>(path.rfind('/'), 1));
+}
+
+void SimulatedDiskImage::CreateDirectories(std::string path) {
+  while (directories.insert(path).second) path = GetParentPath(path);
+}
+
+void SimulatedDiskImage::ChangeDirectory(DirectoryChange change) {
+  change.version = ++directory_version;
+  ApplyDirectoryChange(change, files);
+  unsynced_changes.push_back(std::move(change));
+}
+
+void SimulatedDiskImage::SyncDirectory(const std::string& path, uint64_t version) {
+  std::erase_if(unsynced_changes, [&](const DirectoryChange& change) {
+    const std::string& child = change.added_path.empty() ? change.removed_path : change.added_path;
+    if (change.version > version || GetParentPath(child) != path) return false;
+    ApplyDirectoryChange(change, durable_files);
+    return true;
+  });
+}
+
+void SimulatedDiskImage::CutPower(SeededRandom& random, SimulatedLossCounts& counts) {
+  const double keep_probability = random.PickValue({0.0, 0.3, 0.6, 0.9, 0.98});
+  for (const DirectoryChange& change : std::exchange(unsynced_changes, {})) {
+    if (random.GenerateBool(keep_probability)) {
+      ApplyDirectoryChange(change, durable_files);
+    } else {
+      ++counts.undone_directory_change_count;
+    }
+  }
+  files = durable_files;
+  for (const auto& [path, file] : files) file->CutPower(keep_probability, random, counts);
+}
+
+SimulatedDiskImage SimulatedDiskImage::Clone() const {
+  SimulatedDiskImage clone = *this;
+  std::map<const SimulatedFileImage*, std::shared_ptr<SimulatedFileImage>> copies;
+  const auto replace_with_copy = [&copies](std::shared_ptr<SimulatedFileImage>& file) {
+    if (!file) return;
+    auto& copy = copies[file.get()];
+    if (!copy) copy = std::make_shared<SimulatedFileImage>(*file);
+    file = copy;
+  };
+  for (auto& [path, file] : clone.files) replace_with_copy(file);
+  for (auto& [path, file] : clone.durable_files) replace_with_copy(file);
+  for (DirectoryChange& change : clone.unsynced_changes) replace_with_copy(change.file);
+  for (auto& [path, store] : clone.stores) store = std::make_shared<SimulatedStoreImage>(*store);
+  return clone;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,97 @@
+// The open key-value stores of a SimulatedDisk.
+
+#include "simulation/environment/simulated_disk.h"
+
+namespace hivefs {
+namespace {
+
+using Entries = SimulatedStoreImage::Entries;
+
+class SnapshotIterator final : public KeyValueIterator {
+ public:
+  SnapshotIterator(std::shared_ptr<const Entries> entries, std::string_view begin,
+                   std::string_view end, std::weak_ptr<void> store_lock)
+      : entries_(std::move(entries)),
+        position_(entries_->lower_bound(begin)),
+        end_(entries_->lower_bound(std::max(begin, end))),
+        store_lock_(std::move(store_lock)) {}
+  ~SnapshotIterator() override {
+    HIVEFS_CHECK(!store_lock_.expired(), "a KeyValueIterator outlived its store");
+  }
+
+  bool IsValid() const override { return position_ != end_; }
+  void Next() override { position_ = std::next(GetValidPosition()); }
+  std::string_view key() const override { return GetValidPosition()->first; }
+  std::string_view value() const override { return GetValidPosition()->second; }
+
+ private:
+  Entries::const_iterator GetValidPosition() const {
+    HIVEFS_CHECK(IsValid());
+    return position_;
+  }
+
+  std::shared_ptr<const Entries> entries_;
+  Entries::const_iterator position_;
+  Entries::const_iterator end_;
+  std::weak_ptr<void> store_lock_;
+};
+
+}  // namespace
+
+class SimulatedDisk::StoreHandle final : public KeyValueStore {
+ public:
+  StoreHandle(SimulatedDisk& disk, std::shared_ptr<SimulatedStoreImage> image,
+              std::shared_ptr<void> lock)
+      : disk_(disk), image_(std::move(image)), lock_(std::move(lock)) {}
+
+  std::optional<std::string> Get(std::string_view key) override {
+    const auto entry = entries_->find(key);
+    return entry == entries_->end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
+    return std::make_unique<SnapshotIterator>(entries_, begin, end, lock_);
+  }
+
+  void Write(const KeyValueBatch& batch) override {
+    if (entries_.use_count() > 1) entries_ = std::make_shared<Entries>(*entries_);
+    SimulatedStoreImage::ApplyBatch(batch, *entries_);
+    image_->unflushed_batches.push_back(batch);
+  }
+
+  Future<Status> Flush() override {
+    const uint64_t version = image_->GetVersion();
+    return disk_.StartOperation(disk_.options_.sync_latency, [image = image_, version] {
+      image->FlushToVersion(version);
+      return Status();
+    });
+  }
+
+  Future<Status> Compact() override {
+    return disk_.StartOperation(disk_.options_.sync_latency, [] { return Status(); });
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  std::shared_ptr<SimulatedStoreImage> image_;
+  std::shared_ptr<void> lock_;
+  // Shared with iterators, and copied on write.
+  std::shared_ptr<Entries> entries_ = std::make_shared<Entries>(image_->durable_entries);
+};
+
+Result<std::unique_ptr<KeyValueStore>> SimulatedDisk::OpenKeyValueStore(
+    const std::string& directory) {
+  const std::string path = SimulatedDiskImage::NormalizePath(directory);
+  std::shared_ptr<void> lock = HIVEFS_TRY(LockPath(path));
+  image_.CreateDirectories(path);
+  // A new image, so that a Flush of the previous handle that is still in flight has no effect.
+  const auto image = std::make_shared<SimulatedStoreImage>();
+  if (const auto previous = std::exchange(image_.stores[path], image)) {
+    previous->FlushToVersion(
+        scheduler_.random().GenerateBetween(previous->durable_version, previous->GetVersion()));
+    image->durable_entries = previous->durable_entries;
+  }
+  return std::make_unique<StoreHandle>(*this, image, std::move(lock));
+}
+
+}  // namespace hivefs
