@@ -31,19 +31,13 @@ Task<Result<std::optional<PendingChunkList>>> ReferenceChunks(ShardPipeline& sha
   PendingChunkList distinct_chunks;
   for (const Extent& extent : extents) {
     std::shared_ptr<PendingChunk>& chunk = chunks_by_hash[extent.hash];
-    if (!chunk) {
-      chunk = distinct_chunks.emplace_back(std::make_shared<PendingChunk>());
-      chunk->descriptor = {extent.hash, extent.chunk_size};
-    }
+    if (!chunk)
+      chunk = distinct_chunks.emplace_back(MakePendingChunk({extent.hash, extent.chunk_size}));
     chunks.push_back(chunk);
   }
   shard.PushChunks(distinct_chunks);
-  while (PendingChunk* chunk = FindUnstoredChunk(distinct_chunks)) {
-    if (chunk->state == PendingChunkState::kLost) co_return std::nullopt;
-    const Promise<> settled;
-    chunk->AddWaiter(settled);
-    co_await settled.GetFuture();
-  }
+  co_await WaitUntilSettled(distinct_chunks);
+  if (FindUnstoredChunk(distinct_chunks) != nullptr) co_return std::nullopt;
   co_return chunks;
 }
 

@@ -118,10 +118,8 @@ Task<std::vector<WriteChunker::Piece>> WriteChunker::SplitRange(uint64_t offset,
   for (StreamPiece& piece : stream_pieces) {
     pieces.push_back({offset + piece.offset, offset + piece.GetEnd()});
     if (piece.IsHole()) continue;
-    auto chunk = std::make_shared<PendingChunk>();
-    chunk->descriptor = {piece.hash, static_cast<uint32_t>(piece.length)};
-    chunk->data = std::move(piece.data);
-    pieces.back().chunk = new_chunks.emplace_back(std::move(chunk));
+    pieces.back().chunk = new_chunks.emplace_back(
+        MakePendingChunk({piece.hash, static_cast<uint32_t>(piece.length)}, std::move(piece.data)));
   }
   co_return pieces;
 }

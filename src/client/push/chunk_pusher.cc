@@ -20,13 +20,6 @@ void SettleChunk(PendingChunk& chunk, PendingChunkState state) {
   for (const Promise<>& waiter : std::exchange(chunk.waiters, {})) waiter.SetValue();
 }
 
-std::vector<ChunkDescriptor> ListDescriptors(const PendingChunkList& chunks) {
-  std::vector<ChunkDescriptor> descriptors;
-  descriptors.reserve(chunks.size());
-  for (const auto& chunk : chunks) descriptors.push_back(chunk->descriptor);
-  return descriptors;
-}
-
 // Removes the chunks that are settled, or that no change names any more.
 void EraseFinishedChunks(PendingChunkList& chunks) {
   std::erase_if(chunks, [](const auto& chunk) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "async/future.h"
+#include "async/task.h"
 #include "client/journal/journal_types.h"
 #include "protocol/chunk.h"
 
@@ -36,12 +37,11 @@ struct PendingChunk {
 
 using PendingChunkList = std::vector<std::shared_ptr<PendingChunk>>;
 
+std::shared_ptr<PendingChunk> MakePendingChunk(ChunkDescriptor descriptor, BufferList data = {});
+std::vector<ChunkDescriptor> ListDescriptors(const PendingChunkList& chunks);
 // Returns the last chunk that is not stored, or nullptr.
-inline PendingChunk* FindUnstoredChunk(const PendingChunkList& chunks) {
-  for (size_t index = chunks.size(); index-- > 0;) {
-    if (chunks[index]->state != PendingChunkState::kStored) return chunks[index].get();
-  }
-  return nullptr;
-}
+PendingChunk* FindUnstoredChunk(const PendingChunkList& chunks);
+// Waits until each chunk is stored or lost.
+Task<> WaitUntilSettled(const PendingChunkList& chunks);
 
 }  // namespace hivefs

@@ -16,8 +16,8 @@ Result<RecordsByShard> DecodeRecoveredRecords(const JournalRecovery& recovery,
                          .payload_size = recovered.payload.size()};
     if (!recovered.is_damaged) record.payload = HIVEFS_TRY(DecodeRecordPayload(recovered.payload));
     for (const Extent& extent : ListWrittenExtents(record.payload.record.operation)) {
-      PendingChunk& chunk = *record.chunks.emplace_back(std::make_shared<PendingChunk>());
-      chunk.descriptor = {extent.hash, extent.chunk_size};
+      PendingChunk& chunk =
+          *record.chunks.emplace_back(MakePendingChunk({extent.hash, extent.chunk_size}));
       if (const auto found = locations.find(extent.hash); found != locations.end()) {
         chunk.location = found->second;
         record.position = std::min(record.position, found->second.position);

@@ -1,6 +1,8 @@
 #include "client/push/record_pipeline.h"
 
 #include "async/wait.h"
+#include "client/push/export_session.h"
+#include "client/push/journal_salvage.h"
 #include "client/push/push_components.h"
 #include "client/push/registration.h"
 
@@ -10,8 +12,16 @@ namespace {
 constexpr Duration kRegistrationTimeout = 1s;
 constexpr uint64_t kOperationSlackBytes = 1 * kKiB;
 
-RegisterRequest MakeRegisterRequest(const Journal& journal, Sequence journal_end) {
-  return {{journal.GetId(), journal.GetMountEpoch()}, GenerateRandom(), journal_end};
+RegisterRequest MakeRegisterRequest(const Journal& journal, const JournalRecovery& recovery) {
+  return {{journal.GetId(), journal.GetMountEpoch()},
+          GenerateRandom(),
+          std::max(recovery.last_sequence, kLastExportSequence)};
+}
+
+Task<Result<ShardRegistrations>> RegisterMount(ShardRouter& router, RegisterRequest request) {
+  router.GetEndpoint().AnnounceJournal(request.mount.journal);
+  router.KeepNodesConnected();
+  return RegisterWithShards(router, request, GetTime() + kRegistrationTimeout);
 }
 
 }  // namespace
@@ -27,16 +37,14 @@ Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& 
   const std::shared_ptr<Journal> journal =
       HIVEFS_CO_TRY(co_await Journal::Open(environment, journal_options));
   JournalRecovery recovery = journal->TakeRecovery();
-  RegisterRequest request = MakeRegisterRequest(*journal, recovery.last_sequence);
-  router.GetEndpoint().AnnounceJournal(journal->GetId());
-  router.KeepNodesConnected();
-  ShardRegistrations registrations =
-      HIVEFS_CO_TRY(co_await RegisterWithShards(router, request, GetTime() + kRegistrationTimeout));
-
+  RegisterRequest request = MakeRegisterRequest(*journal, recovery);
+  ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterMount(router, request));
   if (!recovery.damage.empty() || HasOutcome(registrations, RegisterOutcome::kOutdated) ||
       HasOutcome(registrations, RegisterOutcome::kEvicted)) {
-    co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "journal {} is evicted, outdated or damaged", options.journal_path);
+    HIVEFS_CO_TRY(co_await SalvageJournal(environment, router, journal, std::exchange(recovery, {}),
+                                          request));
+    request = MakeRegisterRequest(*journal, recovery);
+    registrations = HIVEFS_CO_TRY(co_await RegisterMount(router, request));
   }
 
   auto components = std::make_unique<PushComponents>(environment, router, journal, request.mount,
