@@ -10,14 +10,15 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 
-Task<Result<ShardMap>> WaitForPlacement(ShardRouter& router, const StepCallback& report_step,
-                                        std::function<bool(const ControlStatus&)> is_finished) {
+Task<Result<ShardMap>> WaitForPlacement(
+    ShardRouter& router, const StepCallback& report_step,
+    std::function<bool(const CheckPlacementReply&)> is_finished) {
   while (true) {
-    const ControlStatus status =
-        HIVEFS_CO_TRY(co_await router.Call(kControlShard, GetControlStatusRequest{}));
-    router.UpdateShardMap(status.map);
-    if (is_finished(status)) co_return status.map;
-    const uint64_t moving_count = CountMovingShards(status.map);
+    const CheckPlacementReply placement =
+        HIVEFS_CO_TRY(co_await router.Call(kControlShard, CheckPlacementRequest{}));
+    router.UpdateShardMap(placement.map);
+    if (is_finished(placement)) co_return placement.map;
+    const uint64_t moving_count = CountMovingShards(placement.map);
     report_step(moving_count == 0 ? "waiting for silent nodes to return or be replaced"
                                   : fmt::format("moving the replicas of {} shards", moving_count));
     co_await SleepFor(kPollInterval);
@@ -39,7 +40,7 @@ Task<Result<std::vector<std::string>>> SettlePool(ShardRouter& router, bool scru
   // A replica that moves meanwhile leaves garbage behind, so the nodes then settle again.
   for (uint64_t settled_version = 0;;) {
     const ShardMap map = HIVEFS_CO_TRY(
-        co_await WaitForPlacement(router, report_step, &ControlStatus::is_placement_settled));
+        co_await WaitForPlacement(router, report_step, &CheckPlacementReply::is_settled));
     if (std::exchange(settled_version, map.version) == map.version) co_return down_nodes;
     report_step(scrubs ? "scrubbing, repairing and compacting" : "repairing and compacting");
     std::vector<Task<Status>> calls;
@@ -63,8 +64,8 @@ Task<Result<std::vector<std::string>>> SettlePool(ShardRouter& router, bool scru
 }
 
 Task<Status> WaitForNodeRemoval(ShardRouter& router, NodeId node, StepCallback report_step) {
-  const auto is_removed = [node](const ControlStatus& status) {
-    return status.map.FindNode(node) == nullptr;
+  const auto is_removed = [node](const CheckPlacementReply& placement) {
+    return placement.map.FindNode(node) == nullptr;
   };
   co_return (co_await WaitForPlacement(router, report_step, is_removed)).status();
 }

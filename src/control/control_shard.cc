@@ -35,7 +35,7 @@ class ControlShard final : public StateMachine {
 
  private:
   void ServeRequests() {
-    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, RevokeHostRequest>(
+    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, RevokeHostRequest, CheckPlacementRequest>(
         [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
     ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest>(
         [this](auto request) { return gc_driver_->HandleRequest(request); });
@@ -56,10 +56,7 @@ class ControlShard final : public StateMachine {
 
   Task<Result<ControlStatus>> GetControlStatus() {
     HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
-    co_return ControlStatus{.map = *router_.GetShardMap(),
-                            .gc = state_.gc_progress(),
-                            .gc_error = gc_driver_->last_error(),
-                            .is_placement_settled = placement_driver_->IsSettled()};
+    co_return ControlStatus{state_.gc_progress(), gc_driver_->last_error()};
   }
 
   ShardRouter& router_;

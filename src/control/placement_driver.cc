@@ -82,13 +82,30 @@ Task<Result<ShardMap>> PlacementDriver::HandleRequest(RevokeHostRequest request)
   co_return result;
 }
 
+Task<Result<CheckPlacementReply>> PlacementDriver::HandleRequest(
+    CheckPlacementRequest /*request*/) {
+  const uint64_t round = started_round_count_ + 1;
+  while (last_successful_round_ < round) {
+    round_requested_.NotifyAll();
+    co_await round_finished_.Wait();
+  }
+  const auto map = router_.GetShardMap();
+  co_return CheckPlacementReply{*map, settled_map_version_ == map->version};
+}
+
 Task<> PlacementDriver::RunRounds() {
   co_await YieldToLoop();
   while (true) {
-    const Status outcome = co_await RunRound();
-    if (!outcome.ok()) spdlog::debug("placement round failed: {}", outcome.message());
+    ++started_round_count_;
+    if (const Status outcome = co_await RunRound(); outcome.ok()) {
+      last_successful_round_ = started_round_count_;
+      round_finished_.NotifyAll();
+    } else {
+      spdlog::debug("placement round failed: {}", outcome.message());
+    }
     const bool is_moving = CountMovingShards(*router_.GetShardMap()) != 0;
-    co_await SleepFor(is_moving ? kPollIntervalDuringMoves : kPollInterval);
+    co_await AwaitFor(is_moving ? kPollIntervalDuringMoves : kPollInterval,
+                      round_requested_.Wait());
   }
 }
 

@@ -20,9 +20,7 @@ class PlacementDriver {
   Task<Result<ShardMap>> HandleRequest(AddNodeRequest request);
   Task<Result<ShardMap>> HandleRequest(RemoveNodeRequest request);
   Task<Result<ShardMap>> HandleRequest(RevokeHostRequest request);
-
-  // See ControlStatus::is_placement_settled.
-  bool IsSettled() const { return settled_map_version_ == router_.GetShardMap()->version; }
+  Task<Result<CheckPlacementReply>> HandleRequest(CheckPlacementRequest request);
 
  private:
   Task<> RunRounds();
@@ -44,6 +42,10 @@ class PlacementDriver {
   std::set<ShardId> transferable_shards_;
   uint64_t settled_map_version_ = 0;
   bool was_every_node_live_ = false;  // When the placement was last planned.
+  uint64_t started_round_count_ = 0;
+  uint64_t last_successful_round_ = 0;
+  Notifier round_requested_;
+  Notifier round_finished_;
   TaskScope tasks_;
 };
 

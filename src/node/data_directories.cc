@@ -80,8 +80,12 @@ Task<Result<DataDirectories>> DataDirectories::Open(Disk& disk, std::vector<std:
   HIVEFS_CHECK(!paths.empty());
   DataDirectories directories(disk, paths.front());
   for (uint32_t index = 0; index < paths.size(); ++index) {
-    auto lock_file = HIVEFS_CO_TRY(co_await OpenDirectory(disk, paths[index], {pool, node, index}));
-    directories.lock_files_.push_back(std::move(lock_file));
+    auto lock_file = co_await OpenDirectory(disk, paths[index], {pool, node, index});
+    if (index > 0 && lock_file.status().code() == ErrorCode::kErrno) {
+      spdlog::error("starting with a failed disk: {}", lock_file.status().message());
+      continue;
+    }
+    directories.lock_files_.push_back(HIVEFS_CO_TRY(std::move(lock_file)));
   }
   co_return directories;
 }

@@ -15,7 +15,7 @@ namespace hivefs {
 class DataDirectories {
  public:
   // Creates and stamps the directories that are new. Fails if one is in use, has a newer format,
-  // or belongs to another pool or node.
+  // or belongs to another pool or node. An I/O error is fatal only in the first directory.
   static Task<Result<DataDirectories>> Open(Disk& disk, std::vector<std::string> paths, PoolId pool,
                                             NodeId node);
 

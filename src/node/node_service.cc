@@ -1,6 +1,7 @@
 #include "node/node_service.h"
 
 #include "async/wait.h"
+#include "audit/audit_service.h"
 
 namespace hivefs {
 namespace {
@@ -22,6 +23,7 @@ NodeService::NodeService(NodeComponents& components, Reconciler& reconciler)
     : components_(components), reconciler_(reconciler) {
   ServeRequests<GetShardMapRequest, GetNodeReportRequest, SyncNodeRequest, MoveLeaderRequest,
                 ConfirmDiskRequest, CompactNodeRequest, QueryHostsRequest>();
+  registrations_.push_back(ServeAuditRequests(*components.router));
 }
 
 uint64_t NodeService::UpdateRepairRate(uint64_t repaired_bytes) {

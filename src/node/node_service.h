@@ -5,7 +5,7 @@
 
 namespace hivefs {
 
-// Serves control/node_requests.h and GetShardMapRequest on the main loop.
+// Serves control/node_requests.h, GetShardMapRequest and audits on the main loop.
 class NodeService {
  public:
   NodeService(NodeComponents& components, Reconciler& reconciler);

@@ -92,7 +92,9 @@ Task<Status> Reconciler::ApplyShardMap() {
   if (!has_deferred_replicas && !std::exchange(is_compaction_started_, true)) {
     components_.chunk_store->StartCompaction();
   }
-  if (is_removed) spdlog::warn("this node has been removed from the pool, and can be stopped");
+  if (is_removed && (!applied_map_ || applied_map_->FindNode(node) != nullptr)) {
+    spdlog::warn("this node has been removed from the pool, and can be stopped");
+  }
   applied_map_ = map;
   co_return Status();
 }

@@ -32,17 +32,25 @@ struct RevokeHostRequest {
   Timestamp time;
 };
 
+struct CheckPlacementReply {
+  ShardMap map;
+  bool is_settled = false;  // No replica is moving, or would move if the silent nodes were dead.
+};
+
+// Answers after the leader has polled all nodes anew and acted on their reports.
+struct CheckPlacementRequest {
+  static constexpr Method kMethod{"control.CheckPlacement", kAdminRoles};
+  using Reply = CheckPlacementReply;
+};
+
 struct GcProgress {
   uint64_t started_epoch = 0;
   uint64_t finished_epoch = 0;
 };
 
 struct ControlStatus {
-  ShardMap map;
   GcProgress gc;
   std::string gc_error;  // Why the running epoch is delayed, if it is.
-  // No replica is moving, and none would move if the silent nodes were dead.
-  bool is_placement_settled = false;
 };
 
 struct GetControlStatusRequest {
