@@ -41,7 +41,8 @@ class IndexShard {
       : id_(id),
         shard_count_(options.shard_count),
         stores_(store, id, {}, [] {}),
-        index_(stores_.replicated()),
+        index_(stores_.replicated(),
+               options.memory_mebibytes * kMiB * 3 / 16 / options.shard_count),
         copies_(stores_.local(), containers, usage_) {}
 
   // The index operations of a leader for new chunks: Offer, Upload and Apply.

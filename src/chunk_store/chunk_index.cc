@@ -16,14 +16,18 @@ constexpr std::string_view kSummaryKey = "s";
 }  // namespace
 
 void ChunkIndex::Reload() {
+  cache_.Clear();
   summary_ = FindStoredValue<ChunkIndexSummary>(store_, kSummaryKey).value_or(ChunkIndexSummary());
   HIVEFS_CHECK(summary_.format_version == ChunkIndexSummary().format_version,
                "the chunk index has the unsupported format version {}", summary_.format_version);
 }
 
 ChunkIndexEntry ChunkIndex::GetEntry(const ChunkHash& hash) const {
-  return FindStoredValue<ChunkIndexEntry>(store_, MakeKey(kEntryTag, hash))
-      .value_or(ChunkIndexEntry());
+  if (const std::optional<ChunkIndexEntry> cached = cache_.FindEntry(hash)) return *cached;
+  const ChunkIndexEntry entry = FindStoredValue<ChunkIndexEntry>(store_, MakeKey(kEntryTag, hash))
+                                    .value_or(ChunkIndexEntry());
+  cache_.PutEntry(hash, entry);
+  return entry;
 }
 
 std::vector<std::pair<ChunkHash, ChunkIndexEntry>> ChunkIndex::ListEntries(
@@ -124,6 +128,7 @@ void ChunkIndex::SweepCandidate(const ChunkHash& hash, uint64_t epoch,
 }
 
 void ChunkIndex::PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry) {
+  cache_.PutEntry(hash, entry);
   if (entry.size == 0 && entry.reference_count == 0) {
     store_.Delete(MakeKey(kEntryTag, hash));
   } else {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "chunk_store/chunk_commands.h"
+#include "chunk_store/entry_cache.h"
 #include "raft/state_machine.h"
 
 namespace hivefs {
@@ -31,7 +32,9 @@ struct ChunkIndexSummary {
 // candidates for deletion. Every stored chunk with count 0 is in the candidate queue.
 class ChunkIndex {
  public:
-  explicit ChunkIndex(ShardStore& store) : store_(store) { Reload(); }
+  ChunkIndex(ShardStore& store, uint64_t cache_bytes) : store_(store), cache_(cache_bytes) {
+    Reload();
+  }
 
   // Call it after the content of the store has been replaced.
   void Reload();
@@ -60,6 +63,7 @@ class ChunkIndex {
 
   ShardStore& store_;
   ChunkIndexSummary summary_;
+  mutable ChunkEntryCache cache_;
 };
 
 }  // namespace hivefs

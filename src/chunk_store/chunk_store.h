@@ -15,7 +15,7 @@ struct ChunkStoreOptions {
   NodeId node;
   std::vector<std::string>
       directories;                     // One for each disk, for containers only. Created if absent.
-  uint64_t memory_bytes = 384 * kMiB;  // Upload credits, repair buffers and the read cache.
+  uint64_t memory_bytes = 384 * kMiB;  // Upload credits, repair buffers and caches.
   uint64_t capacity_bytes = 0;         // Limits the containers; 0 leaves that to the disks.
   uint64_t repair_bytes_per_second = 512 * kMiB;
   uint64_t compaction_bytes_per_second = 512 * kMiB;

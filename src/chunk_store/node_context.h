@@ -57,7 +57,7 @@ class ChunkNodeContext {
   ContainerWriterSet background_writers{containers};  // Repair and compaction.
   UploadCredits credits{options.memory_bytes / 2};
   UploadCredits repair_credits{options.memory_bytes / 8};
-  NodeReadCache cache{options.memory_bytes * 3 / 8};
+  NodeReadCache cache{options.memory_bytes / 4};
   SpaceMonitor space{router, options.node, containers};
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
 

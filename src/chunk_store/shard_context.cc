@@ -1,13 +1,23 @@
 #include "chunk_store/shard_context.h"
 
 namespace hivefs {
+namespace {
+
+// An equal part of the node's budget for each replica that a node has on average.
+uint64_t GetIndexCacheBytes(ChunkNodeContext& node) {
+  const std::shared_ptr<const ShardMap> map = node.router.GetShardMap();
+  const uint64_t replica_count = map->chunk_shards.size() * map->chunk_shards.front().nodes.size();
+  return node.options.memory_bytes / 8 / std::max<uint64_t>(replica_count / map->nodes.size(), 1);
+}
+
+}  // namespace
 
 ChunkShardContext::ChunkShardContext(ChunkNodeContext& node_context, Replica& raft_replica,
                                      ContainerUsageMap& usage)
     : node(node_context),
       replica(raft_replica),
       id(replica.GetShardId()),
-      index(replica.GetStore()),
+      index(replica.GetStore(), GetIndexCacheBytes(node)),
       copies(replica.GetLocalStore(), node.containers, usage) {}
 
 const ShardInfo& ChunkShardContext::GetShardInfo() {
