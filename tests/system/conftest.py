@@ -1,0 +1,88 @@
+"""Fixtures of the system tests. Each test's processes, mounts and files end with the test."""
+
+import fcntl
+import os
+import threading
+
+import pytest
+
+from harness.cluster import Cluster, detach_mounts, remove_directory
+
+LOG_TAIL_LINE_COUNT = 25
+CORES_PER_WORKER = 4
+
+
+def pytest_xdist_auto_num_workers():
+    return max(1, int(os.environ.get("JOBS", len(os.sched_getaffinity(0)))) // CORES_PER_WORKER)
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item):
+    """Serializes the tests that are marked `large`, before their timeouts start."""
+    with open(__file__) as lock_file:
+        if item.get_closest_marker("large"):
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Attaches the end of each daemon's log to the report of a failed test."""
+    report = (yield).get_result()
+    if report.failed:
+        for cluster in getattr(item, "clusters", []):
+            for target, log in cluster.read_logs().items():
+                tail = "\n".join(log.splitlines()[-LOG_TAIL_LINE_COUNT:])
+                report.sections.append((f"{cluster.directory.name} {target}", tail))
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    """pytest's directory, but deleted after the test, together with the mounts under it."""
+    yield tmp_path
+    remove_directory(tmp_path)
+
+
+@pytest.fixture
+def start_cluster(request, tmp_path):
+    """Returns a function that starts a Cluster, with the flags of `cluster up` as arguments.
+
+    Journals are 64 MiB unless `journal_size` is given; None selects the program's default.
+    """
+    clusters = request.node.clusters = []
+
+    def start(journal_size="64MiB", **options):
+        cluster = Cluster(tmp_path / f"cluster-{len(clusters)}")
+        clusters.append(cluster)
+        cluster.up(journal_size=journal_size, **options)
+        return cluster
+
+    def abort_clusters():
+        for cluster in clusters:
+            cluster.kill_all()
+        detach_mounts(tmp_path)
+
+    # The signal of pytest-timeout cannot interrupt a request that a mount has already received.
+    marker = request.node.get_closest_marker("timeout")
+    timeout = marker.args[0] if marker else request.config.getoption("timeout")
+    timeout = float(timeout or request.config.getini("timeout"))
+    watchdog = threading.Timer(timeout + 1, abort_clusters)
+    watchdog.start()
+    yield start
+    watchdog.cancel()
+    abort_clusters()
+    crashes = [crash for cluster in clusters for crash in cluster.find_crashes()]
+    if crashes:
+        pytest.fail("\n".join(crashes), pytrace=False)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """3 nodes and 2 hosts."""
+    return start_cluster()
+
+
+@pytest.fixture
+def mounts(cluster):
+    """The two mount points of `cluster`."""
+    return cluster.get_mount(0), cluster.get_mount(1)
