@@ -28,6 +28,8 @@ Result<OpenSslPointer<SSL_CTX, SSL_CTX_free>> CreateContext(std::string_view cre
   CheckOpenSsl(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION));
   CheckOpenSsl(SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION));
   CheckOpenSsl(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256"));
+  // A system default may prefer P-384, which triples the cost of a handshake.
+  CheckOpenSsl(SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384"));
   // With no tickets OpenSSL sends no record under the traffic keys, so their counters start at 0.
   CheckOpenSsl(SSL_CTX_set_num_tickets(context, 0));
   // A system-wide configuration must not hand the socket to kernel TLS.
