@@ -65,7 +65,10 @@ void CheckReplication(const PoolStatus& status, Warnings& warnings) {
       const auto report = status.reports.find(node);
       if (report == status.reports.end()) continue;
       const RaftReplicaStatus* replica = report->second.FindReplica(shard->id);
-      if (replica == nullptr || replica->is_recovering) lagging_nodes.insert(node);
+      if (replica == nullptr || replica->is_recovering ||
+          !HasCompleteReplica(status.map, *shard, report->second)) {
+        lagging_nodes.insert(node);
+      }
     }
     const NodeReport* leader = FindLeaderReport(status.reports, shard->id);
     if (leader == nullptr) continue;

@@ -37,6 +37,15 @@ const NodeReport* FindLeaderReport(const NodeReports& reports, ShardId shard) {
   return leader_report;
 }
 
+bool HasCompleteReplica(const ShardMap& map, const ShardInfo& shard, const NodeReport& report) {
+  if (!map.IsChunkShard(shard.id) ||
+      std::ranges::count(GetHolderNodes(map, shard), report.node) == 0) {
+    return true;
+  }
+  const ChunkShardStatistics* statistics = report.FindChunkShard(shard.id);
+  return statistics != nullptr && statistics->is_complete;
+}
+
 bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters) {
   return replica.membership_index <= replica.commit_index && replica.learners.empty() &&
          std::ranges::is_permutation(replica.voters, voters);

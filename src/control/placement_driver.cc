@@ -12,15 +12,6 @@ constexpr Duration kPollIntervalDuringMoves = 200ms;
 constexpr Duration kPollTimeout = 5s;
 constexpr uint64_t kMaxNewLeaderLagEntries = 64;
 
-bool HasCompleteReplica(const ShardMap& map, const ShardInfo& shard, const NodeReport& report) {
-  if (!map.IsChunkShard(shard.id) ||
-      std::ranges::count(GetHolderNodes(map, shard), report.node) == 0) {
-    return true;
-  }
-  const ChunkShardStatistics* statistics = report.FindChunkShard(shard.id);
-  return statistics != nullptr && statistics->is_complete;
-}
-
 // A leader that lacks chunks would make hosts upload duplicates.
 bool IsReadyToLead(const NodeReport& report, const RaftReplicaStatus& leader) {
   const ChunkShardStatistics* statistics = report.FindChunkShard(leader.shard);
