@@ -1,12 +1,10 @@
 // Random schedules of messages, syncs, crashes, disk restores and membership changes.
 
-#include <absl/strings/numbers.h>
 #include <gtest/gtest.h>
-
-#include <cstdlib>
 
 #include "raft/membership_plan.h"
 #include "unit/raft/core_cluster.h"
+#include "unit/raft/seeds.h"
 
 namespace hivefs {
 namespace {
@@ -163,18 +161,10 @@ class RandomSchedule {
   uint64_t restore_count_ = 0;
 };
 
-uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  uint64_t value = 0;
-  return text != nullptr && absl::SimpleAtoi(text, &value) ? value : default_value;
-}
-
 TEST(RaftCoreRandomTest, StaysSafeAndConverges) {
-  const uint64_t first_seed = GetEnvironmentNumber("HIVEFS_FIRST_SEED", 1);
-  const uint64_t seed_count = GetEnvironmentNumber("HIVEFS_SEED_COUNT", 400);
   RaftCoreCluster::Counters totals;
   uint64_t restore_count = 0;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const uint64_t seed : ListRaftTestSeeds(400)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomSchedule schedule(seed);
     for (int step = 0; step < 10000 && !HasFailure(); ++step) schedule.RunStep();

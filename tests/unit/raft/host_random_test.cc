@@ -1,0 +1,143 @@
+// Whole hosts under load, with random crashes, power losses, partitions and disk restores.
+
+#include <gtest/gtest.h>
+
+#include "async/wait.h"
+#include "unit/raft/counter_service.h"
+#include "unit/raft/raft_cluster.h"
+#include "unit/raft/seeds.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint32_t kNodeCount = 4;
+constexpr uint32_t kShardCount = 3;
+
+class HostFaultSchedule {
+ public:
+  explicit HostFaultSchedule(uint64_t seed)
+      : simulator_(seed),
+        cluster_(simulator_, {.node_count = kNodeCount, .shard_count = kShardCount},
+                 [this](SimulatedProcess& process, Replica& replica) {
+                   return std::make_unique<CounterService>(process, replica, history_);
+                 }) {
+    history_.request_interval = 100ms;
+    simulator_.fabric().latency().maximum = random_.PickValue<Duration>({1ms, 20ms});
+    for (uint32_t node = 1; node <= kNodeCount; ++node) {
+      cluster_.GetProcess(node).disk().options().sync_latency.maximum =
+          random_.PickValue<Duration>({1ms, 30ms});
+    }
+    restored_node_ = random_.GenerateBetween(1, kNodeCount);
+  }
+
+  const CounterHistory& history() const { return history_; }
+
+  void InjectFault() {
+    const uint32_t node = random_.GenerateBetween(1, kNodeCount);
+    SimulatedProcess& process = cluster_.GetProcess(node);
+    switch (random_.GenerateBelow(14)) {
+      case 0:
+        process.Kill();
+        break;
+      case 1:
+        process.CutPower();
+        break;
+      case 2:
+        process.Pause();
+        break;
+      case 3:
+        simulator_.fabric().Isolate(process.name());
+        break;
+      case 4:
+        simulator_.fabric().ResetConnections(process.name(), 0.5);
+        break;
+      case 5:
+        backup_ = cluster_.GetProcess(restored_node_).disk().TakeSnapshot();
+        break;
+      case 6:
+        cluster_.GetProcess(restored_node_).CutPower();
+        cluster_.GetProcess(restored_node_).disk().RestoreSnapshot(backup_);
+        break;
+      case 7:
+        for (uint32_t each = 1; each <= kNodeCount; ++each) cluster_.GetProcess(each).CutPower();
+        break;
+      case 8:
+        ChangeMemberships(node);
+        break;
+      default:
+        RepairFaults();
+    }
+    simulator_.RunFor(random_.GenerateDuration(0s, random_.PickValue<Duration>({50ms, 2s})));
+  }
+
+  // Every shard must confirm further increments.
+  bool RepairAndAwaitProgress() {
+    RepairFaults();
+    for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
+      const uint64_t& value = history_.shards[{shard}].confirmed_value;
+      const uint64_t expected_value = value + 10;
+      if (!simulator_.RunUntil([&] { return value >= expected_value; }, 30s)) return false;
+    }
+    return true;
+  }
+
+  void AddStatistics(RaftHostStatistics& totals) {
+    for (uint32_t node = 1; node <= kNodeCount; ++node) {
+      EXPECT_EQ(cluster_.GetStartError(node).message(), "");
+      EXPECT_EQ(cluster_.GetProcess(node).exit_error().message(), "");
+      const RaftHost* host = cluster_.FindHost(node);
+      if (host == nullptr) continue;
+      totals.installed_snapshot_count += host->GetStatistics().installed_snapshot_count;
+      totals.omitted_attachment_count += host->GetStatistics().omitted_attachment_count;
+      totals.checkpoint_count += host->GetStatistics().checkpoint_count;
+    }
+  }
+
+ private:
+  void RepairFaults() {
+    simulator_.fabric().HealAll();
+    for (uint32_t node = 1; node <= kNodeCount; ++node) {
+      cluster_.GetProcess(node).Resume();
+      cluster_.StartNode(node);
+    }
+  }
+
+  void ChangeMemberships(uint32_t node) {
+    RaftHost* host = cluster_.FindHost(node);
+    if (host == nullptr) return;
+    for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
+      std::vector<NodeId> voters = {{1}, {2}, {3}, {4}};
+      std::erase(voters, NodeId(random_.PickElement(voters)));
+      cluster_.GetProcess(node).Spawn(
+          [=] { return host->ChangeMembership({shard}, voters, {}, GetTime() + 5s); });
+    }
+  }
+
+  Simulator simulator_;
+  SeededRandom& random_ = simulator_.random();
+  CounterHistory history_;
+  RaftTestCluster cluster_;
+  uint32_t restored_node_ = 0;
+  SimulatedDiskImage backup_;
+};
+
+TEST(RaftHostRandomTest, KeepsConfirmedWritesUnderFaults) {
+  RaftHostStatistics totals;
+  uint64_t loaded_attachment_count = 0;
+  for (const uint64_t seed : ListRaftTestSeeds(30)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    HostFaultSchedule schedule(seed);
+    for (int fault = 0; fault < 60 && !HasFailure(); ++fault) schedule.InjectFault();
+    ASSERT_TRUE(schedule.RepairAndAwaitProgress());
+    schedule.AddStatistics(totals);
+    loaded_attachment_count += schedule.history().loaded_attachment_count;
+    ASSERT_FALSE(HasFailure());
+  }
+  EXPECT_GT(totals.installed_snapshot_count, 0U);
+  EXPECT_GT(totals.omitted_attachment_count, 0U);
+  EXPECT_GT(totals.checkpoint_count, 0U);
+  EXPECT_GT(loaded_attachment_count, 0U);
+}
+
+}  // namespace
+}  // namespace hivefs

@@ -1,0 +1,268 @@
+#include <gmock/gmock.h>
+
+#include "raft/store_keys.h"
+#include "simulation/simulation_test.h"
+#include "unit/raft/core_cluster.h"
+#include "unit/raft/counter_service.h"
+#include "unit/raft/raft_cluster.h"
+
+namespace hivefs {
+namespace {
+
+constexpr ShardId kShard{1};
+
+class RaftHostTest : public SimulationTest {
+ protected:
+  void StartCluster(const RaftTestClusterOptions& options = {}) {
+    cluster_ = std::make_unique<RaftTestCluster>(
+        simulator_, options, [this](SimulatedProcess& process, Replica& replica) {
+          return std::make_unique<CounterService>(process, replica, history_);
+        });
+    simulator_.RunFor(1s);
+  }
+
+  bool WaitForIncrements(uint64_t count, Duration timeout = 10s) {
+    const uint64_t expected_value = shard_.confirmed_value + count;
+    return simulator_.RunUntil([&] { return shard_.confirmed_value >= expected_value; }, timeout);
+  }
+
+  void ExpectCatchUp(uint32_t node) {
+    const uint64_t index = shard_.checksums_by_index.rbegin()->first;
+    simulator_.RunFor(2s);
+    EXPECT_GT(cluster_->GetStatus(node).applied_index, index);
+  }
+
+  Result<uint64_t> ConfirmDisk(uint32_t node, bool accept_data_loss = false) {
+    return cluster_->CallHost(node,
+                              [&](RaftHost& host) { return host.ConfirmDisk(accept_data_loss); });
+  }
+
+  Status ChangeVoters(uint32_t leader, const std::vector<NodeId>& voters) {
+    return cluster_->CallHost(leader, [&](RaftHost& host) {
+      return host.ChangeMembership(kShard, voters, {}, GetTime() + 5s);
+    });
+  }
+
+  void FailSyncs(uint32_t node, std::string_view directory, int error_number) {
+    GetDisk(node).options().inject_error = [=](SimulatedFileOperation operation,
+                                               const std::string& path) {
+      return operation == SimulatedFileOperation::kSync && path.starts_with(directory)
+                 ? error_number
+                 : 0;
+    };
+  }
+
+  SimulatedProcess& GetProcess(uint32_t node) { return cluster_->GetProcess(node); }
+  SimulatedDisk& GetDisk(uint32_t node) { return GetProcess(node).disk(); }
+  RaftHostStatistics GetStatistics(uint32_t node) {
+    return cluster_->FindHost(node)->GetStatistics();
+  }
+
+  CounterHistory history_;
+  CounterHistory::Shard& shard_ = history_.shards[kShard];
+  std::unique_ptr<RaftTestCluster> cluster_;
+};
+
+TEST_F(RaftHostTest, ElectsPreferredLeaders) {
+  StartCluster({.node_count = 5, .shard_count = 20});
+  for (uint32_t shard = 1; shard <= 20; ++shard) {
+    EXPECT_EQ(history_.shards[{shard}].leader_name, GetProcess(1 + ((shard - 1) % 5)).name());
+  }
+}
+
+TEST_F(RaftHostTest, GroupsShareSyncs) {
+  history_.request_interval = 10ms;
+  StartCluster({.shard_count = 50});
+  EXPECT_LT(GetStatistics(1).log_sync_count * 3, GetStatistics(1).applied_entry_count);
+}
+
+TEST_F(RaftHostTest, IdleGroupsCauseNoEvents) {
+  history_.is_load_enabled = false;
+  history_.request_interval = 1000h;
+  StartCluster({.shard_count = 1300});
+  simulator_.RunFor(2s);
+  const uint64_t event_count = simulator_.scheduler().event_count();
+  simulator_.RunFor(1s);
+  EXPECT_LT(simulator_.scheduler().event_count() - event_count, 1300U);
+  EXPECT_EQ(GetStatistics(1).election_count, 434U);
+}
+
+TEST_F(RaftHostTest, ReplacesKilledLeader) {
+  StartCluster();
+  GetProcess(1).Kill();
+  EXPECT_TRUE(WaitForIncrements(1, 600ms));
+  cluster_->StartNode(1);
+  ExpectCatchUp(1);
+}
+
+TEST_F(RaftHostTest, ReplacesPausedLeader) {
+  StartCluster();
+  GetProcess(1).Pause();
+  EXPECT_TRUE(WaitForIncrements(1, 1200ms));
+  GetProcess(1).Resume();
+  ExpectCatchUp(1);
+}
+
+TEST_F(RaftHostTest, SlowDisksAndPauseOfAllNodesCauseNoElection) {
+  StartCluster();
+  const uint64_t term = cluster_->GetStatus(1).term;
+  for (const uint32_t node : {1, 2, 3}) GetProcess(node).Pause();
+  simulator_.RunFor(5s);
+  for (const uint32_t node : {1, 2, 3}) {
+    GetProcess(node).Resume();
+    GetDisk(node).options().sync_latency = {.minimum = 1s, .maximum = 3s};
+  }
+  EXPECT_TRUE(WaitForIncrements(10, 2min));
+  EXPECT_EQ(cluster_->GetStatus(1).term, term);
+  // An election also succeeds on such disks.
+  GetProcess(1).Kill();
+  EXPECT_TRUE(WaitForIncrements(1, 2min));
+}
+
+TEST_F(RaftHostTest, RollingRestartFailsNoProposal) {
+  StartCluster({.shard_count = 3});
+  for (const uint32_t node : {1, 2, 3}) {
+    cluster_->CallHost(node, [](RaftHost& host) { return host.TransferAllLeaderships(); });
+    cluster_->CallHost(node, [](RaftHost& host) { return host.Stop(); });
+    GetProcess(node).Kill();
+    EXPECT_TRUE(WaitForIncrements(1, 100ms));
+    cluster_->StartNode(node);
+    ExpectCatchUp(node);
+  }
+  for (const auto& [id, shard] : history_.shards) EXPECT_EQ(shard.unknown_outcome_count, 0U);
+}
+
+TEST_F(RaftHostTest, LogStaysBoundedAndLaggingFollowerGetsSnapshot) {
+  StartCluster();
+  GetProcess(3).CutPower();
+  ASSERT_TRUE(WaitForIncrements(1000, 1min));
+  const RaftHostOptions options = RaftTestClusterOptions().host;
+  EXPECT_GT(GetStatistics(1).log_written_bytes, 10 * options.checkpoint_bytes);
+  EXPECT_LE(GetStatistics(1).log_disk_bytes, 2 * options.checkpoint_bytes);
+  cluster_->StartNode(3);
+  ExpectCatchUp(3);
+  EXPECT_EQ(GetStatistics(3).installed_snapshot_count, 1U);
+  EXPECT_OK(cluster_->CallHost(1, [](RaftHost& host) { return host.CompactLog(); }));
+  EXPECT_LE(GetStatistics(1).log_disk_bytes, 3 * options.segment_bytes);
+}
+
+TEST_F(RaftHostTest, SnapshotResumesAfterConnectionResets) {
+  RaftTestClusterOptions options;
+  options.host.snapshot_page_bytes = 1;
+  StartCluster(options);
+  GetProcess(3).Kill();
+  ASSERT_TRUE(WaitForIncrements(200));
+  // The 51 pages need 2 s, so only a resumed transfer can finish.
+  simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
+  cluster_->StartNode(3);
+  for (int reset = 0; reset < 8; ++reset) {
+    simulator_.RunFor(1300ms);
+    simulator_.fabric().ResetConnections(GetProcess(3).name());
+  }
+  EXPECT_EQ(GetStatistics(3).installed_snapshot_count, 1U);
+}
+
+TEST_F(RaftHostTest, LogWorksOnFullDisk) {
+  history_.is_load_enabled = false;
+  StartCluster();
+  for (const uint32_t node : {1, 2, 3})
+    GetDisk(node).options().capacity_bytes = GetDisk(node).GetUsedBytes();
+  history_.is_load_enabled = true;
+  EXPECT_TRUE(WaitForIncrements(300));
+  EXPECT_EQ(GetStatistics(1).log_disk_bytes, 2 * RaftTestClusterOptions().host.segment_bytes);
+}
+
+TEST_F(RaftHostTest, FailedLogSyncEndsProcess) {
+  StartCluster();
+  FailSyncs(1, RaftTestCluster::kLogDirectory, EIO);
+  EXPECT_TRUE(WaitForIncrements(10));
+  EXPECT_THAT(GetProcess(1).exit_error().message(), testing::HasSubstr("Raft log"));
+}
+
+TEST_F(RaftHostTest, EntryCommitsOnlyWithMajorityOfAttachments) {
+  StartCluster();
+  FailSyncs(3, CounterService::kAttachmentDirectory, ENOSPC);
+  ExpectCatchUp(3);
+  EXPECT_GT(GetStatistics(3).omitted_attachment_count, 0U);
+  FailSyncs(2, CounterService::kAttachmentDirectory, ENOSPC);
+  EXPECT_FALSE(WaitForIncrements(20));
+  GetDisk(2).options().inject_error = nullptr;
+  EXPECT_TRUE(WaitForIncrements(20));
+}
+
+TEST_F(RaftHostTest, RemovedReplicaRejoins) {
+  StartCluster({.node_count = 4});
+  EXPECT_EQ(ChangeVoters(2, MakeNodeIds({1, 2, 4})).code(), ErrorCode::kNotLeader);
+  EXPECT_EQ(ChangeVoters(1, {}).code(), ErrorCode::kInvalidArgument);
+  ASSERT_OK(ChangeVoters(1, MakeNodeIds({1, 2, 4})));
+  ASSERT_OK(cluster_->CallHost(3, [](RaftHost& host) { return host.RemoveGroup(kShard); }));
+  EXPECT_TRUE(cluster_->FindHost(3)->ListStoredGroups().empty());
+  const auto open_group = [&](RaftHost& host) { return cluster_->OpenGroup(3, host, kShard); };
+  ASSERT_OK(cluster_->CallHost(3, open_group));
+  EXPECT_EQ(cluster_->CallHost(3, open_group).code(), ErrorCode::kAlreadyExists);
+  EXPECT_TRUE(cluster_->GetStatus(3).voters.empty());
+  ASSERT_OK(ChangeVoters(1, MakeNodeIds({1, 3, 4})));
+  ExpectCatchUp(3);
+}
+
+TEST_F(RaftHostTest, ConfirmDiskAcceptsTornTail) {
+  StartCluster();
+  GetProcess(3).Kill();
+  for (int cut = 0; cut < 20; ++cut) {
+    const uint64_t written_bytes = GetDisk(2).counts().written_bytes;
+    ASSERT_TRUE(
+        simulator_.RunUntil([&] { return GetDisk(2).counts().written_bytes > written_bytes; }));
+    GetProcess(2).CutPower();
+    cluster_->StartNode(2);
+    EXPECT_FALSE(WaitForIncrements(5, 3s));
+    EXPECT_EQ(cluster_->GetStatus(2).awaited_nodes, MakeNodeIds({3}));
+    EXPECT_EQ(*ConfirmDisk(2), 1U);
+    EXPECT_TRUE(WaitForIncrements(5));
+  }
+  EXPECT_GT(GetDisk(2).counts().losses.torn_block_count, 0U);
+}
+
+TEST_F(RaftHostTest, ConfirmDiskRefusesEmptyDisk) {
+  StartCluster();
+  GetProcess(3).Kill();
+  GetProcess(2).Kill();
+  GetDisk(2).Wipe();
+  cluster_->StartNode(2);
+  simulator_.RunFor(3s);
+  EXPECT_EQ(ConfirmDisk(2).status().code(), ErrorCode::kFailedPrecondition);
+  EXPECT_OK(ConfirmDisk(2, /*accept_data_loss=*/true));
+  EXPECT_TRUE(WaitForIncrements(5));
+}
+
+TEST_F(RaftHostTest, DamagedLogIsRecognizedAndRecoversFromPeers) {
+  StartCluster({.host = {.segment_bytes = kMiB}});
+  GetProcess(3).Kill();
+  GetProcess(2).Kill();
+  for (const std::string& path : GetDisk(2).ListFiles()) {
+    if (path.starts_with(RaftTestCluster::kLogDirectory))
+      GetDisk(2).FlipBit(path, (10 * kDiskBlockSize) + 40);
+  }
+  cluster_->StartNode(2);
+  EXPECT_EQ(ConfirmDisk(2).status().code(), ErrorCode::kFailedPrecondition);
+  cluster_->StartNode(3);
+  ExpectCatchUp(2);
+}
+
+TEST_F(RaftHostTest, RefusesNewerFormat) {
+  StartCluster();
+  GetProcess(3).Kill();
+  {
+    const auto store = TakeValue(GetDisk(3).OpenKeyValueStore("/store"));
+    store->Write(
+        {.values = {{MakeRaftKey(RaftKeyType::kLogAnchor), MakeKey(kRaftFormatVersion + 1)}}});
+    ASSERT_OK(Await(store->Flush()));
+  }
+  const uint64_t written_bytes = GetDisk(3).counts().written_bytes;
+  cluster_->StartNode(3);
+  simulator_.RunFor(1s);
+  EXPECT_EQ(cluster_->GetStartError(3).code(), ErrorCode::kUnsupportedVersion);
+  EXPECT_EQ(GetDisk(3).counts().written_bytes, written_bytes);
+}
+
+}  // namespace
+}  // namespace hivefs
