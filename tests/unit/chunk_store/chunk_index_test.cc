@@ -1,0 +1,93 @@
+#include "chunk_store/chunk_index.h"
+
+#include <gmock/gmock.h>
+
+#include "raft/replica_stores.h"
+#include "simulation/simulation_test.h"
+
+namespace hivefs {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr ChunkHash kFirstHash{{1}};
+constexpr ChunkHash kSecondHash{{2}};
+
+class ChunkIndexTest : public SimulationTest {
+ protected:
+  ChunkIndexTest() { stores_.BeginApply(); }
+
+  void StoreChunk(const ChunkHash& hash) { index_.StoreChunks({{{.descriptor = {hash, 100}}}}); }
+  std::vector<ChunkHash> RunEpoch(uint64_t epoch, std::vector<ReferenceDelta> deltas = {}) {
+    index_.DeliverDeltas({.epoch = epoch, .deltas = std::move(deltas)});
+    return index_.SweepChunks({.epoch = epoch, .max_count = 1000});
+  }
+
+  std::unique_ptr<KeyValueStore> store_ = TakeValue(environment_.OpenKeyValueStore("/store", {}));
+  RaftReplicaStores stores_{*store_, ShardId{1}, {}, [] {}};
+  ChunkIndex index_{stores_.replicated(), /*cache_bytes=*/0};
+};
+
+TEST_F(ChunkIndexTest, RepeatedDeltaPagesCountOnce) {
+  const DeliverDeltasCommand first{
+      .epoch = 1, .last_hash = kFirstHash, .deltas = {{kFirstHash, 3}}};
+  const DeliverDeltasCommand last{
+      .epoch = 1, .after_hash = kFirstHash, .deltas = {{kSecondHash, 1}}};
+  for (const auto& page : {last, first, first, last, last, first}) index_.DeliverDeltas(page);
+  index_.SweepChunks({.epoch = 1, .max_count = 1});
+  index_.DeliverDeltas(first);
+  EXPECT_EQ(index_.GetEntry(kFirstHash).reference_count, 3);
+  EXPECT_EQ(index_.GetEntry(kSecondHash).reference_count, 1);
+}
+
+TEST_F(ChunkIndexTest, DelayedDuplicateOfASweepCondemnsNothing) {
+  RunEpoch(1);
+  StoreChunk(kFirstHash);  // Its Prepare follows seal 2.
+  index_.SweepChunks({.epoch = 1, .max_count = 1000});
+  EXPECT_THAT(RunEpoch(2), IsEmpty());
+  EXPECT_THAT(RunEpoch(3, {{kFirstHash, 1}}), IsEmpty());
+  EXPECT_EQ(index_.GetEntry(kFirstHash).condemned_epoch, 0);
+  EXPECT_EQ(index_.GetSummary().condemned_bytes, 0);
+}
+
+TEST_F(ChunkIndexTest, SweepWaitsForTheLastDeltaPage) {
+  StoreChunk(kSecondHash);
+  RunEpoch(1);
+  index_.DeliverDeltas({.epoch = 2, .last_hash = kFirstHash});
+  EXPECT_THAT(index_.SweepChunks({.epoch = 2, .max_count = 1000}), IsEmpty());
+  EXPECT_EQ(index_.GetSummary().swept_epoch, 1);
+}
+
+TEST_F(ChunkIndexTest, CandidateThatIsQueuedTwiceIsNotDeletedInItsFirstSweep) {
+  StoreChunk(kFirstHash);
+  EXPECT_THAT(RunEpoch(1, {{kFirstHash, 0}}), IsEmpty());
+  EXPECT_THAT(RunEpoch(2), ElementsAre(kFirstHash));
+}
+
+TEST_F(ChunkIndexTest, CountsPast32BitsAndBackToZero) {
+  constexpr int64_t kCount = int64_t{1} << 32;
+  StoreChunk(kFirstHash);
+  RunEpoch(1, {{kFirstHash, kCount}});
+  EXPECT_THAT(RunEpoch(2), IsEmpty());
+  index_.Reload();
+  EXPECT_EQ(index_.GetEntry(kFirstHash).reference_count, kCount);
+  RunEpoch(3, {{kFirstHash, -kCount}});
+  EXPECT_THAT(RunEpoch(4), ElementsAre(kFirstHash));
+  EXPECT_THAT(index_.ListEntries(std::nullopt, 10), IsEmpty());
+  EXPECT_EQ(index_.GetSummary().distinct_bytes, 0);
+}
+
+TEST_F(ChunkIndexTest, CacheAgreesWithTheStoreAcrossEvictions) {
+  std::map<ChunkHash, int64_t> expected;
+  for (uint64_t epoch = 1; epoch <= 2000; ++epoch) {
+    const ChunkHash changed{{static_cast<uint8_t>(random_.GenerateBelow(40))}};
+    RunEpoch(epoch, {{changed, 1}});
+    ++expected[changed];
+    const ChunkHash checked{{static_cast<uint8_t>(random_.GenerateBelow(40))}};
+    ASSERT_EQ(index_.GetEntry(checked).reference_count, expected[checked]);
+  }
+}
+
+}  // namespace
+}  // namespace hivefs

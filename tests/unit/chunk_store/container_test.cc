@@ -1,0 +1,92 @@
+#include <cstring>
+
+#include "base/checksum.h"
+#include "chunk_store/container_writer.h"
+#include "chunking/hash.h"
+#include "simulation/simulation_test.h"
+
+namespace hivefs {
+namespace {
+
+class ContainerTest : public SimulationTest {
+ protected:
+  ContainerTest() {
+    TakeValue(Await(environment_.disk().CreateDirectories("/containers")));
+    table_.SetDiskSpace(0, DiskSpace{.total_bytes = 100 * kGiB, .available_bytes = 100 * kGiB});
+  }
+
+  ContainerRecord MakeRecord(std::string bytes) {
+    const ChunkDescriptor descriptor{ComputeChunkHash(bytes), static_cast<uint32_t>(bytes.size())};
+    const uint32_t checksum = ComputeCrc32c(bytes);
+    return {
+        ShardId{5}, ++log_index_, {descriptor, {}, Buffer::FromString(std::move(bytes))}, checksum};
+  }
+  ChunkLocation AppendBytes(std::string bytes) {
+    return Await(writers_.AppendRecords({MakeRecord(std::move(bytes))}))->locations.at(0);
+  }
+  Result<ContainerContents> ScanRecords(ContainerId id) {
+    return Await(ScanContainer(TakeValue(Await(table_.OpenContainer(id))), id));
+  }
+
+  ContainerTable table_{environment_.disk(), {"/containers"}, 0};
+  ContainerWriterSet writers_{table_};
+  uint64_t log_index_ = 0;
+};
+
+TEST_F(ContainerTest, ConcurrentAppendsShareASyncAndDescribeThemselves) {
+  std::vector<ContainerRecord> records;
+  std::vector<Task<Result<AppendedRecords>>> appends;
+  while (records.size() < 200) {
+    records.push_back(MakeRecord(random_.GenerateBytes(random_.GenerateBetween(1, 9000))));
+    appends.push_back(writers_.AppendRecords({records.back()}));
+  }
+  const auto results = Await(AwaitAll(std::move(appends)));
+  EXPECT_LE(environment_.disk().counts().sync_count, 3);
+  const ContainerContents contents = TakeValue(ScanRecords(results[0]->locations[0].container));
+  ASSERT_EQ(contents.records.size(), records.size());
+  for (size_t index = 0; index < records.size(); ++index) {
+    const ScannedRecord& scanned = contents.records[index];
+    EXPECT_EQ(scanned.location, results[index]->locations.at(0));
+    EXPECT_EQ(scanned.hash, records[index].chunk.descriptor.hash);
+    EXPECT_EQ(scanned.log_index, records[index].log_index);
+    EXPECT_EQ(*Await(table_.ReadCopy(scanned.location)), records[index].chunk.bytes);
+  }
+}
+
+TEST_F(ContainerTest, ScanSkipsADamagedGroupAndHeadersInsideChunks) {
+  const ChunkLocation first = AppendBytes("first");
+  const std::string path = table_.GetPath(first.container);
+  // The chunk holds a block-aligned copy of the first group.
+  AppendBytes(std::string(kDiskBlockSize - first.offset, 'x') +
+              environment_.disk().ReadFile(path).substr(0, kDiskBlockSize));
+  const ChunkLocation last = AppendBytes("last");
+  environment_.disk().FlipBit(path, kDiskBlockSize + 45);
+  const ContainerContents contents = TakeValue(ScanRecords(first.container));
+  ASSERT_EQ(contents.records.size(), 2);
+  EXPECT_EQ(contents.records[1].location, last);
+}
+
+TEST_F(ContainerTest, RefusesANewerFormat) {
+  const ContainerId id = AppendBytes("chunk").container;
+  std::string header = environment_.disk().ReadFile(table_.GetPath(id)).substr(0, 40);
+  header[4] = 2;
+  const uint32_t checksum = ComputeCrc32c(std::string_view(header).substr(0, 36));
+  std::memcpy(&header[36], &checksum, sizeof(checksum));
+  environment_.disk().WriteFile(table_.GetPath(id), header);
+  EXPECT_EQ(ScanRecords(id).status().code(), ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(ContainerTest, FailedSyncSealsTheContainer) {
+  const ChunkLocation before = AppendBytes("before");
+  environment_.disk().options().inject_error = [](SimulatedFileOperation operation,
+                                                  const std::string&) {
+    return operation == SimulatedFileOperation::kSync ? EIO : 0;
+  };
+  EXPECT_FALSE(Await(writers_.AppendRecords({MakeRecord("lost")})).ok());
+  environment_.disk().options().inject_error = nullptr;
+  EXPECT_NE(AppendBytes("after").container, before.container);
+  EXPECT_EQ(Await(table_.ReadCopy(before))->view(), "before");
+}
+
+}  // namespace
+}  // namespace hivefs

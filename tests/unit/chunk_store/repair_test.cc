@@ -1,0 +1,206 @@
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "protocol/control.h"
+#include "unit/chunk_store/chunk_pool_fixture.h"
+
+namespace hivefs {
+namespace {
+
+using testing::Each;
+
+class ChunkRepairTest : public ChunkPoolTest {
+ protected:
+  void FailContainerOperations(size_t index, SimulatedFileOperation failed_operation) {
+    nodes_[index]->disk().options().inject_error = [=](SimulatedFileOperation operation,
+                                                       const std::string& path) {
+      return operation == failed_operation && path.ends_with(".chunks") ? EIO : 0;
+    };
+  }
+
+  void RemoveContainers(size_t index, std::string_view directory) {
+    SimulatedDisk& disk = nodes_[index]->disk();
+    for (const std::string& path : disk.ListFiles()) {
+      if (path.starts_with(directory) && path.ends_with(".chunks"))
+        ASSERT_OK(Await(disk.RemoveFile(path)));
+    }
+  }
+
+  size_t GetPreferredReplica() const { return map_.chunk_shards.front().nodes.front().value - 1; }
+};
+
+TEST_F(ChunkRepairTest, FailedReadUsesAnotherReplicaAndRepairsTheCopy) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(3);
+  ASSERT_OK(StoreChunks(chunks));
+  DamageCopy(GetPreferredReplica(), chunks[1]);
+  ExpectReadable(chunks);
+  simulator_.RunFor(1s);
+  const ChunkStoreCounters counters = GetNodeStatistics(GetPreferredReplica()).counters;
+  EXPECT_EQ(counters.damaged_count, 1);
+  EXPECT_EQ(counters.repaired_bytes, chunks[1].bytes.size());
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkRepairTest, BackgroundScrubRepairsACopyThatNobodyReads) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(20);
+  ASSERT_OK(StoreChunks(chunks));
+  DamageCopy(2, chunks[7]);
+  simulator_.RunFor(4min);
+  EXPECT_EQ(GetNodeStatistics(2).counters.repaired_bytes, chunks[7].bytes.size());
+}
+
+TEST_F(ChunkRepairTest, UploadHealsAChunkWhoseCopiesAreAllDamaged) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(1);
+  ASSERT_OK(StoreChunks(chunks));
+  for (size_t index = 0; index < 3; ++index) DamageCopy(index, chunks[0]);
+  EXPECT_EQ(GetReadError(chunks[0]), ErrorCode::kCorruption);
+  EXPECT_THAT(OfferChunks(chunks), Each(OfferAnswer::kRepairing));
+  SettleNodes();
+  EXPECT_EQ(GetNodeStatistics(0).shards.at(0).unrepairable_count, 1);
+  ASSERT_OK(StoreChunks(chunks));
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkRepairTest, TransientReadErrorKeepsTheOnlyCopy) {
+  StartPool({.node_count = 1, .replica_count = 1});
+  const TestChunks chunks = MakeChunks(2);
+  ASSERT_OK(StoreChunks(chunks));
+  FailContainerOperations(0, SimulatedFileOperation::kRead);
+  EXPECT_EQ(GetReadError(chunks[0]), ErrorCode::kCorruption);
+  SettleNodes(/*scrubs=*/true);
+  nodes_[0]->disk().options().inject_error = nullptr;
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkRepairTest, ReadHedgesAroundAPausedReplicaAndTimesOutWithNone) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(2);
+  ASSERT_OK(StoreChunks(chunks));
+  nodes_[GetPreferredReplica()]->Pause();
+  EXPECT_OK(Await(fetcher_->ReadChunk(chunks[0].descriptor.hash, GetTime() + 400ms)));
+  EXPECT_OK(Await(fetcher_->ReadChunk(chunks[1].descriptor.hash, GetTime() + 20ms)));
+  for (SimulatedProcess* node : nodes_) node->Pause();
+  EXPECT_EQ(GetReadError(chunks[0]), ErrorCode::kTimeout);
+}
+
+TEST_F(ChunkRepairTest, LeaderThatLacksTheBytesDoesNotAnswerStored) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(4);
+  const size_t lagging_node = (FindLeader() + 1) % 3;
+  FailContainerOperations(lagging_node, SimulatedFileOperation::kWrite);
+  ASSERT_OK(StoreChunks(chunks));
+  simulator_.RunFor(1s);
+  MoveLeader(lagging_node);
+  EXPECT_THAT(CallNode(lagging_node, GetShard(), OfferRequest{GetDescriptors(chunks)})->answers,
+              Each(OfferAnswer::kRepairing));
+  EXPECT_FALSE(GetNodeStatistics(lagging_node).shards.at(0).is_complete);
+  nodes_[lagging_node]->disk().options().inject_error = nullptr;
+  ASSERT_OK(Await(uploader_->StoreChunks({.chunks = GetDescriptors(chunks)})));  // A clone waits.
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkRepairTest, DeleteCancelsARunningRepair) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(1);
+  ASSERT_OK(StoreChunks(chunks));
+  const size_t follower = (FindLeader() + 1) % 3;
+  DamageCopy(follower, chunks[0]);
+  RunEpochs(1);
+  SealEpoch();
+
+  // Delays only the sync that follows the repair's write.
+  SimulatedDiskOptions& disk_options = nodes_[follower]->disk().options();
+  const SimulatedDiskOptions original_options = disk_options;
+  bool has_written = false;
+  disk_options.inject_error = [&](SimulatedFileOperation operation, const std::string& path) {
+    has_written |= operation == SimulatedFileOperation::kWrite && path.ends_with(".chunks");
+    return 0;
+  };
+  ASSERT_OK(CallNode(follower, GetShard(), ReadChunksRequest{GetHashes(chunks)}));
+  ASSERT_TRUE(simulator_.RunUntil([&] { return has_written; }));
+  disk_options.sync_latency = {.minimum = 1s, .maximum = 1s};
+  simulator_.RunFor(10ms);
+  disk_options = original_options;
+
+  ASSERT_OK(Await(CollectSealedEpoch()));
+  ExpectExactReplicas({});
+  const ChunkNodeStatistics statistics = GetNodeStatistics(follower);
+  EXPECT_EQ(statistics.counters.repaired_bytes, 0);
+  EXPECT_EQ(statistics.container_bytes, 0);
+}
+
+TEST_F(ChunkRepairTest, NodeCatchesUpWithAnIntactAnOldAndAnEmptyDisk) {
+  StartPool({.chunk_shard_count = 2});
+  TestChunks chunks = MakeChunks(1500, 100);
+  ReferenceAndStore(chunks);
+  const uint64_t deleted_prepare = ReferenceAndStore(MakeChunks(1500, 100));
+  SettleNodes();
+  const SimulatedDiskImage old_disk = nodes_[1]->disk().TakeSnapshot();
+  nodes_[1]->Kill();
+  const TestChunks added = MakeChunks(1500, 100);
+  ReferenceAndStore(added);
+  chunks.insert(chunks.end(), added.begin(), added.end());
+  ReleaseReferences(deleted_prepare);
+  RunEpochs(2);
+  StartNode(1);
+  ExpectExactReplicas(chunks);
+
+  for (const SimulatedDiskImage& image : {old_disk, SimulatedDiskImage()}) {
+    nodes_[1]->Kill();
+    nodes_[1]->disk().RestoreSnapshot(image);
+    StartNode(1);
+    ExpectExactReplicas(chunks);
+  }
+}
+
+TEST_F(ChunkRepairTest, NodeRepairsTheContainersOfAReplacedDisk) {
+  StartPool({.chunk_shard_count = 2, .disk_count = 2});
+  const TestChunks chunks = MakeChunks(40);
+  for (const EncodedChunk& chunk : chunks) ASSERT_OK(StoreChunks({chunk}));
+  ReferenceChunks(chunks);
+  ASSERT_OK(Await(SettlePool(*router_, false, [](const std::string&) {})));
+  nodes_[1]->Kill();
+  RemoveContainers(1, "/disk-1");
+  StartNode(1);
+  ExpectExactReplicas(chunks);
+  EXPECT_THAT(GetNodeStatistics(1).counters.repaired_bytes,
+              testing::AllOf(testing::Gt(0), testing::Lt(8 * kKiB * 40)));
+}
+
+TEST_F(ChunkRepairTest, AuditOmitsCopiesWhoseContainerIsGone) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(5);
+  ASSERT_OK(StoreChunks(chunks));
+  EXPECT_EQ(CallNode(1, GetShard(), ListReplicaRecordsRequest{})->records.size(), 5);
+  RemoveContainers(1, "/");
+  EXPECT_EQ(CallNode(1, GetShard(), ListReplicaRecordsRequest{})->records.size(), 0);
+  ExpectExactReplicas(chunks);
+}
+
+class ChunkReplicaCountTest : public ChunkPoolTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(ChunkReplicaCountTest, KeepsExactReplicasThroughANodeRemoval) {
+  StartPool({.node_count = 6, .replica_count = GetParam(), .chunk_shard_count = 6});
+  const TestChunks chunks = MakeChunks(200, 2 * kKiB);
+  ASSERT_OK(StoreChunks(chunks));
+  ExpectExactReplicas(chunks);
+  EXPECT_THAT(OfferChunks(chunks), Each(OfferAnswer::kStored));
+
+  const NodeId removed_node = map_.nodes.back().id;
+  ASSERT_OK(Await(router_->Call(kControlShard, RemoveNodeRequest{removed_node})));
+  ASSERT_OK(Await(WaitForNodeRemoval(*router_, removed_node, [](const std::string&) {})));
+  nodes_.back()->CutPower();
+  nodes_.pop_back();
+  RestartAllNodesAfterPowerCut();
+  ReferenceChunks(chunks);
+  ASSERT_OK(Await(SettlePool(*router_, false, [](const std::string&) {})));
+  ExpectExactReplicas(chunks);
+}
+
+INSTANTIATE_TEST_SUITE_P(Counts, ChunkReplicaCountTest, testing::Range<uint32_t>(1, 6));
+
+}  // namespace
+}  // namespace hivefs

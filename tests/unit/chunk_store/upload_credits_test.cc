@@ -1,0 +1,42 @@
+#include "chunk_store/upload_credits.h"
+
+#include "simulation/simulation_test.h"
+
+namespace hivefs {
+namespace {
+
+using UploadCreditsTest = SimulationTest;
+
+TEST_F(UploadCreditsTest, HostsGetEqualRatesWhateverTheirRequestSizesAndCounts) {
+  UploadCredits credits(1000);
+  std::map<std::string, uint64_t> uploaded_bytes;
+  uint64_t in_flight_bytes = 0;
+  const auto upload_repeatedly = [&](std::string host_name, uint64_t size) -> Task<> {
+    while (true) {
+      const UploadCredit credit = *co_await credits.Acquire(host_name, size, 0);
+      in_flight_bytes += size;
+      EXPECT_LE(in_flight_bytes, 1000);
+      co_await SleepFor(1ms);
+      in_flight_bytes -= size;
+      uploaded_bytes[host_name] += size;
+    }
+  };
+  TaskScope scope;
+  for (int count = 0; count < 100; ++count) scope.Spawn(upload_repeatedly("large", 400));
+  for (int count = 0; count < 20; ++count) scope.Spawn(upload_repeatedly("small", 100));
+  simulator_.RunFor(1s);
+  EXPECT_GT(uploaded_bytes["small"], 300'000);
+  EXPECT_NEAR(uploaded_bytes["small"], uploaded_bytes["large"], 5000);
+}
+
+TEST_F(UploadCreditsTest, BoundsWaitingRequestsAndReclaimsCancelledOnes) {
+  UploadCredits credits(1000);
+  UploadCredit held = TakeValue(Await(credits.Acquire("host", 1000, 0)));
+  std::ignore = credits.Acquire("host", 1000, 1000);
+  EXPECT_EQ(Await(credits.Acquire("host", 1, 1)).status().code(), ErrorCode::kUnavailable);
+  held.reset();
+  EXPECT_OK(Await(credits.Acquire("host", 1000, 0)));
+}
+
+}  // namespace
+}  // namespace hivefs

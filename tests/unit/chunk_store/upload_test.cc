@@ -1,0 +1,174 @@
+#include <gmock/gmock.h>
+
+#include "unit/chunk_store/chunk_pool_fixture.h"
+
+namespace hivefs {
+namespace {
+
+using testing::Each;
+using ChunkUploadTest = ChunkPoolTest;
+
+TEST_F(ChunkUploadTest, LoadsOnlyMissingChunksAndReportsEachIndexOnce) {
+  StartPool({.chunk_shard_count = 4});
+  const TestChunks distinct = MakeChunks(40);
+  ASSERT_OK(StoreChunks({distinct.begin(), distinct.begin() + 30}));
+  TestChunks chunks = distinct;
+  chunks.push_back(chunks.back());
+
+  ChunkUploadBatch batch = MakeBatch(chunks);
+  std::vector<int> report_counts(chunks.size());
+  batch.on_stored = [&](size_t index, bool was_uploaded) {
+    ++report_counts[index];
+    EXPECT_EQ(was_uploaded, index >= 30 && index < 40);
+  };
+  ASSERT_OK(Await(uploader_->StoreChunks(batch)));
+  EXPECT_THAT(report_counts, Each(1));
+  EXPECT_EQ(uploader_->GetStatistics().sent_bytes, 8 * kKiB * 40);
+  ExpectExactReplicas(distinct);
+}
+
+TEST_F(ChunkUploadTest, SplitsBatchesThatExceedTheRequestLimits) {
+  StartPool();
+  TestChunks chunks = MakeChunks(kMaxRequestChunkCount + 10, 16);
+  std::ranges::copy(MakeChunks(40, kMaxChunkSize), std::back_inserter(chunks));
+  ASSERT_OK(StoreChunks(chunks));
+  EXPECT_THAT(OfferChunks(chunks), Each(OfferAnswer::kStored));
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkUploadTest, ConcurrentWritersOfEqualDataUploadItOnce) {
+  StartPool({.chunk_shard_count = 4});
+  const TestChunks chunks = MakeChunks(50);
+  std::vector<Task<Status>> writers;
+  while (writers.size() < 64) writers.push_back(uploader_->StoreChunks(MakeBatch(chunks)));
+  ASSERT_OK(Await(AwaitAllOk(std::move(writers))));
+  EXPECT_EQ(uploader_->GetStatistics().sent_bytes, 8 * kKiB * 50);
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkUploadTest, RepeatedUploadsAreWrittenOnce) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(4, 64 * kKiB);
+  for (int round = 0; round < 2; ++round) {
+    std::vector<Task<Result<UploadReply>>> uploads;
+    while (uploads.size() < 8) uploads.push_back(router_->Call(GetShard(), UploadRequest{chunks}));
+    for (const auto& reply : Await(AwaitAll(std::move(uploads)))) ASSERT_OK(reply);
+  }
+  EXPECT_LT(GetNodeStatistics(FindLeader()).container_bytes, 300 * kKiB);
+}
+
+TEST_F(ChunkUploadTest, ClaimOfADeadHostExpires) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(3);
+  ASSERT_OK(Await(router_->Call(GetShard(), OfferRequest{GetDescriptors(chunks), 99})));
+  EXPECT_THAT(OfferChunks(chunks), Each(OfferAnswer::kInFlight));
+  ASSERT_OK(Await(uploader_->StoreChunks(MakeBatch(chunks), GetTime() + 2s)));
+  ExpectReadable(chunks);
+}
+
+TEST_F(ChunkUploadTest, RejectsMalformedUploads) {
+  StartPool({.chunk_shard_count = 2});
+  const EncodedChunk valid = MakeChunks(1).front();
+  const ShardId shard = map_.GetChunkShard(valid.descriptor.hash).id;
+  TestChunks malformed(5, valid);
+  malformed[0].bytes = MakeChunks(1).front().bytes;
+  malformed[1].descriptor.size = kMaxChunkSize + 1;
+  malformed[2].descriptor.size += 1;
+  malformed[3].compression = Compression::kLz4;
+  malformed[4].bytes = {};
+  for (const EncodedChunk& chunk : malformed) {
+    EXPECT_EQ(Await(router_->Call(shard, UploadRequest{{chunk}})).status().code(),
+              ErrorCode::kInvalidArgument);
+  }
+  const ShardId other_shard = map_.chunk_shards[shard == GetShard() ? 1 : 0].id;
+  EXPECT_EQ(Await(router_->Call(other_shard, UploadRequest{{valid}})).status().code(),
+            ErrorCode::kInvalidArgument);
+  EXPECT_THAT(OfferChunks({valid}), Each(OfferAnswer::kMissing));
+}
+
+TEST_F(ChunkUploadTest, CloneNeedsStoredChunks) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(2);
+  ASSERT_OK(StoreChunks({chunks[0]}));
+  EXPECT_OK(Await(uploader_->StoreChunks({.chunks = {chunks[0].descriptor}})));
+  EXPECT_EQ(Await(uploader_->StoreChunks({.chunks = GetDescriptors(chunks)})).code(),
+            ErrorCode::kNotFound);
+}
+
+TEST_F(ChunkUploadTest, CompressesWhereItPays) {
+  StartPool();
+  const TestChunks chunks = {MakeChunk(std::string(64 * kKiB, 'x')), MakeChunks(1).front()};
+  ASSERT_OK(StoreChunks(chunks));
+  ExpectExactReplicas(chunks);
+  const ChunkShardStatistics shard = GetNodeStatistics(0).shards.at(0);
+  EXPECT_EQ(shard.distinct_bytes, 72 * kKiB);
+  EXPECT_GT(shard.stored_bytes, 8 * kKiB);
+  EXPECT_LT(shard.stored_bytes, 9 * kKiB);
+}
+
+TEST_F(ChunkUploadTest, IsNotAcknowledgedWithoutAMajorityOfSyncedCopies) {
+  StartPool();
+  const size_t leader = FindLeader();
+  for (const size_t distance : {1, 2}) {
+    nodes_[(leader + distance) % 3]->disk().options().inject_error =
+        [](SimulatedFileOperation operation, const std::string& path) {
+          return operation == SimulatedFileOperation::kSync && path.ends_with(".chunks") ? EIO : 0;
+        };
+  }
+  const TestChunks chunks = MakeChunks(5);
+  EXPECT_EQ(Await(uploader_->StoreChunks(MakeBatch(chunks), GetTime() + 3s)).code(),
+            ErrorCode::kTimeout);
+  for (SimulatedProcess* node : nodes_) node->disk().options().inject_error = nullptr;
+  ASSERT_OK(StoreChunks(chunks));
+  RestartAllNodesAfterPowerCut();
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkUploadTest, FullPoolAcceptsJournaledDataAndStillDeletes) {
+  constexpr uint64_t kCapacityBytes = 32 * kMiB;
+  StartPool({.chunk_shard_count = 3, .capacity_bytes = kCapacityBytes});
+  TestChunks survivors;
+  std::vector<uint64_t> deleted_prepares;
+  const auto store_interleaved_batch = [&] {
+    const TestChunks chunks = MakeChunks(8, 64 * kKiB);
+    const TestChunks kept(chunks.begin(), chunks.begin() + 5);
+    ReferenceChunks(kept);
+    deleted_prepares.push_back(ReferenceChunks({chunks.begin() + 5, chunks.end()}));
+    const Status status = StoreChunks(chunks);
+    if (status.ok()) survivors.insert(survivors.end(), kept.begin(), kept.end());
+    return status;
+  };
+  while (!uploader_->IsPoolFull()) ASSERT_OK(store_interleaved_batch());
+  for (int count = 0; count < 4; ++count) ASSERT_OK(store_interleaved_batch());  // The reserve.
+  Status status;
+  while (status.ok()) status = store_interleaved_batch();
+  EXPECT_EQ(status.code(), ErrorCode::kNoSpace);
+  EXPECT_LE(GetNodeStatistics(0).container_bytes, kCapacityBytes);
+  EXPECT_OK(StoreChunks(survivors));  // Duplicates need no space.
+
+  for (const uint64_t prepare_id : deleted_prepares) ReleaseReferences(prepare_id);
+  RunEpochs(2);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return !uploader_->IsPoolFull(); }, 10s));
+  ASSERT_OK(store_interleaved_batch());
+  ExpectReadable(survivors);
+}
+
+TEST_F(ChunkUploadTest, LeaderRefusesWhatAFullFollowerCannotStore) {
+  StartPool();
+  const size_t leader = FindLeader();
+  for (const size_t distance : {1, 2}) {
+    SimulatedDisk& disk = nodes_[(leader + distance) % 3]->disk();
+    disk.options().capacity_bytes = disk.GetUsedBytes() + (16 * kMiB);
+  }
+  simulator_.RunFor(3s);
+  Status status;
+  while (status.ok()) {
+    status = Await(uploader_->StoreChunks(MakeBatch(MakeChunks(4, 64 * kKiB)), GetTime() + 5s));
+  }
+  EXPECT_EQ(status.code(), ErrorCode::kNoSpace);
+  RunEpochs(2);
+  ExpectExactReplicas({});
+}
+
+}  // namespace
+}  // namespace hivefs
