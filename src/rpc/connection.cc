@@ -12,6 +12,9 @@ constexpr Duration kMinReconnectInterval = 10ms;
 // A connection that replaces an unresponsive one within this time starts as unresponsive.
 constexpr Duration kUnresponsiveRetention = 500ms;
 constexpr Duration kProgressInterval = 200ms;
+// Bytes that arrive after a longer gap start a new transfer.
+constexpr Duration kMaxTransferGap = 2s;
+constexpr size_t kMaxHelloPayloadSize = 4 * kKiB;
 constexpr size_t kMaxQueuedReplyByteCount = 64 * kMiB;
 
 Task<Result<std::unique_ptr<Stream>>> ConnectAt(TimePoint start_time, Network* network,
@@ -136,7 +139,7 @@ Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
   if (failure_detector_.RecordPong(GetTime())) SendPing();
   tasks_->Spawn(RunUntilFailure(RunWriter()));
   while (!is_closed_) {
-    IncomingRpcFrame frame = HIVEFS_CO_TRY(co_await reader.ReadFrame());
+    IncomingRpcFrame frame = HIVEFS_CO_TRY(co_await reader.ReadFrame(kMaxRpcPayloadSize));
     HIVEFS_CO_TRY(HandleFrame(std::move(frame)));
     // Only one side stops reading, or both could wait for each other.
     while (!is_outgoing_ && send_queue_.GetReplyByteCount() > kMaxQueuedReplyByteCount) {
@@ -155,7 +158,8 @@ Task<Status> RpcConnection::ExchangeHellos(RpcFrameReader& reader) {
     }
     HIVEFS_CO_TRY(co_await WriteFrame(hello));
   }
-  const IncomingRpcFrame peer_hello = HIVEFS_CO_TRY(co_await reader.ReadFrame());
+  const IncomingRpcFrame peer_hello =
+      HIVEFS_CO_TRY(co_await reader.ReadFrame(kMaxHelloPayloadSize));
   if (is_closed_) co_return Status();
   Status admission = ValidateHello(peer_hello);
   if (admission.ok()) admission = observer_->AdmitPeer(*this);
@@ -204,7 +208,9 @@ void RpcConnection::HandleReceivedBytes() {
   if (!is_established_) return;
   // On a slow link the peer's ping waits behind its data, so the data itself is acknowledged.
   const TimePoint now = GetTime();
-  if (!unacknowledged_time_) unacknowledged_time_ = now;
+  if (!unacknowledged_time_ || now - *unacknowledged_time_ > kMaxTransferGap) {
+    unacknowledged_time_ = now;
+  }
   if (now - *unacknowledged_time_ >= kProgressInterval) {
     unacknowledged_time_.reset();
     send_queue_.PushReply({{.type = RpcFrameType::kProgress}});

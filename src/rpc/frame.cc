@@ -5,16 +5,16 @@
 namespace hivefs {
 namespace {
 
-Status ValidateHeader(const RpcFrameHeader& header) {
+Status ValidateHeader(const RpcFrameHeader& header, size_t max_payload_size) {
   if (header.type != RpcFrameType::kHello &&
       (header.type < RpcFrameType::kRefusal || header.type > RpcFrameType::kProgress)) {
     return MakeError(ErrorCode::kCorruption, "malformed message: unknown frame type {}",
                      static_cast<uint32_t>(header.type));
   }
-  if (header.payload_size > kMaxRpcPayloadSize) {
+  if (header.payload_size > max_payload_size) {
     return MakeError(ErrorCode::kCorruption,
                      "malformed message: payload of {} bytes exceeds the limit of {}",
-                     header.payload_size, kMaxRpcPayloadSize);
+                     header.payload_size, max_payload_size);
   }
   return {};
 }
@@ -45,12 +45,12 @@ Status CheckRpcPayloadSize(const BufferList& payload) {
                    kMaxRpcPayloadSize);
 }
 
-Task<Result<IncomingRpcFrame>> RpcFrameReader::ReadFrame() {
+Task<Result<IncomingRpcFrame>> RpcFrameReader::ReadFrame(size_t max_payload_size) {
   IncomingRpcFrame frame;
   std::span<char> missing =
       CopyStagedBytes({reinterpret_cast<char*>(&frame.header), sizeof(frame.header)});
   if (!missing.empty()) HIVEFS_CO_TRY(co_await ReadExactly(missing));
-  HIVEFS_CO_TRY(ValidateHeader(frame.header));
+  HIVEFS_CO_TRY(ValidateHeader(frame.header, max_payload_size));
   if (frame.header.payload_size == 0) co_return frame;
 
   const MutableBuffer payload(frame.header.payload_size);

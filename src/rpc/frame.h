@@ -63,7 +63,7 @@ class RpcFrameReader {
       : stream_(stream), on_progress_(std::move(on_progress)) {}
 
   // A malformed header gives kCorruption.
-  Task<Result<IncomingRpcFrame>> ReadFrame();
+  Task<Result<IncomingRpcFrame>> ReadFrame(size_t max_payload_size);
 
  private:
   // Moves staged bytes to the front of `destination`, and returns its unfilled rest.

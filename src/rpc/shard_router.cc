@@ -22,7 +22,7 @@ bool IsRetryable(const Status& status) {
 
 // Stays short for as long as an election takes, and then grows to limit the load of an outage.
 Duration ComputeRetryDelay(Duration failure_duration) {
-  const Duration limit = failure_duration < 5s ? 80ms : 400ms;
+  const Duration limit = failure_duration < 5s ? 48ms : 400ms;
   const Duration half = std::clamp<Duration>(failure_duration, 4ms, limit) / 2;
   return half + Duration(GenerateRandom() % half.count());
 }

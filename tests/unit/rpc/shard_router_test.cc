@@ -1,0 +1,103 @@
+#include "rpc/shard_router.h"
+
+#include <gmock/gmock.h>
+
+#include "simulation/simulation_test.h"
+
+namespace hivefs {
+namespace {
+
+using testing::HasSubstr;
+
+struct GetLeaderRequest {
+  static constexpr Method kMethod{"test.GetLeader"};
+  using Reply = NodeId;
+};
+
+class ShardRouterTest : public SimulationTest {
+ protected:
+  ShardRouterTest() {
+    for (int index = 0; index < 3; ++index) AddNode();
+    router_ = TakeValue(
+        Await(ShardRouter::Connect(*endpoint_, {"absent:1", "node-1:1"}, GetTime() + 1s)));
+  }
+
+  void AddNode() {
+    const NodeId id{static_cast<uint32_t>(++map_.version)};
+    SimulatedProcess& node = simulator_.AddProcess(fmt::format("node-{}", id));
+    nodes_[id.value] = &node;
+    map_.nodes.push_back({.id = id, .address = node.name() + ":1"});
+    map_.control_shard.nodes.push_back(id);
+    node.Call([&] {
+      RpcEndpoint& endpoint = node.Own(RpcEndpoint::Create(node));
+      TakeValue(endpoint.Listen(map_.nodes.back().address));
+      node.Own(endpoint.Serve<GetShardMapRequest>(
+          {}, [this](const Identity&, GetShardMapRequest) -> Task<Result<ShardMap>> {
+            co_return map_;
+          }));
+      node.Own(endpoint.Serve<GetLeaderRequest>(
+          kControlShard, [this, id](const Identity&, GetLeaderRequest) -> Task<Result<NodeId>> {
+            ++request_count_;
+            if (leader_ == id) co_return id;
+            co_return Status(ErrorCode::kNotLeader, "not the leader", leader_.value);
+          }));
+    });
+  }
+  Result<NodeId> CallLeader() {
+    return Await(router_->Call(kControlShard, GetLeaderRequest{}, GetTime() + 1min));
+  }
+
+  ShardMap map_{.control_shard = {.id = kControlShard}};
+  std::map<uint32_t, SimulatedProcess*> nodes_;
+  NodeId leader_{3};
+  int request_count_ = 0;
+  std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::Create(environment_);
+  std::unique_ptr<ShardRouter> router_;
+};
+
+TEST_F(ShardRouterTest, FollowsARedirectAndRemembersTheLeader) {
+  EXPECT_EQ(*CallLeader(), leader_);
+  EXPECT_EQ(*CallLeader(), leader_);
+  EXPECT_EQ(request_count_, 3);
+}
+
+TEST_F(ShardRouterTest, ReachesTheSuccessorOfAPausedLeaderPromptly) {
+  for (uint32_t round = 0; round < 30; ++round) {
+    ASSERT_OK(CallLeader());
+    SimulatedProcess& old_leader = *nodes_[leader_.value];
+    old_leader.Pause();
+    const TimePoint election_time = GetTime() + 1300ms + (round * 97ms);
+    EventLoop::GetCurrent().AddTimer(election_time,
+                                     [&] { leader_ = {((leader_.value + (round % 2)) % 3) + 1}; });
+    ASSERT_OK(CallLeader());
+    EXPECT_LT((GetTime() - election_time) / 1ms, 100);
+    old_leader.Resume();
+    simulator_.RunFor(5s);
+  }
+}
+
+TEST_F(ShardRouterTest, FetchesTheMapForAnUnknownLeader) {
+  AddNode();
+  leader_ = {4};
+  EXPECT_EQ(*CallLeader(), leader_);
+  EXPECT_EQ(router_->GetShardMap()->version, 4);
+}
+
+TEST_F(ShardRouterTest, RetriesAtALimitedRateUntilTheDeadline) {
+  leader_ = {};
+  const Status error = CallLeader().status();
+  EXPECT_EQ(error.code(), ErrorCode::kTimeout);
+  EXPECT_THAT(error.message(), HasSubstr("not the leader"));
+  EXPECT_LT(request_count_, 400);
+}
+
+TEST_F(ShardRouterTest, ConnectErrorNamesEachAddress) {
+  nodes_[1]->Pause();
+  const auto router =
+      Await(ShardRouter::Connect(*endpoint_, {"absent:1", "node-1:1"}, GetTime() + 3s));
+  EXPECT_THAT(router.status().message(),
+              testing::AllOf(HasSubstr("absent:1"), HasSubstr("node-1:1: no response")));
+}
+
+}  // namespace
+}  // namespace hivefs
