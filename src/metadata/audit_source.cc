@@ -61,6 +61,7 @@ void CountEntry(const KeyValueIterator& row, Deltas& deltas) {
 
 void SubtractLinks(const KeyValueIterator& row, Deltas& deltas) {
   const Inode inode = *Decode<Inode>(row.value());
+  if (inode.id == kRootInode) return;
   const int64_t link_count = inode.attributes.link_count;
   deltas.push_back({MakeLinkKey(inode.id, inode.attributes.mode, inode.parent),
                     -(inode.IsDirectory() ? std::min<int64_t>(link_count, 1) : link_count)});
