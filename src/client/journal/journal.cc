@@ -30,8 +30,10 @@ Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan) {
   ++superblock.mount_epoch;
   superblock.epoch_position = superblock.synced_position = scan.end_position;
   superblock.synced_sequence = recovery.last_sequence;
-  superblock.tail_position = is_empty ? scan.end_position : scan.tail_position;
-  superblock.tail_sequence = is_empty ? recovery.last_sequence : scan.tail_sequence;
+  if (is_empty) {
+    superblock.tail_position = scan.end_position;
+    superblock.tail_sequence = recovery.last_sequence;
+  }
   superblock.write_limit = scan.end_position + kJournalWriteLimitStep;
   // After a process crash, the entries and the superblock that were read may not be durable yet.
   HIVEFS_CO_TRY(co_await file.Sync());

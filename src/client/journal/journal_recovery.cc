@@ -61,31 +61,18 @@ class RecoveryBuilder {
 
   JournalScan BuildScan() && {
     if (intact_end_ < synced_position_) AddGap(synced_position_, superblock_.synced_sequence);
-    JournalScan scan{.tail_position = superblock_.tail_position,
-                     .tail_sequence = superblock_.tail_sequence,
-                     .end_position = FindEnd()};
-    // After the loss of a superblock the tail is outdated. What a later lap overwrote was released.
-    while (!gaps_.empty() && gaps_.front().begin + superblock_.capacity < written_end_) {
-      scan.tail_position = std::min(gaps_.front().end, scan.end_position);
-      scan.tail_sequence = gaps_.front().last;
-      gaps_.pop_front();
-    }
-    const auto is_outside = [&](uint64_t position) {
-      return position < scan.tail_position || position >= scan.end_position;
-    };
-    std::erase_if(recovery_.records,
-                  [&](const auto& record) { return is_outside(record.position); });
+    const uint64_t end = FindEnd();
+    std::erase_if(recovery_.records, [&](const auto& record) { return record.position >= end; });
     std::erase_if(recovery_.chunks,
-                  [&](const auto& chunk) { return is_outside(chunk.location.position); });
+                  [&](const auto& chunk) { return chunk.location.position >= end; });
     recovery_.last_sequence =
-        recovery_.records.empty() ? scan.tail_sequence : recovery_.records.back().sequence;
+        recovery_.records.empty() ? superblock_.tail_sequence : recovery_.records.back().sequence;
     for (const Gap& gap : gaps_) {
       if (gap.begin < synced_position_) ReportDamage(gap);
     }
     std::ranges::sort(recovery_.records, {}, &RecoveredRecord::position);
-    recovery_.torn_bytes = written_end_ - std::min(written_end_, scan.end_position);
-    scan.recovery = std::move(recovery_);
-    return scan;
+    recovery_.torn_bytes = written_end_ - std::min(written_end_, end);
+    return {std::move(recovery_), end};
   }
 
  private:
@@ -145,9 +132,9 @@ class RecoveryBuilder {
 
 uint64_t GetScanLimit(const JournalFile& file) {
   const JournalSuperblock& superblock = file.superblock();
-  // A lost superblock may have advanced the tail by up to one lap.
-  if (file.has_lost_slot()) return superblock.tail_position + 2 * superblock.capacity;
-  return std::min(superblock.write_limit, superblock.tail_position + superblock.capacity);
+  const uint64_t lap_end = superblock.tail_position + superblock.capacity;
+  // A lost superblock may have raised the write limit.
+  return file.has_lost_slot() ? lap_end : std::min(superblock.write_limit, lap_end);
 }
 
 // An earlier mount's torn tail leaves entries at positions that the last mount may not have

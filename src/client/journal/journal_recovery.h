@@ -7,8 +7,6 @@ namespace hivefs {
 
 struct JournalScan {
   JournalRecovery recovery;
-  uint64_t tail_position = 0;
-  Sequence tail_sequence;
   uint64_t end_position = 0;  // A block boundary, at which the next mount appends.
 };
 

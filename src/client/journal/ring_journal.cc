@@ -36,6 +36,7 @@ RingJournal::RingJournal(Environment& environment, JournalOptions options, Journ
       written_(head_),
       synced_(head_),
       tail_position_(durable_.tail_position),
+      reusable_position_(tail_position_),
       appended_position_(head_.position),
       space_(std::make_shared<JournalSpace>()) {
   for (const RecoveredRecord& record : recovery_.records) {
@@ -165,8 +166,7 @@ Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group) {
 void RingJournal::UpdateFreeSpace() {
   // The block that contains the tail is not reusable. Space remains for closing the open group, and
   // for the empty group that follows it when the journal is idle.
-  const uint64_t limit =
-      durable_.tail_position / kDiskBlockSize * kDiskBlockSize + durable_.capacity;
+  const uint64_t limit = reusable_position_ / kDiskBlockSize * kDiskBlockSize + durable_.capacity;
   const uint64_t projected_head =
       head_.position + (open_entries_.empty() ? 1 : 2) * kGroupEndBytes +
       (previous_labels_.size() + open_labels_.size()) * sizeof(JournalRecordLabel);
@@ -228,7 +228,10 @@ void RingJournal::FinishSync(const Status& status) {
     SetError(status);
     return;
   }
-  durable_ = file_.superblock();
+  if (durable_.generation != file_.superblock().generation) {
+    reusable_position_ = durable_.tail_position;
+    durable_ = file_.superblock();
+  }
   UpdateFreeSpace();
   progress_.NotifyAll();
 }
@@ -255,10 +258,10 @@ Task<> RingJournal::RunTimerLoop() {
 }
 
 bool RingJournal::IsSuperblockDue() const {
-  const uint64_t released_bytes = GetSyncedTail() - durable_.tail_position;
   return requested_generation_ > durable_.generation ||
          head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
-         released_bytes >= (space_->HasWaiters() ? 1 : durable_.capacity / 8);
+         GetSyncedTail() - durable_.tail_position >= durable_.capacity / 16 ||
+         (space_->HasWaiters() && GetSyncedTail() > reusable_position_);
 }
 
 JournalSuperblock RingJournal::BuildSuperblock() {

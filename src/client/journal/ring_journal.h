@@ -92,6 +92,8 @@ class RingJournal final : public Journal {
   Cursor written_;
   Cursor synced_;
   uint64_t tail_position_;
+  // The tail in the older slot. Space before it is free even if the newer slot is lost.
+  uint64_t reusable_position_;
   uint64_t appended_position_;  // The end of the last chunk or record.
   uint64_t requested_sync_position_ = 0;
   uint64_t requested_generation_ = 0;
