@@ -105,7 +105,7 @@ Task<> ChunkShard::Settle(bool scrubs) {
   attachments_.ReleaseAppliedCopies();
   if (status.ok()) attachments_.ReleaseTruncatedCopies();
   if (scrubs) co_await ScrubCopies(std::nullopt, UINT64_MAX);
-  co_await repairer_.RunPass(true);
+  co_await repairer_.RunUrgentPasses();
   co_await repairer_.FlushRepairs();
 }
 
@@ -167,7 +167,7 @@ Task<> ChunkShard::RunRepairLoop() {
     co_await SleepFor(kRepairDelay);
     Future<> new_work = copies.WaitForWork();
     attachments_.ReleaseAppliedCopies();
-    co_await repairer_.RunPass(false);
+    co_await repairer_.RunPass();
     // A flush affects the whole node, so it waits for a pause unless a replica move depends on it.
     if (!context_.GetShardInfo().leaving_nodes.empty()) co_await repairer_.FlushRepairs();
     if (!co_await AwaitFor(kRepairInterval, std::move(new_work))) co_await repairer_.FlushRepairs();

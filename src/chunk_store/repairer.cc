@@ -12,6 +12,8 @@ constexpr size_t kScanPageCount = 512;
 constexpr size_t kRepairBatchCount = 32;
 constexpr size_t kRepairPageCount = 4 * kRepairBatchCount;
 constexpr Duration kRepairReadTimeout = 20s;
+constexpr Duration kUrgentRetryTimeout = 15s;
+constexpr Duration kUrgentRetryInterval = 50ms;
 
 }  // namespace
 
@@ -20,15 +22,25 @@ ChunkRepairer::ChunkRepairer(ChunkShardContext& shard, CopyReader& reader)
       reader_(reader),
       fetcher_(shard.node.environment, shard.node.router, shard.node.options.node) {}
 
-Task<> ChunkRepairer::RunPass(bool is_urgent) {
-  urgent_pass_count_ += is_urgent ? 1 : 0;
-  const absl::Cleanup end_urgency = [&] { urgent_pass_count_ -= is_urgent ? 1 : 0; };
+Task<> ChunkRepairer::RunUrgentPasses() {
+  ++urgent_pass_count_;
+  const absl::Cleanup end_urgency = [this] { --urgent_pass_count_; };
+  if (co_await RunPass()) co_return;
+  for (const TimePoint deadline = GetTime() + kUrgentRetryTimeout; GetTime() < deadline;) {
+    co_await SleepFor(kUrgentRetryInterval);
+    if (co_await RunPass()) co_return;
+  }
+}
+
+Task<bool> ChunkRepairer::RunPass() {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
+  is_waiting_for_peer_ = false;
   while (shard_.copies.NeedsReconciliation() || (shard_.copies.IsSparse() && shard_.IsHolder())) {
     co_await Reconcile();
   }
   co_await DrainRepairQueue();
   co_await DropSurplusCopies();
+  co_return !is_waiting_for_peer_;
 }
 
 Task<> ChunkRepairer::FlushRepairs() {
@@ -135,6 +147,7 @@ Task<uint64_t> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
   for (Result<EncodedChunk>& chunk :
        co_await fetcher_.ReadEncodedChunks(std::move(hashes), GetTime() + kRepairReadTimeout)) {
     if (chunk.status().code() == ErrorCode::kCorruption) ++unrepairable_count;
+    is_waiting_for_peer_ |= chunk.status().code() == ErrorCode::kTimeout;
     if (!chunk.ok() || !shard_.copies.NeedsRepair(chunk->descriptor.hash)) continue;
     const uint32_t checksum = ComputeCrc32c(chunk->bytes.view());
     records.push_back({.shard = shard_.id, .chunk = *std::move(chunk), .checksum = checksum});
@@ -196,8 +209,9 @@ Task<> ChunkRepairer::DropSurplusCopies() {
     if (hashes.empty()) break;
     cursor = hashes.back();
     const std::vector<bool> is_confirmed = co_await shard_.ConfirmHolderCopies(hashes, true);
-    if (std::ranges::count(is_confirmed, true) == 0 || !is_surplus())
-      break;  // A holder is down or behind.
+    const auto confirmed_count = std::ranges::count(is_confirmed, true);
+    is_waiting_for_peer_ |= confirmed_count < std::ssize(hashes);
+    if (confirmed_count == 0 || !is_surplus()) break;
     shard_.copies.MarkSparse();
     for (size_t index = 0; index < hashes.size(); ++index) {
       if (is_confirmed[index]) shard_.copies.EraseChunk(hashes[index]);

@@ -14,9 +14,11 @@ class ChunkRepairer {
  public:
   ChunkRepairer(ChunkShardContext& shard, CopyReader& reader);
 
-  // Does all pending work once. Passes run one at a time; while an urgent one runs or waits, there
-  // is no rate limit.
-  Task<> RunPass(bool is_urgent);
+  // Attempts all pending work once. Passes run one at a time. Returns false if a peer that is
+  // unreachable or behind has left work undone.
+  Task<bool> RunPass();
+  // Runs passes with no rate limit, and retries for some seconds until one returns true.
+  Task<> RunUrgentPasses();
   // Makes the locations of all repaired copies durable. A restart does not recover them.
   Task<> FlushRepairs();
   Task<Result<ConfirmCopiesReply>> HandleConfirmCopies(ConfirmCopiesRequest request);
@@ -41,6 +43,7 @@ class ChunkRepairer {
   ChunkFetcher fetcher_;
   Semaphore mutex_{1};
   int urgent_pass_count_ = 0;
+  bool is_waiting_for_peer_ = false;
   uint64_t installed_batch_count_ = 0;
   uint64_t flushed_batch_count_ = 0;
   uint64_t unrepairable_count_ = 0;

@@ -71,7 +71,7 @@ class ChunkPoolTest : public SimulationTest {
     for (int attempt = 1;; ++attempt) {
       auto reply = Await(endpoint_->Call(map_.nodes[index].address, shard, request));
       const ErrorCode code = reply.status().code();
-      if (attempt == 10 || (code != ErrorCode::kUnavailable && code != ErrorCode::kOutcomeUnknown))
+      if (attempt == 200 || (code != ErrorCode::kUnavailable && code != ErrorCode::kOutcomeUnknown))
         return reply;
       simulator_.RunFor(100ms);
     }
