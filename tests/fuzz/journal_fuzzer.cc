@@ -1,0 +1,28 @@
+#include "client/journal/journal_recovery.h"
+#include "fuzz/fuzz_target.h"
+#include "simulation/environment/simulator.h"
+
+namespace hivefs {
+
+// The input is the fields of a superblock, then the start of the ring.
+void CheckFuzzInput(const Buffer& input) {
+  JournalSuperblock superblock;
+  const size_t field_size =
+      input.view().copy(reinterpret_cast<char*>(&superblock), sizeof(superblock));
+  superblock.capacity ^= JournalFile::GetRingCapacity(kMinJournalBytes);  // Makes zeros valid.
+  const Buffer slot = EncodeJournalSlot(superblock);
+
+  Simulator simulator;
+  Disk& disk = simulator.driver().GetDisk();
+  const auto file = *simulator.Run(disk.OpenFile("/journal", {.create = true}));
+  TakeValue(simulator.Run(file->Write(0, {slot, slot, input.Slice(field_size)})));
+  TakeValue(simulator.Run(file->Truncate(kMinJournalBytes)));
+
+  const Result<JournalFile> journal = simulator.Run(JournalFile::OpenReadOnly(disk, "/journal"));
+  if (!journal.ok()) return;
+  const Result<JournalScan> scan = simulator.Run(ScanJournal(*journal));
+  HIVEFS_CHECK(!scan.ok() || (scan->end_position % kDiskBlockSize == 0 &&
+                              scan->tail_position <= scan->end_position));
+}
+
+}  // namespace hivefs
