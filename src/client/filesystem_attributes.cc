@@ -60,6 +60,8 @@ Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange c
   // Removing an absent ACL succeeds.
   if (change.name == kAccessAclName || change.name == kDefaultAclName) {
     change.condition = XattrCondition::kNone;
+  } else if (!change.value) {
+    change.condition = XattrCondition::kPresent;
   }
   // As in chmod. A request carries no supplementary groups, so a directory keeps the bit.
   if (change.name == kAccessAclName && change.value && caller.uid != 0 &&

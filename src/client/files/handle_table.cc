@@ -25,7 +25,9 @@ Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flag
 
 OpenReply HandleTable::OpenNewFile(const HostInodePointer& inode, int flags) {
   const FileHandleId handle = AddHandle(inode, flags);
-  return ChooseCaching(handle, *files_.at(handle), flags);
+  OpenFile& file = *files_.at(handle);
+  file.holds_ownership = file.is_writable;
+  return ChooseCaching(handle, file, flags);
 }
 
 FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {

@@ -1,0 +1,329 @@
+"""What one host sees of another's changes, with no waiting period."""
+
+import concurrent.futures
+import contextlib
+import errno
+import mmap
+import os
+import shutil
+import subprocess
+import threading
+import time
+
+import pytest
+
+from harness.commands import wait_until
+from harness.files import KIB, MIB, generate_bytes, write_file
+
+# After this time an idle inode is released, and every host may cache it.
+RELEASE_SECONDS = 1.6
+
+
+@contextlib.contextmanager
+def repeat_in_threads(function, thread_count):
+    """Calls `function` in a loop on each thread until the block ends, and raises its exceptions."""
+    stopped = threading.Event()
+
+    def run_loop():
+        while not stopped.is_set():
+            function()
+
+    with concurrent.futures.ThreadPoolExecutor(thread_count) as pool:
+        futures = [pool.submit(run_loop) for _ in range(thread_count)]
+        try:
+            yield
+        finally:
+            stopped.set()
+        for future in futures:
+            future.result()
+
+
+def describe_directory(directory):
+    """Also makes the host and its kernel cache every name, absent name, attribute and page."""
+    files = [directory / name for name in ("file", "other", "new")]
+    return sorted(os.listdir(directory)), [
+        path.exists() and (path.stat()[:2], path.stat()[3:], path.read_bytes(), os.listxattr(path))
+        for path in files
+    ]
+
+
+def write_at(path, mode, content):
+    with open(path, mode) as file:
+        file.write(content)
+
+
+def test_each_change_replaces_cached_state_at_once(mounts):
+    changes = {
+        "create": lambda path: path.with_name("new").write_bytes(b"new"),
+        "overwrite": lambda path: write_at(path, "r+b", b"FILE"),
+        "append": lambda path: write_at(path, "ab", b"tail"),
+        "truncate": lambda path: os.truncate(path, 2),
+        "chmod": lambda path: path.chmod(0o600),
+        "xattr": lambda path: os.setxattr(path, "user.key", b"value"),
+        "link": lambda path: os.link(path, path.with_name("new")),
+        "unlink": os.unlink,
+        "rename": lambda path: path.rename(path.with_name("new")),
+        "replace": lambda path: path.rename(path.with_name("other")),
+    }
+    writer, reader = mounts
+    for name in changes:
+        (writer / name).mkdir()
+        (writer / name / "file").write_bytes(b"file")
+        (writer / name / "other").write_bytes(b"other")
+    time.sleep(RELEASE_SECONDS)
+    for name, apply_change in changes.items():
+        before = describe_directory(reader / name)
+        assert describe_directory(writer / name) == before
+        apply_change(writer / name / "file")
+        after = describe_directory(reader / name)
+        assert after != before, name
+        assert after == describe_directory(writer / name), name
+
+
+def test_name_that_a_host_has_renamed_follows_a_remote_change(mounts):
+    first, second = mounts
+    for name in ("source", "destination"):
+        (first / name).mkdir()
+    (first / "source/file").write_bytes(b"old")
+    time.sleep(RELEASE_SECONDS)
+    (first / "source/file").rename(first / "destination/file")
+    (second / "destination/file").unlink()
+    assert not (first / "destination/file").exists()
+
+
+def test_new_open_sees_synced_data_while_both_hosts_hold_the_file(mounts):
+    writer_path, reader_path = (mount / "file" for mount in mounts)
+    content = generate_bytes(300 * KIB)
+    with open(writer_path, "wb", buffering=0) as writer, open(reader_path, "rb") as held:
+        for size in (100, 5000, len(content)):
+            writer.write(content[writer.tell() : size])
+            os.fsync(writer.fileno())
+            assert reader_path.read_bytes() == content[:size]
+            assert os.pread(held.fileno(), MIB, 0) == content[:size]
+        writer.truncate(10)
+        assert reader_path.read_bytes() == content[:10]
+
+
+def test_reader_on_the_writing_host_sees_each_write(mounts):
+    path = mounts[0] / "file"
+    with open(path, "wb", buffering=0) as writer, open(path, "rb") as reader:
+        for index in range(300):
+            os.pwrite(writer.fileno(), b"%04d" % index, 0)
+            assert os.pread(reader.fileno(), 100, 0) == b"%04d" % index
+
+
+def test_size_never_falls_while_ownership_is_recalled(mounts):
+    paths = [mount / "file" for mount in mounts]
+    paths[0].touch()
+    content = bytearray()
+
+    def check_sizes():
+        for path in paths:
+            min_size = len(content)
+            assert path.stat().st_size >= min_size
+
+    with repeat_in_threads(check_sizes, 4):
+        for index in range(300):
+            line = b"%d\n" % index
+            write_at(paths[0], "ab", line)
+            content += line
+            assert paths[0].read_bytes() == content
+    assert paths[1].read_bytes() == content
+
+
+def test_absent_names_do_not_hide_entries_of_a_large_directory(mounts):
+    writer, reader = (mount / "directory" for mount in mounts)
+    writer.mkdir()
+    for index in range(2500):
+        (writer / f"file-{index}").touch()
+    for index in range(2500):
+        assert not (reader / f"zz-{index}").exists()
+        assert (reader / f"file-{index}").exists()
+    (writer / "zz-2499").touch()
+    assert (reader / "zz-2499").exists()
+
+
+def test_listing_has_each_stable_entry_once_under_concurrent_change(mounts):
+    writer, reader = (mount / "directory" for mount in mounts)
+    writer.mkdir()
+    stable_names = sorted(f"stable-{index:0100}" for index in range(1500))
+    for name in stable_names:
+        (writer / name).touch()
+    listed = []
+    for index, entry in enumerate(os.scandir(reader)):
+        listed.append(entry.name)
+        if index % 20 == 0:
+            (writer / f"new-{index}").touch()
+            (reader / f"new-{index - 100}").unlink(missing_ok=True)
+    assert sorted(name for name in listed if name.startswith("stable")) == stable_names
+
+
+@pytest.mark.parametrize("mode", ["ab", "a+b"])
+def test_alternating_appends_keep_every_line(mounts, mode):
+    lines = [b"%d\n" % index for index in range(500)]
+    for index, line in enumerate(lines):
+        write_at(mounts[index % 2] / "log", mode, line)
+        if index % 7 == 0:
+            assert (mounts[index % 2] / "log").read_bytes() == b"".join(lines[: index + 1])
+    assert (mounts[0] / "log").read_bytes() == b"".join(lines)
+
+
+def test_concurrent_appends_keep_every_line(mounts):
+    lines = [b"%d\n" % index for index in range(600)]
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        paths = [mounts[index % 2] / "log" for index in range(len(lines))]
+        list(pool.map(write_at, paths, ["ab", "ab", "a+b"] * 200, lines))
+    for mount in mounts:
+        assert sorted((mount / "log").read_bytes().splitlines(keepends=True)) == sorted(lines)
+
+
+def test_append_through_a_second_held_descriptor_waits_for_the_first(start_cluster):
+    cluster = start_cluster(write_wait="1s")
+    paths = [cluster.get_mount(index) / "log" for index in range(2)]
+    with open(paths[0], "ab", buffering=0) as first, open(paths[1], "ab", buffering=0) as second:
+        first.write(b"1\n")
+        with pytest.raises(OSError, match=os.strerror(errno.EBUSY)):
+            second.write(b"refused\n")
+        first.write(b"2\n")
+        first.close()
+        second.write(b"3\n")
+    assert paths[0].read_bytes() == b"1\n2\n3\n"
+
+
+def try_operation(function, *arguments):
+    try:
+        function(*arguments)
+    except OSError as error:
+        if error.errno not in (errno.EEXIST, errno.EINVAL, errno.ENOENT, errno.ESTALE):
+            raise
+        return False
+    return True
+
+
+def test_exclusive_create_succeeds_on_one_host(mounts):
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        for index in range(100):
+            futures = [
+                pool.submit(try_operation, write_at, mount / str(index), "xb", b"")
+                for mount in mounts
+            ]
+            assert sum(future.result() for future in futures) == 1
+
+
+def test_concurrent_directory_moves_form_no_cycle(mounts):
+    first, second = mounts
+    (first / "p/q").mkdir(parents=True)
+    (first / "r/s").mkdir(parents=True)
+    moves = [(first / "p", first / "r/s/p"), (second / "r", second / "p/q/r")]
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        for _ in range(150):
+            futures = [pool.submit(try_operation, os.rename, *move) for move in moves]
+            results = [future.result() for future in futures]
+            assert sum(results) == 1
+            source, destination = moves[results.index(True)]
+            destination.rename(source)
+    assert sorted(path.name for path in second.rglob("*")) == ["p", "q", "r", "s"]
+
+
+def test_file_published_by_rename_appears_whole(mounts):
+    writer, reader = mounts
+    (writer / "frame").write_bytes(bytes(100 * KIB))
+
+    def check_frame():
+        content = (reader / "frame").read_bytes()
+        assert content == content[:1] * (100 + content[0]) * KIB
+
+    with repeat_in_threads(check_frame, 3):
+        for index in range(1, 100):
+            (writer / "temporary").write_bytes(bytes([index]) * (100 + index) * KIB)
+            (writer / "temporary").rename(writer / "frame")
+            assert (reader / "frame").read_bytes()[0] == index
+
+
+def test_open_and_running_files_survive_remote_removal_and_gc(cluster, mounts):
+    user, remover = mounts
+    content = generate_bytes(3 * MIB)
+    write_file(remover / "data", content)
+    shutil.copy("/bin/cat", remover / "cat")
+    with (
+        open(user / "data", "rb") as file,
+        subprocess.Popen([user / "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process,
+    ):
+        (remover / "data").unlink()
+        (remover / "cat").unlink()
+        for _ in range(2):
+            cluster.collect_garbage()
+        assert os.fstat(file.fileno()).st_nlink == 0
+        assert file.read() == content
+        assert process.communicate(b"echo")[0] == b"echo"
+    wait_until(lambda: cluster.assert_consistent()["chunk_count"] == 0)
+
+
+def test_unlinked_file_stays_writable(cluster, mounts):
+    path = mounts[0] / "file"
+    content = generate_bytes(MIB)
+    with open(path, "w+b", buffering=0) as file:
+        with pytest.raises(OSError, match=os.strerror(errno.EBUSY)):
+            (mounts[1] / "file").unlink()
+        path.unlink()
+        cluster.collect_garbage()
+        file.write(content)
+        file.truncate(5000)
+        cluster.drain(0)
+        cluster.collect_garbage()
+        with open(f"/proc/self/fd/{file.fileno()}", "rb") as reopened:
+            assert reopened.read() == content[:5000]
+    wait_until(lambda: cluster.assert_consistent()["chunk_count"] == 0)
+
+
+def test_handle_of_a_removed_directory_never_names_a_new_one(cluster, mounts):
+    writer, holder = mounts
+    (writer / "old").mkdir()
+    descriptor = os.open(holder / "old", os.O_RDONLY)
+    try:
+        old_inode = os.fstat(descriptor).st_ino
+        (writer / "old").rmdir()
+        cluster.collect_garbage()
+        for index in range(300):
+            (writer / "old" / str(index)).mkdir(parents=True)
+        assert old_inode not in {path.stat().st_ino for path in holder.rglob("*")}
+        assert not try_operation(lambda: os.stat("0", dir_fd=descriptor))
+        assert not try_operation(lambda: os.mkdir("new", dir_fd=descriptor))
+    finally:
+        os.close(descriptor)
+
+
+def test_readers_and_mappers_keep_running_while_another_host_rewrites(cluster, mounts):
+    writer_path, reader_path = (mount / "file" for mount in mounts)
+
+    def read_file():
+        with contextlib.suppress(FileNotFoundError, ValueError), open(reader_path, "rb") as file:
+            # Populating a mapping reads its pages, and raises no SIGBUS after a truncation.
+            flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
+            mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ).close()
+            file.read()
+
+    with repeat_in_threads(read_file, 32):
+        for index in range(25):
+            writer_path.unlink(missing_ok=True)
+            writer_path.write_bytes(generate_bytes(MIB, index))
+            os.truncate(writer_path, 1000)
+            writer_path.write_bytes(generate_bytes(MIB // 2, index))
+    assert reader_path.read_bytes() == generate_bytes(MIB // 2, 24)
+    cluster.down()
+
+
+def test_parallel_files_keep_their_bytes_through_node_failures(cluster, mounts):
+    contents = {f"file-{index}": generate_bytes(index * 700, index) for index in range(500)}
+    with concurrent.futures.ThreadPoolExecutor(16) as pool:
+        futures = [pool.submit(write_file, mounts[0] / name, contents[name]) for name in contents]
+        futures[100].result()
+        cluster.kill("node-0")
+        futures[300].result()
+        cluster.start("node-0")
+        for future in futures:
+            future.result()
+        for _ in ("cold", "warm"):
+            assert all(
+                pool.map(lambda name: (mounts[1] / name).read_bytes() == contents[name], contents)
+            )
