@@ -1,9 +1,13 @@
 find_package(GTest REQUIRED)
 
-file(GLOB environment_sources CONFIGURE_DEPENDS simulation/environment/*.cc)
+file(GLOB environment_sources CONFIGURE_DEPENDS simulation/environment/*.cc simulation/cluster/*.cc)
 add_library(simulated_environment STATIC ${environment_sources})
 target_include_directories(simulated_environment PUBLIC .)
 target_link_libraries(simulated_environment PUBLIC hivefs_core)
+
+file(GLOB simulator_sources CONFIGURE_DEPENDS simulation/workloads/*.cc simulation/runner/*.cc)
+add_executable(simulator ${simulator_sources})
+target_link_libraries(simulator PRIVATE simulated_environment)
 
 add_executable(unit_tests)
 target_link_libraries(unit_tests PRIVATE GTest::gtest_main)

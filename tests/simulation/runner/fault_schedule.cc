@@ -1,0 +1,292 @@
+#include "simulation/runner/fault_schedule.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/maintenance.h"
+#include "admin/pool_status.h"
+#include "audit/pool_audit.h"
+#include "rpc/fan_out.h"
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxSimulatedNodeCount = 7;
+
+}  // namespace
+
+FaultSchedule::FaultSchedule(WorkloadContext& context)
+    : context_(context), cluster_(context.cluster()), random_(context.random()) {
+  using Self = FaultSchedule;
+  const double probability = random_.PickValue({0.2, 0.5, 0.5, 1.0});
+  for (const Fault fault :
+       {&Self::CrashHost, &Self::CrashHost, &Self::CrashHost, &Self::CrashNode, &Self::CrashNode,
+        &Self::CrashRack, &Self::PauseProcess, &Self::PartitionNetwork, &Self::PartitionNetwork,
+        &Self::ResetConnections, &Self::JumpClock, &Self::SlowDisk, &Self::DamageDisk,
+        &Self::ChangeMembership, &Self::ConfirmDisk, &Self::RunMaintenance}) {
+    if (random_.GenerateBool(probability)) enabled_faults_.push_back(fault);
+  }
+}
+
+Task<> FaultSchedule::Run(Duration duration) {
+  const TimePoint end_time = GetTime() + duration;
+  const auto max_interval = random_.PickValue<Duration>({1s, 3s, 6s});
+  SimulatedFabric& fabric = context_.simulator().fabric();
+  while (GetTime() < end_time) {
+    co_await SleepFor(random_.GenerateDuration(0s, max_interval));
+    // Operations take milliseconds, so a uniformly random instant would rarely interrupt one.
+    const TimePoint deadline = GetTime() + 300ms;
+    for (uint64_t sent_bytes = UINT32_MAX;
+         fabric.sent_bytes() < sent_bytes + kKiB && GetTime() < deadline;) {
+      sent_bytes = fabric.sent_bytes();
+      co_await SleepFor(random_.GenerateDuration(0s, 3ms));
+    }
+    if (!enabled_faults_.empty()) faults_.Spawn((this->*random_.PickElement(enabled_faults_))());
+  }
+  while (faults_.size() > 0) co_await SleepFor(100ms);
+}
+
+Task<> FaultSchedule::CrashHost() { return CrashDaemons({&random_.PickElement(cluster_.hosts())}); }
+
+Task<> FaultSchedule::CrashNode() { return CrashDaemons({&PickNode()}); }
+
+Task<> FaultSchedule::CrashRack() {
+  return CrashDaemons(PickDaemons(random_.PickValue({0.5, 1.0})));
+}
+
+Task<> FaultSchedule::CrashDaemons(Daemons daemons, std::function<void()> while_down) {
+  std::erase_if(daemons,
+                [&](auto* daemon) { return !stopped_names_.insert(daemon->name()).second; });
+  for (SimulatedDaemon* daemon : daemons) context_.BeginDisconnection(daemon->name());
+  for (bool is_first = true; is_first || random_.GenerateBool(0.3); is_first = false) {
+    // A later crash interrupts the recovery from the previous one.
+    if (!is_first) {
+      co_await SleepFor(random_.GenerateDuration(0s, random_.PickValue({5ms, 30ms, 500ms})));
+    }
+    const bool is_power_cut = random_.GenerateBool(0.7);
+    for (SimulatedDaemon* daemon : daemons) {
+      RecordFault(is_power_cut ? "power_cut" : "kill", daemon->name());
+      is_power_cut ? daemon->process().CutPower() : daemon->process().Kill();
+    }
+    if (is_first && !daemons.empty()) while_down();
+    co_await SleepFor(is_first ? GenerateOutageDuration() : 1ms);
+    for (SimulatedDaemon* daemon : daemons) {
+      RecordFault("restart", daemon->name());
+      daemon->Start();
+    }
+  }
+  for (SimulatedDaemon* daemon : daemons) {
+    stopped_names_.erase(daemon->name());
+    context_.EndDisconnection(daemon->name());
+  }
+}
+
+Task<> FaultSchedule::PauseProcess() {
+  const Daemons daemons = cluster_.ListDaemons();
+  SimulatedProcess& process = random_.PickElement(daemons)->process();
+  if (!stopped_names_.insert(process.name()).second) co_return;
+  RecordFault("pause", process.name());
+  context_.BeginDisconnection(process.name());
+  process.Pause();
+  co_await SleepFor(GenerateOutageDuration());
+  RecordFault("resume", process.name());
+  process.Resume();
+  context_.EndDisconnection(process.name());
+  stopped_names_.erase(process.name());
+}
+
+Task<> FaultSchedule::PartitionNetwork() {
+  if (std::exchange(is_partitioned_, true)) co_return;
+  SimulatedFabric& fabric = context_.simulator().fabric();
+  const Daemons daemons = cluster_.ListDaemons();
+  const Daemons side =
+      random_.GenerateBool() ? Daemons{random_.PickElement(daemons)} : PickDaemons(0.5);
+  const double link_probability = random_.PickValue({1.0, 1.0, 0.5});
+  const uint64_t direction = random_.GenerateBelow(5);  // 0 is outgoing alone, 1 incoming alone.
+  for (const SimulatedDaemon* inside : side) {
+    for (const SimulatedDaemon* outside : daemons) {
+      if (std::ranges::count(side, outside) > 0 || !random_.GenerateBool(link_probability))
+        continue;
+      if (direction != 1) fabric.BlockLink(inside->name(), outside->name());
+      if (direction != 0) fabric.BlockLink(outside->name(), inside->name());
+      spdlog::info("fault: cut {} from {} in direction {}", inside->name(), outside->name(),
+                   direction);
+    }
+  }
+  RecordFault(direction <= 1 ? "one_way_partition" : "partition", "");
+  for (const SimulatedDaemon* daemon : daemons) context_.BeginDisconnection(daemon->name());
+  co_await SleepFor(GenerateOutageDuration());
+  RecordFault("heal", "");
+  fabric.HealAll();
+  for (const SimulatedDaemon* daemon : daemons) context_.EndDisconnection(daemon->name());
+  is_partitioned_ = false;
+}
+
+Task<> FaultSchedule::ResetConnections() {
+  const Daemons daemons = cluster_.ListDaemons();
+  for (const SimulatedDaemon* daemon : daemons) context_.BeginDisconnection(daemon->name());
+  for (uint64_t count = random_.GenerateBetween(1, 20); count > 0; --count) {
+    const std::string& name = random_.PickElement(daemons)->name();
+    RecordFault("connection_reset", name);
+    context_.simulator().fabric().ResetConnections(name, 0.7);
+    co_await SleepFor(random_.GenerateDuration(0s, 50ms));
+  }
+  for (const SimulatedDaemon* daemon : daemons) context_.EndDisconnection(daemon->name());
+}
+
+Task<> FaultSchedule::JumpClock() {
+  for (const SimulatedDaemon* daemon : PickDaemons(0.3)) {
+    RecordFault("clock_jump", daemon->name());
+    daemon->process().JumpWallClock(random_.GenerateDuration(0s, 48h) - 24h);
+  }
+  co_return;
+}
+
+Task<> FaultSchedule::SlowDisk() {
+  const Daemons daemons = cluster_.ListDaemons();
+  SimulatedProcess& process = random_.PickElement(daemons)->process();
+  RecordFault("slow_disk", process.name());
+  SimulatedDiskOptions& options = process.disk().options();
+  LatencyModel& latency = random_.GenerateBool() ? options.sync_latency : options.access_latency;
+  latency.tail_probability = 0.5;
+  latency.tail_maximum = random_.PickValue({50ms, 500ms});
+  co_await SleepFor(random_.GenerateDuration(1s, 10s));
+  latency.tail_probability = 0;
+}
+
+Task<> FaultSchedule::DamageDisk() {
+  if (damaged_node_ != nullptr || cluster_.options().replica_count < 2) co_return;
+  SimulatedNode& node = PickNode();
+  damaged_node_ = &node;
+  const uint64_t choice = random_.GenerateBelow(4);
+  if (choice == 0) {
+    FlipBits(node, "/containers/");
+    co_await SleepFor(GenerateOutageDuration());
+    const auto settled = co_await SettlePool(cluster_.router(), /*scrubs=*/true, [](auto&) {});
+    context_.CheckError(settled.status(), "scrub");
+    if (!settled.ok() || !settled->empty()) co_return;  // The damage may remain.
+  } else if (choice == 1) {
+    co_await CrashDaemons({&node}, [&] { FlipBits(node, "/log/"); });
+  } else {
+    co_await ReplaceDisk(node);
+  }
+  co_await WaitUntilHealthy(cluster_.router());
+  damaged_node_ = nullptr;
+}
+
+Task<> FaultSchedule::ReplaceDisk(SimulatedNode& node) {
+  SimulatedDisk& disk = node.process().disk();
+  const bool is_wiped = random_.GenerateBool();
+  const SimulatedDiskImage snapshot = is_wiped ? SimulatedDiskImage() : disk.TakeSnapshot();
+  // Longer than a ConfirmDisk request can be in flight.
+  co_await SleepFor(random_.GenerateDuration(200ms, 8s));
+  co_await CrashDaemons({&node}, [&] {
+    RecordFault(is_wiped ? "wiped_disk" : "restored_disk", node.name());
+    disk.RestoreSnapshot(snapshot);
+  });
+}
+
+void FaultSchedule::FlipBits(SimulatedNode& node, std::string_view directory_name) {
+  SimulatedDisk& disk = node.process().disk();
+  for (const std::string& path : disk.ListFiles()) {
+    if (path.find(directory_name) == std::string::npos) continue;
+    const size_t used_size = disk.ReadFile(path).find_last_not_of('\0') + 1;
+    for (uint64_t count = random_.GenerateBelow(8); count > 0 && used_size > 0; --count) {
+      const uint64_t offset = random_.GenerateBelow(used_size);
+      RecordFault("bit_flip", fmt::format("{} {} at {}", node.name(), path, offset));
+      disk.FlipBit(path, offset);
+    }
+  }
+}
+
+Task<> FaultSchedule::ChangeMembership() {
+  if (std::exchange(is_changing_membership_, true)) co_return;
+  ShardRouter& router = cluster_.router();
+  if (router.GetShardMap()->nodes.size() > cluster_.options().node_count) {
+    // The hosts are configured with the addresses of the first nodes, so node 1 stays.
+    const NodeInfo node = PickNode().GetInfo();
+    if (node.id != NodeId{1}) {
+      RecordFault("node_removal", node.name);
+      const auto map = co_await router.Call(kControlShard, RemoveNodeRequest{node.id});
+      context_.CheckError(map.status(), "node_remove");
+      context_.CheckError(co_await WaitForNodeRemoval(router, node.id, [](auto&) {}), "node_drain");
+    }
+  } else if (cluster_.nodes().size() < kMaxSimulatedNodeCount) {
+    const NodeInfo node = SimulatedCluster::DescribeNode(cluster_.nodes().size());
+    RecordFault("node_addition", node.name);
+    const Result<ShardMap> map = co_await router.Call(kControlShard, AddNodeRequest{node});
+    context_.CheckError(map.status(), "node_add");
+    if (map.ok()) {
+      router.UpdateShardMap(*map);
+      cluster_.StartNewNode(*map);
+    }
+  }
+  is_changing_membership_ = false;
+}
+
+Task<> FaultSchedule::ConfirmDisk() {
+  SimulatedNode& node = PickNode();
+  if (&node == damaged_node_ || stopped_names_.contains(node.name())) co_return;
+  const auto reply = co_await CallNode(cluster_.router().GetEndpoint(), node.GetInfo(),
+                                       ConfirmDiskRequest{}, GetTime() + 100ms);
+  if (reply.ok() && reply->replica_count > 0) RecordFault("confirmed_disk", node.name());
+}
+
+// `gc --wait` or `fsck`. Faults may leave replicas missing, but never a wrong count or entry.
+Task<> FaultSchedule::RunMaintenance() {
+  if (std::exchange(is_running_maintenance_, true)) co_return;
+  if (random_.GenerateBool()) {
+    const auto settled = co_await SettlePool(cluster_.router(), /*scrubs=*/false, [](auto&) {});
+    context_.CheckError(settled.status(), "online_gc");
+  } else if (const auto audit = co_await AuditPool(cluster_.router(), false, [](auto) {});
+             audit.ok()) {
+    context_.CountEvent("workload.online_fsck");
+    if (audit->findings.reference_count_mismatches + audit->findings.namespace_errors > 0) {
+      context_.ReportViolation("online fsck", DescribeFindings(audit->findings));
+    }
+  }
+  is_running_maintenance_ = false;
+}
+
+FaultSchedule::Daemons FaultSchedule::PickDaemons(double probability) {
+  Daemons daemons = cluster_.ListDaemons();
+  std::erase_if(daemons, [&](auto*) { return !random_.GenerateBool(probability); });
+  return daemons;
+}
+
+SimulatedNode& FaultSchedule::PickNode() {
+  while (true) {
+    SimulatedNode& node = random_.PickElement(cluster_.nodes());
+    if (cluster_.router().GetShardMap()->FindNode(node.GetInfo().id) != nullptr) return node;
+  }
+}
+
+Duration FaultSchedule::GenerateOutageDuration() {
+  return random_.GenerateDuration(0s, random_.PickValue<Duration>({20ms, 1s, 3s, 3s, 15s}));
+}
+
+void FaultSchedule::RecordFault(std::string_view kind, std::string_view target) {
+  spdlog::info("fault: {} {}", kind, target);
+  context_.CountEvent(fmt::format("fault.{}", kind));
+}
+
+Task<> WaitUntilHealthy(ShardRouter& router) {
+  while (true) {
+    const PoolStatus status = co_await CollectPoolStatus(router);
+    if (status.health == PoolHealth::kOk) co_return;
+    for (const PoolWarning& warning : status.warnings) spdlog::debug("status: {}", warning.message);
+    co_await SleepFor(500ms);
+  }
+}
+
+std::string DescribeFindings(const AuditFindings& findings) {
+  std::string description;
+  for (const InodeProblem& problem : findings.inode_problems) {
+    description += fmt::format("inode {} {}; ", problem.inode, problem.description);
+  }
+  for (const ChunkProblem& problem : findings.chunk_problems) {
+    description += fmt::format("chunk {:.12} {}; ", problem.hash.ToHex(), problem.description);
+  }
+  return description.substr(0, 400);
+}
+
+}  // namespace hivefs

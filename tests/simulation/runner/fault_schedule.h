@@ -1,0 +1,64 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/audit.h"
+#include "simulation/workloads/workload.h"
+
+namespace hivefs {
+
+// Injects overlapping faults, each of which ends by itself. A seed enables a random subset of the
+// kinds. At most one node at a time has lost stored data, which is what the pool promises to
+// survive.
+class FaultSchedule {
+ public:
+  explicit FaultSchedule(WorkloadContext& context);
+
+  // Starts faults for `duration`, and returns when all have ended.
+  Task<> Run(Duration duration);
+
+ private:
+  using Fault = Task<> (FaultSchedule::*)();
+  using Daemons = std::vector<SimulatedDaemon*>;
+
+  Task<> CrashHost();
+  Task<> CrashNode();
+  Task<> CrashRack();
+  Task<> PauseProcess();
+  Task<> PartitionNetwork();
+  Task<> ResetConnections();
+  Task<> JumpClock();
+  Task<> SlowDisk();
+  Task<> DamageDisk();
+  Task<> ChangeMembership();
+  Task<> ConfirmDisk();
+  Task<> RunMaintenance();
+
+  // Skips those of `daemons` that another fault is using. `while_down` runs after the first crash.
+  Task<> CrashDaemons(Daemons daemons, std::function<void()> while_down = [] {});
+  Task<> ReplaceDisk(SimulatedNode& node);
+  void FlipBits(SimulatedNode& node, std::string_view directory_name);
+  Daemons PickDaemons(double probability);
+  SimulatedNode& PickNode();
+  Duration GenerateOutageDuration();
+  void RecordFault(std::string_view kind, std::string_view target);
+
+  WorkloadContext& context_;
+  SimulatedCluster& cluster_;
+  SeededRandom& random_;
+  std::vector<Fault> enabled_faults_;
+  std::set<std::string> stopped_names_;  // Down or paused.
+  SimulatedNode* damaged_node_ = nullptr;
+  bool is_partitioned_ = false;
+  bool is_changing_membership_ = false;
+  bool is_running_maintenance_ = false;
+  TaskScope faults_;
+};
+
+// Returns once `hivefs status` would report no degradation.
+Task<> WaitUntilHealthy(ShardRouter& router);
+std::string DescribeFindings(const AuditFindings& findings);
+
+}  // namespace hivefs

@@ -1,0 +1,55 @@
+#include "simulation/runner/rare_branch_counter.h"
+
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+namespace hivefs {
+namespace {
+
+// The name of each counter, and a part of its log message.
+constexpr std::pair<const char*, std::string_view> kBranches[] = {
+    {"branch.torn_journal_tail", "dropped a torn tail"},
+    {"branch.snapshot_installed", "installed a snapshot"},
+    {"branch.snapshot_interrupted", "cannot send a snapshot"},
+    {"branch.leader_elected", " leads shard "},
+    {"branch.raft_log_damaged", "has lost synced frames"},
+    {"branch.damaged_chunk_queued_for_repair", "is queued for repair"},
+    {"branch.replica_removed", "removed the replica of shard"},
+    {"branch.gc_epoch_delayed", " is delayed"},
+};
+
+class CountingSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  CountingSink(EventCounts& event_counts, spdlog::logger& output_logger)
+      : event_counts_(event_counts), output_logger_(output_logger) {
+    for (const auto& [name, pattern] : kBranches) event_counts_.try_emplace(name);
+  }
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const std::string_view text(message.payload.data(), message.payload.size());
+    for (const auto& [name, pattern] : kBranches) {
+      if (text.find(pattern) != std::string_view::npos) ++event_counts_[name];
+    }
+    output_logger_.log(message.level, message.payload);
+  }
+  void flush_() override {}
+
+  EventCounts& event_counts_;
+  spdlog::logger& output_logger_;
+};
+
+}  // namespace
+
+RareBranchCounter::RareBranchCounter(EventCounts& event_counts)
+    : output_logger_(spdlog::default_logger()) {
+  auto logger = std::make_shared<spdlog::logger>(
+      "", std::make_shared<CountingSink>(event_counts, *output_logger_));
+  logger->set_level(std::min(output_logger_->level(), spdlog::level::info));
+  spdlog::set_default_logger(std::move(logger));
+}
+
+RareBranchCounter::~RareBranchCounter() { spdlog::set_default_logger(output_logger_); }
+
+}  // namespace hivefs

@@ -1,0 +1,221 @@
+#include "simulation/runner/seed_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/maintenance.h"
+#include "admin/pool_status.h"
+#include "audit/pool_audit.h"
+#include "simulation/runner/fault_schedule.h"
+#include "simulation/runner/rare_branch_counter.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kPhaseTimeout = 300s;
+constexpr Duration kReplayTimeout = 10s;
+
+SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random) {
+  SimulatedClusterOptions options;
+  options.node_count = random.PickValue({1, 3, 3, 3, 3, 3, 3, 4, 4, 5});
+  options.replica_count = std::min(options.node_count, random.PickValue({1U, 2U, 3U, 3U, 3U, 5U}));
+  options.host_count = random.GenerateBetween(2, 3);
+  options.metadata_shard_count = random.GenerateBetween(1, 3);
+  options.chunk_shard_count = random.GenerateBetween(1, 3);
+  options.node_loop_count = random.GenerateBetween(1, 2);
+  // Small chunks give many extents for few bytes, which keeps a seed fast.
+  if (random.GenerateBool(0.97)) {
+    const uint32_t size = random.PickValue({256, 1024, 4096});
+    options.chunking = {
+        .min_size = size / 2, .mean_size = size, .max_size = 4 * size, .min_hole_size = size / 4};
+  }
+  if (random.GenerateBool(0.2)) options.node.data_directories.emplace_back("/second-disk");
+  options.node.memory_bytes = random.PickValue({64 * kMiB, kGiB});
+  options.node.control.gc_interval = random.PickValue<Duration>({50ms, 500ms, 500ms, 3s});
+  options.node.control.dead_node_timeout = random.PickValue<Duration>({3s, 30s});
+  options.host.write_wait = random.PickValue<Duration>({200ms, 3s, 30s});
+  options.host.memory_bytes = random.PickValue({16 * kMiB, 384 * kMiB});
+  spdlog::info("{} nodes, {} replicas, {} hosts, {} metadata and {} chunk shards, chunk size {}",
+               options.node_count, options.replica_count, options.host_count,
+               options.metadata_shard_count, options.chunk_shard_count, options.chunking.mean_size);
+  return options;
+}
+
+class SeedRun {
+ public:
+  explicit SeedRun(uint64_t seed) : simulator_(seed, {.role = Role::kAdmin}) {}
+  // The applications on the hosts refer to the workloads.
+  ~SeedRun() {
+    for (SimulatedHost& host : cluster_.hosts()) host.process().Kill();
+  }
+
+  SeedOutcome Run() {
+    RandomizeLatencies();
+    CreateWorkloads();
+    RunPhase("setup", CreateFiles());
+    RunPhase("recovery from faults", RunWorkloads());
+    RunPhase("end of the workloads", StopWorkloads());
+    RunPhase("final replay", ReplayJournals());
+    RunPhase("final reads", VerifyFiles());
+    RunPhase("exact counts and replicas", AuditSettledPool());
+    RunPhase("space reclamation", RemoveAllFiles());
+    CountPowerLosses();
+    event_counts_["simulated_seconds"] = context_.GetElapsedTime() / 1s;
+    return {context_.violation(), simulator_.scheduler().trace_hash(), event_counts_};
+  }
+
+ private:
+  // Has no effect after a violation.
+  void RunPhase(std::string_view name, Task<Status> phase) {
+    if (!context_.violation().empty()) return;
+    spdlog::info("phase: {}", name);
+    TaskScope scope;
+    scope.Spawn([&]() -> Task<> {
+      const Status status = co_await phase;
+      if (!status.ok()) context_.ReportViolation(name, status.message());
+    });
+    const bool has_ended = simulator_.RunUntil(
+        [&] { return scope.size() == 0 || !context_.violation().empty(); }, kPhaseTimeout);
+    for (const SimulatedDaemon* daemon : cluster_.ListDaemons()) {
+      const Status& error = daemon->process().exit_error();
+      if (!error.ok())
+        context_.ReportViolation("exit", error.WithContext(daemon->name()).message());
+    }
+    if (!has_ended) context_.ReportViolation("liveness", fmt::format("timeout in {}", name));
+  }
+
+  void RandomizeLatencies() {
+    simulator_.fabric().latency() = {.minimum = 20us,
+                                     .maximum = random_.PickValue<Duration>({100us, 500us, 3ms}),
+                                     .tail_probability = random_.PickValue({0.0, 0.02}),
+                                     .tail_maximum = 40ms};
+    for (const SimulatedDaemon* daemon : cluster_.ListDaemons()) {
+      daemon->process().disk().options().sync_latency.maximum =
+          random_.PickValue<Duration>({200us, 2ms, 20ms});
+    }
+  }
+
+  void CreateWorkloads() {
+    struct Kind {
+      const char* name;
+      decltype(&CreateTreeWorkload) create;
+      double probability;
+    };
+    const bool has_large_chunks = cluster_.options().chunking.mean_size >= 4096;
+    const Kind kinds[] = {{"shared", CreateSharedFileWorkload, 0.6},
+                          {"tree", CreateTreeWorkload, 0.6},
+                          {"tree", CreateTreeWorkload, 0.2},
+                          {"publish", CreatePublishWorkload, 0.3},
+                          {"move", CreateMoveWorkload, 0.15},
+                          {"lock", CreateLockWorkload, 0.15},
+                          {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
+    while (workloads_.empty()) {
+      for (const Kind& kind : kinds) {
+        if (!random_.GenerateBool(kind.probability)) continue;
+        workloads_.push_back(
+            kind.create(context_, fmt::format("/{}{}", kind.name, workloads_.size())));
+      }
+    }
+  }
+
+  Task<Status> CreateFiles() {
+    co_await WaitUntilHealthy(cluster_.router());
+    const auto create_files = [this](SimulatedMount& mount) -> Task<Status> {
+      for (const auto& workload : workloads_) {
+        HIVEFS_CO_TRY(co_await mount.MakeDirectory(workload->directory()));
+        HIVEFS_CO_TRY(co_await workload->CreateFiles(mount));
+      }
+      co_return co_await mount.filesystem().Drain();
+    };
+    HIVEFS_CO_TRY(co_await cluster_.hosts().front().RunApplication(create_files));
+    co_return co_await WaitUntilHostsHoldNothing();
+  }
+
+  Task<Status> RunWorkloads() {
+    for (const auto& workload : workloads_) workload->StartActors();
+    co_await faults_.Run(random_.GenerateDuration(5s, 30s));
+    co_return Status();
+  }
+
+  Task<Status> StopWorkloads() {
+    context_.StopActors();
+    while (context_.HasActors()) co_await SleepFor(20ms);
+    co_return Status();
+  }
+
+  // No reader asks a host to drain, so each has to push its journal by itself.
+  Task<Status> ReplayJournals() {
+    HIVEFS_CO_TRY(co_await WaitUntilAvailable(cluster_.router(), kNoDeadline));
+    if (co_await AwaitFor(kReplayTimeout, WaitUntilHostsHoldNothing())) co_return Status();
+    co_return Status(ErrorCode::kTimeout, "an idle host holds ownerships or Prepares after 10 s");
+  }
+
+  Task<Status> WaitUntilHostsHoldNothing() {
+    while (true) {
+      const auto hosts = HIVEFS_CO_TRY(co_await ListHosts(cluster_.router(), 1, kNoDeadline));
+      const auto holder = std::ranges::find_if(hosts, [](const HostSummary& host) {
+        return host.owned_inode_count + host.prepare_count > 0;
+      });
+      if (holder == hosts.end()) co_return Status();
+      spdlog::debug("{} holds {} Prepares and owns [{}]", holder->name, holder->prepare_count,
+                    fmt::join(holder->owned_paths, ", "));
+      co_await SleepFor(500ms);
+    }
+  }
+
+  // With the writers off and GC complete, a host with empty caches must find everything.
+  Task<Status> VerifyFiles() {
+    for (SimulatedHost& host : cluster_.hosts()) host.process().CutPower();
+    HIVEFS_CO_TRY(co_await cluster_.router().Call(kControlShard, RunGcRequest{}));
+    const auto verify_files = [this](SimulatedMount& mount) -> Task<Status> {
+      for (const auto& workload : workloads_) HIVEFS_CO_TRY(co_await workload->VerifyFiles(mount));
+      co_return Status();
+    };
+    HIVEFS_CO_TRY(co_await cluster_.StartNewHost().RunApplication(verify_files));
+    for (SimulatedHost& host : cluster_.hosts()) host.Start();
+    co_return Status();
+  }
+
+  Task<Status> AuditSettledPool() {
+    ShardRouter& router = cluster_.router();
+    const bool scrubs = event_counts_.contains("fault.bit_flip");
+    HIVEFS_CO_TRY(co_await SettlePool(router, scrubs, [](auto&) {}));
+    const PoolAudit audit =
+        HIVEFS_CO_TRY(co_await AuditPool(router, /*is_deep=*/true, [](auto) {}));
+    if (audit.findings.IsClean()) co_return Status();
+    co_return Status(ErrorCode::kCorruption, DescribeFindings(audit.findings));
+  }
+
+  Task<Status> RemoveAllFiles() {
+    HIVEFS_CO_TRY(co_await cluster_.hosts().back().RunApplication(
+        [](SimulatedMount& mount) { return mount.RemoveChildren("/"); }));
+    HIVEFS_CO_TRY(co_await AuditSettledPool());
+    const PoolTotals totals = (co_await CollectPoolStatus(cluster_.router())).totals;
+    if (totals.chunk_count + totals.stored_bytes == 0) co_return Status();
+    co_return MakeError(ErrorCode::kCorruption, "the empty pool has {} chunks and {} stored bytes",
+                        totals.chunk_count, totals.stored_bytes);
+  }
+
+  void CountPowerLosses() {
+    for (const SimulatedDaemon* daemon : cluster_.ListDaemons()) {
+      const SimulatedLossCounts& losses = daemon->process().disk().counts().losses;
+      event_counts_["fault.dropped_block"] += losses.dropped_block_count;
+      event_counts_["fault.torn_block"] += losses.torn_block_count;
+      event_counts_["fault.undone_directory_change"] += losses.undone_directory_change_count;
+    }
+  }
+
+  Simulator simulator_;
+  SeededRandom& random_ = simulator_.random();
+  EventCounts event_counts_;
+  RareBranchCounter branch_counter_{event_counts_};
+  SimulatedCluster cluster_{simulator_, GenerateClusterOptions(random_)};
+  WorkloadContext context_{simulator_, cluster_, event_counts_};
+  std::vector<std::unique_ptr<Workload>> workloads_;
+  FaultSchedule faults_{context_};
+};
+
+}  // namespace
+
+SeedOutcome RunSeed(uint64_t seed) { return SeedRun(seed).Run(); }
+
+}  // namespace hivefs

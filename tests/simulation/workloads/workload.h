@@ -1,0 +1,104 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "async/wait.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace hivefs {
+
+using EventCounts = std::map<std::string, uint64_t>;
+
+// What the workloads and the fault schedule of one seed share. Its times are the simulator's
+// elapsed time, so they are comparable between processes.
+class WorkloadContext {
+ public:
+  WorkloadContext(Simulator& simulator, SimulatedCluster& cluster, EventCounts& event_counts);
+
+  Simulator& simulator() { return simulator_; }
+  SimulatedCluster& cluster() { return cluster_; }
+  SeededRandom& random() { return simulator_.random(); }
+  Duration GetElapsedTime() const { return simulator_.scheduler().elapsed_time(); }
+  void CountEvent(const std::string& name) { ++event_counts_[name]; }
+
+  // Keeps the first violation. `checker` names the broken promise.
+  void ReportViolation(std::string_view checker, std::string_view description);
+  const std::string& violation() const { return violation_; }
+  // Reports `status` unless it is a success or an error that a fault may cause.
+  void CheckError(const Status& status, std::string_view operation);
+
+  // Brackets a fault that may keep the process `name` from answering the hive.
+  void BeginDisconnection(const std::string& name) { ++connectivity_[name].fault_count; }
+  void EndDisconnection(const std::string& name);
+  // True if a read that began at `read_time` and ends now must reflect what `host` began to write
+  // at `write_time` and confirmed before the read.
+  bool IsVisibilityPromised(const SimulatedHost& host, Duration write_time, Duration read_time);
+  bool IsConnectedSince(const SimulatedHost& host, Duration time);
+
+  // Returns a size from 1 byte to several chunks.
+  size_t GenerateSize();
+  // Returns unique bytes, zeros, or bytes that other files share.
+  std::string GenerateContent(size_t size);
+  // Sleeps for a time between microseconds and seconds.
+  Task<> SleepRandomly();
+
+  // Calls `step` on the driver, with pauses, until StopActors.
+  void StartActor(std::function<Task<>()> step);
+  // The same for an application on `host`, whose errors go to CheckError.
+  void StartApplication(SimulatedHost& host, std::string name,
+                        SimulatedHost::Application application);
+  void StopActors() { is_stopping_ = true; }
+  bool HasActors() const { return actors_.size() > 0; }
+
+ private:
+  struct Connectivity {
+    int fault_count = 0;
+    Duration reconnect_time{};
+  };
+
+  Simulator& simulator_;
+  SimulatedCluster& cluster_;
+  EventCounts& event_counts_;
+  const std::string shared_content_;
+  const double long_pause_probability_;
+  std::string violation_;
+  std::map<std::string, Connectivity> connectivity_;
+  bool is_stopping_ = false;
+  TaskScope actors_;
+};
+
+// Applications that use one directory, and the checker of what they observe.
+class Workload {
+ public:
+  Workload(WorkloadContext& context, std::string directory)
+      : context_(context), random_(context.random()), directory_(std::move(directory)) {}
+  virtual ~Workload() = default;
+
+  const std::string& directory() const { return directory_; }
+  // Runs before the first fault, once the directory exists.
+  virtual Task<Status> CreateFiles(SimulatedMount& /*mount*/) { co_return Status(); }
+  virtual void StartActors() = 0;
+  // Runs on a new host, when every confirmed change must have reached the hive.
+  virtual Task<Status> VerifyFiles(SimulatedMount& mount) = 0;
+
+ protected:
+  WorkloadContext& context_;
+  SeededRandom& random_;
+  const std::string directory_;
+};
+
+std::unique_ptr<Workload> CreateSharedFileWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateTreeWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreatePublishWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateMoveWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateLockWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateStreamWorkload(WorkloadContext& context, std::string directory);
+
+// Returns the size and a checksum.
+std::string DescribeContent(std::string_view content);
+// Applies pwrite(2) to a string.
+void OverwriteBytes(std::string& content, size_t offset, std::string_view bytes);
+
+}  // namespace hivefs
