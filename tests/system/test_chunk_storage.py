@@ -1,0 +1,150 @@
+"""Deduplication between hosts, damaged replicas, a lost disk and a full pool."""
+
+import errno
+import os
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.commands import wait_until
+from harness.files import KIB, MIB, generate_bytes, hash_file, write_file
+
+
+def locate_replicas(cluster, name):
+    """Returns the replicas of the second chunk of a file."""
+
+    def query_replicas():
+        replicas = cluster.query_admin("info", f"/{name}")["extents"][1]["replicas"]
+        return len(replicas) == 3 and replicas
+
+    return wait_until(query_replicas)
+
+
+def flip_bit(replica):
+    offset = replica["offset"] + replica["stored_size"] // 2
+    with open(replica["path"], "r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 4]), offset)
+        os.fsync(file.fileno())
+
+
+def test_64_hosts_upload_the_same_data_once(start_cluster):
+    host_count = 64
+    cluster = start_cluster(hosts=host_count, journal_size="8MiB")
+    content = generate_bytes(16 * MIB)
+    barrier = threading.Barrier(host_count)
+
+    def write_copy(index):
+        barrier.wait()
+        digest = write_file(cluster.get_mount(index) / f"copy-{index}", content)
+        cluster.drain(index)
+        return digest
+
+    with ThreadPoolExecutor(host_count) as executor:
+        digests = list(executor.map(write_copy, range(host_count)))
+
+    cluster.assert_consistent()
+    status = cluster.get_status()
+    assert len(content) <= status["uploaded_bytes"] < 1.5 * len(content)
+    assert status["distinct_bytes"] == len(content)
+    assert status["stored_bytes"] < 3.1 * len(content)
+    for index, digest in enumerate(digests):
+        assert hash_file(cluster.get_mount(0) / f"copy-{index}") == digest
+
+
+@pytest.mark.parametrize("intact_index", range(3))
+def test_flipped_bits_never_reach_a_reader_and_are_repaired(cluster, mounts, intact_index):
+    digest = write_file(mounts[0] / "file", generate_bytes(MIB))
+    cluster.drain(0)
+    replicas = locate_replicas(cluster, "file")
+    del replicas[intact_index]
+    for replica in replicas:
+        flip_bit(replica)
+
+    assert hash_file(mounts[1] / "file") == digest
+    cluster.run_admin("gc", "--wait", "--scrub")
+    assert cluster.query_admin("fsck", "--deep")["corrupt_replicas"] == 0
+    repaired_bytes = sum(node["repaired_bytes"] for node in cluster.get_status()["nodes"])
+    assert repaired_bytes == 2 * replicas[0]["stored_size"]
+
+
+def test_rewrite_heals_a_chunk_whose_replicas_are_all_damaged(cluster, mounts):
+    content = generate_bytes(MIB)
+    digest = write_file(mounts[0] / "original", content)
+    cluster.drain(0)
+    for replica in locate_replicas(cluster, "original"):
+        flip_bit(replica)
+    write_file(mounts[0] / "before-scrub", content)
+    cluster.drain(0)
+
+    for name in ["original", "before-scrub"]:
+        with pytest.raises(OSError) as error:
+            hash_file(mounts[1] / name)
+        assert error.value.errno == errno.EIO
+    cluster.run_admin("gc", "--wait", "--scrub")
+    assert cluster.query_admin("fsck", "--deep", check=False)["corrupt_replicas"] == 3
+
+    write_file(mounts[0] / "after-scrub", content)
+    cluster.drain(0)
+    for name in ["after-scrub", "original", "before-scrub"]:
+        assert hash_file(mounts[1] / name) == digest
+    cluster.assert_consistent()
+
+
+def test_running_node_survives_the_loss_of_a_data_disk(start_cluster):
+    cluster = start_cluster(disks=2)
+    writer, reader = cluster.get_mount(0), cluster.get_mount(1)
+    digests = {}
+    for seed in range(30):
+        digests[str(seed)] = write_file(writer / str(seed), generate_bytes(256 * KIB, seed))
+        cluster.drain(0)
+    directories = [path.parent for path in cluster.directory.glob("node-1/**/containers")]
+    shutil.rmtree(next(path for path in directories if not (path / "log").exists()))
+
+    digests["later"] = write_file(writer / "later", generate_bytes(8 * MIB, seed=99))
+    cluster.drain(0)
+    wait_until(lambda: cluster.get_status()["nodes"][1]["repaired_bytes"] > 0)
+    cluster.assert_consistent()
+    assert {name: hash_file(reader / name) for name in digests} == digests
+
+
+def test_full_pool_refuses_writers_commits_journaled_data_and_recovers(start_cluster):
+    cluster = start_cluster(hosts=3, journal_size="8MiB", node_capacity="192MiB", fault_injection=True)
+    writer, reader, absent_host = (cluster.get_mount(index) for index in range(3))
+    journaled = generate_bytes(3 * MIB, seed=9999)
+    digests = {}
+
+    def try_write(seed):
+        try:
+            digests[seed] = write_file(writer / str(seed), generate_bytes(512 * KIB, seed))
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+            return False
+        return True
+
+    with open(absent_host / "journaled", "wb", buffering=0) as file:
+        cluster.drain(2)
+        cluster.partition("host-2")
+        file.write(journaled)
+        os.fsync(file.fileno())
+        assert not all(try_write(seed) for seed in range(400))
+        assert len(digests) * 512 * KIB > 0.75 * 192 * MIB
+        cluster.drain(0)
+        cluster.heal("host-2")
+    cluster.drain(2)
+    assert (reader / "journaled").read_bytes() == journaled
+
+    for seed in list(digests)[::2]:
+        (writer / str(seed)).unlink()
+        del digests[seed]
+    cluster.drain(0)
+    with ThreadPoolExecutor() as executor:
+        collection = executor.submit(cluster.collect_garbage)
+        for seed in range(1000, 1080):
+            wait_until(lambda seed=seed: try_write(seed))
+        collection.result()
+    cluster.drain(0)
+    cluster.assert_consistent()
+    assert {seed: hash_file(reader / str(seed)) for seed in digests} == digests
