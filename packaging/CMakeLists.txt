@@ -1,12 +1,11 @@
 # Installation, and the Debian package: cmake --build build --target package
 include(GNUInstallDirs)
-set(HIVEFS_MOUNT_HELPER_DIRECTORY /usr/sbin CACHE STRING "Where mount(8) finds mount.hivefs")
 
 add_custom_command(OUTPUT hivefs.1.gz DEPENDS hivefs generate-man-page
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/generate-man-page $<TARGET_FILE:hivefs> hivefs.1.gz)
 add_custom_target(man_page ALL DEPENDS hivefs.1.gz)
 
-install(TARGETS hivefs)
+install(TARGETS hivefs DESTINATION bin)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/hivefs.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES completion.bash RENAME hivefs
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
@@ -14,20 +13,7 @@ install(FILES prometheus-alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/hivefs)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE RENAME copyright DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
-# These files name the program by its path, which is known only at install time.
-set(units hivefs-node.service hivefs-mount@.service)
-set(mount_helpers mount.hivefs umount.fuse.hivefs)
-foreach(name ${units} ${mount_helpers})
-  install(CODE "
-    get_filename_component(HIVEFS_PROGRAM \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}/hivefs\"
-      ABSOLUTE)
-    configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/${name}.in\"
-      \"${CMAKE_CURRENT_BINARY_DIR}/${name}\" @ONLY)")
-endforeach()
-list(TRANSFORM units PREPEND ${CMAKE_CURRENT_BINARY_DIR}/)
-list(TRANSFORM mount_helpers PREPEND ${CMAKE_CURRENT_BINARY_DIR}/)
-install(FILES ${units} DESTINATION lib/systemd/system)
-install(PROGRAMS ${mount_helpers} DESTINATION ${HIVEFS_MOUNT_HELPER_DIRECTORY})
+install(SCRIPT install_templates.cmake)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "hivefs developers")

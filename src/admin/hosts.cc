@@ -70,6 +70,8 @@ Task<Result<std::vector<HostSummary>>> ListHosts(ShardRouter& router, uint32_t m
 
   std::vector<HostSummary> summaries;
   for (auto& [journal, host] : hosts) {
+    // A forgotten journal stays fenced, and holds nothing.
+    if (host.is_evicted && !host.status && !host.MayHoldUncommittedData()) continue;
     for (const InodeId inode : inodes_by_owner[journal])
       host.owned_paths.push_back(paths.at(inode));
     std::ranges::sort(host.owned_paths);

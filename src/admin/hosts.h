@@ -26,7 +26,7 @@ struct HostSummary {
   bool MayHoldUncommittedData() const;
 };
 
-// Lists each journal that has ever written, by host name, with up to `max_path_count` owned paths.
+// Lists the registered journals by host name, with up to `max_path_count` owned paths.
 Task<Result<std::vector<HostSummary>>> ListHosts(ShardRouter& router, uint32_t max_path_count,
                                                  TimePoint deadline);
 

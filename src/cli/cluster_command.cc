@@ -155,6 +155,7 @@ void AddClusterCommand(CLI::App& program) {
   AddDownCommand(cluster);
   AddListCommand(cluster);
   AddTargetCommand(cluster, "kill", "Send SIGKILL to the targets", "node-1", KillTargets);
+  AddTargetCommand(cluster, "stop", "Stop the targets as `down` does", "node-1", StopTargets);
   AddTargetCommand(cluster, "start", "Start the targets, and wait until they listen or are mounted",
                    "node-1 host-0", StartTargets);
   AddTargetCommand(cluster, "pause", "Send SIGSTOP to the targets", "node-1", PauseTargets);

@@ -49,6 +49,7 @@ int main(int argc, char** argv) {
 
   CLI::App program("A shared, deduplicating, replicated filesystem", "hivefs");
   program.set_version_flag("--version", HIVEFS_VERSION);
+  program.footer("Example:\n  hivefs cluster up /tmp/hive");
   program.require_subcommand(1);
   for (const auto add_command : hivefs::GetCommands()) add_command(program);
   CLI11_PARSE(program, argc, argv);

@@ -1,0 +1,20 @@
+# Installs the files that name the program by its path, which is known only at install time.
+get_filename_component(prefix "${CMAKE_INSTALL_PREFIX}" ABSOLUTE)
+set(HIVEFS_PROGRAM "${prefix}/bin/hivefs")
+
+# mount(8) does not look for helpers in /usr/local/sbin.
+set(helper_directory "${prefix}/sbin")
+if(prefix STREQUAL "/usr/local")
+  set(helper_directory /usr/sbin)
+endif()
+
+foreach(path
+    "${prefix}/lib/systemd/system/hivefs-node.service"
+    "${prefix}/lib/systemd/system/hivefs-mount@.service"
+    "${helper_directory}/mount.hivefs"
+    "${helper_directory}/umount.fuse.hivefs")
+  get_filename_component(name "${path}" NAME)
+  message(STATUS "Installing: $ENV{DESTDIR}${path}")
+  configure_file("${CMAKE_CURRENT_LIST_DIR}/${name}.in" "$ENV{DESTDIR}${path}" @ONLY)
+  list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${path}")
+endforeach()

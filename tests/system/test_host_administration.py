@@ -1,0 +1,90 @@
+"""`host list`, `evict`, `forget`, and what each credential may do."""
+
+import errno
+
+import pytest
+
+from harness.commands import run_hivefs
+
+
+def find_host(cluster, name):
+    return next(host for host in cluster.query_admin("host", "list")["hosts"] if host["name"] == name)
+
+
+def test_dead_owner_is_listed_and_forgotten_only_with_accepted_data_loss(start_cluster):
+    cluster = start_cluster(write_wait="200ms")
+    (cluster.get_mount(1) / "shot").mkdir()
+    name = "shot/frame\n\udcff"
+    file = open(cluster.get_mount(0) / name, "wb")
+    assert "is connected" in cluster.run_admin("host", "evict", "host-0", check=False).stderr
+    cluster.kill("host-0")
+    with pytest.raises(OSError, match=f"Errno {errno.ENOTCONN}"):
+        file.close()
+
+    host = find_host(cluster, "host-0")
+    assert (host["state"], host["owned_paths"]) == ("offline", [r"/shot/frame\n\xff"])
+    assert [warning["code"] for warning in cluster.get_status()["warnings"]] == ["host_offline"]
+    assert cluster.query_admin("info", "/" + name)["owner"] == "host-0"
+    assert "--accept-data-loss" in cluster.run_admin("host", "forget", "host-0", check=False).stderr
+    with pytest.raises(OSError, match=f"Errno {errno.EBUSY}"):
+        (cluster.get_mount(1) / name).write_text("content")
+
+    cluster.run_admin("host", "forget", "host-0", "--accept-data-loss")
+    (cluster.get_mount(1) / name).write_text("content")
+    assert cluster.get_status()["warnings"] == []
+
+
+def test_forgotten_host_cannot_connect_until_it_has_a_new_credential(cluster):
+    (cluster.get_mount(0) / "file").write_text("old")
+    cluster.run_cluster_command("stop", "host-0")
+    config_path = cluster.get_config_path("host-0")
+    cluster.run_admin("host", "forget", "host-0")
+    assert "revoked" in run_hivefs("status", "--config", config_path, check=False).stderr
+    cluster.kill("node-*")
+    cluster.start("node-*")
+    with pytest.raises(AssertionError, match="revoked"):
+        cluster.start("host-0")
+
+    cluster.run_admin("credential", "renew", config_path.with_suffix(".pem"))
+    cluster.start("host-0")
+    (cluster.get_mount(0) / "file").write_text("new")
+    assert (cluster.get_mount(1) / "file").read_text() == "new"
+    hosts = cluster.query_admin("host", "list")["hosts"]
+    assert [host["state"] for host in hosts if host["name"] == "host-0"] == ["connected"]
+
+
+def test_host_credential_cannot_administer_or_run_a_node(cluster):
+    host_config = cluster.get_config_path("host-0")
+    for command in ("gc", "node remove node-0", "node confirm-disk node-0", "host evict host-1"):
+        result = run_hivefs(*command.split(), "--config", host_config, check=False)
+        assert result.returncode == 1
+        assert "may not call" in result.stderr
+
+    cluster.kill("node-0")
+    node_credential = cluster.get_config_path("node-0").with_suffix(".pem")
+    node_credential.write_text(host_config.with_suffix(".pem").read_text())
+    with pytest.raises(AssertionError, match="is the credential of host host-0"):
+        cluster.start("node-0")
+
+
+def test_read_only_host_reads_and_cannot_write(cluster, mounts):
+    (mounts[0] / "file").write_text("content")
+    cluster.run_admin("host", "add", "host-2", "--read-only")
+    config_path = cluster.get_config_path("host-2")
+    config_path.write_text(cluster.get_config_path("host-0").read_text().replace("host-0", "host-2"))
+    cluster.start("host-2")
+    assert (cluster.get_mount(2) / "file").read_text() == "content"
+    with pytest.raises(OSError, match=f"Errno {errno.EROFS}"):
+        (cluster.get_mount(2) / "file").write_text("other")
+
+
+def test_all_credentials_are_renewed_while_mounts_keep_working(cluster, mounts):
+    paths = [cluster.directory / "admin.pem", *cluster.directory.glob("config/*/*.pem")]
+    old_credentials = {path.read_text() for path in paths}
+    cluster.run_admin("credential", "renew", *paths)
+    assert old_credentials.isdisjoint(path.read_text() for path in paths)
+    cluster.kill("node-0")
+    cluster.start("node-0")
+    cluster.wait_until_healthy()
+    (mounts[0] / "file").write_text("content")
+    assert (mounts[1] / "file").read_text() == "content"
