@@ -107,6 +107,10 @@ Status WriteCredential(const Config& admin, Role role, const std::string& name,
                      "admin.toml that `hivefs init` wrote",
                      admin.path);
   }
+  if (path == admin.authority_path) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is the pool's authority; name another file",
+                     path);
+  }
   const std::string authority = HIVEFS_TRY(ReadFileContents(admin.authority_path));
   const std::string credential = HIVEFS_TRY(IssueCredential(authority, role, name));
   HIVEFS_TRY(CreateLocalDirectories(GetParentPath(path)));

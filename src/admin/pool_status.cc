@@ -7,8 +7,16 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kElectionTimeout = 2s;
 constexpr Duration kAvailabilityPollInterval = 50ms;
 constexpr uint32_t kMaxOwnedPathCount = 3;
+
+bool HasQuorum(const NodeReports& reports, ShardId shard, const std::vector<NodeId>& voters) {
+  const size_t live_count = std::ranges::count_if(voters, [&](NodeId node) {
+    return reports.contains(node) && reports.at(node).FindReplica(shard) != nullptr;
+  });
+  return 2 * live_count > voters.size();
+}
 
 // The leader's figures, or else those of any replica.
 const ChunkShardStatistics* FindShardStatistics(const NodeReports& reports, ShardId shard) {
@@ -50,7 +58,7 @@ void ComputeTotals(PoolStatus& status) {
 }
 
 Task<> CollectControlStatus(ShardRouter& router, PoolStatus& status) {
-  if (FindLeaderReport(status.reports, kControlShard) == nullptr) co_return;
+  if (std::ranges::count(status.leaderless_shards, kControlShard) != 0) co_return;
   auto reply =
       co_await router.Call(kControlShard, GetControlStatusRequest{}, GetTime() + kRequestTimeout);
   if (reply.ok()) {
@@ -63,7 +71,7 @@ Task<> CollectControlStatus(ShardRouter& router, PoolStatus& status) {
 Task<> CollectMetadataStatus(ShardRouter& router, PoolStatus& status) {
   std::vector<ShardInfo> shards = status.map.metadata_shards;
   size_t missing_count = std::erase_if(shards, [&](const ShardInfo& shard) {
-    return FindLeaderReport(status.reports, shard.id) == nullptr;
+    return std::ranges::count(status.leaderless_shards, shard.id) != 0;
   });
   const auto replies = co_await CallShards(router, shards, GetMetadataStatisticsRequest{},
                                            GetTime() + kRequestTimeout);
@@ -115,7 +123,9 @@ Task<PoolStatus> CollectNodeReports(ShardRouter& router) {
     }
     if (router.GetShardMap()->version != status.map.version) continue;
     for (const ShardInfo* shard : status.map.ListShards()) {
-      if (FindLeaderReport(status.reports, shard->id) == nullptr) {
+      const NodeReport* leader = FindLeaderReport(status.reports, shard->id);
+      if (leader == nullptr ||
+          !HasQuorum(status.reports, shard->id, leader->FindReplica(shard->id)->voters)) {
         status.leaderless_shards.push_back(shard->id);
       }
     }
@@ -126,9 +136,13 @@ Task<PoolStatus> CollectNodeReports(ShardRouter& router) {
 
 Task<PoolStatus> CollectPoolStatus(ShardRouter& router) {
   PoolStatus status = co_await CollectNodeReports(router);
-  if (!status.leaderless_shards.empty()) {
-    // Reports that are sampled during a leadership transfer show no leader.
-    co_await SleepFor(2 * kAvailabilityPollInterval);
+  // An election or a leadership transfer is not reported as an outage.
+  const TimePoint deadline = GetTime() + kElectionTimeout;
+  const auto can_elect_leader = [&](ShardId shard) {
+    return HasQuorum(status.reports, shard, status.map.FindShard(shard)->nodes);
+  };
+  while (GetTime() < deadline && std::ranges::any_of(status.leaderless_shards, can_elect_leader)) {
+    co_await SleepFor(kAvailabilityPollInterval);
     status = co_await CollectNodeReports(router);
   }
   co_await CollectControlStatus(router, status);

@@ -15,6 +15,8 @@ namespace {
 struct CredentialArguments {
   std::string config_path;
   std::vector<std::string> paths;
+  std::string name;
+  std::string role_name;
   bool use_json = false;
 };
 
@@ -44,21 +46,44 @@ Status RenewCredentials(const CredentialArguments& arguments) {
   return PrintCredentials(arguments);
 }
 
+Status IssueCredentials(const CredentialArguments& arguments) {
+  const Config admin = HIVEFS_TRY(LoadConfig(arguments.config_path));
+  constexpr std::array kRoles{Role::kNode, Role::kHost, Role::kReadOnlyHost, Role::kAdmin};
+  const auto* role = std::ranges::find(kRoles, arguments.role_name, GetRoleName);
+  if (role == kRoles.end()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--role is {:?}; expected node, host, read-only-host or admin",
+                     arguments.role_name);
+  }
+  for (const std::string& path : arguments.paths) {
+    HIVEFS_TRY(WriteCredential(admin, *role, arguments.name, GetAbsolutePath(path)));
+  }
+  return PrintCredentials(arguments);
+}
+
 void AddCredentialCommand(CLI::App& program) {
   const auto arguments = std::make_shared<CredentialArguments>();
   CLI::App& credential =
-      AddCommand(program, "credential", "Show and renew credentials", "show host.pem");
+      AddCommand(program, "credential", "Show, renew and issue credentials", "show host.pem");
   credential.require_subcommand(1);
   CLI::App& show = AddCommand(credential, "show", "Show each credential's identity and expiry",
                               "/etc/hivefs/host.pem");
   CLI::App& renew =
       AddCommand(credential, "renew", "Replace each credential by a new key and certificate",
                  "pool/config/*/*.pem");
-  for (CLI::App* command : {&show, &renew}) {
+  CLI::App& issue =
+      AddCommand(credential, "issue", "Write a credential in place of a lost or expired one",
+                 "--role node --name n1 node.pem");
+  issue.add_option("--role", arguments->role_name, "node, host, read-only-host or admin")
+      ->required();
+  issue.add_option("--name", arguments->name, "The name of the node, host or person")->required();
+  for (CLI::App* command : {&show, &renew, &issue}) {
     command->add_option("FILE", arguments->paths, "A credential file")->required();
     AddJsonFlag(*command, arguments->use_json);
   }
   AddConfigOption(renew, arguments->config_path);
+  AddConfigOption(issue, arguments->config_path);
+  SetAction(issue, [arguments] { return IssueCredentials(*arguments); });
   SetAction(show, [arguments] { return PrintCredentials(*arguments); });
   SetAction(renew, [arguments] { return RenewCredentials(*arguments); });
 }

@@ -16,7 +16,8 @@ def test_up_restores_killed_and_paused_targets_and_adds_hosts(cluster):
     (cluster.get_mount(0) / "file").write_text("content")
     cluster.kill("host-0", "node-0")
     cluster.pause("node-1")
-    assert list(get_states(cluster).values()) == ["stopped", "paused", "running", "stopped", "running"]
+    states = list(get_states(cluster).values())
+    assert states == ["stopped", "paused", "running", "stopped", "running"]
     cluster.up(hosts=3)
     assert set(get_states(cluster).values()) == {"running"}
     assert (cluster.get_mount(2) / "file").read_text() == "content"

@@ -1,4 +1,4 @@
-"""The Debian package, and the steps of docs/deployment.md on machines that are network namespaces."""
+"""The Debian package, and the steps of docs/deployment.md in network namespaces."""
 
 import contextlib
 import json
@@ -59,7 +59,8 @@ class Machines:
             namespace = self.get_namespace(name)
             commands += [
                 f"netns add {namespace}",
-                f"-n {switch} link add name {name} up master br0 type veth peer eth0 netns {namespace}",
+                f"-n {switch} link add name {name} type veth peer eth0 netns {namespace}",
+                f"-n {switch} link set dev {name} up master br0",
                 f"-n {namespace} address add {self.get_address(name)}/24 dev eth0",
                 f"-n {namespace} link set eth0 up",
                 f"-n {namespace} link set lo up",

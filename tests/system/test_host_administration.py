@@ -8,7 +8,8 @@ from harness.commands import run_hivefs
 
 
 def find_host(cluster, name):
-    return next(host for host in cluster.query_admin("host", "list")["hosts"] if host["name"] == name)
+    hosts = cluster.query_admin("host", "list")["hosts"]
+    return next(host for host in hosts if host["name"] == name)
 
 
 def test_dead_owner_is_listed_and_forgotten_only_with_accepted_data_loss(start_cluster):
@@ -58,7 +59,7 @@ def test_host_credential_cannot_administer_or_run_a_node(cluster):
     for command in ("gc", "node remove node-0", "node confirm-disk node-0", "host evict host-1"):
         result = run_hivefs(*command.split(), "--config", host_config, check=False)
         assert result.returncode == 1
-        assert "may not call" in result.stderr
+        assert "does not permit" in result.stderr
 
     cluster.kill("node-0")
     node_credential = cluster.get_config_path("node-0").with_suffix(".pem")
@@ -70,8 +71,8 @@ def test_host_credential_cannot_administer_or_run_a_node(cluster):
 def test_read_only_host_reads_and_cannot_write(cluster, mounts):
     (mounts[0] / "file").write_text("content")
     cluster.run_admin("host", "add", "host-2", "--read-only")
-    config_path = cluster.get_config_path("host-2")
-    config_path.write_text(cluster.get_config_path("host-0").read_text().replace("host-0", "host-2"))
+    config_text = cluster.get_config_path("host-0").read_text().replace("host-0", "host-2")
+    cluster.get_config_path("host-2").write_text(config_text)
     cluster.start("host-2")
     assert (cluster.get_mount(2) / "file").read_text() == "content"
     with pytest.raises(OSError, match=f"Errno {errno.EROFS}"):

@@ -151,7 +151,9 @@ def apply_random_changes(directory, contents, generator):
 
 
 def test_counts_stay_exact_through_churn_replays_and_membership_changes(start_cluster):
-    cluster = start_cluster(nodes=4, gc_interval="50ms", dead_node_timeout="2s", fault_injection=True)
+    cluster = start_cluster(
+        nodes=4, gc_interval="50ms", dead_node_timeout="2s", fault_injection=True
+    )
     contents, generator = {}, random.Random(1)
     for disturb_cluster in (
         lambda: cluster.kill("node-0"),

@@ -124,8 +124,9 @@ def test_web_page_shows_savings_load_and_failures(cluster, mounts, browser):
     browser.get("http://" + cluster.list_targets()["node-0"]["http_address"])
     wait_until(lambda: get_text("health") == "ok")
     assert "2.00x" in get_text("space")
-    with write_continuously(*mounts), open(mounts[0] / "<i>name", "w"):
+    with write_continuously(*mounts):
         wait_until(lambda: re.search(r"written [\d.]+ .iB/s", get_text("throughput")))
+    with open(mounts[0] / "<i>name", "w"):
         wait_until(lambda: "/<i>name" in get_text("hosts"))
     cluster.kill("node-2")
     wait_until(lambda: get_text("health") == "degraded" and "node-2" in get_text("warnings"))
