@@ -40,11 +40,7 @@ byte owned_generation;
 byte commit_epochs[RECORD_COUNT + 1];
 byte release_epochs[MAX_GENERATION + 1];
 
-#ifdef BUG_NO_FENCING
-#define IS_DELIVERABLE(epochs) (epochs != 0)
-#else
 #define IS_DELIVERABLE(epochs) ((epochs & BIT(registered_epoch)) != 0)
-#endif
 
 #ifdef BUG_COMMIT_BEFORE_SYNC
 #define SENDABLE_RECORDS journal_records

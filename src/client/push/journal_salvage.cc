@@ -84,7 +84,7 @@ class JournalSalvage {
              successor_.router, unapplied.records, {affected.begin(), affected.end()})) {
       spdlog::error(
           "journal damage affects {}: its later changes are not applied, and it stays locked until "
-          "`hivefs host evict {:016x}`",
+          "`hivefs host evict NAME --journal {:016x}`",
           absl::CEscape(path), request_.mount.journal);
     }
     unapplied.selected_inodes = affected;

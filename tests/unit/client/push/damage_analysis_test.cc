@@ -24,7 +24,8 @@ class DamageAnalysisTest : public testing::Test {
   void LoseUnidentifiedRecord() {
     const Sequence after = last_sequence_;
     ++last_sequence_.counter;
-    damage_.push_back({.has_unidentified_records = true, .after = after, .before = {1, after.counter + 2}});
+    damage_.push_back(
+        {.has_unidentified_records = true, .after = after, .before = {1, after.counter + 2}});
   }
 
   std::set<InodeId> AnalyzeDamage() { return SkipDamagedRecords(records_, registration_, damage_); }
@@ -42,7 +43,8 @@ class DamageAnalysisTest : public testing::Test {
     return description;
   }
 
-  RegisterReply registration_{.watermark = {1, 10}, .owned_inodes = {{kDirectory}, {kFirstFile}, {kSecondFile}}};
+  RegisterReply registration_{.watermark = {1, 10},
+                              .owned_inodes = {{kDirectory}, {kFirstFile}, {kSecondFile}}};
   Sequence last_sequence_ = registration_.watermark;
   std::vector<PendingRecord> records_;
   std::vector<JournalDamage> damage_;
@@ -50,7 +52,8 @@ class DamageAnalysisTest : public testing::Test {
 
 TEST_F(DamageAnalysisTest, StopsAFileAtItsFirstLostChunk) {
   AddRecord(WriteOperation{kFirstFile});
-  AddRecord(WriteOperation{kFirstFile}).chunks.emplace_back(MakePendingChunk({}))->state = PendingChunkState::kLost;
+  AddRecord(WriteOperation{kFirstFile}).chunks.emplace_back(MakePendingChunk({}))->state =
+      PendingChunkState::kLost;
   AddRecord(WriteOperation{kSecondFile});
   AddRecord(WriteOperation{kFirstFile});
   EXPECT_THAT(AnalyzeDamage(), ElementsAre(kFirstFile));

@@ -22,7 +22,8 @@ class WriteThrottleTest : public testing::Test {
         throttle_.RecordJournaled(kWriteBytes);
       }
       now_ += 10ms;
-      const uint64_t byte_count = std::min(throttle_.GetBacklogBytes(), drained_bytes_per_second / 100);
+      const uint64_t byte_count =
+          std::min(throttle_.GetBacklogBytes(), drained_bytes_per_second / 100);
       if (!is_duplicate) throttle_.RecordUploaded(byte_count, now_);
       throttle_.RecordCommitted(byte_count, now_);
       committed_bytes += byte_count;

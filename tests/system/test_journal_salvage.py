@@ -1,0 +1,121 @@
+"""A host returns with an evicted, blank, outdated or damaged journal."""
+
+import errno
+import os
+import shutil
+
+import pytest
+
+from harness.commands import wait_until
+from harness.files import KIB, MIB, generate_bytes, write_file
+from harness.offline_writes import open_while_partitioned, write_durably
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(fault_injection=True, journal_size="16MiB", write_wait="1s")
+
+
+@pytest.fixture
+def journal_path(cluster):
+    return cluster.directory / "host-0/journal"
+
+
+def assert_locked(path):
+    with pytest.raises(OSError) as error:
+        path.write_bytes(b"replacement")
+    assert error.value.errno == errno.EBUSY
+
+
+def read_exported_files(mount):
+    (directory,) = (mount / "lost+found").iterdir()
+    files = [path for path in directory.rglob("*") if path.is_file()]
+    return {str(path.relative_to(directory)): path.read_bytes() for path in files}
+
+
+def test_an_evicted_host_exports_its_version_of_each_file(cluster, mounts):
+    base, change = generate_bytes(2 * MIB, 1), generate_bytes(300 * KIB, 2)
+    (mounts[0] / "directory").mkdir()
+    write_file(mounts[0] / "directory/file", base)
+    with open_while_partitioned(cluster, ["directory/file"]) as descriptors:
+        write_durably(descriptors["directory/file"], change, 1000)
+    cluster.run_admin("host", "evict", "host-0")
+    write_file(mounts[1] / "directory/file", b"replacement")
+    cluster.drain(1)
+    cluster.collect_garbage()
+
+    cluster.start("host-0")
+    expected = base[:1000] + change + base[1000 + len(change) :]
+    assert read_exported_files(mounts[1]) == {"directory/file": expected}
+    assert (mounts[0] / "directory/file").read_bytes() == b"replacement"
+
+    cluster.kill("host-0")
+    cluster.start("host-0")
+    assert cluster.read_log("host-0").count("continues as journal") == 1
+    for path in mounts[0].iterdir():
+        shutil.rmtree(path)
+    wait_until(lambda: cluster.assert_consistent()["chunk_count"] == 0)
+
+
+def test_a_running_evicted_host_fails_writes_until_it_is_remounted(cluster, mounts):
+    with open_while_partitioned(cluster, ["file"]) as descriptors:
+        write_durably(descriptors["file"], b"confirmed")
+        cluster.run_admin("host", "evict", "host-0")
+        cluster.heal("host-0")
+        wait_until(lambda: "evicted" in cluster.read_log("host-0"))
+        with pytest.raises(OSError):
+            write_durably(descriptors["file"], b"refused")
+    cluster.start("host-0")
+    assert read_exported_files(mounts[1]) == {"file": b"confirmed"}
+    write_file(mounts[0] / "file", b"accepted")
+
+
+@pytest.mark.parametrize("replacement", ["blank", "outdated"])
+def test_a_replaced_journal_releases_nothing(cluster, mounts, journal_path, tmp_path, replacement):
+    cluster.cut_power("host-0")
+    shutil.copy(journal_path, tmp_path / "outdated")
+    cluster.start("host-0")
+    with open_while_partitioned(cluster, ["file"]) as descriptors:
+        write_durably(descriptors["file"], b"confirmed")
+    journal_path.rename(tmp_path / "current")
+    if replacement == "outdated":
+        (tmp_path / "outdated").rename(journal_path)
+
+    cluster.start("host-0")
+    write_file(mounts[0] / "other", b"new journal")
+    assert (mounts[1] / "other").read_bytes() == b"new journal"
+    for mount in mounts:
+        assert_locked(mount / "file")
+
+    cluster.cut_power("host-0")
+    (tmp_path / "current").rename(journal_path)
+    cluster.start("host-0")
+    assert (mounts[1] / "file").read_bytes() == b"confirmed"
+
+
+def test_damage_locks_only_the_affected_file(cluster, mounts, journal_path):
+    blocks = [generate_bytes(8 * KIB, seed) for seed in range(4)]
+    with open_while_partitioned(cluster, ["damaged", "intact"]) as descriptors:
+        for index in range(3):
+            write_durably(descriptors["damaged"], blocks[index], index * 8 * KIB)
+        write_durably(descriptors["intact"], blocks[3])
+    journal = bytearray(journal_path.read_bytes())
+    journal[journal.index(blocks[1][100:132])] ^= 1
+    journal_path.write_bytes(journal)
+
+    for _ in range(2):
+        cluster.start("host-0")
+        assert "journal damage affects /damaged" in cluster.read_log("host-0")
+        assert (mounts[1] / "intact").read_bytes() == blocks[3]
+        assert (mounts[1] / "damaged").read_bytes() == blocks[0]
+        assert_locked(mounts[1] / "damaged")
+        cluster.kill("host-0")
+    assert read_exported_files(mounts[1]) == {
+        "damaged.incomplete": blocks[0] + bytes(8 * KIB) + blocks[2]
+    }
+    os.truncate(mounts[1] / "intact", 0)
+
+    cluster.start("host-0")
+    cluster.run_admin("host", "evict", "host-0")
+    write_file(mounts[0] / "damaged", b"repaired")
+    assert (mounts[1] / "damaged").read_bytes() == b"repaired"
