@@ -62,7 +62,7 @@ def test_a_running_evicted_host_fails_writes_until_it_is_remounted(cluster, moun
         write_durably(descriptors["file"], b"confirmed")
         cluster.run_admin("host", "evict", "host-0")
         cluster.heal("host-0")
-        wait_until(lambda: "evicted" in cluster.read_log("host-0"))
+        wait_until(lambda: "was evicted" in cluster.read_log("host-0"))
         with pytest.raises(OSError):
             write_durably(descriptors["file"], b"refused")
     cluster.start("host-0")
