@@ -117,9 +117,21 @@ Task<std::optional<Value>> AwaitUnlessSignalled(LinuxEnvironment& environment,
   co_return co_await outcome.GetFuture();
 }
 
+// After umount(8) returns, the previous process holds the journal while it drains.
+Task<Result<std::unique_ptr<Filesystem>>> StartFilesystem(Environment& environment,
+                                                          const FilesystemOptions& options) {
+  const TimePoint deadline = GetTime() + 4s;
+  while (true) {
+    auto filesystem = co_await Filesystem::Start(environment, options);
+    if (filesystem.status().code() != ErrorCode::kBusy || GetTime() >= deadline)
+      co_return filesystem;
+    co_await SleepFor(200ms);
+  }
+}
+
 Task<Status> ServeMount(LinuxEnvironment& environment, const MountArguments& arguments,
                         const Config& config, const FilesystemOptions& options) {
-  const auto filesystem = HIVEFS_CO_TRY(co_await Filesystem::Start(environment, options));
+  const auto filesystem = HIVEFS_CO_TRY(co_await StartFilesystem(environment, options));
   FuseMount mount(environment, *filesystem, arguments.fuse);
   HIVEFS_CO_TRY(co_await mount.Mount());
   spdlog::info("mounted at {} with journal {}", arguments.fuse.mount_point, options.journal_path);

@@ -24,14 +24,11 @@ Task<Status> RemovePrivileges(FuseRequest& request) {
   co_return co_await filesystem.ChangeXattr(request.GetCaller(), inode, {.name = kCapabilityName});
 }
 
-fuse_file_info BuildFileInfo(const FuseRequest& request, const OpenReply& reply, int flags) {
-  // A write-only descriptor cannot be mapped, so it loses nothing by bypassing the page cache.
-  const bool prefers_direct_io =
-      (flags & O_ACCMODE) == O_WRONLY && request.context().has_coherent_direct_writes;
+fuse_file_info BuildFileInfo(const OpenReply& reply) {
   fuse_file_info info{};
   info.fh = reply.handle.value;
   info.keep_cache = reply.keep_cache ? 1 : 0;
-  info.direct_io = reply.direct_io || prefers_direct_io ? 1 : 0;
+  info.direct_io = reply.direct_io ? 1 : 0;
   return info;
 }
 
@@ -43,7 +40,7 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
       HIVEFS_CO_TRY(co_await filesystem.Open(request.GetCaller(), request.inode(), flags));
   Status status;
   if ((flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);
-  const fuse_file_info info = BuildFileInfo(request, reply, flags);
+  const fuse_file_info info = BuildFileInfo(reply);
   if (!status.ok() || !request.SendReply(fuse_reply_open, &info)) {
     co_await filesystem.Release(reply.handle);
   }
@@ -56,7 +53,7 @@ Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, F
   const CreateReply reply = HIVEFS_CO_TRY(co_await filesystem.Create(
       request.GetCaller(), request.inode(), std::move(name), mode, file.info.flags));
   const fuse_entry_param entry = ConvertToFuseEntry(reply.entry);
-  const fuse_file_info info = BuildFileInfo(request, reply.file, file.info.flags);
+  const fuse_file_info info = BuildFileInfo(reply.file);
   if (!request.SendReply(fuse_reply_create, &entry, &info)) {
     co_await filesystem.Release(reply.file.handle);
   }

@@ -6,7 +6,6 @@
 
 #include <cstring>
 
-#include "fuse/fuse_dispatcher.h"
 #include "fuse/message_reader.h"
 
 namespace hivefs {
@@ -19,8 +18,6 @@ constexpr unsigned kCapabilities =
     FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK | FUSE_CAP_READDIRPLUS |
     FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS;
 constexpr uint32_t kAddedFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
-// Kernels with this protocol version drop cached pages after a direct write, not only before it.
-constexpr unsigned kCoherentDirectWriteMinorVersion = 46;
 
 // Non-zero only while this thread processes an INIT message.
 thread_local uint32_t pending_init_flags = 0;
@@ -38,12 +35,10 @@ ssize_t ReadRequest(int descriptor, void* buffer, size_t size, void*) {
 
 }  // namespace
 
-void NegotiateFuseCapabilities(void* dispatcher, fuse_conn_info* connection) {
+void NegotiateFuseCapabilities(void*, fuse_conn_info* connection) {
   connection->want = connection->capable & kCapabilities;
   connection->max_write = kMaxFuseWriteBytes;
   connection->max_background = 64;
-  static_cast<FuseDispatcher*>(dispatcher)->context().has_coherent_direct_writes =
-      connection->proto_minor >= kCoherentDirectWriteMinorVersion;
 }
 
 void ProcessFuseInit(fuse_session* session, std::span<char> message) {

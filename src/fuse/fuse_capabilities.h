@@ -8,8 +8,8 @@
 
 namespace hivefs {
 
-// The `init` callback of libfuse. `dispatcher` is the session's FuseDispatcher.
-void NegotiateFuseCapabilities(void* dispatcher, fuse_conn_info* connection);
+// The `init` callback of libfuse.
+void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection);
 
 // Processes the INIT `message`, and adds the offered flags that libfuse 3.14 cannot set to the
 // reply.

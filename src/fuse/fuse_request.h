@@ -14,8 +14,6 @@ struct FuseContext {
   Environment& environment;
   Filesystem& filesystem;
   KernelCache& kernel_cache;
-  // The kernel keeps cached pages coherent with writes through a direct-I/O handle.
-  bool has_coherent_direct_writes = false;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
 };
 

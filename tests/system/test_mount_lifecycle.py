@@ -1,0 +1,96 @@
+"""The mount daemon, `drain`, and requests that cannot finish."""
+
+import errno
+import os
+import random
+import subprocess
+import time
+
+import pytest
+
+from harness.commands import run_command, run_hivefs, wait_until
+from harness.files import MIB, generate_bytes
+
+
+def run_mount(cluster, *flags, **options):
+    config = cluster.get_config_path("host-0")
+    return run_hivefs("mount", *flags, cluster.get_mount(0), "--config", config, **options)
+
+
+def test_daemon_can_be_mounted_again_right_after_unmount(cluster, mounts):
+    cluster.kill("host-0")
+    for index in range(3):
+        run_mount(cluster, "-o", "defaults,_netdev,x-systemd.automount,write-wait=1s")
+        (mounts[0] / str(index)).write_bytes(generate_bytes(8 * MIB, index))
+        assert "already mounted" in run_mount(cluster, check=False).stderr
+        run_command("fusermount3", "-u", mounts[0])
+    run_mount(cluster, "-o", "ro")
+    assert (mounts[0] / "2").read_bytes() == generate_bytes(8 * MIB, 2)
+    with pytest.raises(OSError) as error:
+        (mounts[0] / "new").touch()
+    assert error.value.errno == errno.EROFS
+    run_command("fusermount3", "-u", mounts[0])
+    log = cluster.directory / "host-0" / "journal.log"
+    wait_until(lambda: log.read_text().count("all changes are committed") == 4)
+
+
+def test_bad_arguments_name_their_cause(cluster, tmp_path):
+    assert "-o jounral=x" in run_mount(cluster, "-o", "jounral=x", check=False).stderr
+    assert "not on a hivefs mount" in run_hivefs("drain", tmp_path, check=False).stderr
+    cluster.kill("host-0")
+    assert "journal size" in run_mount(cluster, "--journal-size=1K", check=False).stderr
+
+
+def test_drain_times_out_without_the_hive(cluster, mounts):
+    with open(mounts[0] / "file", "wb") as file:
+        cluster.pause("node-*")
+        file.write(generate_bytes(MIB))
+    time.sleep(2)  # The kernel's cached attributes expire.
+    result = run_hivefs("drain", mounts[0], "--timeout", "0.5", check=False, timeout=10)
+    assert result.returncode == 1 and "not committed" in result.stderr
+    cluster.resume("node-*")
+    cluster.drain(0)
+
+
+def test_blocked_callers_can_be_killed(cluster, mounts):
+    content = generate_bytes(MIB)
+    (mounts[1] / "remote").write_bytes(content)
+    scripts = ["stat absent", "ls", "mkdir directory", "cat <&3", "cat /dev/urandom >&4"]
+    processes = [
+        subprocess.Popen(
+            ["sh", "-c", f"exec 3<remote 4>output-{index}; echo; read line; exec {script}"],
+            cwd=mounts[0],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        for index, script in enumerate(scripts)
+    ]
+    for process in processes:
+        process.stdout.readline()
+    cluster.pause("node-*")
+    time.sleep(2)  # The leases expire.
+    for process in processes:
+        process.stdin.close()
+        time.sleep(0.5)
+        assert process.poll() is None, process.args
+        process.terminate()
+        assert process.wait(timeout=10) < 0, process.args
+        process.stdout.close()
+    cluster.resume("node-*")
+    cluster.drain(0)
+    assert (mounts[0] / "remote").read_bytes() == content
+    assert sorted(os.listdir(mounts[0])) == sorted(os.listdir(mounts[1]))
+    assert (mounts[0] / "output-4").read_bytes() == (mounts[1] / "output-4").read_bytes()
+
+
+def test_writes_of_changing_sizes_between_other_requests(mounts):
+    generator = random.Random(1)
+    content = generate_bytes(24 * MIB)
+    with open(mounts[0] / "file", "wb", 0) as file:
+        while (offset := file.tell()) < len(content):
+            size = generator.randrange(1 << generator.randrange(22)) + 1
+            file.write(content[offset : offset + size])
+            value = content[offset:][: min(size, 30000)]
+            os.setxattr(file.fileno(), "user.value", value)
+            assert os.getxattr(file.fileno(), "user.value") == value
+    assert (mounts[1] / "file").read_bytes() == content
