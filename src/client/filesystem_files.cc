@@ -26,9 +26,7 @@ Task<Status> Filesystem::Flush(FileHandleId handle, uint64_t lock_owner) {
   Status status;
   // A read-only handle may have created the file, but it does not sync for another writer.
   if (file->is_writable || !inode->HasWritableHandle()) status = co_await host_->io.Sync(inode);
-  if (inode->has_locks) {
-    HIVEFS_CO_TRY(co_await host_->locks.RemoveLocks(inode, lock_owner, /*is_flock=*/false));
-  }
+  if (inode->has_locks) HIVEFS_CO_TRY(co_await host_->locks.CloseDescriptor(file, lock_owner));
   co_return status;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <list>
 #include <map>
@@ -50,6 +51,7 @@ class LeaseCache {
 
     template <typename Request>
     Task<Result<typename Request::Reply>> Call(Request request) {
+      spdlog::trace("{} on shard {}", Request::kMethod.name, shard_.id);
       request.header = cache_.MakeHeader();
       auto reply = HIVEFS_CO_TRY(co_await cache_.router_.Call(shard_.id, request));
       if constexpr (std::is_same_v<typename Request::Reply, LeaseGrant>) {

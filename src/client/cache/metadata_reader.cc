@@ -27,6 +27,12 @@ Result<HostInodePointer> RequireDirectory(Result<HostInodePointer> inode) {
 
 Task<Result<HostInodePointer>> MetadataReader::GetInode(InodeId id) {
   const HostInodePointer inode = host_.inodes.FindOrInsert(id);
+  if (!IsCurrent(*inode)) HIVEFS_CO_TRY(co_await RefreshInode(inode));
+  co_return inode;
+}
+
+Task<Result<bool>> MetadataReader::RefreshInode(HostInodePointer inode) {
+  const InodeId id = inode->id();
   while (!IsCurrent(*inode)) {
     while (inode->ownership == OwnershipState::kReleasing) co_await inode->changed.Wait();
     co_await host_.leases.RenewExpiredLease(inode->interest);
@@ -34,9 +40,9 @@ Task<Result<HostInodePointer>> MetadataReader::GetInode(InodeId id) {
     HIVEFS_CO_TRY(co_await WaitForReplay(id));
     LeaseCache::Read read(host_.leases, id);
     GetInodeReply reply = HIVEFS_CO_TRY(co_await read.Call(GetInodeRequest{.inode = id}));
-    if (host_.inodes.AdoptView(read, std::move(reply.view))) break;
+    if (host_.inodes.AdoptView(read, std::move(reply.view))) co_return !reply.lease.silent_owner;
   }
-  co_return inode;
+  co_return true;
 }
 
 Task<Result<HostInodePointer>> MetadataReader::GetDirectory(InodeId id) {

@@ -14,6 +14,8 @@ class MetadataReader {
   explicit MetadataReader(HostContext& host) : host_(host) {}
 
   Task<Result<HostInodePointer>> GetInode(InodeId id);
+  // Returns false if the owner is silent, so that the state may lack its latest changes.
+  Task<Result<bool>> RefreshInode(HostInodePointer inode);
   // Fails with ENOTDIR for any other type.
   Task<Result<HostInodePointer>> GetDirectory(InodeId id);
   // Like GetInode and GetDirectory, but a cached state may be outdated.

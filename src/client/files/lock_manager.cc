@@ -7,6 +7,7 @@ namespace {
 
 // The kernel ends a flock lock only after close(2) has returned, so a conflict is checked again.
 constexpr Duration kFlockReleaseDelay = 30ms;
+constexpr Duration kSilentOwnerRetryDelay = 100ms;
 
 bool IsReplacedBy(const FileLock& held, const FileLock& lock) {
   return held.lock_owner == lock.lock_owner && held.is_flock == lock.is_flock &&
@@ -30,9 +31,21 @@ Task<Status> LockManager::SetLock(OpenFilePointer file, FileLock lock, bool wait
   file->uses_locks = true;
   if (lock.is_flock) file->flock_owner = lock.lock_owner;
   if (lock.type == LockType::kUnlock) co_return co_await Unlock(file->inode, lock);
-  HIVEFS_CO_TRY(co_await AcquireLock(file->inode, lock, wait, std::move(interrupt)));
+  HIVEFS_CO_TRY(co_await AcquireLock(file->inode, lock, wait, interrupt));
+  const bool is_conversion = GetReplacedType(file->inode->id(), lock) != LockType::kUnlock;
   RecordLock(*file->inode, lock);
-  co_return co_await RevalidateFile(file->inode);
+  // The holder must not act on a version that lacks a silent owner's writes.
+  while (!HIVEFS_CO_TRY(co_await reader_.RefreshInode(file->inode))) {
+    // A conversion cannot be undone, so it always waits.
+    if (!is_conversion && (!wait || IsInterrupted(interrupt))) {
+      lock.type = LockType::kUnlock;
+      HIVEFS_CO_TRY(co_await Unlock(file->inode, lock));
+      co_return Status::FromErrno(wait ? EINTR : EAGAIN);
+    }
+    co_await SleepFor(kSilentOwnerRetryDelay);
+  }
+  co_await DropOutdatedPages(file->inode);
+  co_return Status();
 }
 
 Task<Status> LockManager::AcquireLock(HostInodePointer inode, FileLock lock, bool wait,
@@ -59,15 +72,13 @@ Task<Status> LockManager::AcquireLock(HostInodePointer inode, FileLock lock, boo
 
 Task<Status> LockManager::Unlock(HostInodePointer inode, FileLock lock) {
   const InodeId id = inode->id();
-  const auto found = locks_.find(id);
-  if (found == locks_.end() || std::ranges::none_of(found->second.held, [&](const FileLock& held) {
-        return IsReplacedBy(held, lock);
-      })) {
-    co_return Status();
-  }
-  ++found->second.pending_unlock_count;
-  // It fails only if the mount is fenced, which has ended its locks.
-  const Status status = (co_await executor_.Execute(id, SetLockOperation{id, lock})).status();
+  const LockType type = GetReplacedType(id, lock);
+  if (type == LockType::kUnlock) co_return Status();
+  ++locks_.at(id).pending_unlock_count;
+  // These fail only together with the mount, whose locks end at its next registration.
+  Status status;
+  if (type == LockType::kExclusive) status = co_await CommitProtectedWrites();
+  if (status.ok()) status = (co_await executor_.Execute(id, SetLockOperation{id, lock})).status();
   --locks_.at(id).pending_unlock_count;
   RecordLock(*inode, lock);
   co_return status;
@@ -88,13 +99,37 @@ Task<Status> LockManager::RemoveAllLocks() {
   co_return Status();
 }
 
-Task<Status> LockManager::RevalidateFile(HostInodePointer inode) {
-  HIVEFS_CO_TRY(co_await reader_.GetInode(inode->id()));
+Task<Status> LockManager::CloseDescriptor(OpenFilePointer file, uint64_t lock_owner) {
+  // The flock lock ends after close(2) has returned, and must then end quickly.
+  const FileLock flock{.is_flock = true, .lock_owner = file->flock_owner.value_or(0)};
+  if (file->flock_owner && GetReplacedType(file->inode->id(), flock) == LockType::kExclusive) {
+    HIVEFS_CO_TRY(co_await CommitProtectedWrites());
+  }
+  co_return co_await RemoveLocks(file->inode, lock_owner, /*is_flock=*/false);
+}
+
+// A lock may protect any files. If this host failed after the unlock, the next holder would read
+// them without its uncommitted writes.
+Task<Status> LockManager::CommitProtectedWrites() {
+  if (host_.pipeline->IsPoolFull()) co_return Status();
+  co_return co_await host_.DrainAll();
+}
+
+Task<> LockManager::DropOutdatedPages(HostInodePointer inode) {
   const uint64_t generation = inode->page_generation;
-  if (inode->kernel_page_generation == generation) co_return Status();
+  if (inode->kernel_page_generation == generation) co_return;
   co_await host_.kernel.InvalidatePages(inode->id());
   inode->kernel_page_generation = std::max(inode->kernel_page_generation, generation);
-  co_return Status();
+}
+
+LockType LockManager::GetReplacedType(InodeId inode, const FileLock& lock) const {
+  LockType type = LockType::kUnlock;
+  if (const auto found = locks_.find(inode); found != locks_.end()) {
+    for (const FileLock& held : found->second.held) {
+      if (IsReplacedBy(held, lock)) type = std::max(type, held.type);
+    }
+  }
+  return type;
 }
 
 void LockManager::RecordLock(HostInode& inode, const FileLock& lock) {

@@ -16,6 +16,8 @@ class LockManager {
   Task<Result<std::optional<FileLock>>> TestLock(OpenFilePointer file, FileLock lock);
   // After a lock is granted, the host and its kernel see all earlier writes of other hosts.
   Task<Status> SetLock(OpenFilePointer file, FileLock lock, bool wait, InterruptFlag interrupt);
+  // Ends the fcntl locks of `lock_owner`, as close(2) does.
+  Task<Status> CloseDescriptor(OpenFilePointer file, uint64_t lock_owner);
   // Ends all locks of one holder.
   Task<Status> RemoveLocks(HostInodePointer inode, uint64_t lock_owner, bool is_flock);
   Task<Status> RemoveAllLocks();
@@ -29,7 +31,10 @@ class LockManager {
   Task<Status> AcquireLock(HostInodePointer inode, FileLock lock, bool wait,
                            InterruptFlag interrupt);
   Task<Status> Unlock(HostInodePointer inode, FileLock lock);
-  Task<Status> RevalidateFile(HostInodePointer inode);
+  Task<Status> CommitProtectedWrites();
+  Task<> DropOutdatedPages(HostInodePointer inode);
+  // The strongest type among the held locks that `lock` replaces, or kUnlock.
+  LockType GetReplacedType(InodeId inode, const FileLock& lock) const;
   void RecordLock(HostInode& inode, const FileLock& lock);
 
   HostContext& host_;

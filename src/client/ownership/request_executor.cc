@@ -1,5 +1,7 @@
 #include "client/ownership/request_executor.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/overloaded.h"
 
 namespace hivefs {
@@ -35,6 +37,7 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
   unanswered.insert(id);
   if (MayGrantOwnership(operation)) granting_ids_.insert(id);
 
+  spdlog::trace("metadata.Execute {} on shard {}", operation.index(), shard);
   const ExecuteRequest request{host_.mount, id, *unanswered.begin(), std::move(operation)};
   Result<ExecuteReply> reply = co_await host_.router->Call(shard, request);
   unanswered.erase(id);
