@@ -1,0 +1,163 @@
+#include <unistd.h>
+
+#include <set>
+
+#include "unit/chunking/test_bytes.h"
+#include "unit/client/open_file_fixture.h"
+
+namespace hivefs {
+namespace {
+
+// Small chunks give a small file many boundaries, and a file map of several pages.
+class FileContentTest : public OpenFileFixture<SeededSimulationTest> {
+ protected:
+  FileContentTest()
+      : OpenFileFixture({.chunking = {1 * kKiB, 2 * kKiB, 8 * kKiB, 4 * kKiB},
+                         .host = {.journal_path = "/journal", .journal_size = 16 * kMiB}}) {}
+
+  uint64_t DrawBelow(uint64_t limit) { return generator_() % limit; }
+  uint64_t DrawLength() { return 1 + DrawBelow(uint64_t{2} << DrawBelow(16)); }
+  std::string DrawContent(size_t size) {
+    std::string bytes;
+    while (bytes.size() < size) {
+      bytes +=
+          DrawBelow(4) == 0 ? std::string(DrawLength(), '\0') : DrawBytes(generator_, DrawLength());
+    }
+    return bytes.substr(0, size);
+  }
+
+  void UpdateModel(uint64_t offset, const std::string& bytes) {
+    if (bytes.empty()) return;
+    expected_.resize(std::max(expected_.size(), offset + bytes.size()));
+    expected_.replace(offset, bytes.size(), bytes);
+  }
+
+  void ApplyRandomChange(TestFile file) {
+    const uint64_t offset = DrawBelow(std::min(expected_.size() + 5000, 300 * kKiB));
+    const uint64_t length = DrawLength();
+    const uint64_t choice = DrawBelow(20);
+    if (choice == 0) {
+      const InodeId inode =
+          RunOnHost(0, [](auto& mount) { return mount.ResolvePath("/file"); }).inode;
+      RunOnHost(0, [&](auto& mount) {
+        return mount.filesystem().SetAttributes({}, inode, {.size = offset});
+      });
+      expected_.resize(offset);
+    } else if (choice == 1) {
+      CallOnFile(file, &Filesystem::Allocate, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
+                 length);
+      const size_t size = expected_.size();
+      UpdateModel(offset, std::string(length, '\0'));
+      expected_.resize(size);
+    } else if (choice == 2 && offset < expected_.size()) {
+      const CopyRange range{file.handle, offset, file.handle, offset + length + DrawBelow(100),
+                            length};
+      const uint64_t count =
+          RunOnHost(0, [&](auto& mount) { return mount.filesystem().CopyFileRange(range); });
+      UpdateModel(range.destination_offset, expected_.substr(offset, count));
+    } else {
+      if (choice < 8) write_offset_ = offset;
+      const std::string bytes = DrawContent(length);
+      WriteRange(file, write_offset_, bytes);
+      UpdateModel(std::exchange(write_offset_, write_offset_ + length), bytes);
+    }
+    if (DrawBelow(3) == 0) simulator_.RunFor(DrawLength() * 2us);
+  }
+
+  std::mt19937_64 generator_{GetParam()};
+  std::string expected_;
+  uint64_t write_offset_ = 0;
+};
+
+TEST_P(FileContentTest, ReadsAndSeeksMatchAByteArray) {
+  const TestFile file = OpenPath(0, "/file");
+  for (int step = 0; step < 300; ++step) {
+    ApplyRandomChange(file);
+    if (DrawBelow(10) == 0) SyncFile(file);
+    if (expected_.empty()) continue;
+    const uint64_t offset = DrawBelow(expected_.size());
+    const uint64_t length = DrawLength();
+    ASSERT_TRUE(ReadRange(file, offset, length) == expected_.substr(offset, length)) << step;
+    if (const size_t data = expected_.find_first_not_of('\0', offset); data != std::string::npos) {
+      ASSERT_LE(CallOnFile(file, &Filesystem::Seek, offset, SEEK_DATA), data);
+      ASSERT_EQ(expected_[CallOnFile(file, &Filesystem::Seek, offset, SEEK_HOLE)], '\0');
+    }
+  }
+  CollectGarbage();
+  EXPECT_TRUE(ReadPath(1, "/file") == expected_);
+  DrainHost(0);
+  EXPECT_EQ(GetHostStatus(0).backlog_bytes, 0U);
+}
+
+TEST_P(FileContentTest, APowerCutKeepsAPrefixOfWholeChangesThatIncludesTheSyncedOnes) {
+  for (int round = 0; round < 8; ++round) {
+    const TestFile file = OpenPath(0, "/file");
+    std::set<std::string> allowed_versions = {expected_};
+    for (uint64_t count = DrawBelow(40); count > 0; --count) {
+      ApplyRandomChange(file);
+      if (DrawBelow(15) == 0) {
+        SyncFile(file);
+        allowed_versions.clear();
+      }
+      allowed_versions.insert(expected_);
+    }
+    RestartAfterPowerCut(0);
+    expected_ = ReadPath(0, "/file");
+    ASSERT_TRUE(allowed_versions.contains(expected_)) << "round " << round;
+  }
+}
+
+TEST_P(FileContentTest, ChunksDoNotDependOnWriteSizesSyncsOrPauses) {
+  const std::string content = DrawContent(400 * kKiB);
+  CommitFile(0, "/whole", content);
+  const TestFile file = OpenPath(0, "/pieces");
+  for (uint64_t offset = 0; offset < content.size();) {
+    const std::string bytes = content.substr(offset, DrawLength());
+    WriteRange(file, std::exchange(offset, offset + bytes.size()), bytes);
+    if (DrawBelow(4) == 0 || content.size() - offset < 20 * kKiB) SyncFile(file);
+    if (DrawBelow(4) == 0) simulator_.RunFor(DrawBelow(150) * 1ms);
+  }
+  CloseFile(file);
+  DrainHost(0);
+  EXPECT_EQ(GetCommittedExtents("/pieces"), GetCommittedExtents("/whole"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FileContentTest, testing::Range<uint64_t>(0, 16));
+
+class LargeFileTest : public OpenFileFixture<SimulationTest> {
+ protected:
+  std::mt19937_64 generator_{1};
+};
+
+TEST_F(LargeFileTest, OneWriteLargerThanTheJournalStreamsThroughIt) {
+  const std::string content = DrawBytes(generator_, 5 * kMiB);
+  CommitFile(0, "/file", content);
+  EXPECT_TRUE(ReadPath(1, "/file") == content);
+}
+
+TEST_F(LargeFileTest, AnUnsyncedWriteBecomesDurableWhileTheHostIsPartitioned) {
+  const TestFile file = OpenPath(0, "/file");
+  simulator_.fabric().Isolate(GetProcess(0).name());
+  const std::string content = DrawBytes(generator_, 300 * kKiB);
+  WriteRange(file, 0, content);
+  simulator_.RunFor(250ms);
+  RestartAfterPowerCut(0);
+  simulator_.fabric().HealAll();
+  EXPECT_TRUE(ReadPath(0, "/file") == content);
+}
+
+TEST_F(LargeFileTest, AReaderWhoseCachedMapNamesDeletedChunksFetchesItAgain) {
+  const std::string old_content = DrawBytes(generator_, 2 * kMiB);
+  CommitFile(0, "/file", old_content);
+  const TestFile reader = OpenPath(1, "/file", O_RDONLY);
+  EXPECT_EQ(ReadRange(reader, 0, 10), old_content.substr(0, 10));
+  const std::string new_content = DrawBytes(generator_, 2 * kMiB);
+  CommitFile(0, "/file", new_content);
+  CollectGarbage();
+  const std::string actual = ReadRange(reader, kMiB, kMiB);
+ASSERT_FALSE(actual == old_content.substr(kMiB)) << "the old chunks were not deleted";
+EXPECT_TRUE(actual == new_content.substr(kMiB));
+}
+
+}  // namespace
+}  // namespace hivefs
