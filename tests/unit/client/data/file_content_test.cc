@@ -154,9 +154,10 @@ TEST_F(LargeFileTest, AReaderWhoseCachedMapNamesDeletedChunksFetchesItAgain) {
   const std::string new_content = DrawBytes(generator_, 2 * kMiB);
   CommitFile(0, "/file", new_content);
   CollectGarbage();
+  simulator_.RunFor(2s);  // Followers apply the deletion.
   const std::string actual = ReadRange(reader, kMiB, kMiB);
-ASSERT_FALSE(actual == old_content.substr(kMiB)) << "the old chunks were not deleted";
-EXPECT_TRUE(actual == new_content.substr(kMiB));
+  ASSERT_FALSE(actual == old_content.substr(kMiB)) << "the old chunks were not deleted";
+  EXPECT_TRUE(actual == new_content.substr(kMiB));
 }
 
 }  // namespace
