@@ -99,7 +99,7 @@ void RaftCore::RunTick() {
 bool RaftCore::IsQuiescent() const {
   if (recovery_) return false;
   if (!IsLeader()) return leader_ && GetLink(leader_) == RaftPeerLink::kLinked;
-  return step_down_time_ == kNoDeadline && !transfer_target_ &&
+  return step_down_time_ == kNoDeadline && !transfer_target_ && durable_index_ >= commit_index_ &&
          GetConfirmedRound() >= requested_read_round_ &&
          std::ranges::all_of(followers_, [this](const auto& follower) {
            const auto& [node, progress] = follower;

@@ -109,6 +109,19 @@ class RaftCore {
  private:
   enum class ReplicationMode : uint8_t { kProbing, kStreaming, kSnapshot };
 
+  // Measures, at each tick, for how long a replica has lacked a committed entry.
+  struct LagTimer {
+    void Update(uint64_t durable_index, uint64_t commit_index, TimePoint now) {
+      if (durable_index >= awaited_index)
+        *this = {.awaited_index = commit_index, .start_time = now};
+      lag = now - start_time;
+    }
+
+    uint64_t awaited_index = 0;
+    TimePoint start_time;
+    Duration lag{};
+  };
+
   // The leader's state for one other member.
   struct Progress {
     ReplicationMode mode = ReplicationMode::kProbing;
@@ -123,6 +136,7 @@ class RaftCore {
     bool is_recovering = false;
     TimePoint next_probe_time;
     TimePoint contact_deadline;
+    LagTimer lag_timer;
   };
 
   // The last recovery of a peer. Responses to rounds before `first_valid_round` may come from its
@@ -191,6 +205,7 @@ class RaftCore {
   void ClearLeaderState();
   void UpdateFollowerSet();
   void RunLeaderTick();
+  bool HasSlowDisk() const;
   bool IsResponsive(NodeId node, const Progress& progress) const;
   bool IsSilent(NodeId node, const Progress& progress) const;
   bool IsSynchronized(NodeId node, const Progress& progress) const;
@@ -258,6 +273,7 @@ class RaftCore {
   bool must_announce_commit_ = false;
   std::set<uint64_t> loading_indexes_;
   TimePoint step_down_time_ = kNoDeadline;
+  LagTimer own_lag_timer_;
   NodeId transfer_target_;
   TimePoint transfer_deadline_;
   bool is_campaign_requested_ = false;

@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kQuorumLossTimeout = 700ms;
 constexpr Duration kTransferTimeout = 1s;
+// A leader whose disk is this far behind a majority transfers leadership.
+constexpr Duration kMaxLeaderLag = 2s;
+constexpr Duration kMaxTransferTargetLag = 500ms;
 constexpr size_t kTypicalMaxVoterCount = 8;
 
 }  // namespace
@@ -35,6 +38,7 @@ void RaftCore::ClearLeaderState() {
   output_.attachment_loads.clear();
   requested_read_round_ = sent_read_round_ = 0;
   step_down_time_ = kNoDeadline;
+  own_lag_timer_ = {};
   transfer_target_ = {};
 }
 
@@ -90,6 +94,11 @@ Status RaftCore::StartLeadershipTransfer(NodeId target) {
       follower->second.is_recovering || follower->second.mode != ReplicationMode::kStreaming ||
       !IsResponsive(target, follower->second)) {
     return MakeError(ErrorCode::kUnavailable, "node {} is not a responsive voter", target);
+  }
+  const Progress& progress = follower->second;
+  if (progress.match_index < commit_index_ && progress.lag_timer.lag > kMaxTransferTargetLag) {
+    return MakeError(ErrorCode::kUnavailable, "node {} lags by {} ms", target,
+                     progress.lag_timer.lag / 1ms);
   }
   transfer_target_ = target;
   transfer_deadline_ = context_.GetTime() + kTransferTimeout;
@@ -149,6 +158,8 @@ bool RaftCore::IsSynchronized(NodeId node, const Progress& progress) const {
          GetLink(node) == RaftPeerLink::kLinked;
 }
 
+bool RaftCore::HasSlowDisk() const { return own_lag_timer_.lag > kMaxLeaderLag; }
+
 void RaftCore::RunLeaderTick() {
   const TimePoint now = context_.GetTime();
   const bool has_quorum = GetQuorumValue(1, [this](NodeId node, const Progress& progress) {
@@ -164,7 +175,10 @@ void RaftCore::RunLeaderTick() {
   if (now >= transfer_deadline_) transfer_target_ = {};
   is_campaign_requested_ = false;
   if (GetConfirmedRound() < sent_read_round_) SendHeartbeats(/*needs_response=*/true);
+  own_lag_timer_.Update(durable_index_, commit_index_, now);
   for (auto& [node, progress] : followers_) {
+    progress.lag_timer.Update(progress.match_index, commit_index_, now);
+    if (HasSlowDisk()) std::ignore = StartLeadershipTransfer(node);
     if (progress.mode == ReplicationMode::kSnapshot || IsSynchronized(node, progress)) continue;
     if (IsSilent(node, progress)) {
       if (progress.mode == ReplicationMode::kStreaming) StartProbing(progress, progress.next_index);

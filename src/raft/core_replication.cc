@@ -35,8 +35,11 @@ void RaftCore::SendLeaderMessages() {
       SendProbe(node, progress);
     }
   }
+  // Pending proposals get their results first, unless they wait for a slow disk.
+  const uint64_t finished_index =
+      HasSlowDisk() ? commit_index_ : std::min(commit_index_, durable_index_);
   if (transfer_target_ && !is_campaign_requested_ &&
-      std::min({commit_index_, durable_index_, followers_.at(transfer_target_).match_index}) ==
+      std::min(finished_index, followers_.at(transfer_target_).match_index) ==
           log_.GetLastIndex()) {
     is_campaign_requested_ = true;
     SendMessage(transfer_target_, round_, RaftCampaignRequest{});

@@ -42,7 +42,10 @@ class RandomSchedule {
   // Without faults, the group must reach the target membership and commit a new entry everywhere.
   bool HealAndConverge() {
     cluster_.HealLinks();
-    for (uint32_t node = 1; node <= node_count_; ++node) cluster_.StartNode(node);
+    for (uint32_t node = 1; node <= node_count_; ++node) {
+      cluster_.SetDiskStalled(node, false);
+      cluster_.StartNode(node);
+    }
     cluster_.RunFor(3s);
     if (!cluster_.ChangeMembers(target_)) return false;
     const uint64_t index = cluster_.ProposeCommand(cluster_.FindLeader());
@@ -99,7 +102,7 @@ class RandomSchedule {
 
   void InjectFault(uint32_t node) {
     const auto peer = static_cast<uint32_t>(1 + cluster_.DrawBelow(node_count_));
-    switch (cluster_.DrawBelow(12)) {
+    switch (cluster_.DrawBelow(13)) {
       case 0:
         return cluster_.CrashNode(node);
       case 1:
@@ -120,6 +123,8 @@ class RandomSchedule {
         if (cluster_.IsRunning(node))
           std::ignore = cluster_.GetCore(node).StartLeadershipTransfer({peer});
         return;
+      case 9:
+        return cluster_.SetDiskStalled(node, cluster_.DrawBelow(4) == 0);
       default:
         return cluster_.HealLinks();
     }

@@ -132,6 +132,17 @@ TEST_F(RaftCoreTest, TransferCompletesPendingProposals) {
   EXPECT_TRUE(cluster_.HasApplied(3, index));
 }
 
+TEST_F(RaftCoreTest, LeadershipLeavesStalledDiskUntilItHasCaughtUp) {
+  cluster_.SetDiskStalled(1, true);
+  cluster_.ProposeCommand(1);
+  ASSERT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() == 2; }, 2500ms));
+  cluster_.RunFor(1s);
+  EXPECT_EQ(cluster_.GetCore(2).StartLeadershipTransfer({1}).code(), ErrorCode::kUnavailable);
+  cluster_.SetDiskStalled(1, false);
+  cluster_.RunFor(1s);
+  EXPECT_TRUE(cluster_.GetCore(2).StartLeadershipTransfer({1}).ok());
+}
+
 TEST_F(RaftCoreTest, ReplacesDeadVoter) {
   cluster_.CrashNode(3);
   ASSERT_TRUE(cluster_.ChangeVoters({1, 2, 4}));
