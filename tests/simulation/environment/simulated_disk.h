@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "async/notifier.h"
 #include "io/disk.h"
 #include "simulation/environment/disk_image.h"
 #include "simulation/environment/scheduler.h"
@@ -49,6 +50,8 @@ class SimulatedDisk final : public Disk {
 
   SimulatedDiskOptions& options() { return options_; }
   const SimulatedDiskCounts& counts() const { return counts_; }
+  // Completes after the next successful write to a file.
+  Future<> WaitForWrite() { return write_completed_.Wait(); }
 
   // The next four model the end of the process: destroy the users of the disk first. Operations in
   // flight may take effect, and never complete.
@@ -98,6 +101,7 @@ class SimulatedDisk final : public Disk {
   SimulatedDiskOptions options_;
   SimulatedDiskCounts counts_;
   SimulatedDiskImage image_;
+  Notifier write_completed_;
   std::map<std::string, std::weak_ptr<void>> locks_;
   uint64_t operation_count_ = 0;
   std::map<uint64_t, absl::AnyInvocable<void(bool is_aborted)>> operations_;

@@ -40,6 +40,7 @@ class SimulatedDisk::FileHandle final : public File {
       }
       image_->Write(offset, data);
       disk_.counts_.written_bytes += size;
+      disk_.write_completed_.NotifyAll();
       return {};
     });
   }

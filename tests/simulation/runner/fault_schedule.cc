@@ -12,6 +12,13 @@ namespace {
 
 constexpr size_t kMaxSimulatedNodeCount = 7;
 
+// Returns when the process probably has unsynced data.
+Task<> WaitForDiskWrite(SimulatedProcess& process) {
+  for (uint64_t count = 1 + GenerateRandom() % 3; count > 0; --count) {
+    co_await AwaitFor(500ms, process.disk().WaitForWrite());
+  }
+}
+
 }  // namespace
 
 FaultSchedule::FaultSchedule(WorkloadContext& context)
@@ -56,18 +63,20 @@ Task<> FaultSchedule::CrashRack() {
 Task<> FaultSchedule::CrashDaemons(Daemons daemons, std::function<void()> while_down) {
   std::erase_if(daemons,
                 [&](auto* daemon) { return !stopped_names_.insert(daemon->name()).second; });
-  for (SimulatedDaemon* daemon : daemons) context_.BeginDisconnection(daemon->name());
+  if (daemons.empty()) co_return;
   for (bool is_first = true; is_first || random_.GenerateBool(0.3); is_first = false) {
     // A later crash interrupts the recovery from the previous one.
     if (!is_first) {
       co_await SleepFor(random_.GenerateDuration(0s, random_.PickValue({5ms, 30ms, 500ms})));
     }
+    if (random_.GenerateBool()) co_await WaitForDiskWrite(random_.PickElement(daemons)->process());
     const bool is_power_cut = random_.GenerateBool(0.7);
     for (SimulatedDaemon* daemon : daemons) {
+      if (is_first) context_.BeginDisconnection(daemon->name());
       RecordFault(is_power_cut ? "power_cut" : "kill", daemon->name());
       is_power_cut ? daemon->process().CutPower() : daemon->process().Kill();
     }
-    if (is_first && !daemons.empty()) while_down();
+    if (is_first) while_down();
     co_await SleepFor(is_first ? GenerateOutageDuration() : 1ms);
     for (SimulatedDaemon* daemon : daemons) {
       RecordFault("restart", daemon->name());

@@ -1,8 +1,8 @@
-// The whole-system simulator (docs/testing.md). Each seed runs in a child process, so a crash or an
-// endless loop fails that seed alone.
+// The whole-system simulator (docs/testing.md). Seeds run in child processes, so a crash or an
+// endless loop fails one seed alone.
 
 #include <sys/mman.h>
-#include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -17,7 +17,9 @@
 namespace hivefs {
 namespace {
 
-constexpr rlim_t kCpuSecondsPerSeed = 120;
+constexpr time_t kCpuSecondsPerSeed = 120;
+// Seeds that share a process reuse its heap, and so avoid most page faults.
+constexpr uint64_t kMaxBatchSize = 50;
 
 struct RunnerOptions {
   uint64_t first_seed = 1;
@@ -34,10 +36,13 @@ class SeedRunner {
 
   // Returns the exit code.
   int RunSeeds() {
-    for (uint64_t index = 0; index < options_.seed_count; ++index) {
-      if (children_.size() == options_.job_count) CollectChild();
+    const uint64_t end_seed = options_.first_seed + options_.seed_count;
+    for (uint64_t seed = options_.first_seed; seed < end_seed;) {
+      while (children_.size() == options_.job_count) CollectChild();
       if (failure_count_ >= options_.max_failure_count) break;
-      StartChild(options_.first_seed + index);
+      const uint64_t batch_size = std::min(kMaxBatchSize, 1 + (end_seed - seed) / (4 * options_.job_count));
+      StartChild(seed, seed + batch_size);
+      seed += batch_size;
     }
     while (!children_.empty()) CollectChild();
     if (options_.print_counters) {
@@ -49,47 +54,59 @@ class SeedRunner {
   }
 
  private:
+  // Runs [first_seed, end_seed), and keeps the outcomes so far in `outcome_file`.
   struct Child {
-    uint64_t seed = 0;
+    uint64_t first_seed = 0;
+    uint64_t end_seed = 0;
     FileDescriptor outcome_file;
   };
 
-  void StartChild(uint64_t seed) {
-    FileDescriptor outcome_file(memfd_create("outcome", 0));
+  void StartChild(uint64_t first_seed, uint64_t end_seed) {
+    Child child{first_seed, end_seed, FileDescriptor(memfd_create("outcomes", 0))};
     std::fflush(stdout);
     const pid_t pid = fork();
-    HIVEFS_CHECK(pid >= 0 && outcome_file.get() >= 0, "{}", std::strerror(errno));
-    if (pid == 0) RunChild(seed, outcome_file.get());
-    children_.emplace(pid, Child{seed, std::move(outcome_file)});
+    HIVEFS_CHECK(pid >= 0 && child.outcome_file.get() >= 0, "{}", std::strerror(errno));
+    if (pid == 0) {
+      RunBatch(child);
+      std::exit(0);
+    }
+    children_.emplace(pid, std::move(child));
   }
 
-  [[noreturn]] void RunChild(uint64_t seed, int outcome_descriptor) const {
-    const rlimit cpu_limit{kCpuSecondsPerSeed, kCpuSecondsPerSeed + 1};
-    setrlimit(RLIMIT_CPU, &cpu_limit);
-    SeedOutcome outcome = RunSeed(seed);
-    if (options_.check_determinism && RunSeed(seed).trace_hash != outcome.trace_hash) {
-      outcome.violation = "determinism: two runs of the seed differ";
+  void RunBatch(const Child& child) const {
+    std::vector<SeedOutcome> outcomes;
+    for (uint64_t seed = child.first_seed; seed < child.end_seed; ++seed) {
+      const itimerval cpu_timeout{.it_value = {.tv_sec = kCpuSecondsPerSeed}};
+      setitimer(ITIMER_VIRTUAL, &cpu_timeout, nullptr);
+      SeedOutcome& outcome = outcomes.emplace_back(RunSeed(seed));
+      if (options_.check_determinism && RunSeed(seed).trace_hash != outcome.trace_hash) {
+        outcome.violation = "determinism: two runs of the seed differ";
+      }
+      const std::string bytes = EncodeToString(outcomes);
+      HIVEFS_CHECK(pwrite(child.outcome_file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes));
     }
-    const std::string bytes = EncodeToString(outcome);
-    HIVEFS_CHECK(write(outcome_descriptor, bytes.data(), bytes.size()) == std::ssize(bytes));
-    std::exit(0);
   }
 
   void CollectChild() {
     int wait_status = 0;
     const Child child = std::move(children_.extract(wait(&wait_status)).mapped());
-    SeedOutcome outcome;
-    if (wait_status == 0) {
-      const std::string path = fmt::format("/proc/self/fd/{}", child.outcome_file.get());
-      outcome = *Decode<SeedOutcome>(Buffer::FromString(*ReadFileContents(path)));
-    } else if (WIFSIGNALED(wait_status)) {
-      outcome.violation = fmt::format("crash: {}", strsignal(WTERMSIG(wait_status)));
-    } else {
-      outcome.violation = fmt::format("crash: exit code {}", WEXITSTATUS(wait_status));
+    const Buffer bytes = Buffer::FromString(*ReadFileContents(fmt::format("/proc/self/fd/{}", child.outcome_file.get())));
+    uint64_t seed = child.first_seed;
+    if (const auto outcomes = Decode<std::vector<SeedOutcome>>(bytes); outcomes.ok()) {
+      for (const SeedOutcome& outcome : *outcomes) RecordOutcome(seed++, outcome);
     }
+    if (wait_status == 0 && seed == child.end_seed) return;
+    // LeakSanitizer reports at the exit, after the last seed.
+    RecordOutcome(std::min(seed, child.end_seed - 1),
+                  {WIFSIGNALED(wait_status) ? fmt::format("crash: {}", strsignal(WTERMSIG(wait_status)))
+                                            : fmt::format("crash: exit code {}", WEXITSTATUS(wait_status))});
+    if (seed + 1 < child.end_seed) StartChild(seed + 1, child.end_seed);
+  }
+
+  void RecordOutcome(uint64_t seed, const SeedOutcome& outcome) {
     for (const auto& [name, count] : outcome.event_counts) event_counts_[name] += count;
     ++(outcome.violation.empty() ? success_count_ : failure_count_);
-    if (!outcome.violation.empty()) fmt::print("seed {}: {}\n", child.seed, outcome.violation);
+    if (!outcome.violation.empty()) fmt::print("seed {}: {}\n", seed, outcome.violation);
   }
 
   const RunnerOptions options_;

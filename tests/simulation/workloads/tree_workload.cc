@@ -159,9 +159,12 @@ class TreeWorkload final : public Workload {
     const uint64_t offset = GenerateOffset(path);
     spdlog::debug("clone {} from {} to {} at {}", source_path, source_offset, path, offset);
     const FileHandleId source = HIVEFS_CO_TRY(co_await mount.Open(source_path, O_RDONLY));
-    const Result<uint64_t> length = co_await ApplyChange(
-        mount.filesystem().CopyFileRange({source, source_offset, handle, offset, bytes.size()}),
-        [&] { OverwriteModel(path, offset, bytes); });
+    // The copy may be short, so its effect is known only when it returns.
+    const Result<uint64_t> length = co_await mount.filesystem().CopyFileRange({source, source_offset, handle, offset, bytes.size()});
+    if (length.ok()) {
+      states_.push_back(model());
+      OverwriteModel(path, offset, bytes.Slice(0, std::max<uint64_t>(*length, 1)));
+    }
     HIVEFS_CO_TRY(co_await mount.Close(source));
     co_return length.status();
   }
