@@ -4,6 +4,7 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kWindowBytes = 4 * kMiB;
+constexpr Duration kRetransmitInterval = 200ms;
 
 Status MakeResetError(const std::string& peer_name) {
   return MakeError(ErrorCode::kUnavailable, "the connection to {} is closed", peer_name);
@@ -108,10 +109,15 @@ void SimulatedSocket::DeliverSegments() {
   if (fabric_.IsBlocked(local_.name(), remote_.name())) return;
   const auto peer = peer_.lock();
   if (!peer || peer->is_closed_) {
-    // The remote kernel answers with a reset, if it can.
-    outgoing_.clear();
+    // The remote kernel answers with a reset. Until that arrives, this end retransmits.
     const bool is_silent = fabric_.powered_off_names_.contains(remote_.name()) ||
                            fabric_.IsBlocked(remote_.name(), local_.name());
+    if (is_silent && !is_closed_ && !outgoing_.empty()) {
+      outgoing_.front().arrival_time = fabric_.scheduler_.elapsed_time() + kRetransmitInterval;
+      ScheduleDelivery();
+      return;
+    }
+    outgoing_.clear();
     if (!is_silent && (!peer || peer->outgoing_.empty())) ReceiveSegment({});
     return;
   }

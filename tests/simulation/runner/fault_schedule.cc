@@ -170,7 +170,7 @@ Task<> FaultSchedule::DamageDisk() {
   if (choice == 0) {
     FlipBits(node, "/containers/");
     co_await SleepFor(GenerateOutageDuration());
-    const auto settled = co_await SettlePool(cluster_.router(), /*scrubs=*/true, [](auto&) {});
+    const auto settled = co_await SettlePool(cluster_.router(), /*scrubs=*/true, LogStep);
     context_.CheckError(settled.status(), "scrub");
     if (!settled.ok() || !settled->empty()) co_return;  // The damage may remain.
   } else if (choice == 1) {
@@ -217,7 +217,7 @@ Task<> FaultSchedule::ChangeMembership() {
       RecordFault("node_removal", node.name);
       const auto map = co_await router.Call(kControlShard, RemoveNodeRequest{node.id});
       context_.CheckError(map.status(), "node_remove");
-      context_.CheckError(co_await WaitForNodeRemoval(router, node.id, [](auto&) {}), "node_drain");
+      context_.CheckError(co_await WaitForNodeRemoval(router, node.id, LogStep), "node_drain");
     }
   } else if (cluster_.nodes().size() < kMaxSimulatedNodeCount) {
     const NodeInfo node = SimulatedCluster::DescribeNode(cluster_.nodes().size());
@@ -244,10 +244,9 @@ Task<> FaultSchedule::ConfirmDisk() {
 Task<> FaultSchedule::RunMaintenance() {
   if (std::exchange(is_running_maintenance_, true)) co_return;
   if (random_.GenerateBool()) {
-    const auto settled = co_await SettlePool(cluster_.router(), /*scrubs=*/false, [](auto&) {});
+    const auto settled = co_await SettlePool(cluster_.router(), /*scrubs=*/false, LogStep);
     context_.CheckError(settled.status(), "online_gc");
-  } else if (const auto audit = co_await AuditPool(cluster_.router(), false, [](auto) {});
-             audit.ok()) {
+  } else if (const auto audit = co_await AuditPool(cluster_.router(), false, LogStep); audit.ok()) {
     context_.CountEvent("workload.online_fsck");
     if (audit->findings.reference_count_mismatches + audit->findings.namespace_errors > 0) {
       context_.ReportViolation("online fsck", DescribeFindings(audit->findings));
@@ -286,6 +285,8 @@ Task<> WaitUntilHealthy(ShardRouter& router) {
     co_await SleepFor(500ms);
   }
 }
+
+void LogStep(const std::string& step) { spdlog::debug("step: {}", step); }
 
 std::string DescribeFindings(const AuditFindings& findings) {
   std::string description;

@@ -40,7 +40,8 @@ class SeedRunner {
     for (uint64_t seed = options_.first_seed; seed < end_seed;) {
       while (children_.size() == options_.job_count) CollectChild();
       if (failure_count_ >= options_.max_failure_count) break;
-      const uint64_t batch_size = std::min(kMaxBatchSize, 1 + (end_seed - seed) / (4 * options_.job_count));
+      const uint64_t batch_size =
+          std::min(kMaxBatchSize, 1 + (end_seed - seed) / (4 * options_.job_count));
       StartChild(seed, seed + batch_size);
       seed += batch_size;
     }
@@ -83,23 +84,26 @@ class SeedRunner {
         outcome.violation = "determinism: two runs of the seed differ";
       }
       const std::string bytes = EncodeToString(outcomes);
-      HIVEFS_CHECK(pwrite(child.outcome_file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes));
+      HIVEFS_CHECK(pwrite(child.outcome_file.get(), bytes.data(), bytes.size(), 0) ==
+                   std::ssize(bytes));
     }
   }
 
   void CollectChild() {
     int wait_status = 0;
     const Child child = std::move(children_.extract(wait(&wait_status)).mapped());
-    const Buffer bytes = Buffer::FromString(*ReadFileContents(fmt::format("/proc/self/fd/{}", child.outcome_file.get())));
+    const Buffer bytes = Buffer::FromString(
+        *ReadFileContents(fmt::format("/proc/self/fd/{}", child.outcome_file.get())));
     uint64_t seed = child.first_seed;
     if (const auto outcomes = Decode<std::vector<SeedOutcome>>(bytes); outcomes.ok()) {
       for (const SeedOutcome& outcome : *outcomes) RecordOutcome(seed++, outcome);
     }
     if (wait_status == 0 && seed == child.end_seed) return;
     // LeakSanitizer reports at the exit, after the last seed.
-    RecordOutcome(std::min(seed, child.end_seed - 1),
-                  {WIFSIGNALED(wait_status) ? fmt::format("crash: {}", strsignal(WTERMSIG(wait_status)))
-                                            : fmt::format("crash: exit code {}", WEXITSTATUS(wait_status))});
+    RecordOutcome(
+        std::min(seed, child.end_seed - 1),
+        {WIFSIGNALED(wait_status) ? fmt::format("crash: {}", strsignal(WTERMSIG(wait_status)))
+                                  : fmt::format("crash: exit code {}", WEXITSTATUS(wait_status))});
     if (seed + 1 < child.end_seed) StartChild(seed + 1, child.end_seed);
   }
 

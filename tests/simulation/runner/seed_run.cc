@@ -46,6 +46,7 @@ class SeedRun {
   // The applications on the hosts refer to the workloads.
   ~SeedRun() {
     for (SimulatedHost& host : cluster_.hosts()) host.process().Kill();
+    context_.CancelActors();
   }
 
   SeedOutcome Run() {
@@ -101,10 +102,11 @@ class SeedRun {
       double probability;
     };
     const bool has_large_chunks = cluster_.options().chunking.mean_size >= 4096;
-    const Kind kinds[] = {{"shared", CreateSharedFileWorkload, 0.6},
-                          {"tree", CreateTreeWorkload, 0.6},
+    const Kind kinds[] = {{"shared", CreateSharedFileWorkload, 0.4},
+                          {"tree", CreateTreeWorkload, 0.4},
                           {"tree", CreateTreeWorkload, 0.2},
-                          {"publish", CreatePublishWorkload, 0.3},
+                          {"publish", CreatePublishWorkload, 0.2},
+                          {"revival", CreateRevivalWorkload, 0.4},
                           {"move", CreateMoveWorkload, 0.15},
                           {"lock", CreateLockWorkload, 0.15},
                           {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
@@ -171,16 +173,19 @@ class SeedRun {
       co_return Status();
     };
     HIVEFS_CO_TRY(co_await cluster_.StartNewHost().RunApplication(verify_files));
-    for (SimulatedHost& host : cluster_.hosts()) host.Start();
+    for (SimulatedHost& host : cluster_.hosts()) {
+      host.Start();
+      HIVEFS_CO_TRY(co_await host.RunApplication(
+          [](SimulatedMount& mount) { return mount.filesystem().Drain(); }));
+    }
     co_return Status();
   }
 
   Task<Status> AuditSettledPool() {
     ShardRouter& router = cluster_.router();
     const bool scrubs = event_counts_.contains("fault.bit_flip");
-    HIVEFS_CO_TRY(co_await SettlePool(router, scrubs, [](auto&) {}));
-    const PoolAudit audit =
-        HIVEFS_CO_TRY(co_await AuditPool(router, /*is_deep=*/true, [](auto) {}));
+    HIVEFS_CO_TRY(co_await SettlePool(router, scrubs, LogStep));
+    const PoolAudit audit = HIVEFS_CO_TRY(co_await AuditPool(router, /*is_deep=*/true, LogStep));
     if (audit.findings.IsClean()) co_return Status();
     co_return Status(ErrorCode::kCorruption, DescribeFindings(audit.findings));
   }

@@ -92,6 +92,9 @@ class PublishWorkload final : public Workload {
     if (host != nullptr && random_.GenerateBool(0.05)) co_await SleepFor(12s);
     const Result<std::string> content = co_await mount.ReadAll(handle);
     HIVEFS_CO_TRY(co_await mount.Close(handle));
+    const bool is_protected =
+        host == nullptr || context_.IsConnectedSince(*host, start_time - kReconnectDelay);
+    if (content.status().ToErrno() == ESTALE && !is_protected) co_return Status();
     HIVEFS_CO_TRY(content.status().WithContext("read of an open file"));
     if (content->empty()) context_.ReportViolation("atomic rename", path_ + " is empty");
     CheckObservation(*content, start_time, open_time);

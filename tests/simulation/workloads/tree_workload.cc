@@ -160,7 +160,8 @@ class TreeWorkload final : public Workload {
     spdlog::debug("clone {} from {} to {} at {}", source_path, source_offset, path, offset);
     const FileHandleId source = HIVEFS_CO_TRY(co_await mount.Open(source_path, O_RDONLY));
     // The copy may be short, so its effect is known only when it returns.
-    const Result<uint64_t> length = co_await mount.filesystem().CopyFileRange({source, source_offset, handle, offset, bytes.size()});
+    const Result<uint64_t> length = co_await mount.filesystem().CopyFileRange(
+        {source, source_offset, handle, offset, bytes.size()});
     if (length.ok()) {
       states_.push_back(model());
       OverwriteModel(path, offset, bytes.Slice(0, std::max<uint64_t>(*length, 1)));

@@ -53,8 +53,8 @@ void WorkloadContext::EndDisconnection(const std::string& name) {
 
 bool WorkloadContext::IsVisibilityPromised(const SimulatedHost& host, Duration write_time,
                                            Duration read_time) {
-  // A host needs some time to connect again after a fault.
-  return IsConnectedSince(host, std::max(read_time - kVisibilityDelay, write_time - 5s));
+  return IsConnectedSince(host,
+                          std::max(read_time - kVisibilityDelay, write_time - kReconnectDelay));
 }
 
 bool WorkloadContext::IsConnectedSince(const SimulatedHost& host, Duration time) {

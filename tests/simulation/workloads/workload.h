@@ -11,6 +11,9 @@ namespace hivefs {
 
 using EventCounts = std::map<std::string, uint64_t>;
 
+// A host counts as connected this long after the end of a fault that affected it.
+inline constexpr Duration kReconnectDelay = 5s;
+
 // What the workloads and the fault schedule of one seed share. Its times are the simulator's
 // elapsed time, so they are comparable between processes.
 class WorkloadContext {
@@ -50,6 +53,7 @@ class WorkloadContext {
   void StartApplication(SimulatedHost& host, std::string name,
                         SimulatedHost::Application application);
   void StopActors() { is_stopping_ = true; }
+  void CancelActors() { actors_.CancelAll(); }
   bool HasActors() const { return actors_.size() > 0; }
 
  private:
@@ -81,7 +85,7 @@ class Workload {
   virtual Task<Status> CreateFiles(SimulatedMount& /*mount*/) { co_return Status(); }
   virtual void StartActors() = 0;
   // Runs on a new host, when every confirmed change must have reached the hive.
-  virtual Task<Status> VerifyFiles(SimulatedMount& mount) = 0;
+  virtual Task<Status> VerifyFiles(SimulatedMount& /*mount*/) { co_return Status(); }
 
  protected:
   WorkloadContext& context_;
@@ -94,6 +98,7 @@ std::unique_ptr<Workload> CreateTreeWorkload(WorkloadContext& context, std::stri
 std::unique_ptr<Workload> CreatePublishWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateMoveWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateLockWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateRevivalWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateStreamWorkload(WorkloadContext& context, std::string directory);
 
 // Returns the size and a checksum.
