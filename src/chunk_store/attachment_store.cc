@@ -1,6 +1,7 @@
 #include "chunk_store/attachment_store.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 namespace hivefs {
 namespace {
@@ -72,6 +73,18 @@ Task<Result<BufferList>> ChunkAttachmentStore::LoadAttachment(uint64_t log_index
     attachment.push_back(*std::move(bytes));
   }
   co_return attachment;
+}
+
+std::map<ChunkHash, ChunkLocation> ChunkAttachmentStore::FindStagedCopies(
+    const std::vector<ChunkHash>& hashes) const {
+  const absl::flat_hash_set<ChunkHash> requested(hashes.begin(), hashes.end());
+  std::map<ChunkHash, ChunkLocation> locations;
+  for (const auto& [log_index, copies] : staged_) {
+    for (const StagedCopy& copy : copies) {
+      if (requested.contains(copy.hash)) locations[copy.hash] = copy.location;
+    }
+  }
+  return locations;
 }
 
 void ChunkAttachmentStore::ApplyCommand(uint64_t log_index, const StoreChunksCommand& command) {

@@ -27,6 +27,8 @@ class ChunkAttachmentStore {
 
   Task<Status> PersistAttachment(uint64_t log_index, Buffer command, BufferList attachment);
   Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command);
+  // Returns the staged locations of `hashes`. It visits every staged copy.
+  std::map<ChunkHash, ChunkLocation> FindStagedCopies(const std::vector<ChunkHash>& hashes) const;
   void ApplyCommand(uint64_t log_index, const StoreChunksCommand& command);
 
   // Ends the staging of copies that no entry will use: those at applied indexes, and those past the

@@ -55,7 +55,7 @@ class ChunkShard final : public StateMachine {
   ChunkShardContext context_;
   ChunkAttachmentStore attachments_{context_, container_state_->staged};
   ChunkUploadService uploads_{context_};
-  CopyReader reader_{context_};
+  CopyReader reader_{context_, attachments_};
   ChunkCollector collector_{context_};
   ChunkRepairer repairer_{context_, reader_};
   std::vector<std::unique_ptr<HandlerRegistration>> handlers_;

@@ -19,8 +19,11 @@ bool IsAbsenceError(const Status& status) {
 
 }  // namespace
 
-CopyReader::CopyReader(ChunkShardContext& shard)
-    : shard_(shard), read_slots_(kConcurrentReadCount), audit_slots_(kConcurrentAuditCount) {}
+CopyReader::CopyReader(ChunkShardContext& shard, const ChunkAttachmentStore& attachments)
+    : shard_(shard),
+      attachments_(attachments),
+      read_slots_(kConcurrentReadCount),
+      audit_slots_(kConcurrentAuditCount) {}
 
 Task<Result<LocatedChunk>> CopyReader::ReadCopy(ChunkHash hash, bool verifies_hash) {
   return ReadLocatedCopy(hash, shard_.copies.FindLocation(hash), verifies_hash);
@@ -47,6 +50,7 @@ Task<Result<LocatedChunk>> CopyReader::ReadLocatedCopy(ChunkHash hash,
       ReportDamage(hash, chunk.status());
       co_return chunk.status();
     }
+    if (!location && chunk.status().code() == ErrorCode::kErrno) co_return chunk.status();
   }
   co_return Status(ErrorCode::kNotFound, "no copy");
 }
@@ -67,7 +71,8 @@ Task<Result<EncodedChunk>> CopyReader::ReadLocation(ChunkHash hash, ChunkLocatio
 Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) {
   HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
   ChunkNodeContext& node = shard_.node;
-  ReadChunksReply reply;
+  ReadChunksReply reply{.map_version = node.router.GetShardMap()->version};
+  std::optional<std::map<ChunkHash, ChunkLocation>> staged;
   std::vector<Task<Result<LocatedChunk>>> reads;
   uint64_t cached_bytes = 0;
   uint64_t disk_bytes = 0;
@@ -77,7 +82,11 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) 
     if (!request.verifies_hashes) chunk = node.cache.FindChunk(hash).value_or(EncodedChunk());
     cached_bytes += chunk.bytes.size();
     if (!chunk.bytes.empty()) continue;
-    const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
+    std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
+    if (!location) {  // After a restart, a committed entry may not be applied for some time.
+      if (!staged) staged = attachments_.FindStagedCopies(request.hashes);
+      if (staged->contains(hash)) location = staged->at(hash);
+    }
     if (location) disk_bytes += location->stored_size;
     reads.push_back(ReadLocatedCopy(hash, location, request.verifies_hashes));
   }
@@ -89,6 +98,8 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) 
       chunk = std::move((*copy)->chunk);
       node.cache.RecordRead(chunk);
     }
+    reply.has_io_errors |=
+        copy->status().code() == ErrorCode::kErrno && !IsAbsenceError(copy->status());
     ++copy;
   }
   node.AddToCounter(&ChunkStoreCounters::read_bytes, cached_bytes + disk_bytes);

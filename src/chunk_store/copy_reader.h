@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "async/semaphore.h"
-#include "chunk_store/shard_context.h"
+#include "chunk_store/attachment_store.h"
 
 namespace hivefs {
 
@@ -16,7 +16,7 @@ struct LocatedChunk {
 // Reads and audits the copies of one replica. A copy that fails a check joins the repair queue.
 class CopyReader {
  public:
-  explicit CopyReader(ChunkShardContext& shard);
+  CopyReader(ChunkShardContext& shard, const ChunkAttachmentStore& attachments);
 
   // Bypasses the cache. Fails with kNotFound if the replica has no copy.
   Task<Result<LocatedChunk>> ReadCopy(ChunkHash hash, bool verifies_hash);
@@ -37,6 +37,7 @@ class CopyReader {
   void ReportDamage(const ChunkHash& hash, const Status& error);
 
   ChunkShardContext& shard_;
+  const ChunkAttachmentStore& attachments_;
   Semaphore read_slots_;
   Semaphore audit_slots_;
   TimePoint next_warning_time_;

@@ -70,6 +70,8 @@ struct ReadChunksReply {
   // One for each of a non-empty prefix of the hashes, with no bytes if the replica has no intact
   // copy.
   std::vector<EncodedChunk> chunks;
+  uint64_t map_version = 0;    // A newer map may name other replicas.
+  bool has_io_errors = false;  // A copy could not be read, and may be intact.
 };
 
 // Any replica answers.

@@ -31,7 +31,8 @@ class ChunkFetcher::GroupRead {
         results_(results) {}
 
   Task<> RunOnce() {
-    if (co_await AskReplicas()) FailAsDamaged();
+    const bool have_all_answered = co_await AskReplicas();
+    if (have_all_answered && !has_io_errors_) FailAsDamaged();
   }
 
   Task<> RunWithRetries() {
@@ -49,8 +50,9 @@ class ChunkFetcher::GroupRead {
   }
 
  private:
-  // Returns true if every replica has answered.
+  // Returns true if every replica has answered, and none knows of a newer shard map.
   Task<bool> AskReplicas() {
+    const uint64_t map_version = fetcher_.router_.GetShardMap()->version;
     const std::vector<NodeInfo> nodes = fetcher_.RankReplicas(shard_);
     answer_count_ = 0;
     TaskScope requests;
@@ -66,7 +68,7 @@ class ChunkFetcher::GroupRead {
       }
       if (pending_.empty()) break;
     }
-    co_return answer_count_ == nodes.size();
+    co_return answer_count_ == nodes.size() && newest_map_version_ <= map_version;
   }
 
   Task<> AskReplica(NodeInfo node) {
@@ -76,8 +78,10 @@ class ChunkFetcher::GroupRead {
     } else {
       DemoteNode(node.id);
     }
-    if (status.code() == ErrorCode::kNotLeader) {  // The replica has moved, or is not open yet.
-      ShardRouter& router = fetcher_.router_;
+    ShardRouter& router = fetcher_.router_;
+    // kNotLeader means that the replica has moved, or is not open yet.
+    if (status.code() == ErrorCode::kNotLeader ||
+        (!pending_.empty() && newest_map_version_ > router.GetShardMap()->version)) {
       Result<ShardMap> map =
           co_await router.GetEndpoint().Call(node.address, ShardId{}, GetShardMapRequest{});
       if (map.ok()) router.UpdateShardMap(*std::move(map));
@@ -92,6 +96,8 @@ class ChunkFetcher::GroupRead {
       ReadChunksReply reply = HIVEFS_CO_TRY(
           co_await fetcher_.router_.GetEndpoint().Call(node.address, shard_, request));
       fetcher_.mean_latency_ += (GetTime() - start_time - fetcher_.mean_latency_) / 8;
+      newest_map_version_ = std::max(newest_map_version_, reply.map_version);
+      has_io_errors_ |= reply.has_io_errors;
       const auto count = std::ssize(reply.chunks);
       if (count == 0 || count > std::ssize(request.hashes)) {
         co_return MakeError(ErrorCode::kCorruption, "node {} returned {} chunks for {} hashes",
@@ -167,6 +173,8 @@ class ChunkFetcher::GroupRead {
   std::vector<GroupedChunk> pending_;
   std::vector<Result<FetchedChunk>>& results_;
   size_t answer_count_ = 0;
+  uint64_t newest_map_version_ = 0;
+  bool has_io_errors_ = false;
   Notifier request_ended_;
 };
 

@@ -29,7 +29,7 @@ class ChunkFetcher {
                                                TimePoint deadline = kNoDeadline);
   Task<Result<Buffer>> ReadChunk(ChunkHash hash, TimePoint deadline = kNoDeadline);
   // For repair: returns the stored form, asks each replica once and does not consult the index. So
-  // kCorruption includes deleted chunks, and kTimeout may come before `deadline`.
+  // kCorruption includes deleted chunks, and kTimeout, also for an I/O error, may come early.
   Task<std::vector<Result<EncodedChunk>>> ReadEncodedChunks(std::vector<ChunkHash> hashes,
                                                             TimePoint deadline);
 

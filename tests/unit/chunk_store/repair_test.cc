@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/maintenance.h"
+#include "control/node_requests.h"
 #include "protocol/control.h"
 #include "unit/chunk_store/chunk_pool_fixture.h"
 
@@ -160,8 +161,7 @@ TEST_F(ChunkRepairTest, NodeRepairsTheContainersOfAReplacedDisk) {
   StartPool({.chunk_shard_count = 2, .disk_count = 2});
   const TestChunks chunks = MakeChunks(40);
   for (const EncodedChunk& chunk : chunks) ASSERT_OK(StoreChunks({chunk}));
-  ReferenceChunks(chunks);
-  ASSERT_OK(Await(SettlePool(*router_, false, [](const std::string&) {})));
+  ASSERT_OK(CallNode(1, {}, CompactNodeRequest{}));  // Flushes the locations.
   nodes_[1]->Kill();
   RemoveContainers(1, "/disk-1");
   StartNode(1);
@@ -178,6 +178,40 @@ TEST_F(ChunkRepairTest, AuditOmitsCopiesWhoseContainerIsGone) {
   RemoveContainers(1, "/");
   EXPECT_EQ(CallNode(1, GetShard(), ListReplicaRecordsRequest{})->records.size(), 0);
   ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkRepairTest, ReplicaWithoutAQuorumServesItsRecoveredCopies) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(20);
+  for (const EncodedChunk& chunk : chunks) ASSERT_OK(StoreChunks({chunk}));
+  const size_t leader = FindLeader();
+  for (SimulatedProcess* node : nodes_) node->CutPower();
+  StartNode(leader);
+  ExpectReadable(chunks);
+}
+
+TEST_F(ChunkRepairTest, MoveWaitsForAnUnreadableOnlyCopyAndStaleReadersFindTheNewNode) {
+  StartPool({.node_count = 4, .replica_count = 1});
+  const TestChunks old_chunks = MakeChunks(3);
+  ASSERT_OK(StoreChunks(old_chunks));
+  const size_t source = GetPreferredReplica();
+  FailContainerOperations(source, SimulatedFileOperation::kRead);
+  ASSERT_OK(Await(router_->Call(kControlShard, RemoveNodeRequest{map_.nodes[source].id})));
+  simulator_.RunFor(20s);
+
+  const TestChunks new_chunks = MakeChunks(1);
+  ASSERT_OK(StoreChunks(new_chunks));
+  const std::unique_ptr<ShardRouter> stale_router = ShardRouter::Create(*endpoint_, map_);
+  ChunkFetcher stale_fetcher(environment_, *stale_router);
+  EXPECT_EQ(
+      Await(stale_fetcher.ReadEncodedChunks(GetHashes(new_chunks), kNoDeadline))[0].status().code(),
+      ErrorCode::kTimeout);
+  EXPECT_OK(Await(stale_fetcher.ReadChunk(new_chunks[0].descriptor.hash)));
+
+  nodes_[source]->disk().options().inject_error = nullptr;
+  ASSERT_OK(Await(WaitForNodeRemoval(*router_, map_.nodes[source].id, [](const std::string&) {})));
+  nodes_[source]->Kill();
+  ExpectReadable(old_chunks);
 }
 
 class ChunkReplicaCountTest : public ChunkPoolTest, public testing::WithParamInterface<uint32_t> {};
