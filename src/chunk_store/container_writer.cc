@@ -5,13 +5,21 @@
 namespace hivefs {
 namespace {
 
-constexpr uint64_t kConcurrentGroupCount = 2;
-constexpr uint64_t kTargetGroupBytes = 8 * kMiB;
+constexpr uint64_t kConcurrentGroupCount = 3;  // One each in the copy, the write and the sync.
+constexpr uint64_t kTargetGroupBytes = 4 * kMiB;
+constexpr size_t kMinStagedGroupBytes = 256 * kKiB;
+constexpr size_t kStagingBufferBytes = 16 * kMiB;  // Only the pages that groups use are resident.
+constexpr size_t kMaxSpareBufferCount = 8;
 
 }  // namespace
 
-ContainerWriter::ContainerWriter(ContainerTable& table, size_t disk_index)
-    : table_(table), disk_index_(disk_index), group_slots_(kConcurrentGroupCount) {
+ContainerWriter::ContainerWriter(Environment& environment, ContainerTable& table, size_t disk_index,
+                                 std::vector<MutableBuffer>& spare_buffers)
+    : environment_(environment),
+      table_(table),
+      disk_index_(disk_index),
+      spare_buffers_(spare_buffers),
+      group_slots_(kConcurrentGroupCount) {
   scope_.Spawn(WriteGroups());
 }
 
@@ -87,7 +95,7 @@ Task<> ContainerWriter::CommitGroup(std::shared_ptr<OpenContainer> container,
 
   // Syncs run one at a time, because the kernel reports a write error to only one of them.
   const Future<Semaphore::Permit> sync_turn = sync_order_.Acquire();
-  Status status = co_await container->file->Write(offset, std::move(group.buffers));
+  Status status = co_await WriteBuffers(*container->file, offset, std::move(group.buffers));
   const Semaphore::Permit sync_permit = co_await sync_turn;
   if (status.ok()) status = container->status;
   if (status.ok()) status = co_await container->file->Sync();
@@ -105,6 +113,26 @@ Task<> ContainerWriter::CommitGroup(std::shared_ptr<OpenContainer> container,
   }
 }
 
+// Direct I/O needs one aligned copy. For a large group it runs on a worker, into a reused buffer:
+// the page faults of a fresh one cost four times as much as the copy.
+Task<Status> ContainerWriter::WriteBuffers(File& file, uint64_t offset, BufferList buffers) {
+  const size_t size = GetTotalSize(buffers);
+  if (size < kMinStagedGroupBytes || size > kStagingBufferBytes) {
+    co_return co_await file.Write(offset, std::move(buffers));
+  }
+  if (spare_buffers_.empty()) spare_buffers_.emplace_back(kStagingBufferBytes, kDiskBlockSize);
+  const MutableBuffer staging = std::move(spare_buffers_.back());
+  spare_buffers_.pop_back();
+  co_await environment_.RunOnWorker([staging, buffers = std::move(buffers)] {
+    char* output = staging.data();
+    for (const Buffer& buffer : buffers) output += buffer.view().copy(output, buffer.size());
+    return Unit{};
+  });
+  const Status status = co_await file.Write(offset, BufferList(1, staging.Share(0, size)));
+  if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(staging);
+  co_return status;
+}
+
 Task<Status> ContainerWriter::CreateContainer() {
   const auto container = std::make_shared<OpenContainer>();
   while (!container->pin) {
@@ -120,8 +148,11 @@ Task<Status> ContainerWriter::CreateContainer() {
   co_return Status();
 }
 
-ContainerWriterSet::ContainerWriterSet(ContainerTable& table) : table_(table) {
-  for (size_t index = 0; index < table.GetDiskCount(); ++index) writers_.emplace_back(table, index);
+ContainerWriterSet::ContainerWriterSet(Environment& environment, ContainerTable& table)
+    : table_(table) {
+  for (size_t index = 0; index < table.GetDiskCount(); ++index) {
+    writers_.emplace_back(environment, table, index, spare_buffers_);
+  }
 }
 
 Task<Result<AppendedRecords>> ContainerWriterSet::AppendRecords(

@@ -8,6 +8,7 @@
 #include "async/semaphore.h"
 #include "async/task_scope.h"
 #include "chunk_store/container_table.h"
+#include "io/environment.h"
 
 namespace hivefs {
 
@@ -20,7 +21,9 @@ struct AppendedRecords {
 // together become one group: one write and one sync. A write overlaps the previous group's sync.
 class ContainerWriter {
  public:
-  ContainerWriter(ContainerTable& table, size_t disk_index);
+  // `spare_buffers` is a free list that the writers of one loop share.
+  ContainerWriter(Environment& environment, ContainerTable& table, size_t disk_index,
+                  std::vector<MutableBuffer>& spare_buffers);
 
   // Returns once the records are durable. They are at most kMaxRequestChunkCount. Callable from any
   // loop.
@@ -48,11 +51,14 @@ class ContainerWriter {
   Task<> WriteGroups();
   std::vector<PendingAppend> TakeGroupAppends();
   Task<Status> CreateContainer();
+  Task<Status> WriteBuffers(File& file, uint64_t offset, BufferList buffers);
   Task<> CommitGroup(std::shared_ptr<OpenContainer> container, std::vector<PendingAppend> appends,
                      Semaphore::Permit slot);
 
+  Environment& environment_;
   ContainerTable& table_;
   const size_t disk_index_;
+  std::vector<MutableBuffer>& spare_buffers_;
   std::shared_ptr<OpenContainer> container_;
   Semaphore group_slots_;
   Semaphore sync_order_{1};
@@ -70,7 +76,7 @@ class ContainerWriter {
 // compaction.
 class ContainerWriterSet {
  public:
-  explicit ContainerWriterSet(ContainerTable& table);
+  ContainerWriterSet(Environment& environment, ContainerTable& table);
 
   // Tries each working disk. Callable from any loop.
   Task<Result<AppendedRecords>> AppendRecords(std::vector<ContainerRecord> records);
@@ -79,6 +85,7 @@ class ContainerWriterSet {
 
  private:
   ContainerTable& table_;
+  std::vector<MutableBuffer> spare_buffers_;
   std::deque<ContainerWriter> writers_;
 };
 

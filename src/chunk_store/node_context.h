@@ -53,8 +53,8 @@ class ChunkNodeContext {
   ShardRouter& router;
   const ChunkStoreOptions options;
   ContainerTable containers{environment.GetDisk(), options.directories, options.capacity_bytes};
-  ContainerWriterSet ingest_writers{containers};
-  ContainerWriterSet background_writers{containers};  // Repair and compaction.
+  ContainerWriterSet ingest_writers{environment, containers};
+  ContainerWriterSet background_writers{environment, containers};  // Repair and compaction.
   UploadCredits credits{options.memory_bytes / 2};
   UploadCredits repair_credits{options.memory_bytes / 8};
   NodeReadCache cache{options.memory_bytes / 4};
