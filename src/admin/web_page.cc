@@ -1,9 +1,9 @@
 #include "admin/web_page.h"
 
 namespace hivefs {
+namespace {
 
-std::string_view GetWebPage() {
-  return R"html(<!doctype html>
+constexpr std::string_view kWebPage = R"html(<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
@@ -145,6 +145,9 @@ pollStatus();
 </script>
 </html>
 )html";
-}
+
+}  // namespace
+
+std::string_view GetWebPage() { return kWebPage; }
 
 }  // namespace hivefs

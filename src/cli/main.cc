@@ -50,6 +50,12 @@ int main(int argc, char** argv) {
   CLI::App program("A shared, deduplicating, replicated filesystem", "hivefs");
   program.set_version_flag("--version", HIVEFS_VERSION);
   program.footer("Example:\n  hivefs cluster up /tmp/hive");
+  program.failure_message([](const CLI::App* app, const CLI::Error& error) {
+    // A mistyped word is the cause, even if it also makes a required one appear to be missing.
+    const std::vector<std::string> unknown_words = app->remaining(true);
+    if (unknown_words.empty()) return CLI::FailureMessage::simple(app, error);
+    return CLI::FailureMessage::simple(app, CLI::ExtrasError(std::vector{unknown_words.front()}));
+  });
   program.require_subcommand(1);
   for (const auto add_command : hivefs::GetCommands()) add_command(program);
   CLI11_PARSE(program, argc, argv);

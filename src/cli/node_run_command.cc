@@ -9,7 +9,7 @@
 #include "cli/http_server.h"
 #include "cli/options.h"
 #include "cli/process.h"
-#include "config/quantity.h"
+#include "config/machine.h"
 #include "io/credentials.h"
 #include "io/posix_file.h"
 #include "node/node.h"
@@ -17,8 +17,6 @@
 
 namespace hivefs {
 namespace {
-
-constexpr uint64_t kMinNodeMemoryBytes = 64 * kMiB;
 
 Result<NodeOptions> CreateNodeOptions(const Config& config) {
   if (!config.node) {
@@ -34,15 +32,14 @@ Result<NodeOptions> CreateNodeOptions(const Config& config) {
                       .seed_map = *map,
                       .listen_address = node.listen_address,
                       .data_directories = node.data_directories,
-                      .capacity_bytes = node.capacity_bytes.value_or(0)};
-  if (node.memory_bytes) options.memory_bytes = *node.memory_bytes;
+                      .memory_bytes = node.memory_bytes.value_or(
+                          std::clamp(GetMemoryShare(1), 128 * kMiB, 8 * kGiB)),
+                      .capacity_bytes = node.capacity_bytes.value_or(0),
+                      .repair_bytes_per_second = node.repair_bytes_per_second,
+                      .compaction_bytes_per_second = node.compaction_bytes_per_second,
+                      .scrub_period = node.scrub_period};
   if (node.gc_interval) options.control.gc_interval = *node.gc_interval;
   if (node.dead_node_timeout) options.control.dead_node_timeout = *node.dead_node_timeout;
-  if (options.memory_bytes < kMinNodeMemoryBytes) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}: node.memory is {}; the minimum is {}",
-                     config.path, FormatSize(options.memory_bytes),
-                     FormatSize(kMinNodeMemoryBytes));
-  }
   return options;
 }
 

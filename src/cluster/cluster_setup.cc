@@ -1,12 +1,11 @@
 #include "cluster/cluster_setup.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <thread>
 
 #include "admin/pool_directory.h"
 #include "cluster/daemon_process.h"
+#include "config/machine.h"
 #include "config/paths.h"
 #include "control/placement.h"
 #include "io/posix_file.h"
@@ -43,12 +42,6 @@ struct ClusterShape {
 std::string DeriveLoopbackAddress(PoolId pool) {
   return fmt::format("127.{}.{}.{}", 1 + (pool.value % 254), (pool.value >> 16) % 256,
                      1 + ((pool.value >> 32) % 254));
-}
-
-// One process's share of a quarter of the machine's memory, in whole MiB.
-uint64_t GetMemoryShare(uint32_t process_count) {
-  const uint64_t total_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  return total_bytes / 4 / process_count / kMiB * kMiB;
 }
 
 template <typename Value>

@@ -22,8 +22,12 @@ constexpr uint32_t kMaxThreadCount = 256;
 // The schema. A visitor reads or writes each key; these tags select a value's syntax.
 struct AsPath {};
 struct AsAddress {};
-struct AsSize {};
-struct AsDuration {};
+struct AsSize {
+  uint64_t minimum = 0;
+};
+struct AsDuration {
+  Duration minimum = 0s;
+};
 struct AsThreadCount {};
 struct AsNodeId {};
 
@@ -44,8 +48,11 @@ void VisitNodeKeys(auto& node, Visitor& visitor) {
   visitor.VisitKey("listen_address", node.listen_address, AsAddress{});
   visitor.VisitKey("data_directories", node.data_directories, AsPath{}, true);
   visitor.VisitKey("shard_map", node.shard_map_path, AsPath{}, true);
-  visitor.VisitKey("memory", node.memory_bytes, AsSize{});
+  visitor.VisitKey("memory", node.memory_bytes, AsSize{64 * kMiB});
   visitor.VisitKey("capacity", node.capacity_bytes, AsSize{});
+  visitor.VisitKey("repair_rate", node.repair_bytes_per_second, AsSize{kMiB});
+  visitor.VisitKey("compaction_rate", node.compaction_bytes_per_second, AsSize{kMiB});
+  visitor.VisitKey("scrub_period", node.scrub_period, AsDuration{1s});
   visitor.VisitKey("gc_interval", node.gc_interval, AsDuration{});
   visitor.VisitKey("dead_node_timeout", node.dead_node_timeout, AsDuration{});
 }
@@ -78,7 +85,7 @@ class TableReader {
     valid_keys_.push_back(key);
     const toml::node* value = table_.get(key);
     if (value == nullptr) return nullptr;
-    if (!value->is_table()) RecordOutcome(key, *value, MakeTypeError("a table"));
+    if (!value->is_table()) RecordOutcome(key, *value, MakeValueError("a table"));
     return value->as_table();
   }
 
@@ -96,7 +103,7 @@ class TableReader {
   }
 
  private:
-  static Status MakeTypeError(std::string_view expected) {
+  static Status MakeValueError(std::string_view expected) {
     return MakeError(ErrorCode::kInvalidArgument, "expected {}", expected);
   }
 
@@ -115,7 +122,7 @@ class TableReader {
   template <typename Syntax>
   Status ReadField(const toml::node& value, std::vector<std::string>& field, Syntax syntax) const {
     const toml::array* elements = value.as_array();
-    if (elements == nullptr || elements->empty()) return MakeTypeError("a non-empty array");
+    if (elements == nullptr || elements->empty()) return MakeValueError("a non-empty array");
     for (const toml::node& element : *elements) {
       field.push_back(HIVEFS_TRY(ParseValue(element, syntax)));
     }
@@ -124,7 +131,7 @@ class TableReader {
 
   static Result<std::string> GetString(const toml::node& value) {
     std::string text = value.value_or(std::string());
-    if (text.empty()) return MakeTypeError("a non-empty quoted string");
+    if (text.empty()) return MakeValueError("a non-empty quoted string");
     return text;
   }
 
@@ -137,7 +144,7 @@ class TableReader {
   static Result<uint32_t> GetPositiveInteger(const toml::node& value, uint32_t maximum) {
     const int64_t integer = value.value_exact<int64_t>().value_or(0);
     if (integer < 1 || integer > maximum) {
-      return MakeTypeError(fmt::format("an integer from 1 to {}", maximum));
+      return MakeValueError(fmt::format("an integer from 1 to {}", maximum));
     }
     return static_cast<uint32_t>(integer);
   }
@@ -151,11 +158,16 @@ class TableReader {
     HIVEFS_TRY(CheckAddress(address));
     return address;
   }
-  static Result<uint64_t> ParseValue(const toml::node& value, AsSize /*syntax*/) {
-    return ParseSize(HIVEFS_TRY(GetQuantityText(value)));
+  static Result<uint64_t> ParseValue(const toml::node& value, AsSize syntax) {
+    const uint64_t size = HIVEFS_TRY(ParseSize(HIVEFS_TRY(GetQuantityText(value))));
+    if (size < syntax.minimum) return MakeValueError("at least " + FormatSize(syntax.minimum));
+    return size;
   }
-  static Result<Duration> ParseValue(const toml::node& value, AsDuration /*syntax*/) {
-    return ParseDuration(HIVEFS_TRY(GetQuantityText(value)));
+  static Result<Duration> ParseValue(const toml::node& value, AsDuration syntax) {
+    const Duration duration = HIVEFS_TRY(ParseDuration(HIVEFS_TRY(GetQuantityText(value))));
+    if (duration < syntax.minimum)
+      return MakeValueError("at least " + FormatDuration(syntax.minimum));
+    return duration;
   }
   static Result<uint32_t> ParseValue(const toml::node& value, AsThreadCount /*syntax*/) {
     return GetPositiveInteger(value, kMaxThreadCount);

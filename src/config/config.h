@@ -21,6 +21,9 @@ struct NodeConfig {
   std::string shard_map_path;
   std::optional<uint64_t> memory_bytes;
   std::optional<uint64_t> capacity_bytes;
+  std::optional<uint64_t> repair_bytes_per_second;
+  std::optional<uint64_t> compaction_bytes_per_second;
+  std::optional<Duration> scrub_period;
   std::optional<Duration> gc_interval;
   std::optional<Duration> dead_node_timeout;
 

@@ -5,6 +5,21 @@
 namespace hivefs {
 namespace {
 
+ChunkStoreOptions CreateChunkStoreOptions(const NodeOptions& node) {
+  ChunkStoreOptions options{.node = node.id,
+                            .memory_bytes = node.memory_bytes / 8 * 3,
+                            .capacity_bytes = node.capacity_bytes};
+  for (const std::string& directory : node.data_directories) {
+    options.directories.push_back(directory + "/containers");
+  }
+  if (node.repair_bytes_per_second) options.repair_bytes_per_second = *node.repair_bytes_per_second;
+  if (node.compaction_bytes_per_second) {
+    options.compaction_bytes_per_second = *node.compaction_bytes_per_second;
+  }
+  if (node.scrub_period) options.scrub_period = *node.scrub_period;
+  return options;
+}
+
 class HiveNode final : public Node {
  public:
   HiveNode(Environment& environment, NodeOptions options, DataDirectories directories)
@@ -51,14 +66,8 @@ class HiveNode final : public Node {
     components_.store = HIVEFS_CO_TRY(environment.OpenKeyValueStore(
         first_directory + "/store", {.memory_bytes = options.memory_bytes / 4}));
 
-    ChunkStoreOptions chunk_options{.node = options.id,
-                                    .memory_bytes = options.memory_bytes / 8 * 3,
-                                    .capacity_bytes = options.capacity_bytes};
-    for (const std::string& directory : options.data_directories) {
-      chunk_options.directories.push_back(directory + "/containers");
-    }
     components_.chunk_store = HIVEFS_CO_TRY(co_await ChunkStore::Open(
-        environment, *components_.store, *components_.router, chunk_options));
+        environment, *components_.store, *components_.router, CreateChunkStoreOptions(options)));
 
     const RaftHostOptions raft_options{.node = options.id,
                                        .log_directory = first_directory + "/log",

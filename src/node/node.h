@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,10 @@ struct NodeOptions {
   std::vector<std::string> data_directories;
   uint64_t memory_bytes = kGiB;  // The budget for caches and buffers.
   uint64_t capacity_bytes = 0;   // Limits the chunk bytes on this node; 0 leaves that to the disks.
+  // These override the defaults of ChunkStoreOptions.
+  std::optional<uint64_t> repair_bytes_per_second;
+  std::optional<uint64_t> compaction_bytes_per_second;
+  std::optional<Duration> scrub_period;
   ControlOptions control;
 };
 

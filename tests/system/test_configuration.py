@@ -58,6 +58,7 @@ def test_init_refuses_bad_input_and_writes_nothing(tmp_path, flag, expected_erro
     [
         ('memroy = "1G"', "node.memroy: unknown key"),
         ('memory = "1 gig"', 'node.memory: "1 gig" is not a size'),
+        ("memory = 512", "node.memory: expected at least 64.00 MiB"),
         ("memory = 1G", '"memory = 1G"'),
         ("gc_interval = true", "node.gc_interval: expected"),
         ('listen_address = "7400"', 'node.listen_address: "7400" is not an address'),

@@ -1,0 +1,117 @@
+#include "admin/maintenance.h"
+#include "admin/pool_status.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/simulation_test.h"
+
+namespace hivefs {
+namespace {
+
+class ControlShardTest : public SeededSimulationTest {
+ protected:
+  void StartCluster(const SimulatedClusterOptions& options) {
+    cluster_ = std::make_unique<SimulatedCluster>(simulator_, options);
+    TakeValue(Await(WaitUntilAvailable(cluster_->router(), kNoDeadline)));
+  }
+
+  template <typename Request>
+  typename Request::Reply CallControl(const Request& request) {
+    return TakeValue(Await(cluster_->router().Call(kControlShard, request)));
+  }
+
+  GcProgress GetGcProgress() { return CallControl(GetControlStatusRequest{}).gc; }
+  NodeReports GetReports() { return Await(CollectNodeReports(cluster_->router())).reports; }
+  SimulatedNode& GetNode(NodeId id) { return cluster_->nodes()[id.value - 1]; }
+  void WaitUntilSettled() {
+    TakeValue(Await(SettlePool(cluster_->router(), false, [](auto&) {})));
+  }
+
+  void WriteFile() {
+    for (char& byte : content_) byte = static_cast<char>(random_.Generate());
+    TakeValue(Await(cluster_->hosts().front().RunApplication(
+        [&](SimulatedMount& mount) { return mount.WriteFile("/file", content_); })));
+    ExpectFileOnNewHost();
+  }
+
+  void ExpectFileOnNewHost() {
+    const auto read_file = [&](SimulatedMount& mount) -> Task<Status> {
+      const std::string content = HIVEFS_CO_TRY(co_await mount.ReadFile("/file"));
+      EXPECT_TRUE(content == content_);
+      co_return Status();
+    };
+    EXPECT_OK(Await(cluster_->StartNewHost().RunApplication(read_file)));
+  }
+
+  std::string content_ = std::string(kMiB, '\0');
+  std::unique_ptr<SimulatedCluster> cluster_;
+};
+
+TEST_P(ControlShardTest, EpochsRunOnlyWhileThereIsWork) {
+  StartCluster({.host_count = 1});
+  simulator_.RunFor(3min);
+  EXPECT_EQ(GetGcProgress().started_epoch, 0);
+  WriteFile();
+  simulator_.RunFor(3min);
+  EXPECT_EQ(GetGcProgress().finished_epoch, 1);
+}
+
+TEST_P(ControlShardTest, HoldDelaysTheNextEpochUntilItExpires) {
+  StartCluster({.host_count = 0});
+  const HoldGcRequest hold{.holder_id = 1, .duration_ms = 10'000};
+  EXPECT_EQ(CallControl(hold).epoch, 1);
+  CallControl(StartGcRequest{});
+  simulator_.RunFor(8s);
+  EXPECT_EQ(CallControl(hold).epoch, 1);
+  simulator_.RunFor(8s);
+  EXPECT_EQ(GetGcProgress().started_epoch, 1);
+  simulator_.RunFor(8s);
+  EXPECT_EQ(GetGcProgress().finished_epoch, 2);
+}
+
+TEST_P(ControlShardTest, UnavailableShardDelaysTheEpochAndANewLeaderFinishesIt) {
+  StartCluster({.node_count = 4, .host_count = 0, .replica_count = 1, .chunk_shard_count = 4});
+  SimulatedNode& sole_voter = GetNode(NodeId{4});
+  ASSERT_FALSE(cluster_->router().GetShardMap()->control_shard.HasReplicaOn(NodeId{4}));
+  sole_voter.process().Pause();
+  CallControl(StartGcRequest{});
+  simulator_.RunFor(20s);
+  GetNode(FindLeaderReport(GetReports(), kControlShard)->node).process().Kill();
+  simulator_.RunFor(5s);
+  EXPECT_EQ(GetGcProgress().started_epoch, 1);
+  EXPECT_EQ(GetGcProgress().finished_epoch, 0);
+  sole_voter.process().Resume();
+  simulator_.RunFor(10s);
+  EXPECT_EQ(GetGcProgress().finished_epoch, 1);
+}
+
+TEST_P(ControlShardTest, MovedSoleCopiesSurviveAPowerCutRightAfterTheRemoval) {
+  StartCluster({.node_count = 4, .host_count = 1, .replica_count = 1, .chunk_shard_count = 1});
+  WriteFile();
+  const NodeId holder = cluster_->router().GetShardMap()->chunk_shards.front().nodes.front();
+  CallControl(RemoveNodeRequest{holder});
+  ASSERT_OK(Await(WaitForNodeRemoval(cluster_->router(), holder, [](auto&) {})));
+  for (SimulatedNode& node : cluster_->nodes()) {
+    node.process().CutPower();
+    if (node.GetInfo().id != holder) node.Start();
+  }
+  ExpectFileOnNewHost();
+}
+
+TEST_P(ControlShardTest, WipedNodeDoesNotFoundAShardThatHasMovedAway) {
+  StartCluster({.node_count = 4, .host_count = 0, .replica_count = 1, .chunk_shard_count = 1});
+  const ShardInfo shard = cluster_->router().GetShardMap()->chunk_shards.front();
+  SimulatedNode& former_voter = GetNode(shard.nodes.front());
+  CallControl(RemoveNodeRequest{shard.nodes.front()});
+  WaitUntilSettled();
+  for (SimulatedNode& node : cluster_->nodes()) node.process().Kill();
+  former_voter.process().disk().RestoreSnapshot({});
+  former_voter.Start();
+  simulator_.RunFor(10s);
+  const auto reply = Await(cluster_->router().GetEndpoint().Call(former_voter.GetInfo().address,
+                                                                 shard.id, LookupChunksRequest{}));
+  EXPECT_EQ(reply.status().code(), ErrorCode::kNotLeader);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ControlShardTest, testing::Range<uint64_t>(0, 5));
+
+}  // namespace
+}  // namespace hivefs
