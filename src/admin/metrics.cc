@@ -57,6 +57,8 @@ std::string FormatNodeMetrics(const NodeReport& report) {
   const RaftHostStatistics& raft = report.raft;
   writer.AddMetric("elections_total", raft.election_count, "Elections won, with transfers.");
   writer.AddMetric("applied_entries_total", raft.applied_entry_count, "Raft entries applied.");
+  writer.AddMetric("omitted_attachments_total", raft.omitted_attachment_count,
+                   "Entries that arrived without chunk bytes, because this node fell behind.");
   writer.AddMetric("snapshots_total", raft.installed_snapshot_count, "Raft snapshots installed.");
   writer.AddMetric("log_syncs_total", raft.log_sync_count, "Syncs of the Raft log.");
   writer.AddMetric("log_written_bytes_total", raft.log_written_bytes, "Raft log bytes written.");

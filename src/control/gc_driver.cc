@@ -26,6 +26,8 @@ GcDriver::GcDriver(ShardRouter& router, Replica& replica, ControlState& state, D
 Task<Result<GcProgress>> GcDriver::HandleRequest(RunGcRequest /*request*/) {
   const auto map = router_.GetShardMap();
   HIVEFS_CO_TRY(
+      CollectValues(co_await CallShards(router_, map->metadata_shards, RechunkFilesRequest{})));
+  HIVEFS_CO_TRY(
       CollectValues(co_await CallShards(router_, map->metadata_shards, ReapOrphansRequest{})));
   // The first epoch condemns a chunk, and the second deletes it.
   co_await RunFreshEpochs(2);

@@ -74,11 +74,13 @@ TEST_P(ControlShardTest, UnavailableShardDelaysTheEpochAndANewLeaderFinishesIt) 
   sole_voter.process().Pause();
   CallControl(StartGcRequest{});
   simulator_.RunFor(20s);
-  GetNode(FindLeaderReport(GetReports(), kControlShard)->node).process().Kill();
+  SimulatedNode& leader = GetNode(FindLeaderReport(GetReports(), kControlShard)->node);
+  leader.process().Kill();
   simulator_.RunFor(5s);
   EXPECT_EQ(GetGcProgress().started_epoch, 1);
   EXPECT_EQ(GetGcProgress().finished_epoch, 0);
   sole_voter.process().Resume();
+  leader.Start();
   simulator_.RunFor(10s);
   EXPECT_EQ(GetGcProgress().finished_epoch, 1);
 }
