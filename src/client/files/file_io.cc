@@ -112,10 +112,17 @@ Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer des
   HostInode& inode = *destination->inode;
   const OwnershipPin pin(inode);
   const Timestamp now = host_.GetWallTime();
-  const uint64_t length =
-      HIVEFS_CO_TRY(co_await inode.content->CloneFrom(*source_content, range, now));
-  if (length > 0) RecordContentChange(inode, now);
-  co_return length;
+  uint64_t copied_bytes = 0;
+  while (copied_bytes < range.length) {
+    const CloneRange rest{range.source_offset + copied_bytes,
+                          range.destination_offset + copied_bytes, range.length - copied_bytes};
+    const Result<uint64_t> length = co_await inode.content->CloneFrom(*source_content, rest, now);
+    if (!length.ok() && copied_bytes == 0) co_return length;
+    if (!length.ok() || *length == 0) break;
+    RecordContentChange(inode, now);
+    copied_bytes += *length;
+  }
+  co_return copied_bytes;
 }
 
 Task<Status> FileIo::Sync(HostInodePointer inode) {
