@@ -19,7 +19,7 @@ Task<Result<ShardMap>> WaitForPlacement(
     router.UpdateShardMap(placement.map);
     if (is_finished(placement)) co_return placement.map;
     const uint64_t moving_count = CountMovingShards(placement.map);
-    report_step(moving_count == 0 ? "waiting for silent nodes to return or be replaced"
+    report_step(moving_count == 0 ? "waiting for a silent node, or for one with free space"
                                   : fmt::format("moving the replicas of {} shards", moving_count));
     co_await SleepFor(kPollInterval);
   }

@@ -12,7 +12,6 @@ namespace {
 using Warnings = std::vector<PoolWarning>;
 
 constexpr uint64_t kMaxHealthyLagEntries = 1024;
-constexpr uint64_t kLowSpacePercent = 10;
 
 std::string SummarizeNodes(const ShardMap& map, const std::set<NodeId>& nodes) {
   std::vector<std::string> names;
@@ -122,7 +121,7 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
     }
     if (chunks.available_bytes == 0) {
       full_nodes.insert(node);
-    } else if (chunks.available_bytes < chunks.capacity_bytes / 100 * kLowSpacePercent) {
+    } else if (report.IsNearlyFull()) {
       nearly_full_nodes.insert(node);
     }
   }

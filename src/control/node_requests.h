@@ -11,6 +11,8 @@
 
 namespace hivefs {
 
+inline constexpr uint64_t kLowSpacePercent = 10;
+
 struct NodeReport {
   NodeId node;
   std::string program_version;
@@ -27,6 +29,9 @@ struct NodeReport {
   const ChunkShardStatistics* FindChunkShard(ShardId shard) const;
   uint64_t SumChunkShards(uint64_t ChunkShardStatistics::* field) const;
   uint64_t CountLeaderships() const;
+  bool IsNearlyFull() const {
+    return chunks.available_bytes < chunks.capacity_bytes / 100 * kLowSpacePercent;
+  }
 };
 
 // The reports of the nodes that answered.

@@ -23,8 +23,11 @@ bool Contains(const std::vector<NodeId>& nodes, NodeId node) {
 // Places the replicas and leaders of one kind of shard on `candidates`.
 class Placer {
  public:
-  Placer(const ShardMap& map, std::span<ShardInfo> shards, std::set<NodeId> candidates)
-      : shards_(shards), candidates_(std::move(candidates)) {
+  Placer(const ShardMap& map, std::span<ShardInfo> shards, std::set<NodeId> candidates,
+         std::set<NodeId> nearly_full_nodes = {})
+      : shards_(shards),
+        candidates_(std::move(candidates)),
+        nearly_full_nodes_(std::move(nearly_full_nodes)) {
     for (const NodeInfo& node : map.nodes) racks_[node.id] = node.rack;
     for (const ShardInfo& shard : shards_) CountReplicas(shard, 1);
   }
@@ -107,7 +110,7 @@ class Placer {
   NodeId SelectNode(const ShardInfo& shard, NodeId replaced) {
     std::vector<std::tuple<int64_t, int64_t, int64_t, NodeId>> costs;
     for (const NodeId node : candidates_) {
-      if (Contains(shard.nodes, node)) continue;
+      if (Contains(shard.nodes, node) || nearly_full_nodes_.contains(node)) continue;
       int64_t shared_count = 0;
       for (const NodeId peer : shard.nodes) shared_count += shared_shard_counts_[{node, peer}];
       costs.emplace_back(CountRackPeers(shard, node, replaced), replica_counts_[node], shared_count,
@@ -155,6 +158,7 @@ class Placer {
 
   std::span<ShardInfo> shards_;
   std::set<NodeId> candidates_;
+  std::set<NodeId> nearly_full_nodes_;
   std::map<NodeId, std::string> racks_;
   std::map<NodeId, int64_t> replica_counts_;
   std::map<std::pair<NodeId, NodeId>, int64_t> shared_shard_counts_;
@@ -196,7 +200,7 @@ Status CheckLayout(const PoolLayout& layout) {
 void EvacuateNodes(ShardMap& map, const PlacementConditions& conditions,
                    const std::set<NodeId>& candidates) {
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
-    Placer placer(map, shards, candidates);
+    Placer placer(map, shards, candidates, conditions.nearly_full_nodes);
     for (ShardInfo& shard : shards) {
       if (!conditions.available_shards.contains(shard.id)) continue;
       placer.UndoSubstitution(shard);
@@ -285,7 +289,7 @@ ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions) {
   });
   if (!is_stable || CountMovingShards(map) != 0) return map;
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
-    Placer placer(map, shards, candidates);
+    Placer placer(map, shards, candidates, conditions.nearly_full_nodes);
     while (placer.StartRebalanceMove()) {
     }
     if (CountMovingShards(map) == 0) placer.BalanceLeaders();

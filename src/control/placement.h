@@ -31,6 +31,7 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout);
 struct PlacementConditions {
   std::set<NodeId> live_nodes;
   std::set<NodeId> dead_nodes;         // A node that is silent only briefly is in neither set.
+  std::set<NodeId> nearly_full_nodes;  // These receive no further replica.
   std::set<ShardId> available_shards;  // Those with a leader; only these can change membership.
 };
 

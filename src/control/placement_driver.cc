@@ -160,7 +160,10 @@ Task<NodeReports> PlacementDriver::PollNodes() {
 PlacementConditions PlacementDriver::GetConditions(const ShardMap& map,
                                                    Duration dead_node_timeout) const {
   PlacementConditions conditions;
-  for (const auto& [node, report] : reports_) conditions.live_nodes.insert(node);
+  for (const auto& [node, report] : reports_) {
+    conditions.live_nodes.insert(node);
+    if (report.IsNearlyFull()) conditions.nearly_full_nodes.insert(node);
+  }
   for (const auto& [node, start_time] : silence_start_times_) {
     if (GetTime() - start_time >= dead_node_timeout && !reports_.contains(node)) {
       conditions.dead_nodes.insert(node);

@@ -130,6 +130,13 @@ TEST(PlacementTest, NothingMovesForBriefSilenceOrWithoutLeaders) {
   EXPECT_TRUE(PlanReplicaMoves(map, conditions) == map);
 }
 
+TEST(PlacementTest, NearlyFullNodesReceiveNoReplica) {
+  const ShardMap map = *CreateInitialShardMap(CreateLayout(6));
+  PlacementConditions conditions = CreateConditions(map, {NodeId{1}});
+  conditions.nearly_full_nodes = conditions.live_nodes;
+  EXPECT_TRUE(PlanReplicaMoves(map, conditions) == map);
+}
+
 TEST(PlacementTest, AddedNodeReceivesItsShareWithFewOtherMoves) {
   PoolLayout layout = CreateLayout(24, 8);
   layout.chunk_shard_count = 1024;
