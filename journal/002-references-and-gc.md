@@ -39,8 +39,9 @@ the ids above it. So a duplicate that arrives after the release is recognised an
 **The sealed run is not stored.** Sorting the outbox inside the seal entry would stall every
 replica's loop for the length of the sort. The seal only increments the epoch. The run is a pure
 function of the immutable outbox entries, so the leader builds it on a worker when it is first
-pulled, and a new leader builds the same one. Above a million deltas it is built in windows, which
-trades scans for bounded memory.
+pulled, and a new leader builds the same one. To bound its memory, the first version built it in windows, with
+one scan of the outbox for each, which is quadratic. `fsck` needed the same sort for far more data,
+so both now spill buckets to the replica's local store, at linear cost.
 
 **Large truncations.** Removing a 1 TB file's 16 million extents in one entry would stall the shard.
 Truncating in steps is not atomic. Instead the inode starts a new map segment at the new size, which
@@ -48,5 +49,8 @@ hides the old pages at once, and later entries remove them 256 pages at a time.
 
 **Orphans.** Opens are not registered, since a cached open must cost no round trip. The reaper asks
 every registered host which orphans it has open. A silent host holds only those that it reported
-before; otherwise one dead host would hold all deleted data. So a host that is cut off between
-another host's unlink and the next reaper pass gets ESTALE.
+before; otherwise one dead host would hold all deleted data. The first version called a host silent
+after 3 s. The simulator then removed a healthy reader's file: the leader's node had lost power and
+restarted, and the idle host had not yet probed its dead connection. Now a new leader waits 20 s for
+hosts that it has never heard, and a periodic pass waits a minute for any silent host. A host that is
+cut off for longer, or during `gc --wait`, gets ESTALE for a file that was unlinked meanwhile.

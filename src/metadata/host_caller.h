@@ -13,7 +13,12 @@ class HostCaller {
  public:
   explicit HostCaller(const ShardContext& context) : context_(context) {}
 
-  void MarkAlive(JournalId journal) { silent_journals_.erase(journal); }
+  void MarkAlive(JournalId journal) {
+    silent_journals_.erase(journal);
+    heard_journals_.insert(journal);
+  }
+  // Whether the host has reached this leader at all.
+  bool WasHeard(JournalId journal) const { return heard_journals_.contains(journal); }
 
   // Retries until `timeout`, or makes one short attempt if the host is known to be silent.
   // Returns nullopt if it is silent.
@@ -52,6 +57,7 @@ class HostCaller {
 
   const ShardContext& context_;
   std::set<JournalId> silent_journals_;
+  std::set<JournalId> heard_journals_;
 };
 
 }  // namespace hivefs::metadata

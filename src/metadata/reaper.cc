@@ -9,6 +9,12 @@ namespace {
 constexpr Duration kMinInterval = 5s;
 constexpr Duration kIntervalPerHost = 60ms;
 constexpr Duration kQueryTimeout = 3s;
+constexpr Duration kRetryDelay = 500ms;
+// An idle host notices a restarted node only at its next connection probe.
+constexpr Duration kReconnectGracePeriod = 20s;
+// A periodic pass waits out short partitions, but a series of them must not stop all reaping.
+constexpr Duration kSilenceGracePeriod = 1min;
+constexpr Duration kMaxPostponement = 5min;
 constexpr Duration kSilentHolderTimeout = 1h;
 constexpr size_t kMaxQueryInodeCount = 8192;
 // Bounds the work of one ReapCommand, in units of one small file.
@@ -33,23 +39,47 @@ Task<> Reaper::RunPeriodically() {
 }
 
 Task<Result<EmptyReply>> Reaper::Handle(ReapOrphansRequest /*request*/) {
+  while (true) {
+    const bool is_complete = HIVEFS_CO_TRY(co_await RunPass(/*is_requested=*/true));
+    if (is_complete) co_return EmptyReply{};
+    co_await SleepFor(kRetryDelay);
+  }
+}
+
+Task<Result<bool>> Reaper::RunPass(bool is_requested) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
+  bool is_complete = true;
   for (InodeId last; context_.tables.statistics().orphan_count > 0;) {
     std::vector<InodeId> orphans =
         context_.tables.ListInodes(MakeKey(kOrphanTag), last, kMaxQueryInodeCount);
     if (orphans.empty()) break;
     last = orphans.back();
-    HIVEFS_CO_TRY(co_await ReapOrphans(orphans));
-    if (orphans.size() < kMaxQueryInodeCount) break;
+    const bool is_last_page = orphans.size() < kMaxQueryInodeCount;
+    HolderMap holders = co_await FindHolders(orphans);
+    if (IsAnyHostInGracePeriod(is_requested)) {
+      is_complete = false;
+      std::erase_if(orphans, [&](InodeId id) { return !holders.contains(id); });
+    }
+    HIVEFS_CO_TRY(co_await ReapOrphans(orphans, std::move(holders)));
+    if (is_last_page) break;
   }
+  if (is_complete) last_complete_time_ = GetTime();
   while (HasGarbage(context_.tables)) {
     HIVEFS_CO_TRY(co_await context_.Propose(RemoveGarbageCommand{}));
   }
-  co_return EmptyReply{};
+  co_return is_complete;
 }
 
-Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans) {
-  HolderMap holders = co_await FindHolders(orphans);
+bool Reaper::IsAnyHostInGracePeriod(bool is_requested) const {
+  const TimePoint now = GetTime();
+  const bool may_postpone = !is_requested && now < last_complete_time_ + kMaxPostponement;
+  return std::ranges::any_of(silence_start_times_, [&](const auto& silence) {
+    return (may_postpone && now < silence.second + kSilenceGracePeriod) ||
+           (!hosts_.WasHeard(silence.first) && now < start_time_ + kReconnectGracePeriod);
+  });
+}
+
+Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans, HolderMap holders) {
   // An owner would release a closed orphan only after its idle timeout.
   const ReadHeader header;
   std::vector<Task<JournalId>> recalls;

@@ -9,7 +9,8 @@
 namespace hivefs::metadata {
 
 // A leader's removal of orphans, detached extent pages and obsolete deltas, periodically and on
-// request. A silent host holds only the orphans that it has reported open, for at most an hour.
+// request. After a grace period, a silent host holds only the orphans that it has reported open,
+// for at most an hour.
 class Reaper {
  public:
   Reaper(const ShardContext& context, HostCaller& hosts);
@@ -21,11 +22,16 @@ class Reaper {
 
   Task<> RunPeriodically();
   Task<HolderMap> FindHolders(const std::vector<InodeId>& orphans);
-  Task<Status> ReapOrphans(const std::vector<InodeId>& orphans);
+  // Returns false if a silent host's grace period postponed the removal of orphans.
+  Task<Result<bool>> RunPass(bool is_requested);
+  bool IsAnyHostInGracePeriod(bool is_requested) const;
+  Task<Status> ReapOrphans(const std::vector<InodeId>& orphans, HolderMap holders);
   std::vector<JournalId> GetRecordedHolders(InodeId orphan);
 
   const ShardContext& context_;
   HostCaller& hosts_;
+  const TimePoint start_time_ = GetTime();
+  TimePoint last_complete_time_ = start_time_;
   size_t host_count_ = 0;
   std::map<JournalId, TimePoint> silence_start_times_;
   Semaphore mutex_{1};

@@ -130,6 +130,20 @@ void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperati
   }
 }
 
+void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
+  const uint64_t old_size = inode.attributes.size;
+  // The end of the file forced the last boundary.
+  if (write.needs_rechunk && write.min_size > old_size && inode.attributes.mapped_bytes > 0) {
+    AddRechunkRange(inode, old_size, old_size);
+  }
+  for (const RangeUpdate& range : write.ranges) {
+    ReplaceExtents(tables, inode, range);
+    if (write.needs_rechunk) AddRechunkRange(inode, range.offset, range.offset + range.length);
+  }
+  ApplyWriteAttributes(write, inode);
+  inode.content_version = tables.log_index();
+}
+
 void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
   std::optional<Inode> found = tables.FindInode(GetSubject(step));
   HIVEFS_CHECK(found.has_value(), "inode {} of a checked step is absent", GetSubject(step));
@@ -139,15 +153,7 @@ void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
                         [&](const SetAttributesOperation& change) {
                           ApplyAttributeStep(tables, inode, change);
                         },
-                        [&](const WriteOperation& write) {
-                          for (const RangeUpdate& range : write.ranges) {
-                            ReplaceExtents(tables, inode, range);
-                            if (!write.needs_rechunk) continue;
-                            AddRechunkRange(inode, range.offset, range.offset + range.length);
-                          }
-                          ApplyWriteAttributes(write, inode);
-                          inode.content_version = tables.log_index();
-                        },
+                        [&](const WriteOperation& write) { ApplyWriteStep(tables, inode, write); },
                         [&](const AcquireOperation& /*acquire*/) {
                           if (inode.owner.journal == journal) return;
                           inode.owner = {journal, inode.owner.generation + 1};

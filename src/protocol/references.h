@@ -16,9 +16,10 @@ struct ReferenceDelta {
 };
 
 // Removes the orphans that no host owns or has open, and returns when their extents, and those of
-// truncated files, are in the outbox. Leaders also do this periodically.
+// truncated files, are in the outbox. Leaders also do this periodically, with a longer wait for
+// silent hosts.
 struct ReapOrphansRequest {
-  static constexpr Method kMethod{"metadata.ReapOrphans"};
+  static constexpr Method kMethod{"metadata.ReapOrphans", kAdminRoles};
   using Reply = EmptyReply;
 };
 
