@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "async/future.h"
+#include "async/task.h"
 #include "base/buffer.h"
 #include "base/status.h"
 
@@ -27,6 +28,12 @@ class File {
   virtual Future<Status> Write(uint64_t offset, BufferList data) = 0;
   // Makes the size durable, and every write that completed before this call.
   virtual Future<Status> Sync() = 0;
+  // A Write that is durable on completion, and cheaper than a Write and a Sync. It need not make
+  // other writes durable. It starts when awaited, and the file outlives the task.
+  virtual Task<Status> WriteAndSync(uint64_t offset, BufferList data) {
+    HIVEFS_CO_TRY(co_await Write(offset, std::move(data)));
+    co_return co_await Sync();
+  }
   virtual Future<Status> Truncate(uint64_t size) = 0;
   // Reserves disk space and extends the file with zeros to at least `size`.
   virtual Future<Status> Allocate(uint64_t size) = 0;

@@ -47,10 +47,11 @@ void IoRing::StartRead(int descriptor, uint64_t offset, std::span<char> destinat
   EnqueueEntry(entry, std::move(completion));
 }
 
-void IoRing::StartWrite(int descriptor, uint64_t offset, std::span<const iovec> segments,
+void IoRing::StartWrite(int descriptor, uint64_t offset, std::span<const iovec> segments, bool sync,
                         Completion completion) {
   io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-  io_uring_prep_writev(entry, descriptor, segments.data(), segments.size(), offset);
+  io_uring_prep_writev2(entry, descriptor, segments.data(), segments.size(), offset,
+                        sync ? RWF_DSYNC : 0);
   EnqueueEntry(entry, std::move(completion));
 }
 

@@ -28,7 +28,7 @@ class IoRing final : public EpollListener {
   bool HasCapacity() const;
   void StartRead(int descriptor, uint64_t offset, std::span<char> destination,
                  Completion completion);
-  void StartWrite(int descriptor, uint64_t offset, std::span<const iovec> segments,
+  void StartWrite(int descriptor, uint64_t offset, std::span<const iovec> segments, bool sync,
                   Completion completion);
   void StartDataSync(int descriptor, Completion completion);
 

@@ -53,37 +53,11 @@ class LinuxFile final : public File {
   }
 
   Future<Status> Write(uint64_t offset, BufferList data) override {
-    const size_t size = GetTotalSize(data);
-    HIVEFS_CHECK(!requires_alignment_ || (offset | size) % kDiskBlockSize == 0,
-                 "unaligned write of {} bytes at offset {} of {}", size, offset, file_->path());
-    if (data.size() > IOV_MAX || (is_direct_ && !std::ranges::all_of(data, IsBlockAligned))) {
-      data = {CopyToAlignedBuffer(data).Share()};
-    }
-    const Promise<Status> promise;
-    std::vector<iovec> vectors = MakeIoVectors(data);
-    auto write_on_thread = [file = file_, offset, data = std::move(data), promise]() mutable {
-      Status status = std::exchange(file, nullptr)->Write(offset, data);
-      promise.SetValue(std::move(status));
-    };
-    IoRing* ring = GetIoRing();
-    if (ring == nullptr) {
-      threads_.Post(std::move(write_on_thread));
-      return promise.GetFuture();
-    }
-    const std::span<const iovec> segments = vectors;
-    ring->StartWrite(
-        file_->descriptor(), offset, segments,
-        [file = file_, &threads = threads_, size, promise, vectors = std::move(vectors),
-         retry = std::move(write_on_thread)](int result) mutable {
-          if (std::cmp_equal(result, size)) {
-            promise.SetValue();
-          } else if (IsIncomplete(result)) {
-            threads.Post(std::move(retry));
-          } else {
-            promise.SetValue(file->MakeIoError(-result, "write"));
-          }
-        });
-    return promise.GetFuture();
+    return StartWrite(offset, std::move(data), /*sync=*/false);
+  }
+
+  Task<Status> WriteAndSync(uint64_t offset, BufferList data) override {
+    co_return co_await StartWrite(offset, std::move(data), /*sync=*/true);
   }
 
   Future<Status> Sync() override {
@@ -107,6 +81,42 @@ class LinuxFile final : public File {
   Future<Result<uint64_t>> GetSize() override { return MakeReadyFuture(file_->GetSize()); }
 
  private:
+  Future<Status> StartWrite(uint64_t offset, BufferList data, bool sync) {
+    const size_t size = GetTotalSize(data);
+    HIVEFS_CHECK(!requires_alignment_ || (offset | size) % kDiskBlockSize == 0,
+                 "unaligned write of {} bytes at offset {} of {}", size, offset, file_->path());
+    if (data.size() > IOV_MAX || (is_direct_ && !std::ranges::all_of(data, IsBlockAligned))) {
+      data = {CopyToAlignedBuffer(data).Share()};
+    }
+    const Promise<Status> promise;
+    std::vector<iovec> vectors = MakeIoVectors(data);
+    auto write_on_thread = [file = file_, offset, data = std::move(data), sync, promise]() mutable {
+      Status status = file->Write(offset, data);
+      if (sync && status.ok()) status = file->Sync();
+      file.reset();
+      promise.SetValue(std::move(status));
+    };
+    IoRing* ring = GetIoRing();
+    if (ring == nullptr) {
+      threads_.Post(std::move(write_on_thread));
+      return promise.GetFuture();
+    }
+    const std::span<const iovec> segments = vectors;
+    ring->StartWrite(
+        file_->descriptor(), offset, segments, sync,
+        [file = file_, &threads = threads_, size, promise, vectors = std::move(vectors),
+         retry = std::move(write_on_thread)](int result) mutable {
+          if (std::cmp_equal(result, size)) {
+            promise.SetValue();
+          } else if (IsIncomplete(result)) {
+            threads.Post(std::move(retry));
+          } else {
+            promise.SetValue(file->MakeIoError(-result, "write"));
+          }
+        });
+    return promise.GetFuture();
+  }
+
   IoRing* GetIoRing() const {
     IoRing* ring = use_io_ring_ ? LinuxEventLoop::GetCurrent().GetIoRing() : nullptr;
     return ring != nullptr && ring->HasCapacity() ? ring : nullptr;

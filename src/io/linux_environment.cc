@@ -12,6 +12,12 @@
 #include "io/stop_signal.h"
 #include "io/tls/network.h"
 
+// jemalloc's options (journal/024-page-faults-and-wakeups.md). By default it returns each buffer of
+// 8 MiB or more to the kernel at once, and gives each thread an arena with freed memory of its own.
+extern "C" {
+const char* malloc_conf = "oversize_threshold:0,narenas:1,thp:always";
+}
+
 namespace hivefs {
 namespace {
 

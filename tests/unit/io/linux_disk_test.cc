@@ -29,7 +29,7 @@ INSTANTIATE_TEST_SUITE_P(Modes, LinuxDiskTest, testing::Combine(testing::Bool(),
 TEST_P(LinuxDiskTest, ReadsUnalignedRangesUpToTheEnd) {
   RunWithFile([](Disk&, File& file) -> Task<> {
     const Buffer data = Buffer::FromString(GenerateBytes(3 * kDiskBlockSize, 1));
-    TakeValue(co_await file.Write(0, {data.Slice(0, 7), Buffer(), data.Slice(7)}));
+    TakeValue(co_await file.WriteAndSync(0, {data.Slice(0, 7), Buffer(), data.Slice(7)}));
     TakeValue(co_await file.Truncate(10000));
     TakeValue(co_await file.Sync());
     EXPECT_EQ(TakeValue(co_await file.GetSize()), 10000);
