@@ -59,6 +59,14 @@ void RpcConnectionTable::AnnounceJournal(JournalId journal) {
   }
 }
 
+void RpcConnectionTable::PublishToHosts(const OutgoingRpcFrame& request) {
+  const std::lock_guard lock(mutex_);
+  published_request_ = request;
+  for (const auto& [id, journal] : announced_journals_) {
+    admitted_.at(id)->send_queue().PushOneWayRequest(request);
+  }
+}
+
 void RpcConnectionTable::SetRevokedHosts(std::map<std::string, Timestamp> revocation_times) {
   const std::lock_guard lock(mutex_);
   if (revocation_times == revocation_times_) return;
@@ -111,6 +119,7 @@ Status RpcConnectionTable::RegisterJournal(RpcConnection& connection, JournalId 
   }
   connections.emplace(connection.id(), connection.shared_from_this());
   announced_journals_[connection.id()] = journal;
+  if (published_request_) connection.send_queue().PushOneWayRequest(*published_request_);
   return {};
 }
 

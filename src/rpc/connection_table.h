@@ -28,6 +28,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   // main loop, with their callers, and its bulk connections on the other loops.
   void MarkAsServer();
   void AnnounceJournal(JournalId journal);
+  void PublishToHosts(const OutgoingRpcFrame& request);
   void SetRevokedHosts(std::map<std::string, Timestamp> revocation_times);
   // Releases the connections, which own the table.
   void CloseAll();
@@ -54,6 +55,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   bool is_server_ = false;
   bool is_closed_ = false;
   JournalId own_journal_;
+  std::optional<OutgoingRpcFrame> published_request_;
   uint64_t last_connection_id_ = 0;
   size_t incoming_count_ = 0;
   std::map<Channel, size_t> outgoing_counts_;
@@ -62,7 +64,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   // By connection id.
   std::map<uint64_t, ConnectionPointer> incoming_handshakes_;
   std::map<uint64_t, ConnectionPointer> admitted_;
-  absl::flat_hash_map<uint64_t, JournalId> announced_journals_;
+  std::map<uint64_t, JournalId> announced_journals_;
   // A host that reconnects may briefly have several; calls use the newest.
   absl::flat_hash_map<JournalId, std::map<uint64_t, ConnectionPointer>> journal_connections_;
   std::map<std::string, Timestamp> revocation_times_;

@@ -49,6 +49,10 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     RunOnMainLoop([this, address = std::move(address)] { reconnect_tasks_.erase(address); });
   }
 
+  void PublishToHosts(Method method, BufferList request) override {
+    connections_->PublishToHosts(MakeRequestFrame(ShardId{}, method, std::move(request)));
+  }
+
   void SetRevokedHosts(std::map<std::string, Timestamp> revocation_times) override {
     connections_->SetRevokedHosts(std::move(revocation_times));
   }

@@ -17,6 +17,12 @@ namespace hivefs {
 // a connection to this process.
 using Destination = std::variant<std::string, JournalId>;
 
+// True if another attempt of an idempotent call, perhaps on another node, may succeed.
+inline bool IsRetryableCallError(const Status& status) {
+  return status.code() == ErrorCode::kNotLeader || status.code() == ErrorCode::kUnavailable ||
+         status.code() == ErrorCode::kOutcomeUnknown;
+}
+
 // Keeps a handler installed. Destroying it, on the loop that created it, cancels the running
 // handlers, whose callers get kOutcomeUnknown.
 class HandlerRegistration {
@@ -48,6 +54,9 @@ class RpcEndpoint {
   // Keeps a control connection to `address` open, so that the node can call this host.
   virtual void KeepConnected(std::string address) = 0;
   virtual void StopKeepingConnected(std::string address) = 0;
+  // For a node: sends `request` to ShardId 0 of every host that has announced a journal, and, until
+  // the next call, of each host that announces one later.
+  virtual void PublishToHosts(Method method, BufferList request) = 0;
   // Replaces the revocation list, and closes the connections that it covers. A host credential is
   // refused if its name is listed with a time that is not before its issue time.
   virtual void SetRevokedHosts(std::map<std::string, Timestamp> revocation_times) = 0;

@@ -10,13 +10,13 @@ namespace {
 using testing::HasSubstr;
 
 struct GetLeaderRequest {
-  static constexpr Method kMethod{"test.GetLeader"};
+  static constexpr Method kMethod{"test.GetLeader", kAllRoles};
   using Reply = NodeId;
 };
 
 class ShardRouterTest : public SimulationTest {
  protected:
-  ShardRouterTest() {
+  ShardRouterTest() : SimulationTest(1, {.role = Role::kHost}) {
     for (int index = 0; index < 3; ++index) AddNode();
     router_ = TakeValue(
         Await(ShardRouter::Connect(*endpoint_, {"absent:1", "node-1:1"}, GetTime() + 1s)));
@@ -31,6 +31,7 @@ class ShardRouterTest : public SimulationTest {
     node.Call([&] {
       RpcEndpoint& endpoint = node.Own(RpcEndpoint::Create(node));
       TakeValue(endpoint.Listen(map_.nodes.back().address));
+      node_routers_[id.value] = &node.Own(ShardRouter::Create(endpoint, map_));
       node.Own(endpoint.Serve<GetShardMapRequest>(
           {}, [this](const Identity&, GetShardMapRequest) -> Task<Result<ShardMap>> {
             co_return map_;
@@ -49,6 +50,7 @@ class ShardRouterTest : public SimulationTest {
 
   ShardMap map_{.control_shard = {.id = kControlShard}};
   std::map<uint32_t, SimulatedProcess*> nodes_;
+  std::map<uint32_t, ShardRouter*> node_routers_;
   NodeId leader_{3};
   int request_count_ = 0;
   std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::Create(environment_);
@@ -81,6 +83,21 @@ TEST_F(ShardRouterTest, FetchesTheMapForAnUnknownLeader) {
   leader_ = {4};
   EXPECT_EQ(*CallLeader(), leader_);
   EXPECT_EQ(router_->GetShardMap()->version, 4);
+}
+
+TEST_F(ShardRouterTest, IdleHostLearnsOfNewNodesAlsoAfterADisconnection) {
+  endpoint_->AnnounceJournal({1});
+  router_->KeepNodesConnected();
+  for (const bool is_disconnected : {false, true}) {
+    if (is_disconnected) simulator_.fabric().Isolate(environment_.name());
+    simulator_.RunFor(1min);
+    AddNode();
+    node_routers_[1]->UpdateShardMap(map_);
+    if (is_disconnected) simulator_.RunFor(1min);
+    simulator_.fabric().HealAll();
+    simulator_.RunFor(400ms);
+    EXPECT_EQ(router_->GetShardMap()->version, map_.version);
+  }
 }
 
 TEST_F(ShardRouterTest, RetriesAtALimitedRateUntilTheDeadline) {

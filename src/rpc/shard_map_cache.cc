@@ -1,0 +1,131 @@
+#include "rpc/shard_map_cache.h"
+
+#include "async/wait.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kMapRefreshInterval = 300ms;
+constexpr Duration kMapFetchStagger = 100ms;
+
+struct ShardMapVersionRequest {
+  static constexpr Method kMethod{"host.ShardMapVersion"};
+  using Reply = EmptyReply;
+  uint64_t version = 0;
+};
+
+}  // namespace
+
+ShardMapCache::ShardMapCache(RpcEndpoint& endpoint, ShardMap map,
+                             std::vector<std::string> configured_addresses)
+    : endpoint_(endpoint),
+      configured_addresses_(std::move(configured_addresses)),
+      map_(std::make_shared<const ShardMap>(std::move(map))) {
+  registration_ = endpoint_.Serve<ShardMapVersionRequest>(
+      ShardId{},
+      [this](const Identity& caller, ShardMapVersionRequest request) -> Task<Result<EmptyReply>> {
+        const auto cached = GetMap();
+        if (request.version > cached->version) {
+          const auto sender = std::ranges::find(cached->nodes, caller.name, &NodeInfo::name);
+          RequestRefresh(sender == cached->nodes.end() ? NodeId{} : sender->id, request.version);
+        }
+        co_return EmptyReply{};
+      });
+  PublishVersion();
+}
+
+std::shared_ptr<const ShardMap> ShardMapCache::GetMap() const {
+  const std::lock_guard lock(mutex_);
+  return map_;
+}
+
+void ShardMapCache::UpdateMap(ShardMap map) {
+  const std::lock_guard lock(mutex_);
+  if (map.version <= map_->version) return;
+  const auto previous = std::exchange(map_, std::make_shared<const ShardMap>(std::move(map)));
+  PublishVersion();
+  if (!keeps_nodes_connected_) return;
+  for (const NodeInfo& node : previous->nodes) {
+    if (std::ranges::count(map_->nodes, node.address, &NodeInfo::address) == 0) {
+      endpoint_.StopKeepingConnected(node.address);
+    }
+  }
+  for (const NodeInfo& node : map_->nodes) endpoint_.KeepConnected(node.address);
+}
+
+void ShardMapCache::KeepNodesConnected() {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(keeps_nodes_connected_, true)) return;
+  for (const NodeInfo& node : map_->nodes) endpoint_.KeepConnected(node.address);
+}
+
+void ShardMapCache::RequestRefresh(NodeId source, uint64_t min_version) {
+  const std::lock_guard lock(mutex_);
+  if (source || !requested_source_) requested_source_ = source;
+  min_version_ = std::max(min_version_, min_version);
+  if (!std::exchange(is_refreshing_, true))
+    std::ignore = tasks_.Submit([this] { return RefreshMap(); });
+}
+
+void ShardMapCache::PublishVersion() {
+  endpoint_.PublishToHosts(ShardMapVersionRequest::kMethod,
+                           EncodeToBuffers(ShardMapVersionRequest{map_->version}));
+}
+
+std::optional<std::string> ShardMapCache::TakeRefreshAddress() {
+  const std::lock_guard lock(mutex_);
+  const std::optional<NodeId> source = std::exchange(requested_source_, std::nullopt);
+  is_refreshing_ = source.has_value() || map_->version < min_version_;
+  if (!is_refreshing_) return std::nullopt;
+  if (const NodeInfo* node = map_->FindNode(source.value_or(NodeId{}))) return node->address;
+  std::vector<std::string> addresses = configured_addresses_;
+  for (const NodeInfo& node : map_->nodes) addresses.push_back(node.address);
+  return addresses.empty() ? "" : addresses[GenerateRandom() % addresses.size()];
+}
+
+Task<> ShardMapCache::RefreshMap() {
+  while (const std::optional<std::string> address = TakeRefreshAddress()) {
+    // A silent node does not delay the next fetch.
+    tasks_.Spawn([this, address = *address]() -> Task<> {
+      auto map = co_await AwaitFor(10s, endpoint_.Call(address, ShardId{}, GetShardMapRequest{}));
+      if (map && map->ok()) UpdateMap(**std::move(map));
+    });
+    co_await SleepFor(kMapRefreshInterval);
+  }
+}
+
+Task<Result<ShardMap>> FetchShardMap(RpcEndpoint& endpoint, std::vector<std::string> addresses,
+                                     TimePoint deadline) {
+  const size_t count = addresses.size();
+  std::vector<std::string> errors(count);
+  size_t refusal_count = 0;
+  ErrorCode error_code = ErrorCode::kUnavailable;
+  const Promise<std::optional<ShardMap>> outcome;
+  const size_t rotation = GenerateRandom() % count;
+  TaskScope tasks;
+  for (size_t index = 0; index < count; ++index) {
+    errors[index] = addresses[index] + ": no response";
+    tasks.Spawn([&, index]() -> Task<> {
+      co_await SleepFor(kMapFetchStagger * ((index + rotation) % count));
+      while (true) {
+        auto map = co_await endpoint.Call(addresses[index], ShardId{}, GetShardMapRequest{});
+        if (map.ok()) co_return outcome.SetValue(*std::move(map));
+        const bool names_address =
+            map.status().message().find(addresses[index]) != std::string::npos;
+        errors[index] =
+            (names_address ? map.status() : map.status().WithContext(addresses[index])).message();
+        if (!IsRetryableCallError(map.status())) {
+          error_code = map.status().code();
+          if (++refusal_count == count) outcome.SetValue(std::nullopt);
+          co_return;
+        }
+        co_await SleepFor(2 * kMapFetchStagger);
+      }
+    });
+  }
+  auto map = (co_await AwaitUntil(deadline, outcome.GetFuture())).value_or(std::nullopt);
+  if (map) co_return *std::move(map);
+  co_return MakeError(error_code, "cannot reach the pool: {}", fmt::join(errors, "; "));
+}
+
+}  // namespace hivefs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <mutex>
+
+#include "async/task_scope.h"
+#include "protocol/shard_map.h"
+#include "rpc/endpoint.h"
+
+namespace hivefs {
+
+// A process's copy of the shard map. Thread-safe.
+//
+// A node tells each host its version when that changes and when the host connects, and the host
+// fetches the map until it has that version. So an idle host learns of new nodes without polling.
+class ShardMapCache {
+ public:
+  // `configured_addresses` remain sources of the map after all nodes of `map` have been replaced.
+  ShardMapCache(RpcEndpoint& endpoint, ShardMap map, std::vector<std::string> configured_addresses);
+
+  std::shared_ptr<const ShardMap> GetMap() const;
+  // Has no effect unless `map` is newer.
+  void UpdateMap(ShardMap map);
+  void KeepNodesConnected();
+
+  // Fetches the map in the background at a limited rate, first from `source` if that is known, and
+  // then from random nodes until it has `min_version`.
+  void RequestRefresh(NodeId source = {}, uint64_t min_version = 0);
+
+ private:
+  void PublishVersion();
+  // Returns nullopt if no fetch is due.
+  std::optional<std::string> TakeRefreshAddress();
+  Task<> RefreshMap();
+
+  RpcEndpoint& endpoint_;
+  const std::vector<std::string> configured_addresses_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const ShardMap> map_;
+  bool keeps_nodes_connected_ = false;
+  bool is_refreshing_ = false;
+  std::optional<NodeId> requested_source_;
+  uint64_t min_version_ = 0;
+  std::unique_ptr<HandlerRegistration> registration_;
+  TaskScope tasks_;
+};
+
+// Asks all `addresses`, with staggered starts, until one answers or all have refused.
+Task<Result<ShardMap>> FetchShardMap(RpcEndpoint& endpoint, std::vector<std::string> addresses,
+                                     TimePoint deadline);
+
+}  // namespace hivefs
