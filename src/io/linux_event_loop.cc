@@ -141,7 +141,7 @@ void LinuxEventLoop::ArmTimer() {
 }
 
 void LinuxEventLoop::WaitForEvents() {
-  if (!callbacks_.empty()) {
+  if (!callbacks_.empty() || GetTime() < poll_deadline_) {
     PollDescriptors(0);
     return;
   }

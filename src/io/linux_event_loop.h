@@ -45,6 +45,9 @@ class LinuxEventLoop final : public EventLoop {
   void CancelTimer(TimerId timer) override;
   uint64_t GenerateRandom() override { return random_(); }
 
+  // Until `deadline` the loop polls instead of sleeping, which saves the latency of a wakeup.
+  void PollUntil(TimePoint deadline) { poll_deadline_ = deadline; }
+
   void AddListener(int descriptor, uint32_t events, EpollListener* listener);
   void RemoveListener(int descriptor);
   // Returns nullptr where the kernel refuses io_uring.
@@ -68,6 +71,7 @@ class LinuxEventLoop final : public EventLoop {
   absl::btree_map<TimerId, Callback> timers_;
   uint64_t last_timer_serial_ = 0;
   TimePoint armed_deadline_ = kNoDeadline;
+  TimePoint poll_deadline_;
   bool is_exit_requested_ = false;
   std::mt19937_64 random_;
   std::optional<std::unique_ptr<IoRing>> io_ring_;
