@@ -1,8 +1,13 @@
 # Each target first installs the Debian packages that it needs and that are missing.
 JOBS ?= $(shell nproc)
+SEED_COUNT ?= $(shell echo $$((100 * $(JOBS))))
 export JOBS
 
-.PHONY: all configure demo test build-tests unit-test system-test lint clean
+PYTEST := /usr/bin/python3 -m pytest --numprocesses=auto
+SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -gline-tables-only"
+
+.PHONY: all configure demo test build-tests unit-test simulation-test system-test
+.PHONY: mutation-test model-check fuzz address-sanitizer-test thread-sanitizer-test lint clean
 .NOTPARALLEL:
 
 all: configure
@@ -15,7 +20,7 @@ configure:
 demo: all
 	@scripts/demo
 
-test: unit-test system-test
+test: unit-test simulation-test system-test
 
 build-tests: configure
 	@scripts/install-packages scripts/test-packages.txt
@@ -24,8 +29,37 @@ build-tests: configure
 unit-test: build-tests
 	scripts/run-unit-tests build/unit_tests
 
+simulation-test: build-tests
+	build/simulator --count=$(SEED_COUNT) --jobs=$(JOBS) --counters
+	build/simulator --count=40 --jobs=$(JOBS) --check-determinism
+
 system-test: build-tests
-	/usr/bin/python3 -m pytest --numprocesses=auto
+	$(PYTEST)
+
+mutation-test: build-tests
+	scripts/check-mutations
+
+model-check: configure
+	@scripts/install-packages scripts/test-packages.txt
+	models/check
+
+fuzz: build-tests
+	scripts/fuzz
+
+address-sanitizer-test: configure
+	@scripts/install-packages scripts/test-packages.txt
+	cmake -G Ninja -S . -B build-address -DHIVEFS_SANITIZE=address,undefined $(SANITIZER_OPTIONS)
+	ninja -C build-address -j$(JOBS) hivefs simulator unit_tests
+	scripts/run-unit-tests build-address/unit_tests
+	build-address/simulator --count=$$(($(SEED_COUNT) / 10)) --jobs=$(JOBS)
+	HIVEFS_PROGRAM=build-address/hivefs $(PYTEST) -m sanitized
+
+thread-sanitizer-test: configure
+	@scripts/install-packages scripts/test-packages.txt
+	cmake -G Ninja -S . -B build-thread -DHIVEFS_SANITIZE=thread $(SANITIZER_OPTIONS)
+	ninja -C build-thread -j$(JOBS) hivefs io_tests
+	scripts/run-unit-tests build-thread/io_tests
+	HIVEFS_PROGRAM=build-thread/hivefs $(PYTEST) -m sanitized
 
 lint: configure
 	@scripts/install-packages scripts/lint-packages.txt scripts/test-packages.txt

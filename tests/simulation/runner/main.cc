@@ -86,6 +86,8 @@ class SeedRunner {
       const std::string bytes = EncodeToString(outcomes);
       HIVEFS_CHECK(pwrite(child.outcome_file.get(), bytes.data(), bytes.size(), 0) ==
                    std::ssize(bytes));
+      // The parent reports it at once, and decides whether the batch continues.
+      if (!outcome.violation.empty()) break;
     }
   }
 
@@ -98,13 +100,15 @@ class SeedRunner {
     if (const auto outcomes = Decode<std::vector<SeedOutcome>>(bytes); outcomes.ok()) {
       for (const SeedOutcome& outcome : *outcomes) RecordOutcome(seed++, outcome);
     }
-    if (wait_status == 0 && seed == child.end_seed) return;
-    // LeakSanitizer reports at the exit, after the last seed.
-    RecordOutcome(
-        std::min(seed, child.end_seed - 1),
-        {WIFSIGNALED(wait_status) ? fmt::format("crash: {}", strsignal(WTERMSIG(wait_status)))
-                                  : fmt::format("crash: exit code {}", WEXITSTATUS(wait_status))});
-    if (seed + 1 < child.end_seed) StartChild(seed + 1, child.end_seed);
+    if (wait_status != 0) {
+      // LeakSanitizer reports at the exit, after the last seed.
+      RecordOutcome(std::min(seed++, child.end_seed - 1),
+                  {WIFSIGNALED(wait_status) ? fmt::format("crash: {}", strsignal(WTERMSIG(wait_status)))
+                                            : fmt::format("crash: exit code {}", WEXITSTATUS(wait_status))});
+    }
+    if (seed < child.end_seed && failure_count_ < options_.max_failure_count) {
+      StartChild(seed, child.end_seed);
+    }
   }
 
   void RecordOutcome(uint64_t seed, const SeedOutcome& outcome) {
