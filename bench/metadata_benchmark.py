@@ -19,7 +19,7 @@ from pathlib import Path
 
 INCLUDE_DIRECTORY_COUNT = 16
 HEADERS_PER_DIRECTORY = 40
-SOURCE_FILE_COUNT = 40
+SOURCE_FILE_COUNT = 15
 # Longer than any write-back delay or cache timeout of the filesystems compared.
 SETTLE_SECONDS = 3
 

@@ -1,9 +1,13 @@
+#include <fcntl.h>
+
+#include "client/files/sibling_prefetch.h"
 #include "client/filesystem.h"
 #include "client/host_components.h"
 
 namespace hivefs {
 
 Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags) {
+  if ((flags & O_ACCMODE) == O_RDONLY) PrefetchSiblingFiles(host_->context, inode);
   return BeginOperation().handles.Open(std::move(caller), inode, flags);
 }
 

@@ -29,6 +29,7 @@ struct HostContext {
   LeaseCache leases{*router, mount};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
   KernelGrants kernel;
+  uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
 
   ShardId GetShardOf(InodeId inode) const {
     return router->GetShardMap()->GetMetadataShard(inode).id;

@@ -50,6 +50,8 @@ struct HostDirectory {
   std::vector<RecentLookup> recent_lookups;
   uint32_t miss_count = 0;
   bool is_prefetching = false;
+  uint32_t first_open_count = 0;  // Of its files.
+  uint64_t content_prefetch_cookie = 0;
 
   std::optional<EntryTarget> FindRecentLookup(const std::string& name) const {
     const auto found = std::ranges::find(recent_lookups, name, &RecentLookup::name);
@@ -75,6 +77,7 @@ struct HostInode {
   TimePoint last_change_time;
   TimePoint last_lookup_time;
   uint64_t release_tick = 0;    // The reply to an earlier request may lack local changes.
+  uint64_t linked_tick = 0;     // The inode still had a name after this tick.
   Sequence last_name_sequence;  // Of the last namespace record of this ownership.
 
   // The kernel's pages are current if these are equal.

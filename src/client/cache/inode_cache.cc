@@ -57,6 +57,9 @@ HostInodePointer InodeCache::FindOrInsert(InodeId id) {
 
 HostInodePointer InodeCache::AdoptView(LeaseCache::Read& read, InodeView view) {
   HostInodePointer inode = FindOrInsert(view.inode.id);
+  if (view.inode.attributes.link_count > 0) {
+    inode->linked_tick = std::max(inode->linked_tick, read.start_tick());
+  }
   if (inode->IsOwned()) return inode;
   if (OverlapsRelease(*inode, read.start_tick())) return nullptr;
   if (view.inode.version < inode->state.version) return inode;

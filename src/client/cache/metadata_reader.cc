@@ -68,7 +68,9 @@ Task<Result<HostInodePointer>> MetadataReader::Lookup(HostInodePointer parent, s
   if (name.size() > kMaxNameLength) co_return Status::FromErrno(ENAMETOOLONG);
   for (int attempt = 1;; ++attempt) {
     Result<HostInodePointer> target = co_await LookupOnce(parent, name);
-    if (target.status().ToErrno() != ESTALE || attempt == kMaxLookupAttemptCount) co_return target;
+    const bool is_removed = target.ok() ? *target && (*target)->state.attributes.link_count == 0
+                                        : target.status().ToErrno() == ESTALE;
+    if (!is_removed || attempt == kMaxLookupAttemptCount) co_return target;
   }
 }
 
@@ -171,7 +173,10 @@ DirectoryCache* MetadataReader::GetFillableEntries(HostInode& parent, LeaseCache
   auto interest = read.GetInterest(parent.id(), is_cacheable);
   if (!interest || parent.ownership != OwnershipState::kUnowned) return nullptr;
   HostDirectory& directory = *parent.directory;
-  if (directory.interest != interest) directory.entries = {};
+  if (directory.interest != interest) {
+    directory.entries = {};
+    directory.content_prefetch_cookie = 0;
+  }
   directory.interest = std::move(interest);
   const bool has_space = directory.entries.memory_bytes() < host_.inodes.capacity_bytes() / 2;
   return has_space ? &directory.entries : nullptr;
@@ -209,6 +214,9 @@ bool MetadataReader::HasCurrentEntries(const HostInode& parent) {
 
 AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
   inode.last_lookup_time = GetTime();
+  if (inode.state.attributes.link_count > 0 && IsCurrent(inode)) {
+    inode.linked_tick = host_.leases.TakeTick();
+  }
   if (inode.IsOwned() && inode.content) {
     inode.state.attributes.mapped_bytes = inode.content->GetMappedBytes();
   }

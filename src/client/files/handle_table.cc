@@ -42,12 +42,17 @@ FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
 
 Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int flags) {
   const HostInodePointer inode = file->inode;
+  const bool may_be_reported_closed =
+      inode->linked_tick < host_.open_report_tick && !inode->content;
   HIVEFS_CO_TRY(co_await (file->is_writable ? reader_.GetKnownInode(inode->id())
                                             : reader_.GetInode(inode->id())));
   if (!inode->state.IsRegularFile()) {
     co_return Status::FromErrno(inode->directory ? EISDIR : EINVAL);
   }
   if (file->is_writable) HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags));
+  if (may_be_reported_closed && !inode->IsOwned() && inode->state.attributes.link_count == 0) {
+    co_return Status::FromErrno(ESTALE, "the hive may be removing the unlinked inode");
+  }
   if ((flags & O_TRUNC) == 0 || (file->is_writable && !file->holds_ownership)) co_return Status();
 
   const Timestamp now = host_.GetWallTime();

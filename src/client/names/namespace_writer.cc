@@ -182,8 +182,9 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
                                                     Participants participants) {
   if (!CanJournal(participants)) co_return false;
   std::erase(participants, nullptr);
+  const TimePoint start_time = GetTime();
   for (const HostInodePointer& inode : participants) {
-    inode->last_change_time = GetTime();
+    inode->last_change_time = start_time;
     if (const auto content = inode->content) HIVEFS_CO_TRY(co_await content->Flush());
   }
   JournalReservation reservation = HIVEFS_CO_TRY(co_await host_.pipeline->Reserve(operation));
@@ -196,6 +197,12 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
       host_.pipeline->Append(std::move(reservation), std::move(operation),
                              participants.front()->state.owner.generation, std::move(targets));
   for (const HostInodePointer& inode : participants) inode->last_name_sequence = sequence;
+  // A program that fills a subdirectory returns to its ancestors, so those are not idle.
+  for (HostInodePointer ancestor = host_.inodes.Find(participants.front()->state.parent);
+       ancestor && ancestor->IsOwned() && ancestor->last_change_time < start_time;
+       ancestor = host_.inodes.Find(ancestor->state.parent)) {
+    ancestor->last_change_time = start_time;
+  }
   co_return true;
 }
 

@@ -110,6 +110,7 @@ Task<Result<QueryOpenInodesReply>> HostCallbackService::Handle(QueryOpenInodesRe
     }
   }
   co_await SleepUntil(last_lookup_time + kOpenDelay);
+  host_.open_report_tick = host_.leases.TakeTick();
   QueryOpenInodesReply reply;
   for (const InodeId id : request.inodes) {
     const HostInodePointer inode = host_.inodes.Find(id);

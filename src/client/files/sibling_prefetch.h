@@ -1,0 +1,11 @@
+#pragma once
+
+#include "client/host_context.h"
+
+namespace hivefs {
+
+// Call when `opened` is opened for reading. Once several files of its directory have been opened
+// for the first time, this starts to download further small files from the cached listing.
+void PrefetchSiblingFiles(HostContext& host, InodeId opened);
+
+}  // namespace hivefs

@@ -1,0 +1,199 @@
+// Directed executions of the ownership and caching rules, on production nodes and hosts.
+
+#include <fcntl.h>
+
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/simulation_test.h"
+
+namespace hivefs {
+namespace {
+
+// A kernel whose directory locks are never free.
+class BlockedKernelCache final : public KernelCache {
+ public:
+  void InvalidateAttributes(InodeId /*inode*/) override {}
+  Future<> InvalidatePages(InodeId /*inode*/, uint64_t /*offset*/, uint64_t /*length*/) override {
+    return MakeReadyFuture(Unit{});
+  }
+  Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
+    return Promise<>().GetFuture();
+  }
+};
+
+class FilesystemTest : public SeededSimulationTest {
+ protected:
+  static constexpr Duration kReleaseTime = 3s;
+
+  // A new leader delays changes by one lease duration.
+  FilesystemTest() { simulator_.RunFor(5s); }
+
+  Status RunOnHost(size_t index, SimulatedHost::Application application) {
+    return Await(cluster_.hosts()[index].RunApplication(std::move(application)));
+  }
+
+  Status WriteFile(size_t host_index, const std::string& path, const std::string& content) {
+    return RunOnHost(host_index,
+                     [&](SimulatedMount& mount) { return mount.WriteFile(path, content); });
+  }
+
+  // Returns the message of an error instead of the content.
+  std::string ReadFile(size_t host_index, const std::string& path) {
+    std::string content;
+    const Status status = RunOnHost(host_index, [&](SimulatedMount& mount) -> Task<Status> {
+      content = HIVEFS_CO_TRY(co_await mount.ReadFile(path));
+      co_return Status();
+    });
+    return status.ok() ? content : status.message();
+  }
+
+  FileHandleId OpenPath(size_t host_index, const std::string& path, int flags) {
+    FileHandleId handle;
+    EXPECT_OK(RunOnHost(host_index, [&](SimulatedMount& mount) -> Task<Status> {
+      handle = HIVEFS_CO_TRY(co_await mount.Open(path, flags));
+      co_return Status();
+    }));
+    return handle;
+  }
+
+  Status WriteDurably(size_t host_index, FileHandleId handle, std::string_view content) {
+    return RunOnHost(host_index, [&](SimulatedMount& mount) {
+      return mount.filesystem().Write(handle, 0, Buffer::CopyFrom(content), {O_SYNC});
+    });
+  }
+
+  SimulatedNode& GetMetadataLeader() {
+    const NodeId id = cluster_.router().GetShardMap()->metadata_shards.front().nodes.front();
+    return cluster_.nodes()[id.value - 1];
+  }
+
+  void IsolateHost(size_t index) { simulator_.fabric().Isolate(cluster_.hosts()[index].name()); }
+
+  BlockedKernelCache blocked_kernel_;
+  SimulatedCluster cluster_{simulator_,
+                            {.metadata_shard_count = 1,
+                             .host = {.journal_path = "/journal",
+                                      .journal_size = 2 * kMiB,
+                                      .write_wait = 3s,
+                                      .memory_bytes = 6 * kMiB}}};
+};
+
+// The seed moves the reopen across the moment of the idle release.
+TEST_P(FilesystemTest, ReopenDuringAnUnansweredReleaseLosesNoWrite) {
+  ASSERT_OK(WriteFile(0, "/file", "first"));
+  InodeId inode;
+  ASSERT_OK(RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    const AttributeReply reply = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
+    inode = reply.inode;
+    co_return Status();
+  }));
+  simulator_.RunFor(500ms);
+  IsolateHost(0);
+  simulator_.RunFor(GetParam() * 300ms);
+
+  TaskScope scope;
+  const Future<Status> write = scope.Submit([&] {
+    return cluster_.hosts()[0].RunApplication([&](SimulatedMount& mount) -> Task<Status> {
+      Filesystem& filesystem = mount.filesystem();
+      const OpenReply file = HIVEFS_CO_TRY(co_await filesystem.Open({}, inode, O_WRONLY));
+      co_return co_await filesystem.Write(file.handle, 0, Buffer::CopyFrom("second"), {O_SYNC});
+    });
+  });
+  simulator_.RunFor(200ms);
+  simulator_.fabric().HealAll();
+  ASSERT_OK(Await(write));
+  simulator_.RunFor(kReleaseTime);
+  EXPECT_EQ(WriteFile(1, "/file", "refused").ToErrno(), EBUSY);
+  EXPECT_EQ(ReadFile(1, "/file"), "second");
+}
+
+TEST_P(FilesystemTest, DirectoryOwnerCannotUnlinkAFileThatAnotherHostOwns) {
+  InodeId inode;
+  TaskScope scope;
+  bool is_other_host_down = false;
+  const Future<Status> unlink = scope.Submit([&] {
+    return cluster_.hosts()[0].RunApplication([&](SimulatedMount& mount) -> Task<Status> {
+      HIVEFS_CO_TRY(co_await mount.MakeDirectory("/directory"));
+      HIVEFS_CO_TRY(co_await mount.WriteFile("/directory/file", "old"));
+      const AttributeReply reply = HIVEFS_CO_TRY(co_await mount.ResolvePath("/directory/file"));
+      inode = reply.inode;
+      while (!is_other_host_down) {
+        HIVEFS_CO_TRY(co_await mount.MakeDirectory("/directory/activity"));
+        HIVEFS_CO_TRY(co_await mount.Remove("/directory/activity"));
+        co_await SleepFor(100ms);
+      }
+      co_return co_await mount.Remove("/directory/file");
+    });
+  });
+  simulator_.RunFor(1s);
+  // Opening by inode number leaves the directory with its owner.
+  FileHandleId handle;
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    const OpenReply file = HIVEFS_CO_TRY(co_await mount.filesystem().Open({}, inode, O_WRONLY));
+    handle = file.handle;
+    co_return Status();
+  }));
+  IsolateHost(1);
+  ASSERT_OK(WriteDurably(1, handle, "new"));
+  cluster_.hosts()[1].process().CutPower();
+  is_other_host_down = true;
+
+  EXPECT_EQ(Await(unlink).ToErrno(), EBUSY);
+  simulator_.fabric().HealAll();
+  cluster_.hosts()[1].Start();
+  EXPECT_EQ(ReadFile(1, "/directory/file"), "new");
+  EXPECT_EQ(ReadFile(0, "/directory/file"), "new");
+}
+
+TEST_P(FilesystemTest, NewLeaderWaitsForTheLeasesOfTheOldOne) {
+  ASSERT_OK(WriteFile(0, "/file", "old"));
+  simulator_.RunFor(kReleaseTime);
+  ASSERT_EQ(ReadFile(1, "/file"), "old");
+  GetMetadataLeader().process().Kill();
+  ASSERT_OK(WriteFile(0, "/file", "new"));
+  EXPECT_EQ(ReadFile(1, "/file"), "new");
+}
+
+TEST_P(FilesystemTest, MissedInvalidationArrivesWithTheNextLease) {
+  ASSERT_OK(WriteFile(0, "/file", "old"));
+  simulator_.RunFor(kReleaseTime);
+  ASSERT_EQ(ReadFile(1, "/file"), "old");
+  IsolateHost(1);
+  ASSERT_OK(WriteFile(0, "/file", "new"));
+  simulator_.fabric().HealAll();
+  EXPECT_EQ(ReadFile(1, "/file"), "new");
+}
+
+TEST_P(FilesystemTest, ChangeOutlastsAKernelEntryThatCannotBeRevoked) {
+  TimePoint valid_until;
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    mount.filesystem().SetKernelCache(&blocked_kernel_);
+    const EntryReply reply = HIVEFS_CO_TRY(co_await mount.filesystem().Lookup(kRootInode, "file"));
+    valid_until = reply.valid_until;
+    EXPECT_GT(valid_until, GetTime());
+    co_return Status();
+  }));
+  ASSERT_OK(WriteFile(0, "/file", "new"));
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& /*mount*/) -> Task<Status> {
+    EXPECT_LT(valid_until, GetTime());
+    co_return Status();
+  }));
+}
+
+TEST_P(FilesystemTest, LockIsRefusedWhileASilentOwnerHasUncommittedWrites) {
+  const FileHandleId writer = OpenPath(0, "/file", O_RDWR | O_CREAT);
+  const FileHandleId reader = OpenPath(1, "/file", O_RDONLY);
+  const auto try_lock = [&](SimulatedMount& mount) {
+    return mount.filesystem().SetLock({}, reader, {.type = LockType::kShared}, /*wait=*/false);
+  };
+  IsolateHost(0);
+  ASSERT_OK(WriteDurably(0, writer, "unsent"));
+  EXPECT_EQ(RunOnHost(1, try_lock).ToErrno(), EAGAIN);
+  simulator_.fabric().HealAll();
+  simulator_.RunFor(kReleaseTime);
+  EXPECT_OK(RunOnHost(1, try_lock));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FilesystemTest, testing::Range<uint64_t>(0, 8));
+
+}  // namespace
+}  // namespace hivefs
