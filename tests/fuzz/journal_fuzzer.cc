@@ -22,7 +22,7 @@ void CheckFuzzInput(const Buffer& input) {
   if (!journal.ok()) return;
   const Result<JournalScan> scan = simulator.Run(ScanJournal(*journal));
   HIVEFS_CHECK(!scan.ok() || (scan->end_position % kDiskBlockSize == 0 &&
-                              scan->tail_position <= scan->end_position));
+                              superblock.tail_position <= scan->end_position));
 }
 
 }  // namespace hivefs
