@@ -36,6 +36,7 @@ Task<Result<std::optional<PendingChunkList>>> ReferenceChunks(ShardPipeline& sha
     chunks.push_back(chunk);
   }
   shard.PushChunks(distinct_chunks);
+  shard.ExpediteChunks();
   co_await WaitUntilSettled(distinct_chunks);
   if (FindUnstoredChunk(distinct_chunks) != nullptr) co_return std::nullopt;
   co_return chunks;

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxPrepareHashCount = 4096;
 constexpr size_t kMaxCommitRecordCount = 2048;
 constexpr size_t kMaxCommitBytes = 1 * kMiB;
+// The hive's cost is mostly per request, and a batch is divided among all chunk shards.
+constexpr Duration kPrepareDelay = 10ms;
 // A record that nobody awaits is held this long. It then shares its Commit with others, and its
 // journal sync with an application's fsync instead of delaying that.
 constexpr Duration kCommitDelay = 5ms;
@@ -69,15 +71,28 @@ Task<> ShardPipeline::FinishReplay(RegisterReply registration) {
 }
 
 void ShardPipeline::PushChunks(const PendingChunkList& chunks) {
-  unprepared_chunks_.insert(unprepared_chunks_.end(), chunks.begin(), chunks.end());
-  if (!chunks.empty() && !std::exchange(is_preparing_, true)) scope_.Spawn(SendPrepares());
+  if (chunks.empty()) return;
+  if (unprepared_chunks_.empty()) prepare_deadline_ = GetTime() + kPrepareDelay;
+  for (const auto& chunk : chunks) {
+    unprepared_bytes_ += unprepared_chunks_.emplace_back(chunk)->descriptor.size;
+  }
+  if (unprepared_bytes_ >= components_.pusher.GetMaxBatchBytes() / 2) ExpediteChunks();
+  if (!std::exchange(is_preparing_, true)) scope_.Spawn(SendPrepares());
+}
+
+void ShardPipeline::ExpediteChunks() {
+  prepare_deadline_ = {};
+  prepare_deadline_changed_.NotifyAll();
 }
 
 Task<> ShardPipeline::SendPrepares() {
   while (!unprepared_chunks_.empty()) {
+    if (GetTime() < prepare_deadline_)
+      co_await AwaitUntil(prepare_deadline_, prepare_deadline_changed_.Wait());
     PrepareRequest request{components_.mount, ++last_prepare_id_};
     PendingChunkList chunks;
     while (!unprepared_chunks_.empty() && chunks.size() < kMaxPrepareHashCount) {
+      unprepared_bytes_ -= unprepared_chunks_.front()->descriptor.size;
       request.hashes.push_back(unprepared_chunks_.front()->descriptor.hash);
       chunks.push_back(std::move(unprepared_chunks_.front()));
       unprepared_chunks_.pop_front();
@@ -231,6 +246,7 @@ Task<Status> ShardPipeline::WaitUntilReplayed() {
 Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence) {
   if (sequence > std::max(awaited_sequence_, watermark_)) {
     awaited_sequence_ = sequence;
+    ExpediteChunks();
     wakeup_.SetValue();
   }
   return WaitUntil([this, sequence] { return watermark_ >= sequence; });

@@ -32,8 +32,10 @@ class ShardPipeline {
   void StartReplay(RegisterReply registration,
                    const std::function<bool(InodeId)>& stays_owned = {});
 
-  // Prepares `chunks`, and then has them stored.
+  // Prepares `chunks`, and then has them stored. They may first wait briefly for a larger batch.
   void PushChunks(const PendingChunkList& chunks);
+  // Ends that wait for the chunks pushed so far.
+  void ExpediteChunks();
   // Journals `record`, each of whose chunks is pushed, and is either journaled or stored.
   Sequence AppendRecord(JournalReservation& reservation, PendingRecord record);
 
@@ -74,6 +76,9 @@ class ShardPipeline {
   absl::flat_hash_set<InodeId> inherited_inodes_;
 
   std::deque<std::shared_ptr<PendingChunk>> unprepared_chunks_;
+  uint64_t unprepared_bytes_ = 0;
+  TimePoint prepare_deadline_;
+  Notifier prepare_deadline_changed_;
   bool is_preparing_ = false;
   uint64_t last_prepare_id_ = 0;
 
