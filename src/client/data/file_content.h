@@ -53,7 +53,7 @@ class FileContent {
   Task<Status> WaitForCapacity(uint64_t byte_count);
 
   // Changes need the ownership and valid arguments. They are visible at once, and become records in
-  // call order within about 100 ms. `time` is the new modify and change time.
+  // call order within a second. `time` is the new modify and change time.
   void Write(uint64_t offset, Buffer data, Timestamp time);
   void PunchHole(uint64_t offset, uint64_t length, Timestamp time);
   // Any attribute change of the owned file, so that it is ordered with the writes. It truncates or

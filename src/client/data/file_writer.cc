@@ -10,8 +10,10 @@ namespace {
 constexpr uint64_t kMinBatchBytes = 1 * kMiB;
 constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
 constexpr uint64_t kChangeBacklogBytes = 512;
-// A change is chunked at the first tick, cut at the third, and journaled at the fourth.
+// A change is chunked at the first tick, and cut at the third.
 constexpr Duration kTimerInterval = 25ms;
+// How long a staged record waits for a hive that is making progress.
+constexpr Duration kMaxConfirmationWait = 900ms;
 
 }  // namespace
 
@@ -118,7 +120,9 @@ void FileWriter::StageRecord(StagedRecord record) {
   staged_serial_ = record.serial;
   const bool was_idle = staged_.empty();
   const uint64_t max_cost = components_.push.journal->GetMaxReservationBytes();
-  std::ranges::move(DivideRecord(std::move(record), max_cost), std::back_inserter(staged_));
+  for (StagedRecord& part : DivideRecord(std::move(record), max_cost)) {
+    staged_.emplace_back(std::move(part)).stage_time = GetTime();
+  }
   if (was_idle) scope_.Spawn(JournalStagedRecords());
 }
 
@@ -180,18 +184,19 @@ void FileWriter::CompleteFlushes() {
 }
 
 Task<> FileWriter::RunTimer() {
-  std::array<uint64_t, 3> tick_serials{};  // The last serial at the preceding ticks, oldest first.
+  std::array<uint64_t, 2> tick_serials{};  // The last serial at the preceding ticks, oldest first.
   while (IsDirty() && journal_error_.ok()) {
     co_await SleepFor(kTimerInterval);
-    // A record is due if its first change is.
+    if (sealed_.empty()) {
+      SealBatch(staged_serial_ < tick_serials[0] ? StreamCut::kForced : StreamCut::kNone);
+    }
+    tick_serials = {tick_serials[1], last_serial_};
+    const TimePoint now = GetTime();
+    const bool is_progressing = components_.push.throttle.IsProgressing(now);
     for (const StagedRecord& record : staged_) {
-      if (std::max(demanded_serial_, journaled_serial_) >= tick_serials[0]) break;
+      if (is_progressing && now < record.stage_time + kMaxConfirmationWait) break;
       DemandJournaling(record.serial);
     }
-    if (sealed_.empty()) {
-      SealBatch(staged_serial_ < tick_serials[1] ? StreamCut::kForced : StreamCut::kNone);
-    }
-    tick_serials = {tick_serials[1], tick_serials[2], last_serial_};
   }
   is_timer_running_ = false;
 }

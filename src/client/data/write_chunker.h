@@ -40,6 +40,7 @@ struct StagedRecord {
   uint64_t serial = 0;
   uint64_t backlog_bytes = 0;
   bool is_partial = false;  // The next record has the rest of the changes.
+  TimePoint stage_time;
 };
 
 struct ChunkedBatch {

@@ -13,6 +13,12 @@ constexpr uint64_t kInitialBacklogBytes = 4 * kMiB;
 constexpr Duration kUploadWindow = 1500ms;
 constexpr Duration kCommitWindow = 200ms;
 constexpr uint64_t kSmallFileBacklogBytes = 256 * kKiB;
+// While the backlog moves, bulk writers get only enough buffer to keep the pipeline full. The hive
+// then confirms their chunks before the journal would have to take them.
+constexpr uint64_t kMinPipelineBytes = 16 * kMiB;
+constexpr Duration kPipelineWindow = 40ms;
+constexpr uint64_t kBulkFileBacklogBytes = 2 * kMiB;
+constexpr Duration kProgressTimeout = 200ms;
 // A host whose backlog does not move for this long counts as disconnected.
 constexpr Duration kStallTimeout = 5s;
 
@@ -40,9 +46,17 @@ bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) cons
   };
   if (!is_below_limit(buffered_bytes_, max_buffered_bytes_)) return false;
   if (is_disconnected_ || now - progress_time_ > kStallTimeout) return true;
-  return is_below_limit(backlog_bytes_,
-                        kInitialBacklogBytes + uploaded_bytes_.GetSum(now) +
-                            std::min(committed_bytes_.GetSum(now), max_buffered_bytes_));
+  const uint64_t committed_bytes = committed_bytes_.GetSum(now);
+  if (IsProgressing(now) && file_backlog_bytes > kBulkFileBacklogBytes &&
+      buffered_bytes_ > kMinPipelineBytes + (committed_bytes / (kCommitWindow / kPipelineWindow))) {
+    return false;
+  }
+  return is_below_limit(backlog_bytes_, kInitialBacklogBytes + uploaded_bytes_.GetSum(now) +
+                                            std::min(committed_bytes, max_buffered_bytes_));
+}
+
+bool WriteThrottle::IsProgressing(TimePoint now) const {
+  return now - progress_time_ < kProgressTimeout;
 }
 
 void WriteThrottle::RecordAccepted(uint64_t byte_count, TimePoint now) {

@@ -30,6 +30,8 @@ class WriteThrottle {
 
   uint64_t GetBacklogBytes() const { return backlog_bytes_; }
   TimePoint GetProgressTime() const { return progress_time_; }
+  // True if the backlog is new, or an upload or commit has just completed.
+  bool IsProgressing(TimePoint now) const;
 
  private:
   // A sum whose terms decay exponentially: a rate multiplied by the time constant.

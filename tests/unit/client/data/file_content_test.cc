@@ -140,7 +140,7 @@ TEST_F(LargeFileTest, AnUnsyncedWriteBecomesDurableWhileTheHostIsPartitioned) {
   simulator_.fabric().Isolate(GetProcess(0).name());
   const std::string content = DrawBytes(generator_, 300 * kKiB);
   WriteRange(file, 0, content);
-  simulator_.RunFor(250ms);
+  simulator_.RunFor(1s);
   RestartAfterPowerCut(0);
   simulator_.fabric().HealAll();
   EXPECT_TRUE(ReadPath(0, "/file") == content);
