@@ -171,7 +171,7 @@ Status RunMount(MountArguments& arguments) {
   const FilesystemOptions options = HIVEFS_TRY(BuildFilesystemOptions(arguments, config));
   arguments.fuse.mount_point = HIVEFS_TRY(PrepareMountPoint(arguments.fuse.mount_point));
   if (options.read_only) arguments.fuse.kernel_options.emplace_back("ro");
-  if (arguments.no_polling) arguments.fuse.poll_duration = 0us;
+  arguments.fuse.allows_polling = !arguments.no_polling;
 
   // A host with little memory gets few threads too.
   const uint64_t parallelism =

@@ -69,6 +69,7 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
     const Status status = co_await handler;
     if (status.ToErrno() == EIO) spdlog::error("inode {}: {}", request->inode(), status.message());
     request->ReplyErrno(status.ToErrno());
+    on_reply_();
   }
   running_.erase(request.get());
   watched_.erase(request.get());

@@ -18,7 +18,8 @@ namespace hivefs {
 // it changes wait here, as they would have waited for the kernel's inode lock.
 class FuseDispatcher {
  public:
-  explicit FuseDispatcher(FuseContext context) : context_(context) {}
+  FuseDispatcher(FuseContext context, Callback on_reply)
+      : context_(context), on_reply_(std::move(on_reply)) {}
 
   FuseContext& context() { return context_; }
   // Applies to the next CreateRequest.
@@ -38,6 +39,7 @@ class FuseDispatcher {
   Task<> InvalidateChanges(const FuseRequest& request);
 
   FuseContext context_;
+  Callback on_reply_;
   FuseRequestExtras extras_;
   bool is_refusing_ = false;
   bool is_watching_callers_ = false;

@@ -14,6 +14,7 @@
 #include "fuse/fuse_operations.h"
 #include "fuse/mount_control.h"
 #include "io/descriptor_watcher.h"
+#include "io/linux_event_loop.h"
 
 namespace hivefs {
 namespace {
@@ -59,7 +60,11 @@ Result<std::string> PrepareMountPoint(const std::string& path) {
 }
 
 FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options)
-    : options_(std::move(options)), dispatcher_({environment, filesystem, notifier_}) {}
+    : options_(std::move(options)),
+      polling_([this] { return options_.allows_polling && HasIdleProcessors(); }),
+      dispatcher_({environment, filesystem, notifier_}, [this] {
+        LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordReply(GetTime()));
+      }) {}
 
 Status FuseMount::CreateSession() {
   fuse_lowlevel_ops operations{.init = NegotiateFuseCapabilities};
@@ -114,26 +119,12 @@ Task<> FuseMount::Unmount() {
   fuse_session_unmount(session_.get());
 }
 
-// Waking a sleeping thread takes several times longer than most requests, and a program's next
-// request usually follows its last reply at once.
 Task<> FuseMount::ReceiveRequests() {
-  constexpr int kMaxPollCredit = 4;
   const int descriptor = fuse_session_fd(session_.get());
   HIVEFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   DescriptorWatcher watcher(descriptor);
-  int poll_credit = 0;  // Rises with each request that polling finds or would have found.
-  TimePoint poll_deadline;
   while (!is_disconnected_) {
-    const bool is_before_deadline = GetTime() < poll_deadline;
-    if (ProcessMessage()) {
-      poll_credit = std::clamp(poll_credit + (is_before_deadline ? 2 : -1), 0, kMaxPollCredit);
-      co_await YieldToLoop();
-      poll_deadline = GetTime() + options_.poll_duration;
-    } else if (is_before_deadline && poll_credit > 0) {
-      co_await YieldToLoop();
-    } else if (!is_disconnected_) {
-      co_await watcher.WaitUntilReadable();
-    }
+    co_await (ProcessMessage() ? YieldToLoop() : watcher.WaitUntilReadable());
   }
 }
 
@@ -157,6 +148,8 @@ bool FuseMount::ProcessMessage() {
     state_changed_.NotifyAll();
     return true;
   }
+  const bool awaits_disk = message->opcode == FUSE_FSYNC || message->opcode == FUSE_FLUSH;
+  LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordRequest(GetTime(), awaits_disk));
   dispatcher_.SetExtras(std::move(message->extras));
   const fuse_buf buffer{.size = message->bytes.size(), .mem = message->bytes.data()};
   fuse_session_process_buf(session_.get(), &buffer);

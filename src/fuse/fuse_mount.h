@@ -7,14 +7,14 @@
 #include "fuse/fuse_dispatcher.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/message_reader.h"
+#include "fuse/polling_policy.h"
 
 namespace hivefs {
 
 struct FuseMountOptions {
   std::string mount_point;                  // From PrepareMountPoint.
   std::vector<std::string> kernel_options;  // Such as "ro" and "noexec".
-  // After a request, the device is polled this long before the loop sleeps, while that pays.
-  Duration poll_duration = 100us;
+  bool allows_polling = true;
 };
 
 // Detaches a mount at `path` whose process has died, and returns the absolute path. Fails if `path`
@@ -42,6 +42,7 @@ class FuseMount {
 
   const FuseMountOptions options_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
+  PollingPolicy polling_;
   KernelNotifier notifier_;
   FuseDispatcher dispatcher_;
   FuseMessageReader reader_;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+
+#include "base/units.h"
+
+namespace hivefs {
+
+// Decides how long the main loop polls instead of sleeping. Waking a sleeping thread takes several
+// times longer than most requests, and a program's next request usually follows a reply at once.
+// But polling on a busy machine delays that program (journal/075-fuse-polling.md).
+class PollingPolicy {
+ public:
+  explicit PollingPolicy(std::function<bool()> has_idle_processors)
+      : has_idle_processors_(std::move(has_idle_processors)) {}
+
+  // Each returns the time until which to poll. `awaits_disk` marks a request that syncs the
+  // journal.
+  TimePoint RecordRequest(TimePoint now, bool awaits_disk);
+  TimePoint RecordReply(TimePoint now);
+
+ private:
+  bool IsPollingUseful(TimePoint now);
+
+  std::function<bool()> has_idle_processors_;
+  TimePoint last_reply_time_;
+  int credit_ = 0;  // Rises with each request that polling has found, or would have found.
+  bool is_machine_idle_ = false;
+  TimePoint next_load_check_time_;
+};
+
+// True if the machine has fewer runnable threads than three quarters of this process's processors.
+bool HasIdleProcessors();
+
+}  // namespace hivefs

@@ -1,0 +1,31 @@
+#include "fuse/polling_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace hivefs {
+namespace {
+
+// Returns whether the policy polls after a series of requests that are `gap` apart.
+bool IsPollingAfterRequests(PollingPolicy& policy, TimePoint& now, Duration gap) {
+  bool is_polling = false;
+  for (int count = 0; count < 1000; ++count) {
+    now += gap;
+    policy.RecordRequest(now, false);
+    is_polling = policy.RecordReply(now) > now;
+  }
+  return is_polling;
+}
+
+TEST(PollingPolicyTest, PollsOnlyForPromptRequestsOnIdleMachine) {
+  bool is_idle = true;
+  PollingPolicy policy([&] { return is_idle; });
+  TimePoint now(1s);
+  EXPECT_TRUE(IsPollingAfterRequests(policy, now, 20us));
+  EXPECT_FALSE(IsPollingAfterRequests(policy, now, 1ms));
+  EXPECT_TRUE(IsPollingAfterRequests(policy, now, 20us));
+  is_idle = false;
+  EXPECT_FALSE(IsPollingAfterRequests(policy, now, 20us));
+}
+
+}  // namespace
+}  // namespace hivefs
