@@ -12,6 +12,7 @@
 #include "cli/options.h"
 #include "cli/process.h"
 #include "config/quantity.h"
+#include "fuse/exit_watchdog.h"
 #include "fuse/fuse_mount.h"
 #include "fuse/mount_control.h"
 #include "io/credentials.h"
@@ -188,6 +189,7 @@ Status RunMount(MountArguments& arguments) {
     HIVEFS_TRY(
         Daemonize(arguments.log_path.empty() ? options.journal_path + ".log" : arguments.log_path));
   }
+  const ExitWatchdog watchdog(arguments.fuse.mount_point);
   return RunInEnvironment(config, [&](LinuxEnvironment& environment) {
     return ServeMount(environment, arguments, config, options);
   });

@@ -3,6 +3,7 @@
 import errno
 import os
 import random
+import signal
 import subprocess
 import time
 
@@ -94,3 +95,29 @@ def test_writes_of_changing_sizes_between_other_requests(mounts):
             os.setxattr(file.fileno(), "user.value", value)
             assert os.getxattr(file.fileno(), "user.value") == value
     assert (mounts[1] / "file").read_bytes() == content
+
+
+def test_killed_mount_releases_callers_during_a_blocked_invalidation(start_cluster):
+    """Taking a lock invalidates the file's pages, which an unanswered read has locked."""
+    cluster = start_cluster(fault_injection=True)
+    path = cluster.get_mount(0) / "file"
+    pid = cluster.list_targets()["host-0"]["pid"]
+
+    def is_invalidation_blocked():
+        return "(fuse-notifier) D" in run_command("sh", "-c", f"cat /proc/{pid}/task/*/stat || :").stdout
+
+    (cluster.get_mount(1) / "file").write_bytes(generate_bytes(8 * MIB))
+    with open(path, "rb") as file:
+        cluster.partition("host-0", rate="200KiB")
+        reader = subprocess.Popen(["cksum", path], stderr=subprocess.DEVNULL)
+        time.sleep(0.5)
+        with open(cluster.get_mount(1) / "file", "r+b") as writer:
+            writer.write(b"changed")
+        locker = subprocess.Popen(["flock", "--shared", "0"], stdin=file, stderr=subprocess.DEVNULL)
+    wait_until(is_invalidation_blocked, timeout=10)
+    os.kill(pid, signal.SIGKILL)
+    assert reader.wait(timeout=10) != 0
+    assert locker.wait(timeout=10) != 0
+    cluster.heal("host-0")
+    cluster.start("host-0")
+    assert path.read_bytes().startswith(b"changed")
