@@ -154,12 +154,17 @@ Task<Result<Buffer>> JournalFile::ReadRing(uint64_t position, uint64_t size) con
   co_return JoinBuffers(parts);
 }
 
-Task<Status> JournalFile::WriteRing(uint64_t position, Buffer blocks) {
-  const uint64_t offset = position % superblock_.capacity;
-  const Buffer first = blocks.Slice(0, superblock_.capacity - offset);
-  HIVEFS_CO_TRY(co_await file_->Write(kJournalRingOffset + offset, {first}));
-  if (first.size() == blocks.size()) co_return Status();
-  co_return co_await file_->Write(kJournalRingOffset, {blocks.Slice(first.size())});
+Task<Status> JournalFile::WriteRing(uint64_t position, Buffer blocks, bool is_durable) {
+  for (uint64_t offset = position % superblock_.capacity; !blocks.empty(); offset = 0) {
+    const Buffer part = blocks.Slice(0, superblock_.capacity - offset);
+    if (is_durable) {
+      HIVEFS_CO_TRY(co_await file_->WriteAndSync(kJournalRingOffset + offset, {part}));
+    } else {
+      HIVEFS_CO_TRY(co_await file_->Write(kJournalRingOffset + offset, {part}));
+    }
+    blocks = blocks.Slice(part.size());
+  }
+  co_return Status();
 }
 
 }  // namespace hivefs

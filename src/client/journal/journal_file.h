@@ -33,7 +33,8 @@ class JournalFile {
   Task<Status> ResizeRing(uint64_t capacity);
 
   Task<Result<Buffer>> ReadRing(uint64_t position, uint64_t size) const;
-  Task<Status> WriteRing(uint64_t position, Buffer blocks);
+  // With `is_durable`, these blocks need no Sync.
+  Task<Status> WriteRing(uint64_t position, Buffer blocks, bool is_durable);
   Future<Status> Sync() { return file_->Sync(); }
 
  private:

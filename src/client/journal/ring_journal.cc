@@ -126,17 +126,17 @@ void RingJournal::AppendEntry(JournalEntry entry) {
   open_entries_.push_back(std::move(entry));
 }
 
-void RingJournal::CloseGroup() {
+void RingJournal::CloseGroup(bool is_durable_write) {
   AppendEntry({.header = {.kind = JournalEntryKind::kGroupEnd},
                .data = {EncodeJournalLabels(previous_labels_)}});
   previous_labels_ = std::exchange(open_labels_, {});
   closed_position_ = head_.position;
   if (tail_position_ >= appended_position_) tail_position_ = head_.position;
   closed_groups_.push_back(std::make_shared<Group>(std::exchange(open_entries_, {}), head_));
-  tasks_.Spawn(WriteGroup(closed_groups_.back()));
+  tasks_.Spawn(WriteGroup(closed_groups_.back(), is_durable_write));
 }
 
-Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group) {
+Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group, bool is_durable) {
   const uint64_t position = group->entries.front().header.position;
   auto encode = [group, salt = durable_.salt, synced_position = synced_.position] {
     return EncodeJournalGroup(group->entries, salt, synced_position);
@@ -150,7 +150,8 @@ Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group) {
   if (IsSuperblockDue()) sync_requested_.NotifyAll();
   while (error_.ok() && group->end.position > durable_.write_limit) co_await progress_.Wait();
   if (!error_.ok()) co_return;
-  if (const Status status = co_await file_.WriteRing(position, std::move(blocks)); !status.ok()) {
+  if (const Status status = co_await file_.WriteRing(position, std::move(blocks), is_durable);
+      !status.ok()) {
     SetError(status);
     co_return;
   }
@@ -210,6 +211,15 @@ Task<> RingJournal::RunSyncLoop() {
 }
 
 Task<Status> RingJournal::RunSyncCycle() {
+  if (synced_.position == closed_position_ && !IsSuperblockDue()) {
+    // Only the open group is unsynced, so one durable write replaces a write and a sync.
+    CloseGroup(/*is_durable_write=*/true);
+    const Cursor end = head_;
+    while (error_.ok() && written_.position < end.position) co_await progress_.Wait();
+    HIVEFS_CO_TRY(error_);
+    synced_ = end;
+    co_return Status();
+  }
   if (requested_sync_position_ > closed_position_) CloseGroup();
   // A group that passes the write limit waits for this cycle, and is synced by the next.
   const uint64_t position = closed_position_ <= durable_.write_limit ? requested_sync_position_ : 0;

@@ -64,8 +64,8 @@ class RingJournal final : public Journal {
 
   uint64_t AppendReserved(JournalReservation& reservation, JournalEntry entry);
   void AppendEntry(JournalEntry entry);
-  void CloseGroup();
-  Task<> WriteGroup(std::shared_ptr<Group> group);
+  void CloseGroup(bool is_durable_write = false);
+  Task<> WriteGroup(std::shared_ptr<Group> group, bool is_durable);
   const JournalEntry* FindBufferedEntry(uint64_t position) const;
   void UpdateFreeSpace();
 
