@@ -7,6 +7,9 @@
 namespace hivefs {
 namespace {
 
+// Bounds the undo log of a file that gets only WriteAndSync calls.
+constexpr uint64_t kMaxUndoLogSizeWithoutSync = 64 * kMiB;
+
 // Makes the decisions that DiskFaults asks for. Thread-safe.
 class DiskFaultPolicy {
  public:
@@ -90,6 +93,20 @@ class FaultyFile final : public BlockingFile {
     HIVEFS_TRY(BlockingFile::Sync());
     lock.lock();
     return undo_log_->MarkSynced(log_offset);
+  }
+
+  // Leaves earlier writes unsynced, as RWF_DSYNC may.
+  Status WriteAndSync(uint64_t offset, const BufferList& data) override {
+    std::unique_lock lock(undo_log_->mutex());
+    const uint64_t log_size = undo_log_->GetUnsyncedByteCount();
+    lock.unlock();
+    if (log_size == 0 || log_size > kMaxUndoLogSizeWithoutSync)
+      return BlockingFile::WriteAndSync(offset, data);
+    HIVEFS_TRY(Write(offset, data));
+    HIVEFS_TRY(InjectError(&DiskFaults::sync_error_probability, EIO, "sync"));
+    HIVEFS_TRY(BlockingFile::Sync());
+    lock.lock();
+    return undo_log_->RecordSyncedRange(*this, offset, GetTotalSize(data));
   }
 
   Status Truncate(uint64_t size) override {

@@ -54,6 +54,12 @@ class SectorLossSelector {
     return ranges;
   }
 
+  void MarkRangeStored(uint64_t offset, uint64_t length) {
+    for (uint64_t sector = offset / kSectorSize; sector * kSectorSize < offset + length; ++sector) {
+      stored_sectors_.insert(sector);
+    }
+  }
+
  private:
   std::mt19937_64& random_;
   PowerLossReport& report_;
@@ -96,6 +102,10 @@ Status FileUndoLog::RecordResize(BlockingFile& file, uint64_t new_size) {
       file, {.offset = offset, .length = size - offset, .old_size = size, .new_size = new_size});
 }
 
+Status FileUndoLog::RecordSyncedRange(BlockingFile& file, uint64_t offset, uint64_t length) {
+  return AppendRecord(file, {.offset = offset, .synced_length = length});
+}
+
 Status FileUndoLog::MarkSynced(uint64_t log_offset) {
   if (log_offset <= start_offset_) return {};
   HIVEFS_TRY(log_->Write(0, {CopyObjectBytes(log_offset)}));
@@ -114,9 +124,11 @@ Status FileUndoLog::ApplyPowerLoss(BlockingFile& file, std::mt19937_64& random,
   const std::vector<Record> records = HIVEFS_TRY(ReadRecords());
   if (records.empty()) return {};
   // Size changes reach the disk in order. Nothing that follows an undone truncation survives.
-  const auto first_undone_resize =
-      records.begin() +
+  const auto is_sync = [](const Record& record) { return record.synced_length != 0; };
+  const auto kept_count =
       static_cast<ptrdiff_t>(std::min(random() % (2 * records.size()), records.size()));
+  const auto first_undone_resize = std::max(
+      records.begin() + kept_count, std::find_if(records.rbegin(), records.rend(), is_sync).base());
   const auto is_truncation = [](const Record& record) { return record.new_size < record.old_size; };
   const auto first_fully_undone = std::find_if(first_undone_resize, records.end(), is_truncation);
 
@@ -131,6 +143,8 @@ Status FileUndoLog::ApplyPowerLoss(BlockingFile& file, std::mt19937_64& random,
       lost_ranges = {{record->offset, end}};
       if (!is_truncation(*record))
         report.dropped_sector_count += (record->length + kSectorSize - 1) / kSectorSize;
+    } else if (is_sync(*record)) {
+      selector.MarkRangeStored(record->offset, record->synced_length);
     } else if (is_truncation(*record)) {
       truncation_offset = std::min(truncation_offset, record->new_size);
     } else {

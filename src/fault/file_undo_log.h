@@ -27,6 +27,9 @@ class FileUndoLog {
 
   Status RecordWrite(BlockingFile& file, uint64_t offset, uint64_t length);
   Status RecordResize(BlockingFile& file, uint64_t new_size);
+  // Protects a range, and the file size that it needs, from the earlier records.
+  Status RecordSyncedRange(BlockingFile& file, uint64_t offset, uint64_t length);
+  uint64_t GetUnsyncedByteCount() const { return end_offset_ - start_offset_; }
   uint64_t end_offset() const { return end_offset_; }
   // Discards the records before `log_offset`, an earlier value of end_offset.
   Status MarkSynced(uint64_t log_offset);
@@ -43,6 +46,7 @@ class FileUndoLog {
     uint64_t old_byte_count = 0;
     uint64_t old_size = 0;
     uint64_t new_size = 0;
+    uint64_t synced_length = 0;  // Set instead of `length` by RecordSyncedRange.
   };
 
   Status AppendRecord(BlockingFile& file, Record record);

@@ -59,6 +59,11 @@ Status BlockingFile::Sync() {
   return fdatasync(descriptor()) == 0 ? Status() : MakeIoError(errno, "sync");
 }
 
+Status BlockingFile::WriteAndSync(uint64_t offset, const BufferList& data) {
+  HIVEFS_TRY(Write(offset, data));
+  return Sync();
+}
+
 Status BlockingFile::Truncate(uint64_t size) {
   if (ftruncate(descriptor(), static_cast<off_t>(size)) != 0) return MakeIoError(errno, "truncate");
   return {};

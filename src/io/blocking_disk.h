@@ -48,6 +48,7 @@ class BlockingFile {
   virtual Result<size_t> Read(uint64_t offset, std::span<char> destination);
   virtual Status Write(uint64_t offset, const BufferList& data);
   virtual Status Sync();
+  virtual Status WriteAndSync(uint64_t offset, const BufferList& data);
   virtual Status Truncate(uint64_t size);
   virtual Status Allocate(uint64_t size);
   Result<uint64_t> GetSize() const;

@@ -91,8 +91,7 @@ class LinuxFile final : public File {
     const Promise<Status> promise;
     std::vector<iovec> vectors = MakeIoVectors(data);
     auto write_on_thread = [file = file_, offset, data = std::move(data), sync, promise]() mutable {
-      Status status = file->Write(offset, data);
-      if (sync && status.ok()) status = file->Sync();
+      Status status = sync ? file->WriteAndSync(offset, data) : file->Write(offset, data);
       file.reset();
       promise.SetValue(std::move(status));
     };

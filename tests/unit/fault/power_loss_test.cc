@@ -83,6 +83,21 @@ TEST_F(PowerLossTest, KeepsDropsAndTearsOnlyUnsyncedSectors) {
   EXPECT_THAT(sector_outcomes, ElementsAre("aa", "ba", "bb", "cb", "cc"));
 }
 
+TEST_F(PowerLossTest, WriteAndSyncProtectsOnlyItsOwnRange) {
+  std::set<char> first_bytes;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    StartProcess();
+    const auto file = CreateSyncedFile("file", FillBuffer(kDiskBlockSize, 'a'));
+    SyncDataDirectory();
+    TakeValue(file->Write(0, {FillBuffer(kDiskBlockSize, 'b')}));
+    TakeValue(file->WriteAndSync(kDiskBlockSize, {FillBuffer(kDiskBlockSize, 'c')}));
+    CutPower(seed);
+    EXPECT_EQ(ReadFile("file").substr(kDiskBlockSize), std::string(kDiskBlockSize, 'c'));
+    first_bytes.insert(ReadFile("file")[0]);
+  }
+  EXPECT_THAT(first_bytes, ElementsAre('a', 'b'));
+}
+
 TEST_F(PowerLossTest, UndoesSizeChanges) {
   std::set<size_t> sizes;
   for (uint64_t seed = 0; seed < 40; ++seed) {
