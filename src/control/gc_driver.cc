@@ -11,6 +11,8 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
+// A shard that has lost its only replica refuses every epoch.
+constexpr uint64_t kMaxRefusalCount = 5;
 
 }  // namespace
 
@@ -30,7 +32,7 @@ Task<Result<GcProgress>> GcDriver::HandleRequest(RunGcRequest /*request*/) {
   HIVEFS_CO_TRY(
       CollectValues(co_await CallShards(router_, map->metadata_shards, ReapOrphansRequest{})));
   // The first epoch condemns a chunk, and the second deletes it.
-  co_await RunFreshEpochs(2);
+  HIVEFS_CO_TRY(co_await RunFreshEpochs(2));
   co_return state_.gc_progress();
 }
 
@@ -41,7 +43,9 @@ Task<Result<GcProgress>> GcDriver::HandleRequest(StartGcRequest /*request*/) {
 
 Task<Result<HoldGcReply>> GcDriver::HandleRequest(HoldGcRequest request) {
   const Duration duration = std::min<Duration>(request.duration_ms * 1ms, kMaxGcHoldDuration);
-  if (duration > 0s && !hold_deadlines_.contains(request.holder_id)) co_await RunFreshEpochs(1);
+  if (duration > 0s && !hold_deadlines_.contains(request.holder_id)) {
+    HIVEFS_CO_TRY(co_await RunFreshEpochs(1));
+  }
   hold_deadlines_[request.holder_id] = kNoDeadline;
   const absl::Cleanup start_expiry = [&] {
     hold_deadlines_[request.holder_id] = GetTime() + duration;
@@ -58,7 +62,7 @@ Task<> GcDriver::RequestPeriodicEpochs(Duration interval) {
   while (true) {
     co_await SleepFor(std::max(interval, kMinInterval));
     const Result<bool> has_work = co_await HasPendingWork();
-    if (!has_work.ok() || *has_work) co_await RunFreshEpochs(1);
+    if (!has_work.ok() || *has_work) std::ignore = co_await RunFreshEpochs(1);
   }
 }
 
@@ -83,9 +87,15 @@ uint64_t GcDriver::RequestEpochs(uint64_t epoch_count) {
   return epoch;
 }
 
-Task<> GcDriver::RunFreshEpochs(uint64_t epoch_count) {
+Task<Status> GcDriver::RunFreshEpochs(uint64_t epoch_count) {
   const uint64_t epoch = RequestEpochs(epoch_count);
-  while (state_.gc_progress().finished_epoch < epoch) co_await state_changed_.Wait();
+  while (state_.gc_progress().finished_epoch < epoch) {
+    co_await state_changed_.Wait();
+    if (refusal_count_ >= kMaxRefusalCount) {
+      co_return MakeError(ErrorCode::kFailedPrecondition, "GC cannot proceed: {}", last_error_);
+    }
+  }
+  co_return Status();
 }
 
 bool GcDriver::IsEpochRunning() const {
@@ -108,6 +118,7 @@ Task<> GcDriver::RunRequestedEpochs() {
       spdlog::warn("GC epoch {} is delayed: {}", proposed_epoch_, outcome.message());
     }
     last_error_ = outcome.message();
+    refusal_count_ = outcome.code() == ErrorCode::kFailedPrecondition ? refusal_count_ + 1 : 0;
     state_changed_.NotifyAll();
     if (!outcome.ok()) co_await SleepFor(kRetryInterval);
   }

@@ -28,7 +28,7 @@ class GcDriver {
   Task<Result<bool>> HasPendingWork();
   // Returns the last of `epoch_count` epochs whose seals all follow this call.
   uint64_t RequestEpochs(uint64_t epoch_count);
-  Task<> RunFreshEpochs(uint64_t epoch_count);
+  Task<Status> RunFreshEpochs(uint64_t epoch_count);
   Task<> RunRequestedEpochs();
   Task<Status> RunEpoch();
   bool IsEpochRunning() const;
@@ -40,6 +40,7 @@ class GcDriver {
   uint64_t proposed_epoch_;  // The last one whose start may have been committed.
   std::map<uint64_t, TimePoint> hold_deadlines_;
   std::string last_error_;
+  uint64_t refusal_count_ = 0;  // Consecutive attempts that failed with kFailedPrecondition.
   Notifier state_changed_;
   TaskScope tasks_;
 };
