@@ -111,15 +111,19 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
   const uint64_t begin = std::min(range.source_offset, kMaxFileSize);
   const uint64_t end = begin + std::min(range.length, kMaxFileSize);
   HIVEFS_CO_TRY(co_await WaitForCapacity(0));
+  bool has_drained = false;
   for (int attempt_count = 0; attempt_count < kMaxCloneAttemptCount;) {
     auto parts =
         HIVEFS_CO_TRY(co_await source.reader_->ResolveParts(begin, end, kMaxClonedPartCount));
     if (parts.empty()) co_return uint64_t{0};
-    parts.erase(std::ranges::find_if(parts, &FilePart::IsUncommittedData), parts.end());
-    if (parts.empty()) {
+    // Only a concurrent write to the source shortens the clone.
+    const auto uncommitted = std::ranges::find_if(parts, &FilePart::IsUncommittedData);
+    if (uncommitted != parts.end() &&
+        (!std::exchange(has_drained, true) || uncommitted == parts.begin())) {
       HIVEFS_CO_TRY(co_await source.Drain());
       continue;
     }
+    parts.erase(uncommitted, parts.end());
     WriteOperation write = MakeCloneOperation(parts, range);
     write.inode = view_->GetInode();
     write.time = time;

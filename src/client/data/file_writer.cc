@@ -37,7 +37,7 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
       std::min(kMaxBatchBytes, components_.push.journal->GetMaxReservationBytes() / 3);
   if (open_batch_cost_ + cost > max_cost) SealBatch(StreamCut::kNone);
   if (stream_end_ != offset) {
-    if (!open_batch_.starts_stream) SealBatch(StreamCut::kForced);
+    if (!open_batch_.starts_stream) FinishStream();
     open_batch_.starts_stream = true;
     open_batch_.is_scattered = !open_batch_.writes.empty();
   }
@@ -50,9 +50,9 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
 }
 
 void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {
-  SealBatch(StreamCut::kForced);
   const auto* change = std::get_if<SetAttributesOperation>(&operation);
-  if (change == nullptr || (change->size && change->size < stream_end_)) stream_end_.reset();
+  if (change == nullptr || (change->size && change->size < stream_end_)) FinishStream();
+  SealBatch(StreamCut::kForced);
   cut_serial_ = StartChange(kChangeBacklogBytes);
   view_->ApplyChange(cut_serial_, operation, chunks);
   EnqueueSealed(

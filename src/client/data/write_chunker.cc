@@ -65,15 +65,16 @@ Task<ChunkedBatch> WriteChunker::ChunkSequentialWrites(FileWriteBatch batch) {
     stream_.writes.push_back(std::move(write));
   }
   const uint64_t end = stream_.boundary + GetTotalSize(stream_.tail);
-  const bool is_final = batch.cut == StreamCut::kFinal;
   if (batch.cut != StreamCut::kNone && end < batch.file_size) stream_.needs_rechunk = true;
+  // Joining the tail is pointless if the hive re-chunks it.
+  const bool is_final = batch.cut == StreamCut::kFinal && !stream_.needs_rechunk;
 
   ChunkedBatch result;
   if (is_final ? end > stream_.recorded_end || stream_.is_tail_divided
                : new_bytes > 0 && end - stream_.boundary >= parameters_.min_size) {
     co_await AdvanceBoundary(new_bytes, is_final, result.new_chunks);
   }
-  if (batch.cut == StreamCut::kForced && end > std::max(stream_.boundary, stream_.recorded_end)) {
+  if (batch.cut != StreamCut::kNone && end > std::max(stream_.boundary, stream_.recorded_end)) {
     const uint64_t begin = std::max(stream_.boundary, stream_.recorded_end);
     stream_.is_tail_divided = begin > stream_.boundary;
     const std::vector<Piece> pieces = co_await SplitRange(
@@ -88,7 +89,7 @@ Task<ChunkedBatch> WriteChunker::ChunkSequentialWrites(FileWriteBatch batch) {
     if (!result.record) result.record.emplace();
     result.record->serial = batch.serial;
   }
-  if (is_final) stream_ = {};
+  if (batch.cut == StreamCut::kFinal) stream_ = {};
   co_return result;
 }
 
