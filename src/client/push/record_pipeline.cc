@@ -1,5 +1,7 @@
 #include "client/push/record_pipeline.h"
 
+#include <spdlog/spdlog.h>
+
 #include "async/wait.h"
 #include "client/push/export_session.h"
 #include "client/push/journal_salvage.h"
@@ -36,6 +38,7 @@ Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& 
       .max_buffered_bytes = std::clamp(options.memory_bytes / 6, 2 * kMiB, 32 * kMiB)};
   const std::shared_ptr<Journal> journal =
       HIVEFS_CO_TRY(co_await Journal::Open(environment, journal_options));
+  const TimePoint start_time = GetTime();
   JournalRecovery recovery = journal->TakeRecovery();
   RegisterRequest request = MakeRegisterRequest(*journal, recovery);
   ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterMount(router, request));
@@ -59,7 +62,15 @@ Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& 
       shard.StartRegistration(request);
     }
   }
-  co_return std::make_unique<RecordPipeline>(std::move(components));
+  auto pipeline = std::make_unique<RecordPipeline>(std::move(components));
+  if (!recovery.records.empty())
+    pipeline->scope_.Spawn(pipeline->ReportReplay(recovery.records.size(), start_time));
+  co_return std::move(pipeline);
+}
+
+Task<> RecordPipeline::ReportReplay(size_t record_count, TimePoint start_time) {
+  if (!(co_await WaitUntilAllCommitted()).ok()) co_return;
+  spdlog::info("replayed {} records in {} ms", record_count, (GetTime() - start_time) / 1ms);
 }
 
 RecordPipeline::RecordPipeline(std::unique_ptr<PushComponents> components)

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "async/task_scope.h"
 #include "client/journal/journal.h"
 #include "protocol/control_host_status.h"
 #include "protocol/metadata.h"
@@ -79,7 +80,10 @@ class RecordPipeline {
   PushComponents& GetComponents() { return *components_; }
 
  private:
+  Task<> ReportReplay(size_t record_count, TimePoint start_time);
+
   std::unique_ptr<PushComponents> components_;
+  TaskScope scope_;
 };
 
 }  // namespace hivefs
