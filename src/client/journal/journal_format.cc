@@ -33,8 +33,9 @@ void StoreValue(char* output, const T& value) {
   std::memcpy(output, &value, sizeof(value));
 }
 
-uint32_t ComputeHeaderChecksum(const char* header) {
-  return ComputeCrc32c({header, offsetof(JournalEntryHeader, header_checksum)});
+uint32_t ComputeHeaderChecksum(const JournalEntryHeader& header) {
+  return ComputeCrc32c(
+      {reinterpret_cast<const char*>(&header), offsetof(JournalEntryHeader, header_checksum)});
 }
 
 bool IsConsistent(const JournalSuperblock& superblock) {
@@ -116,7 +117,7 @@ Buffer EncodeJournalGroup(std::span<const JournalEntry> entries, uint64_t salt,
     header.position ^= salt;
     header.synced_position = synced_position;
     header.payload_checksum = ComputeCrc32c({payload, header.payload_size});
-    header.header_checksum = ComputeHeaderChecksum(reinterpret_cast<const char*>(&header));
+    header.header_checksum = ComputeHeaderChecksum(header);
     StoreValue(output, header);
   }
   return blocks.Share();
@@ -126,9 +127,10 @@ std::optional<JournalEntryHeader> DecodeJournalHeader(std::string_view bytes, ui
                                                       uint64_t salt) {
   if (bytes.size() < sizeof(JournalEntryHeader)) return std::nullopt;
   auto header = LoadValue<JournalEntryHeader>(bytes);
+  const uint32_t checksum = ComputeHeaderChecksum(header);
   header.position ^= salt;
-  if (header.position != position ||
-      header.header_checksum != ComputeHeaderChecksum(bytes.data()) ||
+  if (header.position != position || header.header_checksum != checksum ||
+      header.synced_position > position || header.synced_position % kDiskBlockSize != 0 ||
       (header.kind == JournalEntryKind::kChunk && header.payload_size < sizeof(ChunkHash))) {
     return std::nullopt;
   }

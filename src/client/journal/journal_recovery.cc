@@ -32,8 +32,7 @@ class RecoveryBuilder {
         sequence_(superblock.tail_sequence) {}
 
   void AddEntry(const JournalEntryHeader& header, std::string_view payload) {
-    synced_position_ =
-        std::max(synced_position_, std::min(header.synced_position, header.position));
+    synced_position_ = std::max(synced_position_, header.synced_position);
     written_end_ = header.GetEnd();
     if (header.position > intact_end_) AddGap(header.position, GetPrecedingSequence(header));
     if (ComputeCrc32c(payload) != header.payload_checksum) {
