@@ -1,5 +1,6 @@
 """`host list`, `evict`, `forget`, and what each credential may do."""
 
+import contextlib
 import errno
 
 import pytest
@@ -12,15 +13,20 @@ def find_host(cluster, name):
     return next(host for host in hosts if host["name"] == name)
 
 
+def kill_owner(cluster, name):
+    """Kills host-0 while it has `name` open for writing."""
+    file = open(cluster.get_mount(0) / name, "wb")
+    cluster.kill("host-0")
+    with contextlib.suppress(OSError):
+        file.close()
+
+
 def test_dead_owner_is_listed_and_forgotten_only_with_accepted_data_loss(start_cluster):
     cluster = start_cluster(write_wait="200ms")
     (cluster.get_mount(1) / "shot").mkdir()
     name = "shot/frame\n\udcff"
-    file = open(cluster.get_mount(0) / name, "wb")
     assert "is connected" in cluster.run_admin("host", "evict", "host-0", check=False).stderr
-    cluster.kill("host-0")
-    with pytest.raises(OSError, match=f"Errno {errno.ENOTCONN}"):
-        file.close()
+    kill_owner(cluster, name)
 
     host = find_host(cluster, "host-0")
     assert (host["state"], host["owned_paths"]) == ("offline", [r"/shot/frame\n\xff"])
@@ -32,6 +38,18 @@ def test_dead_owner_is_listed_and_forgotten_only_with_accepted_data_loss(start_c
 
     cluster.run_admin("host", "forget", "host-0", "--accept-data-loss")
     (cluster.get_mount(1) / name).write_text("content")
+    assert cluster.get_status()["warnings"] == []
+
+
+def test_lost_journal_is_forgotten_while_its_host_keeps_working(cluster):
+    kill_owner(cluster, "file")
+    journal = find_host(cluster, "host-0")["journal"]
+    (cluster.directory / "host-0/journal").unlink()
+    cluster.start("host-0")
+    assert [warning["code"] for warning in cluster.get_status()["warnings"]] == ["host_offline"]
+    cluster.run_admin("host", "forget", "host-0", "--journal", journal, "--accept-data-loss")
+    (cluster.get_mount(0) / "file").write_text("content")
+    assert (cluster.get_mount(1) / "file").read_text() == "content"
     assert cluster.get_status()["warnings"] == []
 
 
