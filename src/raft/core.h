@@ -134,6 +134,7 @@ class RaftCore {
     uint64_t acknowledged_round = 0;
     uint64_t probe_round = 0;  // Responses of earlier rounds do not change `mode`.
     bool is_recovering = false;
+    bool is_in_read_quorum = false;  // Its response helped to confirm the last read round.
     TimePoint next_probe_time;
     TimePoint contact_deadline;
     LagTimer lag_timer;
@@ -217,6 +218,7 @@ class RaftCore {
   // core_replication.cc
   void StartProbing(Progress& progress, uint64_t next_index);
   void SendLeaderMessages();
+  void StartReadRound();
   void SendHeartbeats(bool needs_response);
   void SendEntries(NodeId node, Progress& progress);
   void SendProbe(NodeId node, Progress& progress);

@@ -177,6 +177,7 @@ void RaftCore::RunLeaderTick() {
   if (GetConfirmedRound() < sent_read_round_) SendHeartbeats(/*needs_response=*/true);
   own_lag_timer_.Update(durable_index_, commit_index_, now);
   for (auto& [node, progress] : followers_) {
+    progress.is_in_read_quorum = false;
     progress.lag_timer.Update(progress.match_index, commit_index_, now);
     if (HasSlowDisk()) std::ignore = StartLeadershipTransfer(node);
     if (progress.mode == ReplicationMode::kSnapshot || IsSynchronized(node, progress)) continue;
@@ -231,8 +232,13 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendRejected
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftHeartbeatResponse /*response*/) {
+  const bool is_needed =
+      IsLeader() && header.round >= sent_read_round_ && GetConfirmedRound() < sent_read_round_;
+  Progress* progress = RecordResponse(header);
+  if (progress == nullptr) return;
+  progress->is_in_read_quorum |= is_needed;
   // The end of the sender's recovery makes its match index count.
-  if (RecordResponse(header) != nullptr) UpdateLeaderCommitIndex();
+  UpdateLeaderCommitIndex();
 }
 
 }  // namespace hivefs

@@ -24,11 +24,9 @@ void RaftCore::StartProbing(Progress& progress, uint64_t next_index) {
 void RaftCore::SendLeaderMessages() {
   // One read round is in flight at a time; the reads that arrive meanwhile share the next.
   if (requested_read_round_ > sent_read_round_ && GetConfirmedRound() >= sent_read_round_) {
-    sent_read_round_ = ++round_;
-    SendHeartbeats(/*needs_response=*/true);
-  } else if (must_announce_commit_) {
-    SendHeartbeats(/*needs_response=*/false);
+    StartReadRound();
   }
+  if (must_announce_commit_) SendHeartbeats(/*needs_response=*/false);
   for (auto& [node, progress] : followers_) {
     if (progress.mode == ReplicationMode::kStreaming) SendEntries(node, progress);
     if (progress.mode == ReplicationMode::kProbing && progress.next_probe_time == TimePoint()) {
@@ -43,6 +41,22 @@ void RaftCore::SendLeaderMessages() {
           log_.GetLastIndex()) {
     is_campaign_requested_ = true;
     SendMessage(transfer_target_, round_, RaftCampaignRequest{});
+  }
+}
+
+// Asks only the fastest majority of the previous round. Each tick resets that choice, and repeats
+// an unconfirmed round to all followers (journal/033-raft-cost.md).
+void RaftCore::StartReadRound() {
+  sent_read_round_ = ++round_;
+  const bool has_read_quorum = GetQuorumValue(1, [](NodeId, const Progress& progress) {
+                                 return static_cast<uint64_t>(progress.is_in_read_quorum);
+                               }) == 1;
+  if (!has_read_quorum) SendHeartbeats(/*needs_response=*/true);
+  for (auto& [node, progress] : followers_) {
+    if (std::exchange(progress.is_in_read_quorum, false) && has_read_quorum) {
+      SendMessage(node, round_,
+                  RaftHeartbeatRequest{.commit_index = commit_index_, .needs_response = true});
+    }
   }
 }
 

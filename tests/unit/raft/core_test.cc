@@ -104,6 +104,16 @@ TEST_F(RaftCoreTest, ConcurrentReadsShareRounds) {
   EXPECT_LE(cluster_.counters().message_count - message_count, 8U);
 }
 
+TEST_F(RaftCoreTest, ReadAsksFastestFollowerAndFallsBackAtNextTick) {
+  cluster_.StartRead(1);
+  cluster_.DrainEvents();
+  cluster_.StartRead(1);
+  ASSERT_EQ(cluster_.messages().size(), 1U);
+  cluster_.CrashNode(cluster_.messages().front().header.receiver.value);
+  cluster_.RunFor(kRaftTickInterval);
+  EXPECT_EQ(cluster_.counters().completed_read_count, 2U);
+}
+
 TEST_F(RaftCoreTest, NewLeaderReloadsAttachmentOfUncommittedEntry) {
   cluster_.CutLink(1, 3);
   cluster_.CutLink(2, 1);

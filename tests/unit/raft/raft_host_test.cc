@@ -32,6 +32,22 @@ class RaftHostTest : public SimulationTest {
     EXPECT_GT(cluster_->GetStatus(node).applied_index, index);
   }
 
+  // Commits on node 1 and `current_node`, then stops the latter and restores node 1.
+  void ExpectStallAfterRestore(const SimulatedDiskImage& backup, uint32_t current_node,
+                               uint32_t lagging_node) {
+    GetProcess(lagging_node).Pause();
+    ASSERT_TRUE(WaitForIncrements(300));
+    GetProcess(current_node).CutPower();
+    GetProcess(1).CutPower();
+    GetDisk(1).RestoreSnapshot(backup);
+    cluster_->StartNode(1);
+    GetProcess(lagging_node).Resume();
+    EXPECT_FALSE(WaitForIncrements(1));
+    EXPECT_EQ(cluster_->GetStatus(1).awaited_nodes, MakeNodeIds({current_node}));
+    cluster_->StartNode(current_node);
+    EXPECT_TRUE(WaitForIncrements(10));
+  }
+
   Result<uint64_t> ConfirmDisk(uint32_t node, bool accept_data_loss = false) {
     return cluster_->CallHost(node,
                               [&](RaftHost& host) { return host.ConfirmDisk(accept_data_loss); });
@@ -203,6 +219,18 @@ TEST_F(RaftHostTest, RemovedReplicaRejoins) {
   EXPECT_TRUE(cluster_->GetStatus(3).voters.empty());
   ASSERT_OK(ChangeVoters(1, MakeNodeIds({1, 3, 4})));
   ExpectCatchUp(3);
+}
+
+TEST_F(RaftHostTest, H17RestoredDiskWaitsForOnlyOtherCurrentNode) {
+  StartCluster();
+  ExpectStallAfterRestore(GetDisk(1).TakeSnapshot(), /*current_node=*/2, /*lagging_node=*/3);
+}
+
+TEST_F(RaftHostTest, H18RestoredDiskWaitsForVoterOfNewerMembership) {
+  StartCluster({.node_count = 5});
+  const SimulatedDiskImage backup = GetDisk(1).TakeSnapshot();
+  ASSERT_OK(ChangeVoters(1, MakeNodeIds({1, 4, 5})));
+  ExpectStallAfterRestore(backup, /*current_node=*/4, /*lagging_node=*/5);
 }
 
 TEST_F(RaftHostTest, ConfirmDiskAcceptsTornTail) {

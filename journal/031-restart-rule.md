@@ -1,0 +1,58 @@
+# The restart rule, without disk identities
+
+## Problem
+
+Raft assumes that a disk keeps what was synced. A node that returns with an empty, damaged or
+restored disk has forgotten votes and acknowledgements, and can help to elect a leader that lacks a
+committed entry. A restored disk cannot be recognized locally. `docs/consensus.md` states the rule.
+
+## Departures from the starting design
+
+**No disk identities.** The plan was to give an empty or damaged disk a new identity that rejoins as
+a learner, and to use the rule for restored disks only. But an empty disk is the oldest possible
+copy, and the rule runs at every start anyway. One mechanism now covers all three cases, members are
+plain node ids, and the control group takes no part. It also answers how an empty node tells a new
+pool from a wiped disk: it need not. The costs:
+
+- A new group needs all of its first voters once.
+- If two of three disks are wiped together, the group continues from the third, which may lag.
+  Identities would stall there for good. The data is lost either way, but here it is not reported.
+
+A replica still records that it started empty or damaged until it has caught up, so that
+`confirm-disk` can refuse.
+
+**A recovering replica accepts entries.** Its responses carry a flag and count in no quorum. If it
+ignored the leader, the replacement for a dead node could not even receive its snapshot, because its
+recovery waits for that dead node.
+
+**A silent voter is removed before its successor is promoted**, for the same reason. Two voters
+tolerate no failure, but nor do four with one dead.
+
+## Wrong guesses
+
+- *The leader can clear a replica once a quorum without it confirms the leader.* With five voters
+  that would end the wait for one dead node. It is unsafe: the replica may have voted for the silent
+  node in the next term, and would vote in that term again.
+- *Asking the voters of the newest membership is enough.* Two cases break it. A removal that is not
+  yet committed must not excuse the removed node, which may lead a later term. And with voters A and
+  B and learner D, A and D commit D's promotion without B; a restored A asks only B, which knows
+  nothing. So one of two voters asks the learners too. `BUG_NEVER_ASK_LEARNERS` shows the loss.
+- *The vote floor is the highest reported position.* A learner can hold an entry that the leader
+  sent and then lost in a power cut. No candidate could reach that floor. Only voters set it now, and
+  a new voter counts toward a commit only once its log says that it votes. A replica that stays below
+  its floor with no leader also asks again, since the entry may have been replaced.
+- *A removed replica must keep answering with a membership.* It often has not seen its own removal.
+  It stays silent, and the asker also asks whoever contacts it. A tombstone keeps a re-created,
+  empty replica silent until it has a snapshot.
+
+## Models
+
+`models/check` finds no violation in `raft_restart.pml` (3 voters, 2 terms, 2 entries, one restore and
+one power loss: 3,993,279 states) or in `raft_membership.pml` (5 nodes, 4 changes: 1,104,671 states).
+Each of their nine weakened variants fails. Elections and membership changes are modelled apart; only
+the random tests combine them.
+
+Two parts of the rule are redundant within those bounds. Keeping the vote of a restarted peer breaks
+nothing, because the peer adopts the term as voted in. Keeping its match index loses no entry either,
+because the floor covers it; but an entry then commits with one real copy, which the model now
+asserts against. The code forgets both.
