@@ -41,9 +41,12 @@ tolerate no failure, but nor do four with one dead.
   sent and then lost in a power cut. No candidate could reach that floor. Only voters set it now, and
   a new voter counts toward a commit only once its log says that it votes. A replica that stays below
   its floor with no leader also asks again, since the entry may have been replaced.
-- *A removed replica must keep answering with a membership.* It often has not seen its own removal.
-  It stays silent, and the asker also asks whoever contacts it. A tombstone keeps a re-created,
-  empty replica silent until it has a snapshot.
+- *A removed replica can stay silent until it has a snapshot again*, since the asker also asks
+  whoever contacts it. That holds while no replica exists on the node. But the whole-system simulator
+  found a deadlock: a sole voter restarted just after adding such a node as a learner, and waited for
+  its response. The random core test had neither removals nor groups under three voters; now it has
+  both. A rejoining replica responds with the memberships from its tombstone, and counts only where it
+  is asked as a learner.
 
 ## Models
 

@@ -21,8 +21,9 @@ RaftCore::RaftCore(RaftCoreContext& context, NodeId self, RaftDurableState state
     : context_(context),
       self_(self),
       hard_state_(state.hard_state),
+      memberships_(state.FindMemberships(applied)),
+      memberships_at_removal_(std::move(state.memberships_at_removal)),
       log_(std::move(state.log)),
-      memberships_{.committed = applied.membership, .latest = applied.membership},
       round_(context.GenerateRandom() >> kRoundHeadroomBits),
       role_round_(round_),
       written_hard_state_(state.hard_state),
@@ -31,9 +32,6 @@ RaftCore::RaftCore(RaftCoreContext& context, NodeId self, RaftDurableState state
       write_serial_(state.write_serial),
       durable_index_(log_.GetLastIndex()) {
   HIVEFS_CHECK(log_.Contains(applied.position));
-  for (uint64_t index = applied.position.index + 1; index <= log_.GetLastIndex(); ++index) {
-    AdoptMembership(log_.GetEntry(index));
-  }
   AdvanceCommitIndex(std::max(state.commit_index, applied.position.index));
   StartRecovery();
 }
@@ -192,16 +190,9 @@ void RaftCore::CompleteWrite(uint64_t serial) {
 }
 
 void RaftCore::AppendEntry(RaftEntry entry) {
-  AdoptMembership(entry);
+  AdoptRaftMembership(entry, memberships_);
   log_.Append(std::move(entry));
   UpdateDiskCondition();
-}
-
-void RaftCore::AdoptMembership(const RaftEntry& entry) {
-  if (entry.type != RaftEntryType::kMembership) return;
-  // A leader proposes a change only after the previous one has committed.
-  memberships_.committed = std::move(memberships_.latest);
-  memberships_.latest = *Decode<RaftMembership>(entry.command);
 }
 
 void RaftCore::AdvanceCommitIndex(uint64_t index) {

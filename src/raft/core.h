@@ -171,7 +171,6 @@ class RaftCore {
   bool HasUnwrittenState() const;
   RaftWrite TakeWrite();
   void AppendEntry(RaftEntry entry);
-  void AdoptMembership(const RaftEntry& entry);
   void AdvanceCommitIndex(uint64_t index);
   void BecomeFollower(uint64_t term);
   RaftPeerLink GetLink(NodeId node) const { return context_.GetPeerLink(node, term()); }
@@ -241,8 +240,9 @@ class RaftCore {
   RaftCoreContext& context_;
   const NodeId self_;
   RaftHardState hard_state_;
-  RaftEntryLog log_;
   RaftMemberships memberships_;
+  const RaftMemberships memberships_at_removal_;
+  RaftEntryLog log_;
   uint64_t commit_index_ = 0;
   RaftRole role_ = RaftRole::kFollower;
   NodeId leader_;

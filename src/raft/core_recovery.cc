@@ -36,16 +36,17 @@ void RaftCore::RunRecoveryTick() {
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryRequest /*request*/) {
-  // Only an outdated membership names this node as a voter, and its empty log must not satisfy one.
-  if (disk_condition() == RaftDiskCondition::kRemovedFromGroup) return;
   PeerRecovery& peer = peer_recoveries_[header.sender];
   if (peer.recovery_round != header.round) {
     peer = {.recovery_round = header.round, .first_valid_round = ++round_};
     ForgetPeer(header.sender);
   }
+  const bool is_removed = disk_condition() == RaftDiskCondition::kRemovedFromGroup;
   SendWhenDurable(
       header.sender, header.round,
-      RaftRecoveryResponse{.last = log_.GetLastPosition(), .memberships = memberships_});
+      RaftRecoveryResponse{.last = log_.GetLastPosition(),
+                           .memberships = is_removed ? memberships_at_removal_ : memberships_,
+                           .is_removed = is_removed});
 }
 
 void RaftCore::ForgetPeer(NodeId node) {

@@ -16,6 +16,14 @@ struct Checkpoint {
 
 }  // namespace
 
+RaftMemberships RaftDurableState::FindMemberships(const RaftAppliedState& applied) const {
+  RaftMemberships memberships{.committed = applied.membership, .latest = applied.membership};
+  for (uint64_t index = applied.position.index + 1; index <= log.GetLastIndex(); ++index) {
+    AdoptRaftMembership(log.GetEntry(index), memberships);
+  }
+  return memberships;
+}
+
 bool RaftDurableState::CanApplyWrite(const RaftWrite& write) const {
   return write.serial == write_serial + 1 && write.first_index > log.base().index &&
          write.first_index <= log.GetLastIndex() + 1 &&

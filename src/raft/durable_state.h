@@ -16,7 +16,10 @@ struct RaftDurableState {
   RaftHardState hard_state;
   uint64_t commit_index = 0;
   RaftEntryLog log{RaftPosition{}};
+  // From the tombstone of an earlier replica on this node, if any.
+  RaftMemberships memberships_at_removal;
 
+  RaftMemberships FindMemberships(const RaftAppliedState& applied) const;
   // True if `write` is the next one and fits the log.
   bool CanApplyWrite(const RaftWrite& write) const;
   void ApplyWrite(RaftWrite write);

@@ -1,11 +1,20 @@
 #include "raft/entry_log.h"
 
+#include "base/codec.h"
+
 namespace hivefs {
 namespace {
 
 uint64_t GetMemoryBytes(const RaftEntry& entry) { return sizeof(entry) + entry.command.size(); }
 
 }  // namespace
+
+void AdoptRaftMembership(const RaftEntry& entry, RaftMemberships& memberships) {
+  if (entry.type != RaftEntryType::kMembership) return;
+  // A leader proposes a change only after the previous one has committed.
+  memberships.committed = std::move(memberships.latest);
+  memberships.latest = *Decode<RaftMembership>(entry.command);
+}
 
 RaftPosition RaftEntryLog::GetPosition(uint64_t index) const {
   if (index == base_.index) return base_;

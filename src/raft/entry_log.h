@@ -6,6 +6,9 @@
 
 namespace hivefs {
 
+// Updates `memberships` for the next entry of a log.
+void AdoptRaftMembership(const RaftEntry& entry, RaftMemberships& memberships);
+
 // The entries of one group that follow a base position, in memory.
 class RaftEntryLog {
  public:

@@ -95,12 +95,12 @@ class RaftHostImpl final : public RaftHost {
     if (stored_groups_.erase(shard) == 0) co_return Status();
     LoopGroups& loop = IsGroupOpen(shard) ? *open_groups_[shard].loop : *loops_.front();
     open_groups_.erase(shard);
-    co_await loop.scope.Submit([this, &loop, shard]() -> Task<> {
-      loop.groups.erase(shard);
-      DeleteRaftReplica(store_, shard);
+    co_return co_await loop.scope.Submit([this, &loop, shard]() -> Task<Status> {
+      if (const auto group = loop.groups.extract(shard)) group.mapped()->WriteCheckpoint();
+      HIVEFS_CO_TRY(DeleteRaftReplica(store_, shard));
       co_await flusher_.Flush();
+      co_return Status();
     });
-    co_return Status();
   }
 
   Task<Status> ChangeMembership(ShardId shard, std::vector<NodeId> voters,

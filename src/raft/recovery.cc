@@ -7,7 +7,8 @@ void RaftRecovery::AddResponse(NodeId node, uint64_t term, RaftRecoveryResponse 
   responses_[node] = std::move(response);
 }
 
-std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) const {
+std::vector<const RaftMembership*> RaftRecovery::GetCurrentMemberships(
+    const RaftMemberships& local) const {
   std::vector<const RaftMembership*> memberships = {&local.committed, &local.latest};
   RaftPosition newest_committed = local.committed.position;
   for (const auto& [node, response] : responses_) {
@@ -15,9 +16,15 @@ std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) co
     memberships.push_back(&response.memberships.latest);
     newest_committed = std::max(newest_committed, response.memberships.committed.position);
   }
+  std::erase_if(memberships, [&](const RaftMembership* membership) {
+    return membership->position < newest_committed;
+  });
+  return memberships;
+}
+
+std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) const {
   std::set<NodeId> nodes;
-  for (const RaftMembership* membership : memberships) {
-    if (membership->position < newest_committed) continue;
+  for (const RaftMembership* membership : GetCurrentMemberships(local)) {
     nodes.insert(membership->voters.begin(), membership->voters.end());
     // This node and a learner are a majority of three, so they may have committed the learner's
     // promotion without the other voter.
@@ -37,8 +44,13 @@ std::set<NodeId> RaftRecovery::GetRequestTargets(const RaftMemberships& local) c
 
 std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) const {
   std::vector<NodeId> nodes;
+  const std::vector<const RaftMembership*> memberships = GetCurrentMemberships(local);
   for (const NodeId node : GetRequiredNodes(local)) {
-    if (node != self_ && !HasResponse(node)) nodes.push_back(node);
+    if (node == self_) continue;
+    // A membership in which a removed replica votes is outdated, and must not end the recovery.
+    const bool is_voter = std::ranges::any_of(
+        memberships, [&](const RaftMembership* membership) { return membership->HasVoter(node); });
+    if (!HasResponse(node) || (is_voter && responses_.at(node).is_removed)) nodes.push_back(node);
   }
   return nodes;
 }

@@ -33,6 +33,8 @@ class RaftRecovery {
   RaftPosition GetVoteFloor() const;
 
  private:
+  // The newest committed membership, and all later ones.
+  std::vector<const RaftMembership*> GetCurrentMemberships(const RaftMemberships& local) const;
   // Includes this node if it is a voter. Empty if no membership is known.
   std::set<NodeId> GetRequiredNodes(const RaftMemberships& local) const;
 

@@ -130,8 +130,7 @@ Task<Status> RaftSharedLog::WriteFrame(uint64_t sequence, Buffer frame) {
   segment->last_sequence = sequence;
   written_bytes_ += frame.size();
   lock.unlock();
-  HIVEFS_CO_TRY(co_await file->Write(offset, {frame}));
-  co_return co_await file->Sync();
+  co_return co_await file->WriteAndSync(offset, {frame});
 }
 
 RaftSharedLog::Segment* RaftSharedLog::SelectSegment(size_t frame_size) {

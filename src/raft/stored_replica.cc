@@ -16,10 +16,8 @@ RaftStoredReplica MakeReplicaWithoutLog(RaftAppliedRecord applied, uint64_t term
           .applied = std::move(applied)};
 }
 
-}  // namespace
-
-Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
-                                          std::vector<NodeId> initial_voters) {
+Result<RaftStoredReplica> LoadOrCreateReplica(KeyValueStore& store, ShardId shard,
+                                              std::vector<NodeId> initial_voters) {
   const auto checkpoint = store.Get(MakeRaftKey(RaftKeyType::kCheckpoint, shard));
   if (!checkpoint) {
     if (store.Get(MakeRaftKey(RaftKeyType::kTombstone, shard))) {
@@ -40,14 +38,31 @@ Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
                                RaftDiskCondition::kDamaged);
 }
 
-void DeleteRaftReplica(KeyValueStore& store, ShardId shard) {
+}  // namespace
+
+Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
+                                          std::vector<NodeId> initial_voters) {
+  RaftStoredReplica replica =
+      HIVEFS_TRY(LoadOrCreateReplica(store, shard, std::move(initial_voters)));
+  if (const auto tombstone = store.Get(MakeRaftKey(RaftKeyType::kTombstone, shard))) {
+    replica.state.memberships_at_removal = HIVEFS_TRY(Decode<RaftMemberships>(*tombstone));
+  }
+  return replica;
+}
+
+Status DeleteRaftReplica(KeyValueStore& store, ShardId shard) {
+  const auto [state, applied] = HIVEFS_TRY(LoadRaftReplica(store, shard, {}));
+  const RaftMemberships memberships = state.log.GetLastIndex() == 0
+                                          ? state.memberships_at_removal
+                                          : state.FindMemberships(applied.state);
   const std::string data_prefix = MakeRaftKey(RaftKeyType::kData, shard);
   KeyValueBatch batch;
   batch.deleted_ranges.emplace_back(data_prefix, GetPrefixEnd(data_prefix));
   batch.values[MakeRaftKey(RaftKeyType::kCheckpoint, shard)] = std::nullopt;
   batch.values[MakeRaftKey(RaftKeyType::kApplied, shard)] = std::nullopt;
-  batch.values[MakeRaftKey(RaftKeyType::kTombstone, shard)] = "";
+  batch.values[MakeRaftKey(RaftKeyType::kTombstone, shard)] = EncodeToString(memberships);
   store.Write(batch);
+  return {};
 }
 
 }  // namespace hivefs

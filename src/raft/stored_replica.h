@@ -20,6 +20,6 @@ Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
                                           std::vector<NodeId> initial_voters);
 
 // Leaves a tombstone, so that a later replica of `shard` can only join the existing group.
-void DeleteRaftReplica(KeyValueStore& store, ShardId shard);
+Status DeleteRaftReplica(KeyValueStore& store, ShardId shard);
 
 }  // namespace hivefs

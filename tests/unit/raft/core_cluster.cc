@@ -108,8 +108,17 @@ void RaftCoreCluster::RestartWithDisk(uint32_t node, DiskImage disk) {
   StartNode(node);
 }
 
-RaftCoreCluster::DiskImage RaftCoreCluster::MakeEmptyDisk(RaftDiskCondition condition) {
-  return {.state = {.hard_state = {.disk_condition = condition}}};
+RaftCoreCluster::DiskImage RaftCoreCluster::MakeEmptyDisk() {
+  return {.state = {.hard_state = {.disk_condition = RaftDiskCondition::kEmpty}}};
+}
+
+void RaftCoreCluster::RecreateReplica(uint32_t node) {
+  const DiskImage old_disk = CopyDisk(node);
+  if (old_disk.state.log.GetLastIndex() == 0) return;
+  RestartWithDisk(
+      node,
+      {.state = {.hard_state = {.disk_condition = RaftDiskCondition::kRemovedFromGroup},
+                 .memberships_at_removal = old_disk.state.FindMemberships(old_disk.applied)}});
 }
 
 void RaftCoreCluster::IsolateNode(uint32_t node) {

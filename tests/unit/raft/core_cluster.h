@@ -41,7 +41,9 @@ class RaftCoreCluster {
   void RestartNode(uint32_t node);
   DiskImage CopyDisk(uint32_t node) const;
   void RestartWithDisk(uint32_t node, DiskImage disk);
-  static DiskImage MakeEmptyDisk(RaftDiskCondition condition = RaftDiskCondition::kEmpty);
+  static DiskImage MakeEmptyDisk();
+  // Deletes the replica, and starts a joining one on its tombstone.
+  void RecreateReplica(uint32_t node);
   void CutLink(uint32_t sender, uint32_t receiver) { cut_links_.emplace(sender, receiver); }
   void IsolateNode(uint32_t node);
   void HealLinks() { cut_links_.clear(); }

@@ -102,7 +102,7 @@ class RandomSchedule {
 
   void InjectFault(uint32_t node) {
     const auto peer = static_cast<uint32_t>(1 + cluster_.DrawBelow(node_count_));
-    switch (cluster_.DrawBelow(13)) {
+    switch (cluster_.DrawBelow(14)) {
       case 0:
         return cluster_.CrashNode(node);
       case 1:
@@ -125,6 +125,8 @@ class RandomSchedule {
         return;
       case 9:
         return cluster_.SetDiskStalled(node, cluster_.DrawBelow(4) == 0);
+      case 10:
+        return RecreateIfRemoved(node);
       default:
         return cluster_.HealLinks();
     }
@@ -132,6 +134,7 @@ class RandomSchedule {
 
   // A group survives one lost disk at a time, so the previous victim must have caught up.
   void RestoreDisk(uint32_t node) {
+    if (min_voter_count_ == 1) return;
     if (restored_node_ != 0 && restored_node_ != node &&
         !(cluster_.IsRunning(restored_node_) &&
           !cluster_.GetCore(restored_node_).IsAwaitingPeers() &&
@@ -146,6 +149,15 @@ class RandomSchedule {
         node, index < backups.size() ? backups[index] : RaftCoreCluster::MakeEmptyDisk());
   }
 
+  void RecreateIfRemoved(uint32_t node) {
+    if (cluster_.FindLeader() == 0) return;
+    const RaftCore& leader = cluster_.GetCore(cluster_.FindLeader());
+    if (leader.membership().HasMember({node}) ||
+        leader.commit_index() < std::max(leader.log().GetLastIndex(), cluster_.GetCommittedIndex()))
+      return;
+    cluster_.RecreateReplica(node);
+  }
+
   void DrawTarget() {
     RaftMemberSets target;
     for (uint32_t node = 1; node <= node_count_; ++node) {
@@ -153,12 +165,13 @@ class RandomSchedule {
       if (choice < 3) target.voters.push_back({node});
       if (choice == 3) target.learners.push_back({node});
     }
-    if (target.voters.size() >= 3) target_ = target;
+    if (target.voters.size() >= min_voter_count_) target_ = target;
   }
 
   const uint32_t node_count_;
   RaftCoreCluster cluster_;
   const uint64_t fault_interval_;
+  const size_t min_voter_count_ = 1 + cluster_.DrawBelow(3);
   RaftMemberSets target_;
   std::vector<RaftMessage> delayed_messages_;
   std::map<uint32_t, std::vector<RaftCoreCluster::DiskImage>> backups_;

@@ -156,10 +156,7 @@ TEST_F(RaftRestartRuleTest, RemovedReplicasDoNotReviveOutdatedMembership) {
   const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(1);
   ASSERT_TRUE(cluster_.ChangeVoters({1, 4, 5}));
   for (const uint32_t node : {4, 5}) cluster_.CrashNode(node);
-  for (const uint32_t node : {2, 3}) {
-    cluster_.RestartWithDisk(node,
-                             RaftCoreCluster::MakeEmptyDisk(RaftDiskCondition::kRemovedFromGroup));
-  }
+  for (const uint32_t node : {2, 3}) cluster_.RecreateReplica(node);
   cluster_.RestartWithDisk(1, backup);
   EXPECT_FALSE(WaitForLeader());
 }
@@ -181,6 +178,17 @@ TEST(RaftRestartRuleSizeTest, RemovalOfSilentVoterEndsRecovery) {
   EXPECT_TRUE(cluster.GetCore(4).IsAwaitingPeers());
   ASSERT_TRUE(cluster.ChangeVoters({1, 2, 3, 4}));
   EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.GetCore(4).IsAwaitingPeers(); }, 1s));
+}
+
+TEST(RaftRestartRuleSizeTest, SoleVoterRecoversWhileRemovedReplicaRejoins) {
+  RaftCoreCluster cluster(2, 1);
+  ASSERT_TRUE(cluster.ChangeVoters({2}));
+  cluster.RecreateReplica(1);
+  cluster.IsolateNode(1);
+  ASSERT_TRUE(cluster.ChangeMembers({MakeNodeIds({2}), MakeNodeIds({1})}));
+  cluster.RestartNode(2);
+  cluster.HealLinks();
+  EXPECT_TRUE(cluster.ChangeVoters({1}));
 }
 
 TEST(RaftRestartRuleSizeTest, SoleVoterWithDamagedLogWaitsForOperator) {
