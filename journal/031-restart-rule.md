@@ -45,8 +45,15 @@ tolerate no failure, but nor do four with one dead.
   whoever contacts it. That holds while no replica exists on the node. But the whole-system simulator
   found a deadlock: a sole voter restarted just after adding such a node as a learner, and waited for
   its response. The random core test had neither removals nor groups under three voters; now it has
-  both. A rejoining replica responds with the memberships from its tombstone, and counts only where it
-  is asked as a learner.
+  both. A rejoining replica responds with the memberships from its tombstone, and does not count for
+  one in which its deleted log voted.
+
+The extended random test then found two more faults. Replacing a silent voter of two passed through
+a membership of one, where a single restored disk lost a commit; that step is no longer taken. And
+the first fix above, which never counted a rejoining replica as a voter, stalled a group after a
+voter was restored to a copy from before it rejoined. The first guess for that stall was a promotion
+on a late acknowledgement of the deleted replica. It was not the cause, but is possible, so a leader
+now ignores responses from before it added the node.
 
 ## Models
 

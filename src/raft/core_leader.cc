@@ -48,6 +48,8 @@ void RaftCore::UpdateFollowerSet() {
   for (const auto* nodes : {&membership().voters, &membership().learners}) {
     for (const NodeId node : *nodes) {
       if (node == self_ || followers_.contains(node)) continue;
+      // The node may have been a member before, and have deleted what it acknowledged then.
+      peer_recoveries_[node].first_valid_round = ++round_;
       Progress& progress = followers_[node];
       progress.next_index = log_.GetLastIndex() + 1;
       progress.contact_deadline = context_.GetTime() + kContactTimeout;

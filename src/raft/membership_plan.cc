@@ -44,7 +44,8 @@ std::vector<NodeId> PlanVoters(const RaftReplicaStatus& status, const std::vecto
     if (node == status.leader || (!incoming.empty() && IsResponsive(status, node))) continue;
     std::vector<NodeId> voters = status.voters;
     std::erase(voters, node);
-    if (HasReadyQuorum(status, voters)) return voters;
+    // A replicated group must not pass through a membership that commits on one disk.
+    if (HasReadyQuorum(status, voters) && (voters.size() > 1 || voters == target)) return voters;
   }
   std::vector<NodeId> voters = status.voters;
   const auto promoted = std::ranges::find_if(incoming, [&](NodeId node) {

@@ -47,10 +47,15 @@ std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) 
   const std::vector<const RaftMembership*> memberships = GetCurrentMemberships(local);
   for (const NodeId node : GetRequiredNodes(local)) {
     if (node == self_) continue;
-    // A membership in which a removed replica votes is outdated, and must not end the recovery.
-    const bool is_voter = std::ranges::any_of(
-        memberships, [&](const RaftMembership* membership) { return membership->HasVoter(node); });
-    if (!HasResponse(node) || (is_voter && responses_.at(node).is_removed)) nodes.push_back(node);
+    const auto response = responses_.find(node);
+    // The node has left such a membership, so a newer one exists that no response has named yet.
+    const auto is_outdated = [&](const RaftMembership* membership) {
+      return response->second.is_removed && membership->HasVoter(node) &&
+             membership->position <= response->second.memberships.latest.position;
+    };
+    if (response == responses_.end() || std::ranges::any_of(memberships, is_outdated)) {
+      nodes.push_back(node);
+    }
   }
   return nodes;
 }
