@@ -15,9 +15,12 @@ InodeId GetKeyInode(const KeyValueIterator& row) {
 }
 
 // `row` is an inode or an extent page.
-std::vector<Extent> DecodeExtents(const KeyValueIterator& row) {
-  if (row.key().front() == kInodeTag) return Decode<Inode>(row.value())->inline_extents;
-  return *Decode<std::vector<Extent>>(row.value());
+ExtentPage DecodeRuns(const KeyValueIterator& row) {
+  if (row.key().front() == kExtentTag) return *Decode<ExtentPage>(row.value());
+  const Inode inode = *Decode<Inode>(row.value());
+  ExtentPage runs;
+  for (const Extent& extent : inode.inline_extents) runs.push_back({extent});
+  return runs;
 }
 
 Task<> VisitRows(KeyValueIterator& row, absl::FunctionRef<void()> visitor) {
@@ -39,7 +42,7 @@ Task<> CountRows(KeyValueIterator& row, DeltaSorter& sorter,
 }
 
 void CountExtents(const KeyValueIterator& row, Deltas& deltas) {
-  for (const Extent& extent : DecodeExtents(row)) deltas.push_back({extent.hash, 1});
+  for (const ExtentRun& run : DecodeRuns(row)) deltas.push_back({run.first.hash, run.count});
 }
 
 void CountPrepare(const KeyValueIterator& row, Deltas& deltas) {
@@ -130,8 +133,8 @@ Task<Result<std::vector<InodeId>>> AuditSource::Handle(FindChunkUsersRequest req
   for (const char tag : {kInodeTag, kExtentTag}) {
     const auto row = context_.tables.OpenIterator(MakeKey(tag));
     co_await VisitRows(*row, [&] {
-      for (const Extent& extent : DecodeExtents(*row)) {
-        if (users.size() < kMaxAuditExampleCount && hashes.contains(extent.hash)) {
+      for (const ExtentRun& run : DecodeRuns(*row)) {
+        if (users.size() < kMaxAuditExampleCount && hashes.contains(run.first.hash)) {
           users.insert(GetKeyInode(*row));
         }
       }

@@ -5,7 +5,8 @@
 namespace hivefs::metadata {
 namespace {
 
-constexpr size_t kMaxPageExtentCount = 64;
+constexpr size_t kMaxPageRunCount = 64;
+constexpr size_t kMaxPageExtentCount = 1024;
 constexpr size_t kMaxRemovedPageCount = 256;
 
 using Page = std::vector<Extent>;
@@ -34,18 +35,47 @@ std::string MakePageKey(InodeId inode, const Segment& segment, uint64_t end_offs
 void ScanPages(Tables& tables, InodeId inode, const Segment& segment, uint64_t offset,
                absl::FunctionRef<bool(Page&)> visitor) {
   if (offset >= segment.end) return;
-  tables.Scan<Page>(MakePageKey(inode, segment, offset + 1),
-                    MakePageKey(inode, segment, segment.end + 1),
-                    [&](std::string_view /*key*/, Page page) { return visitor(page); });
+  tables.Scan<ExtentPage>(
+      MakePageKey(inode, segment, offset + 1), MakePageKey(inode, segment, segment.end + 1),
+      [&](std::string_view /*key*/, const ExtentPage& runs) {
+        Page page;
+        for (ExtentRun run : runs) {
+          for (; run.count > 0; --run.count, run.first.file_offset += run.first.length)
+            page.push_back(run.first);
+        }
+        return visitor(page);
+      });
+}
+
+uint64_t GetRunEnd(const ExtentRun& run) {
+  return run.first.file_offset + (uint64_t{run.count} * run.first.length);
+}
+
+bool ContinuesRun(const ExtentRun& run, Extent extent) {
+  return std::exchange(extent.file_offset, run.first.file_offset) == GetRunEnd(run) &&
+         extent == run.first;
 }
 
 void WritePages(Tables& tables, InodeId inode, const Segment& segment,
                 std::span<const Extent> extents) {
-  for (size_t page_count = (extents.size() + kMaxPageExtentCount - 1) / kMaxPageExtentCount;
-       page_count > 0; --page_count) {
-    const auto page = extents.first(extents.size() / page_count);
-    tables.Put(MakePageKey(inode, segment, page.back().GetEnd()), Page(page.begin(), page.end()));
-    extents = extents.subspan(page.size());
+  while (!extents.empty()) {
+    // Halving the last two pages keeps insertions from splitting off tiny ones.
+    const bool is_halved =
+        extents.size() > kMaxPageRunCount && extents.size() < 2 * kMaxPageRunCount;
+    const size_t max_run_count = is_halved ? (extents.size() + 1) / 2 : kMaxPageRunCount;
+    ExtentPage page = {{extents.front()}};
+    size_t count = 1;
+    for (; count < std::min(extents.size(), kMaxPageExtentCount); ++count) {
+      if (ContinuesRun(page.back(), extents[count])) {
+        ++page.back().count;
+      } else if (page.size() < max_run_count) {
+        page.push_back({extents[count]});
+      } else {
+        break;
+      }
+    }
+    tables.Put(MakePageKey(inode, segment, GetRunEnd(page.back())), page);
+    extents = extents.subspan(count);
   }
 }
 

@@ -9,7 +9,8 @@ namespace {
 // The margin covers clock rate differences and the kernel's rounding of cache timeouts.
 constexpr Duration kLeaderLeaseDuration = kLeaseDuration + 30ms;
 constexpr Duration kRetryDelay = 50ms;
-constexpr Duration kContentionDuration = 1s;
+// Longer than a revocation can take.
+constexpr Duration kContentionDuration = 2 * kLeaseDuration;
 constexpr Duration kIdleHostTimeout = 30min;
 constexpr size_t kMaxPendingGroupCount = 1024;
 constexpr size_t kMaxInterestCount = 500'000;
@@ -23,6 +24,9 @@ LeaseTable::Change::Change(LeaseTable& table, JournalId writer, std::vector<Inod
   for (const InodeId group_id : groups_) {
     Group& group = table_.groups_[group_id];
     ++group.change_count;
+    if (std::exchange(group.last_writer, writer) != writer) {
+      group.contention_end = GetTime() + kContentionDuration;
+    }
     for (const JournalId holder : std::vector(group.holders.begin(), group.holders.end())) {
       if (holder == writer) continue;
       if (!group.is_contended) table_.scope_.Spawn(table_.MarkContended(group_id));
@@ -136,9 +140,11 @@ Task<bool> LeaseTable::SendInvalidations(JournalId journal, std::vector<InodeId>
 }
 
 Task<> LeaseTable::MarkContended(InodeId group_id) {
-  groups_.at(group_id).is_contended = true;
-  co_await SleepFor(kContentionDuration);
-  groups_.at(group_id).is_contended = false;
+  Group& group = groups_.at(group_id);
+  group.is_contended = true;
+  group.contention_end = GetTime() + kContentionDuration;
+  while (GetTime() < group.contention_end) co_await SleepUntil(group.contention_end);
+  group.is_contended = false;
   RemoveGroupIfUnused(group_id);
 }
 

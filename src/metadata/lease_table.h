@@ -55,7 +55,10 @@ class LeaseTable {
     absl::btree_set<JournalId> holders;
     uint32_t change_count = 0;
     uint32_t revocation_count = 0;
-    bool is_contended = false;  // A recent change had to revoke, so new interest is refused.
+    // New interest is refused after a revocation, and for as long as writers keep alternating.
+    bool is_contended = false;
+    TimePoint contention_end;
+    JournalId last_writer;
     Notifier revoked;
   };
 

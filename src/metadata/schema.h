@@ -26,7 +26,7 @@ inline constexpr char kSummaryTag = 'S';      // -> ShardSummary
 inline constexpr char kTransactionTag = 'T';  // transaction number -> Transaction
 inline constexpr char kOrphanTag = 'U';       // inode -> vector<JournalId> that have it open
 inline constexpr char kRetainedTag = 'V';     // journal, inode -> InodeId of the copy
-inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> vector<Extent>
+inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> ExtentPage
 
 // In the local store, for DeltaSorter: bucket, spill number -> vector<ReferenceDelta>
 inline constexpr char kSealedRunTag = 's';
@@ -48,6 +48,13 @@ struct StoredEntry {
   InodeId inode;
   uint32_t type = 0;
 };
+
+// `count` adjacent extents that differ only in their file offsets.
+struct ExtentRun {
+  Extent first;
+  uint32_t count = 1;
+};
+using ExtentPage = std::vector<ExtentRun>;
 
 struct JournalState {
   std::string host_name;

@@ -76,7 +76,10 @@ class Tables {
 
   // Returns the first of `count` new inode serials.
   uint64_t AllocateSerials(uint32_t count);
-  void AddReference(const ChunkHash& hash, int64_t delta) { deltas_.push_back({hash, delta}); }
+  void AddReference(const ChunkHash& hash, int64_t delta) {
+    if (deltas_.empty() || deltas_.back().hash != hash) deltas_.push_back({hash});
+    deltas_.back().delta += delta;
+  }
   MetadataStatistics& statistics() { return summary_.statistics; }
 
  private:

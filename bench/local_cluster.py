@@ -1,0 +1,90 @@
+"""A local hivefs cluster for benchmarks, and measurements of its processes."""
+
+import contextlib
+import json
+import os
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
+HIVEFS = Path(os.environ.get("HIVEFS_PROGRAM", BUILD_DIRECTORY / "hivefs"))
+COMMAND_TIMEOUT_SECONDS = 1800
+
+Report = dict[str, Any]
+
+
+def run_command(*arguments: object, check: bool = True) -> bytes:
+    """Returns the standard output."""
+    command = [str(argument) for argument in arguments]
+    return subprocess.run(
+        command, check=check, stdout=subprocess.PIPE, timeout=COMMAND_TIMEOUT_SECONDS
+    ).stdout
+
+
+def run_mount_benchmark(mounts: Sequence[Path], *flags: object) -> Report:
+    return dict(json.loads(run_command(BUILD_DIRECTORY / "mount_benchmark", *flags, *mounts)))
+
+
+def get_cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def get_status_field(pid: int, name: str) -> int:
+    """Returns a numeric field of /proc/PID/status, such as Threads or VmHWM (in KiB)."""
+    return int(Path(f"/proc/{pid}/status").read_text().partition(f"\n{name}:")[2].split()[0])
+
+
+class LocalCluster:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+
+    def run_cluster_command(self, subcommand: str, *arguments: object) -> bytes:
+        return run_command(HIVEFS, "cluster", subcommand, self.directory, *arguments)
+
+    def query_admin(self, *arguments: object, check: bool = True) -> Report:
+        flags = ("--json", "--config", self.directory / "admin.toml")
+        return dict(json.loads(run_command(HIVEFS, *arguments, *flags, check=check)))
+
+    def list_mounts(self) -> list[Path]:
+        return sorted((self.directory / "mnt").iterdir(), key=lambda path: int(path.name))
+
+    def list_pids(self, role: str) -> list[int]:
+        """`role` is "node" or "host"."""
+        targets = json.loads(self.run_cluster_command("list", "--json"))["targets"]
+        return [target["pid"] for target in targets if target["name"].startswith(role)]
+
+    def wait_until_healthy(self) -> None:
+        deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+        while self.query_admin("status", check=False)["health"] != "ok":
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the pool is not healthy after {COMMAND_TIMEOUT_SECONDS} s")
+            time.sleep(0.1)
+
+    def check_consistency(self) -> Report:
+        """Runs `gc --wait`, and raises an error unless `fsck --deep` is clean."""
+        start_time = time.monotonic()
+        self.query_admin("gc", "--wait")
+        fsck_start_time = time.monotonic()
+        return {
+            "chunk_count": self.query_admin("fsck", "--deep")["chunk_count"],
+            "gc_seconds": round(fsck_start_time - start_time, 2),
+            "fsck_seconds": round(time.monotonic() - fsck_start_time, 2),
+        }
+
+
+@contextlib.contextmanager
+def start_cluster(parent_directory: Path | None, *flags: object) -> Iterator[LocalCluster]:
+    """Yields a cluster started with the `flags` of `cluster up`, then stops and deletes it."""
+    with tempfile.TemporaryDirectory(dir=parent_directory) as directory:
+        cluster = LocalCluster(Path(directory) / "pool")
+        try:
+            cluster.run_cluster_command("up", *flags)
+            yield cluster
+        finally:
+            cluster.run_cluster_command("kill", "*")
+            cluster.run_cluster_command("down")

@@ -1,0 +1,185 @@
+#!/usr/bin/env python3
+"""Runs one scale scenario on a new local cluster with real mounts, and prints JSON.
+
+Every scenario verifies its data from another host, and ends with a clean `fsck --deep`.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import statistics
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from local_cluster import (
+    HIVEFS,
+    LocalCluster,
+    Report,
+    get_cpu_seconds,
+    get_status_field,
+    run_command,
+    run_mount_benchmark,
+    start_cluster,
+)
+
+IDLE_SECONDS = 20
+HOT_CHUNK_SIZE = 4096
+MAX_CLONE_SIZE = 1 << 30
+TOOLCHAIN_HEADERS = Path("/usr/include/asm-generic")
+
+
+def measure_node_cpu(cluster: LocalCluster, run_load: Callable[[], Report]) -> Report:
+    start_seconds = {pid: get_cpu_seconds(pid) for pid in cluster.list_pids("node")}
+    report = run_load()
+    seconds = [get_cpu_seconds(pid) - start for pid, start in start_seconds.items()]
+    median = max(statistics.median(seconds), 0.01)
+    return report | {"max_over_median_node_cpu": round(max(seconds) / median, 2)}
+
+
+def start_toolchain(mounts: list[Path]) -> Report:
+    """Installs a program and headers on one host. Every host runs it, and it reads the headers."""
+    shutil.copytree(TOOLCHAIN_HEADERS, mounts[0] / "toolchain")
+    shutil.copy("/usr/bin/cat", mounts[0] / "toolchain")
+    headers = sorted(TOOLCHAIN_HEADERS.glob("*.h"))
+    expected = b"".join(header.read_bytes() for header in headers)
+
+    def run_program(mount: Path) -> None:
+        paths = [mount / "toolchain" / header.name for header in headers]
+        if run_command(mount / "toolchain/cat", *paths) != expected:
+            raise ValueError(f"the headers differ on {mount}")
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(128) as executor:
+        list(executor.map(run_program, mounts))
+    return {"hosts": len(mounts), "seconds": round(time.monotonic() - start_time, 2)}
+
+
+def run_density(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    mounts = cluster.list_mounts()
+    pids = {role: cluster.list_pids(role) for role in ("host", "node")}
+    size = f"--size={arguments.size}"
+    with ThreadPoolExecutor() as executor:
+        frame_flags = (size, "--file-size=1MiB", "--segment-size=1MiB", "--rename")
+        image_flags = (size, "--duplicates=80", "--segment-size=2MiB", "--library-size=128MiB")
+        read_flags = ("--workload=hot-read", f"--file-size={arguments.size}")
+        loads = {
+            "frames": executor.submit(run_mount_benchmark, mounts[0::4], *frame_flags),
+            "images": executor.submit(run_mount_benchmark, mounts[1::4], *image_flags),
+            "reads": executor.submit(run_mount_benchmark, mounts[2::4], *read_flags),
+            "toolchain": executor.submit(start_toolchain, mounts[3::4]),
+        }
+        report: Report = {name: load.result() for name, load in loads.items()}
+    for role, role_pids in pids.items():
+        for name, field, unit in (("peak_mib", "VmHWM", 1024), ("threads", "Threads", 1)):
+            values = [get_status_field(pid, field) // unit for pid in role_pids]
+            report[f"{role}_{name}"] = {"median": statistics.median(values), "max": max(values)}
+    cluster.check_consistency()
+    start_seconds = sum(map(get_cpu_seconds, pids["host"] + pids["node"]))
+    time.sleep(IDLE_SECONDS)
+    idle_seconds = sum(map(get_cpu_seconds, pids["host"] + pids["node"])) - start_seconds
+    return report | {"idle_cores": round(idle_seconds / IDLE_SECONDS, 2)}
+
+
+def run_hot_directory(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    flags = (f"--size={4 * arguments.files}KiB", "--file-size=4KiB", "--segment-size=4KiB")
+    return measure_node_cpu(
+        cluster, lambda: run_mount_benchmark(cluster.list_mounts(), *flags, "--rename", "--keep")
+    )
+
+
+def run_hot_file(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    mounts = cluster.list_mounts()
+    flags = ("--workload=hot-read", f"--file-size={arguments.size}", "--keep")
+    return {
+        "image": measure_node_cpu(cluster, lambda: run_mount_benchmark(mounts, *flags)),
+        "toolchain": measure_node_cpu(cluster, lambda: start_toolchain(mounts)),
+    }
+
+
+def run_hot_duplicates(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    def write_duplicates(library_size: str, segment_size: str) -> Report:
+        flags = [f"--size={arguments.size}", "--duplicates=100", "--zipf=0", "--keep"]
+        flags += [f"--library-size={library_size}", f"--segment-size={segment_size}"]
+        return measure_node_cpu(cluster, lambda: run_mount_benchmark(cluster.list_mounts(), *flags))
+
+    return {
+        "spread": write_duplicates("1GiB", "16MiB"),
+        "same_image": write_duplicates(arguments.size, arguments.size),
+        "same_chunk": write_duplicates("64KiB", "64KiB"),
+    }
+
+
+def repeat_chunk(mount: Path, chunk: bytes, count: int) -> None:
+    """Writes `chunk`, and clones the start of the file to its end until it has `count` copies."""
+    with open(mount / mount.name / "repeated", "w+b", buffering=0) as file:
+        size = file.write(chunk)
+        while size < count * len(chunk):
+            length = min(size, MAX_CLONE_SIZE, count * len(chunk) - size)
+            size += os.copy_file_range(file.fileno(), file.fileno(), length, 0, size)
+    run_command(HIVEFS, "drain", mount)
+
+
+def run_hot_references(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    """The files are too large to read whole: this reads samples, and fsck counts every extent."""
+    mounts = cluster.list_mounts()
+    chunk = bytes(byte | 1 for byte in os.urandom(HOT_CHUNK_SIZE))
+    count = -(-arguments.references // len(mounts))
+    (mounts[0] / "single").write_bytes(chunk)
+    for mount in mounts:
+        (mount / mount.name).mkdir()
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(len(mounts)) as executor:
+        list(executor.map(lambda mount: repeat_chunk(mount, chunk, count), mounts))
+    report: Report = {"clone_seconds": round(time.monotonic() - start_time, 1)}
+    for writer, reader in zip(mounts, mounts[1:] + mounts[:1]):
+        with open(reader / writer.name / "repeated", "rb", buffering=0) as file:
+            for index in range(count - 1, -1, -(count // 100 + 1)):
+                if os.pread(file.fileno(), len(chunk), index * len(chunk)) != chunk:
+                    raise ValueError(f"{file.name}: copy {index} of the chunk differs")
+    report["full"] = cluster.check_consistency()
+    extent = cluster.query_admin("info", "/single")["extents"][0]
+    report["reference_count"] = extent["reference_count"]
+    if report["reference_count"] != count * len(mounts) + 1:
+        raise ValueError(f"expected {count * len(mounts) + 1} references: {report}")
+
+    (mounts[0] / "single").unlink()
+    for mount in mounts:
+        shutil.rmtree(mount / mount.name)
+    report["empty"] = cluster.check_consistency()
+    if report["empty"]["chunk_count"] != 0:
+        raise ValueError(f"expected no chunk after the deletion: {report}")
+    return report
+
+
+SCENARIOS = {
+    "density": run_density,
+    "hot-directory": run_hot_directory,
+    "hot-file": run_hot_file,
+    "hot-duplicates": run_hot_duplicates,
+    "hot-references": run_hot_references,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
+    parser.add_argument("--nodes", type=int, default=24)
+    parser.add_argument("--hosts", type=int, default=1000)
+    parser.add_argument("--journal-size", default="8MiB")
+    parser.add_argument("--size", default="16MiB", help="bytes that each host writes or reads")
+    parser.add_argument("--files", type=int, default=200, help="per host, in hot-directory")
+    parser.add_argument("--references", type=int, default=1 << 32, help="in hot-references")
+    arguments = parser.parse_args()
+    flags = [f"--nodes={arguments.nodes}", f"--hosts={arguments.hosts}"]
+    flags.append(f"--journal-size={arguments.journal_size}")
+    with start_cluster(arguments.directory, *flags) as cluster:
+        report = SCENARIOS[arguments.scenario](cluster, arguments)
+        print(json.dumps(report | cluster.check_consistency()))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,132 @@
+#include "metadata/schema.h"
+#include "raft/store_keys.h"
+#include "unit/pool/pool_fixture.h"
+
+namespace hivefs {
+namespace {
+
+// Each test plants one inconsistency in the stopped nodes' stores or containers.
+class AuditTest : public MountedPoolTest {
+ protected:
+  AuditTest() {
+    StartPoolAndHost();
+    const CreateReply created = CreateFile("file");
+    inode_ = created.entry.target.inode;
+    WriteBytes(created.file.handle, 0, chunk_.bytes.view());
+    CloseAndDrain(created.file.handle);
+    CollectGarbage();
+    EXPECT_TRUE(Audit().findings.IsClean());
+  }
+
+  // Sets a replicated key on every replica.
+  void PlantValue(ShardId shard, const std::string& key, std::optional<std::string> value) {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      nodes_[index]->Kill();
+      const auto store = TakeValue(nodes_[index]->OpenKeyValueStore("/disk-0/store", {}));
+      store->Write(
+          {.values = {{MakeRaftDataPrefix(shard, RaftKeySpace::kReplicatedEven) + key, value}}});
+      ASSERT_OK(Await(store->Flush()));
+    }
+    RestartAllNodesAfterPowerCut();
+  }
+
+  void PlantIndexEntry(std::optional<ChunkIndexEntry> entry) {
+    PlantValue(GetShard(), MakeKey('e', chunk_.descriptor.hash),
+               entry ? std::optional(EncodeToString(*entry)) : std::nullopt);
+  }
+
+  void PlantEntry(InodeId directory, const metadata::StoredEntry& entry) {
+    PlantValue(map_.GetMetadataShard(directory).id,
+               MakeKey(metadata::kEntryTag, directory, GetEntryCookie(entry.name)),
+               EncodeToString(entry));
+  }
+
+  // Missing, corrupt, under-replicated, over-replicated, count mismatches, namespace errors.
+  using Counts = std::array<uint64_t, 6>;
+  Counts CountProblems() {
+    audit_ = Audit();
+    const AuditFindings& findings = audit_.findings;
+    const Counts counts = {findings.missing_chunks,
+                           findings.corrupt_replicas,
+                           findings.under_replicated_chunks,
+                           findings.over_replicated_chunks,
+                           findings.reference_count_mismatches,
+                           findings.namespace_errors};
+    EXPECT_EQ(findings.IsClean(), counts == Counts());
+    return counts;
+  }
+
+  EncodedChunk chunk_ = MakeChunks(1).front();
+  InodeId inode_;
+  PoolAudit audit_;
+};
+
+TEST_F(AuditTest, ReportsAWrongCount) {
+  PlantIndexEntry(ChunkIndexEntry{chunk_.descriptor.size, 2});
+  EXPECT_EQ(CountProblems(), (Counts{0, 0, 0, 0, 1, 0}));
+  EXPECT_EQ(audit_.affected_files, std::vector{inode_});
+  EXPECT_TRUE(audit_.damaged_files.empty());
+}
+
+TEST_F(AuditTest, ReportsAMissingReplica) {
+  const std::string path = LocateCopy(1, chunk_)->path;
+  nodes_[1]->Kill();
+  ASSERT_OK(Await(nodes_[1]->disk().RemoveFile(path)));
+  EXPECT_EQ(CountProblems(), (Counts{0, 0, 1, 0, 0, 0}));
+  StartNode(1);
+  simulator_.RunFor(5s);
+  CollectGarbage();
+  EXPECT_EQ(CountProblems(), Counts());
+}
+
+TEST_F(AuditTest, ReportsExtraReplicas) {
+  const ShardId shard = map_.GetMetadataShard(inode_).id;
+  Inode inode = Await(router_->Call(shard, InspectInodesRequest{{inode_}}))->inodes.at(0);
+  inode.inline_extents.clear();
+  PlantValue(shard, MakeKey(metadata::kInodeTag, inode_), EncodeToString(inode));
+  PlantIndexEntry(std::nullopt);
+  EXPECT_EQ(CountProblems(), (Counts{0, 0, 0, 1, 0, 0}));
+}
+
+TEST_F(AuditTest, ReportsAChunkThatIsNotIndexed) {
+  PlantIndexEntry(ChunkIndexEntry{0, 1});
+  EXPECT_EQ(CountProblems(), (Counts{1, 0, 0, 0, 0, 0}));
+}
+
+TEST_F(AuditTest, ReportsACorruptReplica) {
+  DamageCopy(0, chunk_);
+  EXPECT_EQ(CountProblems(), (Counts{0, 1, 1, 0, 0, 0}));
+}
+
+TEST_F(AuditTest, NamesTheFileOfALostChunk) {
+  for (size_t index = 0; index < nodes_.size(); ++index) DamageCopy(index, chunk_);
+  EXPECT_EQ(CountProblems(), (Counts{1, 3, 0, 0, 0, 0}));
+  EXPECT_EQ(audit_.damaged_files, std::vector{inode_});
+}
+
+TEST_F(AuditTest, ReportsADanglingEntry) {
+  PlantEntry(kRootInode, {"dangling", MakeInodeId(999'999, kInodeSlotCount - 1), S_IFREG});
+  EXPECT_EQ(CountProblems(), (Counts{0, 0, 0, 0, 0, 1}));
+}
+
+TEST_F(AuditTest, ReportsAWrongLinkCount) {
+  PlantEntry(kRootInode, {"second", inode_, S_IFREG});
+  EXPECT_EQ(CountProblems(), (Counts{0, 0, 0, 0, 0, 1}));
+}
+
+TEST_F(AuditTest, ReportsAnUnreachableCycle) {
+  const InodeId id = MakeInodeId(999'999, 0);
+  PlantValue(map_.GetMetadataShard(id).id, MakeKey(metadata::kInodeTag, id),
+             EncodeToString(
+                 Inode{.id = id, .attributes = {.mode = S_IFDIR, .link_count = 3}, .parent = id}));
+  PlantEntry(id, {"self", id, S_IFDIR});
+  EXPECT_EQ(CountProblems(), (Counts{0, 0, 0, 0, 0, 1}));
+}
+
+TEST_F(AuditTest, AcceptsAPrepareWithoutBytes) {
+  ReferenceChunks(MakeChunks(3));
+  EXPECT_EQ(CountProblems(), Counts());
+}
+
+}  // namespace
+}  // namespace hivefs
