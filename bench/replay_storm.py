@@ -117,7 +117,7 @@ class Storm:
 
     def summarize_replay(self) -> Report:
         hosts = self.cluster.query_admin("host", "list")["hosts"]
-        statuses = [host["status"] for host in hosts if host["name"] in self.names]
+        statuses = [host for host in hosts if host["name"] in self.names]
         quarter_size = self.quarter_count * BLOCK_SIZE
         missing_bytes = quarter_size * (1 + 2 * len(self.names))
         replay_times = list(map(int, self.search_logs("host", r"replayed \d+ records in (\d+) ms")))
