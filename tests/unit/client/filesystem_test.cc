@@ -193,7 +193,32 @@ TEST_P(FilesystemTest, LockIsRefusedWhileASilentOwnerHasUncommittedWrites) {
   EXPECT_OK(RunOnHost(1, try_lock));
 }
 
+class LargeDirectoryTest : public FilesystemTest {};
+
+// With 6 MiB of memory, an owned directory holds 4,800 such names, and the cache a third of that.
+TEST_P(LargeDirectoryTest, StaysCorrectBeyondTheCacheLimits) {
+  std::vector<std::string> names(5000);
+  for (size_t index = 0; index < names.size(); ++index)
+    names[index] = fmt::format("{:0255}", index);
+  ASSERT_OK(RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    HIVEFS_CO_TRY(co_await mount.MakeDirectory("/large"));
+    for (const std::string& name : names) {
+      HIVEFS_CO_TRY(co_await mount.WriteFile("/large/" + name, ""));
+    }
+    co_return Status();
+  }));
+  EXPECT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    const AttributeReply directory = HIVEFS_CO_TRY(co_await mount.ResolvePath("/large"));
+    for (const std::string& name : names)
+      HIVEFS_CO_TRY(co_await mount.ResolvePath("/large/" + name));
+    const auto listed = HIVEFS_CO_TRY(co_await mount.ListDirectory(directory.inode));
+    EXPECT_TRUE(listed == names);
+    co_return Status();
+  }));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FilesystemTest, testing::Range<uint64_t>(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeDirectoryTest, testing::Values(0));
 
 }  // namespace
 }  // namespace hivefs
