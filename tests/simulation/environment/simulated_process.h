@@ -41,6 +41,7 @@ class SimulatedProcess final : public Environment {
   SimulatedLoop& main_loop() { return *loops_.front(); }
   // The argument of the last ExitWithError, which also kills the process.
   const Status& exit_error() const { return exit_error_; }
+  void ClearExitError() { exit_error_ = {}; }
   // The number of processes that have ended on this machine.
   uint64_t exit_count() const { return exit_count_; }
 

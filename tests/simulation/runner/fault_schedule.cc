@@ -5,7 +5,6 @@
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
 #include "audit/pool_audit.h"
-#include "rpc/fan_out.h"
 
 namespace hivefs {
 namespace {
@@ -28,7 +27,7 @@ FaultSchedule::FaultSchedule(WorkloadContext& context)
   for (const Fault fault :
        {&Self::CrashHost, &Self::CrashHost, &Self::CrashHost, &Self::CrashNode, &Self::CrashNode,
         &Self::CrashRack, &Self::PauseProcess, &Self::PartitionNetwork, &Self::PartitionNetwork,
-        &Self::ResetConnections, &Self::JumpClock, &Self::SlowDisk, &Self::DamageDisk,
+        &Self::ResetConnections, &Self::JumpClock, &Self::SlowDisk, &Self::DamageNodeDisk,
         &Self::ChangeMembership, &Self::ConfirmDisk, &Self::RunMaintenance}) {
     if (random_.GenerateBool(probability)) enabled_faults_.push_back(fault);
   }
@@ -162,51 +161,6 @@ Task<> FaultSchedule::SlowDisk() {
   latency.tail_probability = 0;
 }
 
-Task<> FaultSchedule::DamageDisk() {
-  if (damaged_node_ != nullptr || cluster_.options().replica_count < 2) co_return;
-  SimulatedNode& node = PickNode();
-  damaged_node_ = &node;
-  const uint64_t choice = random_.GenerateBelow(4);
-  if (choice == 0) {
-    FlipBits(node, "/containers/");
-    co_await SleepFor(GenerateOutageDuration());
-    const auto settled = co_await SettlePool(cluster_.router(), /*scrubs=*/true, LogStep);
-    context_.CheckError(settled.status(), "scrub");
-    if (!settled.ok() || !settled->empty()) co_return;  // The damage may remain.
-  } else if (choice == 1) {
-    co_await CrashDaemons({&node}, [&] { FlipBits(node, "/log/"); });
-  } else {
-    co_await ReplaceDisk(node);
-  }
-  co_await WaitUntilHealthy(cluster_.router());
-  damaged_node_ = nullptr;
-}
-
-Task<> FaultSchedule::ReplaceDisk(SimulatedNode& node) {
-  SimulatedDisk& disk = node.process().disk();
-  const bool is_wiped = random_.GenerateBool();
-  const SimulatedDiskImage snapshot = is_wiped ? SimulatedDiskImage() : disk.TakeSnapshot();
-  // Longer than a ConfirmDisk request can be in flight.
-  co_await SleepFor(random_.GenerateDuration(200ms, 8s));
-  co_await CrashDaemons({&node}, [&] {
-    RecordFault(is_wiped ? "wiped_disk" : "restored_disk", node.name());
-    disk.RestoreSnapshot(snapshot);
-  });
-}
-
-void FaultSchedule::FlipBits(SimulatedNode& node, std::string_view directory_name) {
-  SimulatedDisk& disk = node.process().disk();
-  for (const std::string& path : disk.ListFiles()) {
-    if (path.find(directory_name) == std::string::npos) continue;
-    const size_t used_size = disk.ReadFile(path).find_last_not_of('\0') + 1;
-    for (uint64_t count = random_.GenerateBelow(8); count > 0 && used_size > 0; --count) {
-      const uint64_t offset = random_.GenerateBelow(used_size);
-      RecordFault("bit_flip", fmt::format("{} {} at {}", node.name(), path, offset));
-      disk.FlipBit(path, offset);
-    }
-  }
-}
-
 Task<> FaultSchedule::ChangeMembership() {
   if (std::exchange(is_changing_membership_, true)) co_return;
   ShardRouter& router = cluster_.router();
@@ -230,14 +184,6 @@ Task<> FaultSchedule::ChangeMembership() {
     }
   }
   is_changing_membership_ = false;
-}
-
-Task<> FaultSchedule::ConfirmDisk() {
-  SimulatedNode& node = PickNode();
-  if (&node == damaged_node_ || stopped_names_.contains(node.name())) co_return;
-  const auto reply = co_await CallNode(cluster_.router().GetEndpoint(), node.GetInfo(),
-                                       ConfirmDiskRequest{}, GetTime() + 100ms);
-  if (reply.ok() && reply->replica_count > 0) RecordFault("confirmed_disk", node.name());
 }
 
 // `gc --wait` or `fsck`. Faults may leave replicas missing, but never a wrong count or entry.

@@ -16,6 +16,8 @@ class FaultSchedule {
  public:
   explicit FaultSchedule(WorkloadContext& context);
 
+  // Adds evictions and faults of hosts' disks, which only the salvage workload tolerates.
+  void EnableJournalFaults();
   // Starts faults for `duration`, and returns when all have ended.
   Task<> Run(Duration duration);
 
@@ -31,19 +33,24 @@ class FaultSchedule {
   Task<> ResetConnections();
   Task<> JumpClock();
   Task<> SlowDisk();
-  Task<> DamageDisk();
   Task<> ChangeMembership();
-  Task<> ConfirmDisk();
   Task<> RunMaintenance();
 
   // Skips those of `daemons` that another fault is using. `while_down` runs after the first crash.
   Task<> CrashDaemons(Daemons daemons, std::function<void()> while_down = [] {});
-  Task<> ReplaceDisk(SimulatedNode& node);
-  void FlipBits(SimulatedNode& node, std::string_view directory_name);
   Daemons PickDaemons(double probability);
   SimulatedNode& PickNode();
   Duration GenerateOutageDuration();
   void RecordFault(std::string_view kind, std::string_view target);
+
+  // In storage_faults.cc.
+  Task<> DamageNodeDisk();
+  Task<> ConfirmDisk();
+  Task<> DamageJournal();
+  Task<> EvictHost();
+  Task<> ReplaceDisk(SimulatedDaemon& daemon, std::function<void()> on_replacement = [] {});
+  Task<> FailDiskOperations(SimulatedDaemon& daemon);
+  void FlipBits(SimulatedDaemon& daemon, std::string_view path_part);
 
   WorkloadContext& context_;
   SimulatedCluster& cluster_;

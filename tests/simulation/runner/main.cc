@@ -103,8 +103,9 @@ class SeedRunner {
     if (wait_status != 0) {
       // LeakSanitizer reports at the exit, after the last seed.
       RecordOutcome(std::min(seed++, child.end_seed - 1),
-                  {WIFSIGNALED(wait_status) ? fmt::format("crash: {}", strsignal(WTERMSIG(wait_status)))
-                                            : fmt::format("crash: exit code {}", WEXITSTATUS(wait_status))});
+                    {WIFSIGNALED(wait_status)
+                         ? fmt::format("crash: {}", strsignal(WTERMSIG(wait_status)))
+                         : fmt::format("crash: exit code {}", WEXITSTATUS(wait_status))});
     }
     if (seed < child.end_seed && failure_count_ < options_.max_failure_count) {
       StartChild(seed, child.end_seed);

@@ -10,6 +10,9 @@ namespace {
 // The name of each counter, and a part of its log message.
 constexpr std::pair<const char*, std::string_view> kBranches[] = {
     {"branch.torn_journal_tail", "dropped a torn tail"},
+    {"branch.journal_salvaged", "this mount continues as journal"},
+    {"branch.journal_damage_reported", "journal damage affects"},
+    {"branch.files_exported", "files with uncommitted changes"},
     {"branch.snapshot_installed", "installed a snapshot"},
     {"branch.snapshot_interrupted", "cannot send a snapshot"},
     {"branch.leader_elected", " leads shard "},

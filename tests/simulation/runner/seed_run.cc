@@ -55,6 +55,7 @@ class SeedRun {
     RunPhase("setup", CreateFiles());
     RunPhase("recovery from faults", RunWorkloads());
     RunPhase("end of the workloads", StopWorkloads());
+    if (has_journal_faults_) RunPhase("host forget", ForgetOldJournals());
     RunPhase("final replay", ReplayJournals());
     RunPhase("final reads", VerifyFiles());
     RunPhase("exact counts and replicas", AuditSettledPool());
@@ -110,6 +111,10 @@ class SeedRun {
                           {"move", CreateMoveWorkload, 0.15},
                           {"lock", CreateLockWorkload, 0.15},
                           {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
+    if (has_journal_faults_) {
+      faults_.EnableJournalFaults();
+      workloads_.push_back(CreateSalvageWorkload(context_, "/salvage"));
+    }
     while (workloads_.empty()) {
       for (const Kind& kind : kinds) {
         if (!random_.GenerateBool(kind.probability)) continue;
@@ -144,6 +149,18 @@ class SeedRun {
     co_return Status();
   }
 
+  Task<Status> ForgetOldJournals() {
+    HIVEFS_CO_TRY(co_await StartAndDrainHosts());
+    co_await SleepFor(20s);  // Idle hosts reconnect to restarted nodes.
+    const auto hosts = HIVEFS_CO_TRY(co_await ListHosts(cluster_.router(), 0, kNoDeadline));
+    for (const HostSummary& host : hosts) {
+      if (host.status) continue;
+      HIVEFS_CO_TRY(
+          co_await ForgetJournalOnAllShards(cluster_.router(), host.journal, kNoDeadline));
+    }
+    co_return Status();
+  }
+
   // No reader asks a host to drain, so each has to push its journal by itself.
   Task<Status> ReplayJournals() {
     HIVEFS_CO_TRY(co_await WaitUntilAvailable(cluster_.router(), kNoDeadline));
@@ -173,6 +190,10 @@ class SeedRun {
       co_return Status();
     };
     HIVEFS_CO_TRY(co_await cluster_.StartNewHost().RunApplication(verify_files));
+    co_return co_await StartAndDrainHosts();
+  }
+
+  Task<Status> StartAndDrainHosts() {
     for (SimulatedHost& host : cluster_.hosts()) {
       host.Start();
       HIVEFS_CO_TRY(co_await host.RunApplication(
@@ -211,6 +232,7 @@ class SeedRun {
 
   Simulator simulator_;
   SeededRandom& random_ = simulator_.random();
+  const bool has_journal_faults_ = random_.GenerateBool(0.12);
   EventCounts event_counts_;
   RareBranchCounter branch_counter_{event_counts_};
   SimulatedCluster cluster_{simulator_, GenerateClusterOptions(random_)};

@@ -40,6 +40,12 @@ class WorkloadContext {
   bool IsVisibilityPromised(const SimulatedHost& host, Duration write_time, Duration read_time);
   bool IsConnectedSince(const SimulatedHost& host, Duration time);
 
+  // A journal that is damaged, restored or replaced may lose confirmed writes.
+  void RecordJournalLoss(const SimulatedHost& host) { ++journal_loss_counts_[host.name()]; }
+  uint64_t GetJournalLossCount(const SimulatedHost& host) {
+    return journal_loss_counts_[host.name()];
+  }
+
   // Returns a size from 1 byte to several chunks.
   size_t GenerateSize();
   // Returns unique bytes, zeros, or bytes that other files share.
@@ -69,6 +75,7 @@ class WorkloadContext {
   const double long_pause_probability_;
   std::string violation_;
   std::map<std::string, Connectivity> connectivity_;
+  std::map<std::string, uint64_t> journal_loss_counts_;
   bool is_stopping_ = false;
   TaskScope actors_;
 };
@@ -99,6 +106,7 @@ std::unique_ptr<Workload> CreatePublishWorkload(WorkloadContext& context, std::s
 std::unique_ptr<Workload> CreateMoveWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateLockWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRevivalWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateSalvageWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateStreamWorkload(WorkloadContext& context, std::string directory);
 
 // Returns the size and a checksum.

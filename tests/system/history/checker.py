@@ -101,7 +101,7 @@ class Checker:
             final_ids = [record.rstrip("?") for record in final_read.value[: len(sources)]]
             if [source.value for source in sources] != final_ids:
                 yield Violation("integrity", "a log is no prefix of its end", [read, final_read])
-            for append in appends:
-                if append.value not in present_ids and (promise := self._find_promise(append, read)):
+            for append in (append for append in appends if append.value not in present_ids):
+                if promise := self._find_promise(append, read):
                     yield Violation(promise, "a log lacks a record", [append, read])
                     break

@@ -1,0 +1,132 @@
+// The faults of a FaultSchedule that destroy or disown stored data.
+
+#include <cerrno>
+
+#include "admin/hosts.h"
+#include "admin/maintenance.h"
+#include "control/node_requests.h"
+#include "rpc/fan_out.h"
+#include "simulation/runner/fault_schedule.h"
+
+namespace hivefs {
+
+void FaultSchedule::EnableJournalFaults() {
+  const size_t weight = 1 + enabled_faults_.size() / 2;
+  enabled_faults_.insert(enabled_faults_.end(), weight, &FaultSchedule::EvictHost);
+  if (random_.GenerateBool()) {
+    enabled_faults_.insert(enabled_faults_.end(), weight, &FaultSchedule::DamageJournal);
+  }
+}
+
+Task<> FaultSchedule::DamageNodeDisk() {
+  if (damaged_node_ != nullptr || cluster_.options().replica_count < 2) co_return;
+  SimulatedNode& node = PickNode();
+  damaged_node_ = &node;
+  const uint64_t choice = random_.GenerateBelow(5);
+  if (choice == 0) {
+    FlipBits(node, "/containers/");
+    co_await SleepFor(GenerateOutageDuration());
+    const auto settled = co_await SettlePool(cluster_.router(), /*scrubs=*/true, LogStep);
+    context_.CheckError(settled.status(), "scrub");
+    if (!settled.ok() || !settled->empty()) co_return;  // The damage may remain.
+  } else if (choice == 1) {
+    co_await CrashDaemons({&node}, [&] { FlipBits(node, "/log/"); });
+  } else {
+    co_await (choice == 2 ? FailDiskOperations(node) : ReplaceDisk(node));
+  }
+  co_await WaitUntilHealthy(cluster_.router());
+  damaged_node_ = nullptr;
+}
+
+Task<> FaultSchedule::ConfirmDisk() {
+  SimulatedNode& node = PickNode();
+  if (&node == damaged_node_ || stopped_names_.contains(node.name())) co_return;
+  const auto reply = co_await CallNode(cluster_.router().GetEndpoint(), node.GetInfo(),
+                                       ConfirmDiskRequest{}, GetTime() + 100ms);
+  if (reply.ok() && reply->replica_count > 0) RecordFault("confirmed_disk", node.name());
+}
+
+Task<> FaultSchedule::DamageJournal() {
+  SimulatedHost& host = random_.PickElement(cluster_.hosts());
+  const uint64_t choice = random_.GenerateBelow(3);
+  if (choice == 0) {
+    co_await CrashDaemons({&host}, [&] {
+      FlipBits(host, "/journal");
+      context_.RecordJournalLoss(host);
+    });
+  } else if (choice == 1) {
+    co_await ReplaceDisk(host, [&] { context_.RecordJournalLoss(host); });
+  } else {
+    co_await FailDiskOperations(host);
+  }
+}
+
+Task<> FaultSchedule::EvictHost() {
+  SimulatedHost& host = random_.PickElement(cluster_.hosts());
+  ShardRouter& router = cluster_.router();
+  for (const HostSummary& summary : TakeValue(co_await ListHosts(router, 0, kNoDeadline))) {
+    if (summary.name != host.name()) continue;
+    if (random_.GenerateBool()) co_await AwaitFor(2s, host.process().disk().WaitForWrite());
+    RecordFault("eviction", fmt::format("{} journal {:x}", host.name(), summary.journal));
+    context_.CheckError(co_await EvictJournalOnAllShards(router, summary.journal, kNoDeadline),
+                        "host_evict");
+  }
+  co_await SleepFor(GenerateOutageDuration());
+  // The next mount exports the uncommitted files.
+  for (const uint64_t exit_count = host.process().exit_count();
+       exit_count == host.process().exit_count();) {
+    co_await CrashDaemons({&host});
+    co_await SleepFor(100ms);
+  }
+}
+
+Task<> FaultSchedule::ReplaceDisk(SimulatedDaemon& daemon, std::function<void()> on_replacement) {
+  SimulatedDisk& disk = daemon.process().disk();
+  const bool is_wiped = random_.GenerateBool();
+  const SimulatedDiskImage snapshot = is_wiped ? SimulatedDiskImage() : disk.TakeSnapshot();
+  // Longer than a ConfirmDisk request can be in flight.
+  co_await SleepFor(random_.GenerateDuration(200ms, 8s));
+  co_await CrashDaemons({&daemon}, [&] {
+    RecordFault(is_wiped ? "wiped_disk" : "restored_disk", daemon.name());
+    disk.RestoreSnapshot(snapshot);
+    on_replacement();
+  });
+}
+
+// The daemon may exit meanwhile, and is restarted afterwards.
+Task<> FaultSchedule::FailDiskOperations(SimulatedDaemon& daemon) {
+  if (!stopped_names_.insert(daemon.name()).second) co_return;
+  using enum SimulatedFileOperation;
+  const SimulatedFileOperation failing_operation = random_.PickValue({kRead, kWrite, kSync});
+  RecordFault("disk_errors", daemon.name());
+  SimulatedDiskOptions& options = daemon.process().disk().options();
+  options.inject_error = [=, this](SimulatedFileOperation operation, const std::string& /*path*/) {
+    return operation == failing_operation && random_.GenerateBool(0.2) ? EIO : 0;
+  };
+  co_await SleepFor(GenerateOutageDuration());
+  options.inject_error = nullptr;
+  stopped_names_.erase(daemon.name());
+  co_await CrashDaemons({&daemon}, [&] { daemon.process().ClearExitError(); });
+}
+
+void FaultSchedule::FlipBits(SimulatedDaemon& daemon, std::string_view path_part) {
+  SimulatedDisk& disk = daemon.process().disk();
+  // A journal does not mount if both of its superblocks are damaged.
+  const size_t first_offset = path_part == "/journal" ? kDiskBlockSize : 0;
+  for (const std::string& path : disk.ListFiles()) {
+    if (path.find(path_part) == std::string::npos) continue;
+    const std::string content = disk.ReadFile(path);
+    const size_t used_size = content.find_last_not_of('\0') + 1;
+    for (uint64_t count = random_.GenerateBelow(8); count > 0 && used_size > first_offset;
+         --count) {
+      // Skips padding.
+      const size_t start =
+          content.find_first_not_of('\0', random_.GenerateBetween(first_offset, used_size - 1));
+      const size_t offset = std::min(start + random_.GenerateBelow(128), used_size - 1);
+      RecordFault("bit_flip", fmt::format("{} {} at {}", daemon.name(), path, offset));
+      disk.FlipBit(path, offset);
+    }
+  }
+}
+
+}  // namespace hivefs

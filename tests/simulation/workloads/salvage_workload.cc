@@ -1,0 +1,90 @@
+// Hosts write new files while their journals are evicted, damaged, restored or replaced. A closed
+// file must end at its path or in lost+found, unless the journal lost it. No file may hold bytes
+// that were never written.
+
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+
+#include "simulation/workloads/tree_model.h"
+#include "simulation/workloads/workload.h"
+
+namespace hivefs {
+namespace {
+
+class SalvageWorkload final : public Workload {
+ public:
+  using Workload::Workload;
+
+  void StartActors() override {
+    for (SimulatedHost& host : context_.cluster().hosts()) {
+      context_.StartActor([this, &host]() -> Task<> {
+        const Status status = co_await host.RunApplication(
+            std::bind_front(&SalvageWorkload::WriteFiles, this, std::cref(host)));
+        // An evicted mount, or one with a failed disk, refuses changes until it restarts.
+        if (status.code() == ErrorCode::kFenced || status.ToErrno() == EIO) co_return;
+        context_.CheckError(status, "salvageable_write");
+      });
+    }
+  }
+
+  Task<Status> VerifyFiles(SimulatedMount& mount) override {
+    TreeDescription tree;
+    HIVEFS_CO_TRY(co_await DescribeMountedTree(mount, "", tree));
+    std::set<std::string> complete_names;
+    for (const auto& [path, description] : tree) {
+      const auto file = files_.find(path.substr(path.rfind('/') + 1));
+      if (file == files_.end()) continue;
+      const std::string content = HIVEFS_CO_TRY(co_await mount.ReadFile(path));
+      if (!file->second.content.starts_with(content)) {
+        context_.ReportViolation("integrity", path + " is no prefix of the written bytes");
+      }
+      if (file->second.content == content) complete_names.insert(file->first);
+    }
+    for (const auto& [name, file] : files_) {
+      if (!file.is_closed || complete_names.contains(name)) continue;
+      if (file.journal_loss_count != context_.GetJournalLossCount(*file.host)) continue;
+      context_.ReportViolation("durability", name + " is neither at its path nor in lost+found");
+    }
+    co_return Status();
+  }
+
+ private:
+  struct WrittenFile {
+    const SimulatedHost* host = nullptr;
+    std::string content;
+    uint64_t journal_loss_count = 0;
+    bool is_closed = false;
+  };
+
+  Task<Status> WriteFiles(const SimulatedHost& host, SimulatedMount& mount) {
+    std::string directory = directory_;
+    for (uint64_t count = random_.GenerateBetween(1, 6); count > 0; --count) {
+      const std::string name = fmt::format("file{}", files_.size());
+      WrittenFile& file = files_[name] = {&host, context_.GenerateContent(context_.GenerateSize()),
+                                          context_.GetJournalLossCount(host)};
+      if (random_.GenerateBool(0.4)) {
+        directory += fmt::format("/for-{}", name);
+        HIVEFS_CO_TRY(co_await mount.MakeDirectory(directory));
+      }
+      const std::string path = fmt::format("{}/{}", directory, name);
+      const std::string first_path = random_.GenerateBool(0.3) ? path + ".tmp" : path;
+      HIVEFS_CO_TRY(co_await mount.WriteFile(first_path, file.content));
+      if (first_path != path) HIVEFS_CO_TRY(co_await mount.Rename(first_path, path));
+      spdlog::debug("closed {}", first_path);
+      file.is_closed = true;
+      if (random_.GenerateBool(0.3)) co_await SleepFor(random_.GenerateDuration(0s, 900ms));
+    }
+    co_return Status();
+  }
+
+  std::map<std::string, WrittenFile> files_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> CreateSalvageWorkload(WorkloadContext& context, std::string directory) {
+  return std::make_unique<SalvageWorkload>(context, std::move(directory));
+}
+
+}  // namespace hivefs
