@@ -22,7 +22,13 @@ Task<Status> SimulatedNode::RunStartup() {
 }
 
 Task<Status> SimulatedHost::RunStartup() {
-  auto filesystem = HIVEFS_CO_TRY(co_await Filesystem::Start(process(), options_));
+  auto started = co_await Filesystem::Start(process(), options_);
+  // An eviction during the salvage of a journal fails the mount, and the operator repeats it.
+  if (started.status().code() == ErrorCode::kFenced) {
+    co_await SleepFor(1s);
+    co_return co_await RunStartup();
+  }
+  auto filesystem = HIVEFS_CO_TRY(std::move(started));
   mount_ = &process().Emplace<SimulatedMount>(std::move(filesystem));
   const absl::Cleanup unmount = [this] { mount_ = nullptr; };
   mounted_.NotifyAll();

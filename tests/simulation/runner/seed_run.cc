@@ -150,6 +150,9 @@ class SeedRun {
   }
 
   Task<Status> ForgetOldJournals() {
+    // A host that mounted while a shard was unavailable may have learned of its eviction too late.
+    co_await WaitUntilHealthy(cluster_.router());
+    for (SimulatedHost& host : cluster_.hosts()) host.process().Kill();
     HIVEFS_CO_TRY(co_await StartAndDrainHosts());
     co_await SleepFor(20s);  // Idle hosts reconnect to restarted nodes.
     const auto hosts = HIVEFS_CO_TRY(co_await ListHosts(cluster_.router(), 0, kNoDeadline));
