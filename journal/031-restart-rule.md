@@ -55,6 +55,12 @@ voter was restored to a copy from before it rejoined. The first guess for that s
 on a late acknowledgement of the deleted replica. It was not the cause, but is possible, so a leader
 now ignores responses from before it added the node.
 
+The worst fault appeared in only 3 of about 85,000 seeds, twice with no disk fault at all. A voter
+missed its own removal and kept campaigning. A node that had left later and was rejoining took that
+voter's membership for the newest, completed its recovery, and elected it. Deleting a replica is a
+lost disk too, and it happens on many nodes. So the tombstone keeps the term and the memberships, and
+a rejoining replica completes no recovery before it has a snapshot.
+
 ## Models
 
 `models/check` finds no violation in `raft_restart.pml` (3 voters, 2 terms, 2 entries, one restore and

@@ -62,6 +62,8 @@ std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) 
 
 bool RaftRecovery::IsComplete(const RaftMemberships& local,
                               RaftDiskCondition disk_condition) const {
+  // Until a leader adds it again, only members that missed its removal could end the recovery.
+  if (disk_condition == RaftDiskCondition::kRemovedFromGroup) return false;
   const std::set<NodeId> required = GetRequiredNodes(local);
   // No peer can restore what a sole voter has lost, so the operator must accept the loss.
   if (disk_condition == RaftDiskCondition::kDamaged && required == std::set{self_}) return false;

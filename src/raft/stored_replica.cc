@@ -5,6 +5,11 @@
 namespace hivefs {
 namespace {
 
+struct Tombstone {
+  uint64_t term = 0;
+  RaftMemberships memberships;
+};
+
 RaftStoredReplica MakeReplicaWithoutLog(RaftAppliedRecord applied, uint64_t term,
                                         RaftDiskCondition disk_condition) {
   const RaftPosition position = applied.state.position;
@@ -16,21 +21,9 @@ RaftStoredReplica MakeReplicaWithoutLog(RaftAppliedRecord applied, uint64_t term
           .applied = std::move(applied)};
 }
 
-Result<RaftStoredReplica> LoadOrCreateReplica(KeyValueStore& store, ShardId shard,
-                                              std::vector<NodeId> initial_voters) {
-  const auto checkpoint = store.Get(MakeRaftKey(RaftKeyType::kCheckpoint, shard));
-  if (!checkpoint) {
-    if (store.Get(MakeRaftKey(RaftKeyType::kTombstone, shard))) {
-      return MakeReplicaWithoutLog({}, 0, RaftDiskCondition::kRemovedFromGroup);
-    }
-    const RaftPosition position = initial_voters.empty() ? RaftPosition{} : kRaftBootstrapPosition;
-    const RaftMembership membership{.position = position, .voters = std::move(initial_voters)};
-    return MakeReplicaWithoutLog({.state = {.position = position, .membership = membership}}, 0,
-                                 RaftDiskCondition::kEmpty);
-  }
-  const std::string applied = store.Get(MakeRaftKey(RaftKeyType::kApplied, shard)).value_or("");
+Result<RaftStoredReplica> DecodeReplica(std::string_view checkpoint, std::string_view applied) {
   RaftStoredReplica replica;
-  replica.state = HIVEFS_TRY(RaftDurableState::DecodeCheckpoint(*checkpoint));
+  replica.state = HIVEFS_TRY(RaftDurableState::DecodeCheckpoint(checkpoint));
   replica.applied = HIVEFS_TRY(Decode<RaftAppliedRecord>(applied));
   if (replica.state.log.Contains(replica.applied.state.position)) return replica;
   // Only durable entries are applied, so the log has lost synced records.
@@ -42,11 +35,23 @@ Result<RaftStoredReplica> LoadOrCreateReplica(KeyValueStore& store, ShardId shar
 
 Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
                                           std::vector<NodeId> initial_voters) {
-  RaftStoredReplica replica =
-      HIVEFS_TRY(LoadOrCreateReplica(store, shard, std::move(initial_voters)));
-  if (const auto tombstone = store.Get(MakeRaftKey(RaftKeyType::kTombstone, shard))) {
-    replica.state.memberships_at_removal = HIVEFS_TRY(Decode<RaftMemberships>(*tombstone));
+  std::optional<Tombstone> tombstone;
+  if (const auto bytes = store.Get(MakeRaftKey(RaftKeyType::kTombstone, shard))) {
+    tombstone = HIVEFS_TRY(Decode<Tombstone>(*bytes));
   }
+  RaftStoredReplica replica;
+  if (const auto checkpoint = store.Get(MakeRaftKey(RaftKeyType::kCheckpoint, shard))) {
+    const std::string applied = store.Get(MakeRaftKey(RaftKeyType::kApplied, shard)).value_or("");
+    replica = HIVEFS_TRY(DecodeReplica(*checkpoint, applied));
+  } else if (tombstone) {
+    replica = MakeReplicaWithoutLog({}, tombstone->term, RaftDiskCondition::kRemovedFromGroup);
+  } else {
+    const RaftPosition position = initial_voters.empty() ? RaftPosition{} : kRaftBootstrapPosition;
+    const RaftMembership membership{.position = position, .voters = std::move(initial_voters)};
+    replica = MakeReplicaWithoutLog({.state = {.position = position, .membership = membership}}, 0,
+                                    RaftDiskCondition::kEmpty);
+  }
+  if (tombstone) replica.state.memberships_at_removal = std::move(tombstone->memberships);
   return replica;
 }
 
@@ -60,7 +65,8 @@ Status DeleteRaftReplica(KeyValueStore& store, ShardId shard) {
   batch.deleted_ranges.emplace_back(data_prefix, GetPrefixEnd(data_prefix));
   batch.values[MakeRaftKey(RaftKeyType::kCheckpoint, shard)] = std::nullopt;
   batch.values[MakeRaftKey(RaftKeyType::kApplied, shard)] = std::nullopt;
-  batch.values[MakeRaftKey(RaftKeyType::kTombstone, shard)] = EncodeToString(memberships);
+  batch.values[MakeRaftKey(RaftKeyType::kTombstone, shard)] =
+      EncodeToString(Tombstone{.term = state.hard_state.term, .memberships = memberships});
   store.Write(batch);
   return {};
 }

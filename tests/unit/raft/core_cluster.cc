@@ -117,7 +117,8 @@ void RaftCoreCluster::RecreateReplica(uint32_t node) {
   if (old_disk.state.log.GetLastIndex() == 0) return;
   RestartWithDisk(
       node,
-      {.state = {.hard_state = {.disk_condition = RaftDiskCondition::kRemovedFromGroup},
+      {.state = {.hard_state = {.term = old_disk.state.hard_state.term,
+                                .disk_condition = RaftDiskCondition::kRemovedFromGroup},
                  .memberships_at_removal = old_disk.state.FindMemberships(old_disk.applied)}});
 }
 

@@ -191,6 +191,19 @@ TEST(RaftRestartRuleSizeTest, SoleVoterRecoversWhileRemovedReplicaRejoins) {
   EXPECT_TRUE(cluster.ChangeVoters({1}));
 }
 
+TEST(RaftRestartRuleSizeTest, RemovedReplicaDoesNotElectVoterThatMissedItsOwnRemoval) {
+  RaftCoreCluster cluster(3, 2);
+  cluster.RunFor(1s);
+  cluster.IsolateNode(2);
+  ASSERT_TRUE(cluster.ChangeVoters({1}));
+  ASSERT_TRUE(cluster.ChangeVoters({3}));
+  cluster.RecreateReplica(1);
+  cluster.HealLinks();
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.FindLeader(), 3U);
+  EXPECT_FALSE(cluster.GetCore(2).IsLeader());
+}
+
 TEST(RaftRestartRuleSizeTest, SoleVoterWithDamagedLogWaitsForOperator) {
   RaftCoreCluster cluster(1, 1);
   cluster.DrainEvents();
