@@ -98,13 +98,14 @@ Task<> ContainerCompactor::RunPass(bool is_urgent) {
   if (is_urgent) retry_times_.clear();
   const ChunkSpace space = node_.containers.GetSpace();
   double max_live_fraction = is_urgent ? kUrgentMaxLiveFraction : kMaxLiveFraction;
-  if (space.available_bytes < space.capacity_bytes / 10) max_live_fraction = kFullMaxLiveFraction;
+  const bool is_nearly_full = space.available_bytes < space.capacity_bytes / 10;
+  if (is_nearly_full) max_live_fraction = kFullMaxLiveFraction;
 
-  if (is_urgent) {
+  if (is_urgent || is_nearly_full) {
     for (const ContainerSummary& container : node_.containers.ListContainers()) {
       if (!container.is_pinned || !IsDue(container, max_live_fraction)) continue;
-      co_await node_.ingest_writers.SealContainer(container.id);
-      co_await node_.background_writers.SealContainer(container.id);
+      node_.ingest_writers.SealContainer(container.id);
+      node_.background_writers.SealContainer(container.id);
     }
   }
   std::vector<ContainerSummary> due = node_.containers.ListContainers();

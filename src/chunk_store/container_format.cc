@@ -21,7 +21,7 @@ struct GroupHeader {
   uint32_t version;
   uint64_t container;
   uint32_t offset;
-  uint32_t synced_size;
+  uint32_t unused;
   uint32_t record_count;
   uint32_t records_checksum;
   uint32_t reserved;
@@ -106,7 +106,7 @@ std::optional<ContainerId> ParseContainerFileName(std::string_view name) {
   return container;
 }
 
-EncodedRecordGroup EncodeRecordGroup(GroupPosition position, uint32_t synced_size,
+EncodedRecordGroup EncodeRecordGroup(GroupPosition position,
                                      std::span<const ContainerRecord> records) {
   HIVEFS_CHECK(records.size() <= kMaxGroupRecordCount);
   EncodedRecordGroup group{.buffers = {Buffer()}};
@@ -138,7 +138,7 @@ EncodedRecordGroup EncodeRecordGroup(GroupPosition position, uint32_t synced_siz
       .version = kContainerFormatVersion,
       .container = position.container.value,
       .offset = position.offset,
-      .synced_size = synced_size,
+
       .record_count = static_cast<uint32_t>(records.size()),
       .records_checksum = ComputeCrc32c(std::string_view(headers).substr(sizeof(GroupHeader)))};
   header.checksum = ComputeHeaderChecksum(header);
@@ -160,7 +160,7 @@ Result<DecodedRecordGroup> DecodeRecordGroup(GroupPosition position, std::string
           header.records_checksum) {
     return make_error();
   }
-  DecodedRecordGroup group{.synced_size = header.synced_size};
+  DecodedRecordGroup group;
   uint64_t offset = position.offset + headers_size;
   for (size_t start = sizeof(header); start < headers_size; start += kRecordHeaderSize) {
     const auto record = LoadHeader<ContainerRecordHeader>(bytes.substr(start));
@@ -202,7 +202,7 @@ Task<Result<ContainerContents>> ScanContainer(std::shared_ptr<File> file, Contai
         *file, {.container = container, .offset = static_cast<uint32_t>(offset)}, window);
     if (group.ok()) {
       contents.records.insert(contents.records.end(), group->records.begin(), group->records.end());
-      contents.synced_size = std::max(contents.synced_size, group->synced_size);
+      contents.synced_size = static_cast<uint32_t>(offset);
     } else if (group.status().code() != ErrorCode::kCorruption) {
       co_return group.status();
     }

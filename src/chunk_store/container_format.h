@@ -60,7 +60,6 @@ struct EncodedRecordGroup {
 
 struct DecodedRecordGroup {
   std::vector<ScannedRecord> records;
-  uint32_t synced_size = 0;
   uint32_t end_offset = 0;
 };
 
@@ -73,8 +72,8 @@ struct ContainerContents {
 std::string GetContainerFileName(ContainerId container);
 std::optional<ContainerId> ParseContainerFileName(std::string_view name);
 
-// The container is durable up to `synced_size`. The chunk bytes are not copied.
-EncodedRecordGroup EncodeRecordGroup(GroupPosition position, uint32_t synced_size,
+// The container is durable up to `position`. The chunk bytes are not copied.
+EncodedRecordGroup EncodeRecordGroup(GroupPosition position,
                                      std::span<const ContainerRecord> records);
 // `bytes` start at `position` and cover at least the group's headers. Fails with kCorruption or
 // kUnsupportedVersion.

@@ -1,5 +1,6 @@
 #include "chunk_store/container_recovery.h"
 
+#include "async/semaphore.h"
 #include "base/codec.h"
 #include "base/key.h"
 

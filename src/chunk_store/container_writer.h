@@ -1,11 +1,10 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <vector>
 
-#include "async/notifier.h"
-#include "async/semaphore.h"
 #include "async/task_scope.h"
 #include "chunk_store/container_table.h"
 #include "io/environment.h"
@@ -17,8 +16,9 @@ struct AppendedRecords {
   ContainerPin pin;
 };
 
-// Appends records to one open container on one disk. The records of all callers that are waiting
-// together become one group: one write and one sync. A write overlaps the previous group's sync.
+// Appends records to the containers of one disk. The records of all callers that are waiting
+// together become one group, which costs one synced write. Concurrent groups go to separate
+// containers, because the kernel serializes writes that extend one file.
 class ContainerWriter {
  public:
   // `spare_buffers` is a free list that the writers of one loop share.
@@ -28,46 +28,55 @@ class ContainerWriter {
   // Returns once the records are durable. They are at most kMaxRequestChunkCount. Callable from any
   // loop.
   Future<Result<AppendedRecords>> AppendRecords(std::vector<ContainerRecord> records);
-  // If `container` is the open one, seals it and waits for its groups.
-  Task<> SealContainer(ContainerId container);
+  // No later group goes to `container`.
+  void SealContainer(ContainerId container);
   uint64_t GetGroupCount() const { return group_count_; }
 
  private:
+  static constexpr size_t kConcurrentGroupCount = 3;
+
   struct OpenContainer {
     ContainerId id;
     ContainerPin pin;
     std::shared_ptr<File> file;
     uint64_t target_size = 0;
     uint32_t size = 0;
-    uint32_t synced_size = 0;
-    Status status;  // After an error, no later group of this container succeeds.
+  };
+
+  // Writes one group at a time.
+  struct AppendStream {
+    std::shared_ptr<OpenContainer> container;
+    std::optional<Promise<>> wakeup;  // Set while the stream is idle. Guarded by mutex_.
   };
 
   struct PendingAppend {
     std::vector<ContainerRecord> records;
+    uint64_t byte_count = 0;
     Promise<Result<AppendedRecords>> promise;
   };
 
-  Task<> WriteGroups();
-  std::vector<PendingAppend> TakeGroupAppends();
-  Task<Status> CreateContainer();
+  Task<> RunStream(AppendStream& stream);
+  Task<std::vector<PendingAppend>> WaitForAppends(AppendStream& stream);
+  Task<Result<AppendedRecords>> WriteGroupUnlessFailing(AppendStream& stream,
+                                                        std::vector<ContainerRecord> records);
+  Task<Result<AppendedRecords>> WriteGroup(AppendStream& stream,
+                                           std::vector<ContainerRecord> records);
   Task<Status> WriteBuffers(File& file, uint64_t offset, BufferList buffers);
-  Task<> CommitGroup(std::shared_ptr<OpenContainer> container, std::vector<PendingAppend> appends,
-                     Semaphore::Permit slot);
+  Task<Result<std::shared_ptr<OpenContainer>>> CreateContainer();
 
   Environment& environment_;
   ContainerTable& table_;
   const size_t disk_index_;
   std::vector<MutableBuffer>& spare_buffers_;
-  std::shared_ptr<OpenContainer> container_;
-  Semaphore group_slots_;
-  Semaphore sync_order_{1};
+  std::array<AppendStream, kConcurrentGroupCount> streams_;
   uint64_t group_count_ = 0;
+  Status last_error_;
+  TimePoint retry_time_;
 
-  std::mutex mutex_;  // Guards the next two members.
+  std::mutex mutex_;
   // The callers bound it: upload credits, Raft's attachment budget and background batch sizes.
   std::deque<PendingAppend> queue_;
-  std::optional<Promise<>> idle_writer_;
+  uint64_t queued_bytes_ = 0;
 
   TaskScope scope_;
 };
@@ -80,7 +89,7 @@ class ContainerWriterSet {
 
   // Tries each working disk. Callable from any loop.
   Task<Result<AppendedRecords>> AppendRecords(std::vector<ContainerRecord> records);
-  Task<> SealContainer(ContainerId container);
+  void SealContainer(ContainerId container);
   uint64_t GetGroupCount() const;
 
  private:

@@ -84,6 +84,7 @@ TEST_F(ContainerTest, FailedSyncSealsTheContainer) {
   };
   EXPECT_FALSE(Await(writers_.AppendRecords({MakeRecord("lost")})).ok());
   environment_.disk().options().inject_error = nullptr;
+  simulator_.RunFor(1s);
   EXPECT_NE(AppendBytes("after").container, before.container);
   EXPECT_EQ(Await(table_.ReadCopy(before))->view(), "before");
 }
