@@ -1,4 +1,4 @@
-# Installs the files that name the program by its path, which is known only at install time.
+# Installs the files that are derived from the installed program or from its path.
 get_filename_component(prefix "${CMAKE_INSTALL_PREFIX}" ABSOLUTE)
 set(HIVEFS_PROGRAM "${prefix}/bin/hivefs")
 
@@ -18,3 +18,9 @@ foreach(path
   configure_file("${CMAKE_CURRENT_LIST_DIR}/${name}.in" "$ENV{DESTDIR}${path}" @ONLY)
   list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${path}")
 endforeach()
+
+set(man_directory "${prefix}/share/man/man1")
+file(MAKE_DIRECTORY "$ENV{DESTDIR}${man_directory}")
+execute_process(COMMAND_ERROR_IS_FATAL ANY COMMAND "${CMAKE_CURRENT_LIST_DIR}/generate-man-page"
+  "$ENV{DESTDIR}${HIVEFS_PROGRAM}" "$ENV{DESTDIR}${man_directory}/hivefs.1.gz")
+list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${man_directory}/hivefs.1.gz")
