@@ -10,7 +10,7 @@ constexpr size_t kMaxPrepareHashCount = 4096;
 constexpr size_t kMaxCommitRecordCount = 2048;
 constexpr size_t kMaxCommitBytes = 1 * kMiB;
 // The hive's cost is mostly per request, and a batch is divided among all chunk shards.
-constexpr Duration kPrepareDelay = 10ms;
+constexpr Duration kPrepareDelay = 60ms;
 // A record that nobody awaits is held this long. It then shares its Commit with others, and its
 // journal sync with an application's fsync instead of delaying that.
 constexpr Duration kCommitDelay = 5ms;
@@ -76,7 +76,9 @@ void ShardPipeline::PushChunks(const PendingChunkList& chunks) {
   for (const auto& chunk : chunks) {
     unprepared_bytes_ += unprepared_chunks_.emplace_back(chunk)->descriptor.size;
   }
-  if (unprepared_bytes_ >= components_.pusher.GetMaxBatchBytes() / 2) ExpediteChunks();
+  const uint64_t max_bytes = std::min(components_.pusher.GetMaxBatchBytes(),
+                                      components_.throttle.GetBacklogLimit(GetTime()));
+  if (unprepared_bytes_ >= max_bytes / 2) ExpediteChunks();
   if (!std::exchange(is_preparing_, true)) scope_.Spawn(SendPrepares());
 }
 

@@ -51,8 +51,12 @@ bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) cons
       buffered_bytes_ > kMinPipelineBytes + (committed_bytes / (kCommitWindow / kPipelineWindow))) {
     return false;
   }
-  return is_below_limit(backlog_bytes_, kInitialBacklogBytes + uploaded_bytes_.GetSum(now) +
-                                            std::min(committed_bytes, max_buffered_bytes_));
+  return is_below_limit(backlog_bytes_, GetBacklogLimit(now));
+}
+
+uint64_t WriteThrottle::GetBacklogLimit(TimePoint now) const {
+  return kInitialBacklogBytes + uploaded_bytes_.GetSum(now) +
+         std::min(committed_bytes_.GetSum(now), max_buffered_bytes_);
 }
 
 bool WriteThrottle::IsProgressing(TimePoint now) const {

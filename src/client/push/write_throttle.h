@@ -29,6 +29,7 @@ class WriteThrottle {
   std::shared_ptr<void> RetainMemory(uint64_t byte_count);
 
   uint64_t GetBacklogBytes() const { return backlog_bytes_; }
+  uint64_t GetBacklogLimit(TimePoint now) const;
   TimePoint GetProgressTime() const { return progress_time_; }
   // True if the backlog is new, or an upload or commit has just completed.
   bool IsProgressing(TimePoint now) const;
