@@ -1,6 +1,5 @@
 #include "io/io_ring.h"
 
-#include <liburing.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 

@@ -1,14 +1,11 @@
 #pragma once
 
-#include <sys/uio.h>
+#include <liburing.h>
 
 #include <memory>
 #include <span>
 
 #include "io/linux_event_loop.h"
-
-struct io_uring;
-struct io_uring_sqe;
 
 namespace hivefs {
 

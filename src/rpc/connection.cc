@@ -112,8 +112,9 @@ void RpcConnection::CloseOnLoop(const Status& cause) {
                                   DescribePeer(), cause.message());
   // The callers on an outgoing connection report a refusal themselves.
   const bool is_notable = cause.code() == ErrorCode::kCorruption || (is_refusal && !is_outgoing_);
-  spdlog::log(is_notable ? spdlog::level::warn : spdlog::level::debug,
-              "closed the connection with {}", reason.message());
+  spdlog::log(
+      is_notable && observer_->ConsumeWarningQuota() ? spdlog::level::warn : spdlog::level::debug,
+      "closed the connection with {}", reason.message());
   {
     const std::lock_guard lock(closure_mutex_);
     closure_ = {.reason = reason,

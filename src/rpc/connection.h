@@ -23,6 +23,8 @@ class RpcConnectionObserver {
   virtual Status RegisterJournal(RpcConnection& connection, JournalId journal) = 0;
   virtual void DispatchRequest(RpcConnection& connection, IncomingRpcFrame request) = 0;
   virtual void RemoveConnection(RpcConnection& connection) = 0;
+  // Limits the rate at which peers can cause warnings.
+  virtual bool ConsumeWarningQuota() = 0;
 };
 
 // One connection, from the handshake to its closure. Its I/O runs on one loop; the public methods

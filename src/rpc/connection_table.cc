@@ -134,6 +134,16 @@ void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
   admitted_.erase(connection.id());
 }
 
+bool RpcConnectionTable::ConsumeWarningQuota() {
+  constexpr Duration kInterval = 1s;
+  constexpr int kMaxBurstCount = 60;
+  const std::lock_guard lock(mutex_);
+  if (GetTime() < next_warning_time_) return false;
+  next_warning_time_ =
+      std::max(next_warning_time_, GetTime() - (kMaxBurstCount * kInterval)) + kInterval;
+  return true;
+}
+
 RpcConnectionTable::ConnectionPointer RpcConnectionTable::CreateConnection(std::string peer_address,
                                                                            EventLoop& loop) {
   return std::make_shared<RpcConnection>(++last_connection_id_, std::move(peer_address), loop,

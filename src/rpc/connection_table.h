@@ -37,6 +37,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   Status RegisterJournal(RpcConnection& connection, JournalId journal) override;
   void DispatchRequest(RpcConnection& connection, IncomingRpcFrame request) override;
   void RemoveConnection(RpcConnection& connection) override;
+  bool ConsumeWarningQuota() override;
 
  private:
   using ConnectionPointer = std::shared_ptr<RpcConnection>;
@@ -58,6 +59,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   std::optional<OutgoingRpcFrame> published_request_;
   uint64_t last_connection_id_ = 0;
   size_t incoming_count_ = 0;
+  TimePoint next_warning_time_ = TimePoint::min();
   std::map<Channel, size_t> outgoing_counts_;
   // The latest connection to each address, which may be closed.
   std::map<Channel, std::map<std::string, ConnectionPointer>> outgoing_;

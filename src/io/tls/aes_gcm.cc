@@ -9,7 +9,9 @@
 namespace hivefs {
 namespace {
 
-const uint8_t* AsBytes(const char* bytes) { return reinterpret_cast<const uint8_t*>(bytes); }
+const uint8_t* AsBytes(std::string_view bytes) {
+  return reinterpret_cast<const uint8_t*>(bytes.data());
+}
 uint8_t* AsBytes(char* bytes) { return reinterpret_cast<uint8_t*>(bytes); }
 
 }  // namespace
@@ -44,12 +46,12 @@ AesGcm::AesGcm(const Key& key) : state_(std::make_unique<State>()) {
 
 void AesGcm::StartEncryption(const Nonce& nonce, std::string_view associated_data) {
   IMB_AES128_GCM_INIT(state_->manager, &state_->key, &state_->context, nonce.data(),
-                      AsBytes(associated_data.data()), associated_data.size());
+                      AsBytes(associated_data), associated_data.size());
 }
 
 void AesGcm::EncryptBytes(std::string_view plaintext, char* output) {
   IMB_AES128_GCM_ENC_UPDATE(state_->manager, &state_->key, &state_->context, AsBytes(output),
-                            AsBytes(plaintext.data()), plaintext.size());
+                            AsBytes(plaintext), plaintext.size());
 }
 
 void AesGcm::FinishEncryption(char* tag) {
@@ -62,7 +64,7 @@ bool AesGcm::DecryptMessage(const Nonce& nonce, std::string_view associated_data
   const size_t size = sealed.size() - kTagSize;
   std::array<uint8_t, kTagSize> tag{};
   IMB_AES128_GCM_DEC(state_->manager, &state_->key, &state_->context, AsBytes(output),
-                     AsBytes(sealed.data()), size, nonce.data(), AsBytes(associated_data.data()),
+                     AsBytes(sealed), size, nonce.data(), AsBytes(associated_data),
                      associated_data.size(), tag.data(), kTagSize);
   return CRYPTO_memcmp(tag.data(), &sealed[size], kTagSize) == 0;
 }
@@ -73,7 +75,7 @@ struct AesGcm::State {
   // A null `output` marks associated data.
   void ProcessBytes(std::string_view input, char* output) const {
     int size = 0;
-    CheckOpenSsl(EVP_CipherUpdate(context.get(), AsBytes(output), &size, AsBytes(input.data()),
+    CheckOpenSsl(EVP_CipherUpdate(context.get(), AsBytes(output), &size, AsBytes(input),
                                   static_cast<int>(input.size())));
   }
   bool FinishMessage() const {

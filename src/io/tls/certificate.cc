@@ -66,7 +66,7 @@ std::string FormatCertificateBundle(const CertificateBundle& bundle) {
   CheckOpenSsl(PEM_write_bio_X509(output.get(), bundle.certificate.get()));
   if (bundle.authority) CheckOpenSsl(PEM_write_bio_X509(output.get(), bundle.authority.get()));
   char* text = nullptr;
-  const auto size = static_cast<size_t>(BIO_get_mem_data(output.get(), static_cast<void*>(&text)));
+  const auto size = static_cast<size_t>(BIO_get_mem_data(output.get(), &text));
   return {text, size};
 }
 
