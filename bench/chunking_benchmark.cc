@@ -55,12 +55,13 @@ void RunBenchmark(const Buffer& input) {
     if (!piece.IsHole()) chunks.push_back(piece.data.front());
   }
   const size_t chunk_bytes = GetTotalSize(chunks);
-  const auto scan_all = [&](auto find_match) {
+  const auto scan_all = [&](VectorInstructions limit) {
     std::string_view bytes = input.view();
-    while (const auto match = find_match(bytes, 1)) bytes.remove_prefix(*match);
+    while (const auto match = FindGearMatch(bytes, 1, limit)) bytes.remove_prefix(*match);
   };
-  PrintRate("gear hash, scalar", input.size(), [&] { scan_all(FindGearMatchScalar); });
-  PrintRate("gear hash", input.size(), [&] { scan_all(FindGearMatch); });
+  PrintRate("gear hash, scalar", input.size(), [&] { scan_all(VectorInstructions::kNone); });
+  PrintRate("gear hash, up to AVX2", input.size(), [&] { scan_all(VectorInstructions::kAvx2); });
+  PrintRate("gear hash", input.size(), [&] { scan_all(VectorInstructions::kAvx512); });
   PrintRate("boundaries", input.size(), [finder = BoundaryFinder({input}, options)] {
     for (uint64_t offset = 0; offset < finder.size();) {
       offset = finder.FindBoundary(offset).value_or(BoundaryFinder::Boundary{finder.size()}).offset;

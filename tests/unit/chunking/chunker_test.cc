@@ -47,7 +47,8 @@ Layout SplitByDefinition(std::string_view bytes, const ChunkingParameters& param
         bytes.substr(0, std::min<size_t>(bytes.find(zeros), parameters.max_size));
     const size_t skipped = std::min(chunk.size(), parameters.min_size - kGearWindowSize);
     const uint32_t threshold = UINT32_MAX / (parameters.mean_size - parameters.min_size);
-    if (const auto match = FindGearMatchScalar(chunk.substr(skipped), threshold)) {
+    if (const auto match =
+            FindGearMatch(chunk.substr(skipped), threshold, VectorInstructions::kNone)) {
       chunk = chunk.substr(0, skipped + *match);
     }
     layout.emplace_back(chunk.size(), ComputeChunkHash(chunk).ToHex());
@@ -128,7 +129,9 @@ TEST(ChunkerTest, VectorScanMatchesScalarScan) {
   for (int iteration = 0; iteration < 30000; ++iteration) {
     const auto range = std::string_view(bytes).substr(random() % bytes.size(), random() % 20000);
     const uint32_t threshold = UINT32_MAX >> (6 + random() % 10);
-    ASSERT_EQ(FindGearMatch(range, threshold), FindGearMatchScalar(range, threshold));
+    const auto expected = FindGearMatch(range, threshold, VectorInstructions::kNone);
+    ASSERT_EQ(FindGearMatch(range, threshold, VectorInstructions::kAvx2), expected);
+    ASSERT_EQ(FindGearMatch(range, threshold, VectorInstructions::kAvx512), expected);
   }
 }
 
