@@ -12,14 +12,20 @@ class FileWriter;
 
 // The state that the files of one mount share.
 struct ContentComponents {
-  ContentComponents(PushComponents& push, uint64_t chunk_cache_bytes, size_t max_extent_count)
+  static constexpr uint64_t kCachedExtentBytes = 128;
+
+  ContentComponents(PushComponents& push, uint64_t cache_bytes)
       : push(push),
-        chunk_cache(push.environment, push.router, chunk_cache_bytes),
-        extent_budget{max_extent_count} {}
+        chunk_cache(push.environment, push.router, cache_bytes / 4 * 3),
+        extent_budget{cache_bytes / 8 / kCachedExtentBytes},
+        max_tail_bytes(cache_bytes / 8) {}
 
   PushComponents& push;
   HostChunkCache chunk_cache;
   ExtentBudget extent_budget;
+  // The bytes that write streams keep after their last chunk boundaries.
+  const uint64_t max_tail_bytes;
+  uint64_t tail_bytes = 0;
   // The files with changes that are not journaled yet.
   std::map<InodeId, FileWriter*> dirty_writers;
   // When each read stream last read ahead. The recent ones share the readahead memory.

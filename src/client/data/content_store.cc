@@ -3,15 +3,9 @@
 #include "client/data/file_writer.h"
 
 namespace hivefs {
-namespace {
-
-constexpr uint64_t kCachedExtentBytes = 128;
-
-}  // namespace
 
 ContentStore::ContentStore(RecordPipeline& pipeline, uint64_t cache_bytes)
-    : components_(std::make_unique<ContentComponents>(pipeline.GetComponents(), cache_bytes / 8 * 7,
-                                                      cache_bytes / 8 / kCachedExtentBytes)) {}
+    : components_(std::make_unique<ContentComponents>(pipeline.GetComponents(), cache_bytes)) {}
 
 ContentStore::~ContentStore() = default;
 

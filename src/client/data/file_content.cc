@@ -84,10 +84,9 @@ Task<Result<uint64_t>> FileContent::Seek(uint64_t offset, int whence) {
 }
 
 Task<Status> FileContent::WaitForCapacity(uint64_t byte_count) {
-  if (components_.push.failure.ok() && components_.push.uploader.IsPoolFull()) {
-    co_return byte_count == 0 ? Status() : Status::FromErrno(ENOSPC, "the pool is full");
-  }
-  co_return co_await components_.push.WaitForWriteCapacity(view_->backlog_bytes);
+  HIVEFS_CO_TRY(co_await components_.push.WaitForWriteCapacity(view_->backlog_bytes));
+  if (byte_count == 0 || !components_.push.uploader.IsPoolFull()) co_return Status();
+  co_return Status::FromErrno(ENOSPC, "the pool is full");
 }
 
 void FileContent::Write(uint64_t offset, Buffer data, Timestamp time) {

@@ -9,7 +9,7 @@ namespace {
 // A batch is sealed at the lower size if the chunker is idle, and otherwise grows.
 constexpr uint64_t kMinBatchBytes = 1 * kMiB;
 constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
-constexpr uint64_t kChangeBacklogBytes = 512;
+
 // A change is chunked at the first tick, and cut at the third.
 constexpr Duration kTimerInterval = 25ms;
 // How long a staged record waits for a hive that is making progress.
@@ -26,7 +26,10 @@ FileWriter::FileWriter(ContentComponents& components, std::shared_ptr<FileView> 
       chunker_(components.push.environment, view_->GetInode(),
                components.push.router.GetShardMap()->chunking) {}
 
-FileWriter::~FileWriter() { components_.dirty_writers.erase(view_->GetInode()); }
+FileWriter::~FileWriter() {
+  components_.tail_bytes -= tail_bytes_;
+  components_.dirty_writers.erase(view_->GetInode());
+}
 
 void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
   BufferedWrite write{.offset = offset, .data = std::move(data), .time = time};
@@ -103,6 +106,7 @@ Task<> FileWriter::ChunkSealedBatches() {
     if (auto* batch = std::get_if<FileWriteBatch>(&sealed_.front())) {
       auto [new_chunks, record] = co_await chunker_.ChunkBatch(std::move(*batch));
       shard_.PushChunks(new_chunks);
+      LimitTailMemory();
       if (record) {
         if (const auto* write = std::get_if<WriteOperation>(&record->operation)) {
           view_->ReplaceBytes(record->serial, *write, record->chunks);
@@ -114,6 +118,14 @@ Task<> FileWriter::ChunkSealedBatches() {
     }
     if (open_batch_cost_ >= kMinBatchBytes && sealed_.size() == 1) SealBatch(StreamCut::kNone);
   }
+}
+
+// With very many open files, an idle stream ends. The hive re-chunks its continuation.
+void FileWriter::LimitTailMemory() {
+  components_.tail_bytes -= std::exchange(tail_bytes_, chunker_.GetTailBytes());
+  components_.tail_bytes += tail_bytes_;
+  if (components_.tail_bytes > components_.max_tail_bytes && cut_serial_ == last_serial_)
+    FinishStream();
 }
 
 void FileWriter::StageRecord(StagedRecord record) {

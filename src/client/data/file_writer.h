@@ -35,6 +35,7 @@ class FileWriter {
   void SealBatch(StreamCut cut);
   void EnqueueSealed(std::variant<FileWriteBatch, StagedRecord> change);
   Task<> ChunkSealedBatches();
+  void LimitTailMemory();
   void StageRecord(StagedRecord record);
   void DemandJournaling(uint64_t serial);
   Task<> JournalStagedRecords();
@@ -60,6 +61,7 @@ class FileWriter {
   std::list<std::variant<FileWriteBatch, StagedRecord>> sealed_;  // The first is being chunked.
   std::list<StagedRecord> staged_;                                // The first is being journaled.
   std::multimap<uint64_t, Promise<Status>> flushes_;              // By serial.
+  uint64_t tail_bytes_ = 0;  // Its share of ContentComponents::tail_bytes.
   Status journal_error_;
   bool is_timer_running_ = false;
   Promise<> wakeup_;

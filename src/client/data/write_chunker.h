@@ -58,6 +58,8 @@ class WriteChunker {
       : environment_(environment), inode_(inode), parameters_(parameters) {}
 
   Task<ChunkedBatch> ChunkBatch(FileWriteBatch batch);
+  // The memory needed to continue the stream.
+  uint64_t GetTailBytes() const { return GetTotalSize(stream_.tail); }
 
  private:
   // A whole chunk, or a hole.

@@ -9,12 +9,28 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kProgressCheckInterval = 250ms;
-constexpr Duration kProbeTimeout = 1500ms;
+constexpr Duration kProbeTimeout = 1s;
 constexpr uint64_t kMinRecordMemoryBytes = 8 * kMiB;
 
 // Includes the record's entries in the overlay of its file.
 uint64_t EstimateMemoryBytes(const PendingRecord& record) {
   return 768 + (320 * record.chunks.size());
+}
+
+// True if any of a few nodes answers, so that one failed node does not end flow control.
+Task<bool> IsHiveReachable(ShardRouter& router) {
+  const auto map = router.GetShardMap();
+  const ShardInfo& shard = map->GetMetadataShard(kRootInode);
+  const Promise<> answered;
+  TaskScope probes;
+  for (const NodeId node : shard.nodes) {
+    probes.Spawn([&, node]() -> Task<> {
+      const auto reply = co_await router.GetEndpoint().Call(map->FindNode(node)->address, shard.id,
+                                                            InspectInodesRequest{});
+      if (reply.ok() || reply.status().code() == ErrorCode::kNotLeader) answered.SetValue();
+    });
+  }
+  co_return (co_await AwaitFor(kProbeTimeout, answered.GetFuture())).has_value();
 }
 
 }  // namespace
@@ -50,7 +66,9 @@ void PushComponents::SetFailure(const Status& error) {
 }
 
 Task<Status> PushComponents::WaitForWriteCapacity(const uint64_t& file_backlog_bytes) {
-  while (failure.ok() && !throttle.AdmitsWrite(file_backlog_bytes, GetTime())) {
+  // A full pool does not drain, and must not delay the changes that free space.
+  while (failure.ok() && !uploader.IsPoolFull() &&
+         !throttle.AdmitsWrite(file_backlog_bytes, GetTime())) {
     if (!std::exchange(is_monitoring_, true)) scope_.Spawn(MonitorProgress());
     co_await capacity_changed.Wait();
   }
@@ -61,11 +79,9 @@ Task<Status> PushComponents::WaitForWriteCapacity(const uint64_t& file_backlog_b
 Task<> PushComponents::MonitorProgress() {
   const TimePoint progress_time = throttle.GetProgressTime();
   co_await SleepFor(kProgressCheckInterval);
-  if (throttle.GetProgressTime() == progress_time) {
-    const auto reply = co_await router.Call(router.GetShardMap()->GetMetadataShard(kRootInode).id,
-                                            InspectInodesRequest{}, GetTime() + kProbeTimeout);
-    if (!reply.ok() && throttle.GetProgressTime() == progress_time) throttle.RecordDisconnection();
-  }
+  const auto is_stalled = [&] { return throttle.GetProgressTime() == progress_time; };
+  if (is_stalled() && !co_await IsHiveReachable(router) && is_stalled())
+    throttle.RecordDisconnection();
   is_monitoring_ = false;
   capacity_changed.NotifyAll();
 }

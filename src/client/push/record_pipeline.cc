@@ -112,7 +112,7 @@ bool RecordPipeline::IsInherited(InodeId inode) const {
 
 Task<Result<JournalReservation>> RecordPipeline::Reserve(const Operation& operation) {
   return [](PushComponents& components, uint64_t byte_count) -> Task<Result<JournalReservation>> {
-    HIVEFS_CO_TRY(components.failure);
+    HIVEFS_CO_TRY(co_await components.WaitForWriteCapacity(0));
     co_return co_await components.ReserveJournalSpace(byte_count);
   }(*components_, Journal::GetAppendCost(GetMaxPayloadSize(operation) + kOperationSlackBytes));
 }
@@ -123,6 +123,8 @@ Sequence RecordPipeline::Append(JournalReservation reservation, Operation operat
   PendingRecord record{
       {{.operation = std::move(operation), .generation = generation}, std::move(targets)}};
   ShardPipeline& shard = components_->GetShard(ListChangedInodes(record.payload).front());
+  record.byte_count = kChangeBacklogBytes;
+  components_->throttle.RecordAccepted(record.byte_count, GetTime());
   return shard.AppendRecord(reservation, std::move(record));
 }
 

@@ -35,28 +35,32 @@ uint64_t WriteThrottle::DecayingSum::GetSum(TimePoint now) const {
 }
 
 WriteThrottle::WriteThrottle(uint64_t memory_bytes)
-    : max_buffered_bytes_(memory_bytes / 2),
+    : max_buffered_bytes_(memory_bytes / 5 * 2),
       max_retained_bytes_(memory_bytes / 4),
       uploaded_bytes_(kUploadWindow),
       committed_bytes_(kCommitWindow) {}
 
 bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) const {
-  const auto is_below_limit = [&](uint64_t byte_count, uint64_t limit) {
-    return byte_count <= limit + (file_backlog_bytes < kSmallFileBacklogBytes ? limit / 4 : 0);
-  };
-  if (!is_below_limit(buffered_bytes_, max_buffered_bytes_)) return false;
-  if (is_disconnected_ || now - progress_time_ > kStallTimeout) return true;
+  const bool is_small = file_backlog_bytes < kSmallFileBacklogBytes;
+  if (buffered_bytes_ > max_buffered_bytes_ + (is_small ? max_buffered_bytes_ / 4 : 0))
+    return false;
+  if (IsDisconnected(now)) return true;
   const uint64_t committed_bytes = committed_bytes_.GetSum(now);
   if (IsProgressing(now) && file_backlog_bytes > kBulkFileBacklogBytes &&
       buffered_bytes_ > kMinPipelineBytes + (committed_bytes / (kCommitWindow / kPipelineWindow))) {
     return false;
   }
-  return is_below_limit(backlog_bytes_, GetBacklogLimit(now));
+  const uint64_t limit = GetBacklogLimit(now);
+  return backlog_bytes_ <= limit || (is_small && excess_bytes_ < limit / 4);
 }
 
 uint64_t WriteThrottle::GetBacklogLimit(TimePoint now) const {
   return kInitialBacklogBytes + uploaded_bytes_.GetSum(now) +
          std::min(committed_bytes_.GetSum(now), max_buffered_bytes_);
+}
+
+bool WriteThrottle::IsDisconnected(TimePoint now) const {
+  return is_disconnected_ || now - progress_time_ > kStallTimeout;
 }
 
 bool WriteThrottle::IsProgressing(TimePoint now) const {
@@ -65,6 +69,7 @@ bool WriteThrottle::IsProgressing(TimePoint now) const {
 
 void WriteThrottle::RecordAccepted(uint64_t byte_count, TimePoint now) {
   if (backlog_bytes_ == 0) RecordProgress(now);
+  excess_bytes_ = backlog_bytes_ > GetBacklogLimit(now) ? excess_bytes_ + byte_count : 0;
   buffered_bytes_ += byte_count;
   backlog_bytes_ += byte_count;
 }
@@ -81,6 +86,7 @@ void WriteThrottle::RecordUploaded(uint64_t byte_count, TimePoint now) {
 }
 
 void WriteThrottle::RecordProgress(TimePoint now) {
+  if (IsDisconnected(now)) excess_bytes_ = 0;
   progress_time_ = now;
   is_disconnected_ = false;
 }

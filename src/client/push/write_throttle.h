@@ -7,6 +7,9 @@
 
 namespace hivefs {
 
+// The backlog of a change with no data.
+inline constexpr uint64_t kChangeBacklogBytes = 2 * kKiB;
+
 // Decides when writers wait. It bounds the memory of data that is not journaled yet, and keeps a
 // connected host's backlog within a few seconds of its measured drain rate. It does no I/O.
 class WriteThrottle {
@@ -48,12 +51,14 @@ class WriteThrottle {
     TimePoint update_time_;
   };
 
+  bool IsDisconnected(TimePoint now) const;
   void RecordProgress(TimePoint now);
 
   const uint64_t max_buffered_bytes_;
   const uint64_t max_retained_bytes_;
   uint64_t buffered_bytes_ = 0;  // Accepted and not journaled.
   uint64_t backlog_bytes_ = 0;   // Accepted and not committed.
+  uint64_t excess_bytes_ = 0;    // Accepted since the backlog exceeded its limit.
   const std::shared_ptr<uint64_t> retained_bytes_ = std::make_shared<uint64_t>();
   DecayingSum uploaded_bytes_;
   DecayingSum committed_bytes_;

@@ -57,6 +57,15 @@ TEST_F(WriteThrottleTest, AdmitsASmallWriterBesideABulkWriter) {
   EXPECT_TRUE(throttle_.AdmitsWrite(0, now_));
 }
 
+TEST_F(WriteThrottleTest, AdmitsABoundedAmountOfSmallWritesDuringAFailover) {
+  RunWriter(1'000'000'000, /*is_duplicate=*/false);
+  now_ += 3s;
+  EXPECT_FALSE(AdmitsBulkWrite());
+  EXPECT_TRUE(throttle_.AdmitsWrite(0, now_));
+  throttle_.RecordAccepted(throttle_.GetBacklogLimit(now_) / 4, now_);
+  EXPECT_FALSE(throttle_.AdmitsWrite(0, now_));
+}
+
 TEST_F(WriteThrottleTest, LimitsOnlyMemoryWhileDisconnected) {
   throttle_.RecordAccepted(kGiB, now_);
   throttle_.RecordDisconnection();
