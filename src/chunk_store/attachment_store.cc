@@ -58,17 +58,17 @@ Task<Status> ChunkAttachmentStore::PersistAttachment(uint64_t log_index, Buffer 
 Task<Result<BufferList>> ChunkAttachmentStore::LoadAttachment(uint64_t log_index, Buffer command) {
   const StoreChunksCommand store = HIVEFS_CO_TRY(DecodeStoreCommand(command));
   const auto locations = MapLocations(staged_, log_index);
-  std::vector<Task<Result<Buffer>>> reads;
+  std::vector<ChunkLocation> copies;
   for (const StoredChunkHeader& header : store.chunks) {
     const auto location = locations.find(header.descriptor.hash);
     if (location == locations.end() || location->second.checksum != header.checksum) {
       co_return MakeError(ErrorCode::kNotFound, "entry {} of shard {} has no copy of chunk {}",
                           log_index, shard_.id, header.descriptor.hash.ToHex());
     }
-    reads.push_back(shard_.node.containers.ReadCopy(location->second));
+    copies.push_back(location->second);
   }
   BufferList attachment;
-  for (Result<Buffer>& bytes : co_await AwaitAll(std::move(reads))) {
+  for (Result<Buffer>& bytes : co_await shard_.node.containers.ReadCopies(std::move(copies))) {
     if (!bytes.ok()) co_return bytes.status();
     attachment.push_back(*std::move(bytes));
   }

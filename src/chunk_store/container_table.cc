@@ -1,16 +1,60 @@
 #include "chunk_store/container_table.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "async/wait.h"
 #include "base/checksum.h"
 
 namespace hivefs {
 namespace {
 
 constexpr size_t kMaxOpenContainerCount = 512;
+constexpr uint64_t kMaxMergedReadBytes = kMiB;
 
 constexpr uint64_t SubtractOrZero(uint64_t left, uint64_t right) {
   return left - std::min(left, right);
+}
+
+struct MergedRange {
+  ContainerId container;
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  std::vector<size_t> indexes;
+};
+
+// The chunks that one upload brought to one shard are contiguous, and are usually read together.
+std::vector<MergedRange> MergeLocations(const std::vector<ChunkLocation>& locations) {
+  std::vector<size_t> order(locations.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](size_t index) {
+    return std::pair(locations[index].container, locations[index].offset);
+  });
+  std::vector<MergedRange> ranges;
+  for (const size_t index : order) {
+    const ChunkLocation& location = locations[index];
+    if (ranges.empty() || ranges.back().container != location.container ||
+        ranges.back().end != location.offset ||
+        location.offset - ranges.back().begin >= kMaxMergedReadBytes) {
+      ranges.push_back({.container = location.container, .begin = location.offset});
+    }
+    ranges.back().end = location.offset + location.stored_size;
+    ranges.back().indexes.push_back(index);
+  }
+  return ranges;
+}
+
+// `buffer` starts at `buffer_offset` of the container.
+Result<Buffer> ExtractCopy(const Buffer& buffer, uint32_t buffer_offset,
+                           const ChunkLocation& location) {
+  Buffer bytes = buffer.Slice(std::min<size_t>(location.offset - buffer_offset, buffer.size()),
+                              location.stored_size);
+  if (bytes.size() != location.stored_size || ComputeCrc32c(bytes.view()) != location.checksum) {
+    return MakeError(
+        ErrorCode::kCorruption, "container {}: wrong checksum of the {} bytes at offset {}",
+        GetContainerFileName(location.container), location.stored_size, location.offset);
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -167,13 +211,30 @@ Task<Result<std::shared_ptr<File>>> ContainerTable::OpenContainer(ContainerId id
 }
 
 Task<Result<Buffer>> ContainerTable::ReadCopy(ChunkLocation location) {
-  const std::shared_ptr<File> file = HIVEFS_CO_TRY(co_await OpenContainer(location.container));
-  Buffer bytes = HIVEFS_CO_TRY(co_await file->Read(location.offset, location.stored_size));
-  if (bytes.size() != location.stored_size || ComputeCrc32c(bytes.view()) != location.checksum) {
-    co_return MakeError(ErrorCode::kCorruption, "{}: wrong checksum of the {} bytes at offset {}",
-                        GetPath(location.container), location.stored_size, location.offset);
+  co_return (co_await ReadCopies({location})).front();
+}
+
+Task<std::vector<Result<Buffer>>> ContainerTable::ReadCopies(std::vector<ChunkLocation> locations) {
+  const std::vector<MergedRange> ranges = MergeLocations(locations);
+  std::vector<Task<Result<Buffer>>> reads;
+  reads.reserve(ranges.size());
+  for (const MergedRange& range : ranges)
+    reads.push_back(ReadRange(range.container, range.begin, range.end));
+  const std::vector<Result<Buffer>> buffers = co_await AwaitAll(std::move(reads));
+
+  std::vector<Result<Buffer>> copies(locations.size(), Buffer());
+  for (auto buffer = buffers.begin(); const MergedRange& range : ranges) {
+    for (const size_t index : range.indexes) {
+      copies[index] = buffer->ok() ? ExtractCopy(**buffer, range.begin, locations[index]) : *buffer;
+    }
+    ++buffer;
   }
-  co_return bytes;
+  co_return copies;
+}
+
+Task<Result<Buffer>> ContainerTable::ReadRange(ContainerId id, uint32_t begin, uint32_t end) {
+  const std::shared_ptr<File> file = HIVEFS_CO_TRY(co_await OpenContainer(id));
+  co_return co_await file->Read(begin, end - begin);
 }
 
 void ContainerTable::CloseFiles() {

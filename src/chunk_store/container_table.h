@@ -61,6 +61,8 @@ class ContainerTable {
   Task<Result<std::shared_ptr<File>>> OpenContainer(ContainerId id);
   // Returns the stored bytes. Fails with kCorruption if their checksum differs.
   Task<Result<Buffer>> ReadCopy(ChunkLocation location);
+  // The same for several copies. Adjacent ones share one read and one allocation.
+  Task<std::vector<Result<Buffer>>> ReadCopies(std::vector<ChunkLocation> locations);
   // Later reads open their files again, and so notice those that have been removed.
   void CloseFiles();
 
@@ -74,6 +76,7 @@ class ContainerTable {
     std::shared_ptr<File> file;
   };
 
+  Task<Result<Buffer>> ReadRange(ContainerId id, uint32_t begin, uint32_t end);
   std::shared_ptr<File> FindOpenFile(ContainerId id) const;
   void CacheOpenFile(ContainerId id, std::shared_ptr<File> file);
 

@@ -9,7 +9,7 @@
 namespace hivefs {
 namespace {
 
-constexpr uint64_t kConcurrentReadCount = 128;
+constexpr uint64_t kConcurrentReadCount = 256;
 constexpr uint64_t kConcurrentAuditCount = 16;
 
 bool IsAbsenceError(const Status& status) {
@@ -25,47 +25,70 @@ CopyReader::CopyReader(ChunkShardContext& shard, const ChunkAttachmentStore& att
       read_slots_(kConcurrentReadCount),
       audit_slots_(kConcurrentAuditCount) {}
 
-Task<Result<LocatedChunk>> CopyReader::ReadCopy(ChunkHash hash, bool verifies_hash) {
-  return ReadLocatedCopy(hash, shard_.copies.FindLocation(hash), verifies_hash);
-}
-
 Task<std::vector<Result<LocatedChunk>>> CopyReader::ReadCopies(const std::vector<ChunkHash>& hashes,
                                                                bool verifies_hashes) {
-  std::vector<Task<Result<LocatedChunk>>> reads;
-  reads.reserve(hashes.size());
-  for (const ChunkHash& hash : hashes) reads.push_back(ReadCopy(hash, verifies_hashes));
-  return AwaitAll(std::move(reads));
+  std::vector<RequestedCopy> copies;
+  copies.reserve(hashes.size());
+  for (const ChunkHash& hash : hashes) copies.push_back({hash, shard_.copies.FindLocation(hash)});
+  return ReadRequestedCopies(std::move(copies), verifies_hashes);
 }
 
-Task<Result<LocatedChunk>> CopyReader::ReadLocatedCopy(ChunkHash hash,
-                                                       std::optional<ChunkLocation> location,
-                                                       bool verifies_hash) {
-  while (location) {
-    const ChunkLocation attempted = *location;
-    Result<EncodedChunk> chunk = co_await ReadLocation(hash, attempted, verifies_hash);
-    if (chunk.ok()) co_return LocatedChunk{.chunk = *std::move(chunk), .location = attempted};
-    // Compaction may have moved the copy and removed its container.
-    location = shard_.copies.FindLocation(hash);
-    if (location == attempted) {
-      ReportDamage(hash, chunk.status());
-      co_return chunk.status();
+Task<std::vector<Result<LocatedChunk>>> CopyReader::ReadRequestedCopies(
+    std::vector<RequestedCopy> copies, bool verifies_hashes) {
+  const Semaphore::Permit slots = co_await read_slots_.Acquire(copies.size());
+  std::vector<ChunkLocation> locations;
+  for (const RequestedCopy& copy : copies) {
+    if (copy.location) locations.push_back(*copy.location);
+  }
+  std::vector<Result<Buffer>> buffers =
+      co_await shard_.node.containers.ReadCopies(std::move(locations));
+  std::vector<Task<Result<LocatedChunk>>> checks;
+  checks.reserve(copies.size());
+  for (auto buffer = buffers.begin(); const RequestedCopy& copy : copies) {
+    checks.push_back(
+        CompleteMergedRead(copy, copy.location ? std::move(*buffer++) : Buffer(), verifies_hashes));
+  }
+  co_return co_await AwaitAll(std::move(checks));
+}
+
+Task<Result<LocatedChunk>> CopyReader::CompleteMergedRead(RequestedCopy copy, Result<Buffer> bytes,
+                                                          bool verifies_hash) {
+  if (copy.location) {
+    Result<LocatedChunk> chunk =
+        co_await CheckCopy(copy.hash, *copy.location, std::move(bytes), verifies_hash);
+    if (chunk.ok()) co_return chunk;
+  }
+  co_return co_await ReadSingleCopy(copy, verifies_hash);
+}
+
+Task<Result<LocatedChunk>> CopyReader::ReadSingleCopy(RequestedCopy copy, bool verifies_hash) {
+  while (copy.location) {
+    const ChunkLocation attempted = *copy.location;
+    Result<Buffer> bytes = co_await shard_.node.containers.ReadCopy(attempted);
+    Result<LocatedChunk> chunk =
+        co_await CheckCopy(copy.hash, attempted, std::move(bytes), verifies_hash);
+    if (chunk.ok()) co_return chunk;
+    copy.location = shard_.copies.FindLocation(copy.hash);
+    if (copy.location == attempted) {
+      ReportDamage(copy.hash, chunk.status());
+      co_return chunk;
     }
-    if (!location && chunk.status().code() == ErrorCode::kErrno) co_return chunk.status();
+    if (!copy.location && chunk.status().code() == ErrorCode::kErrno) co_return chunk;
   }
   co_return Status(ErrorCode::kNotFound, "no copy");
 }
 
-Task<Result<EncodedChunk>> CopyReader::ReadLocation(ChunkHash hash, ChunkLocation location,
-                                                    bool verifies_hash) {
-  const Semaphore::Permit slot = co_await read_slots_.Acquire();
+Task<Result<LocatedChunk>> CopyReader::CheckCopy(ChunkHash hash, ChunkLocation location,
+                                                 Result<Buffer> bytes, bool verifies_hash) {
+  if (!bytes.ok()) co_return bytes.status();
   EncodedChunk chunk{.descriptor = {.hash = hash, .size = location.size},
-                     .compression = location.compression};
-  chunk.bytes = HIVEFS_CO_TRY(co_await shard_.node.containers.ReadCopy(location));
+                     .compression = location.compression,
+                     .bytes = *std::move(bytes)};
   if (verifies_hash) {
     HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorker(
         [chunk] { return Status(VerifyChunk(chunk).status()); }));
   }
-  co_return chunk;
+  co_return LocatedChunk{.chunk = std::move(chunk), .location = location};
 }
 
 Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) {
@@ -73,7 +96,7 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) 
   ChunkNodeContext& node = shard_.node;
   ReadChunksReply reply{.map_version = node.router.GetShardMap()->version};
   std::optional<std::map<ChunkHash, ChunkLocation>> staged;
-  std::vector<Task<Result<LocatedChunk>>> reads;
+  std::vector<RequestedCopy> reads;
   uint64_t cached_bytes = 0;
   uint64_t disk_bytes = 0;
   for (const ChunkHash& hash : request.hashes) {
@@ -88,9 +111,10 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) 
       if (staged->contains(hash)) location = staged->at(hash);
     }
     if (location) disk_bytes += location->stored_size;
-    reads.push_back(ReadLocatedCopy(hash, location, request.verifies_hashes));
+    reads.push_back({hash, location});
   }
-  std::vector<Result<LocatedChunk>> copies = co_await AwaitAll(std::move(reads));
+  std::vector<Result<LocatedChunk>> copies =
+      co_await ReadRequestedCopies(std::move(reads), request.verifies_hashes);
   auto copy = copies.begin();
   for (EncodedChunk& chunk : reply.chunks) {
     if (!chunk.bytes.empty()) continue;
@@ -149,7 +173,7 @@ Task<Status> CopyReader::AuditCopy(ChunkHash hash, ChunkLocation location, bool 
     if ((co_await CheckRecordHeader(hash, location)).ok()) co_return Status();
   }
   // Reads do not use the header, so the bytes decide.
-  co_return (co_await ReadLocatedCopy(hash, location, true)).status();
+  co_return (co_await ReadSingleCopy({hash, location}, true)).status();
 }
 
 Task<Status> CopyReader::CheckRecordHeader(ChunkHash hash, ChunkLocation location) {

@@ -18,8 +18,7 @@ class CopyReader {
  public:
   CopyReader(ChunkShardContext& shard, const ChunkAttachmentStore& attachments);
 
-  // Bypasses the cache. Fails with kNotFound if the replica has no copy.
-  Task<Result<LocatedChunk>> ReadCopy(ChunkHash hash, bool verifies_hash);
+  // Bypasses the cache. A result is kNotFound if the replica has no copy.
   Task<std::vector<Result<LocatedChunk>>> ReadCopies(const std::vector<ChunkHash>& hashes,
                                                      bool verifies_hashes);
 
@@ -28,10 +27,20 @@ class CopyReader {
   Task<Result<ListReplicaRecordsReply>> HandleListRecords(ListReplicaRecordsRequest request);
 
  private:
-  Task<Result<LocatedChunk>> ReadLocatedCopy(ChunkHash hash, std::optional<ChunkLocation> location,
-                                             bool verifies_hash);
-  Task<Result<EncodedChunk>> ReadLocation(ChunkHash hash, ChunkLocation location,
-                                          bool verifies_hash);
+  struct RequestedCopy {
+    ChunkHash hash;
+    std::optional<ChunkLocation> location;
+  };
+
+  Task<std::vector<Result<LocatedChunk>>> ReadRequestedCopies(std::vector<RequestedCopy> copies,
+                                                              bool verifies_hashes);
+  // Reads one copy by itself, and follows it if compaction moves it.
+  Task<Result<LocatedChunk>> ReadSingleCopy(RequestedCopy copy, bool verifies_hash);
+  // Uses `bytes`, from a merged read, unless they are an error.
+  Task<Result<LocatedChunk>> CompleteMergedRead(RequestedCopy copy, Result<Buffer> bytes,
+                                                bool verifies_hash);
+  Task<Result<LocatedChunk>> CheckCopy(ChunkHash hash, ChunkLocation location, Result<Buffer> bytes,
+                                       bool verifies_hash);
   Task<Status> AuditCopy(ChunkHash hash, ChunkLocation location, bool is_deep);
   Task<Status> CheckRecordHeader(ChunkHash hash, ChunkLocation location);
   void ReportDamage(const ChunkHash& hash, const Status& error);

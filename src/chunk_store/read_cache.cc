@@ -1,14 +1,12 @@
 #include "chunk_store/read_cache.h"
 
 #include "base/key.h"
-#include "io/disk.h"
 
 namespace hivefs {
 namespace {
 
-// A direct read allocates whole blocks.
 uint64_t GetMemorySize(const EncodedChunk& chunk) {
-  return chunk.bytes.size() + (2 * kDiskBlockSize);
+  return chunk.bytes.size() + (3 * sizeof(chunk));
 }
 
 }  // namespace
@@ -28,10 +26,12 @@ void NodeReadCache::RecordRead(const EncodedChunk& chunk) {
   const ChunkHash& hash = chunk.descriptor.hash;
   const size_t slot = ParseKeyPart<uint32_t>(hash.view(), 4) % recent_reads_.size();
   const auto fingerprint = ParseKeyPart<uint32_t>(hash.view(), 8);
+  if (recent_reads_[slot].exchange(fingerprint, std::memory_order_relaxed) != fingerprint) return;
+  EncodedChunk copy = chunk;
+  copy.bytes = Buffer::CopyFrom(chunk.bytes.view());  // The original is a slice of a larger read.
   const std::lock_guard lock(mutex_);
-  if (std::exchange(recent_reads_[slot], fingerprint) != fingerprint || positions_.contains(hash))
-    return;
-  positions_[hash] = chunks_.insert(chunks_.begin(), chunk);
+  if (positions_.contains(hash)) return;
+  positions_[hash] = chunks_.insert(chunks_.begin(), std::move(copy));
   used_bytes_ += GetMemorySize(chunk);
   while (used_bytes_ > capacity_bytes_) {
     used_bytes_ -= GetMemorySize(chunks_.back());

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <list>
 #include <mutex>
 #include <optional>
@@ -24,8 +25,8 @@ class NodeReadCache {
   const uint64_t capacity_bytes_;
   std::mutex mutex_;
   uint64_t used_bytes_ = 0;
-  std::vector<uint32_t> recent_reads_;  // Direct-mapped fingerprints.
-  std::list<EncodedChunk> chunks_;      // Most recently used first.
+  std::vector<std::atomic<uint32_t>> recent_reads_;  // Direct-mapped fingerprints.
+  std::list<EncodedChunk> chunks_;                   // Most recently used first.
   absl::flat_hash_map<ChunkHash, std::list<EncodedChunk>::iterator> positions_;
 };
 
