@@ -59,7 +59,8 @@ The worst fault appeared in only 3 of about 85,000 seeds, twice with no disk fau
 missed its own removal and kept campaigning. A node that had left later and was rejoining took that
 voter's membership for the newest, completed its recovery, and elected it. Deleting a replica is a
 lost disk too, and it happens on many nodes. So the tombstone keeps the term and the memberships, and
-a rejoining replica completes no recovery before it has a snapshot.
+a rejoining replica's recovery needs a committed membership that is newer than those. Requiring a
+snapshot instead was tried first, and stalled a group of two in 1 of about 215,000 seeds.
 
 ## Models
 

@@ -12,8 +12,7 @@ constexpr Duration kVoteFloorRefreshInterval = 1s;
 }  // namespace
 
 void RaftCore::StartRecovery() {
-  recovery_.emplace(self_, ++round_);
-  recovery_->AddResponse(self_, term(), {.memberships = memberships_at_removal_});
+  recovery_.emplace(self_, ++round_, memberships_at_removal_);
   recovery_request_time_ = {};
   RunRecoveryTick();
 }

@@ -9,8 +9,11 @@ void RaftRecovery::AddResponse(NodeId node, uint64_t term, RaftRecoveryResponse 
 
 std::vector<const RaftMembership*> RaftRecovery::GetCurrentMemberships(
     const RaftMemberships& local) const {
-  std::vector<const RaftMembership*> memberships = {&local.committed, &local.latest};
-  RaftPosition newest_committed = local.committed.position;
+  std::vector<const RaftMembership*> memberships = {&local.committed, &local.latest,
+                                                    &memberships_at_removal_.committed,
+                                                    &memberships_at_removal_.latest};
+  RaftPosition newest_committed =
+      std::max(local.committed.position, memberships_at_removal_.committed.position);
   for (const auto& [node, response] : responses_) {
     memberships.push_back(&response.memberships.committed);
     memberships.push_back(&response.memberships.latest);
@@ -62,8 +65,15 @@ std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) 
 
 bool RaftRecovery::IsComplete(const RaftMemberships& local,
                               RaftDiskCondition disk_condition) const {
-  // Until a leader adds it again, only members that missed its removal could end the recovery.
-  if (disk_condition == RaftDiskCondition::kRemovedFromGroup) return false;
+  // This node's deleted log may have committed changes that all responding members missed.
+  const RaftPosition deleted_position = memberships_at_removal_.latest.position;
+  const auto precedes_removal = [&](const RaftMembership* membership) {
+    return membership->position <= deleted_position;
+  };
+  if (disk_condition == RaftDiskCondition::kRemovedFromGroup &&
+      std::ranges::any_of(GetCurrentMemberships(local), precedes_removal)) {
+    return false;
+  }
   const std::set<NodeId> required = GetRequiredNodes(local);
   // No peer can restore what a sole voter has lost, so the operator must accept the loss.
   if (disk_condition == RaftDiskCondition::kDamaged && required == std::set{self_}) return false;

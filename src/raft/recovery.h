@@ -12,7 +12,8 @@ namespace hivefs {
 // may have promised before its disk was emptied, damaged or restored.
 class RaftRecovery {
  public:
-  RaftRecovery(NodeId self, uint64_t round) : self_(self), round_(round) {}
+  RaftRecovery(NodeId self, uint64_t round, RaftMemberships memberships_at_removal)
+      : self_(self), round_(round), memberships_at_removal_(std::move(memberships_at_removal)) {}
 
   // Identifies the requests and responses of this recovery.
   uint64_t round() const { return round_; }
@@ -40,6 +41,7 @@ class RaftRecovery {
 
   NodeId self_;
   uint64_t round_;
+  RaftMemberships memberships_at_removal_;
   uint64_t highest_term_ = 0;
   std::set<NodeId> contacts_;
   std::map<NodeId, RaftRecoveryResponse> responses_;
