@@ -90,6 +90,7 @@ def run_fault_episode(audit, kind):
         for target in other_targets[: generator.randint(1, 2)]:
             faults.enter_context(pick_process_fault(audit, target))
             time.sleep(generator.uniform(0, generator.choice([0.3, 3])))
+    audit.assert_all_running()
     # The pool survives the loss of one disk at a time.
     if kind == "flip":
         audit.cluster.wait_until_healthy()

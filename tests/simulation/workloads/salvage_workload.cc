@@ -2,6 +2,7 @@
 // file must end at its path or in lost+found, unless the journal lost it. No file may hold bytes
 // that were never written.
 
+#include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
@@ -33,7 +34,9 @@ class SalvageWorkload final : public Workload {
     HIVEFS_CO_TRY(co_await DescribeMountedTree(mount, "", tree));
     std::set<std::string> complete_names;
     for (const auto& [path, description] : tree) {
-      const auto file = files_.find(path.substr(path.rfind('/') + 1));
+      // An eviction discards an uncommitted rename, which leaves the temporary name.
+      const auto file =
+          files_.find(absl::StrReplaceAll(path.substr(path.rfind('/') + 1), {{".tmp", ""}}));
       if (file == files_.end()) continue;
       const std::string content = HIVEFS_CO_TRY(co_await mount.ReadFile(path));
       if (!file->second.content.starts_with(content)) {

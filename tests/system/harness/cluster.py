@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.commands import run_command, run_hivefs, wait_until
 
-CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
+CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|\*\*\* SIG")
 
 
 def format_flags(options):

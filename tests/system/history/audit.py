@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import random
 import shutil
 import signal
@@ -15,7 +16,7 @@ from harness.commands import run_command
 from history.checker import FINAL_READER, VISIBILITY_SECONDS, Checker
 from history.content import BLOCK_SIZE
 from history.events import Recorder, load_history
-from history.worker import BLOCK_COUNT, DIRECTORIES, OPERATION_GROUPS, Worker
+from history.worker import BLOCK_COUNT, DIRECTORIES, OPERATION_GROUPS, Worker, open_descriptor
 
 
 class Audit:
@@ -116,8 +117,13 @@ class Audit:
         self.nodes[self.nodes.index(node)] = f"node-{node_count}"
         self.counts["replaced_node"] += 1
 
+    def assert_all_running(self):
+        states = self.cluster.list_targets()
+        assert [name for name in self.hosts + self.nodes if not states[name]["pid"]] == []
+
     def find_violations(self):
         """Ends the load, reads everything with an empty cache, audits the pool, and checks."""
+        self.assert_all_running()
         for host in self.hosts:
             assert self._stop_host_workers(host) == {0}
         for index in range(len(self.hosts)):
@@ -145,15 +151,18 @@ class Audit:
     def _start_host_workers(self, host):
         # -P keeps the mount out of the module search path.
         command = [sys.executable, "-P", "-S", "-m", "history.worker", self._history_directory]
-        self._workers[host] = [
-            subprocess.Popen(
-                [*command, host, str(len(self.hosts)), next(self._worker_names), *operations],
-                cwd=self.cluster.get_mount(self.hosts.index(host)),
-                env={"PYTHONPATH": Path(__file__).parents[1]},
-                stdin=subprocess.PIPE,
-            )
-            for operations in OPERATION_GROUPS
-        ]
+        # The worker changes the directory itself, because that blocks while the hive is down.
+        with open_descriptor(self.cluster.get_mount(self.hosts.index(host)), os.O_PATH) as mount:
+            command += [host, str(len(self.hosts))]
+            self._workers[host] = [
+                subprocess.Popen(
+                    [*command, next(self._worker_names), str(mount), *operations],
+                    env={"PYTHONPATH": Path(__file__).parents[1]},
+                    pass_fds=[mount],
+                    stdin=subprocess.PIPE,
+                )
+                for operations in OPERATION_GROUPS
+            ]
 
     def _stop_host_workers(self, host):
         """Returns the set of exit codes."""

@@ -1,6 +1,6 @@
 """The applications of one mount. They use only system calls, relative to the working directory.
 
-Usage: python3 -m history.worker HISTORY_DIRECTORY HOST HOST_COUNT NAME OPERATION...
+Usage: python3 -m history.worker HISTORY_DIRECTORY HOST HOST_COUNT NAME MOUNT_DESCRIPTOR OPERATION...
 A worker runs until its standard input or its mount ends.
 """
 
@@ -30,6 +30,7 @@ OPERATION_GROUPS = (
     ("append_to_log", "read_log"),
     ("publish_file", "read_published_file", "read_blocks"),
 )
+DISCONNECTION_ERRORS = (errno.ENOTCONN, errno.ECONNABORTED)
 CONFIRMATION_METHODS = ("fsync", "fdatasync", "O_SYNC", "close")
 
 
@@ -82,7 +83,7 @@ class Worker:
                 operation()
             except OSError as error:
                 self._record_result("error", operation.__name__, error.errno, start)
-                if error.errno in (errno.ENOTCONN, errno.ECONNABORTED):
+                if error.errno in DISCONNECTION_ERRORS:
                     return
 
     def append_to_log(self):
@@ -202,5 +203,13 @@ class Worker:
         self._recorder.record_result(kind, self._host, key, value, start)
 
 
+def main(history_directory, host, host_count, name, mount_descriptor, *operation_names):
+    try:
+        os.fchdir(int(mount_descriptor))
+    except OSError as error:
+        sys.exit(0 if error.errno in DISCONNECTION_ERRORS else str(error))
+    Worker(history_directory, host, int(host_count), name).run_until_stopped(operation_names)
+
+
 if __name__ == "__main__":
-    Worker(sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4]).run_until_stopped(sys.argv[5:])
+    main(*sys.argv[1:])
