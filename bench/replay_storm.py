@@ -12,11 +12,11 @@ import random
 import re
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from local_cluster import HIVEFS, LocalCluster, Report, get_status_field, run_command, start_cluster
 from stamped_files import (
-    BLOCK_SIZE,
     BlockId,
     compute_percentiles,
     create_file,
@@ -26,10 +26,13 @@ from stamped_files import (
 )
 
 JOURNAL_FILL_FRACTION = 0.85
+BLOCKS_PER_MIB = 4
+BLOCK_SIZE = (1 << 20) // BLOCKS_PER_MIB
 STORED_STREAM, SHARED_STREAM = -1, -3
 BYSTANDER_FILE_SIZE = 32 << 10
 BYSTANDERS_PER_PROCESS = 32
 BASELINE_SECONDS = 5
+SLOW_REPLAY_SECONDS = 60
 
 # The start time, and the seconds for each of MEASURES.
 Sample = tuple[float, float, float, float]
@@ -69,7 +72,7 @@ class Storm:
         self.arguments = arguments
         self.mounts = cluster.list_mounts()[: arguments.hosts]
         self.names = [f"host-{index}" for index in range(arguments.hosts)]
-        self.quarter_count = max(1, int(arguments.journal_mib * JOURNAL_FILL_FRACTION / 4))
+        self.quarter_count = int(arguments.journal_mib * BLOCKS_PER_MIB * JOURNAL_FILL_FRACTION / 4)
 
     def list_blocks(self, *streams: int) -> list[BlockId]:
         return [
@@ -86,30 +89,40 @@ class Storm:
             run_command(HIVEFS, "drain", mount)
 
     def fill_journals(self) -> None:
-        write_blocks(create_file(self.mounts[0] / "stored"), self.list_blocks(STORED_STREAM))
+        stored_blocks = self.list_blocks(STORED_STREAM)
+        write_blocks(create_file(self.mounts[0] / "stored"), stored_blocks, BLOCK_SIZE)
         descriptors = [create_file(mount / f"storm-{mount.name}") for mount in self.mounts]
         self.drain_hosts()
         self.cluster.run_cluster_command("partition", *self.names)
         contents = map(self.list_host_blocks, range(len(self.mounts)))
         with ThreadPoolExecutor(128) as executor:
-            list(executor.map(write_blocks, descriptors, contents))
+            list(executor.map(partial(write_blocks, size=BLOCK_SIZE), descriptors, contents))
         self.cluster.run_cluster_command("power-cut", *self.names)
         self.cluster.run_cluster_command("heal", *self.names)
 
+    def interrupt_replay(self) -> None:
+        """Slow links make sure that no replay has finished when the last host is mounted."""
+        rate = f"--rate={(self.arguments.journal_mib << 20) // SLOW_REPLAY_SECONDS}"
+        self.cluster.run_cluster_command("partition", *self.names, rate)
+        self.cluster.run_cluster_command("start", *self.names)
+        time.sleep(1)
+        self.cluster.run_cluster_command("power-cut", *self.names)
+        self.cluster.run_cluster_command("heal", *self.names)
+        self.cluster.run_cluster_command("kill", "node-0")
+
     def restart_hosts(self) -> None:
+        if self.arguments.faults:
+            self.interrupt_replay()
         start_time = time.monotonic()
         group_count = min(self.arguments.restart_seconds + 1, len(self.names))
         for second in range(group_count):
             time.sleep(max(0.0, start_time + second - time.monotonic()))
             self.cluster.run_cluster_command("start", *self.names[second::group_count])
-        if self.arguments.faults:
-            self.cluster.run_cluster_command("kill", "node-0")
-            self.cluster.run_cluster_command("power-cut", *self.names)
-            self.cluster.run_cluster_command("start", *self.names)
         self.drain_hosts()
 
     def verify_host(self, index: int) -> None:
-        verify_blocks(self.mounts[index - 1] / f"storm-{index}", self.list_host_blocks(index))
+        path = self.mounts[index - 1] / f"storm-{index}"
+        verify_blocks(path, self.list_host_blocks(index), BLOCK_SIZE)
 
     def search_logs(self, role: str, pattern: str) -> list[str]:
         paths = self.cluster.directory.glob(f"logs/{role}-*.log")

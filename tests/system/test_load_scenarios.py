@@ -1,0 +1,28 @@
+"""Small runs of the replay storm and overload benchmarks, which verify all data and run fsck."""
+
+import json
+import sys
+
+import pytest
+
+from harness.commands import REPOSITORY, run_command
+
+
+def run_benchmark(name, directory, *flags):
+    script = REPOSITORY / "bench" / name
+    return json.loads(run_command(sys.executable, script, "--directory", directory, *flags).stdout)
+
+
+@pytest.mark.large
+@pytest.mark.parametrize("fault_flags", [[], ["--faults"]], ids=["plain", "faults"])
+def test_a_replay_storm_loses_nothing_and_uploads_only_missing_bytes(tmp_path, fault_flags):
+    flags = ["--nodes=3", "--hosts=8", "--bystanders=2", "--journal-mib=8", *fault_flags]
+    report = run_benchmark("replay_storm.py", tmp_path, *flags)
+    assert report["replay_seconds"]["count"] == 8
+    # Uploading either duplicate quarter from every host would give over 1.4.
+    assert 0.5 < report["uploaded_over_missing"] < 1.4
+
+
+def test_every_host_of_an_overloaded_hive_makes_progress(tmp_path):
+    flags = ["--hosts=4", "--seconds=1", "--journal-size=32MiB", "--load-factors", "2"]
+    assert run_benchmark("overload.py", tmp_path, *flags)["2x"]["min_over_mean_host_share"] > 0
