@@ -30,7 +30,7 @@ target_compile_definitions(hivefs_dependencies INTERFACE FUSE_USE_VERSION=314)
 target_link_libraries(hivefs_dependencies INTERFACE
   blake3 PkgConfig::packaged OpenSSL::SSL Threads::Threads spdlog::spdlog
   absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
-  absl::inlined_vector absl::node_hash_map absl::strings)
+  absl::inlined_vector absl::node_hash_map absl::strings absl::failure_signal_handler absl::symbolize)
 
 # ipsec-mb exists only for x86-64; elsewhere TLS records use OpenSSL's AES-GCM.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
