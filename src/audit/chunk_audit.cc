@@ -1,5 +1,6 @@
 #include "audit/chunk_audit.h"
 
+#include "async/wait.h"
 #include "audit/tally_join.h"
 #include "protocol/chunk_admin.h"
 
@@ -7,6 +8,9 @@ namespace hivefs::audit {
 namespace {
 
 constexpr uint32_t kPageCount = 1024;
+// Long enough to replace a connection that a power loss has left half-open.
+constexpr Duration kHolderTimeout = 7s;
+constexpr Duration kRetryDelay = 200ms;
 
 Task<Result<TallyPage>> ListIndex(ShardRouter& router, AuditShardRequest request,
                                   std::optional<ChunkHash> after_hash) {
@@ -23,12 +27,16 @@ Task<Result<TallyPage>> ListIndex(ShardRouter& router, AuditShardRequest request
   co_return page;
 }
 
-// A node that is down, or has no replica of the shard, holds nothing that a reader could use.
+// A node that stays unreachable, or has no replica of the shard, holds nothing for a reader.
 Task<Result<TallyPage>> ListCopies(ShardRouter& router, AuditShardRequest request, NodeInfo node,
                                    bool is_holder, std::optional<ChunkHash> after_hash) {
-  const Result<ListReplicaRecordsReply> reply = co_await router.GetEndpoint().Call(
-      node.address, request.shard,
-      ListReplicaRecordsRequest{after_hash, kPageCount, request.is_deep});
+  const ListReplicaRecordsRequest listing{after_hash, kPageCount, request.is_deep};
+  auto reply = co_await router.GetEndpoint().Call(node.address, request.shard, listing);
+  for (const TimePoint deadline = GetTime() + kHolderTimeout;
+       is_holder && !reply.ok() && GetTime() < deadline;) {
+    co_await SleepFor(kRetryDelay);
+    reply = co_await router.GetEndpoint().Call(node.address, request.shard, listing);
+  }
   if (!reply.ok()) co_return TallyPage{.is_end = true};
   TallyPage page{.is_end = reply->is_end};
   for (const ReplicaRecord& record : reply->records) {

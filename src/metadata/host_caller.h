@@ -27,7 +27,10 @@ class HostCaller {
                                                     Duration timeout,
                                                     bool is_reported_silent = false) {
     const bool was_silent = is_reported_silent || silent_journals_.contains(journal);
-    const TimePoint deadline = GetTime() + (is_reported_silent ? kProbeTimeout : timeout);
+    // After this node's restart, a live host needs time to connect again.
+    const TimePoint earliest_deadline = start_time_ + timeout;
+    const TimePoint deadline =
+        std::max(earliest_deadline, GetTime() + (is_reported_silent ? kProbeTimeout : timeout));
     while (GetTime() < deadline) {
       auto reply =
           co_await AwaitUntil(deadline, context_.router.GetEndpoint().Call(journal, {}, request));
@@ -35,7 +38,7 @@ class HostCaller {
         MarkAlive(journal);
         co_return **std::move(reply);
       }
-      if (was_silent) break;
+      if (was_silent && GetTime() >= earliest_deadline) break;
       co_await SleepUntil(std::min(deadline, GetTime() + kRetryDelay));
     }
     silent_journals_.insert(journal);
@@ -56,6 +59,7 @@ class HostCaller {
                              bool is_reported_silent);
 
   const ShardContext& context_;
+  const TimePoint start_time_ = GetTime();
   std::set<JournalId> silent_journals_;
   std::set<JournalId> heard_journals_;
 };
