@@ -3,39 +3,17 @@
 
 import argparse
 import itertools
-import json
 import os
-import subprocess
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
 
+from local_cluster import HIVEFS, LocalCluster, run_command, start_cluster
+
 DIRECTORY_COUNT = 16
 FAULT_SECONDS = 4
 FILE_INTERVAL_SECONDS = 0.1
-
-
-class LocalCluster:
-    def __init__(self, program: Path, directory: Path) -> None:
-        self.program = program
-        self.directory = directory
-
-    def run_hivefs(self, *arguments: object, check: bool = True) -> bytes:
-        command = [str(argument) for argument in (self.program, *arguments)]
-        return subprocess.run(command, check=check, stdout=subprocess.PIPE, timeout=120).stdout
-
-    def run_cluster_command(self, subcommand: str, *arguments: object) -> None:
-        self.run_hivefs("cluster", subcommand, self.directory, *arguments)
-
-    def wait_until_healthy(self) -> None:
-        command = ("status", "--json", "--config", self.directory / "admin.toml")
-        deadline = time.monotonic() + 120
-        while json.loads(self.run_hivefs(*command, check=False))["health"] != "ok":
-            if time.monotonic() > deadline:
-                raise TimeoutError("the pool is not healthy after 120 s")
-            time.sleep(0.1)
 
 
 def commit_files(
@@ -49,7 +27,7 @@ def commit_files(
         directory = mount / f"{host}-{index}"
         directory.mkdir(exist_ok=True)
         (directory / "file").write_bytes(os.urandom(file_size))
-        cluster.run_hivefs("drain", mount)
+        run_command(HIVEFS, "drain", mount)
         intervals.append((start_time, time.monotonic()))
         if stop_event.wait(start_time + FILE_INTERVAL_SECONDS - time.monotonic()):
             break
@@ -89,20 +67,14 @@ def measure_faults(cluster: LocalCluster, host_count: int, file_size: int) -> No
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="holds the temporary cluster")
-    parser.add_argument("--program", type=Path, default=Path("build/hivefs"))
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--file-size", type=int, default=1 << 19, help="bytes, 10 files/s per host")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir=options.directory) as directory:
-        cluster = LocalCluster(options.program.resolve(), Path(directory).resolve() / "cluster")
-        try:
-            cluster.run_cluster_command(
-                "up", "--nodes", options.nodes, "--hosts", options.hosts, "--journal-size", "64MiB"
-            )
-            measure_faults(cluster, options.hosts, options.file_size)
-        finally:
-            cluster.run_cluster_command("down")
+    flags = ("--nodes", options.nodes, "--hosts", options.hosts, "--journal-size", "64MiB")
+    with start_cluster(options.directory, *flags) as cluster:
+        measure_faults(cluster, options.hosts, options.file_size)
+        cluster.check_consistency()
 
 
 if __name__ == "__main__":

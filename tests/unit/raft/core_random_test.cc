@@ -26,6 +26,8 @@ class RandomSchedule {
     const uint64_t choice = cluster_.DrawBelow(100);
     if (cluster_.DrawBelow(fault_interval_) == 0) {
       InjectFault(node);
+      if (has_frequent_removals_) RecreateIfRemoved(node);
+      if (has_frequent_removals_ && choice < 15) DrawTarget();
     } else if (choice < 60) {
       DeliverRandomMessage();
     } else if (choice < 85) {
@@ -172,6 +174,7 @@ class RandomSchedule {
   RaftCoreCluster cluster_;
   const uint64_t fault_interval_;
   const size_t min_voter_count_ = 1 + cluster_.DrawBelow(3);
+  const bool has_frequent_removals_ = cluster_.DrawBelow(2) == 0;
   RaftMemberSets target_;
   std::vector<RaftMessage> delayed_messages_;
   std::map<uint32_t, std::vector<RaftCoreCluster::DiskImage>> backups_;
