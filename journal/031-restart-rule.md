@@ -62,6 +62,10 @@ lost disk too, and it happens on many nodes. So the tombstone keeps the term and
 a rejoining replica's recovery needs a committed membership that is newer than those. Requiring a
 snapshot instead was tried first, and stalled a group of two in 1 of about 215,000 seeds.
 
+Last, the whole-system simulator cut all power just after a removed replica was deleted. The removal
+had committed, but no disk said so, and the recovery waited for the deleted replica. A membership is
+now reported as final only when a majority has synced its commit index.
+
 ## Models
 
 `models/check` finds no violation in `raft_restart.pml` (3 voters, 2 terms, 2 entries, one restore and

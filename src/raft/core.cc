@@ -164,13 +164,15 @@ RaftWrite RaftCore::TakeWrite() {
   }
   written_hard_state_ = hard_state_;
   written_commit_index_ = commit_index_;
-  pending_writes_.push_back({.serial = write.serial, .last_index = written_index_});
+  pending_writes_.push_back(
+      {.serial = write.serial, .last_index = written_index_, .commit_index = commit_index_});
   return write;
 }
 
 void RaftCore::CompleteWrite(uint64_t serial) {
   while (!pending_writes_.empty() && pending_writes_.front().serial <= serial) {
     durable_index_ = pending_writes_.front().last_index;
+    durable_commit_index_ = pending_writes_.front().commit_index;
     pending_writes_.pop_front();
   }
   while (!held_messages_.empty() && held_messages_.front().write_serial <= serial) {
@@ -236,7 +238,8 @@ RaftReplicaStatus RaftCore::GetStatus() const {
                            .membership_index = membership().position.index,
                            .last_index = log_.GetLastIndex(),
                            .commit_index = commit_index_,
-                           .is_recovering = is_recovering_};
+                           .is_recovering = is_recovering_,
+                           .is_membership_final = IsLeader() && IsMembershipFinal()};
   if (recovery_) status.awaited_nodes = recovery_->GetAwaitedNodes(memberships_);
   for (const auto& [node, progress] : followers_) {
     status.followers.push_back(

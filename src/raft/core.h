@@ -150,6 +150,7 @@ class RaftCore {
   struct PendingWrite {
     uint64_t serial = 0;
     uint64_t last_index = 0;
+    uint64_t commit_index = 0;
   };
 
   struct HeldMessage {
@@ -206,6 +207,7 @@ class RaftCore {
   void UpdateFollowerSet();
   void RunLeaderTick();
   bool HasSlowDisk() const;
+  bool IsMembershipFinal() const;
   bool IsResponsive(NodeId node, const Progress& progress) const;
   bool IsSilent(NodeId node, const Progress& progress) const;
   bool IsSynchronized(NodeId node, const Progress& progress) const;
@@ -256,6 +258,7 @@ class RaftCore {
   uint64_t written_index_;  // Later entries are in no RaftWrite yet.
   uint64_t write_serial_;
   uint64_t durable_index_;
+  uint64_t durable_commit_index_ = written_commit_index_;
   std::deque<PendingWrite> pending_writes_;
   std::deque<HeldMessage> held_messages_;
 

@@ -160,6 +160,13 @@ bool RaftCore::IsSynchronized(NodeId node, const Progress& progress) const {
          GetLink(node) == RaftPeerLink::kLinked;
 }
 
+bool RaftCore::IsMembershipFinal() const {
+  const uint64_t index = GetQuorumValue(
+      durable_commit_index_,
+      [](NodeId, const Progress& progress) { return progress.acknowledged_commit_index; });
+  return index >= membership().position.index;
+}
+
 bool RaftCore::HasSlowDisk() const { return own_lag_timer_.lag > kMaxLeaderLag; }
 
 void RaftCore::RunLeaderTick() {

@@ -90,7 +90,7 @@ bool AdvanceRaftMembership(RaftCore& core, const RaftMemberSets& target) {
     return false;
   }
   const RaftMemberSets current{.voters = status.voters, .learners = status.learners};
-  if (current == target) return true;
+  if (current == target) return status.is_membership_final;
   RaftMemberSets next{.voters = PlanVoters(status, target.voters), .learners = ListMembers(target)};
   std::erase_if(next.learners, [&](NodeId node) { return ContainsNode(next.voters, node); });
   if (next != current) {

@@ -21,7 +21,7 @@ Status ValidateRaftMembers(const RaftMemberSets& members);
 NodeId SelectRaftSuccessor(const RaftReplicaStatus& status, const std::vector<NodeId>& candidates);
 
 // Starts the leader's next step toward `target`, if one is possible now. Returns true once `target`
-// has committed.
+// is final.
 bool AdvanceRaftMembership(RaftCore& core, const RaftMemberSets& target);
 
 }  // namespace hivefs

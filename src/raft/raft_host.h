@@ -70,11 +70,11 @@ class RaftHost {
   virtual Task<Status> OpenGroup(ShardId shard, std::vector<NodeId> initial_voters,
                                  StateMachineFactory factory) = 0;
   // Stops the replica if it is open, and deletes both of its stores. Call it only after a
-  // membership without this node has committed.
+  // membership without this node is final (RaftReplicaStatus).
   virtual Task<Status> RemoveGroup(ShardId shard) = 0;
 
-  // On the leader: moves to the given membership one node at a time, and returns once that has
-  // committed. A new voter first catches up as a learner. An outgoing voter is removed last, or
+  // On the leader: moves to the given membership one node at a time, and returns once that is
+  // final. A new voter first catches up as a learner. An outgoing voter is removed last, or
   // first if it is silent. If this node is outgoing, it transfers leadership at that step and fails
   // with kNotLeader. Idempotent: repeat it on the leader after kNotLeader or kTimeout. A newer call
   // ends a running one with kConflict.

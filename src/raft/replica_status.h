@@ -38,6 +38,9 @@ struct RaftReplicaStatus {
   // The nodes whose report, or whose reported log entries, the replica needs.
   std::vector<NodeId> awaited_nodes;
   std::vector<RaftFollowerStatus> followers;  // Only on the leader.
+  // Only on the leader: a majority has synced the fact that the membership committed. Before that,
+  // a restarted replica may still need a response from a node that the membership removes.
+  bool is_membership_final = false;
 };
 
 }  // namespace hivefs

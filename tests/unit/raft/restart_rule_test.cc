@@ -161,6 +161,25 @@ TEST_F(RaftRestartRuleTest, RemovedReplicasDoNotReviveOutdatedMembership) {
   EXPECT_FALSE(WaitForLeader());
 }
 
+TEST_F(RaftRestartRuleTest, FinalMembershipNeedsNoRemovedVoterAfterPowerLoss) {
+  const RaftMemberSets target{.voters = MakeNodeIds({1, 2})};
+  for (int step = 0; !AdvanceRaftMembership(cluster_.GetCore(1), target); ++step) {
+    ASSERT_LT(step, 100);
+    cluster_.RunTick();
+    cluster_.SyncNextWrite(1);
+    cluster_.SyncNextWrite(2);
+    cluster_.DeliverQueuedMessages();
+  }
+  for (const uint32_t node : {1, 2, 3}) cluster_.CrashNode(node);
+  for (const uint32_t node : {1, 2}) {
+    // The store loses its unflushed batches, which hold the applied membership.
+    RaftCoreCluster::DiskImage disk = cluster_.CopyDisk(node);
+    disk.applied = {kRaftBootstrapPosition, {kRaftBootstrapPosition, MakeNodeIds({1, 2, 3})}};
+    cluster_.RestartWithDisk(node, disk);
+  }
+  EXPECT_TRUE(WaitForLeader());
+}
+
 TEST_F(RaftRestartRuleTest, ConfirmDiskEndsStallWithoutQuorum) {
   cluster_.CrashNode(1);
   cluster_.RestartNode(2);
