@@ -8,6 +8,13 @@
 
 namespace hivefs {
 
+namespace {
+
+constexpr uint64_t kMinWindowBytes = 12 * kMiB;
+constexpr Duration kTargetUploadLatency = 30ms;
+
+}  // namespace
+
 struct UploadCredits::State {
   struct Waiter {
     uint64_t byte_count = 0;
@@ -17,6 +24,7 @@ struct UploadCredits::State {
 
   std::mutex mutex;
   uint64_t capacity_bytes = 0;
+  uint64_t window_bytes = kMinWindowBytes;
   uint64_t granted_bytes = 0;
   uint64_t max_waiting_memory_bytes = 0;
   uint64_t waiting_memory_bytes = 0;
@@ -61,6 +69,18 @@ void UploadCredits::SetCapacity(uint64_t capacity_bytes) {
   state_->capacity_bytes = capacity_bytes;
 }
 
+void UploadCredits::RecordUpload(uint64_t byte_count, Duration latency) {
+  const std::lock_guard lock(state_->mutex);
+  uint64_t& window_bytes = state_->window_bytes;
+  // The window is stable when half of the bytes meet the target.
+  const uint64_t step_bytes = byte_count / 2;
+  if (latency > kTargetUploadLatency) {
+    window_bytes -= std::min(step_bytes, window_bytes - kMinWindowBytes);
+  } else if (!state_->waiters.empty() && window_bytes < state_->capacity_bytes) {
+    window_bytes += step_bytes;
+  }
+}
+
 void UploadCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes) {
   std::vector<State::Waiter> granted;
   {
@@ -68,8 +88,8 @@ void UploadCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t r
     state->granted_bytes -= returned_bytes;
     while (!state->waiters.empty()) {
       auto& [start_time, waiter] = *state->waiters.begin();
-      if (state->granted_bytes > 0 &&
-          state->granted_bytes + waiter.byte_count > state->capacity_bytes) {
+      if (state->granted_bytes > 0 && state->granted_bytes + waiter.byte_count >
+                                          std::min(state->window_bytes, state->capacity_bytes)) {
         break;
       }
       state->virtual_time = start_time;

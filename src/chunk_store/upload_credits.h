@@ -25,6 +25,10 @@ class UploadCredits {
   Future<Result<UploadCredit>> Acquire(const std::string& host_name, uint64_t byte_count,
                                        uint64_t memory_bytes);
   void SetCapacity(uint64_t capacity_bytes);
+  // Adapts the window, the part of the capacity that is granted, so that uploads wait in the fair
+  // queue and not in front of the disks. `latency` runs from an upload's arrival to its commit, so
+  // a slow host does not shrink the window.
+  void RecordUpload(uint64_t byte_count, Duration latency);
 
  private:
   struct State;

@@ -157,6 +157,7 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
         HIVEFS_CO_TRY(co_await shard_.node.credits.Acquire(caller.name, stored_size, stored_size));
   }
 
+  const TimePoint start_time = GetTime();
   const SpaceLevel level = co_await shard_.node.space.CheckSpace(shard_.id, stored_size);
   if (level == SpaceLevel::kExhausted) {
     co_return MakeError(ErrorCode::kNoSpace,
@@ -165,6 +166,7 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
   std::vector<ContainerRecord> records = HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorker(
       [chunks = std::move(request.chunks)]() mutable { return VerifyUpload(std::move(chunks)); }));
   HIVEFS_CO_TRY(co_await StoreRecords(std::move(records)));
+  shard_.node.credits.RecordUpload(size, GetTime() - start_time);
   co_return UploadReply{.is_pool_full = level != SpaceLevel::kAvailable};
 }
 

@@ -1,5 +1,6 @@
 #include "chunk_store/upload_credits.h"
 
+#include "async/semaphore.h"
 #include "simulation/simulation_test.h"
 
 namespace hivefs {
@@ -27,6 +28,31 @@ TEST_F(UploadCreditsTest, HostsGetEqualRatesWhateverTheirRequestSizesAndCounts) 
   simulator_.RunFor(1s);
   EXPECT_GT(uploaded_bytes["small"], 300'000);
   EXPECT_NEAR(uploaded_bytes["small"], uploaded_bytes["large"], 5000);
+}
+
+TEST_F(UploadCreditsTest, WindowCoversSlowHostsAndKeepsTheDiskQueueShort) {
+  UploadCredits credits(kGiB);
+  Semaphore disk(1);
+  Duration last_latency{};
+  int upload_count = 0;
+  const auto upload_repeatedly = [&]() -> Task<> {
+    while (true) {
+      const UploadCredit credit = *co_await credits.Acquire("host", kMiB, 0);
+      co_await SleepFor(
+          random_.GenerateDuration(0ms, 100ms));  // The host loads and sends the bytes.
+      const TimePoint arrival_time = GetTime();
+      const Semaphore::Permit turn = co_await disk.Acquire();
+      co_await SleepFor(1ms);
+      last_latency = GetTime() - arrival_time;
+      credits.RecordUpload(kMiB, last_latency);
+      ++upload_count;
+    }
+  };
+  TaskScope scope;
+  for (int count = 0; count < 1000; ++count) scope.Spawn(upload_repeatedly());
+  simulator_.RunFor(5s);
+  EXPECT_GT(upload_count, 4400);
+  EXPECT_LT(last_latency, 100ms);
 }
 
 TEST_F(UploadCreditsTest, BoundsWaitingRequestsAndReclaimsCancelledOnes) {
