@@ -21,6 +21,8 @@ struct WorkloadOptions {
   unsigned duplicate_percent = 0;
   double zipf_exponent = 1;
   bool publish_by_rename = false;
+  uint64_t start_unix_seconds = 0;
+  uint64_t verify_unix_seconds = 0;
   double duration_seconds = 4;
   std::vector<pid_t> server_pids;
   std::vector<pid_t> client_pids;

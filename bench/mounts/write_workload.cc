@@ -21,6 +21,8 @@ class WriteWorkload {
   Result<BenchmarkReport> Run() {
     if (options_.duplicate_percent > 0) HIVEFS_TRY(PublishContent(options_, "library", library_));
     const double gigabytes = ToGigabytes(streams_.size() * options_.bytes_per_stream);
+    std::this_thread::sleep_until(std::chrono::sys_seconds(options_.start_unix_seconds * 1s));
+    const auto start_time = std::chrono::system_clock::now();
     const CpuStopwatch server_cpu(options_.server_pids);
     const CpuStopwatch client_cpu(options_.client_pids);
     const CpuStopwatch writer_cpu({0});
@@ -32,6 +34,7 @@ class WriteWorkload {
         {"stream_count", streams_.size()},
         {"duplicate_percent", options_.duplicate_percent},
         {"logical_gb", RoundFigure(gigabytes)},
+        {"start_unix_seconds", RoundFigure(ToSeconds(start_time.time_since_epoch()))},
         {"seconds", RoundFigure(seconds)},
         {"committed_gb_per_second", RoundFigure(gigabytes / seconds)},
         {"files_per_second",
@@ -42,6 +45,7 @@ class WriteWorkload {
         {"client_cpu_seconds_per_gb", RoundFigure(client_cpu.GetElapsedSeconds() / gigabytes)},
         {"writer_cpu_seconds_per_gb", RoundFigure(writer_cpu.GetElapsedSeconds() / gigabytes)}};
 
+    std::this_thread::sleep_until(std::chrono::sys_seconds(options_.verify_unix_seconds * 1s));
     const Stopwatch read_stopwatch;
     HIVEFS_TRY(
         RunInParallel(streams_.size(), [this](size_t stream) { return VerifyStream(stream); }));
