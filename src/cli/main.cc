@@ -1,8 +1,11 @@
+#include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/symbolize.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <vector>
 
 #include "cli/command.h"
@@ -43,6 +46,11 @@ void SetAction(CLI::App& command, std::function<Status()> action) {
 }  // namespace hivefs
 
 int main(int argc, char** argv) {
+  // A crash logs its stack. SIGTERM, which the handler also covers, is no crash.
+  absl::InitializeSymbolizer(argv[0]);
+  absl::InstallFailureSignalHandler({});
+  std::ignore = std::signal(SIGTERM, SIG_DFL);
+
   spdlog::set_default_logger(spdlog::stderr_logger_mt("hivefs"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
   spdlog::cfg::load_env_levels();
