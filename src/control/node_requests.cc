@@ -47,7 +47,7 @@ bool HasCompleteReplica(const ShardMap& map, const ShardInfo& shard, const NodeR
 }
 
 bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters) {
-  return replica.membership_index <= replica.commit_index && replica.learners.empty() &&
+  return replica.is_membership_final && replica.learners.empty() &&
          std::ranges::is_permutation(replica.voters, voters);
 }
 

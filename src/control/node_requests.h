@@ -41,7 +41,7 @@ using NodeReports = std::map<NodeId, NodeReport>;
 const NodeReport* FindLeaderReport(const NodeReports& reports, ShardId shard);
 // False if the node of `report` should hold all chunks of `shard`, and does not yet.
 bool HasCompleteReplica(const ShardMap& map, const ShardInfo& shard, const NodeReport& report);
-// True if the committed membership consists of `voters`, in any order.
+// True if the final membership of a leader consists of `voters`, in any order.
 bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters);
 
 struct GetNodeReportRequest {
