@@ -159,19 +159,24 @@ FileReader::ReadStream& FileReader::FindStream(uint64_t offset) {
 }
 
 void FileReader::StartReadahead(uint64_t offset, uint64_t length) {
-  if (offset + length >= view_.GetSize()) return;
+  const bool reaches_end = offset + length >= view_.GetSize();
+  if (offset == 0 && reaches_end) return;
   ReadStream& stream = FindStream(offset);
   stream.offset = std::max(stream.offset, offset + length);
   stream.readahead_end = std::max(stream.readahead_end, stream.offset);
   stream.byte_count += length;
+  if (offset == 0) stream.expected_bytes = std::exchange(components_.finished_stream_bytes, 0);
+  if (reaches_end) components_.finished_stream_bytes = stream.byte_count;
 
   auto& readahead_times = components_.readahead_times;
   const uint64_t fair_share =
       components_.chunk_cache.GetCapacityBytes() / 2 / std::max<size_t>(readahead_times.size(), 1);
-  const uint64_t window = std::min(kReadaheadGrowth * stream.byte_count,
-                                   std::clamp(fair_share, kMinReadaheadBytes, kMaxReadaheadBytes));
+  const uint64_t window =
+      std::min(kReadaheadGrowth * std::max(stream.byte_count, stream.expected_bytes),
+               std::clamp(fair_share, kMinReadaheadBytes, kMaxReadaheadBytes));
   if (window < kMinReadaheadBytes) return;
-  const uint64_t request_bytes = std::max(window / kRequestsPerWindow, std::min(window / 2, kMiB));
+  const uint64_t request_bytes = std::max(std::min(window, view_.GetSize()) / kRequestsPerWindow,
+                                          std::min(window / 2, 2 * kMiB));
   for (; stream.readahead_end + request_bytes <= stream.offset + window &&
          stream.readahead_end < view_.GetSize();
        stream.readahead_end += request_bytes) {

@@ -19,10 +19,11 @@ class FileReader {
 
  private:
   struct ReadStream {
-    uint64_t id = 0;             // Assigned at its first readahead.
-    uint64_t offset = 0;         // Where its next read is expected.
-    uint64_t byte_count = 0;     // Read so far.
-    uint64_t readahead_end = 0;  // Chunks before this offset were requested.
+    uint64_t id = 0;              // Assigned at its first readahead.
+    uint64_t offset = 0;          // Where its next read is expected.
+    uint64_t byte_count = 0;      // Read so far.
+    uint64_t expected_bytes = 0;  // Predicted from the preceding file.
+    uint64_t readahead_end = 0;   // Chunks before this offset were requested.
   };
 
   Task<Status> FetchPage(uint64_t offset);

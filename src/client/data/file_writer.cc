@@ -47,6 +47,7 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
   write.serial = StartChange(write.GetBacklogBytes());
   view_->WriteBytes(write.serial, offset, write.data);
   stream_end_ = write.GetEnd();
+  unflushed_bytes_ += write.data.size();
   open_batch_cost_ += cost;
   open_batch_.writes.push_back(std::move(write));
   if (open_batch_cost_ >= kMinBatchBytes && sealed_.empty()) SealBatch(StreamCut::kNone);
@@ -106,6 +107,10 @@ Task<> FileWriter::ChunkSealedBatches() {
     if (auto* batch = std::get_if<FileWriteBatch>(&sealed_.front())) {
       auto [new_chunks, record] = co_await chunker_.ChunkBatch(std::move(*batch));
       shard_.PushChunks(new_chunks);
+      // A rename or another host's open often follows the flush of a large file.
+      if (record && record->serial == demanded_serial_ &&
+          std::exchange(unflushed_bytes_, 0) >= kMinBatchBytes)
+        shard_.ExpediteChunks();
       LimitTailMemory();
       if (record) {
         if (const auto* write = std::get_if<WriteOperation>(&record->operation)) {

@@ -62,6 +62,7 @@ class FileWriter {
   std::list<StagedRecord> staged_;                                // The first is being journaled.
   std::multimap<uint64_t, Promise<Status>> flushes_;              // By serial.
   uint64_t tail_bytes_ = 0;  // Its share of ContentComponents::tail_bytes.
+  uint64_t unflushed_bytes_ = 0;
   Status journal_error_;
   bool is_timer_running_ = false;
   Promise<> wakeup_;

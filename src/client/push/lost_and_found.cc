@@ -1,8 +1,10 @@
 #include "client/push/lost_and_found.h"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
+#include "base/overloaded.h"
 #include "protocol/inode_update.h"
 #include "protocol/metadata_admin.h"
 #include "transfer/inode_paths.h"
@@ -121,6 +123,36 @@ Task<Status> ExportFile(ExportSession& session, Semaphore& concurrency, InodeId 
   co_return status.ToErrno() == EEXIST ? Status() : status;
 }
 
+// Links, renames and removals have no content to export.
+Task<> ReportDroppedNameChanges(ShardRouter& router, const std::vector<PendingRecord>& records) {
+  std::vector<InodeId> directories;
+  std::vector<std::pair<const char*, std::string>> changes;
+  const auto add_change = [&](const char* action, InodeId directory, const std::string& name) {
+    directories.push_back(directory);
+    changes.emplace_back(action, name);
+  };
+  for (const PendingRecord& record : records) {
+    std::visit(Overloaded{[&](const LinkOperation& link) {
+                            add_change("link to", link.parent, link.name);
+                          },
+                          [&](const UnlinkOperation& unlink) {
+                            add_change("removal of", unlink.parent, unlink.name);
+                          },
+                          [&](const RenameOperation& rename) {
+                            add_change("rename to", rename.new_parent, rename.new_name);
+                          },
+                          [](const auto& /*other*/) {}},
+               record.payload.record.operation);
+  }
+  const std::set<InodeId> distinct(directories.begin(), directories.end());
+  const auto paths =
+      co_await FindUncommittedPaths(router, records, {distinct.begin(), distinct.end()});
+  for (size_t index = 0; index < changes.size(); ++index) {
+    spdlog::warn("the {} {} in directory {} is not applied", changes[index].first,
+                 absl::CEscape(changes[index].second), absl::CEscape(paths.at(directories[index])));
+  }
+}
+
 }  // namespace
 
 Task<std::map<InodeId, std::string>> FindUncommittedPaths(ShardRouter& router,
@@ -156,6 +188,8 @@ Task<std::map<InodeId, std::string>> FindUncommittedPaths(ShardRouter& router,
 
 Task<Status> ExportFiles(ExportSession& session, std::string output_directory,
                          UnappliedRecords unapplied) {
+  if (!unapplied.selected_inodes)
+    co_await ReportDroppedNameChanges(session.GetRouter(), unapplied.records);
   std::map<InodeId, ExportedFile> files = GroupRecordsByFile(unapplied);
   if (files.empty()) co_return Status();
   std::vector<InodeId> inodes;
