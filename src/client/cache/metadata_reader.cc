@@ -67,7 +67,9 @@ HostInodePointer MetadataReader::FindCurrentInode(InodeId id) {
 Task<Result<HostInodePointer>> MetadataReader::Lookup(HostInodePointer parent, std::string name) {
   if (name.size() > kMaxNameLength) co_return Status::FromErrno(ENAMETOOLONG);
   for (int attempt = 1;; ++attempt) {
-    Result<HostInodePointer> target = co_await LookupOnce(parent, name);
+    // A cached entry lacks this host's unanswered change, which the inode may already show.
+    Result<HostInodePointer> target = co_await (
+        attempt == 1 || parent->IsOwned() ? LookupOnce(parent, name) : FetchEntry(parent, name));
     const bool is_removed = target.ok() ? *target && (*target)->state.attributes.link_count == 0
                                         : target.status().ToErrno() == ESTALE;
     if (!is_removed || attempt == kMaxLookupAttemptCount) co_return target;

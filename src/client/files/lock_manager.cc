@@ -7,6 +7,8 @@ namespace {
 
 // The kernel ends a flock lock only after close(2) has returned, so a conflict is checked again.
 constexpr Duration kFlockReleaseDelay = 30ms;
+// Each child process closes its copy of a locked descriptor, also on a host that is cut off.
+constexpr Duration kCloseCommitTimeout = 100ms;
 constexpr Duration kSilentOwnerRetryDelay = 100ms;
 
 bool IsReplacedBy(const FileLock& held, const FileLock& lock) {
@@ -103,7 +105,7 @@ Task<Status> LockManager::CloseDescriptor(OpenFilePointer file, uint64_t lock_ow
   // The flock lock ends after close(2) has returned, and must then end quickly.
   const FileLock flock{.is_flock = true, .lock_owner = file->flock_owner.value_or(0)};
   if (file->flock_owner && GetReplacedType(file->inode->id(), flock) == LockType::kExclusive) {
-    HIVEFS_CO_TRY(co_await CommitProtectedWrites());
+    co_await AwaitFor(kCloseCommitTimeout, CommitProtectedWrites());
   }
   co_return co_await RemoveLocks(file->inode, lock_owner, /*is_flock=*/false);
 }
