@@ -1,7 +1,6 @@
 """Fixtures of the system tests. Each test's processes, mounts and files end with the test."""
 
 import fcntl
-import os
 import threading
 
 import pytest
@@ -9,19 +8,6 @@ import pytest
 from harness.cluster import Cluster, detach_mounts, remove_directory
 
 LOG_TAIL_LINE_COUNT = 25
-CORES_PER_WORKER = 4
-
-
-def pytest_addoption(parser):
-    group = parser.getgroup("hivefs")
-    group.addoption("--fault-seed", type=int, default=1, help="seed of the fault schedules")
-    group.addoption("--fault-seconds", type=int, default=20, help="least duration of fault tests")
-    group.addoption("--power-cuts", type=int, default=60, help="number of host power cuts")
-    group.addoption("--keep-files", action="store_true", help="keep each test's directory")
-
-
-def pytest_xdist_auto_num_workers():
-    return max(1, int(os.environ.get("JOBS", len(os.sched_getaffinity(0)))) // CORES_PER_WORKER)
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
