@@ -82,9 +82,11 @@ def run_fault_episode(audit, kind):
         elif kind == "flip":
             audit.flip_bits(node)
         elif kind == "membership":
-            audit.replace_node(node)
+            audit.replace_node(audit.nodes[-1])  # The hosts are configured with the others.
         elif kind == "rack":
             faults.enter_context(audit.crash([node, *other_targets[2:]]))
+            # A mount fails if no node answers, so a host must not restart before the rack does.
+            other_targets = [target for target in other_targets[:2] if target in audit.nodes]
         else:
             faults.enter_context(pick_process_fault(audit, node))
         for target in other_targets[: generator.randint(1, 2)]:
