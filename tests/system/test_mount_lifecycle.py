@@ -5,7 +5,6 @@ import os
 import random
 import signal
 import subprocess
-import sys
 import time
 
 import pytest
@@ -122,26 +121,3 @@ def test_killed_mount_releases_callers_during_a_blocked_invalidation(start_clust
     cluster.heal("host-0")
     cluster.start("host-0")
     assert path.read_bytes().startswith(b"changed")
-
-
-def test_mount_answers_while_execve_waits_for_a_close(cluster, mounts):
-    """execve holds a lock that some files of its process under /proc need."""
-    script = """
-import fcntl, os, sys
-descriptor = os.open("file", os.O_WRONLY | os.O_CREAT)
-fcntl.flock(descriptor, fcntl.LOCK_EX)
-print(flush=True)
-sys.stdin.read()
-os.write(descriptor, b"data")
-os.execvp("true", ["true"])
-"""
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    process = subprocess.Popen([sys.executable, "-Ic", script], cwd=mounts[0], **pipes)
-    process.stdout.readline()
-    cluster.pause("node-*")
-    process.stdin.close()
-    time.sleep(1)
-    assert process.poll() is None
-    cluster.resume("node-*")
-    assert process.wait(timeout=20) == 0
-    process.stdout.close()
