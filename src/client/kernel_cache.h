@@ -21,6 +21,8 @@ class KernelCache {
   // Expires positive and negative entries, without detaching them if the kernel can do so.
   // Completion may wait for unanswered requests on `directory`.
   virtual Future<> InvalidateEntries(InodeId directory, std::vector<std::string> names) = 0;
+  // The same for one entry, which is also detached.
+  virtual Future<> RemoveEntry(InodeId directory, std::string name) = 0;
 };
 
 }  // namespace hivefs

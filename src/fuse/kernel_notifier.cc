@@ -26,7 +26,7 @@ void KernelNotifier::InvalidateAttributes(InodeId inode) {
 }
 
 Future<> KernelNotifier::AddJob(InodeId inode, uint64_t begin, uint64_t end,
-                                std::vector<std::string> names) {
+                                std::vector<std::string> names, bool removes_names) {
   if (session_ == nullptr) return MakeReadyFuture(Unit{});
   const std::lock_guard lock(mutex_);
   const auto [entry, is_new] = jobs_.try_emplace(inode);
@@ -34,7 +34,7 @@ Future<> KernelNotifier::AddJob(InodeId inode, uint64_t begin, uint64_t end,
   job.session = session_;
   job.begin = std::min(job.begin, begin);
   job.end = std::max(job.end, end);
-  for (std::string& name : names) job.names.insert(std::move(name));
+  (removes_names ? job.removed_names : job.expired_names).insert(names.begin(), names.end());
   if (is_new && !running_.contains(inode)) ready_.push_back(inode);
   if (threads_.size() < std::min(kMaxThreadCount, running_.size() + ready_.size())) {
     threads_.emplace_back([this] { RunThread(); });
@@ -60,7 +60,10 @@ void KernelNotifier::RunThread() {
       fuse_lowlevel_notify_inval_inode(job.session, inode.value, static_cast<off_t>(job.begin),
                                        static_cast<off_t>(job.end - job.begin));
     }
-    for (const std::string& name : job.names) {
+    for (const std::string& name : job.removed_names) {
+      fuse_lowlevel_notify_inval_entry(job.session, inode.value, name.c_str(), name.size());
+    }
+    for (const std::string& name : job.expired_names) {
       fuse_lowlevel_notify_expire_entry(job.session, inode.value, name.c_str(), name.size(),
                                         FUSE_LL_EXPIRE_ONLY);
     }

@@ -32,17 +32,22 @@ class KernelNotifier final : public KernelCache {
   Future<> InvalidateEntries(InodeId directory, std::vector<std::string> names) override {
     return AddJob(directory, INT64_MAX, 0, std::move(names));
   }
+  Future<> RemoveEntry(InodeId directory, std::string name) override {
+    return AddJob(directory, INT64_MAX, 0, {std::move(name)}, /*removes_names=*/true);
+  }
 
  private:
   struct Job {
     fuse_session* session = nullptr;
     uint64_t begin = INT64_MAX;  // The byte range of the pages to drop.
     uint64_t end = 0;
-    std::set<std::string> names;
+    std::set<std::string> expired_names;
+    std::set<std::string> removed_names;
     std::vector<Promise<>> waiters;
   };
 
-  Future<> AddJob(InodeId inode, uint64_t begin, uint64_t end, std::vector<std::string> names);
+  Future<> AddJob(InodeId inode, uint64_t begin, uint64_t end, std::vector<std::string> names,
+                  bool removes_names = false);
   void RunThread();
 
   fuse_session* session_ = nullptr;

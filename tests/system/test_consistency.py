@@ -91,6 +91,16 @@ def test_name_that_a_host_has_renamed_follows_a_remote_change(mounts):
     assert not (first / "destination/file").exists()
 
 
+@pytest.mark.parametrize("destination", ["old", "other"])
+def test_rename_of_a_directory_that_another_host_has_moved(mounts, destination):
+    first, second = mounts
+    for name in ("old/moved/child", "new", "other"):
+        (first / name).mkdir(parents=True)
+    (second / "old/moved").rename(second / "new/moved")
+    (first / "new/moved").rename(first / destination / "final")
+    assert os.listdir(second / destination / "final") == ["child"]
+
+
 def test_new_open_sees_synced_data_while_both_hosts_hold_the_file(mounts):
     writer_path, reader_path = (mount / "file" for mount in mounts)
     content = generate_bytes(300 * KIB)

@@ -156,6 +156,8 @@ class Operation:
         os.setxattr(self.path, f"user.{self.random.choice('ab')}", self.random.randbytes(9), flags)
 
     def remove_xattr(self):
+        if self.random.random() < 0.3:
+            os.setxattr(self.path, "user.a", b"")
         os.removexattr(self.path, "user.a")
 
     def stat_entry(self):

@@ -7,6 +7,7 @@
 
 #include "async/notifier.h"
 #include "client/cache/directory_cache.h"
+#include "client/cache/kernel_grants.h"
 #include "client/cache/lease_cache.h"
 #include "client/data/file_content.h"
 
@@ -48,6 +49,7 @@ struct HostDirectory {
   LeaseCache::InterestPointer interest;
   // The latest uncacheable lookups. The kernel looks up each name just before it changes it.
   std::vector<RecentLookup> recent_lookups;
+  std::vector<KernelName> kernel_names;
   uint32_t miss_count = 0;
   bool is_prefetching = false;
   uint32_t first_open_count = 0;  // Of its files.

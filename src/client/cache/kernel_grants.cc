@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "async/wait.h"
+#include "protocol/metadata.h"
 
 namespace hivefs {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kReplyApplyDelay = 5ms;
 // Hosts that change one directory hold its kernel lock while they wait for each other's
 // revocations, which need that lock. So a directory that another host changes gets no name grants.
 constexpr Duration kContentionDuration = 5s;
+constexpr Duration kNameRemovalTimeout = 100ms;
+constexpr size_t kMaxDirectoryNameCount = 8;
 
 bool IsExpired(TimePoint expiry, TimePoint now) { return expiry + kExpiryMargin <= now; }
 
@@ -98,6 +101,31 @@ void KernelGrants::InvalidateAttributes(InodeId inode) {
 Future<> KernelGrants::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) {
   return cache_ != nullptr ? cache_->InvalidatePages(inode, offset, length)
                            : MakeReadyFuture(Unit{});
+}
+
+void KernelGrants::RecordDirectoryName(std::vector<KernelName>& names, KernelName name) {
+  std::erase(names, name);
+  if (names.size() == kMaxDirectoryNameCount) names.erase(names.begin());
+  names.push_back(std::move(name));
+}
+
+void KernelGrants::RemoveOldDirectoryNames(std::vector<KernelName>& names,
+                                           const KernelName& current) {
+  for (const KernelName& old : std::exchange(names, {current})) {
+    if (cache_ == nullptr || old.parent == current.parent) continue;
+    name_removal_deadline_ = GetTime() + kLeaseDuration;
+    name_removals_.Spawn([this, old]() -> Task<> {
+      co_await cache_->RemoveEntry(old.parent, old.name);
+      name_removed_.NotifyAll();
+    });
+  }
+}
+
+Task<> KernelGrants::WaitForNameRemovals() {
+  const TimePoint deadline = std::min(name_removal_deadline_, GetTime() + kNameRemovalTimeout);
+  while (name_removals_.size() > 0 && GetTime() < deadline) {
+    co_await AwaitUntil(deadline, name_removed_.Wait());
+  }
 }
 
 void KernelGrants::RemoveExpiredGrants() {

@@ -6,11 +6,20 @@
 #include <map>
 #include <string>
 
-#include "async/task.h"
+#include "async/notifier.h"
+#include "async/task_scope.h"
 #include "client/kernel_cache.h"
 #include "protocol/inode.h"
 
 namespace hivefs {
+
+// A name under which the kernel may know a directory, also after the entry has expired.
+struct KernelName {
+  InodeId parent;
+  std::string name;
+
+  bool operator==(const KernelName&) const = default;
+};
 
 // Records which names and attributes the kernel may still use without asking, and revokes them.
 // Every grant expires within about a second, so a revocation that a kernel lock blocks ends then.
@@ -33,6 +42,15 @@ class KernelGrants {
   Future<> InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
   void RemoveExpiredGrants();
 
+  // The kernel keeps one entry per directory, and cannot move it during a rename: a lookup that
+  // finds the directory under another parent then fails with ESTALE. So the host records each
+  // directory's `names`, and removes the others before it replies with `current`.
+  static void RecordDirectoryName(std::vector<KernelName>& names, KernelName name);
+  void RemoveOldDirectoryNames(std::vector<KernelName>& names, const KernelName& current);
+  // Bounded, because the rename may hold the old parent's lock. The kernel then repeats the rename,
+  // whose first lookups wait here without that lock.
+  Task<> WaitForNameRemovals();
+
  private:
   struct Group {
     absl::btree_map<InodeId, TimePoint> attribute_expiries;
@@ -45,6 +63,9 @@ class KernelGrants {
 
   KernelCache* cache_ = nullptr;
   absl::flat_hash_map<InodeId, Group> groups_;
+  TimePoint name_removal_deadline_;  // A removal that is blocked for longer delays no lookup.
+  Notifier name_removed_;
+  TaskScope name_removals_;
 };
 
 }  // namespace hivefs

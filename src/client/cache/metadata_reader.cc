@@ -12,6 +12,7 @@ constexpr int kMaxLookupAttemptCount = 4;
 // The misses that cause a directory's first page to be prefetched, and then each further page.
 constexpr uint32_t kFirstPageMissCount = 2;
 constexpr uint32_t kNextPageMissCount = 8;
+constexpr uint64_t kInodeToEntryMemoryRatio = 16;
 
 TimePoint GetKernelExpiry(const HostInode& inode, const LeaseCache::InterestPointer& interest) {
   if (inode.IsOwned()) return inode.is_in_transition ? TimePoint{} : GetTime() + kLeaseDuration;
@@ -118,8 +119,12 @@ Task<> MetadataReader::PrefetchAfterMiss(HostInodePointer parent, std::string na
     while (directory.is_prefetching) co_await parent->changed.Wait();
     co_return;
   }
-  // A listing is useless if it cannot be cached, or if it would omit the inode.
-  if (!IsCurrent(*parent)) co_return;
+  // A listing is useless if it cannot be cached together with its inodes, or if it would omit the
+  // inode.
+  if (!IsCurrent(*parent) ||
+      directory.entries.memory_bytes() > host_.inodes.capacity_bytes() / kInodeToEntryMemoryRatio) {
+    co_return;
+  }
   const uint64_t known_cookie =
       HasCurrentEntries(*parent) ? directory.entries.complete_cookie() : 0;
   const HostInodePointer target =
@@ -230,6 +235,9 @@ EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::st
                                           HostInode* target) {
   EntryReply reply;
   if (target != nullptr) reply.target = MakeAttributeReply(*target);
+  if (target != nullptr && target->directory) {
+    KernelGrants::RecordDirectoryName(target->directory->kernel_names, {parent.id(), name});
+  }
   // The entry may have changed while the caller read its inode.
   const std::optional<EntryTarget> entry = parent.directory->entries.Find(name);
   if (entry && entry->inode == reply.target.inode) {

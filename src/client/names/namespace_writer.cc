@@ -121,8 +121,12 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
   const HostInodePointer swapped = operation.mode == RenameMode::kExchange ? replaced : nullptr;
 
   // A tree or a file gets its new name only after its content is committed.
-  if ((source && source->directory) || (swapped && swapped->directory)) {
+  for (const auto& [moved, name] :
+       {std::pair(source, KernelName{operation.new_parent, operation.new_name}),
+        std::pair(swapped, KernelName{operation.parent, operation.name})}) {
+    if (!moved || !moved->directory) continue;
     HIVEFS_CO_TRY(co_await host_.DrainAll());
+    KernelGrants::RecordDirectoryName(moved->directory->kernel_names, name);
   }
   bool is_record = IsSimpleRename(operation, source.get(), replaced.get());
   if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));

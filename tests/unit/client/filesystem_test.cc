@@ -18,6 +18,9 @@ class BlockedKernelCache final : public KernelCache {
   Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
     return Promise<>().GetFuture();
   }
+  Future<> RemoveEntry(InodeId directory, std::string name) override {
+    return InvalidateEntries(directory, {std::move(name)});
+  }
 };
 
 class FilesystemTest : public SeededSimulationTest {
