@@ -31,3 +31,12 @@ keeps one implementation of the partial-transfer loop, and costs a second read a
 
 `WriteAndSync` was added after a profile of the Raft log showed a kernel worker round trip for each
 write and another for each sync. It is one `RWF_DSYNC` write.
+
+## A RocksDB option that corrupted memory
+
+`memtable_insert_hint_per_batch` was switched on without a measurement, because our batches are
+sorted. About one replica move in fifty then aborted a node inside RocksDB. Single-threaded random
+tests of range deletions and iterator bounds found nothing. The fault needs concurrent writers and a
+batch with both a range deletion and a value: four such writers abort within 500 batches, in three
+runs of three, and pass 30 runs without the option. The likely cause, not confirmed in RocksDB's
+source, is one hint shared between the memtable's two skip lists.

@@ -95,7 +95,8 @@ class RocksDbStore final : public KeyValueStore {
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    options.memtable_insert_hint_per_batch = true;  // The keys are sorted.
+    // memtable_insert_hint_per_batch must stay off: RocksDB 7.8 shares the hint between its lists
+    // of range deletions then corrupt the memtable.
     ExitOnError(database_->Write(options, &changes));
   }
 

@@ -70,5 +70,25 @@ TEST_F(LinuxEnvironmentTest, KeyValueStoreAppliesBatchesAndReopens) {
   });
 }
 
+TEST_F(LinuxEnvironmentTest, KeyValueStoreAppliesConcurrentBatchesWithRangeDeletions) {
+  RunOnLinux({.worker_count = 4}, [this](Environment& environment) -> Task<> {
+    const auto store = TakeValue(environment.OpenKeyValueStore(GetPath("store"), {}));
+    std::vector<Future<int>> mismatch_counts;
+    for (const std::string prefix : {"a", "b", "c", "d"}) {
+      mismatch_counts.push_back(environment.RunOnWorker([&store, prefix] {
+        int mismatch_count = 0;
+        for (int index = 0; index < 500; ++index) {
+          const std::string value = std::to_string(index);
+          store->Write(
+              {.deleted_ranges = {{prefix, prefix + "z"}}, .values = {{prefix + "k", value}}});
+          if (index % 50 == 0 && store->Get(prefix + "k") != value) ++mismatch_count;
+        }
+        return mismatch_count;
+      }));
+    }
+    for (const Future<int>& count : mismatch_counts) EXPECT_EQ(co_await count, 0);
+  });
+}
+
 }  // namespace
 }  // namespace hivefs
