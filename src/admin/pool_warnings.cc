@@ -40,6 +40,7 @@ void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
   for (const auto& [node, report] : status.reports) {
     std::set<NodeId> awaited_nodes;
     for (const RaftReplicaStatus& replica : report.replicas) {
+      if (std::ranges::count(replica.voters, node) == 0) continue;  // It is only joining.
       for (const NodeId awaited : replica.awaited_nodes) {
         if (!status.reports.contains(awaited)) awaited_nodes.insert(awaited);
       }
