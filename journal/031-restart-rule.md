@@ -15,8 +15,10 @@ plain node ids, and the control group takes no part. It also answers how an empt
 pool from a wiped disk: it need not. The costs:
 
 - A new group needs all of its first voters once.
-- If two of three disks are wiped together, the group continues from the third, which may lag.
-  Identities would stall there for good. The data is lost either way, but here it is not reported.
+- If two of three disks are wiped together, the rule alone would continue silently from the third,
+  which may lag. So responses say whether their disk is known to have lost state, and a majority of
+  such disks waits for the operator. A first voter that has never written counts as such a disk, so
+  the random test takes that operator step too.
 
 A replica still records that it started empty or damaged until it has caught up, so that
 `confirm-disk` can refuse.

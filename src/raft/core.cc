@@ -239,7 +239,8 @@ RaftReplicaStatus RaftCore::GetStatus() const {
                            .last_index = log_.GetLastIndex(),
                            .commit_index = commit_index_,
                            .is_recovering = is_recovering_,
-                           .is_membership_final = IsLeader() && IsMembershipFinal()};
+                           .is_membership_final = IsLeader() && IsMembershipFinal(),
+                           .has_lost_majority = HasLostMajority()};
   if (recovery_) status.awaited_nodes = recovery_->GetAwaitedNodes(memberships_);
   for (const auto& [node, progress] : followers_) {
     status.followers.push_back(

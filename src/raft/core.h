@@ -85,6 +85,7 @@ class RaftCore {
 
   // Ends a voter's recovery without the missing responses. Returns false if nothing changed.
   bool ConfirmDisk();
+  bool CanConfirmDisk() const;
   bool IsAwaitingPeers() const { return is_recovering_ || IsBehindVoteFloor(); }
 
   // The index that all members, or on the leader optionally only the responsive ones, have reached.
@@ -93,7 +94,6 @@ class RaftCore {
   void TrimLog(uint64_t last_index, uint64_t target_bytes);
 
   bool IsLeader() const { return role_ == RaftRole::kLeader; }
-  NodeId self() const { return self_; }
   NodeId leader() const { return leader_; }
   uint64_t term() const { return hard_state_.term; }
   RaftDiskCondition disk_condition() const { return hard_state_.disk_condition; }
@@ -237,6 +237,7 @@ class RaftCore {
   void FinishRecoveryIfComplete();
   void FinishRecovery(uint64_t highest_term, RaftPosition vote_floor);
   void UpdateDiskCondition();
+  bool HasLostMajority() const;
   bool IsBehindVoteFloor() const { return log_.GetLastPosition() < vote_floor_; }
 
   RaftCoreContext& context_;

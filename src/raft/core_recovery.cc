@@ -46,7 +46,7 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryReques
       header.sender, header.round,
       RaftRecoveryResponse{.last = log_.GetLastPosition(),
                            .memberships = is_removed ? memberships_at_removal_ : memberships_,
-                           .is_removed = is_removed});
+                           .disk_condition = disk_condition()});
 }
 
 void RaftCore::ForgetPeer(NodeId node) {
@@ -77,9 +77,19 @@ void RaftCore::FinishRecoveryIfComplete() {
   }
 }
 
+bool RaftCore::HasLostMajority() const {
+  return is_recovering_ && recovery_ && recovery_->HasLostMajority(memberships_, disk_condition());
+}
+
+bool RaftCore::CanConfirmDisk() const {
+  return (IsAwaitingPeers() && membership().HasVoter(self_)) || HasLostMajority();
+}
+
 bool RaftCore::ConfirmDisk() {
-  if (!IsAwaitingPeers() || !membership().HasVoter(self_)) return false;
-  FinishRecovery(recovery_ ? recovery_->highest_term() : 0, {});
+  if (!CanConfirmDisk()) return false;
+  // The peers that did respond still protect their entries.
+  FinishRecovery(recovery_ ? recovery_->highest_term() : 0,
+                 recovery_ ? recovery_->GetVoteFloor() : RaftPosition{});
   return true;
 }
 

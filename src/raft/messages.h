@@ -51,8 +51,8 @@ struct RaftRecoveryRequest {};
 struct RaftRecoveryResponse {
   RaftPosition last;
   RaftMemberships memberships;
-  // The sender deleted its log on leaving the group, and `memberships` are those of that log.
-  bool is_removed = false;
+  // With kRemovedFromGroup, `memberships` are those of the log that the sender deleted.
+  RaftDiskCondition disk_condition = RaftDiskCondition::kIntact;
 };
 
 using RaftMessageBody =

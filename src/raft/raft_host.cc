@@ -156,8 +156,7 @@ class RaftHostImpl final : public RaftHost {
   Task<Result<uint64_t>> ConfirmDisk(bool accept_data_loss) override {
     const std::vector<bool> has_lost_state = co_await CallAllGroups([](RaftGroup& group) {
       const RaftCore& core = group.GetMutableCore();
-      return core.IsAwaitingPeers() && core.membership().HasVoter(core.self()) &&
-             core.disk_condition() != RaftDiskCondition::kIntact;
+      return core.CanConfirmDisk() && core.disk_condition() != RaftDiskCondition::kIntact;
     });
     const auto lost_count = std::ranges::count(has_lost_state, true);
     if (lost_count > 0 && !accept_data_loss) {

@@ -53,7 +53,8 @@ std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) 
     const auto response = responses_.find(node);
     // The node has left such a membership, so a newer one exists that no response has named yet.
     const auto is_outdated = [&](const RaftMembership* membership) {
-      return response->second.is_removed && membership->HasVoter(node) &&
+      return response->second.disk_condition == RaftDiskCondition::kRemovedFromGroup &&
+             membership->HasVoter(node) &&
              membership->position <= response->second.memberships.latest.position;
     };
     if (response == responses_.end() || std::ranges::any_of(memberships, is_outdated)) {
@@ -74,10 +75,24 @@ bool RaftRecovery::IsComplete(const RaftMemberships& local,
       std::ranges::any_of(GetCurrentMemberships(local), precedes_removal)) {
     return false;
   }
-  const std::set<NodeId> required = GetRequiredNodes(local);
-  // No peer can restore what a sole voter has lost, so the operator must accept the loss.
-  if (disk_condition == RaftDiskCondition::kDamaged && required == std::set{self_}) return false;
-  return !required.empty() && GetAwaitedNodes(local).empty();
+  return !GetRequiredNodes(local).empty() && GetAwaitedNodes(local).empty() &&
+         !HasLostMajority(local, disk_condition);
+}
+
+bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
+                                   RaftDiskCondition disk_condition) const {
+  const bool is_new_group =
+      disk_condition == RaftDiskCondition::kEmpty && GetVoteFloor() <= kRaftBootstrapPosition;
+  if (is_new_group || disk_condition == RaftDiskCondition::kIntact) return false;
+  const auto has_lost_state = [this](NodeId node) {
+    return node == self_ ||
+           (HasResponse(node) && responses_.at(node).disk_condition != RaftDiskCondition::kIntact);
+  };
+  return std::ranges::any_of(GetCurrentMemberships(local), [&](const RaftMembership* membership) {
+    return membership->HasVoter(self_) &&
+           2 * std::ranges::count_if(membership->voters, has_lost_state) >
+               std::ssize(membership->voters);
+  });
 }
 
 RaftPosition RaftRecovery::GetVoteFloor() const {

@@ -28,6 +28,9 @@ class RaftRecovery {
   std::set<NodeId> GetRequestTargets(const RaftMemberships& local) const;
   std::vector<NodeId> GetAwaitedNodes(const RaftMemberships& local) const;
   bool IsComplete(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
+  // True if this replica is one of a majority that has lost state, so that no peer need hold every
+  // committed entry.
+  bool HasLostMajority(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
 
   uint64_t highest_term() const { return highest_term_; }
   // The replica supports no candidate whose log ends before this position.

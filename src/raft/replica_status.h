@@ -41,6 +41,9 @@ struct RaftReplicaStatus {
   // Only on the leader: a majority has synced the fact that the membership committed. Before that,
   // a restarted replica may still need a response from a node that the membership removes.
   bool is_membership_final = false;
+  // This replica and others, together a majority, have empty or damaged disks. It waits until the
+  // operator accepts the data loss.
+  bool has_lost_majority = false;
 };
 
 }  // namespace hivefs

@@ -49,6 +49,13 @@ class RandomSchedule {
       cluster_.StartNode(node);
     }
     cluster_.RunFor(3s);
+    // One lost disk and a voter that has not written yet look like two lost disks, which need the
+    // operator. The checks of the cluster still allow no loss.
+    for (uint32_t node = 1; node <= node_count_ && restore_count_ > 0; ++node) {
+      const RaftReplicaStatus status = cluster_.GetCore(node).GetStatus();
+      if (status.has_lost_majority && status.awaited_nodes.empty())
+        cluster_.GetCore(node).ConfirmDisk();
+    }
     if (!cluster_.ChangeMembers(target_)) return false;
     const uint64_t index = cluster_.ProposeCommand(cluster_.FindLeader());
     return cluster_.RunUntil([&] {

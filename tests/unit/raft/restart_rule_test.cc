@@ -180,6 +180,19 @@ TEST_F(RaftRestartRuleTest, FinalMembershipNeedsNoRemovedVoterAfterPowerLoss) {
   EXPECT_TRUE(WaitForLeader());
 }
 
+TEST_F(RaftRestartRuleTest, MajorityOfEmptyDisksWaitsForOperatorThenKeepsSurvivingLog) {
+  const uint64_t index = cluster_.ProposeCommand(1);
+  cluster_.DrainEvents();
+  for (const uint32_t node : {1, 2})
+    cluster_.RestartWithDisk(node, RaftCoreCluster::MakeEmptyDisk());
+  EXPECT_FALSE(WaitForLeader());
+  for (const uint32_t node : {1, 2}) {
+    EXPECT_TRUE(cluster_.GetCore(node).GetStatus().has_lost_majority);
+    EXPECT_TRUE(cluster_.GetCore(node).ConfirmDisk());
+  }
+  EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.HasApplied(1, index); }));
+}
+
 TEST_F(RaftRestartRuleTest, ConfirmDiskEndsStallWithoutQuorum) {
   cluster_.CrashNode(1);
   cluster_.RestartNode(2);
