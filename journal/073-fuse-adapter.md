@@ -47,5 +47,7 @@ similar tree. Reading a file takes OPEN, READ, FLUSH and RELEASE.
 pjdfstest passes all 8,827 tests when told to expect ext4's behaviour (it selects 8,798 by itself). fsx ran a
 million operations, and fsstress 60,000, while nodes were killed 67 times. fsx also passed with direct AIO,
 io_uring and 60 MB files. Its first run failed at once, because the handle of a new file could not be mapped.
-`seek_sanity_test` fails one check: it detects an allocation unit of 2 bytes, and then seeks past its own
-file's end.
+
+`seek_sanity_test` failed one check after it detected an allocation unit of 2 bytes. We first dismissed that as
+the test's arithmetic. Then `qemu-img convert -T none` aborted on an assertion: holes start at any byte here, and
+qemu requires aligned results from `lseek`. The adapter now reports whole 4 KiB blocks, and both pass.

@@ -7,6 +7,10 @@
 namespace hivefs {
 namespace {
 
+constexpr uint64_t kSeekBlockSize = 4096;
+
+uint64_t GetBlockStart(uint64_t offset) { return offset - offset % kSeekBlockSize; }
+
 // With FUSE_HANDLE_KILLPRIV_V2, and on every direct-I/O handle, the kernel leaves this to us.
 Task<Status> RemovePrivileges(FuseRequest& request) {
   static constexpr const char* kCapabilityName = "security.capability";
@@ -102,11 +106,34 @@ Task<Status> HandleAllocate(FuseRequest& request, int mode, off_t offset, off_t 
   co_return co_await request.filesystem().Allocate(file.GetHandle(), mode, offset, length);
 }
 
-Task<Status> HandleSeek(FuseRequest& request, off_t offset, int whence, FuseFile file) {
-  if (offset < 0) co_return Status::FromErrno(ENXIO);
-  const uint64_t result =
-      HIVEFS_CO_TRY(co_await request.filesystem().Seek(file.GetHandle(), offset, whence));
-  request.SendReply(fuse_reply_lseek, static_cast<off_t>(result));
+// Returns the first block from `offset` on that has no data, or else `size`.
+Task<Result<uint64_t>> FindHoleBlock(Filesystem& filesystem, FileHandleId handle, uint64_t offset,
+                                     uint64_t size) {
+  while (true) {
+    const uint64_t hole = HIVEFS_CO_TRY(co_await filesystem.Seek(handle, offset, SEEK_HOLE));
+    const uint64_t block = GetBlockStart(hole + kSeekBlockSize - 1);
+    if (block >= size) co_return size;
+    const Result<uint64_t> data = co_await filesystem.Seek(handle, block, SEEK_DATA);
+    if (data.ok() ? *data >= block + kSeekBlockSize : data.status().ToErrno() == ENXIO)
+      co_return block;
+    offset = HIVEFS_CO_TRY(data);
+  }
+}
+
+// Holes have any alignment, but only whole blocks are reported: qemu aborts on unaligned results.
+Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseFile file) {
+  Filesystem& filesystem = request.filesystem();
+  const uint64_t size =
+      HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode())).attributes.size;
+  if (offset >= size) co_return Status::FromErrno(ENXIO);
+  uint64_t result = GetBlockStart(offset);
+  if (whence == SEEK_HOLE) {
+    result = HIVEFS_CO_TRY(co_await FindHoleBlock(filesystem, file.GetHandle(), result, size));
+  } else {
+    result =
+        GetBlockStart(HIVEFS_CO_TRY(co_await filesystem.Seek(file.GetHandle(), result, whence)));
+  }
+  request.SendReply(fuse_reply_lseek, static_cast<off_t>(std::max(offset, result)));
   co_return Status();
 }
 

@@ -104,7 +104,8 @@ def test_killed_mount_releases_callers_during_a_blocked_invalidation(start_clust
     pid = cluster.list_targets()["host-0"]["pid"]
 
     def is_invalidation_blocked():
-        return "(fuse-notifier) D" in run_command("sh", "-c", f"cat /proc/{pid}/task/*/stat || :").stdout
+        threads = run_command("sh", "-c", f"cat /proc/{pid}/task/*/stat", check=False).stdout
+        return "(fuse-notifier) D" in threads
 
     (cluster.get_mount(1) / "file").write_bytes(generate_bytes(8 * MIB))
     with open(path, "rb") as file:
