@@ -2,11 +2,14 @@
 // with synthetic entries, and measures ingest, lookups, a restart and garbage collection. It has no
 // network, Raft log or chunk bytes.
 
+#include <fcntl.h>
+
 #include <CLI/CLI.hpp>
 #include <cstring>
 #include <deque>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -14,6 +17,7 @@
 #include "chunk_store/copy_table.h"
 #include "chunking/hash.h"
 #include "io/linux_environment.h"
+#include "io/posix_file.h"
 #include "measurement.h"
 #include "raft/replica_stores.h"
 
@@ -32,7 +36,18 @@ struct IndexOptions {
   uint64_t memory_mebibytes = 256;
   uint32_t shard_count = 128;
   uint32_t thread_count = 4;
+  bool is_cold = false;
 };
+
+// Keeps the files of `directory` out of the page cache.
+void EvictFilePages(const std::stop_token& stop, const std::string& directory) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      const Result<FileDescriptor> file = OpenDescriptor(entry.path(), O_RDONLY);
+      if (file.ok()) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+  }
+}
 
 class IndexShard {
  public:
@@ -41,8 +56,7 @@ class IndexShard {
       : id_(id),
         shard_count_(options.shard_count),
         stores_(store, id, {}, [] {}),
-        index_(stores_.replicated(),
-               options.memory_mebibytes * kMiB * 3 / 16 / options.shard_count),
+        index_(stores_.replicated(), options.memory_mebibytes * kMiB * 3 / 2 / options.shard_count),
         copies_(stores_.local(), containers, usage_) {}
 
   // The index operations of a leader for new chunks: Offer, Upload and Apply.
@@ -71,6 +85,16 @@ class IndexShard {
     const ChunkHash hash = MakeHash(random_() % GetChunkCount());
     HIVEFS_CHECK(index_.GetEntry(hash).size == kChunkSize && copies_.HoldsIndexedChunk(hash));
   }
+  void OfferDuplicateBatch() {
+    std::vector<ChunkHash> hashes(kEntryChunkCount);
+    for (ChunkHash& hash : hashes) hash = MakeHash(random_() % GetChunkCount());
+    std::promise<void> prefetched;
+    const std::future<void> future = prefetched.get_future();
+    index_.PrefetchEntries(hashes,
+                           [promise = std::move(prefetched)]() mutable { promise.set_value(); });
+    future.wait();
+    for (const ChunkHash& hash : hashes) HIVEFS_CHECK(index_.GetEntry(hash).size == kChunkSize);
+  }
   void OfferNewChunk() {
     HIVEFS_CHECK(index_.GetEntry(MakeHash(random_() | (uint64_t{1} << 63))).size == 0);
   }
@@ -93,8 +117,9 @@ class IndexShard {
     }
     while (index_.GetSummary().swept_epoch < epoch) {
       ApplyEntry([&] {
-        for (const ChunkHash& hash : index_.SweepChunks({epoch, kPageCount}))
-          copies_.EraseChunk(hash);
+        const std::vector<ChunkHash> deleted = index_.SweepChunks({epoch, kPageCount});
+        if (index_.ExceedsMemory()) copies_.PrefetchLocations(deleted, [] {});
+        for (const ChunkHash& hash : deleted) copies_.EraseChunk(hash);
       });
     }
   }
@@ -144,7 +169,11 @@ class IndexBenchmark {
         shard.CollectEpoch((count - 1) / epoch_chunk_count * epoch_chunk_count, count, 1);
       }
     });
+    std::jthread evictor;
+    if (options_.is_cold) evictor = std::jthread(EvictFilePages, options_.directory);
     MeasurePhase("offer of a duplicate", sample_count, 1, &IndexShard::OfferDuplicate);
+    MeasurePhase("the same, prefetched", sample_count / kEntryChunkCount, kEntryChunkCount,
+                 &IndexShard::OfferDuplicateBatch);
     MeasurePhase("offer of a new chunk", sample_count, 1, &IndexShard::OfferNewChunk);
     MeasurePhase("location for a read", sample_count, 1, &IndexShard::LocateChunk);
     HIVEFS_CO_TRY(co_await store_->Flush());
@@ -233,6 +262,7 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--shards", options.shard_count)->check(CLI::Range(1, 4096));
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
+  app.add_flag("--cold", options.is_cold, "After the ingest, run with no page cache");
   CLI11_PARSE(app, argc, argv);
   if (2 * options.sample_count > options.chunk_count) {
     return app.exit(CLI::ValidationError("--samples exceeds half of --chunks"));

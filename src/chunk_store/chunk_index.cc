@@ -12,6 +12,7 @@ namespace {
 constexpr char kCandidateTag = 'c';
 constexpr char kEntryTag = 'e';
 constexpr std::string_view kSummaryKey = "s";
+constexpr uint64_t kStoredBytesPerChunk = 115;  // The entry and the location.
 
 }  // namespace
 
@@ -20,6 +21,15 @@ void ChunkIndex::Reload() {
   summary_ = FindStoredValue<ChunkIndexSummary>(store_, kSummaryKey).value_or(ChunkIndexSummary());
   HIVEFS_CHECK(summary_.format_version == ChunkIndexSummary().format_version,
                "the chunk index has the unsupported format version {}", summary_.format_version);
+}
+
+bool ChunkIndex::ExceedsMemory() const {
+  return summary_.chunk_count * kStoredBytesPerChunk > memory_bytes_;
+}
+
+void ChunkIndex::PrefetchEntries(std::vector<ChunkHash> hashes, Callback on_done) const {
+  std::erase_if(hashes, [this](const ChunkHash& hash) { return cache_.ContainsEntry(hash); });
+  PrefetchHashRows(store_, kEntryTag, hashes, std::move(on_done));
 }
 
 ChunkIndexEntry ChunkIndex::GetEntry(const ChunkHash& hash) const {
@@ -72,6 +82,11 @@ void ChunkIndex::DeliverDeltas(const DeliverDeltasCommand& command) {
       command.after_hash != summary_.delivery_watermark) {
     return;
   }
+  if (ExceedsMemory()) {
+    std::vector<ChunkHash> hashes(command.deltas.size());
+    std::ranges::transform(command.deltas, hashes.begin(), &ReferenceDelta::hash);
+    PrefetchEntries(std::move(hashes), [] {});
+  }
   std::vector<ChunkHash> candidates;
   for (const auto& [hash, delta] : command.deltas) {
     ChunkIndexEntry entry = GetEntry(hash);
@@ -100,8 +115,10 @@ std::vector<ChunkHash> ChunkIndex::SweepChunks(const SweepChunksCommand& command
   if (command.epoch != summary_.delivered_epoch || command.epoch != summary_.swept_epoch + 1) {
     return deleted;
   }
+  const std::vector<ChunkHash> candidates = PopCandidates(command.max_count);
+  if (ExceedsMemory()) PrefetchEntries(candidates, [] {});
   std::vector<ChunkHash> condemned;
-  for (const ChunkHash& hash : PopCandidates(command.max_count)) {
+  for (const ChunkHash& hash : candidates) {
     SweepCandidate(hash, command.epoch, condemned, deleted);
   }
   PushCandidates(condemned);

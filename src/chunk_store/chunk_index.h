@@ -32,7 +32,10 @@ struct ChunkIndexSummary {
 // candidates for deletion. Every stored chunk with count 0 is in the candidate queue.
 class ChunkIndex {
  public:
-  ChunkIndex(ShardStore& store, uint64_t cache_bytes) : store_(store), cache_(cache_bytes) {
+  // `memory_bytes` is this shard's part of the chunk store's memory; an eighth of it caches
+  // entries.
+  ChunkIndex(ShardStore& store, uint64_t memory_bytes)
+      : store_(store), memory_bytes_(memory_bytes), cache_(memory_bytes / 8) {
     Reload();
   }
 
@@ -40,6 +43,10 @@ class ChunkIndex {
   void Reload();
 
   const ChunkIndexSummary& GetSummary() const { return summary_; }
+  // True if lookups probably read the disk. They block the loop, so callers then prefetch.
+  bool ExceedsMemory() const;
+  // Calls `on_done` on any thread.
+  void PrefetchEntries(std::vector<ChunkHash> hashes, Callback on_done) const;
   // All fields are 0 for an unknown hash.
   ChunkIndexEntry GetEntry(const ChunkHash& hash) const;
   std::vector<std::pair<ChunkHash, ChunkIndexEntry>> ListEntries(
@@ -62,6 +69,7 @@ class ChunkIndex {
   void SaveSummary();
 
   ShardStore& store_;
+  const uint64_t memory_bytes_;
   ChunkIndexSummary summary_;
   mutable ChunkEntryCache cache_;
 };

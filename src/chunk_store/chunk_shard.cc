@@ -60,6 +60,7 @@ std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
           [&](const DeliverDeltasCommand& page) { index.DeliverDeltas(page); },
           [&](const SweepChunksCommand& sweep) {
             const std::vector<ChunkHash> deleted = index.SweepChunks(sweep);
+            if (index.ExceedsMemory()) context_.copies.PrefetchLocations(deleted, [] {});
             for (const ChunkHash& hash : deleted) context_.copies.EraseChunk(hash);
             context_.node.AddToCounter(&ChunkStoreCounters::deleted_count, deleted.size());
           }},

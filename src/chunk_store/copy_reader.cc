@@ -94,6 +94,7 @@ Task<Result<LocatedChunk>> CopyReader::CheckCopy(ChunkHash hash, ChunkLocation l
 Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) {
   HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
   ChunkNodeContext& node = shard_.node;
+  if (shard_.index.ExceedsMemory()) co_await PrefetchUncachedLocations(request.hashes);
   ReadChunksReply reply{.map_version = node.router.GetShardMap()->version};
   std::optional<std::map<ChunkHash, ChunkLocation>> staged;
   std::vector<RequestedCopy> reads;
@@ -129,6 +130,15 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) 
   node.AddToCounter(&ChunkStoreCounters::read_bytes, cached_bytes + disk_bytes);
   node.AddToCounter(&ChunkStoreCounters::cache_hit_bytes, cached_bytes);
   co_return reply;
+}
+
+Future<> CopyReader::PrefetchUncachedLocations(std::vector<ChunkHash> hashes) {
+  std::erase_if(hashes, [this](const ChunkHash& hash) {
+    return shard_.node.cache.FindChunk(hash).has_value();
+  });
+  const Promise<> prefetched;
+  shard_.copies.PrefetchLocations(hashes, [prefetched] { prefetched.SetValue(); });
+  return prefetched.GetFuture();
 }
 
 Task<Result<LocateChunksReply>> CopyReader::HandleLocate(LocateChunksRequest request) {

@@ -41,6 +41,7 @@ class CopyReader {
                                                 bool verifies_hash);
   Task<Result<LocatedChunk>> CheckCopy(ChunkHash hash, ChunkLocation location, Result<Buffer> bytes,
                                        bool verifies_hash);
+  Future<> PrefetchUncachedLocations(std::vector<ChunkHash> hashes);
   Task<Status> AuditCopy(ChunkHash hash, ChunkLocation location, bool is_deep);
   Task<Status> CheckRecordHeader(ChunkHash hash, ChunkLocation location);
   void ReportDamage(const ChunkHash& hash, const Status& error);

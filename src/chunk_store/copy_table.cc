@@ -45,6 +45,10 @@ CopyTable::CopyTable(ShardStore& store, ContainerTable& containers, ContainerUsa
   if (has_lost_container) RequestReconciliation();
 }
 
+void CopyTable::PrefetchLocations(const std::vector<ChunkHash>& hashes, Callback on_done) const {
+  PrefetchHashRows(store_, kLocationTag, hashes, std::move(on_done));
+}
+
 std::optional<ChunkLocation> CopyTable::FindLocation(const ChunkHash& hash) const {
   return FindStoredValue<ChunkLocation>(store_, MakeKey(kLocationTag, hash));
 }

@@ -28,6 +28,8 @@ class CopyTable {
   // `usage` is what `containers` counts as live for this shard. It outlives the replica.
   CopyTable(ShardStore& store, ContainerTable& containers, ContainerUsageMap& usage);
 
+  // Calls `on_done` on any thread.
+  void PrefetchLocations(const std::vector<ChunkHash>& hashes, Callback on_done) const;
   std::optional<ChunkLocation> FindLocation(const ChunkHash& hash) const;
   std::vector<std::pair<ChunkHash, ChunkLocation>> ListLocations(
       const std::optional<ChunkHash>& after_hash, size_t max_count) const;

@@ -29,6 +29,10 @@ class ChunkEntryCache {
     return entry;
   }
 
+  bool ContainsEntry(const ChunkHash& hash) const {
+    return young_.contains(hash) || old_.contains(hash);
+  }
+
   void PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry) {
     if (young_.size() >= generation_size_) old_ = std::exchange(young_, {});
     young_[hash] = entry;

@@ -20,6 +20,14 @@ std::optional<Value> FindStoredValue(ShardStore& store, std::string_view key) {
   return *Decode<Value>(*bytes);
 }
 
+inline void PrefetchHashRows(ShardStore& store, char tag, const std::vector<ChunkHash>& hashes,
+                             Callback on_done) {
+  std::vector<std::string> keys;
+  keys.reserve(hashes.size());
+  for (const ChunkHash& hash : hashes) keys.push_back(MakeKey(tag, hash));
+  store.Prefetch(std::move(keys), std::move(on_done));
+}
+
 // Returns the first `max_count` rows of table `tag` after `after_hash`; `max_count` is at least 1.
 template <typename Value>
 std::vector<std::pair<ChunkHash, Value>> ListHashRows(ShardStore& store, char tag,

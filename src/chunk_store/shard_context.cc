@@ -4,10 +4,10 @@ namespace hivefs {
 namespace {
 
 // An equal part of the node's budget for each replica that a node has on average.
-uint64_t GetIndexCacheBytes(ChunkNodeContext& node) {
+uint64_t GetShardMemoryBytes(ChunkNodeContext& node) {
   const std::shared_ptr<const ShardMap> map = node.router.GetShardMap();
   const uint64_t replica_count = map->chunk_shards.size() * map->chunk_shards.front().nodes.size();
-  return node.options.memory_bytes / 8 / std::max<uint64_t>(replica_count / map->nodes.size(), 1);
+  return node.options.memory_bytes / std::max<uint64_t>(replica_count / map->nodes.size(), 1);
 }
 
 }  // namespace
@@ -17,7 +17,7 @@ ChunkShardContext::ChunkShardContext(ChunkNodeContext& node_context, Replica& ra
     : node(node_context),
       replica(raft_replica),
       id(replica.GetShardId()),
-      index(replica.GetStore(), GetIndexCacheBytes(node)),
+      index(replica.GetStore(), GetShardMemoryBytes(node)),
       copies(replica.GetLocalStore(), node.containers, usage) {}
 
 const ShardInfo& ChunkShardContext::GetShardInfo() {

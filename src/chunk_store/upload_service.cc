@@ -48,7 +48,20 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
   OfferReply reply;
   reply.is_pool_full =
       co_await shard_.node.space.CheckSpace(shard_.id, 0) != SpaceLevel::kAvailable;
-  reply.answers = HIVEFS_CO_TRY(co_await LookUpAndRevive(hashes));
+  if (shard_.index.ExceedsMemory()) {
+    const Promise<> prefetched;
+    shard_.index.PrefetchEntries(hashes, [prefetched] { prefetched.SetValue(); });
+    co_await prefetched.GetFuture();
+  }
+  const auto is_indexed = [this](const ChunkHash& hash) {
+    return shard_.index.GetEntry(hash).size != 0;
+  };
+  if (request.claim_id != 0 && std::ranges::none_of(hashes, is_indexed)) {
+    // An outdated kMissing costs an uploader only the upload, so it needs no read barrier.
+    reply.answers.assign(hashes.size(), OfferAnswer::kMissing);
+  } else {
+    reply.answers = HIVEFS_CO_TRY(co_await LookUpAndRevive(hashes));
+  }
   HIVEFS_CO_TRY(co_await ClaimMissingChunks(caller, request, reply.answers));
   shard_.node.AddToCounter(&ChunkStoreCounters::offered_count, hashes.size());
   shard_.node.AddToCounter(&ChunkStoreCounters::duplicate_count,

@@ -63,6 +63,17 @@ Status ConvertStatus(const rocksdb::Status& status, const std::string& directory
   return {ErrorCode::kErrno, message, static_cast<uint64_t>(status.IsNoSpace() ? ENOSPC : EIO)};
 }
 
+constexpr size_t kPrefetchThreadCount = 32;
+
+struct PrefetchJob {
+  PrefetchJob(std::vector<std::string> job_keys, Callback callback)
+      : keys(std::move(job_keys)), on_done(std::move(callback)) {}
+  ~PrefetchJob() { on_done(); }
+
+  std::vector<std::string> keys;
+  Callback on_done;
+};
+
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(Environment& environment, std::shared_ptr<BlockingFile> lock,
@@ -80,6 +91,19 @@ class RocksDbStore final : public KeyValueStore {
     if (status.IsNotFound()) return std::nullopt;
     ExitOnError(status);
     return value;
+  }
+
+  void Prefetch(const std::vector<std::string>& keys, Callback on_done) override {
+    // The tasks take interleaved keys, and so stay ahead of a caller that reads them in order.
+    const auto job = std::make_shared<PrefetchJob>(keys, std::move(on_done));
+    for (size_t first = 0; first < std::min(keys.size(), kPrefetchThreadCount); ++first) {
+      prefetch_threads_.Post([this, job, first] {
+        std::string value;
+        for (size_t index = first; index < job->keys.size(); index += kPrefetchThreadCount) {
+          database_->Get({}, job->keys[index], &value).PermitUncheckedError();
+        }
+      });
+    }
   }
 
   std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
@@ -153,6 +177,7 @@ class RocksDbStore final : public KeyValueStore {
   const std::unique_ptr<rocksdb::DB> database_;
   ThreadPool flush_thread_{"store-flush", 1};
   ThreadPool compaction_thread_{"store-compact", 1};
+  ThreadPool prefetch_threads_{"store-prefetch", kPrefetchThreadCount};
 };
 
 }  // namespace

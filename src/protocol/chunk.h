@@ -48,7 +48,8 @@ struct OfferRequest {
 
   std::vector<ChunkDescriptor> chunks;
   // A random non-zero value announces an upload of the missing and repairing chunks. The reply then
-  // waits for upload credits, and other callers briefly get kInFlight for those chunks.
+  // waits for upload credits, and other callers briefly get kInFlight for those chunks. Its
+  // kMissing answers need not be linearizable.
   uint64_t claim_id = 0;
   bool waits_for_uploads = false;  // First waits briefly for chunks that are in flight.
 };

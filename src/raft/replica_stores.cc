@@ -44,6 +44,11 @@ std::optional<std::string> RaftReplicaStores::PrefixedStore::Get(std::string_vie
   return change != owner_.batch_.values.end() ? change->second : owner_.store_.Get(full_key);
 }
 
+void RaftReplicaStores::PrefixedStore::Prefetch(std::vector<std::string> keys, Callback on_done) {
+  for (std::string& key : keys) key.insert(0, prefix_);
+  owner_.store_.Prefetch(keys, std::move(on_done));
+}
+
 void RaftReplicaStores::PrefixedStore::Scan(std::string_view begin, std::string_view end,
                                             Visitor visitor) {
   const std::string full_begin = AddPrefix(begin);

@@ -41,6 +41,7 @@ class RaftReplicaStores {
     PrefixedStore(RaftReplicaStores& owner, RaftKeySpace space);
 
     std::optional<std::string> Get(std::string_view key) override;
+    void Prefetch(std::vector<std::string> keys, Callback on_done) override;
     void Scan(std::string_view begin, std::string_view end, Visitor visitor) override;
     std::unique_ptr<KeyValueIterator> OpenIterator(std::string_view begin,
                                                    std::string_view end) override;

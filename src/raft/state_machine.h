@@ -31,6 +31,8 @@ class ShardStore {
   virtual ~ShardStore() = default;
 
   virtual std::optional<std::string> Get(std::string_view key) = 0;
+  // See KeyValueStore::Prefetch.
+  virtual void Prefetch(std::vector<std::string> /*keys*/, Callback on_done) { on_done(); }
   // Visits [begin, end) in key order. An empty `end` is unbounded.
   virtual void Scan(std::string_view begin, std::string_view end, Visitor visitor) = 0;
   // A cursor over [begin, end) as of this call, which may be kept across co_await. Not callable

@@ -26,7 +26,7 @@ class ChunkIndexTest : public SimulationTest {
 
   std::unique_ptr<KeyValueStore> store_ = TakeValue(environment_.OpenKeyValueStore("/store", {}));
   RaftReplicaStores stores_{*store_, ShardId{1}, {}, [] {}};
-  ChunkIndex index_{stores_.replicated(), /*cache_bytes=*/0};
+  ChunkIndex index_{stores_.replicated(), /*memory_bytes=*/0};
 };
 
 TEST_F(ChunkIndexTest, RepeatedDeltaPagesCountOnce) {
