@@ -54,6 +54,7 @@ address-sanitizer-test: configure
 	build-address/simulator --count=$$(($(SEED_COUNT) / 10)) --jobs=$(JOBS)
 	HIVEFS_PROGRAM=build-address/hivefs $(PYTEST) -m sanitized
 
+thread-sanitizer-test: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/thread-sanitizer-suppressions.txt
 thread-sanitizer-test: configure
 	@scripts/install-packages scripts/test-packages.txt
 	cmake -G Ninja -S . -B build-thread -DHIVEFS_SANITIZE=thread $(SANITIZER_OPTIONS)

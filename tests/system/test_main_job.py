@@ -51,6 +51,7 @@ def test_real_data_is_equal_on_another_host_and_after_every_process_is_killed(
     run_command("/sbin/e2fsck", "-fn", reader / "ext4.img")
 
 
+@pytest.mark.sanitized
 def test_distinct_data_of_five_journal_sizes_streams_through_the_journal(cluster, mounts):
     expected_hash = write_file(mounts[0] / "file", generate_stamped_blocks(320 * MIB, 16 * KIB))
     cluster.kill("*")

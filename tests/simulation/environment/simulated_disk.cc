@@ -133,7 +133,7 @@ Status SimulatedDisk::CheckDirectory(const std::string& path) const {
 
 Result<std::shared_ptr<void>> SimulatedDisk::LockPath(const std::string& path) {
   if (!locks_[path].expired()) return Status::FromErrno(EWOULDBLOCK, path);
-  const std::shared_ptr<void> lock = std::make_shared<Unit>();
+  std::shared_ptr<void> lock = std::make_shared<Unit>();
   locks_[path] = lock;
   return lock;
 }

@@ -104,7 +104,7 @@ class Cluster:
     def find_crashes(self):
         """Returns an excerpt of each log that shows a failed assertion or a sanitizer report."""
         return [
-            f"{target}: {log[max(0, match.start() - 300):][:6000]}"
+            f"{target}: {log[max(0, match.start() - 300):][:4000]}"
             for target, log in self.read_logs().items()
             if (match := CRASH_PATTERN.search(log))
         ]

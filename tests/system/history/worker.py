@@ -1,6 +1,6 @@
 """The applications of one mount. They use only system calls, relative to the working directory.
 
-Usage: python3 -m history.worker HISTORY_DIRECTORY HOST HOST_COUNT NAME MOUNT_DESCRIPTOR OPERATION...
+Usage: python3 -m history.worker DIRECTORY HOST HOST_COUNT NAME MOUNT_DESCRIPTOR OPERATION...
 A worker runs until its standard input or its mount ends.
 """
 
