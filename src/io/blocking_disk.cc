@@ -70,7 +70,9 @@ Status BlockingFile::Truncate(uint64_t size) {
 }
 
 Status BlockingFile::Allocate(uint64_t size) {
-  const int error = size == 0 ? 0 : posix_fallocate(descriptor(), 0, static_cast<off_t>(size));
+  if (size == 0) return {};
+  int error = EINTR;  // tmpfs returns it whatever SA_RESTART says.
+  while (error == EINTR) error = posix_fallocate(descriptor(), 0, static_cast<off_t>(size));
   return error == 0 ? Status() : MakeIoError(error, fmt::format("allocate {} bytes for", size));
 }
 

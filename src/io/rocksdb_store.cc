@@ -119,8 +119,8 @@ class RocksDbStore final : public KeyValueStore {
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    // memtable_insert_hint_per_batch must stay off: RocksDB 7.8 shares the hint between its lists
-    // of range deletions then corrupt the memtable.
+    // memtable_insert_hint_per_batch must stay off: in RocksDB 7.8, concurrent batches with
+    // range deletions then corrupt the memtable.
     ExitOnError(database_->Write(options, &changes));
   }
 
