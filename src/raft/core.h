@@ -220,7 +220,7 @@ class RaftCore {
   void StartProbing(Progress& progress, uint64_t next_index);
   void SendLeaderMessages();
   void StartReadRound();
-  void SendHeartbeats(bool needs_response);
+  void SendHeartbeats();
   void SendEntries(NodeId node, Progress& progress);
   void SendProbe(NodeId node, Progress& progress);
   void SendAppendRequest(NodeId node, Progress& progress, std::vector<RaftEntry> entries);
@@ -276,7 +276,6 @@ class RaftCore {
   uint64_t term_start_index_ = 0;
   uint64_t requested_read_round_ = 0;
   uint64_t sent_read_round_ = 0;
-  bool must_announce_commit_ = false;
   std::set<uint64_t> loading_indexes_;
   TimePoint step_down_time_ = kNoDeadline;
   LagTimer own_lag_timer_;

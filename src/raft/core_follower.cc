@@ -74,7 +74,7 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftHeartbeatReque
   if (log_.GetLastPosition().term == header.term) {
     AdvanceCommitIndex(std::min(request.commit_index, log_.GetLastIndex()));
   }
-  if (request.needs_response) SendMessage(header.sender, header.round, RaftHeartbeatResponse{});
+  SendMessage(header.sender, header.round, RaftHeartbeatResponse{});
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftCampaignRequest /*request*/) {

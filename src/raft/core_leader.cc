@@ -183,7 +183,7 @@ void RaftCore::RunLeaderTick() {
   }
   if (now >= transfer_deadline_) transfer_target_ = {};
   is_campaign_requested_ = false;
-  if (GetConfirmedRound() < sent_read_round_) SendHeartbeats(/*needs_response=*/true);
+  if (GetConfirmedRound() < sent_read_round_) SendHeartbeats();
   own_lag_timer_.Update(durable_index_, commit_index_, now);
   for (auto& [node, progress] : followers_) {
     progress.is_in_read_quorum = false;

@@ -26,7 +26,6 @@ void RaftCore::SendLeaderMessages() {
   if (requested_read_round_ > sent_read_round_ && GetConfirmedRound() >= sent_read_round_) {
     StartReadRound();
   }
-  if (must_announce_commit_) SendHeartbeats(/*needs_response=*/false);
   for (auto& [node, progress] : followers_) {
     if (progress.mode == ReplicationMode::kStreaming) SendEntries(node, progress);
     if (progress.mode == ReplicationMode::kProbing && progress.next_probe_time == TimePoint()) {
@@ -51,22 +50,18 @@ void RaftCore::StartReadRound() {
   const bool has_read_quorum = GetQuorumValue(1, [](NodeId, const Progress& progress) {
                                  return static_cast<uint64_t>(progress.is_in_read_quorum);
                                }) == 1;
-  if (!has_read_quorum) SendHeartbeats(/*needs_response=*/true);
+  if (!has_read_quorum) SendHeartbeats();
   for (auto& [node, progress] : followers_) {
     if (std::exchange(progress.is_in_read_quorum, false) && has_read_quorum) {
-      SendMessage(node, round_,
-                  RaftHeartbeatRequest{.commit_index = commit_index_, .needs_response = true});
+      SendMessage(node, round_, RaftHeartbeatRequest{.commit_index = commit_index_});
     }
   }
 }
 
-void RaftCore::SendHeartbeats(bool needs_response) {
-  must_announce_commit_ = false;
+void RaftCore::SendHeartbeats() {
   for (const auto& [node, progress] : followers_) {
     if (progress.mode != ReplicationMode::kStreaming && IsSilent(node, progress)) continue;
-    SendMessage(
-        node, round_,
-        RaftHeartbeatRequest{.commit_index = commit_index_, .needs_response = needs_response});
+    SendMessage(node, round_, RaftHeartbeatRequest{.commit_index = commit_index_});
   }
 }
 
@@ -131,11 +126,7 @@ void RaftCore::CompleteAttachmentLoad(RaftPosition position, BufferList attachme
 // A follower whose window was full until now receives these entries without their attachments.
 void RaftCore::ReleaseAttachments(uint64_t last_index) {
   for (uint64_t index = commit_index_ + 1; index <= last_index; ++index) {
-    RaftEntry& entry = log_.GetEntry(index);
-    // Followers serve the attached bytes once they have applied the entry. Other commits are
-    // announced with the next request or tick.
-    must_announce_commit_ |= entry.has_attachment;
-    entry.attachment = BufferList();
+    log_.GetEntry(index).attachment = BufferList();
   }
 }
 

@@ -25,10 +25,9 @@ struct RaftAppendRejected {
   RaftPosition hint;  // The follower's last entry that may match the leader's log.
 };
 
-// Confirms leadership for a read barrier, or only announces a commit index.
+// Confirms leadership for a read barrier.
 struct RaftHeartbeatRequest {
   uint64_t commit_index = 0;
-  bool needs_response = false;
 };
 
 struct RaftHeartbeatResponse {};
