@@ -1,4 +1,4 @@
-# What replication costs, and two reductions
+# What replication costs, and how it was reduced
 
 All figures come from a 32-core virtual machine that other work held at a load average of 25 to 70,
 with one shared disk. CPU time is more reliable than latency or throughput here. `raft_benchmark`
@@ -47,6 +47,19 @@ half the commit rate (935, 185, 311 against 2,351, 453, 701 per second). In ABBA
 
 Three more runs of the new version printed nothing within their limit of 2.8 s. The change is kept
 for its CPU time. Its effect on latency is within the noise of this disk.
+
+## Commit notices and store batches
+
+The leader announced the commit of an attachment at once, so that followers could serve its chunks.
+They now serve chunks that are not applied yet, so the commit index waits for the next request or
+tick. A second change kept each replica's store batch in memory until it reached 32 KiB, so that the
+applied index and the summary keys were written less often.
+
+| Three runs each, in mixed order, 3 nodes, 80% duplicates | Node CPU (s/GB) |
+|---|---|
+| Before | 2.29, 2.11, 2.09 |
+| No commit notice (kept) | 1.95, 1.98, 1.91 |
+| Also deferred batches (no measurable gain; commit "Defer store batches", then reverted) | 1.95, 2.02, 1.82 |
 
 ## Failover
 

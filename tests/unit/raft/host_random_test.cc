@@ -73,6 +73,16 @@ class HostFaultSchedule {
   // Every shard must confirm further increments.
   bool RepairAndAwaitProgress() {
     RepairFaults();
+    simulator_.RunFor(3s);
+    // One lost disk and a voter that never finished its first recovery look like two lost disks,
+    // which need the operator. The counter service still allows no loss.
+    for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
+      const RaftReplicaStatus status = cluster_.GetStatus(restored_node_, {shard});
+      if (!status.has_lost_majority || !status.awaited_nodes.empty()) continue;
+      TakeValue(cluster_.CallHost(restored_node_, [](RaftHost& host) {
+        return host.ConfirmDisk(/*accept_data_loss=*/true);
+      }));
+    }
     for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
       const uint64_t& value = history_.shards[{shard}].confirmed_value;
       const uint64_t expected_value = value + 10;
