@@ -5,6 +5,8 @@
 namespace hivefs {
 namespace {
 
+constexpr uint64_t kFullBatchBytes = 32 * kKiB;
+
 class PrefixRemovingIterator final : public KeyValueIterator {
  public:
   PrefixRemovingIterator(std::unique_ptr<KeyValueIterator> inner, size_t prefix_size)
@@ -87,7 +89,8 @@ void RaftReplicaStores::PrefixedStore::SetValue(std::string_view key,
                                                 std::optional<std::string> value) {
   HIVEFS_CHECK(owner_.is_applying_ || this == &owner_.local_,
                "the replicated store is written outside Apply");
-  if (owner_.batch_.values.empty() && !owner_.is_applying_) owner_.on_change_();
+  if (!owner_.is_applying_) owner_.on_change_();
+  owner_.batch_bytes_ += prefix_.size() + key.size() + (value ? value->size() : 0);
   owner_.batch_.values.insert_or_assign(AddPrefix(key), std::move(value));
 }
 
@@ -122,6 +125,11 @@ void RaftReplicaStores::WriteBatch() {
   if (batch_.values.empty()) return;
   store_.Write(batch_);
   batch_ = {};
+  batch_bytes_ = 0;
+}
+
+void RaftReplicaStores::WriteBatchIfFull() {
+  if (batch_bytes_ >= kFullBatchBytes) WriteBatch();
 }
 
 RaftKeySpace RaftReplicaStores::GetStagingSpace() const {
