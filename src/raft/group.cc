@@ -183,7 +183,7 @@ void RaftGroup::RunStep() {
     state_machine_->StartLeading();
   }
   CompleteReadBarriers();
-  stores_.WriteBatchIfFull();
+  stores_.WriteBatch();
   TrimLog();
   AnnounceLinks();
   ScheduleTick();

@@ -5,8 +5,6 @@
 namespace hivefs {
 namespace {
 
-constexpr uint64_t kFullBatchBytes = 32 * kKiB;
-
 class PrefixRemovingIterator final : public KeyValueIterator {
  public:
   PrefixRemovingIterator(std::unique_ptr<KeyValueIterator> inner, size_t prefix_size)
@@ -89,8 +87,7 @@ void RaftReplicaStores::PrefixedStore::SetValue(std::string_view key,
                                                 std::optional<std::string> value) {
   HIVEFS_CHECK(owner_.is_applying_ || this == &owner_.local_,
                "the replicated store is written outside Apply");
-  if (!owner_.is_applying_) owner_.on_change_();
-  owner_.batch_bytes_ += prefix_.size() + key.size() + (value ? value->size() : 0);
+  if (owner_.batch_.values.empty() && !owner_.is_applying_) owner_.on_change_();
   owner_.batch_.values.insert_or_assign(AddPrefix(key), std::move(value));
 }
 
@@ -125,11 +122,6 @@ void RaftReplicaStores::WriteBatch() {
   if (batch_.values.empty()) return;
   store_.Write(batch_);
   batch_ = {};
-  batch_bytes_ = 0;
-}
-
-void RaftReplicaStores::WriteBatchIfFull() {
-  if (batch_bytes_ >= kFullBatchBytes) WriteBatch();
 }
 
 RaftKeySpace RaftReplicaStores::GetStagingSpace() const {

@@ -15,7 +15,7 @@ namespace hivefs {
 // WriteBatch stores it atomically with the applied position.
 class RaftReplicaStores {
  public:
-  // `on_change` runs at each write outside Apply.
+  // `on_change` runs when a write outside Apply makes the batch non-empty.
   RaftReplicaStores(KeyValueStore& store, ShardId shard, RaftAppliedRecord applied,
                     std::function<void()> on_change);
 
@@ -28,8 +28,6 @@ class RaftReplicaStores {
   void EndApply(uint64_t index, const RaftEntry& entry);
   void PutCheckpoint(std::string checkpoint);
   void WriteBatch();
-  // Until the batch is full, repeated changes of a key cost the store one write.
-  void WriteBatchIfFull();
 
   // A snapshot is staged beside the replicated state, which stays intact until the activation.
   void ClearStagedSnapshot();
@@ -69,7 +67,6 @@ class RaftReplicaStores {
   RaftAppliedRecord applied_;
   const std::function<void()> on_change_;
   KeyValueBatch batch_;
-  uint64_t batch_bytes_ = 0;  // Counts replaced values too.
   bool must_write_applied_ = false;
   bool is_applying_ = false;
   PrefixedStore replicated_;
