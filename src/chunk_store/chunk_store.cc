@@ -22,6 +22,7 @@ class ChunkStoreImpl final : public ChunkStore {
   Task<Status> Start(KeyValueStore& store) {
     ContainerTable& containers = node_.containers;
     std::vector<Task<Status>> recoveries;
+    recoveries.reserve(containers.GetDiskCount());
     for (size_t index = 0; index < containers.GetDiskCount(); ++index) {
       recoveries.push_back(RecoverContainers(containers, index, store, registry_));
     }

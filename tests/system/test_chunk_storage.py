@@ -110,7 +110,9 @@ def test_running_node_survives_the_loss_of_a_data_disk(start_cluster):
 
 
 def test_full_pool_refuses_writers_commits_journaled_data_and_recovers(start_cluster):
-    cluster = start_cluster(hosts=3, journal_size="8MiB", node_capacity="192MiB", fault_injection=True)
+    cluster = start_cluster(
+        hosts=3, journal_size="8MiB", node_capacity="192MiB", fault_injection=True
+    )
     writer, reader, absent_host = (cluster.get_mount(index) for index in range(3))
     journaled = generate_bytes(3 * MIB, seed=9999)
     digests = {}

@@ -1,6 +1,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "chunk_store/container_recovery.h"
 #include "chunk_store/container_writer.h"
 #include "chunking/hash.h"
 #include "simulation/simulation_test.h"
@@ -64,6 +65,19 @@ TEST_F(ContainerTest, ScanSkipsADamagedGroupAndHeadersInsideChunks) {
   const ContainerContents contents = TakeValue(ScanRecords(first.container));
   ASSERT_EQ(contents.records.size(), 2);
   EXPECT_EQ(contents.records[1].location, last);
+}
+
+TEST_F(ContainerTest, RecoveryStagesNoTornRecord) {
+  const ChunkLocation synced = AppendBytes("synced");
+  const ChunkLocation torn = AppendBytes(random_.GenerateBytes(3 * kDiskBlockSize));
+  environment_.disk().FlipBit(table_.GetPath(torn.container), torn.offset + kDiskBlockSize);
+  ContainerTable recovered_table(environment_.disk(), {"/containers"}, 0);
+  ChunkShardRegistry registry;
+  const auto store = TakeValue(environment_.OpenKeyValueStore("/store", {}));
+  ASSERT_OK(Await(RecoverContainers(recovered_table, 0, *store, registry)));
+  const StagedCopyMap& staged = registry.GetContainerState(ShardId{5})->staged;
+  ASSERT_EQ(staged.size(), 1);
+  EXPECT_EQ(staged.at(1).at(0).location, synced);
 }
 
 TEST_F(ContainerTest, RefusesANewerFormat) {

@@ -190,6 +190,37 @@ TEST_F(ChunkRepairTest, ReplicaWithoutAQuorumServesItsRecoveredCopies) {
   ExpectReadable(chunks);
 }
 
+TEST_F(ChunkRepairTest, OpenContainerIsScannedDespiteAnEarlierFlush) {
+  StartPool({.node_count = 1, .replica_count = 1});
+  ASSERT_OK(StoreChunks(MakeChunks(1)));
+  simulator_.RunFor(3s);
+  ASSERT_OK(CallNode(0, {}, CompactNodeRequest{}));
+  const TestChunks chunks = MakeChunks(50);
+  for (const EncodedChunk& chunk : chunks) ASSERT_OK(StoreChunks({chunk}));
+  RestartAllNodesAfterPowerCut();
+  ExpectReadable(chunks);
+}
+
+TEST_F(ChunkRepairTest, CompleteReplicaKeepsItsRepairsThroughAPowerCut) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(1000, 100);
+  const size_t follower = (FindLeader() + 1) % 3;
+  FailContainerOperations(follower, SimulatedFileOperation::kWrite);
+  ASSERT_OK(StoreChunks(chunks));
+  simulator_.RunFor(1s);
+  // The removal of the failed containers would flush the store too.
+  nodes_[follower]->Kill();
+  RemoveContainers(follower, "/");
+  nodes_[follower]->disk().options().inject_error = nullptr;
+  StartNode(follower);
+  for (ChunkShardStatistics shard; !shard.is_complete || shard.held_count < chunks.size();) {
+    shard = GetNodeStatistics(follower).shards.at(0);
+  }
+  for (SimulatedProcess* node : nodes_) node->CutPower();
+  StartNode(follower);
+  ExpectReadable(chunks);
+}
+
 TEST_F(ChunkRepairTest, MoveWaitsForAnUnreadableOnlyCopyAndStaleReadersFindTheNewNode) {
   StartPool({.node_count = 4, .replica_count = 1});
   const TestChunks old_chunks = MakeChunks(3);
