@@ -21,6 +21,7 @@ Leader::Leader(const ShardContext& context)
 }
 
 Task<> Leader::StartTerm() {
+  const TimePoint start_time = GetTime() + kLeaderStartDelay;
   StartTermCommand command;
   if (context_.IsLocal(kRootInode)) command.root_time = context_.environment.GetWallTime();
   Result<uint64_t> log_index = co_await context_.Propose(command);
@@ -28,6 +29,7 @@ Task<> Leader::StartTerm() {
     co_await SleepFor(kRetryDelay);
     log_index = co_await context_.Propose(command);
   }
+  co_await SleepUntil(start_time);
   leases_.EnableGrants(*log_index);
   is_started_ = true;
   started_.NotifyAll();

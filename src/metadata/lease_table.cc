@@ -1,6 +1,7 @@
 #include "metadata/lease_table.h"
 
 #include "async/wait.h"
+#include "metadata/leadership_window.h"
 #include "protocol/host_callbacks.h"
 
 namespace hivefs::metadata {
@@ -55,7 +56,7 @@ Task<> LeaseTable::Change::AwaitRevocations() {
 LeaseTable::LeaseTable(RpcEndpoint& endpoint, ShardId shard)
     : endpoint_(endpoint),
       shard_(shard),
-      earlier_leases_expiry_(GetTime() + kLeaderLeaseDuration) {}
+      earlier_leases_expiry_(GetTime() + kLeaderStartDelay + kLeaderLeaseDuration) {}
 
 void LeaseTable::EnableGrants(uint64_t log_index) {
   last_generation_ = log_index << kGenerationCounterBits;

@@ -14,14 +14,14 @@ constexpr size_t kMaxListingXattrBytes = 512 * kKiB;
 }  // namespace
 
 Task<Result<LeaseGrant>> ReadService::Handle(RenewLeaseRequest request) {
-  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
   co_return GrantLease(request.header, {});
 }
 
 Task<Result<GetInodeReply>> ReadService::Handle(GetInodeRequest request) {
   co_await context_.intents.AwaitInode(request.inode);
   const JournalId silent_owner = co_await hosts_.RecallForRead(request.inode, request.header);
-  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
   Inode inode = HIVEFS_CO_TRY(GetInode(request.inode));
   co_return GetInodeReply{GrantLease(request.header, silent_owner),
                           MakeView(request.header, std::move(inode))};
@@ -30,20 +30,24 @@ Task<Result<GetInodeReply>> ReadService::Handle(GetInodeRequest request) {
 Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
   co_await context_.intents.AwaitEntry({request.directory, request.name});
   JournalId silent_owner = co_await hosts_.RecallForRead(request.directory, request.header);
-  const InodeId recalled =
-      context_.tables.FindEntry(request.directory, request.name).value_or(StoredEntry{}).inode;
+  std::optional<StoredEntry> entry = context_.tables.FindEntry(request.directory, request.name);
+  const uint64_t entry_log_index = context_.tables.log_index();
+  const InodeId recalled = entry ? entry->inode : InodeId{};
   if (recalled && context_.IsLocal(recalled)) {
     if (silent_owner) request.header.silent_owners.push_back(silent_owner);
     co_await context_.intents.AwaitInode(recalled);
     const JournalId owner = co_await hosts_.RecallForRead(recalled, request.header);
     if (owner) silent_owner = owner;
   }
-  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
 
   const Inode directory = HIVEFS_CO_TRY(GetDirectory(request.directory));
   LookupReply reply{.lease = GrantLease(request.header, silent_owner),
                     .is_cacheable = AddInterest(request.header, directory)};
-  if (auto entry = context_.tables.FindEntry(request.directory, request.name)) {
+  if (context_.tables.log_index() != entry_log_index) {
+    entry = context_.tables.FindEntry(request.directory, request.name);
+  }
+  if (entry) {
     reply.entry = {request.name, entry->inode, entry->type, GetEntryCookie(request.name)};
     // An inode that took the name meanwhile was not recalled; the host then asks for it.
     std::optional<Inode> inode =
@@ -56,7 +60,7 @@ Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
 Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest request) {
   co_await context_.intents.AwaitInode(request.directory);
   const JournalId silent_owner = co_await hosts_.RecallForRead(request.directory, request.header);
-  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
 
   const Inode directory = HIVEFS_CO_TRY(GetDirectory(request.directory));
   ReadDirectoryReply reply{.lease = GrantLease(request.header, silent_owner),
@@ -87,7 +91,7 @@ Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest reques
 }
 
 Task<Result<GetExtentsReply>> ReadService::Handle(GetExtentsRequest request) {
-  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
   const Inode inode = HIVEFS_CO_TRY(GetInode(request.inode));
   co_return ReadExtents(context_.tables, inode, request.offset,
                         std::clamp(request.max_count, 1U, kMaxReplyExtentCount));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/host_caller.h"
+#include "metadata/leadership_window.h"
 #include "metadata/lease_table.h"
 #include "metadata/shard_context.h"
 
@@ -51,6 +52,7 @@ class ReadService {
   const ShardContext& context_;
   LeaseTable& leases_;
   HostCaller& hosts_;
+  LeadershipWindow window_{context_.replica};
 };
 
 }  // namespace hivefs::metadata
