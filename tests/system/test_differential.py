@@ -4,6 +4,7 @@ Consecutive operations use different mounts with no delay between them, so each 
 close-to-open consistency. Set HIVEFS_DIFFERENTIAL_SEEDS=FIRST:END for other seeds.
 """
 
+import concurrent.futures
 import contextlib
 import ctypes
 import errno
@@ -218,3 +219,26 @@ def test_mounts_behave_like_a_local_directory(start_cluster, tmp_path, seed):
     cluster.kill("host-*")
     cluster.start("host-*")
     assert describe_tree(cluster.get_mount(0)) == describe_tree(local_root)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_hosts_agree_at_once_after_concurrent_operations(start_cluster, seed):
+    cluster = start_cluster(hosts=HOST_COUNT, write_wait="1s")
+    mounts = [cluster.get_mount(index) for index in range(HOST_COUNT)]
+
+    def run_operations(mount, thread_seed):
+        generator = random.Random(thread_seed)
+        paths = list_paths(mount)
+        for _ in range(30):
+            operation = Operation(mount, generator.random(), paths)
+            assert operation.get_outcome() != ("error", "EIO"), vars(operation)
+
+    generator = random.Random(seed)
+    with concurrent.futures.ThreadPoolExecutor(3 * HOST_COUNT) as pool:
+        for _ in range(6):
+            list(pool.map(run_operations, mounts * 3, iter(generator.random, None)))
+            expected = describe_tree(mounts[0])
+            for delay in (0, 1.5):
+                time.sleep(delay)
+                assert [describe_tree(mount) for mount in mounts] == [expected] * HOST_COUNT
+    cluster.assert_consistent()
