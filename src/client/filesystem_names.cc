@@ -44,7 +44,12 @@ Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
     kernel.RemoveOldDirectoryNames(target->directory->kernel_names, {parent, name});
   }
   co_await kernel.WaitForNameRemovals();
-  co_return reader.MakeEntryReply(*directory, name, target.get());
+  const EntryReply reply = reader.MakeEntryReply(*directory, name, target.get());
+  if (target && reply.valid_until != TimePoint{}) {
+    kernel.RecordLookupReply(parent);
+    kernel.RecordLookupReply(target->state.cache_group);
+  }
+  co_return reply;
 }
 
 Task<Result<EntryReply>> Filesystem::MakeNode(Caller caller, InodeId parent, std::string name,

@@ -10,12 +10,11 @@ namespace {
 
 // The kernel starts a timeout when the caller resumes, and rounds it up to a scheduler tick.
 constexpr Duration kExpiryMargin = 20ms;
-// A notification does not affect a reply that the kernel has received but not yet applied.
-constexpr Duration kReplyApplyDelay = 5ms;
+constexpr Duration kReplyApplyDelay = 40ms;
 // Hosts that change one directory hold its kernel lock while they wait for each other's
 // revocations, which need that lock. So a directory that another host changes gets no name grants.
 constexpr Duration kContentionDuration = 5s;
-constexpr Duration kNameRemovalTimeout = 100ms;
+constexpr Duration kNameRemovalTimeout = 50ms;
 constexpr size_t kMaxDirectoryNameCount = 8;
 
 bool IsExpired(TimePoint expiry, TimePoint now) { return expiry + kExpiryMargin <= now; }
@@ -38,6 +37,10 @@ TimePoint KernelGrants::GrantName(InodeId directory, const std::string& name, Ti
   TimePoint& recorded = group.name_expiries[name];
   recorded = std::max(recorded, expiry);
   return expiry;
+}
+
+void KernelGrants::RecordLookupReply(InodeId group) {
+  groups_[group].reply_apply_deadline = GetTime() + kReplyApplyDelay;
 }
 
 TimePoint KernelGrants::GetNameExpiry(InodeId directory, const std::string& name) const {
@@ -72,13 +75,14 @@ Task<> KernelGrants::RevokeInode(InodeId inode, InodeId group) {
 }
 
 Task<> KernelGrants::RevokeNames(InodeId directory) {
+  const TimePoint apply_deadline = groups_[directory].reply_apply_deadline;
+  if (GetTime() < apply_deadline) co_await SleepUntil(apply_deadline);
   const auto found = groups_.find(directory);
   if (found == groups_.end() || found->second.name_expiries.empty()) co_return;
   // The grants stay recorded meanwhile, so that a concurrent revocation waits too.
   const std::map<std::string, TimePoint> grants(found->second.name_expiries.begin(),
                                                 found->second.name_expiries.end());
   const TimePoint grant_time = found->second.last_name_grant_time;
-  if (GetTime() < grant_time + kReplyApplyDelay) co_await SleepUntil(grant_time + kReplyApplyDelay);
 
   std::vector<std::string> names;
   TimePoint last_expiry;

@@ -30,6 +30,9 @@ class KernelGrants {
   // These return the deadline for the reply, which is at most `expiry`.
   TimePoint GrantAttributes(const Inode& inode, TimePoint expiry);
   TimePoint GrantName(InodeId directory, const std::string& name, TimePoint expiry);
+  // A lookup's reply grants part of `group`. The kernel applies it when the caller next runs, maybe
+  // under no lock that a notification takes. So a revocation leaves it time to do so.
+  void RecordLookupReply(InodeId group);
   // Returns a time in the past if the kernel cannot use the name.
   TimePoint GetNameExpiry(InodeId directory, const std::string& name) const;
   // A rename moves a kernel entry, with its `expiry`, to a name that may be cached until `limit`.
@@ -56,6 +59,7 @@ class KernelGrants {
     absl::btree_map<InodeId, TimePoint> attribute_expiries;
     absl::flat_hash_map<std::string, TimePoint> name_expiries;
     TimePoint last_name_grant_time;
+    TimePoint reply_apply_deadline;
     TimePoint contention_end_time;  // No name is granted before this.
   };
 

@@ -243,6 +243,10 @@ EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::st
   if (entry && entry->inode == reply.target.inode) {
     reply.valid_until = host_.kernel.GrantName(parent.id(), name, GetNameExpiry(parent));
   }
+  // The kernel may not have the inode yet. Only the revocation of its name waits until it does.
+  if (target != nullptr && !target->IsOwned() && reply.valid_until == TimePoint{}) {
+    reply.target.valid_until = {};
+  }
   return reply;
 }
 

@@ -121,20 +121,21 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
   const HostInodePointer swapped = operation.mode == RenameMode::kExchange ? replaced : nullptr;
 
   // A tree or a file gets its new name only after its content is committed.
-  for (const auto& [moved, name] :
-       {std::pair(source, KernelName{operation.new_parent, operation.new_name}),
-        std::pair(swapped, KernelName{operation.parent, operation.name})}) {
-    if (!moved || !moved->directory) continue;
+  if ((source && source->directory) || (swapped && swapped->directory)) {
     HIVEFS_CO_TRY(co_await host_.DrainAll());
-    KernelGrants::RecordDirectoryName(moved->directory->kernel_names, name);
   }
   bool is_record = IsSimpleRename(operation, source.get(), replaced.get());
   if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
   if (!is_record) {
     if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
     if (swapped) HIVEFS_CO_TRY(co_await host_.DrainInode(swapped));
-    co_return (co_await SendRequest(operation, participants)).status();
+    HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
   }
+  if (source && source->directory)
+    source->directory->kernel_names = {{operation.new_parent, operation.new_name}};
+  if (swapped && swapped->directory)
+    swapped->directory->kernel_names = {{operation.parent, operation.name}};
+  if (!is_record) co_return Status();
   SetOwnedEntry(*parent, operation.name, swapped.get(), operation.time);
   SetOwnedEntry(*new_parent, operation.new_name, source.get(), operation.time);
   if (replaced && !swapped) RemoveOwnedLink(*replaced, operation.time);
