@@ -14,10 +14,6 @@ namespace {
 
 // How long callbacks may post further callbacks before descriptors and timers are served.
 constexpr Duration kCallbackTimeSlice = 100us;
-// Loops whose callbacks take longer per run on average gain more from running in parallel.
-constexpr Duration kMaxShortRunTime = 100us;
-// How long a thread may leave its own descriptors unattended while it starts runs of other loops.
-constexpr Duration kDeferredLoopTimeSlice = 300us;
 
 int CheckSystemCall(int result, const char* name) {
   HIVEFS_CHECK(result >= 0, "{}", Status::FromErrno(errno, name).message());
@@ -46,16 +42,12 @@ LinuxEventLoop::~LinuxEventLoop() { Stop(); }
 
 void LinuxEventLoop::Run() {
   HIVEFS_CHECK(IsCurrent());
-  LinuxEventLoop* const previous_owner = std::exchange(thread_owner_, this);
-  std::unique_lock run_lock(run_mutex_);
   while (true) {
     RunCallbacks();
-    ServeDeferredLoops();
-    if (std::exchange(is_exit_requested_, false)) break;
-    WaitForEvents(run_lock);
+    if (std::exchange(is_exit_requested_, false)) return;
+    WaitForEvents();
     RunExpiredTimers();
   }
-  thread_owner_ = previous_owner;
 }
 
 void LinuxEventLoop::Stop() {
@@ -79,12 +71,7 @@ void LinuxEventLoop::Post(Callback callback) {
     remote_callbacks_.push_back(std::move(callback));
     has_remote_callbacks_ = true;
   }
-  if (!is_sleeping_ || !is_sleeping_.exchange(false)) return;
-  if (thread_owner_ != nullptr && thread_owner_->HasShortRuns() && HasShortRuns()) {
-    thread_owner_->deferred_loops_.push_back(this);
-  } else {
-    WakeThread();
-  }
+  if (is_sleeping_ && is_sleeping_.exchange(false)) eventfd_write(wakeup_event_.get(), 1);
 }
 
 TimePoint LinuxEventLoop::GetTime() {
@@ -103,14 +90,11 @@ EventLoop::TimerId LinuxEventLoop::AddTimer(TimePoint deadline, Callback callbac
 void LinuxEventLoop::CancelTimer(TimerId timer) { timers_.extract(timer); }
 
 void LinuxEventLoop::AddListener(int descriptor, uint32_t events, EpollListener* listener) {
-  const uint32_t serial = ++last_listener_serial_;
-  if (listener != nullptr) listeners_[descriptor] = {listener, serial};
-  epoll_event event{.events = events, .data = {.u64 = (uint64_t{serial} << 32) + descriptor}};
+  epoll_event event{.events = events, .data = {.ptr = listener}};
   CheckSystemCall(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
 }
 
 void LinuxEventLoop::RemoveListener(int descriptor) {
-  listeners_.erase(descriptor);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
@@ -120,21 +104,14 @@ IoRing* LinuxEventLoop::GetIoRing() {
 }
 
 void LinuxEventLoop::RunCallbacks() {
-  TakeRemoteCallbacks();
-  if (callbacks_.empty()) return;
-  const TimePoint start_time = GetTime();
-  Duration run_time{};
-  while (!callbacks_.empty() && run_time < kCallbackTimeSlice) {
+  const TimePoint end_time = GetTime() + kCallbackTimeSlice;
+  while (true) {
+    TakeRemoteCallbacks();
     running_callbacks_.swap(callbacks_);
     for (Callback& callback : running_callbacks_) std::exchange(callback, nullptr)();
     running_callbacks_.clear();
-    TakeRemoteCallbacks();
-    run_time = GetTime() - start_time;
+    if (callbacks_.empty() || GetTime() >= end_time) return;
   }
-  // The cap keeps one preemption from dominating the average.
-  const Duration average = average_run_time_.load(std::memory_order_relaxed);
-  average_run_time_.store(average + ((std::min(run_time, 4 * kMaxShortRunTime) - average) / 8),
-                          std::memory_order_relaxed);
 }
 
 void LinuxEventLoop::TakeRemoteCallbacks() {
@@ -163,63 +140,27 @@ void LinuxEventLoop::ArmTimer() {
                   "timerfd_settime");
 }
 
-bool LinuxEventLoop::CanSleep() {
-  return callbacks_.empty() && !has_remote_callbacks_ && !is_exit_requested_ &&
-         GetTime() >= poll_deadline_;
-}
-
-void LinuxEventLoop::WaitForEvents(std::unique_lock<std::mutex>& run_lock) {
-  const bool can_sleep = CanSleep();
-  if (can_sleep) {
-    ArmTimer();
-    is_in_blocking_wait_ = true;
-    run_lock.unlock();
-    is_sleeping_ = true;
+void LinuxEventLoop::WaitForEvents() {
+  if (!callbacks_.empty() || GetTime() < poll_deadline_) {
+    PollDescriptors(0);
+    return;
   }
-  std::array<epoll_event, 128> events;
-  const int timeout_ms = can_sleep && !has_remote_callbacks_ ? -1 : 0;
-  const int result = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
-  const int count = result < 0 && errno == EINTR ? 0 : CheckSystemCall(result, "epoll_wait");
-  if (can_sleep) {
-    run_lock.lock();
-    is_in_blocking_wait_ = false;
-    is_sleeping_ = false;
-  }
-  for (const epoll_event& event : std::span(events).first(count)) {
-    // Another thread may have removed the listener since epoll_wait returned.
-    const auto entry = listeners_.find(static_cast<int>(event.data.u64));
-    if (entry != listeners_.end() && entry->second.serial == event.data.u64 >> 32) {
-      entry->second.listener->HandleEvents(event.events);
-    }
-  }
-}
-
-bool LinuxEventLoop::HasShortRuns() const {
-  return average_run_time_.load(std::memory_order_relaxed) < kMaxShortRunTime;
-}
-
-void LinuxEventLoop::WakeThread() { eventfd_write(wakeup_event_.get(), 1); }
-
-void LinuxEventLoop::ServeDeferredLoops() {
-  if (deferred_loops_.empty()) return;
-  const TimePoint end_time = GetTime() + kDeferredLoopTimeSlice;
-  for (; !deferred_loops_.empty(); deferred_loops_.pop_front()) {
-    LinuxEventLoop& loop = *deferred_loops_.front();
-    const bool has_time = callbacks_.empty() && GetTime() < end_time;
-    if (!has_time || !loop.RunOnCallingThread()) loop.WakeThread();
-  }
-}
-
-bool LinuxEventLoop::RunOnCallingThread() {
-  const std::unique_lock run_lock(run_mutex_, std::try_to_lock);
-  if (!run_lock || !is_in_blocking_wait_ || is_exit_requested_) return false;
-  EventLoop* const previous = SetCurrent(this);
-  RunCallbacks();
-  SetCurrent(previous);
-  if (!CanSleep()) return false;
   ArmTimer();
   is_sleeping_ = true;
-  return !has_remote_callbacks_;
+  PollDescriptors(has_remote_callbacks_ ? 0 : -1);
+  is_sleeping_ = false;
+}
+
+int LinuxEventLoop::PollDescriptors(int timeout_ms) {
+  std::array<epoll_event, 128> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  if (count < 0 && errno == EINTR) return 0;
+  for (const epoll_event& event : std::span(events).first(CheckSystemCall(count, "epoll_wait"))) {
+    if (auto* listener = static_cast<EpollListener*>(event.data.ptr)) {
+      listener->HandleEvents(event.events);
+    }
+  }
+  return count;
 }
 
 }  // namespace hivefs

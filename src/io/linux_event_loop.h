@@ -1,10 +1,8 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <deque>
 #include <memory>
 #include <mutex>
 #include <random>
@@ -25,11 +23,6 @@ class EpollListener {
 };
 
 // An event loop on epoll.
-//
-// Waking a thread costs more than a short callback. So a loop that posts to a sleeping loop and
-// then runs out of work executes that loop's callbacks on its own thread, provided that the work of
-// both has been short (journal/024-page-faults-and-wakeups.md). A loop still runs on one thread at
-// a time.
 class LinuxEventLoop final : public EventLoop {
  public:
   LinuxEventLoop();
@@ -61,41 +54,18 @@ class LinuxEventLoop final : public EventLoop {
   IoRing* GetIoRing();
 
  private:
-  struct ListenerEntry {
-    EpollListener* listener = nullptr;
-    uint32_t serial = 0;  // Tells the events of a reused descriptor apart.
-  };
-
   void RunCallbacks();
   void TakeRemoteCallbacks();
   void RunExpiredTimers();
   void ArmTimer();
-  bool CanSleep();
-  void WaitForEvents(std::unique_lock<std::mutex>& run_lock);
-
-  bool HasShortRuns() const;
-  void WakeThread();
-  // Runs or wakes each of deferred_loops_.
-  void ServeDeferredLoops();
-  // Runs this loop's callbacks on another loop's thread. Returns false if its own thread must wake.
-  bool RunOnCallingThread();
-
-  // The loop whose Run executes on the calling thread.
-  static inline thread_local LinuxEventLoop* thread_owner_ = nullptr;
+  void WaitForEvents();
+  // Returns the number of events.
+  int PollDescriptors(int timeout_ms);
 
   const FileDescriptor epoll_;
   const FileDescriptor wakeup_event_;
   const FileDescriptor timer_;
 
-  // The sleeping loops that this loop's thread has posted to. Only that thread accesses it.
-  std::deque<LinuxEventLoop*> deferred_loops_;
-  std::atomic<Duration> average_run_time_{};
-
-  // The thread that runs the loop holds this.
-  std::mutex run_mutex_;
-  bool is_in_blocking_wait_ = false;
-  absl::flat_hash_map<int, ListenerEntry> listeners_;
-  uint32_t last_listener_serial_ = 0;
   std::vector<Callback> callbacks_;
   std::vector<Callback> running_callbacks_;
   absl::btree_map<TimerId, Callback> timers_;
@@ -109,7 +79,6 @@ class LinuxEventLoop final : public EventLoop {
   std::mutex remote_mutex_;
   std::vector<Callback> remote_callbacks_;
   std::atomic<bool> has_remote_callbacks_ = false;
-  // The poster that clears this makes the loop run.
   std::atomic<bool> is_sleeping_ = false;
   std::atomic<bool> is_stopped_ = false;
 };
