@@ -15,7 +15,7 @@ constexpr Duration kCommitWindow = 200ms;
 constexpr uint64_t kSmallFileBacklogBytes = 256 * kKiB;
 // While the backlog moves, bulk writers get only enough buffer to keep the pipeline full. The hive
 // then confirms their chunks before the journal would have to take them.
-constexpr uint64_t kMinPipelineBytes = 16 * kMiB;
+constexpr uint64_t kMinPipelineBytes = 32 * kMiB;
 constexpr Duration kPipelineWindow = 40ms;
 constexpr uint64_t kBulkFileBacklogBytes = 2 * kMiB;
 constexpr Duration kProgressTimeout = 200ms;
