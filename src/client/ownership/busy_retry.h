@@ -24,7 +24,9 @@ class BusyRetry {
   // Returns OK, after a delay, if the attempt that failed with `error` should be repeated.
   Task<Status> WaitAfter(Status error) {
     if (error.code() != ErrorCode::kBusy || GetTime() >= deadline_) co_return error;
-    if (IsInterrupted(interrupt_)) co_return Status::FromErrno(EINTR);
+    if (IsInterrupted(interrupt_) && GetTime() >= interruptible_time_) {
+      co_return Status::FromErrno(EINTR);
+    }
     co_await SleepUntil(std::min(deadline_, GetTime() + delay_));
     delay_ = std::min(2 * delay_, kMaxDelay);
     co_return Status();
@@ -34,6 +36,8 @@ class BusyRetry {
   static constexpr Duration kMaxDelay = 100ms;
 
   const TimePoint deadline_;
+  // Few programs expect EINTR from a file operation, so a brief conflict ignores signals.
+  const TimePoint interruptible_time_ = GetTime() + 1s;
   const InterruptFlag interrupt_;
   Duration delay_ = 1ms;
 };
