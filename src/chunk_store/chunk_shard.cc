@@ -35,7 +35,8 @@ ChunkShard::ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Rep
       context_.id, std::bind_front(&ChunkUploadService::HandleOffer, &uploads_)));
   handlers_.push_back(endpoint.Serve<UploadRequest>(
       context_.id, std::bind_front(&ChunkUploadService::HandleUpload, &uploads_)));
-  ServeRequest(reader_, &CopyReader::HandleRead);
+  handlers_.push_back(endpoint.Serve<ReadChunksRequest>(
+      context_.id, std::bind_front(&CopyReader::HandleRead, &reader_)));
   ServeRequest(reader_, &CopyReader::HandleLocate);
   ServeRequest(repairer_, &ChunkRepairer::HandleConfirmCopies);
   ServeRequest(*this, &ChunkShard::HandleLookup);

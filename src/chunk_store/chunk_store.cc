@@ -10,8 +10,21 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
-// A disk that fails this many checks in a row is not used again until the node restarts.
-constexpr int kMaxFailedCheckCount = 3;
+// A disk that fails this many checks in a row gets no more writes until the node restarts.
+constexpr int kMaxFailedCheckCount = 5;
+
+// A filesystem on a dead device may still report its free space, so this needs a write.
+Task<Status> ProbeDisk(Disk& disk, std::string directory) {
+  const std::shared_ptr<File> file =
+      HIVEFS_CO_TRY(co_await disk.OpenFile(directory + "/probe", {.create = true, .direct = true}));
+  co_return co_await file->WriteAndSync(
+      0, BufferList(1, Buffer::FromString(std::string(kDiskBlockSize, 0))));
+}
+
+bool IsDiskFailure(const Status& status) {
+  constexpr std::array kResourceErrors = {ENOSPC, EDQUOT, EMFILE, ENFILE, ENOMEM};
+  return !status.ok() && std::ranges::count(kResourceErrors, status.ToErrno()) == 0;
+}
 
 class ChunkStoreImpl final : public ChunkStore {
  public:
@@ -39,8 +52,8 @@ class ChunkStoreImpl final : public ChunkStore {
     }
     // Uploads that were admitted together must fit the reserve of a small pool.
     const uint64_t capacity_bytes = containers.GetSpace().capacity_bytes;
-    node_.credits.SetCapacity(
-        std::min(node_.options.memory_bytes / 2, std::max(capacity_bytes / 64, kMiB)));
+    node_.upload_credits.SetCapacity(
+        std::min(node_.options.memory_bytes / 3, std::max(capacity_bytes / 64, kMiB)));
     ServeRequests();
     co_return Status();
   }
@@ -115,8 +128,11 @@ class ChunkStoreImpl final : public ChunkStore {
       const Result<DiskSpace> space =
           co_await containers.GetDisk().GetSpace(containers.GetDirectory(disk_index));
       if (space.ok()) containers.SetDiskSpace(disk_index, *space);
-      error = space.status();
-      failed_count = space.ok() || containers.GetDiskCount() == 1 ? 0 : failed_count + 1;
+      const auto is_last_disk = [&] { return containers.RankDisks(0).size() == 1; };
+      error = is_last_disk()
+                  ? Status()
+                  : co_await ProbeDisk(containers.GetDisk(), containers.GetDirectory(disk_index));
+      failed_count = IsDiskFailure(error) && !is_last_disk() ? failed_count + 1 : 0;
     }
     MarkDiskFailed(disk_index, error);
     co_await registry_.RunOnAllShards([](ChunkShard& shard) -> Task<Unit> {

@@ -201,11 +201,12 @@ std::string ContainerTable::GetPath(ContainerId id) const {
 Task<Result<std::shared_ptr<File>>> ContainerTable::OpenContainer(ContainerId id) {
   std::shared_ptr<File> file = FindOpenFile(id);
   if (file) co_return file;
-  if (!IsAvailable(id)) {
-    co_return MakeError(ErrorCode::kNotFound, "container {} is on no working disk",
+  const std::string path = GetPath(id);
+  if (path.empty()) {
+    co_return MakeError(ErrorCode::kNotFound, "container {} is on no disk",
                         GetContainerFileName(id));
   }
-  file = HIVEFS_CO_TRY(co_await disk_.OpenFile(GetPath(id), {.direct = true, .read_only = true}));
+  file = HIVEFS_CO_TRY(co_await disk_.OpenFile(path, {.direct = true, .read_only = true}));
   CacheOpenFile(id, file);
   co_return file;
 }
@@ -248,8 +249,7 @@ void ContainerTable::CloseFiles() {
 std::shared_ptr<File> ContainerTable::FindOpenFile(ContainerId id) const {
   const std::lock_guard lock(mutex_);
   const auto container = containers_.find(id);
-  if (container == containers_.end() || !disk_spaces_[container->second.disk_index]) return nullptr;
-  return container->second.file;
+  return container != containers_.end() ? container->second.file : nullptr;
 }
 
 void ContainerTable::CacheOpenFile(ContainerId id, std::shared_ptr<File> file) {

@@ -57,7 +57,7 @@ class ContainerTable {
   // Empty for an unknown container.
   std::string GetPath(ContainerId id) const;
 
-  // These fail with kNotFound unless the container is available.
+  // These fail with kNotFound for an unknown container. They still try a failed disk.
   Task<Result<std::shared_ptr<File>>> OpenContainer(ContainerId id);
   // Returns the stored bytes. Fails with kCorruption if their checksum differs.
   Task<Result<Buffer>> ReadCopy(ChunkLocation location);

@@ -9,7 +9,6 @@
 namespace hivefs {
 namespace {
 
-constexpr uint64_t kConcurrentReadCount = 256;
 constexpr uint64_t kConcurrentAuditCount = 16;
 
 bool IsAbsenceError(const Status& status) {
@@ -22,7 +21,7 @@ bool IsAbsenceError(const Status& status) {
 CopyReader::CopyReader(ChunkShardContext& shard, const ChunkAttachmentStore& attachments)
     : shard_(shard),
       attachments_(attachments),
-      read_slots_(kConcurrentReadCount),
+
       audit_slots_(kConcurrentAuditCount) {}
 
 Task<std::vector<Result<LocatedChunk>>> CopyReader::ReadCopies(const std::vector<ChunkHash>& hashes,
@@ -35,7 +34,6 @@ Task<std::vector<Result<LocatedChunk>>> CopyReader::ReadCopies(const std::vector
 
 Task<std::vector<Result<LocatedChunk>>> CopyReader::ReadRequestedCopies(
     std::vector<RequestedCopy> copies, bool verifies_hashes) {
-  const Semaphore::Permit slots = co_await read_slots_.Acquire(copies.size());
   std::vector<ChunkLocation> locations;
   for (const RequestedCopy& copy : copies) {
     if (copy.location) locations.push_back(*copy.location);
@@ -91,7 +89,8 @@ Task<Result<LocatedChunk>> CopyReader::CheckCopy(ChunkHash hash, ChunkLocation l
   co_return LocatedChunk{.chunk = std::move(chunk), .location = location};
 }
 
-Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) {
+Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
+                                                     ReadChunksRequest request) {
   HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
   ChunkNodeContext& node = shard_.node;
   if (shard_.index.ExceedsMemory()) co_await PrefetchUncachedLocations(request.hashes);
@@ -113,6 +112,12 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(ReadChunksRequest request) 
     }
     if (location) disk_bytes += location->stored_size;
     reads.push_back({hash, location});
+  }
+  TransferCredit credit;
+  if (disk_bytes > 0) {
+    const uint64_t memory_bytes = (2 * kKiB) + (2 * sizeof(EncodedChunk) * request.hashes.size());
+    credit =
+        HIVEFS_CO_TRY(co_await node.read_credits.Acquire(caller.name, disk_bytes, memory_bytes));
   }
   std::vector<Result<LocatedChunk>> copies =
       co_await ReadRequestedCopies(std::move(reads), request.verifies_hashes);

@@ -22,7 +22,7 @@ class CopyReader {
   Task<std::vector<Result<LocatedChunk>>> ReadCopies(const std::vector<ChunkHash>& hashes,
                                                      bool verifies_hashes);
 
-  Task<Result<ReadChunksReply>> HandleRead(ReadChunksRequest request);
+  Task<Result<ReadChunksReply>> HandleRead(const Identity& caller, ReadChunksRequest request);
   Task<Result<LocateChunksReply>> HandleLocate(LocateChunksRequest request);
   Task<Result<ListReplicaRecordsReply>> HandleListRecords(ListReplicaRecordsRequest request);
 
@@ -48,7 +48,7 @@ class CopyReader {
 
   ChunkShardContext& shard_;
   const ChunkAttachmentStore& attachments_;
-  Semaphore read_slots_;
+
   Semaphore audit_slots_;
   TimePoint next_warning_time_;
 };

@@ -8,7 +8,7 @@
 #include "chunk_store/container_writer.h"
 #include "chunk_store/read_cache.h"
 #include "chunk_store/space_monitor.h"
-#include "chunk_store/upload_credits.h"
+#include "chunk_store/transfer_credits.h"
 
 namespace hivefs {
 
@@ -55,8 +55,9 @@ class ChunkNodeContext {
   ContainerTable containers{environment.GetDisk(), options.directories, options.capacity_bytes};
   ContainerWriterSet ingest_writers{environment, containers};
   ContainerWriterSet background_writers{environment, containers};  // Repair and compaction.
-  UploadCredits credits{options.memory_bytes / 2};
-  UploadCredits repair_credits{options.memory_bytes / 8};
+  TransferCredits upload_credits{options.memory_bytes / 3, /*min_window_bytes=*/12 * kMiB};
+  TransferCredits read_credits{options.memory_bytes / 6};
+  TransferCredits repair_credits{options.memory_bytes / 8};
   NodeReadCache cache{options.memory_bytes / 4};
   SpaceMonitor space{router, options.node, containers};
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};

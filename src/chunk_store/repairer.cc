@@ -137,13 +137,13 @@ Task<> ChunkRepairer::DrainRepairQueue() {
 
 Task<uint64_t> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
   const uint64_t expected_bytes = hashes.size() * ChunkingParameters().mean_size;
-  const Result<UploadCredit> credit =
+  const Result<TransferCredit> credit =
       co_await shard_.node.repair_credits.Acquire({}, expected_bytes, 0);
-  hashes = co_await SelectChunksToFetch(std::move(hashes));
-  if (hashes.empty() || shard_.node.containers.GetSpace().uploadable_bytes == 0) co_return 0;
+  std::vector<ContainerRecord> records;
+  hashes = co_await SelectChunksToFetch(std::move(hashes), records);
+  if (shard_.node.containers.GetSpace().uploadable_bytes == 0) co_return 0;
 
   uint64_t unrepairable_count = 0;
-  std::vector<ContainerRecord> records;
   for (Result<EncodedChunk>& chunk :
        co_await fetcher_.ReadEncodedChunks(std::move(hashes), GetTime() + kRepairReadTimeout)) {
     if (chunk.status().code() == ErrorCode::kCorruption) ++unrepairable_count;
@@ -156,7 +156,8 @@ Task<uint64_t> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
   co_return unrepairable_count;
 }
 
-Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(std::vector<ChunkHash> hashes) {
+Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(
+    std::vector<ChunkHash> hashes, std::vector<ContainerRecord>& records) {
   const std::vector<Result<LocatedChunk>> copies = co_await reader_.ReadCopies(hashes, true);
   std::vector<ChunkHash> selected;
   for (size_t index = 0; index < hashes.size(); ++index) {
@@ -164,6 +165,11 @@ Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(std::vector<Chun
     const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
     if (shard_.index.GetEntry(hash).size == 0) {
       shard_.copies.EraseChunk(hash);
+    } else if (copies[index].ok() &&
+               !shard_.node.containers.IsAvailable(copies[index]->location.container)) {
+      records.push_back({.shard = shard_.id,
+                         .chunk = copies[index]->chunk,
+                         .checksum = copies[index]->location.checksum});
     } else if (copies[index].ok() && copies[index]->location == location) {
       shard_.copies.DequeueRepair(hash);  // The read error was transient.
     } else if (!location && !shard_.IsHolder()) {

@@ -33,8 +33,10 @@ class ChunkRepairer {
   Task<> DrainRepairQueue();
   // Returns the number of chunks of which no replica has an intact copy.
   Task<uint64_t> RepairChunks(std::vector<ChunkHash> hashes);
-  // Dequeues and omits the chunks that need no bytes from a peer.
-  Task<std::vector<ChunkHash>> SelectChunksToFetch(std::vector<ChunkHash> hashes);
+  // Dequeues and omits the chunks that need no bytes from a peer. Intact copies on a failed disk
+  // are added to `records`.
+  Task<std::vector<ChunkHash>> SelectChunksToFetch(std::vector<ChunkHash> hashes,
+                                                   std::vector<ContainerRecord>& records);
   Task<> InstallRecords(std::vector<ContainerRecord> records);
   Task<> DropSurplusCopies();
 

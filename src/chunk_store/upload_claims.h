@@ -9,7 +9,7 @@
 #include "async/notifier.h"
 #include "async/task_scope.h"
 #include "base/ids.h"
-#include "chunk_store/upload_credits.h"
+#include "chunk_store/transfer_credits.h"
 
 namespace hivefs {
 
@@ -17,7 +17,7 @@ namespace hivefs {
 struct UploadClaim {
   uint64_t id = 0;
   std::vector<ChunkHash> hashes;
-  UploadCredit credit;
+  TransferCredit credit;
   Notifier released;
 };
 

@@ -132,7 +132,7 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
   const std::shared_ptr<UploadClaim> claim = claims_.AddClaim(request.claim_id, std::move(hashes));
   absl::Cleanup release_claim = [&] { claims_.Release(*claim); };
   const uint64_t memory_bytes = (2 * kKiB) + (4 * sizeof(ChunkDescriptor) * answers.size());
-  claim->credit = HIVEFS_CO_TRY(co_await shard_.node.credits.Acquire(
+  claim->credit = HIVEFS_CO_TRY(co_await shard_.node.upload_credits.Acquire(
       caller.name, std::min<uint64_t>(byte_count, kMaxRequestChunkBytes), memory_bytes));
   std::move(release_claim).Cancel();
   claims_.ReleaseAfterTimeout(claim);
@@ -166,8 +166,8 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
     claims_.Release(*announced);
   }
   if (!claim->credit) {
-    claim->credit =
-        HIVEFS_CO_TRY(co_await shard_.node.credits.Acquire(caller.name, stored_size, stored_size));
+    claim->credit = HIVEFS_CO_TRY(
+        co_await shard_.node.upload_credits.Acquire(caller.name, stored_size, stored_size));
   }
 
   const TimePoint start_time = GetTime();
@@ -179,7 +179,7 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
   std::vector<ContainerRecord> records = HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorker(
       [chunks = std::move(request.chunks)]() mutable { return VerifyUpload(std::move(chunks)); }));
   HIVEFS_CO_TRY(co_await StoreRecords(std::move(records)));
-  shard_.node.credits.RecordUpload(size, GetTime() - start_time);
+  shard_.node.upload_credits.RecordUpload(size, GetTime() - start_time);
   co_return UploadReply{.is_pool_full = level != SpaceLevel::kAvailable};
 }
 

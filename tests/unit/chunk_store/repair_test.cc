@@ -170,6 +170,20 @@ TEST_F(ChunkRepairTest, NodeRepairsTheContainersOfAReplacedDisk) {
               testing::AllOf(testing::Gt(0), testing::Lt(8 * kKiB * 40)));
 }
 
+TEST_F(ChunkRepairTest, OnlyCopiesLeaveADiskThatRefusesWrites) {
+  StartPool({.node_count = 1, .replica_count = 1, .disk_count = 2});
+  const TestChunks chunks = MakeChunks(40);
+  for (const EncodedChunk& chunk : chunks) ASSERT_OK(StoreChunks({chunk}));
+  nodes_[0]->disk().options().inject_error = [](SimulatedFileOperation operation,
+                                                const std::string& path) {
+    return operation == SimulatedFileOperation::kWrite && path.starts_with("/disk-1") ? EROFS : 0;
+  };
+  simulator_.RunFor(10s);
+  EXPECT_THAT(GetNodeStatistics(0).failed_directories, testing::ElementsAre("/disk-1/containers"));
+  RemoveContainers(0, "/disk-1");
+  ExpectExactReplicas(chunks);
+}
+
 TEST_F(ChunkRepairTest, AuditOmitsCopiesWhoseContainerIsGone) {
   StartPool();
   const TestChunks chunks = MakeChunks(5);

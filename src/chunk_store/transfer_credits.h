@@ -8,22 +8,23 @@
 
 namespace hivefs {
 
-// Returns its bytes when the last copy is destroyed. It may outlive its UploadCredits.
-using UploadCredit = std::shared_ptr<const void>;
+// Returns its bytes when the last copy is destroyed. It may outlive its TransferCredits.
+using TransferCredit = std::shared_ptr<const void>;
 
-// Bounds the bytes that hosts are uploading to one node. Waiting hosts get equal byte rates, by
-// start-time fair queueing. Thread-safe.
-class UploadCredits {
+// Bounds the bytes in flight of one kind of transfer on one node. Waiting hosts get equal byte
+// rates, by start-time fair queueing. Thread-safe.
+class TransferCredits {
  public:
-  explicit UploadCredits(uint64_t capacity_bytes);
-  UploadCredits(const UploadCredits&) = delete;
-  UploadCredits& operator=(const UploadCredits&) = delete;
-  ~UploadCredits();
+  // The window starts at `min_window_bytes`.
+  explicit TransferCredits(uint64_t capacity_bytes, uint64_t min_window_bytes = UINT64_MAX);
+  TransferCredits(const TransferCredits&) = delete;
+  TransferCredits& operator=(const TransferCredits&) = delete;
+  ~TransferCredits();
 
   // The request occupies `memory_bytes` while it waits. Fails with kUnavailable if the waiting
   // requests already occupy too much.
-  Future<Result<UploadCredit>> Acquire(const std::string& host_name, uint64_t byte_count,
-                                       uint64_t memory_bytes);
+  Future<Result<TransferCredit>> Acquire(const std::string& host_name, uint64_t byte_count,
+                                         uint64_t memory_bytes);
   void SetCapacity(uint64_t capacity_bytes);
   // Adapts the window, the part of the capacity that is granted, so that uploads wait in the fair
   // queue and not in front of the disks. `latency` runs from an upload's arrival to its commit, so

@@ -1,4 +1,4 @@
-#include "chunk_store/upload_credits.h"
+#include "chunk_store/transfer_credits.h"
 
 #include <absl/container/flat_hash_map.h>
 
@@ -10,21 +10,21 @@ namespace hivefs {
 
 namespace {
 
-constexpr uint64_t kMinWindowBytes = 12 * kMiB;
 constexpr Duration kTargetUploadLatency = 30ms;
 
 }  // namespace
 
-struct UploadCredits::State {
+struct TransferCredits::State {
   struct Waiter {
     uint64_t byte_count = 0;
     uint64_t memory_bytes = 0;
-    Promise<Result<UploadCredit>> promise;
+    Promise<Result<TransferCredit>> promise;
   };
 
   std::mutex mutex;
   uint64_t capacity_bytes = 0;
-  uint64_t window_bytes = kMinWindowBytes;
+  uint64_t min_window_bytes = 0;
+  uint64_t window_bytes = 0;
   uint64_t granted_bytes = 0;
   uint64_t max_waiting_memory_bytes = 0;
   uint64_t waiting_memory_bytes = 0;
@@ -34,25 +34,28 @@ struct UploadCredits::State {
   std::multimap<uint64_t, Waiter> waiters;
 };
 
-UploadCredits::UploadCredits(uint64_t capacity_bytes) : state_(std::make_shared<State>()) {
+TransferCredits::TransferCredits(uint64_t capacity_bytes, uint64_t min_window_bytes)
+    : state_(std::make_shared<State>()) {
+  state_->min_window_bytes = min_window_bytes;
+  state_->window_bytes = min_window_bytes;
   state_->capacity_bytes = capacity_bytes;
   state_->max_waiting_memory_bytes = capacity_bytes / 2;
 }
 
-UploadCredits::~UploadCredits() {
+TransferCredits::~TransferCredits() {
   const std::lock_guard lock(state_->mutex);
   state_->waiters.clear();
 }
 
-Future<Result<UploadCredit>> UploadCredits::Acquire(const std::string& host_name,
-                                                    uint64_t byte_count, uint64_t memory_bytes) {
+Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_name,
+                                                        uint64_t byte_count,
+                                                        uint64_t memory_bytes) {
   const State::Waiter waiter{.byte_count = byte_count, .memory_bytes = memory_bytes};
   {
     const std::lock_guard lock(state_->mutex);
     if (state_->waiting_memory_bytes > state_->max_waiting_memory_bytes) {
-      return MakeReadyFuture<Result<UploadCredit>>(
-          MakeError(ErrorCode::kUnavailable, "{} requests are waiting for upload credits",
-                    state_->waiters.size()));
+      return MakeReadyFuture<Result<TransferCredit>>(MakeError(
+          ErrorCode::kUnavailable, "{} requests are waiting for credits", state_->waiters.size()));
     }
     uint64_t& finish_time = state_->host_finish_times[host_name];
     const uint64_t start_time = std::max(finish_time, state_->virtual_time);
@@ -64,24 +67,24 @@ Future<Result<UploadCredit>> UploadCredits::Acquire(const std::string& host_name
   return waiter.promise.GetFuture();
 }
 
-void UploadCredits::SetCapacity(uint64_t capacity_bytes) {
+void TransferCredits::SetCapacity(uint64_t capacity_bytes) {
   const std::lock_guard lock(state_->mutex);
   state_->capacity_bytes = capacity_bytes;
 }
 
-void UploadCredits::RecordUpload(uint64_t byte_count, Duration latency) {
+void TransferCredits::RecordUpload(uint64_t byte_count, Duration latency) {
   const std::lock_guard lock(state_->mutex);
   uint64_t& window_bytes = state_->window_bytes;
   // The window is stable when half of the bytes meet the target.
   const uint64_t step_bytes = byte_count / 2;
   if (latency > kTargetUploadLatency) {
-    window_bytes -= std::min(step_bytes, window_bytes - kMinWindowBytes);
+    window_bytes -= std::min(step_bytes, window_bytes - state_->min_window_bytes);
   } else if (!state_->waiters.empty() && window_bytes < state_->capacity_bytes) {
     window_bytes += step_bytes;
   }
 }
 
-void UploadCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes) {
+void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes) {
   std::vector<State::Waiter> granted;
   {
     const std::lock_guard lock(state->mutex);
@@ -101,8 +104,8 @@ void UploadCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t r
     if (state->waiters.empty()) state->host_finish_times.clear();
   }
   for (const State::Waiter& waiter : granted) {
-    waiter.promise.SetValue(
-        UploadCredit(state.get(), [state, byte_count = waiter.byte_count](const void* /*pointer*/) {
+    waiter.promise.SetValue(TransferCredit(
+        state.get(), [state, byte_count = waiter.byte_count](const void* /*pointer*/) {
           GrantCredits(state, byte_count);
         }));
   }

@@ -1,4 +1,4 @@
-#include "chunk_store/upload_credits.h"
+#include "chunk_store/transfer_credits.h"
 
 #include "async/semaphore.h"
 #include "simulation/simulation_test.h"
@@ -6,15 +6,15 @@
 namespace hivefs {
 namespace {
 
-using UploadCreditsTest = SimulationTest;
+using TransferCreditsTest = SimulationTest;
 
-TEST_F(UploadCreditsTest, HostsGetEqualRatesWhateverTheirRequestSizesAndCounts) {
-  UploadCredits credits(1000);
+TEST_F(TransferCreditsTest, HostsGetEqualRatesWhateverTheirRequestSizesAndCounts) {
+  TransferCredits credits(1000);
   std::map<std::string, uint64_t> uploaded_bytes;
   uint64_t in_flight_bytes = 0;
   const auto upload_repeatedly = [&](std::string host_name, uint64_t size) -> Task<> {
     while (true) {
-      const UploadCredit credit = *co_await credits.Acquire(host_name, size, 0);
+      const TransferCredit credit = *co_await credits.Acquire(host_name, size, 0);
       in_flight_bytes += size;
       EXPECT_LE(in_flight_bytes, 1000);
       co_await SleepFor(1ms);
@@ -30,14 +30,14 @@ TEST_F(UploadCreditsTest, HostsGetEqualRatesWhateverTheirRequestSizesAndCounts) 
   EXPECT_NEAR(uploaded_bytes["small"], uploaded_bytes["large"], 5000);
 }
 
-TEST_F(UploadCreditsTest, WindowCoversSlowHostsAndKeepsTheDiskQueueShort) {
-  UploadCredits credits(kGiB);
+TEST_F(TransferCreditsTest, WindowCoversSlowHostsAndKeepsTheDiskQueueShort) {
+  TransferCredits credits(kGiB, 12 * kMiB);
   Semaphore disk(1);
   Duration last_latency{};
   int upload_count = 0;
   const auto upload_repeatedly = [&]() -> Task<> {
     while (true) {
-      const UploadCredit credit = *co_await credits.Acquire("host", kMiB, 0);
+      const TransferCredit credit = *co_await credits.Acquire("host", kMiB, 0);
       co_await SleepFor(
           random_.GenerateDuration(0ms, 100ms));  // The host loads and sends the bytes.
       const TimePoint arrival_time = GetTime();
@@ -55,9 +55,9 @@ TEST_F(UploadCreditsTest, WindowCoversSlowHostsAndKeepsTheDiskQueueShort) {
   EXPECT_LT(last_latency, 100ms);
 }
 
-TEST_F(UploadCreditsTest, BoundsWaitingRequestsAndReclaimsCancelledOnes) {
-  UploadCredits credits(1000);
-  UploadCredit held = TakeValue(Await(credits.Acquire("host", 1000, 0)));
+TEST_F(TransferCreditsTest, BoundsWaitingRequestsAndReclaimsCancelledOnes) {
+  TransferCredits credits(1000);
+  TransferCredit held = TakeValue(Await(credits.Acquire("host", 1000, 0)));
   std::ignore = credits.Acquire("host", 1000, 1000);
   EXPECT_EQ(Await(credits.Acquire("host", 1, 1)).status().code(), ErrorCode::kUnavailable);
   held.reset();
