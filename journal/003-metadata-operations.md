@@ -35,7 +35,14 @@ the other's invalidation needs.
 
 An expired lease does not empty a host's cache. The leader keeps the host's interest and queues
 invalidations, so idle hosts send nothing. After a change that had to revoke, a directory accepts no
-new interest for a second, so hosts that share an output directory stop invalidating each other.
+new interest for as long as writers keep alternating, so hosts that share an output directory stop
+invalidating each other. A fixed second was too short: a revocation can itself take that long.
+
+An uncached read first cost two round trips, one to the leader and one for its read barrier. In a
+contended directory a published file needs about ten such reads, seven of them the kernel's
+permission checks. A barrier now also covers the next 45 ms, and a new leader answers nothing for
+50 ms. That is the clock assumption of host leases, and it is confined to host reads: Offers, changes
+and `fsck` still use a barrier each. Its own gain was not measured.
 
 ## Left simple
 

@@ -9,6 +9,17 @@ std::string MakeIntentKey(TransactionId transaction) {
   return MakeKey(kIntentTag, transaction.coordinator, transaction.number);
 }
 
+void ApplyIntent(Tables& tables, Intent intent) {
+  // A mount that has ended between the two phases would never release a new inode.
+  const JournalState& journal = tables.GetJournal(intent.mount.journal);
+  if (journal.is_evicted || journal.epoch != intent.mount.epoch) {
+    for (Step& step : intent.steps) {
+      if (auto* create = std::get_if<CreateOperation>(&step)) create->acquire = false;
+    }
+  }
+  ApplySteps(tables, intent.mount.journal, intent.steps);
+}
+
 }  // namespace
 
 void IntentTable::Reload() {
@@ -29,22 +40,20 @@ Status IntentTable::Check(JournalId journal, const Steps& steps) {
   return CheckSteps(tables_, journal, steps);
 }
 
-Status IntentTable::Add(TransactionId transaction, JournalId journal, const Steps& steps) {
+Status IntentTable::Add(TransactionId transaction, MountId mount, const Steps& steps) {
   if (intents_.contains(transaction)) return {};
-  HIVEFS_TRY(Check(journal, steps));
-  Intent intent{transaction, journal, steps, ListCacheGroups(tables_, steps)};
+  HIVEFS_TRY(Check(mount.journal, steps));
+  Intent intent{transaction, mount, steps, ListCacheGroups(tables_, steps)};
   tables_.Put(MakeIntentKey(transaction), intent);
   intents_.emplace(transaction, std::move(intent));
   return {};
 }
 
 void IntentTable::Resolve(TransactionId transaction, Decision decision) {
-  const auto intent = intents_.extract(transaction);
+  auto intent = intents_.extract(transaction);
   if (!intent) return;
   tables_.Delete(MakeIntentKey(transaction));
-  if (decision == Decision::kCommit) {
-    ApplySteps(tables_, intent.mapped().journal, intent.mapped().steps);
-  }
+  if (decision == Decision::kCommit) ApplyIntent(tables_, std::move(intent.mapped()));
   resolved_.NotifyAll();
 }
 

@@ -19,7 +19,7 @@ class IntentTable {
   // Checks `steps` against the intents (kConflict) and then against the state.
   Status Check(JournalId journal, const Steps& steps);
   // Checks and stores `steps`. Has no effect if the transaction already has an intent.
-  Status Add(TransactionId transaction, JournalId journal, const Steps& steps);
+  Status Add(TransactionId transaction, MountId mount, const Steps& steps);
   // Removes the transaction's intent, if any, and applies its steps on kCommit.
   void Resolve(TransactionId transaction, Decision decision);
 

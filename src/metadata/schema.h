@@ -99,7 +99,7 @@ struct TransactionId {
 // Checked steps that await the decision of their transaction, and exclude conflicting steps.
 struct Intent {
   TransactionId transaction;
-  JournalId journal;
+  MountId mount;
   Steps steps;
   std::vector<InodeId> cache_groups;
 };

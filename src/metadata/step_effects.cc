@@ -176,9 +176,7 @@ uint64_t ApplySteps(Tables& tables, JournalId journal, const Steps& steps) {
     if (IsVisibleChange(step)) {
       ApplyVisibleChange(tables, journal, step);
     } else if (const auto* create = std::get_if<CreateOperation>(&step)) {
-      // An eviction can fall between the two phases of a transaction.
-      const JournalId owner = tables.GetJournal(journal).is_evicted ? JournalId{} : journal;
-      Inode inode = MakeInode(*create, create->inode, owner);
+      Inode inode = MakeInode(*create, create->inode, journal);
       inode.content_version = tables.log_index();
       tables.PutInode(std::move(inode));
     } else if (const auto* change = std::get_if<SetLockOperation>(&step)) {

@@ -63,8 +63,7 @@ Result<uint64_t> ApplyCommand(ShardState& state, const BeginCommand& command) {
   const RequestKey& request = command.transaction.request;
   const uint64_t number = state.tables.log_index();
   HIVEFS_TRY(CheckUnanswered(state.tables, request));
-  HIVEFS_TRY(
-      state.intents.Add({command.coordinator, number}, request.mount.journal, command.steps));
+  HIVEFS_TRY(state.intents.Add({command.coordinator, number}, request.mount, command.steps));
   state.tables.Put(MakeKey(kTransactionTag, number), command.transaction);
   return number;
 }
@@ -101,7 +100,7 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const VoteRequest& command) {
                      command.mount.journal);
   }
   HIVEFS_TRY(CheckMount(state.tables, command.mount));
-  HIVEFS_TRY(state.intents.Add(command.transaction, command.mount.journal, command.steps));
+  HIVEFS_TRY(state.intents.Add(command.transaction, command.mount, command.steps));
   return EmptyReply{};
 }
 

@@ -52,6 +52,16 @@ TEST_F(TransactionCommandTest, LateVoteIsRefused) {
   EXPECT_EQ(GetInode(file).attributes.link_count, 2U);
 }
 
+TEST_F(TransactionCommandTest, EndedMountGainsNoOwnership) {
+  const InodeId id = MakeInodeId(99, 1);
+  TakeValue(Apply(
+      VoteRequest{{kCoordinator, 5}, kMountA, {CreateOperation{kRootInode, "new", id, S_IFDIR}}}));
+  Register({{kMountA.journal, 2}});
+  TakeValue(Apply(ResolveRequest{{kCoordinator, 5}, Decision::kCommit, 5}));
+  EXPECT_TRUE(GetInode(id).IsDirectory());
+  EXPECT_FALSE(GetInode(id).owner.journal);
+}
+
 TEST_F(TransactionCommandTest, FirstDecisionStands) {
   CreateInode("file");
   const uint64_t number =
