@@ -78,7 +78,7 @@ void RaftCore::FinishRecoveryIfComplete() {
 }
 
 bool RaftCore::HasLostMajority() const {
-  return is_recovering_ && recovery_ && recovery_->HasLostMajority(memberships_, disk_condition());
+  return recovery_ && recovery_->HasLostMajority(memberships_, disk_condition());
 }
 
 bool RaftCore::CanConfirmDisk() const {
