@@ -22,7 +22,11 @@ disk in a warm compilation.
 
 Two hosts that begin to create in one directory at the same instant do form the lock cycle: the
 worst of 500 create-and-rename steps took 1.04 s. A directory that another host changes therefore
-gets no name grants for 5 s, so the cycle does not repeat.
+gets no name grants for 5 s, so the cycle does not repeat. We took the one remaining stall for
+rare, but hosts that start a job together nearly always hit it: the lookup before a create is itself
+a grant. So in a shared directory a host now grants neither the names of its own new files, nor
+absent names until 8 were looked up with no change between. With 4 hosts starting together, the
+worst step was 1.03 s in 6 of 8 trials before, and 13 to 28 ms in all 8 after.
 
 ## Wrong guesses
 

@@ -33,3 +33,7 @@ and B's write succeeds on top of bytes that it never saw.
 Both are in. The kernel ends a `flock` lock only after `close` has returned, so the first version
 also committed inside `close`, without a bound. That hung a cut-off host at its next `exec`, because
 each child closes its copy of the descriptor. That wait is now 100 ms at most.
+
+The simulator also found a healthy owner that counted as silent: after a node's power cut, a host
+that sent it nothing kept a half-open connection, so no recall arrived. A host now renews its lease
+twice a second on each shard where it owns an inode.

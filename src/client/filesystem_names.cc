@@ -39,6 +39,7 @@ Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
   MetadataReader& reader = BeginOperation().reader;
   const HostInodePointer directory = HIVEFS_CO_TRY(co_await reader.GetKnownDirectory(parent));
   const HostInodePointer target = HIVEFS_CO_TRY(co_await reader.Lookup(directory, name));
+  if (!target) ++directory->directory->absent_name_count;
   KernelGrants& kernel = host_->context.kernel;
   if (target && target->directory) {
     kernel.RemoveOldDirectoryNames(target->directory->kernel_names, {parent, name});

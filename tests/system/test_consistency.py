@@ -40,7 +40,7 @@ def repeat_in_threads(function, thread_count):
 
 def describe_directory(directory):
     """Also makes the host and its kernel cache every name, absent name, attribute and page."""
-    files = [directory / name for name in ("file", "other", "new")]
+    files = [directory / name for name in ("file", "other", *["new"] * 10)]
     return sorted(os.listdir(directory)), [
         path.exists() and (path.stat()[:2], path.stat()[3:], path.read_bytes(), os.listxattr(path))
         for path in files

@@ -50,6 +50,7 @@ struct HostDirectory {
   // The latest uncacheable lookups. The kernel looks up each name just before it changes it.
   std::vector<RecentLookup> recent_lookups;
   std::vector<KernelName> kernel_names;
+  uint64_t absent_name_count = 0;  // Looked up since this host last changed an entry by a request.
   uint32_t miss_count = 0;
   bool is_prefetching = false;
   uint32_t first_open_count = 0;  // Of its files.

@@ -52,11 +52,16 @@ LeaseCache::InterestPointer LeaseCache::Read::GetInterest(InodeId group, bool is
 
 bool LeaseCache::CheckInterest(const InterestPointer& interest) {
   if (!interest || interest->IsRevoked()) return false;
-  const Duration remaining = interest->GetExpiry() - GetTime();
-  if (remaining < kLeaseDuration / 2 && !interest->shard_->is_renewing) {
-    scope_.Spawn(RenewLease(interest->group_));
+  RenewIfAgeing(*interest->shard_, interest->group_);
+  return GetTime() < interest->GetExpiry();
+}
+
+void LeaseCache::RenewAgeingLease(InodeId inode) { RenewIfAgeing(GetShard(inode), inode); }
+
+void LeaseCache::RenewIfAgeing(const Shard& shard, InodeId inode) {
+  if (!shard.is_renewing && shard.expiry < GetTime() + kLeaseDuration / 2) {
+    scope_.Spawn(RenewLease(inode));
   }
-  return remaining > Duration::zero();
 }
 
 Task<> LeaseCache::RenewExpiredLease(InterestPointer interest) {

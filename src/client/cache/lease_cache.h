@@ -86,6 +86,8 @@ class LeaseCache {
   bool CheckInterest(const InterestPointer& interest);
   // Renews the lease if `interest` has expired but is not revoked.
   Task<> RenewExpiredLease(InterestPointer interest);
+  // Starts to renew the lease on the shard of `inode`, unless half of it remains.
+  void RenewAgeingLease(InodeId inode);
   void RevokeInterest(InodeId group);
   // This host has changed `group`, so the replies of the reads in progress may be outdated.
   void MarkChanged(InodeId group);
@@ -105,6 +107,7 @@ class LeaseCache {
 
   Shard& GetShard(InodeId inode);
   ReadHeader MakeHeader();
+  void RenewIfAgeing(const Shard& shard, InodeId inode);
   Task<> RenewLease(InodeId group);
 
   ShardRouter& router_;

@@ -13,6 +13,15 @@ constexpr int kMaxLookupAttemptCount = 4;
 constexpr uint32_t kFirstPageMissCount = 2;
 constexpr uint32_t kNextPageMissCount = 8;
 constexpr uint64_t kInodeToEntryMemoryRatio = 16;
+constexpr uint64_t kMinSearchedNameCount = 8;
+
+// A grant cannot be revoked while this host changes the directory, which then stalls all hosts for
+// a lease duration. So a host that only publishes files in a shared directory takes no grant there.
+bool IsWorthGranting(const HostInode& parent, const HostInode* target) {
+  if (parent.IsOwned()) return true;
+  if (target == nullptr) return parent.directory->absent_name_count >= kMinSearchedNameCount;
+  return target->directory || !target->IsOwned();
+}
 
 TimePoint GetKernelExpiry(const HostInode& inode, const LeaseCache::InterestPointer& interest) {
   if (inode.IsOwned()) return inode.is_in_transition ? TimePoint{} : GetTime() + kLeaseDuration;
@@ -240,7 +249,7 @@ EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::st
   }
   // The entry may have changed while the caller read its inode.
   const std::optional<EntryTarget> entry = parent.directory->entries.Find(name);
-  if (entry && entry->inode == reply.target.inode) {
+  if (entry && entry->inode == reply.target.inode && IsWorthGranting(parent, target)) {
     reply.valid_until = host_.kernel.GrantName(parent.id(), name, GetNameExpiry(parent));
   }
   // The kernel may not have the inode yet. Only the revocation of its name waits until it does.

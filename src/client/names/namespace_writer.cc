@@ -236,6 +236,7 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
     const HostInodePointer target = host_.inodes.Find(change.inode);
     const uint32_t type = target ? target->state.attributes.mode & S_IFMT : 0;
     directory.recent_lookups.clear();
+    directory.absent_name_count = 0;
     directory.entries.Put(change.name, {change.inode, type});
     // After an invalidation, another host's change may have followed this one.
     if (!parent->IsOwned() &&

@@ -125,6 +125,8 @@ Task<> OwnershipManager::RunMaintenance() {
     std::vector<HostInodePointer> idle_inodes;
     for (const auto& [id, inode] : owned_inodes_) {
       if (!inode->is_in_transition && IsIdle(*inode)) idle_inodes.push_back(inode);
+      // The traffic replaces a half-open connection, over which no recall would arrive.
+      host_.leases.RenewAgeingLease(id);
     }
     for (const HostInodePointer& inode : idle_inodes) {
       // The only failure is the pipeline's, which reports it.

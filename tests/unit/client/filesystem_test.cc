@@ -170,8 +170,11 @@ TEST_P(FilesystemTest, ChangeOutlastsAKernelEntryThatCannotBeRevoked) {
   TimePoint valid_until;
   ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
     mount.filesystem().SetKernelCache(&blocked_kernel_);
-    const EntryReply reply = HIVEFS_CO_TRY(co_await mount.filesystem().Lookup(kRootInode, "file"));
-    valid_until = reply.valid_until;
+    for (int count = 0; count < 10; ++count) {
+      const EntryReply reply =
+          HIVEFS_CO_TRY(co_await mount.filesystem().Lookup(kRootInode, "file"));
+      valid_until = reply.valid_until;
+    }
     EXPECT_GT(valid_until, GetTime());
     co_return Status();
   }));
