@@ -73,8 +73,12 @@ Task<Status> SimulatedMount::RemoveChildren(std::string path) {
 Task<Status> SimulatedMount::Rename(std::string path, std::string new_path, RenameMode mode) {
   const EntryName source = HIVEFS_CO_TRY(co_await ResolveParent(path));
   const EntryName target = HIVEFS_CO_TRY(co_await ResolveParent(new_path));
-  co_return co_await filesystem_->Rename(source.parent, source.name, target.parent, target.name,
-                                         mode);
+  const auto rename = [&] {
+    return filesystem_->Rename(source.parent, source.name, target.parent, target.name, mode);
+  };
+  const Status status = co_await rename();
+  if (status.ToErrno() != ESTALE) co_return status;
+  co_return co_await rename();  // The kernel retries once.
 }
 
 Task<Result<FileHandleId>> SimulatedMount::Open(std::string path, int flags) {

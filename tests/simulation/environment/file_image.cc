@@ -91,14 +91,24 @@ void SimulatedFileImage::SyncToVersion(uint64_t version) {
   }
 }
 
+void SimulatedFileImage::SyncVersionRange(uint64_t begin_version, uint64_t end_version) {
+  for (uint64_t version = std::max(begin_version, durable_version_); version < end_version;
+       ++version) {
+    unsynced_changes_[version - durable_version_].is_durable = true;
+  }
+  while (!unsynced_changes_.empty() && unsynced_changes_.front().is_durable) {
+    SyncToVersion(durable_version_ + 1);
+  }
+}
+
 void SimulatedFileImage::CutPower(double keep_probability, SeededRandom& random,
                                   SimulatedLossCounts& counts) {
   // The size reaches the disk independently of the blocks.
   uint64_t final_size = durable_.size;
   for (Change& change : unsynced_changes_) {
     if (random.GenerateBool(keep_probability)) final_size = change.file_size;
-    if (random.GenerateBool(keep_probability)) {
-      if (change.block.empty()) final_size = change.file_size;
+    if (change.is_durable || random.GenerateBool(keep_probability)) {
+      if (change.is_durable || change.block.empty()) final_size = change.file_size;
       ++counts.kept_block_count;
     } else if (!change.block.empty() && keep_probability > 0 && random.GenerateBool()) {
       change.block = TearBlock(durable_.CopyBlock(change.block_index), change.block, random);

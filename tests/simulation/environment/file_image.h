@@ -32,6 +32,8 @@ class SimulatedFileImage {
   // The number of changes so far.
   uint64_t GetVersion() const { return durable_version_ + unsynced_changes_.size(); }
   void SyncToVersion(uint64_t version);
+  // Makes the changes after `begin_version` and through `end_version` durable, and no others.
+  void SyncVersionRange(uint64_t begin_version, uint64_t end_version);
   // Keeps each unsynced change with `keep_probability`, and drops or tears the others.
   void CutPower(double keep_probability, SeededRandom& random, SimulatedLossCounts& counts);
   // Inverts bit 0 of the byte at `offset`, in every version of its block.
@@ -50,6 +52,7 @@ class SimulatedFileImage {
     uint64_t file_size = 0;  // After the change.
     uint64_t block_index = 0;
     Buffer block;  // Empty for a change of size alone.
+    bool is_durable = false;
   };
 
   static void ApplyChange(const Change& change, Content& content);

@@ -26,34 +26,22 @@ class SimulatedDisk::FileHandle final : public File {
   }
 
   Future<Status> Write(uint64_t offset, BufferList data) override {
-    return StartChange([*this, offset, data = std::move(data)]() -> Status {
-      const size_t size = GetTotalSize(data);
-      if (options_.direct && (offset % kDiskBlockSize != 0 || size % kDiskBlockSize != 0)) {
-        return Status::FromErrno(EINVAL, path_);
-      }
-      const uint64_t used_bytes = std::min(offset, image_->GetUsedBytes()) + size;
-      HIVEFS_TRY(CheckSpace(used_bytes));
-      if (Status error = InjectError(SimulatedFileOperation::kWrite); !error.ok()) {
-        const size_t prefix_size = disk_.scheduler_.random().GenerateBetween(0, size);
-        image_->Write(offset, {JoinBuffers(data).Slice(0, prefix_size)});
-        return error;
-      }
-      image_->Write(offset, data);
-      disk_.counts_.written_bytes += size;
-      disk_.write_completed_.NotifyAll();
-      return {};
-    });
+    return StartChange(
+        [*this, offset, data = std::move(data)] { return ApplyWrite(offset, data); });
   }
 
-  Future<Status> Sync() override {
-    const uint64_t version = image_->GetVersion();
-    return disk_.StartOperation(disk_.options_.sync_latency, [*this, version]() -> Status {
-      HIVEFS_TRY(InjectError(SimulatedFileOperation::kSync));
-      image_->SyncToVersion(version);
-      ++disk_.counts_.sync_count;
-      return {};
-    });
+  Task<Status> WriteAndSync(uint64_t offset, BufferList data) override {
+    const auto versions = std::make_shared<std::pair<uint64_t, uint64_t>>();
+    HIVEFS_CO_TRY(co_await StartChange([*this, offset, data = std::move(data), versions] {
+      versions->first = image_->GetVersion();
+      Status status = ApplyWrite(offset, data);
+      versions->second = image_->GetVersion();
+      return status;
+    }));
+    co_return co_await StartSync(versions->first, versions->second);
   }
+
+  Future<Status> Sync() override { return StartSync(0, image_->GetVersion()); }
 
   Future<Status> Truncate(uint64_t size) override {
     return StartChange([*this, size] {
@@ -79,6 +67,33 @@ class SimulatedDisk::FileHandle final : public File {
   Future<Status> StartChange(absl::AnyInvocable<Status()> change) const {
     if (options_.read_only) return MakeReadyFuture(Status::FromErrno(EBADF, path_));
     return disk_.StartOperation(disk_.options_.access_latency, std::move(change));
+  }
+
+  Future<Status> StartSync(uint64_t begin_version, uint64_t end_version) const {
+    return disk_.StartOperation(disk_.options_.sync_latency, [=, *this]() -> Status {
+      HIVEFS_TRY(InjectError(SimulatedFileOperation::kSync));
+      image_->SyncVersionRange(begin_version, end_version);
+      ++disk_.counts_.sync_count;
+      return {};
+    });
+  }
+
+  Status ApplyWrite(uint64_t offset, const BufferList& data) const {
+    const size_t size = GetTotalSize(data);
+    if (options_.direct && (offset % kDiskBlockSize != 0 || size % kDiskBlockSize != 0)) {
+      return Status::FromErrno(EINVAL, path_);
+    }
+    const uint64_t used_bytes = std::min(offset, image_->GetUsedBytes()) + size;
+    HIVEFS_TRY(CheckSpace(used_bytes));
+    if (Status error = InjectError(SimulatedFileOperation::kWrite); !error.ok()) {
+      const size_t prefix_size = disk_.scheduler_.random().GenerateBetween(0, size);
+      image_->Write(offset, {JoinBuffers(data).Slice(0, prefix_size)});
+      return error;
+    }
+    image_->Write(offset, data);
+    disk_.counts_.written_bytes += size;
+    disk_.write_completed_.NotifyAll();
+    return {};
   }
 
   Status InjectError(SimulatedFileOperation operation) const {

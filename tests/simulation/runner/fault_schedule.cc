@@ -232,8 +232,6 @@ Task<> WaitUntilHealthy(ShardRouter& router) {
   }
 }
 
-void LogStep(const std::string& step) { spdlog::debug("step: {}", step); }
-
 std::string DescribeFindings(const AuditFindings& findings) {
   std::string description;
   for (const InodeProblem& problem : findings.inode_problems) {

@@ -66,7 +66,6 @@ class FaultSchedule {
 
 // Returns once `hivefs status` would report no degradation.
 Task<> WaitUntilHealthy(ShardRouter& router);
-void LogStep(const std::string& step);
 std::string DescribeFindings(const AuditFindings& findings);
 
 }  // namespace hivefs

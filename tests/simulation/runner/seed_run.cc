@@ -14,8 +14,17 @@ namespace {
 constexpr Duration kPhaseTimeout = 300s;
 constexpr Duration kReplayTimeout = 10s;
 
-SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random) {
+// The last two void promises that the general workloads check, so each has a workload of its own.
+enum class SeedKind : uint8_t { kGeneral, kJournalFaults, kFullPool };
+
+SeedKind GenerateSeedKind(SeededRandom& random) {
+  if (random.GenerateBool(0.85)) return SeedKind::kGeneral;
+  return random.GenerateBool(0.7) ? SeedKind::kJournalFaults : SeedKind::kFullPool;
+}
+
+SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind kind) {
   SimulatedClusterOptions options;
+  if (kind == SeedKind::kFullPool) options.node.capacity_bytes = 3 * kMiB;
   options.node_count = random.PickValue({1, 3, 3, 3, 3, 3, 3, 4, 4, 5});
   options.replica_count = std::min(options.node_count, random.PickValue({1U, 2U, 3U, 3U, 3U, 5U}));
   options.host_count = random.GenerateBetween(2, 3);
@@ -55,7 +64,7 @@ class SeedRun {
     RunPhase("setup", CreateFiles());
     RunPhase("recovery from faults", RunWorkloads());
     RunPhase("end of the workloads", StopWorkloads());
-    if (has_journal_faults_) RunPhase("host forget", ForgetOldJournals());
+    if (kind_ == SeedKind::kJournalFaults) RunPhase("host forget", ForgetOldJournals());
     RunPhase("final replay", ReplayJournals());
     RunPhase("final reads", VerifyFiles());
     RunPhase("exact counts and replicas", AuditSettledPool());
@@ -111,7 +120,9 @@ class SeedRun {
                           {"move", CreateMoveWorkload, 0.15},
                           {"lock", CreateLockWorkload, 0.15},
                           {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
-    if (has_journal_faults_) {
+    if (kind_ == SeedKind::kFullPool) {
+      workloads_.push_back(CreateFullPoolWorkload(context_, "/full"));
+    } else if (kind_ == SeedKind::kJournalFaults) {
       faults_.EnableJournalFaults();
       workloads_.push_back(CreateSalvageWorkload(context_, "/salvage"));
     }
@@ -146,6 +157,7 @@ class SeedRun {
   Task<Status> StopWorkloads() {
     context_.StopActors();
     while (context_.HasActors()) co_await SleepFor(20ms);
+    for (const auto& workload : workloads_) HIVEFS_CO_TRY(co_await workload->Finish());
     co_return Status();
   }
 
@@ -235,10 +247,10 @@ class SeedRun {
 
   Simulator simulator_;
   SeededRandom& random_ = simulator_.random();
-  const bool has_journal_faults_ = random_.GenerateBool(0.12);
+  const SeedKind kind_ = GenerateSeedKind(random_);
   EventCounts event_counts_;
   RareBranchCounter branch_counter_{event_counts_};
-  SimulatedCluster cluster_{simulator_, GenerateClusterOptions(random_)};
+  SimulatedCluster cluster_{simulator_, GenerateClusterOptions(random_, kind_)};
   WorkloadContext context_{simulator_, cluster_, event_counts_};
   std::vector<std::unique_ptr<Workload>> workloads_;
   FaultSchedule faults_{context_};

@@ -101,6 +101,8 @@ void WorkloadContext::StartApplication(SimulatedHost& host, std::string name,
   });
 }
 
+void LogStep(const std::string& step) { spdlog::debug("step: {}", step); }
+
 std::string DescribeContent(std::string_view content) {
   return fmt::format("{}#{:08x}", content.size(), ComputeCrc32c(content));
 }

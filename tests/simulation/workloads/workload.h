@@ -91,6 +91,8 @@ class Workload {
   // Runs before the first fault, once the directory exists.
   virtual Task<Status> CreateFiles(SimulatedMount& /*mount*/) { co_return Status(); }
   virtual void StartActors() = 0;
+  // Runs on the driver, after the last fault and the last actor have ended.
+  virtual Task<Status> Finish() { co_return Status(); }
   // Runs on a new host, when every confirmed change must have reached the hive.
   virtual Task<Status> VerifyFiles(SimulatedMount& /*mount*/) { co_return Status(); }
 
@@ -107,8 +109,10 @@ std::unique_ptr<Workload> CreateMoveWorkload(WorkloadContext& context, std::stri
 std::unique_ptr<Workload> CreateLockWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRevivalWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateSalvageWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateFullPoolWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateStreamWorkload(WorkloadContext& context, std::string directory);
 
+void LogStep(const std::string& step);
 // Returns the size and a checksum.
 std::string DescribeContent(std::string_view content);
 // Applies pwrite(2) to a string.

@@ -55,6 +55,20 @@ TEST_F(SimulatedDiskTest, PowerLossKeepsDropsOrTearsOnlyUnsyncedBlocks) {
   EXPECT_GT(outcomes.size(), 2);
 }
 
+TEST_F(SimulatedDiskTest, WriteAndSyncMakesOnlyItsOwnBytesDurable) {
+  std::set<char> first_bytes;
+  for (int round = 0; round < 30; ++round) {
+    disk_.WriteFile("/file", std::string(2 * kDiskBlockSize, 'a'));
+    const auto file = CreateFile("/file");
+    ASSERT_OK(Await(file->Write(0, MakeBlock('b'))));
+    ASSERT_OK(Await(file->WriteAndSync(kDiskBlockSize, MakeBlock('c'))));
+    disk_.CutPower();
+    ASSERT_TRUE(disk_.ReadFile("/file").ends_with(MakeBlock('c').front().view()));
+    first_bytes.insert(disk_.ReadFile("/file").front());
+  }
+  EXPECT_TRUE(first_bytes.contains('a'));
+}
+
 TEST_F(SimulatedDiskTest, PowerLossMayUndoAnUnsyncedRename) {
   using Listings = std::set<std::vector<std::string>>;
   Listings listings;
