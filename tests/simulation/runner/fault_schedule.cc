@@ -48,6 +48,9 @@ Task<> FaultSchedule::Run(Duration duration) {
     }
     if (!enabled_faults_.empty()) faults_.Spawn((this->*random_.PickElement(enabled_faults_))());
   }
+}
+
+Task<> FaultSchedule::WaitUntilFaultsEnd() {
   while (faults_.size() > 0) co_await SleepFor(100ms);
 }
 

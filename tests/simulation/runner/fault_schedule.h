@@ -18,8 +18,9 @@ class FaultSchedule {
 
   // Adds evictions and faults of hosts' disks, which only the salvage workload tolerates.
   void EnableJournalFaults();
-  // Starts faults for `duration`, and returns when all have ended.
+  // Starts faults for `duration`.
   Task<> Run(Duration duration);
+  Task<> WaitUntilFaultsEnd();
 
  private:
   using Fault = Task<> (FaultSchedule::*)();

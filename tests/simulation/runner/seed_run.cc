@@ -151,6 +151,8 @@ class SeedRun {
   Task<Status> RunWorkloads() {
     for (const auto& workload : workloads_) workload->StartActors();
     co_await faults_.Run(random_.GenerateDuration(5s, 30s));
+    // In a full pool, the removal of a node ends only when the workload has finished.
+    co_await AwaitFor(20s, faults_.WaitUntilFaultsEnd());
     co_return Status();
   }
 
@@ -158,6 +160,7 @@ class SeedRun {
     context_.StopActors();
     while (context_.HasActors()) co_await SleepFor(20ms);
     for (const auto& workload : workloads_) HIVEFS_CO_TRY(co_await workload->Finish());
+    co_await faults_.WaitUntilFaultsEnd();
     co_return Status();
   }
 
