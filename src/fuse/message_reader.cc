@@ -43,6 +43,10 @@ FuseMessageReader::FuseMessageReader()
     : message_(kMaxFuseWriteBytes + kPageSize), write_data_(kPageSize) {}
 
 std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int descriptor) {
+  // Takes the cache misses while the writer prepares its next call (journal/075-fuse-polling.md).
+  if (std::exchange(is_write_data_cold_, false)) {
+    std::memset(write_data_.data(), 0, write_data_.size());
+  }
   const size_t overflow_offset = kWriteHeaderSize + write_data_.size();
   const std::array<iovec, 3> segments{
       {{message_.data(), kWriteHeaderSize},
@@ -75,6 +79,7 @@ Buffer FuseMessageReader::TakeWriteData(size_t size) {
     if (++small_write_count_ < kMaxSmallWriteCount) return data;
   }
   small_write_count_ = 0;
+  is_write_data_cold_ = true;
   write_data_ = MutableBuffer((size + kPageSize - 1) / kPageSize * kPageSize);
   return data;
 }

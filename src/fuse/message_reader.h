@@ -31,6 +31,7 @@ class FuseMessageReader {
 
   MutableBuffer message_;
   MutableBuffer write_data_;
+  bool is_write_data_cold_ = false;
   size_t small_write_count_ = 0;  // Consecutive writes that used under half of write_data_.
 };
 
