@@ -157,6 +157,7 @@ def test_a_full_journal_survives_power_cuts_during_its_replay(start_cluster):
     for seed in range(10):
         command = [HIVEFS, "cluster", "start", cluster.directory, "host-0"]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+            wait_until(lambda: cluster.list_targets()["host-0"]["state"] == "running", interval=0)
             time.sleep(generator.random() ** 2)
             cluster.cut_power("host-0", seed=seed)
     cluster.heal("host-0")
