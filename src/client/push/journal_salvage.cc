@@ -57,10 +57,7 @@ class JournalSalvage {
         return entry.second.back().payload.record.sequence <= registrations[entry.first].watermark;
       };
       if (std::ranges::all_of(records, is_applied)) co_return registrations;
-      for (const auto& [shard, reply] : registrations) {
-        request_.mount.epoch = std::max(request_.mount.epoch, reply.epoch + kEpochIncrement);
-        request_.journal_end = std::max(request_.journal_end, reply.watermark);
-      }
+      for (const auto& [shard, reply] : registrations) SupersedeRegistration(reply, request_);
     }
   }
 
@@ -139,9 +136,6 @@ class JournalSalvage {
     }
     return copies;
   }
-
-  // So large that the journal is still outdated after any number of interrupted salvages.
-  static constexpr uint64_t kEpochIncrement = 1'000'000;
 
   const JournalRecovery recovery_;
   RegisterRequest request_;  // For the old id.

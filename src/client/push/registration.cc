@@ -21,6 +21,12 @@ Task<Result<ShardRegistrations>> RegisterWithShards(ShardRouter& router, Registe
   co_return registrations;
 }
 
+void SupersedeRegistration(const RegisterReply& reply, RegisterRequest& request) {
+  constexpr uint64_t kEpochIncrement = 1'000'000;
+  request.mount.epoch = std::max(request.mount.epoch, reply.epoch + kEpochIncrement);
+  request.journal_end = std::max(request.journal_end, reply.watermark);
+}
+
 bool HasOutcome(const ShardRegistrations& registrations, RegisterOutcome outcome) {
   return std::ranges::any_of(registrations,
                              [&](const auto& entry) { return entry.second.outcome == outcome; });

@@ -13,6 +13,10 @@ using ShardRegistrations = std::map<ShardId, RegisterReply>;
 Task<Result<ShardRegistrations>> RegisterWithShards(ShardRouter& router, RegisterRequest request,
                                                     TimePoint deadline = kNoDeadline);
 
+// Changes `request` so that a shard that answered kOutdated accepts it. The epoch is so high that
+// every later mount of any copy of the journal is outdated too.
+void SupersedeRegistration(const RegisterReply& reply, RegisterRequest& request);
+
 bool HasOutcome(const ShardRegistrations& registrations, RegisterOutcome outcome);
 
 }  // namespace hivefs

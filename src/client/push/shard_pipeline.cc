@@ -2,6 +2,7 @@
 
 #include "async/wait.h"
 #include "client/push/push_components.h"
+#include "client/push/registration.h"
 
 namespace hivefs {
 namespace {
@@ -26,11 +27,14 @@ void ShardPipeline::LoadRecoveredRecords(std::vector<PendingRecord> records) {
 }
 
 void ShardPipeline::StartRegistration(RegisterRequest request) {
-  scope_.Spawn([this, request]() -> Task<> {
+  scope_.Spawn([this, request]() mutable -> Task<> {
     Result<RegisterReply> reply = co_await components_.router.Call(id_, request);
     if (!reply.ok()) {
       components_.SetFailure(reply.status());
     } else if (reply->outcome != RegisterOutcome::kRegistered) {
+      // Otherwise the next mount's epoch would hide that the journal is outdated.
+      SupersedeRegistration(*reply, request);
+      std::ignore = co_await components_.router.Call(id_, request);
       components_.SetFailure(MakeError(
           ErrorCode::kFenced, "shard {} reports that the journal is evicted or outdated", id_));
     } else {

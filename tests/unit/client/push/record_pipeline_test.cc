@@ -139,6 +139,28 @@ TEST_F(RecordPipelineTest, RecordsOfARestoredJournalAreNotIgnoredAsRepeats) {
   EXPECT_EQ(ListJournals().size(), 2U);
 }
 
+TEST_F(RecordPipelineTest, AnOutdatedJournalThatRegistersLateReleasesNothingAtItsNextMount) {
+  CommitFile(0, "/file", "");
+  simulator_.RunFor(5s);
+  GetProcess(0).CutPower();
+  const SimulatedDiskImage snapshot = GetProcess(0).disk().TakeSnapshot();
+  cluster_.hosts()[0].Start();
+  OpenPath(0, "/file");
+  GetProcess(0).CutPower();
+  GetProcess(0).disk().RestoreSnapshot(snapshot);
+
+  for (const size_t index : {1, 2}) cluster_.nodes()[index].process().Pause();
+  cluster_.hosts()[0].Start();
+  GetHostStatus(0);  // Waits until it is mounted.
+  for (const size_t index : {1, 2}) cluster_.nodes()[index].process().Resume();
+  simulator_.RunFor(10s);
+  RestartAfterPowerCut(0);
+  simulator_.RunFor(5s);
+  const std::vector<HostSummary> journals = ListJournals();
+  ASSERT_EQ(journals.size(), 2U);
+  EXPECT_EQ(journals[0].owned_inode_count + journals[1].owned_inode_count, 1U);
+}
+
 TEST_F(RecordPipelineTest, ARestoredJournalReplaysItsUnappliedRecords) {
   StopWithUncommittedTree();
   const JournalId journal = ListJournals().at(0).journal;
