@@ -41,4 +41,5 @@ false alarm costs only what was copied meanwhile.
 - A node vanished during one run of the churn test, with nothing in its log. A loop that kills, adds and removes
   nodes reproduced a death in 1 of about 90 rounds, and in none of 27 under AddressSanitizer. It was an assertion
   inside RocksDB after a replica's key range had been deleted. The first guess, a bug in range deletion itself,
-  was wrong: the cause was the option `memtable_insert_hint_per_batch`. The program now logs fatal signals.
+  was wrong: the cause was the option `memtable_insert_hint_per_batch`. Without it, 271 rounds passed.
+  The program now logs fatal signals.

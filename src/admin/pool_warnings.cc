@@ -36,6 +36,22 @@ void CheckAvailability(const PoolStatus& status, Warnings& warnings) {
   }
 }
 
+void CheckLostMajorities(const PoolStatus& status, Warnings& warnings) {
+  std::set<NodeId> nodes;
+  for (const auto& [node, report] : status.reports) {
+    if (std::ranges::any_of(report.replicas, &RaftReplicaStatus::has_lost_majority)) {
+      nodes.insert(node);
+    }
+  }
+  if (nodes.empty()) return;
+  warnings.push_back(
+      {"majority_lost", PoolHealth::kUnavailable,
+       "committed data may be gone, because a majority of some shard has empty or damaged disks: " +
+           SummarizeNodes(status.map, nodes),
+       "Bring back one of the disks, or continue from the remaining replicas with `hivefs node "
+       "confirm-disk NAME --accept-data-loss`."});
+}
+
 void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
   for (const auto& [node, report] : status.reports) {
     std::set<NodeId> awaited_nodes;
@@ -182,6 +198,7 @@ void CheckHosts(const std::vector<HostSummary>& hosts, Warnings& warnings) {
 std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   Warnings warnings;
   CheckAvailability(status, warnings);
+  CheckLostMajorities(status, warnings);
   CheckRestartWaits(status, warnings);
   CheckReplication(status, warnings);
   CheckRepair(status, warnings);

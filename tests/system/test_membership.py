@@ -102,6 +102,23 @@ def test_restart_beside_a_dead_node_waits_for_confirm_disk(cluster, mounts):
     assert cluster.run_admin("status", "--check", check=False).returncode == 1
 
 
+def test_two_empty_disks_stop_the_pool_until_data_loss_is_accepted(cluster, mounts):
+    digest = write_file(mounts[0] / "file", generate_bytes(MIB))
+    cluster.drain(0)
+    cluster.collect_garbage()
+    names = ["node-0", "node-1"]
+    cluster.kill(*names)
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+    cluster.start(*names)
+    wait_until(lambda: "disks: node-0, node-1" in cluster.run_admin("status").stdout)
+    assert cluster.run_admin("node", "confirm-disk", "node-0", check=False).returncode == 1
+    for name in names:
+        cluster.run_admin("node", "confirm-disk", name, "--accept-data-loss")
+    assert hash_file(mounts[1] / "file") == digest
+    assert_exact_replicas(cluster)
+
+
 def test_removal_of_a_needed_or_unknown_node_is_refused(cluster):
     assert "the pool needs 3" in cluster.run_admin("node", "remove", "node-0", check=False).stderr
     assert "no node" in cluster.run_admin("node", "remove", "node-7", check=False).stderr
