@@ -43,3 +43,6 @@ false alarm costs only what was copied meanwhile.
   inside RocksDB after a replica's key range had been deleted. The first guess, a bug in range deletion itself,
   was wrong: the cause was the option `memtable_insert_hint_per_batch`. Without it, 271 rounds passed.
   The program now logs fatal signals.
+- The three rules were not enough: 100,000 simulator seeds found stalls in which a shard moved off a node and
+  straight back. The node, on a slow disk, was still applying the first map when the leader promoted its open
+  replica, and it then deleted that voter. A move now starts only when its target has applied the current map.

@@ -24,6 +24,22 @@ bool IsReadyToLead(const NodeReport& report, const RaftReplicaStatus& leader) {
          follower->lag_entries <= kMaxNewLeaderLagEntries;
 }
 
+// A node that has not applied the current map may be about to delete its earlier replica of a
+// shard, so that replica must not become a voter again.
+void PostponeMovesToOutdatedNodes(const ShardMap& current_map, const NodeReports& reports,
+                                  ShardMap& next_map) {
+  for (const std::span<ShardInfo> shards : GetShardsByKind(next_map)) {
+    for (ShardInfo& shard : shards) {
+      const ShardInfo& current_shard = *current_map.FindShard(shard.id);
+      const auto is_outdated_target = [&](NodeId node) {
+        return !current_shard.HasReplicaOn(node) &&
+               reports.at(node).map_version != current_map.version;
+      };
+      if (std::ranges::any_of(shard.nodes, is_outdated_target)) shard = current_shard;
+    }
+  }
+}
+
 }  // namespace
 
 PlacementDriver::PlacementDriver(ShardRouter& router, Replica& replica, ControlState& state,
@@ -119,6 +135,7 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
   const ShardMap previous_map = map;
   FinishMoves(map);
   map = PlanReplicaMoves(map, GetConditions(map, dead_node_timeout_));
+  PostponeMovesToOutdatedNodes(previous_map, reports_, map);
   if (map != previous_map) {
     spdlog::info("proposing shard map version {}: {} of {} nodes answer, {} shards are moving",
                  map.version + 1, reports_.size(), previous_map.nodes.size(),

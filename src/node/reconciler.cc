@@ -78,7 +78,8 @@ Task<Status> Reconciler::ApplyShardMap() {
         !std::ranges::binary_search(stored_shards, shard->id))
       continue;
     const bool is_sole_voter = shard->nodes.size() == 1 && shard->id != kControlShard;
-    if (!is_confirmed && (!is_assigned || is_sole_voter)) {
+    const bool is_current = is_confirmed && map == components_.router->GetShardMap();
+    if (!is_current && (!is_assigned || is_sole_voter)) {
       has_deferred_replicas = true;
     } else if (!is_assigned) {
       HIVEFS_CO_TRY(co_await raft.RemoveGroup(shard->id));

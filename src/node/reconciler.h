@@ -35,7 +35,10 @@ class Reconciler {
   // The control leader has stated that the router's map is current. `replicas` is a fresh sample.
   void ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas);
 
-  uint64_t applied_map_version() const { return applied_map_->version; }
+  // 0 while some replicas await a confirmation to be opened or removed.
+  uint64_t applied_map_version() const {
+    return has_deferred_replicas_ ? 0 : applied_map_->version;
+  }
   const std::set<ShardId>& changing_shards() const { return changing_shards_; }
 
  private:
