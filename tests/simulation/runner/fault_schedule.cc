@@ -62,7 +62,8 @@ Task<> FaultSchedule::CrashRack() {
   return CrashDaemons(PickDaemons(random_.PickValue({0.5, 1.0})));
 }
 
-Task<> FaultSchedule::CrashDaemons(Daemons daemons, std::function<void()> while_down) {
+Task<> FaultSchedule::CrashDaemons(Daemons daemons, std::function<void()> while_down,
+                                   std::optional<Duration> outage) {
   std::erase_if(daemons,
                 [&](auto* daemon) { return !stopped_names_.insert(daemon->name()).second; });
   if (daemons.empty()) co_return;
@@ -79,7 +80,7 @@ Task<> FaultSchedule::CrashDaemons(Daemons daemons, std::function<void()> while_
       is_power_cut ? daemon->process().CutPower() : daemon->process().Kill();
     }
     if (is_first) while_down();
-    co_await SleepFor(is_first ? GenerateOutageDuration() : 1ms);
+    co_await SleepFor(is_first ? outage.value_or(GenerateOutageDuration()) : 1ms);
     for (SimulatedDaemon* daemon : daemons) {
       RecordFault("restart", daemon->name());
       daemon->Start();

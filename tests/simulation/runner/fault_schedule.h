@@ -38,7 +38,9 @@ class FaultSchedule {
   Task<> RunMaintenance();
 
   // Skips those of `daemons` that another fault is using. `while_down` runs after the first crash.
-  Task<> CrashDaemons(Daemons daemons, std::function<void()> while_down = [] {});
+  Task<> CrashDaemons(
+      Daemons daemons, std::function<void()> while_down = [] {},
+      std::optional<Duration> outage = std::nullopt);
   Daemons PickDaemons(double probability);
   SimulatedNode& PickNode();
   Duration GenerateOutageDuration();
@@ -50,6 +52,7 @@ class FaultSchedule {
   Task<> DamageJournal();
   Task<> EvictHost();
   Task<> ReplaceDisk(SimulatedDaemon& daemon, std::function<void()> on_replacement = [] {});
+  Task<> RestoreDiskOfLastMajority(SimulatedNode& node);
   Task<> FailDiskOperations(SimulatedDaemon& daemon);
   void FlipBits(SimulatedDaemon& daemon, std::string_view path_part);
 

@@ -22,7 +22,7 @@ Task<> FaultSchedule::DamageNodeDisk() {
   if (damaged_node_ != nullptr || cluster_.options().replica_count < 2) co_return;
   SimulatedNode& node = PickNode();
   damaged_node_ = &node;
-  const uint64_t choice = random_.GenerateBelow(5);
+  const uint64_t choice = random_.GenerateBelow(7);
   if (choice == 0) {
     FlipBits(node, "/containers/");
     co_await SleepFor(GenerateOutageDuration());
@@ -31,6 +31,8 @@ Task<> FaultSchedule::DamageNodeDisk() {
     if (!settled.ok() || !settled->empty()) co_return;  // The damage may remain.
   } else if (choice == 1) {
     co_await CrashDaemons({&node}, [&] { FlipBits(node, "/log/"); });
+  } else if (choice >= 5) {
+    co_await RestoreDiskOfLastMajority(node);
   } else {
     co_await (choice == 2 ? FailDiskOperations(node) : ReplaceDisk(node));
   }
@@ -90,6 +92,24 @@ Task<> FaultSchedule::ReplaceDisk(SimulatedDaemon& daemon, std::function<void()>
     RecordFault(is_wiped ? "wiped_disk" : "restored_disk", daemon.name());
     disk.RestoreSnapshot(snapshot);
     on_replacement();
+  });
+}
+
+// One node misses some commits. It returns just as `node` forgets them, and a third node fails.
+Task<> FaultSchedule::RestoreDiskOfLastMajority(SimulatedNode& node) {
+  Daemons others;
+  for (SimulatedNode& other : cluster_.nodes()) {
+    if (&other != &node) others.push_back(&other);
+  }
+  std::swap(others.front(), random_.PickElement(others));
+  const SimulatedDiskImage snapshot = node.process().disk().TakeSnapshot();
+  constexpr Duration kOutage = 4s;
+  faults_.Spawn(CrashDaemons({others.front()}, [] {}, kOutage + 1s));
+  co_await SleepFor(kOutage);
+  faults_.Spawn(CrashDaemons({others.back()}, [] {}, 2 * kOutage));
+  co_await CrashDaemons({&node}, [&] {
+    RecordFault("restored_disk", node.name());
+    node.process().disk().RestoreSnapshot(snapshot);
   });
 }
 
