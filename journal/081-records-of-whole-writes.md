@@ -29,5 +29,5 @@ write could hide an earlier one that it had overwritten.
   flag. The re-chunking property test found it. Every end of a stream now joins the tail.
 - A clone stopped at the source's first uncommitted byte, so one `copy_file_range` became two records,
   and the power-cut test saw half of it. The clone now drains the source first. A clone of more than
-  4,096 extents is still several records.
+  2,048 extents is still several records.
 - Tails were unbounded over many open files. They now share a budget, past which idle streams end.

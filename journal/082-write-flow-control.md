@@ -43,7 +43,8 @@ One run each, on tmpfs, on a 32-core machine with a load average of 55 to 80 fro
 | Bystander fsync p99, before and during | 16, 19 ms | 6, 6 ms |
 | Bystander read p99 | 377, 816 ms | 19, 235 ms |
 
-Bystander reads miss the target of 3x; another run of the first column gave 85 and 815 ms. The likely
-cause is that they share saturated cores and node queues with admitted uploads; that is not profiled.
+Bystander reads miss the target of 3x; another run of the first column gave 85 and 815 ms. The suspect
+was the queue of admitted uploads, but shortening it left the slowest read at 250 to 320 ms. The cause
+is unknown.
 Starting 300 processes takes about 15 s here, which spreads the storm. For that reason the first
 `--faults` run cut the power after nearly all replays had ended; it now slows the links until the cut.

@@ -76,12 +76,17 @@ Task<Result<uint64_t>> FileReader::Seek(uint64_t offset, int whence) {
 
 Task<Result<std::vector<FilePart>>> FileReader::ResolveParts(uint64_t begin, uint64_t end,
                                                              size_t max_count) {
-  while (true) {
+  for (bool has_fetched = false;; has_fetched = true) {
     std::vector<FilePart> parts;
     view_.VisitParts(begin, std::min(end, view_.GetSize()), [&](FilePart part) {
       return parts.emplace_back(std::move(part)).kind != Kind::kUnknown && parts.size() < max_count;
     });
     if (parts.empty() || parts.back().kind != Kind::kUnknown) co_return parts;
+    // A second page could evict the first.
+    if (has_fetched && max_count != SIZE_MAX && parts.size() > 1) {
+      parts.pop_back();
+      co_return parts;
+    }
     HIVEFS_CO_TRY(co_await FetchPage(parts.back().begin));
   }
 }

@@ -13,7 +13,7 @@ class FileReader {
   Task<Result<BufferList>> Read(uint64_t offset, size_t length);
   Task<Result<uint64_t>> Seek(uint64_t offset, int whence);
   // Returns known parts of one version of the file. They cover [begin, end) up to the end of the
-  // file, unless there are more than `max_count`.
+  // file. With `max_count`, they may be any non-empty prefix of those.
   Task<Result<std::vector<FilePart>>> ResolveParts(uint64_t begin, uint64_t end,
                                                    size_t max_count = SIZE_MAX);
 

@@ -124,6 +124,33 @@ TEST_P(FileContentTest, ChunksDoNotDependOnWriteSizesSyncsOrPauses) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FileContentTest, testing::Range<uint64_t>(0, 16));
 
+class SmallCacheTest : public OpenFileFixture<SimulationTest> {
+ protected:
+  SmallCacheTest()
+      : OpenFileFixture({.host = {.journal_path = "/journal",
+                                  .journal_size = 16 * kMiB,
+                                  .memory_bytes = 4 * kMiB}}) {}
+};
+
+TEST_F(SmallCacheTest, ClonesAFileWhoseMapExceedsTheCache) {
+  constexpr uint64_t kSize = 3000 * kMiB;
+  const TestFile original = OpenPath(0, "/source");
+  // Runs of adjacent extents make one clone step longer than a page of the map.
+  for (uint64_t end = kSize; end > 0; end -= 10 * kMiB) {
+    for (uint64_t offset = end; offset > end - 20; --offset) {
+      WriteRange(original, offset - 1, std::string(1, static_cast<char>('a' + (end - offset))));
+      SyncFile(original);
+    }
+  }
+  CloseFile(original);
+  const TestFile source = OpenPath(1, "/source", O_RDONLY);
+  const TestFile copy = OpenPath(1, "/copy");
+  const CopyRange range{source.handle, 0, copy.handle, 0, kSize};
+  EXPECT_EQ(RunOnHost(1, [&](auto& mount) { return mount.filesystem().CopyFileRange(range); }),
+            kSize);
+  EXPECT_EQ(ReadRange(copy, kSize - 30, 30), ReadRange(source, kSize - 30, 30));
+}
+
 class LargeFileTest : public OpenFileFixture<SimulationTest> {
  protected:
   std::mt19937_64 generator_{1};
