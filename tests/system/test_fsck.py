@@ -1,0 +1,110 @@
+"""fsck reports inconsistencies that are planted in the files of stopped nodes."""
+
+import os
+
+import pytest
+
+from harness.commands import run_command, wait_until
+from harness.files import KIB, generate_bytes, write_file
+
+NODES = ["node-0", "node-1", "node-2"]
+# "Rd", the shard id and the key space precede each key of a shard (docs/formats/raft-log.md).
+SHARD_PREFIX_SIZE = 7
+
+
+def run_ldb(cluster, node, *arguments):
+    arguments = [f"0x{item.hex()}" if isinstance(item, bytes) else item for item in arguments]
+    store = cluster.directory / node / "store"
+    return run_command("ldb", f"--db={store}", "--hex", "--try_load_options=false", *arguments)
+
+
+def change_stored_value(cluster, shard_key, change_value):
+    """Replaces a value on every node with the result of `change_value`; None deletes it."""
+    cluster.down()
+    for node in NODES:
+        lines = run_ldb(cluster, node, "scan").stdout.splitlines()
+        rows = [[bytes.fromhex(part[2:]) for part in line.split(" : ")] for line in lines]
+        [(key, value)] = [row for row in rows if row[0][SHARD_PREFIX_SIZE:] == shard_key]
+        value = change_value(value)
+        run_ldb(cluster, node, *(["delete", key] if value is None else ["put", key, value]))
+    cluster.up()
+
+
+def run_failing_fsck(cluster):
+    """Returns the nonzero problem counts and the whole report."""
+    assert cluster.run_admin("fsck", check=False).returncode != 0
+    report = cluster.query_admin("fsck", "--deep", check=False)
+    counts = {name: value for name, value in report.items() if isinstance(value, int) and value}
+    counts.pop("chunk_count", None)
+    return counts, report
+
+
+def make_index_key(file_report):
+    return b"e" + bytes.fromhex(file_report["extents"][0]["hash"])
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(hosts=1, journal_size="8MiB", fault_injection=True)
+
+
+@pytest.fixture
+def file_report(cluster):
+    """The `info` of /file, which has one chunk, in a clean pool."""
+    write_file(cluster.get_mount(0) / "file", generate_bytes(16 * KIB))
+    cluster.run_cluster_command("stop", "host-0")
+    assert cluster.assert_consistent()["chunk_count"] == 1
+    return cluster.query_admin("info", "/file")
+
+
+def test_reports_a_wrong_count(cluster, file_report):
+    def set_count_to_two(entry):
+        # The field count and a 3-byte size precede the zigzag-encoded count.
+        assert entry[4] == 2
+        return entry[:4] + bytes([4]) + entry[5:]
+
+    change_stored_value(cluster, make_index_key(file_report), set_count_to_two)
+    counts, report = run_failing_fsck(cluster)
+    assert counts == {"reference_count_mismatches": 1}
+    assert report["affected_paths"] == ["/file"]
+
+
+def test_reports_a_missing_replica(cluster, file_report):
+    replica = file_report["extents"][0]["replicas"][0]
+    # The write errors keep the node from repairing the replica.
+    cluster.run_cluster_command("disk-fault", replica["node"], write_error=1, path=".chunks")
+    os.remove(replica["path"])
+    counts, report = run_failing_fsck(cluster)
+    assert counts == {"under_replicated_chunks": 1}
+    assert report["affected_paths"] == ["/file"]
+
+    cluster.run_cluster_command("disk-fault", replica["node"])
+    wait_until(lambda: cluster.get_status()["repair_count"] == 0)
+    cluster.assert_consistent()
+
+
+def test_reports_extra_replicas(cluster, file_report):
+    chunk_hash = bytes.fromhex(file_report["extents"][0]["hash"])
+    other_hash = chunk_hash[::-1]
+    inode_key = b"I" + file_report["inode"].to_bytes(8, "big")
+    change_stored_value(cluster, inode_key, lambda inode: inode.replace(chunk_hash, other_hash))
+    change_stored_value(cluster, make_index_key(file_report), lambda entry: None)
+    counts, report = run_failing_fsck(cluster)
+    # The other two counts are those of the chunk that the inode now names.
+    assert counts == {
+        "over_replicated_chunks": 1,
+        "missing_chunks": 1,
+        "reference_count_mismatches": 1,
+    }
+    assert report["damaged_paths"] == ["/file"]
+
+
+def test_reports_a_dangling_entry(cluster):
+    write_file(cluster.get_mount(0) / "empty", b"")
+    inode = (cluster.get_mount(0) / "empty").stat().st_ino
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.assert_consistent()
+    change_stored_value(cluster, b"I" + inode.to_bytes(8, "big"), lambda inode: None)
+    counts, report = run_failing_fsck(cluster)
+    assert counts == {"namespace_errors": 1}
+    assert report["problems"] == [f"/ has the dangling entry empty to inode {inode}"]
