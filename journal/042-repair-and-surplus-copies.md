@@ -25,6 +25,17 @@ its source.
 
 Serving staged copies also made Raft's separate commit announcement unnecessary.
 
+**"Stored" was wrong twice.** After that answer a host drops its only intact copy. A review found both
+cases, and directed tests reproduced them; the random tests had not.
+
+| Mistake | Fix |
+|---|---|
+| A new leader that could not read one chunk of an uncommitted entry replicated the whole entry without bytes. It then answered `stored` for the damaged chunk, which was lost, and for the others, which had one copy. | It replicates the readable chunks, and queues the unreadable ones for repair. Refusing to replicate the entry would stall the shard for good. |
+| Between finding a container lost and reconciling its locations, a leader counted them as copies. | While a reconciliation is due, an Offer also checks the container. |
+
+The first fix keeps its mark in memory. If that leader restarts again before the entry's application is
+flushed, only a follower's repair read reveals the damage.
+
 **Settling tried each peer once.** After a power cut an idle connection fails its first calls, so a few
 of 1,500 seeds kept surplus copies after `gc --wait`. Settling now retries for 15 s.
 

@@ -13,14 +13,15 @@ Result<StoreChunksCommand> DecodeStoreCommand(const Buffer& bytes) {
                    command.index());
 }
 
-absl::flat_hash_map<ChunkHash, ChunkLocation> MapLocations(const StagedCopyMap& staged,
-                                                           uint64_t log_index) {
-  absl::flat_hash_map<ChunkHash, ChunkLocation> locations;
+// The pointers are valid until `staged` changes.
+absl::flat_hash_map<ChunkHash, const StagedCopy*> MapStagedCopies(const StagedCopyMap& staged,
+                                                                  uint64_t log_index) {
+  absl::flat_hash_map<ChunkHash, const StagedCopy*> copies_by_hash;
   const auto copies = staged.find(log_index);
-  if (copies == staged.end()) return locations;
-  locations.reserve(copies->second.size());
-  for (const StagedCopy& copy : copies->second) locations[copy.hash] = copy.location;
-  return locations;
+  if (copies == staged.end()) return copies_by_hash;
+  copies_by_hash.reserve(copies->second.size());
+  for (const StagedCopy& copy : copies->second) copies_by_hash[copy.hash] = &copy;
+  return copies_by_hash;
 }
 
 }  // namespace
@@ -35,21 +36,25 @@ Task<Status> ChunkAttachmentStore::PersistAttachment(uint64_t log_index, Buffer 
   // A chunk that is held already is written too: an earlier entry may still delete that copy.
   std::vector<ContainerRecord> records;
   records.reserve(attachment.size());
-  for (const StoredChunkHeader& header : store.chunks) {
+  std::vector<ChunkHash> hashes;
+  for (size_t index = 0; index < attachment.size(); ++index) {
+    if (attachment[index].empty()) continue;
+    const StoredChunkHeader& header = store.chunks[index];
+    hashes.push_back(header.descriptor.hash);
     records.push_back({.shard = shard_.id,
                        .log_index = log_index,
                        .chunk = {.descriptor = header.descriptor,
                                  .compression = header.compression,
-                                 .bytes = std::move(attachment[records.size()])},
+                                 .bytes = std::move(attachment[index])},
                        .checksum = header.checksum});
   }
+  if (records.empty()) co_return Status();
   const AppendedRecords appended =
       HIVEFS_CO_TRY(co_await shard_.node.ingest_writers.AppendRecords(std::move(records)));
   std::vector<StagedCopy>& copies = staged_[log_index];
-  for (size_t index = 0; index < store.chunks.size(); ++index) {
-    copies.push_back({.hash = store.chunks[index].descriptor.hash,
-                      .location = appended.locations[index],
-                      .pin = appended.pin});
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    copies.push_back(
+        {.hash = hashes[index], .location = appended.locations[index], .pin = appended.pin});
   }
   ReleaseAppliedCopies();
   co_return Status();
@@ -57,22 +62,33 @@ Task<Status> ChunkAttachmentStore::PersistAttachment(uint64_t log_index, Buffer 
 
 Task<Result<BufferList>> ChunkAttachmentStore::LoadAttachment(uint64_t log_index, Buffer command) {
   const StoreChunksCommand store = HIVEFS_CO_TRY(DecodeStoreCommand(command));
-  const auto locations = MapLocations(staged_, log_index);
+  const auto staged_copies = MapStagedCopies(staged_, log_index);
+  std::vector<size_t> indexes;
   std::vector<ChunkLocation> copies;
-  for (const StoredChunkHeader& header : store.chunks) {
-    const auto location = locations.find(header.descriptor.hash);
-    if (location == locations.end() || location->second.checksum != header.checksum) {
-      co_return MakeError(ErrorCode::kNotFound, "entry {} of shard {} has no copy of chunk {}",
-                          log_index, shard_.id, header.descriptor.hash.ToHex());
-    }
-    copies.push_back(location->second);
+  for (size_t index = 0; index < store.chunks.size(); ++index) {
+    const StoredChunkHeader& header = store.chunks[index];
+    const auto copy = staged_copies.find(header.descriptor.hash);
+    if (copy == staged_copies.end() || copy->second->location.checksum != header.checksum) continue;
+    indexes.push_back(index);
+    copies.push_back(copy->second->location);
   }
-  BufferList attachment;
-  for (Result<Buffer>& bytes : co_await shard_.node.containers.ReadCopies(std::move(copies))) {
-    if (!bytes.ok()) co_return bytes.status();
-    attachment.push_back(*std::move(bytes));
+  std::vector<Result<Buffer>> reads = co_await shard_.node.containers.ReadCopies(copies);
+  BufferList attachment(store.chunks.size());
+  for (size_t position = 0; position < reads.size(); ++position) {
+    if (reads[position].ok()) {
+      attachment[indexes[position]] = *std::move(reads[position]);
+    } else {
+      MarkUnreadable(log_index, copies[position]);
+    }
   }
   co_return attachment;
+}
+
+void ChunkAttachmentStore::MarkUnreadable(uint64_t log_index, const ChunkLocation& location) {
+  const auto copies = staged_.find(log_index);
+  if (copies == staged_.end()) return;
+  shard_.node.AddToCounter(&ChunkStoreCounters::damaged_count, 1);
+  for (StagedCopy& copy : copies->second) copy.is_unreadable |= copy.location == location;
 }
 
 std::map<ChunkHash, ChunkLocation> ChunkAttachmentStore::FindStagedCopies(
@@ -89,16 +105,18 @@ std::map<ChunkHash, ChunkLocation> ChunkAttachmentStore::FindStagedCopies(
 
 void ChunkAttachmentStore::ApplyCommand(uint64_t log_index, const StoreChunksCommand& command) {
   const std::vector<bool> is_new = shard_.index.StoreChunks(command);
-  const auto locations = MapLocations(staged_, log_index);
+  const auto staged_copies = MapStagedCopies(staged_, log_index);
   for (size_t index = 0; index < command.chunks.size(); ++index) {
     const ChunkHash& hash = command.chunks[index].descriptor.hash;
-    const auto location = locations.find(hash);
-    if (location == locations.end()) {
+    const auto copy = staged_copies.find(hash);
+    if (copy == staged_copies.end()) {
       if (!shard_.copies.FindLocation(hash)) shard_.HandleAbsentChunk(hash);
+    } else if (copy->second->is_unreadable) {
+      InstallIfAbsent(*copy->second);
     } else if (is_new[index]) {
-      shard_.copies.PutNewLocation(hash, location->second);
+      shard_.copies.PutNewLocation(hash, copy->second->location);
     } else {
-      shard_.copies.PutLocation(hash, location->second);  // The old copy may be damaged.
+      shard_.copies.PutLocation(hash, copy->second->location);  // The old copy may be damaged.
     }
   }
   staged_.erase(log_index);
@@ -115,13 +133,15 @@ void ChunkAttachmentStore::ReleaseTruncatedCopies() {
 void ChunkAttachmentStore::ReleaseCopies(StagedCopyMap::iterator begin,
                                          StagedCopyMap::iterator end) {
   for (auto copies = begin; copies != end; ++copies) {
-    for (const StagedCopy& copy : copies->second) {
-      if (!shard_.copies.FindLocation(copy.hash) && shard_.index.GetEntry(copy.hash).size != 0) {
-        shard_.copies.PutLocation(copy.hash, copy.location);
-      }
-    }
+    for (const StagedCopy& copy : copies->second) InstallIfAbsent(copy);
   }
   staged_.erase(begin, end);
+}
+
+void ChunkAttachmentStore::InstallIfAbsent(const StagedCopy& copy) {
+  if (shard_.copies.FindLocation(copy.hash) || shard_.index.GetEntry(copy.hash).size == 0) return;
+  shard_.copies.PutLocation(copy.hash, copy.location);
+  if (copy.is_unreadable) shard_.copies.EnqueueRepair(copy.hash);
 }
 
 }  // namespace hivefs

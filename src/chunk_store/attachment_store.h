@@ -12,6 +12,7 @@ struct StagedCopy {
   ChunkHash hash;
   ChunkLocation location;
   ContainerPin pin;
+  bool is_unreadable = false;
 };
 
 // By log index. One index may have copies from several entries that replaced each other.
@@ -26,6 +27,8 @@ class ChunkAttachmentStore {
       : shard_(shard), staged_(staged) {}
 
   Task<Status> PersistAttachment(uint64_t log_index, Buffer command, BufferList attachment);
+  // A chunk with no readable copy gets an empty segment. It then joins the repair queue of each
+  // replica that lacks it, so that an Offer asks for its bytes again.
   Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command);
   // Returns the staged locations of `hashes`. It visits every staged copy.
   std::map<ChunkHash, ChunkLocation> FindStagedCopies(const std::vector<ChunkHash>& hashes) const;
@@ -37,6 +40,8 @@ class ChunkAttachmentStore {
   void ReleaseTruncatedCopies();
 
  private:
+  void MarkUnreadable(uint64_t log_index, const ChunkLocation& location);
+  void InstallIfAbsent(const StagedCopy& copy);
   void ReleaseCopies(StagedCopyMap::iterator begin, StagedCopyMap::iterator end);
 
   ChunkShardContext& shard_;

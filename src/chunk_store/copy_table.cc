@@ -59,8 +59,11 @@ std::vector<std::pair<ChunkHash, ChunkLocation>> CopyTable::ListLocations(
 }
 
 bool CopyTable::HoldsIndexedChunk(const ChunkHash& hash) const {
-  // Without flags, every indexed chunk has a location or is in the repair queue.
-  return !NeedsRepair(hash) && (flags_ == Flags() || FindLocation(hash));
+  if (NeedsRepair(hash)) return false;
+  // Without flags, every indexed chunk has an available location or is in the repair queue.
+  if (flags_ == Flags()) return true;
+  const std::optional<ChunkLocation> location = FindLocation(hash);
+  return location && containers_.IsAvailable(location->container);
 }
 
 void CopyTable::PutLocation(const ChunkHash& hash, const ChunkLocation& location) {

@@ -103,6 +103,46 @@ TEST_F(ChunkRepairTest, LeaderThatLacksTheBytesDoesNotAnswerStored) {
   ExpectExactReplicas(chunks);
 }
 
+TEST_F(ChunkRepairTest, DamagedUncommittedEntryIsNotReportedAsStored) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(4);
+  const size_t leader = FindLeader();
+  const std::array followers = {(leader + 1) % 3, (leader + 2) % 3};
+  for (const size_t index : followers)
+    FailContainerOperations(index, SimulatedFileOperation::kWrite);
+  ASSERT_FALSE(Await(uploader_->StoreChunks(MakeBatch(chunks), GetTime() + 1s)).ok());
+  for (SimulatedProcess* node : nodes_) node->CutPower();
+  StartNode(leader);
+  SimulatedDisk& disk = nodes_[leader]->disk();
+  for (const std::string& path : disk.ListFiles()) {
+    const size_t offset = disk.ReadFile(path).find(chunks[0].bytes.view());
+    if (offset != std::string::npos) disk.FlipBit(path, offset);
+  }
+  for (const size_t index : followers) StartNode(index);
+
+  // Only the leader has the intact chunks, and no node has the first.
+  EXPECT_FALSE(Await(uploader_->StoreChunks(MakeBatch({chunks[1]}), GetTime() + 10s)).ok());
+  for (const size_t index : followers) nodes_[index]->disk().options().inject_error = nullptr;
+  ASSERT_EQ(FindLeader(), leader);
+  ASSERT_OK(StoreChunks(chunks));
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkRepairTest, ChunkOfALostContainerIsNeverReportedAsStored) {
+  StartPool({.node_count = 1, .replica_count = 1});
+  const TestChunks chunks = MakeChunks(4);
+  ASSERT_OK(StoreChunks(chunks));
+  ASSERT_OK(CallNode(0, {}, CompactNodeRequest{}));  // Flushes the locations.
+  nodes_[0]->Kill();
+  RemoveContainers(0, "/disk-0");
+  StartNode(0);
+  // The first answer precedes the comparison of the locations with the index.
+  const OfferRequest offer{GetDescriptors(chunks)};
+  Result<OfferReply> reply = CallNode(0, GetShard(), offer);
+  while (!reply.ok()) reply = CallNode(0, GetShard(), offer);
+  EXPECT_THAT(reply->answers, Each(OfferAnswer::kRepairing));
+}
+
 TEST_F(ChunkRepairTest, DeleteCancelsARunningRepair) {
   StartPool();
   const TestChunks chunks = MakeChunks(1);
