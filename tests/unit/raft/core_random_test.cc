@@ -49,13 +49,7 @@ class RandomSchedule {
       cluster_.StartNode(node);
     }
     cluster_.RunFor(3s);
-    // One lost disk and a voter that has not written yet look like two lost disks, which need the
-    // operator. The checks of the cluster still allow no loss.
-    for (uint32_t node = 1; node <= node_count_ && restore_count_ > 0; ++node) {
-      const RaftReplicaStatus status = cluster_.GetCore(node).GetStatus();
-      if (status.has_lost_majority && status.awaited_nodes.empty())
-        cluster_.GetCore(node).ConfirmDisk();
-    }
+    if (restore_count_ > 0) ConfirmDisksOfALostMajority();
     if (!cluster_.ChangeMembers(target_)) return false;
     const uint64_t index = cluster_.ProposeCommand(cluster_.FindLeader());
     return cluster_.RunUntil([&] {
@@ -83,6 +77,22 @@ class RandomSchedule {
   }
 
  private:
+  // One lost disk and a voter that has not written yet look like two lost disks, which need the
+  // operator. One alone must not. The checks of the cluster still allow no loss.
+  void ConfirmDisksOfALostMajority() {
+    std::vector<uint32_t> lost_nodes;
+    for (uint32_t node = 1; node <= node_count_; ++node) {
+      if (cluster_.GetCore(node).disk_condition() != RaftDiskCondition::kIntact)
+        lost_nodes.push_back(node);
+    }
+    for (const uint32_t node : lost_nodes) {
+      const RaftReplicaStatus status = cluster_.GetCore(node).GetStatus();
+      if (!status.has_lost_majority || !status.awaited_nodes.empty()) continue;
+      EXPECT_GT(lost_nodes.size(), 1U) << DescribeNodes();
+      cluster_.GetCore(node).ConfirmDisk();
+    }
+  }
+
   void DeliverRandomMessage() {
     std::deque<RaftMessage>& messages = cluster_.messages();
     if (!delayed_messages_.empty() && cluster_.DrawBelow(30) == 0) {

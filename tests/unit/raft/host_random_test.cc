@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "async/wait.h"
+#include "raft/types.h"
 #include "unit/raft/counter_service.h"
 #include "unit/raft/raft_cluster.h"
 #include "unit/raft/seeds.h"
@@ -74,15 +75,7 @@ class HostFaultSchedule {
   bool RepairAndAwaitProgress() {
     RepairFaults();
     simulator_.RunFor(3s);
-    // One lost disk and a voter that never finished its first recovery look like two lost disks,
-    // which need the operator. The counter service still allows no loss.
-    for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
-      const RaftReplicaStatus status = cluster_.GetStatus(restored_node_, {shard});
-      if (!status.has_lost_majority || !status.awaited_nodes.empty()) continue;
-      TakeValue(cluster_.CallHost(restored_node_, [](RaftHost& host) {
-        return host.ConfirmDisk(/*accept_data_loss=*/true);
-      }));
-    }
+    ConfirmDiskOfALostMajority();
     for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
       const uint64_t& value = history_.shards[{shard}].confirmed_value;
       const uint64_t expected_value = value + 10;
@@ -104,6 +97,26 @@ class HostFaultSchedule {
   }
 
  private:
+  // One lost disk and a voter that never finished its first recovery look like two lost disks,
+  // which need the operator. One alone must not. The counter service still allows no loss.
+  void ConfirmDiskOfALostMajority() {
+    for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
+      const RaftReplicaStatus status = cluster_.GetStatus(restored_node_, {shard});
+      if (!status.has_lost_majority || !status.awaited_nodes.empty()) continue;
+      bool has_second_lost_disk = false;
+      for (uint32_t node = 1; node <= kNodeCount; ++node) {
+        const RaftReplicaStatus peer = cluster_.GetStatus(node, {shard});
+        has_second_lost_disk |=
+            node != restored_node_ && ContainsNode(peer.voters, {node}) &&
+            (peer.is_recovering || peer.last_index <= kRaftBootstrapPosition.index);
+      }
+      EXPECT_TRUE(has_second_lost_disk) << "shard " << shard;
+      TakeValue(cluster_.CallHost(restored_node_, [](RaftHost& host) {
+        return host.ConfirmDisk(/*accept_data_loss=*/true);
+      }));
+    }
+  }
+
   void RepairFaults() {
     simulator_.fabric().HealAll();
     for (uint32_t node = 1; node <= kNodeCount; ++node) {
