@@ -170,5 +170,23 @@ TEST_F(ChunkUploadTest, LeaderRefusesWhatAFullFollowerCannotStore) {
   ExpectExactReplicas({});
 }
 
+TEST_F(ChunkUploadTest, ShardResumesAfterAnotherProgramHasFilledAMajorityOfItsDisks) {
+  StartPool();
+  const TestChunks kept = MakeChunks(4);
+  ReferenceAndStore(kept);
+  const uint64_t deleted_prepare = ReferenceAndStore(MakeChunks(40));
+  for (const size_t index : {0, 1}) {
+    SimulatedDisk& disk = nodes_[index]->disk();
+    disk.options().capacity_bytes = disk.GetUsedBytes();
+  }
+  EXPECT_FALSE(Await(uploader_->StoreChunks(MakeBatch(MakeChunks(4)), GetTime() + 60s)).ok());
+  ExpectReadable(kept);
+  ReleaseReferences(deleted_prepare);
+
+  for (const size_t index : {0, 1}) nodes_[index]->disk().options().capacity_bytes += kMiB;
+  RunEpochs(2);
+  ExpectExactReplicas(kept);
+}
+
 }  // namespace
 }  // namespace hivefs
