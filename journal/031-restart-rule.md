@@ -18,7 +18,9 @@ pool from a wiped disk: it need not. The costs:
 - If two of three disks are wiped together, the rule alone would continue silently from the third,
   which may lag. So responses say whether their disk is known to have lost state, and a majority of
   such disks waits for the operator. A first voter that has never written counts as such a disk, so
-  the random test takes that operator step too.
+  the random test takes that operator step too. At first the step trusted the replica's own report.
+  A mutation that sends every lost disk to the operator then passed the host test, and the core test
+  until seed 205. Both tests now require a second such disk, and detect it within 4 seeds.
 
 A replica still records that it started empty or damaged until it has caught up, so that
 `confirm-disk` can refuse.
