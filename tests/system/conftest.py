@@ -2,6 +2,7 @@
 
 import fcntl
 import threading
+import time
 
 import pytest
 
@@ -61,14 +62,18 @@ def start_cluster(request, tmp_path):
     marker = request.node.get_closest_marker("timeout")
     timeout = marker.args[0] if marker else request.config.getoption("timeout")
     timeout = float(timeout or request.config.getini("timeout"))
+    deadline = time.monotonic() + timeout
     watchdog = threading.Timer(timeout + 1, abort_clusters)
     watchdog.start()
     yield start
     watchdog.cancel()
+    has_timed_out = time.monotonic() > deadline
     abort_clusters()
     crashes = [crash for cluster in clusters for crash in cluster.find_crashes()]
     if crashes:
         pytest.fail("\n".join(crashes), pytrace=False)
+    # pytest can lose the exception of a signal that was delayed by a blocked system call.
+    assert not has_timed_out, f"the test exceeded its timeout of {timeout} s"
 
 
 @pytest.fixture
