@@ -12,16 +12,21 @@ if(NOT HIVEFS_SANITIZE)
   target_link_libraries(simulator PRIVATE jemalloc)
 endif()
 
+file(GLOB_RECURSE fixture_sources CONFIGURE_DEPENDS unit/*.cc)
+list(FILTER fixture_sources EXCLUDE REGEX "_test[.]cc$")
+add_library(unit_fixtures STATIC ${fixture_sources})
+target_link_libraries(unit_fixtures PUBLIC simulated_environment GTest::gmock)
+
 add_executable(unit_tests)
 target_link_libraries(unit_tests PRIVATE GTest::gtest_main)
 
 # Each directory also has a program of its own, such as raft_tests, for a shorter build.
 file(GLOB unit_directories CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(directory ${unit_directories})
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS unit/${directory}/*.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS unit/${directory}/*_test.cc)
   if(sources)
     add_library(${directory}_test_objects OBJECT ${sources})
-    target_link_libraries(${directory}_test_objects PUBLIC simulated_environment GTest::gmock)
+    target_link_libraries(${directory}_test_objects PUBLIC unit_fixtures)
     target_link_libraries(unit_tests PRIVATE ${directory}_test_objects)
     add_executable(${directory}_tests EXCLUDE_FROM_ALL)
     target_link_libraries(${directory}_tests PRIVATE ${directory}_test_objects GTest::gtest_main)
