@@ -25,7 +25,6 @@ from local_cluster import (
     start_cluster,
 )
 
-IDLE_SECONDS = 20
 HOT_CHUNK_SIZE = 4096
 MAX_CLONE_SIZE = 1 << 30
 TOOLCHAIN_HEADERS = Path("/usr/include/asm-generic")
@@ -78,9 +77,9 @@ def run_density(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
             report[f"{role}_{name}"] = {"median": statistics.median(values), "max": max(values)}
     cluster.check_consistency()
     start_seconds = sum(map(get_cpu_seconds, pids["host"] + pids["node"]))
-    time.sleep(IDLE_SECONDS)
+    time.sleep(arguments.idle_seconds)
     idle_seconds = sum(map(get_cpu_seconds, pids["host"] + pids["node"])) - start_seconds
-    return report | {"idle_cores": round(idle_seconds / IDLE_SECONDS, 2)}
+    return report | {"idle_cores": round(idle_seconds / arguments.idle_seconds, 2)}
 
 
 def run_hot_directory(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
@@ -138,7 +137,7 @@ def run_hot_references(cluster: LocalCluster, arguments: argparse.Namespace) -> 
         with open(reader / writer.name / "repeated", "rb", buffering=0) as file:
             for index in range(count - 1, -1, -(count // 100 + 1)):
                 if os.pread(file.fileno(), len(chunk), index * len(chunk)) != chunk:
-                    raise ValueError(f"{file.name}: copy {index} of the chunk differs")
+                    raise ValueError(f"host {writer.name}: copy {index} of the chunk differs")
     report["full"] = cluster.check_consistency()
     extent = cluster.query_admin("info", "/single")["extents"][0]
     report["reference_count"] = extent["reference_count"]
@@ -173,6 +172,7 @@ def main() -> None:
     parser.add_argument("--size", default="16MiB", help="bytes that each host writes or reads")
     parser.add_argument("--files", type=int, default=200, help="per host, in hot-directory")
     parser.add_argument("--references", type=int, default=1 << 32, help="in hot-references")
+    parser.add_argument("--idle-seconds", type=int, default=20, help="in density")
     arguments = parser.parse_args()
     flags = [f"--nodes={arguments.nodes}", f"--hosts={arguments.hosts}"]
     flags.append(f"--journal-size={arguments.journal_size}")

@@ -48,5 +48,8 @@ and `fsck` still use a barrier each. Its own gain was not measured.
 
 - Entry keys use a 63-bit name hash, which is also the readdir cookie. A colliding name is refused.
   In a directory of a million entries the chance of any collision is 5e-8.
-- Eviction copies each owned file's map in one log entry, which is slow for very large files.
+- Eviction first copied each owned file's map in one log entry: for a 256 GiB file that took 9.7 s
+  and 1.09 GB on every replica, and caused 13 elections. Punching that file took 2.3 s and 850 MB.
+  Eviction now copies in steps, and a long hole detaches its pages like a truncation. Detaching
+  still scans the pages that remain, in one entry, to recount the mapped bytes.
 - One directory's entries are on one shard.

@@ -38,6 +38,7 @@ Task<> CountRows(KeyValueIterator& row, DeltaSorter& sorter,
       count_row(row, deltas);
     }
     co_await sorter.Add(std::move(deltas));
+    co_await YieldToLoop();
   }
 }
 

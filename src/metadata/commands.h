@@ -21,13 +21,18 @@ struct RegisterCommand {
   Identity caller;
 };
 
+// Fences the journal and does a bounded part of its eviction. Returns whether that is complete.
+struct EvictCommand {
+  JournalId journal;
+};
+
 // kFenced unless `mount` is the registered one.
 Status CheckMount(Tables& tables, const MountId& mount);
 
 Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const PrepareRequest& command);
 Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command);
-Result<EmptyReply> ApplyCommand(ShardState& state, const EvictJournalRequest& command);
+Result<bool> ApplyCommand(ShardState& state, const EvictCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const ForgetJournalRequest& command);
 
 // Requests and transactions (transaction_commands.cc).
@@ -128,9 +133,9 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command);
 Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command);
 
 using Command =
-    std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictJournalRequest,
-                 ForgetJournalRequest, ExecuteCommand, BeginCommand, DecideCommand, EndCommand,
-                 VoteRequest, ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
+    std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand, ForgetJournalRequest,
+                 ExecuteCommand, BeginCommand, DecideCommand, EndCommand, VoteRequest,
+                 ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
                  RemoveGarbageCommand, SealRequest, RechunkCommand>;
 
 }  // namespace hivefs::metadata

@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint32_t kBucketPrefixCount = 16;
 constexpr size_t kKeysPerYield = 256;
+constexpr size_t kDeltasPerYield = 4096;
 
 uint32_t GetBucket(const ReferenceDelta& delta) {
   return delta.hash.GetPrefix() / kBucketPrefixCount;
@@ -34,7 +35,11 @@ Task<> DeltaSorter::Clear() {
 
 Task<> DeltaSorter::Add(std::vector<ReferenceDelta> deltas) {
   deltas_.insert(deltas_.end(), deltas.begin(), deltas.end());
-  co_await YieldToLoop();
+  unyielded_count_ += deltas.size() + kDeltasPerYield / kKeysPerYield;
+  if (unyielded_count_ >= kDeltasPerYield) {
+    unyielded_count_ = 0;
+    co_await YieldToLoop();
+  }
   if (deltas_.size() < max_memory_count_) co_return;
   co_await NetInMemory();
   if (deltas_.size() < max_memory_count_ / 2) co_return;

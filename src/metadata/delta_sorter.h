@@ -30,6 +30,7 @@ class DeltaSorter {
   ShardStore& store_;
   const char tag_;
   const size_t max_memory_count_;
+  size_t unyielded_count_ = 0;
   uint32_t spill_count_ = 0;
   std::vector<ReferenceDelta> deltas_;
 };

@@ -34,6 +34,7 @@ std::string MakePageKey(InodeId inode, const Segment& segment, uint64_t end_offs
 // Visits the pages of `segment` that end after `offset`, until `visitor` returns false.
 void ScanPages(Tables& tables, InodeId inode, const Segment& segment, uint64_t offset,
                absl::FunctionRef<bool(Page&)> visitor) {
+  offset = std::max(offset, segment.begin);
   if (offset >= segment.end) return;
   tables.Scan<ExtentPage>(
       MakePageKey(inode, segment, offset + 1), MakePageKey(inode, segment, segment.end + 1),
@@ -122,30 +123,47 @@ void ReplaceInSegment(Tables& tables, Inode& inode, const Segment& segment, uint
              SpliceExtents(tables, inode, extents, begin, end, replacements));
 }
 
-bool HasLongTail(Tables& tables, const Inode& inode, uint64_t offset) {
+bool HasManyPages(Tables& tables, const Inode& inode, uint64_t begin, uint64_t end) {
   size_t page_count = 0;
   for (const Segment& segment : ListSegments(inode)) {
-    ScanPages(tables, inode.id, segment, offset,
-              [&](const Page& /*page*/) { return ++page_count <= kMaxRemovedPageCount; });
+    if (segment.begin >= end) break;
+    ScanPages(tables, inode.id, segment, begin, [&](const Page& page) {
+      return ++page_count <= kMaxRemovedPageCount && page.back().GetEnd() < end;
+    });
   }
   return page_count > kMaxRemovedPageCount;
 }
 
-void DetachTail(Tables& tables, Inode& inode, uint64_t size) {
+// Afterwards no page has extents on both sides of `offset`.
+void SplitPage(Tables& tables, Inode& inode, const Segment& segment, uint64_t offset) {
+  Page page;
+  ScanPages(tables, inode.id, segment, offset, [&](Page& first) {
+    page = std::move(first);
+    return false;
+  });
+  if (page.empty() || page.front().file_offset >= offset) return;
+  page = SpliceExtents(tables, inode, page, offset, offset, {});
+  const auto middle = std::ranges::lower_bound(page, offset, {}, &Extent::file_offset);
+  WritePages(tables, inode.id, segment, {page.begin(), middle});
+  WritePages(tables, inode.id, segment, {middle, page.end()});
+}
+
+// Replaces [begin, end) by an empty segment, and queues its old pages for removal.
+void DetachRange(Tables& tables, Inode& inode, uint64_t begin, uint64_t end) {
+  std::vector<MapSegment> segments = {{begin, tables.AllocateSerials(1)}};
   for (const Segment& segment : ListSegments(inode)) {
-    if (segment.end <= size) continue;
-    // After this, no page has extents on both sides of `size`.
-    uint64_t page_end = size;
-    ScanPages(tables, inode.id, segment, size, [&](const Page& page) {
-      page_end = page.back().GetEnd();
-      return false;
-    });
-    ReplaceInSegment(tables, inode, segment, size, page_end, {});
-    tables.Put(MakeKey(kGarbageTag, inode.id, segment.id), size);
+    if (segment.begin < std::min(begin, segment.end))
+      segments.push_back({segment.begin, segment.id});
+    if (segment.end > end) segments.push_back({std::max(segment.begin, end), segment.id});
+    const uint64_t removed_begin = std::max(begin, segment.begin);
+    const uint64_t removed_end = std::min(end, segment.end);
+    if (removed_begin >= removed_end) continue;
+    SplitPage(tables, inode, segment, removed_begin);
+    SplitPage(tables, inode, segment, removed_end);
+    tables.Put(MakeKey(kGarbageTag, inode.id, segment.id, removed_end), removed_begin);
   }
-  std::erase_if(inode.map_segments,
-                [&](const MapSegment& segment) { return segment.offset >= size; });
-  inode.map_segments.push_back({size, tables.AllocateSerials(1)});
+  std::ranges::sort(segments, {}, &MapSegment::offset);
+  inode.map_segments = std::move(segments);
 
   inode.attributes.mapped_bytes = 0;
   for (const Segment& segment : ListSegments(inode)) {
@@ -185,6 +203,10 @@ void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update) {
   if (update.length == 0) return;
   const uint64_t end = update.offset + update.length;
   if (inode.has_extent_pages) {
+    if (update.extents.empty() && HasManyPages(tables, inode, update.offset, end)) {
+      DetachRange(tables, inode, update.offset, end);
+      return;
+    }
     for (const Segment& segment : ListSegments(inode)) {
       ReplaceInSegment(tables, inode, segment, update.offset, end, update.extents);
     }
@@ -200,11 +222,7 @@ void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update) {
 }
 
 void TruncateExtents(Tables& tables, Inode& inode, uint64_t size) {
-  if (inode.has_extent_pages && HasLongTail(tables, inode, size)) {
-    DetachTail(tables, inode, size);
-  } else {
-    ReplaceExtents(tables, inode, {size, kMaxFileSize - size, {}});
-  }
+  ReplaceExtents(tables, inode, {size, kMaxFileSize - size, {}});
   // An inline map must be able to grow into a single segment.
   if (size == 0 && ListSegments(inode).back().begin == 0) inode.has_extent_pages = false;
 }
@@ -215,7 +233,8 @@ void RemoveDetachedPages(Tables& tables) {
   if (keys.empty()) return;
   const std::string& key = keys.front();
   const InodeId inode{ParseKeyPart<uint64_t>(key, kFirstPartOffset)};
-  const Segment segment{ParseKeyPart<uint64_t>(key, kSecondPartOffset), 0, kMaxFileSize};
+  const Segment segment{ParseKeyPart<uint64_t>(key, kSecondPartOffset), 0,
+                        ParseKeyPart<uint64_t>(key, kThirdPartOffset)};
   std::vector<uint64_t> page_ends;
   ScanPages(tables, inode, segment, tables.Find<uint64_t>(key).value_or(kMaxFileSize),
             [&](const Page& page) {

@@ -9,9 +9,10 @@ namespace hivefs::metadata {
 
 GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count);
 
+// The pages of a long hole are only detached, which bounds the memory of one command.
 void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update);
 
-// Removes everything from `size` on, with bounded work: a long tail is only detached.
+// Removes everything from `size` on.
 void TruncateExtents(Tables& tables, Inode& inode, uint64_t size);
 
 // Removes a bounded number of detached pages.

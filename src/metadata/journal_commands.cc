@@ -1,6 +1,6 @@
 #include "metadata/commands.h"
+#include "metadata/eviction.h"
 #include "metadata/file_locks.h"
-#include "metadata/file_map.h"
 #include "metadata/step_effects.h"
 #include "protocol/inode_update.h"
 #include "protocol/shard_map.h"
@@ -25,11 +25,6 @@ void ReleasePrepares(Tables& tables, JournalId journal, uint64_t end_epoch) {
   for (const std::string& key : ListPrepareKeys(tables, journal, end_epoch)) {
     ReleasePrepare(tables, key);
   }
-}
-
-void ReleaseInode(Tables& tables, Inode inode) {
-  inode.owner.journal = {};
-  tables.PutInode(std::move(inode));
 }
 
 // Drops what belongs to the registered mount alone.
@@ -64,9 +59,11 @@ Status CheckRecordOwnership(Tables& tables, JournalId journal, const Record& rec
 Status ApplyRecord(Tables& tables, JournalId journal, const Record& record) {
   HIVEFS_TRY(ValidateOperation(record.operation));
   const auto* create = std::get_if<CreateOperation>(&record.operation);
-  if (create != nullptr && GetSlot(create->inode) != GetSlot(create->parent)) {
-    return MakeError(ErrorCode::kInvalidArgument, "inode {} lacks the slot of parent {}",
-                     create->inode, create->parent);
+  if (create != nullptr && (GetSlot(create->inode) != GetSlot(create->parent) ||
+                            !tables.IsSerialAllocated(create->inode))) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "inode {} was not granted for the slot of parent {}", create->inode,
+                     create->parent);
   }
   std::vector<StoredEntry> entries;
   for (const EntryName& name : ListEntryNames(record.operation)) {
@@ -98,38 +95,6 @@ Status ApplyRecords(Tables& tables, const CommitRequest& command, Sequence& wate
   return {};
 }
 
-// The copy is an orphan that keeps the evicted owner, so that it is not reaped.
-void RetainCopy(Tables& tables, const Inode& inode) {
-  Inode copy{.id = MakeInodeId(tables.AllocateSerials(1), GetSlot(inode.id)),
-             .attributes = inode.attributes,
-             .owner = inode.owner,
-             .content_version = tables.log_index(),
-             .parent = inode.parent,
-             .name = inode.name,
-             .cache_group = inode.cache_group,
-             .xattrs = inode.xattrs};
-  copy.attributes.link_count = 0;
-  copy.attributes.mapped_bytes = 0;
-  for (uint64_t offset = 0; offset < kMaxFileSize;) {
-    GetExtentsReply page = ReadExtents(tables, inode, offset, kMaxReplyExtentCount);
-    ReplaceExtents(tables, copy, {offset, page.end_offset - offset, std::move(page.extents)});
-    offset = page.end_offset;
-  }
-  tables.Put(MakeKey(kRetainedTag, inode.owner.journal, inode.id), copy.id);
-  tables.PutInode(std::move(copy));
-}
-
-void ReleaseAllInodes(Tables& tables, JournalId journal, bool retain_copies) {
-  for (const InodeId id : tables.ListInodes(MakeKey(kOwnerTag, journal))) {
-    std::optional<Inode> inode = tables.FindInode(id);
-    HIVEFS_CHECK(inode.has_value(), "owned inode {} is absent", id);
-    if (retain_copies && inode->IsRegularFile() && inode->attributes.link_count > 0) {
-      RetainCopy(tables, *inode);
-    }
-    ReleaseInode(tables, *std::move(inode));
-  }
-}
-
 }  // namespace
 
 Status CheckMount(Tables& tables, const MountId& mount) {
@@ -154,6 +119,9 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
   JournalState journal = tables.GetJournal(id);
   RegisterReply reply{.epoch = journal.epoch, .watermark = journal.watermark};
   if (journal.is_evicted) {
+    if (!ContinueEviction(tables, id)) {
+      return MakeError(ErrorCode::kUnavailable, "journal {:x} is being evicted", id);
+    }
     reply.outcome = RegisterOutcome::kEvicted;
     tables.VisitPrefix<InodeId>(MakeKey(kRetainedTag, id), [&](std::string_view key, InodeId copy) {
       reply.retained_files.push_back({{ParseKeyPart<uint64_t>(key, kSecondPartOffset)}, copy});
@@ -219,20 +187,19 @@ Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command
   for (const OwnedInode& released : command.released_inodes) {
     std::optional<Inode> inode = tables.FindInode(released.inode);
     if (inode && inode->owner == Ownership{id, released.generation}) {
-      ReleaseInode(tables, *std::move(inode));
+      inode->owner.journal = {};
+      tables.PutInode(*std::move(inode));
     }
   }
   return CommitReply{journal.watermark};
 }
 
-Result<EmptyReply> ApplyCommand(ShardState& state, const EvictJournalRequest& command) {
+Result<bool> ApplyCommand(ShardState& state, const EvictCommand& command) {
   JournalState journal = state.tables.GetJournal(command.journal);
-  if (journal.is_evicted) return EmptyReply{};
   journal.is_evicted = true;
   EndMount(state.tables, command.journal, journal);
   state.tables.PutJournal(command.journal, std::move(journal));
-  ReleaseAllInodes(state.tables, command.journal, /*retain_copies=*/true);
-  return EmptyReply{};
+  return ContinueEviction(state.tables, command.journal);
 }
 
 Result<EmptyReply> ApplyCommand(ShardState& state, const ForgetJournalRequest& command) {
@@ -242,10 +209,7 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ForgetJournalRequest& c
                      command.journal);
   }
   ReleasePrepares(tables, command.journal, UINT64_MAX);
-  ReleaseAllInodes(tables, command.journal, /*retain_copies=*/false);
-  for (const InodeId inode : tables.ListInodes(MakeKey(kRetainedTag, command.journal))) {
-    tables.Delete(MakeKey(kRetainedTag, command.journal, inode));
-  }
+  DropRetainedCopies(tables, command.journal);
   return EmptyReply{};
 }
 

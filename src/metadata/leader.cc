@@ -35,6 +35,13 @@ Task<> Leader::StartTerm() {
   started_.NotifyAll();
 }
 
+Task<Result<EmptyReply>> Leader::EvictJournal(JournalId journal) {
+  for (bool is_complete = false; !is_complete;) {
+    is_complete = HIVEFS_CO_TRY(co_await context_.Propose(EvictCommand{journal}));
+  }
+  co_return EmptyReply{};
+}
+
 Status Leader::AdmitCaller(const Identity& caller, JournalId journal) {
   if (!journal || caller.role == Role::kNode || caller.role == Role::kAdmin) return {};
   const JournalState& state = context_.tables.GetJournal(journal);

@@ -33,6 +33,8 @@ class Leader {
       co_return co_await audit_source_.Handle(std::move(request));
     } else if constexpr (std::is_same_v<Request, RegisterRequest>) {
       co_return co_await context_.Propose(RegisterCommand{request, caller});
+    } else if constexpr (std::is_same_v<Request, EvictJournalRequest>) {
+      co_return co_await EvictJournal(request.journal);
     } else {
       co_return co_await context_.Propose(std::move(request));
     }
@@ -48,6 +50,7 @@ class Leader {
   }
 
   Task<> StartTerm();
+  Task<Result<EmptyReply>> EvictJournal(JournalId journal);
   // A host acts only under the journal ids that it registered.
   Status AdmitCaller(const Identity& caller, JournalId journal);
 

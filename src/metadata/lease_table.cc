@@ -21,7 +21,7 @@ constexpr int kGenerationCounterBits = 20;
 }  // namespace
 
 LeaseTable::Change::Change(LeaseTable& table, JournalId writer, std::vector<InodeId> groups)
-    : table_(table), groups_(std::move(groups)) {
+    : table_(table), writer_(writer), groups_(std::move(groups)) {
   for (const InodeId group_id : groups_) {
     Group& group = table_.groups_[group_id];
     ++group.change_count;
@@ -49,7 +49,9 @@ Task<> LeaseTable::Change::AwaitRevocations() {
   }
   for (const InodeId group_id : groups_) {
     Group& group = table_.groups_.at(group_id);
-    while (group.revocation_count > 0) co_await group.revoked.Wait();
+    while (group.revoked_holders.size() > group.revoked_holders.count(writer_)) {
+      co_await group.revoked.Wait();
+    }
   }
 }
 
@@ -112,12 +114,14 @@ Task<> LeaseTable::RevokeInterest(JournalId journal, InodeId group_id) {
   host.groups.erase(group_id);
   host.pending_groups[group_id] = ++last_invalidation_serial_;
   group.holders.erase(journal);
-  ++group.revocation_count;
+  group.revoked_holders.insert(journal);
   while (GetTime() < expiry) {
     if (co_await AwaitUntil(expiry, SendInvalidations(journal, {group_id})) == true) break;
     co_await SleepUntil(std::min(expiry, GetTime() + kRetryDelay));
   }
-  if (--group.revocation_count == 0) group.revoked.NotifyAll();
+  auto& remaining = group.revoked_holders;
+  remaining.erase(remaining.find(journal));
+  if (remaining.empty() || *remaining.begin() == *remaining.rbegin()) group.revoked.NotifyAll();
   RemoveGroupIfUnused(group_id);
 }
 
@@ -173,7 +177,7 @@ void LeaseTable::RemoveIdleHosts() {
 
 void LeaseTable::RemoveGroupIfUnused(InodeId group_id) {
   const Group& group = groups_.at(group_id);
-  if (group.holders.empty() && group.change_count == 0 && group.revocation_count == 0 &&
+  if (group.holders.empty() && group.change_count == 0 && group.revoked_holders.empty() &&
       !group.is_contended) {
     groups_.erase(group_id);
   }

@@ -30,6 +30,7 @@ class LeaseTable {
 
    private:
     LeaseTable& table_;
+    JournalId writer_;
     std::vector<InodeId> groups_;
   };
 
@@ -54,7 +55,7 @@ class LeaseTable {
   struct Group {
     absl::btree_set<JournalId> holders;
     uint32_t change_count = 0;
-    uint32_t revocation_count = 0;
+    absl::btree_multiset<JournalId> revoked_holders;  // Their revocations are in progress.
     // New interest is refused after a revocation, and for as long as writers keep alternating.
     bool is_contended = false;
     TimePoint contention_end;

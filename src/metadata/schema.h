@@ -13,7 +13,7 @@ inline constexpr char kRechunkTag = 'C';      // inode -> nothing
 inline constexpr char kDeltaTag = 'D';        // epoch, log index -> vector<ReferenceDelta>
 inline constexpr char kEntryTag = 'E';        // directory, cookie -> StoredEntry
 inline constexpr char kFinishedTag = 'F';     // coordinator -> FinishedTransactions
-inline constexpr char kGarbageTag = 'G';      // inode, segment id -> first detached offset
+inline constexpr char kGarbageTag = 'G';      // inode, segment id, end offset -> begin offset
 inline constexpr char kInodeTag = 'I';        // inode -> Inode
 inline constexpr char kJournalTag = 'J';      // journal -> JournalState
 inline constexpr char kLockHolderTag = 'K';   // journal, inode -> nothing
@@ -34,9 +34,10 @@ inline constexpr char kReferenceRecountTag = 'r';
 inline constexpr char kExtentRecountTag = 'x';
 inline constexpr char kLinkRecountTag = 'l';
 
-// The key offsets of the first and second part, where the first has 8 bytes.
+// The key offsets of parts of 8 bytes.
 inline constexpr size_t kFirstPartOffset = 1;
 inline constexpr size_t kSecondPartOffset = 9;
+inline constexpr size_t kThirdPartOffset = 17;
 
 struct ShardSummary {
   uint64_t next_serial = 1;

@@ -79,6 +79,34 @@ TEST_F(FileMapTest, MapWithDetachedTailsMatchesModel) {
   CheckMap();
 }
 
+TEST_F(FileMapTest, LargeHolesAreDetached) {
+  for (const uint64_t offset : {3001, 1000, 7000, 0}) {
+    Write(MakeWrite(file_, 0, 25'000, 2, offset));
+    WriteOperation hole = MakeWrite(file_, offset, 20'000, 2, 0);
+    hole.ranges[0].extents.clear();
+    Write(hole);
+    EXPECT_TRUE(HasGarbage(tables_));
+    ASSERT_NO_FATAL_FAILURE(CheckMap());
+    TakeValue(Apply(RemoveGarbageCommand{}));
+  }
+  RemoveGarbage();
+  CheckMap();
+}
+
+TEST_F(FileMapTest, EvictionCopiesALargeMapInSteps) {
+  Write(MakeWrite(file_, 7, 50'000, 1, 0));
+  Truncate(60'000);
+  EXPECT_FALSE(*Apply(EvictCommand{kMountA.journal}));
+  EXPECT_EQ(Execute(kMountB, AcquireOperation{file_}).code(), ErrorCode::kBusy);
+  EXPECT_EQ(Apply(RegisterCommand{{kMountA}}).status().code(), ErrorCode::kUnavailable);
+  while (!*Apply(EvictCommand{kMountA.journal})) {
+  }
+  TakeValue(Execute(kMountB, SetAttributesOperation{.inode = file_, .size = 0}));
+  RemoveGarbage();
+  file_ = Register({kMountA}).retained_files.at(0).copy;
+  CheckMap();
+}
+
 TEST_F(FileMapTest, LargeOrphanIsRemovedInPages) {
   Write(MakeWrite(file_, 0, 50'000, 1, 0));
   TakeValue(Execute(kMountA, UnlinkOperation{kRootInode, "file"}));

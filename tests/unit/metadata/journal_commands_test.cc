@@ -91,7 +91,7 @@ TEST_F(JournalCommandTest, EvictionRetainsReferencesUntilForgotten) {
   TakeValue(Apply(MakeCommit(MakeWrite(file, 0, 1, 10, 1))));
   TakeValue(Apply(PrepareRequest{kMountA, 1, {MakeHash(2)}}));
   EXPECT_FALSE(Apply(ForgetJournalRequest{kMountA.journal}).ok());
-  TakeValue(Apply(EvictJournalRequest{kMountA.journal}));
+  TakeValue(Apply(EvictCommand{kMountA.journal}));
   TakeValue(Execute(kMountB, SetAttributesOperation{.inode = file, .size = 0}));
 
   const RegisterReply reply = Register({kSecondMountA, 2, {1, 1}});

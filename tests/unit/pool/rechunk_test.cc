@@ -34,7 +34,9 @@ class RechunkTest : public MountedPoolTest, public testing::WithParamInterface<u
     std::string expected;
     for (const StreamPiece& piece : SplitStream({Buffer::CopyFrom(content_)}, {.is_final = true})) {
       // A file that is one hole stays so, even if it is shorter than min_hole_size.
-      if (piece.IsHole() || content_.find_first_not_of('\0') == std::string::npos) continue;
+      if (piece.IsHole() ||
+          (content_.find_first_not_of('\0') == std::string::npos && GetExtents(inode_).empty()))
+        continue;
       expected += FormatExtent({piece.offset, static_cast<uint32_t>(piece.length), piece.hash});
     }
     std::string actual;
