@@ -127,10 +127,15 @@ Task<Status> PlacementDriver::RunRound() {
 }
 
 void PlacementDriver::UpdatePlacement(ShardMap& map) {
-  if (settled_map_version_ == map.version && reports_.size() == map.nodes.size() &&
-      was_every_node_live_)
+  // A node that returns, or that regains free space, can make a further move possible.
+  const bool is_every_node_usable =
+      reports_.size() == map.nodes.size() && std::ranges::none_of(reports_, [](const auto& report) {
+        return report.second.IsNearlyFull();
+      });
+  if (std::exchange(was_every_node_usable_, is_every_node_usable) && is_every_node_usable &&
+      settled_map_version_ == map.version) {
     return;
-  was_every_node_live_ = reports_.size() == map.nodes.size();
+  }
   settled_map_version_ = 0;
   const ShardMap previous_map = map;
   FinishMoves(map);

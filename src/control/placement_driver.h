@@ -41,7 +41,7 @@ class PlacementDriver {
   // The shards whose preferred node was ready to lead in the last round.
   std::set<ShardId> transferable_shards_;
   uint64_t settled_map_version_ = 0;
-  bool was_every_node_live_ = false;  // When the placement was last planned.
+  bool was_every_node_usable_ = false;  // When the placement was last planned.
   uint64_t started_round_count_ = 0;
   uint64_t last_successful_round_ = 0;
   Notifier round_requested_;
