@@ -138,6 +138,8 @@ void RingJournal::CloseGroup(bool is_durable_write) {
 
 Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group, bool is_durable) {
   const uint64_t position = group->entries.front().header.position;
+  last_group_position_ = position;
+  recorded_synced_position_ = synced_.position;
   auto encode = [group, salt = durable_.salt, synced_position = synced_.position] {
     return EncodeJournalGroup(group->entries, salt, synced_position);
   };
@@ -223,7 +225,14 @@ Task<Status> RingJournal::RunSyncCycle() {
   if (requested_sync_position_ > closed_position_) CloseGroup();
   // A group that passes the write limit waits for this cycle, and is synced by the next.
   const uint64_t position = closed_position_ <= durable_.write_limit ? requested_sync_position_ : 0;
-  if (IsSuperblockDue()) HIVEFS_CO_TRY(co_await file_.WriteSuperblock(BuildSuperblock()));
+  // Each sync records the preceding one, so that only the last can pass as a torn tail. Groups that
+  // were encoded before the preceding sync ended cannot do so.
+  const bool is_sync_unrecorded =
+      position > synced_.position &&
+      (position <= last_group_position_ || recorded_synced_position_ < synced_.position);
+  if (IsSuperblockDue() || is_sync_unrecorded) {
+    HIVEFS_CO_TRY(co_await file_.WriteSuperblock(BuildSuperblock()));
+  }
   while (error_.ok() && written_.position < position) co_await progress_.Wait();
   const Cursor written = written_;
   HIVEFS_CO_TRY(co_await file_.Sync());

@@ -196,6 +196,22 @@ TEST_F(JournalDamageTest, LastGroupIsTornTail) {
   EXPECT_TRUE(recovery.damage.empty());
 }
 
+TEST_F(JournalDamageTest, SyncOfAlreadyClosedGroupProvesThePrecedingSync) {
+  KillProcess();
+  options_.max_buffered_bytes = 64 * kKiB;
+  OpenJournal();
+  const JournalRecordLocation location = AppendRecord(7);
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> { TakeValue(co_await journal_->Sync()); });
+  while (journal_->GetHeadPosition() % kDiskBlockSize != 0) simulator_.RunFor(1us);
+  ASSERT_LT(journal_->GetSyncedSequence(), location.sequence);
+  AppendRecord(8, 40 * kKiB);  // It fills a new group.
+  SyncJournal();
+  CutPower();
+  disk_.FlipBit(options_.path, GetFileOffset(location.position + sizeof(JournalEntryHeader)));
+  EXPECT_EQ(FormatRecoveredInodes(OpenJournal()), "1 2 3 4 5 6 7! 8");
+}
+
 TEST_F(JournalDamageTest, LastGroupOfIdleJournalIsDamage) {
   simulator_.RunFor(200ms);
   CutPower();
