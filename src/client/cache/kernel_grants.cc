@@ -92,10 +92,22 @@ Task<> KernelGrants::RevokeNames(InodeId directory) {
     last_expiry = std::max(last_expiry, expiry);
   }
   if (cache_ == nullptr || names.empty()) co_return;
+  repetitions_.Spawn(RepeatInvalidation(directory, names, apply_deadline));
   co_await AwaitUntil(last_expiry + kExpiryMargin,
                       cache_->InvalidateEntries(directory, std::move(names)));
   Group& group = groups_[directory];
   if (group.last_name_grant_time == grant_time) group.name_expiries.clear();
+}
+
+// A caller that was descheduled beyond `apply_deadline` renews its entry after the invalidation.
+// The entry then stays for no longer than the caller was descheduled.
+Task<> KernelGrants::RepeatInvalidation(InodeId directory, std::vector<std::string> names,
+                                        TimePoint apply_deadline) {
+  for (Duration delay = kReplyApplyDelay; delay < kLeaseDuration; delay *= 2) {
+    if (apply_deadline + delay <= GetTime()) continue;
+    co_await SleepUntil(apply_deadline + delay);
+    if (cache_ != nullptr) co_await cache_->InvalidateEntries(directory, names);
+  }
 }
 
 void KernelGrants::InvalidateAttributes(InodeId inode) {

@@ -64,12 +64,15 @@ class KernelGrants {
   };
 
   Task<> RevokeNames(InodeId directory);
+  Task<> RepeatInvalidation(InodeId directory, std::vector<std::string> names,
+                            TimePoint apply_deadline);
 
   KernelCache* cache_ = nullptr;
   absl::flat_hash_map<InodeId, Group> groups_;
   TimePoint name_removal_deadline_;  // A removal that is blocked for longer delays no lookup.
   Notifier name_removed_;
   TaskScope name_removals_;
+  TaskScope repetitions_;
 };
 
 }  // namespace hivefs

@@ -9,7 +9,7 @@ namespace hivefs {
 namespace {
 
 // A kernel whose directory locks are never free.
-class BlockedKernelCache final : public KernelCache {
+class BlockedKernelCache : public KernelCache {
  public:
   void InvalidateAttributes(InodeId /*inode*/) override {}
   Future<> InvalidatePages(InodeId /*inode*/, uint64_t /*offset*/, uint64_t /*length*/) override {
@@ -21,6 +21,16 @@ class BlockedKernelCache final : public KernelCache {
   Future<> RemoveEntry(InodeId directory, std::string name) override {
     return InvalidateEntries(directory, {std::move(name)});
   }
+};
+
+// A kernel with one entry, which every invalidation expires.
+struct SingleEntryKernelCache final : BlockedKernelCache {
+  Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
+    is_entry_valid = false;
+    return MakeReadyFuture(Unit{});
+  }
+
+  bool is_entry_valid = true;
 };
 
 class FilesystemTest : public SeededSimulationTest {
@@ -72,6 +82,7 @@ class FilesystemTest : public SeededSimulationTest {
   void IsolateHost(size_t index) { simulator_.fabric().Isolate(cluster_.hosts()[index].name()); }
 
   BlockedKernelCache blocked_kernel_;
+  SingleEntryKernelCache single_entry_kernel_;
   SimulatedCluster cluster_{simulator_,
                             {.metadata_shard_count = 1,
                              .host = {.journal_path = "/journal",
@@ -107,6 +118,21 @@ TEST_P(FilesystemTest, ReopenDuringAnUnansweredReleaseLosesNoWrite) {
   simulator_.RunFor(kReleaseTime);
   EXPECT_EQ(WriteFile(1, "/file", "refused").ToErrno(), EBUSY);
   EXPECT_EQ(ReadFile(1, "/file"), "second");
+}
+
+TEST_P(FilesystemTest, EntryThatADescheduledCallerRenewsIsExpiredAgain) {
+  ASSERT_OK(WriteFile(0, "/file", "content"));
+  simulator_.RunFor(kReleaseTime);
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    mount.filesystem().SetKernelCache(&single_entry_kernel_);
+    co_return (co_await mount.ResolvePath("/file")).status();
+  }));
+  ASSERT_OK(RunOnHost(0, [](SimulatedMount& mount) { return mount.Remove("/file"); }));
+  ASSERT_FALSE(single_entry_kernel_.is_entry_valid);
+  simulator_.RunFor(60ms);
+  single_entry_kernel_.is_entry_valid = true;
+  simulator_.RunFor(150ms);
+  EXPECT_FALSE(single_entry_kernel_.is_entry_valid);
 }
 
 TEST_P(FilesystemTest, DirectoryOwnerCannotUnlinkAFileThatAnotherHostOwns) {
