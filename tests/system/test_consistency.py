@@ -7,35 +7,25 @@ import mmap
 import os
 import shutil
 import subprocess
-import threading
 import time
 
 import pytest
 
 from harness.commands import wait_until
 from harness.files import KIB, MIB, generate_bytes, write_file
+from harness.threads import repeat_in_threads
 
 # After this time an idle inode is released, and every host may cache it.
 RELEASE_SECONDS = 1.6
 
 
-@contextlib.contextmanager
-def repeat_in_threads(function, thread_count):
-    """Calls `function` in a loop on each thread until the block ends, and raises its exceptions."""
-    stopped = threading.Event()
-
-    def run_loop():
-        while not stopped.is_set():
-            function()
-
-    with concurrent.futures.ThreadPoolExecutor(thread_count) as pool:
-        futures = [pool.submit(run_loop) for _ in range(thread_count)]
-        try:
-            yield
-        finally:
-            stopped.set()
-        for future in futures:
-            future.result()
+@pytest.fixture(params=[0, 5], ids=["prompt", "delayed"])
+def delayed_cluster(request, start_cluster):
+    """A cluster whose hosts' messages are delayed by the parameter, in milliseconds."""
+    cluster = start_cluster(fault_injection=request.param > 0)
+    if request.param:
+        cluster.partition("host-*", delay_ms=request.param)
+    return cluster
 
 
 def describe_directory(directory):
@@ -122,8 +112,8 @@ def test_reader_on_the_writing_host_sees_each_write(mounts):
             assert os.pread(reader.fileno(), 100, 0) == b"%04d" % index
 
 
-def test_size_never_falls_while_ownership_is_recalled(mounts):
-    paths = [mount / "file" for mount in mounts]
+def test_size_never_falls_while_ownership_is_recalled(delayed_cluster):
+    paths = [delayed_cluster.get_mount(index) / "file" for index in range(2)]
     paths[0].touch()
     content = bytearray()
 
@@ -303,8 +293,8 @@ def test_handle_of_a_removed_directory_never_names_a_new_one(cluster, mounts):
         os.close(descriptor)
 
 
-def test_readers_and_mappers_keep_running_while_another_host_rewrites(cluster, mounts):
-    writer_path, reader_path = (mount / "file" for mount in mounts)
+def test_readers_and_mappers_keep_running_while_another_host_rewrites(delayed_cluster):
+    writer_path, reader_path = (delayed_cluster.get_mount(index) / "file" for index in range(2))
 
     def read_file():
         with contextlib.suppress(FileNotFoundError, ValueError), open(reader_path, "rb") as file:
@@ -313,14 +303,14 @@ def test_readers_and_mappers_keep_running_while_another_host_rewrites(cluster, m
             mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ).close()
             file.read()
 
-    with repeat_in_threads(read_file, 32):
+    with repeat_in_threads(read_file, 64):
         for index in range(25):
             writer_path.unlink(missing_ok=True)
             writer_path.write_bytes(generate_bytes(MIB, index))
             os.truncate(writer_path, 1000)
             writer_path.write_bytes(generate_bytes(MIB // 2, index))
     assert reader_path.read_bytes() == generate_bytes(MIB // 2, 24)
-    cluster.down()
+    delayed_cluster.down()
 
 
 def test_parallel_files_keep_their_bytes_through_node_failures(cluster, mounts):

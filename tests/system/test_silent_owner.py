@@ -67,3 +67,23 @@ def test_silent_owner_keeps_its_file(start_cluster, pytestconfig, fault, recover
         file.close()
     path.write_bytes(b"next writer")
     assert owner_path.read_bytes() == b"next writer"
+
+
+def test_owner_keeps_its_file_while_each_node_is_frozen(start_cluster):
+    """One of the nodes leads the file's shard, and resumes as a deposed leader."""
+    cluster = start_cluster(write_wait="1s")
+    owner_path, path = (cluster.get_mount(index) / "file" for index in range(2))
+    expected_content = b""
+    with owner_path.open("wb", buffering=0) as file:
+        for node in ("node-0", "node-1", "node-2"):
+            cluster.pause(node)
+            file.write(node.encode())
+            os.fsync(file.fileno())
+            expected_content += node.encode()
+            with pytest.raises(OSError, match=os.strerror(errno.EBUSY)):
+                os.truncate(path, 0)
+            cluster.drain(0, timeout=10)
+            cluster.resume(node)
+            assert path.read_bytes() == expected_content
+    path.write_bytes(b"next writer")
+    assert owner_path.read_bytes() == b"next writer"

@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import pytest
 
@@ -15,6 +15,7 @@ from harness.commands import HIVEFS, run_command, wait_until
 from harness.files import KIB, MIB, assert_trees_equal, generate_blocks, generate_bytes
 from harness.files import hash_file, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
+from harness.threads import repeat_in_threads
 
 VISIBILITY_TIMEOUT = 10
 
@@ -26,10 +27,10 @@ def restart_and_drain(cluster):
     assert time.monotonic() - start_time < VISIBILITY_TIMEOUT
 
 
-def fill_journal(cluster, names, block_size):
+def fill_journal(cluster, names, block_size, host_index=0):
     """Appends to `names` on a partitioned host until it blocks. Returns the confirmed content."""
     confirmed = {name: bytearray() for name in names}
-    generator = random.Random(1)
+    generator = random.Random(1 + host_index // 2)  # Pairs of hosts write equal data.
 
     def append_blocks(descriptors):
         while True:
@@ -43,8 +44,11 @@ def fill_journal(cluster, names, block_size):
         time.sleep(3)
         return sum(map(len, confirmed.values())) == previous_size
 
-    pid = cluster.list_targets()["host-0"]["pid"]
-    with ThreadPoolExecutor() as executor, open_while_partitioned(cluster, names) as descriptors:
+    pid = cluster.list_targets()[f"host-{host_index}"]["pid"]
+    with (
+        ThreadPoolExecutor() as executor,
+        open_while_partitioned(cluster, names, host_index) as descriptors,
+    ):
         writer = executor.submit(append_blocks, descriptors)
         try:
             wait_until(is_writer_blocked, timeout=90)
@@ -164,6 +168,38 @@ def test_a_full_journal_survives_power_cuts_during_its_replay(start_cluster):
     restart_and_drain(cluster)
     for name, content in confirmed.items():
         assert (cluster.get_mount(1) / name).read_bytes().startswith(content)
+    cluster.assert_consistent()
+
+
+def test_full_journals_replay_after_a_power_cut_of_all_nodes(start_cluster):
+    host_count = 6
+    cluster = start_cluster(fault_injection=True, hosts=host_count + 1, journal_size="8MiB")
+    bystander = cluster.get_mount(host_count)
+    write_file(bystander / "stable", b"stable")
+    # Separate processes, so that no command inherits the descriptor of another full journal.
+    with ProcessPoolExecutor(host_count) as executor:
+        fills = [
+            executor.submit(fill_journal, cluster, [f"file-{index}"], 300 * KIB, index)
+            for index in range(host_count)
+        ]
+
+    def check_size():
+        assert (bystander / "stable").stat().st_size == len(b"stable")
+        time.sleep(0.01)
+
+    with repeat_in_threads(check_size, 1):
+        cluster.cut_power("node-*")
+        cluster.start("node-*")
+        cluster.start("host-*")
+        for index in range(host_count):
+            cluster.drain(index, timeout=VISIBILITY_TIMEOUT)
+    status = cluster.get_status()
+    # A shard needs one election, and may have a split vote and a move to its preferred leader.
+    assert 0 < sum(node["election_count"] for node in status["nodes"]) <= 3 * status["shard_count"]
+    for fill in fills:
+        for name, content in fill.result().items():
+            assert len(content) > 4 * MIB
+            assert (bystander / name).read_bytes().startswith(content)
     cluster.assert_consistent()
 
 
