@@ -83,7 +83,7 @@ class Filesystem {
   Task<Status> Write(FileHandleId handle, uint64_t offset, Buffer data, WriteFlags flags = {});
   // close(2): makes the file's changes durable, and ends the fcntl locks of `lock_owner`.
   Task<Status> Flush(FileHandleId handle, uint64_t lock_owner = 0);
-  // Ends the handle and its flock lock.
+  // Ends the handle, and its flock and open-file-description locks.
   Task<> Release(FileHandleId handle);
   Task<Status> Sync(FileHandleId handle);
   // `mode` has the FALLOC_FL_ flags.

@@ -14,6 +14,7 @@ Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags
 Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
   const std::shared_ptr<FileContent> content = file->inode->content;
+  file->inode->was_read = true;
   co_return co_await content->Read(offset, length);
 }
 
@@ -30,7 +31,9 @@ Task<Status> Filesystem::Flush(FileHandleId handle, uint64_t lock_owner) {
   Status status;
   // A read-only handle may have created the file, but it does not sync for another writer.
   if (file->is_writable || !inode->HasWritableHandle()) status = co_await host_->io.Sync(inode);
-  if (inode->has_locks) HIVEFS_CO_TRY(co_await host_->locks.CloseDescriptor(file, lock_owner));
+  if (inode->has_locks || file->uses_locks) {
+    HIVEFS_CO_TRY(co_await host_->locks.CloseDescriptor(file, lock_owner));
+  }
   co_return status;
 }
 
@@ -38,9 +41,7 @@ Task<> Filesystem::Release(FileHandleId handle) {
   const Result<OpenFilePointer> file = BeginOperation().handles.GetFile(handle);
   if (!file.ok()) co_return;
   host_->handles.Close(handle);
-  if (const std::optional<uint64_t> lock_owner = (*file)->flock_owner) {
-    std::ignore = co_await host_->locks.RemoveLocks((*file)->inode, *lock_owner, /*is_flock=*/true);
-  }
+  std::ignore = co_await host_->locks.ReleaseHandle(*file);
 }
 
 Task<Status> Filesystem::Sync(FileHandleId handle) {

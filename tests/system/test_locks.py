@@ -4,14 +4,27 @@ import concurrent.futures
 import contextlib
 import fcntl
 import os
+import signal
 import sqlite3
 import struct
+import subprocess
+import time
 
 import pytest
 
 from harness.commands import run_command
+from harness.files import MIB, generate_bytes
 
-LOCK_FUNCTIONS = pytest.mark.parametrize("lock_file", [fcntl.flock, fcntl.lockf])
+
+def lock_description(file, operation):
+    """Like flock, with an open-file-description lock."""
+    types = {fcntl.LOCK_SH: fcntl.F_RDLCK, fcntl.LOCK_EX: fcntl.F_WRLCK}
+    lock_type = types.get(operation & ~fcntl.LOCK_NB, fcntl.F_UNLCK)
+    command = fcntl.F_OFD_SETLK if operation & fcntl.LOCK_NB else fcntl.F_OFD_SETLKW
+    fcntl.fcntl(file, command, struct.pack("hhqqi4x", lock_type, os.SEEK_SET, 0, 0, 0))
+
+
+LOCK_FUNCTIONS = pytest.mark.parametrize("lock_file", [fcntl.flock, fcntl.lockf, lock_description])
 
 
 def try_lock(lock_file, file, mode, *byte_range):
@@ -33,7 +46,7 @@ def files(mounts):
         yield first, second
 
 
-@LOCK_FUNCTIONS
+@pytest.mark.parametrize("lock_file", [fcntl.flock, fcntl.lockf])
 def test_lock_excludes_another_host_until_close(files, lock_file):
     first, second = files
     assert try_lock(lock_file, first, fcntl.LOCK_EX)
@@ -43,6 +56,64 @@ def test_lock_excludes_another_host_until_close(files, lock_file):
     assert not try_lock(lock_file, second, fcntl.LOCK_EX)
     first.close()
     assert try_lock(lock_file, second, fcntl.LOCK_EX)
+
+
+@LOCK_FUNCTIONS
+def test_lock_is_free_for_the_next_open_after_close(mounts, lock_file):
+    for index in range(40):
+        with open(mounts[index // 2 % 2] / "lock", "ab") as file:
+            assert try_lock(lock_file, file, fcntl.LOCK_EX)
+
+
+def test_image_is_unlocked_after_qemu_is_killed(mounts):
+    run_command("qemu-img", "create", "-f", "qcow2", mounts[0] / "image", "1M")
+    result = run_command("qemu-io", "-c", "sigraise 9", mounts[0] / "image", check=False)
+    assert result.returncode == -signal.SIGKILL
+    run_command("qemu-img", "check", mounts[1] / "image")
+
+
+@LOCK_FUNCTIONS
+def test_new_file_in_a_new_directory_can_be_locked(mounts, lock_file):
+    (mounts[0] / "directory").mkdir()
+    for index in range(20):
+        with open(mounts[0] / f"directory/{index}", "wb") as file:
+            lock_file(file, fcntl.LOCK_EX)
+
+
+def test_description_lock_outlives_a_duplicate_descriptor(files):
+    lock_description(files[0], fcntl.LOCK_EX)
+    os.close(os.dup(files[0].fileno()))
+    assert not try_lock(lock_description, files[1], fcntl.LOCK_SH)
+
+
+def test_end_of_a_description_keeps_a_later_lock_of_the_process(files):
+    first, second = files
+    with open(first.name, "rb") as other:
+        fcntl.lockf(other, fcntl.LOCK_SH)
+        child = subprocess.Popen(["sleep", "60"], stdin=other)
+    fcntl.lockf(first, fcntl.LOCK_EX)
+    child.kill()
+    child.wait()
+    time.sleep(0.3)  # The kernel reports the end of a description asynchronously.
+    assert not try_lock(fcntl.lockf, second, fcntl.LOCK_SH)
+
+
+@pytest.mark.parametrize("operation", [fcntl.LOCK_UN, fcntl.LOCK_SH], ids=["unlock", "downgrade"])
+def test_exclusive_lock_ends_after_other_files_are_committed(start_cluster, operation):
+    cluster = start_cluster(fault_injection=True)
+    writer, reader = cluster.get_mount(0), cluster.get_mount(1)
+    pid = cluster.list_targets()["host-0"]["pid"]
+    content = generate_bytes(MIB)
+    cluster.partition("host-0", rate="1MiB")
+    descriptor = os.open(writer / "lock", os.O_RDWR | os.O_CREAT)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    (writer / "data").write_bytes(content)
+    fcntl.flock(descriptor, operation)
+    os.kill(pid, signal.SIGKILL)
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
+    assert (reader / "data").stat().st_size == len(content)
+    assert (reader / "data").read_bytes() == content
 
 
 def test_byte_ranges_split_and_are_reported(files):
@@ -77,6 +148,25 @@ def test_held_descriptors_update_a_counter_under_a_lock(mounts, lock_file):
 
     run_on_mounts(increment_counter, mounts)
     assert (mounts[0] / "counter").read_bytes() == b"0200"
+
+
+@pytest.mark.parametrize("size, count", [(8192, 120), (10000, 15), (100, 15)])
+def test_append_under_a_lock_hides_no_earlier_append(mounts, size, count):
+    expected = b""
+    with (
+        open(mounts[0] / "log", "a+b", buffering=0) as first,
+        open(mounts[1] / "log", "a+b", buffering=0) as second,
+    ):
+        for index, file in enumerate([first, second] * count):
+            block = bytes([index + 1]) * size
+            expected += block
+            fcntl.flock(file, fcntl.LOCK_EX)
+            assert os.pread(file.fileno(), 1, 0) == expected[: min(index, 1)]
+            file.write(block)
+            offset = max(0, len(expected) - 2 * len(block))
+            assert os.pread(file.fileno(), 1, offset) == expected[offset : offset + 1]
+            fcntl.flock(file, fcntl.LOCK_UN)
+    assert (mounts[0] / "log").read_bytes() == expected
 
 
 def test_shell_lock_file_serializes_hosts(mounts):

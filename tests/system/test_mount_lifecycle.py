@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -82,6 +83,36 @@ def test_blocked_callers_can_be_killed(cluster, mounts):
     assert (mounts[0] / "remote").read_bytes() == content
     assert sorted(os.listdir(mounts[0])) == sorted(os.listdir(mounts[1]))
     assert (mounts[0] / "output-4").read_bytes() == (mounts[1] / "output-4").read_bytes()
+
+
+def test_read_finishes_after_the_write_of_a_killed_process(cluster, mounts):
+    """The write continues without its caller, and replaces a page that the read has locked."""
+    with open(mounts[1] / "file", "wb", buffering=0) as owner:
+        owner.write(b"old")
+        command = ["dd", f"of={mounts[0]}/file", "conv=notrunc", "bs=3"]
+        writer = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0)
+        wait_until(lambda: os.readlink(f"/proc/{writer.pid}/fd/1").endswith("/file"))
+        with open(mounts[0] / "file", "rb") as file:
+            script = "import os, sys; print(flush=True); input(); os.read(int(sys.argv[1]), 1)"
+            reader = subprocess.Popen(
+                [sys.executable, "-c", script, str(file.fileno())],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                pass_fds=[file.fileno()],
+                bufsize=0,
+            )
+        reader.stdout.readline()
+        writer.stdin.write(b"new")
+        time.sleep(0.2)
+        cluster.pause("node-*")
+        writer.kill()
+        writer.communicate(timeout=10)
+    reader.stdin.write(b"\n")
+    time.sleep(0.2)
+    cluster.resume("node-*")
+    reader.communicate(timeout=15)
+    assert reader.returncode == 0
+    assert (mounts[0] / "file").read_bytes() == (mounts[1] / "file").read_bytes()
 
 
 def test_writes_of_changing_sizes_between_other_requests(mounts):

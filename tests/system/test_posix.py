@@ -109,6 +109,17 @@ def test_shared_mapping_outlives_its_descriptor(cluster, mounts):
     assert (mounts[1] / "file").read_bytes() == b"last" + content[4:]
 
 
+def test_write_only_descriptor_and_dirty_mapping_share_a_page(mounts):
+    path = mounts[0] / "file"
+    with open(path, "wb", buffering=0) as writer:
+        writer.write(b"0000")
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:1] = b"m"
+            os.pwrite(writer.fileno(), b"w", 1)
+            assert mapping[:] == b"mw00"
+    assert (mounts[1] / "file").read_bytes() == b"mw00"
+
+
 def test_direct_io_is_coherent_with_cached_reads(mounts):
     path = mounts[0] / "file"
     path.write_bytes(bytes(64 * KIB))

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "async/notifier.h"
@@ -32,7 +33,10 @@ struct OpenFile {
   bool is_direct = false;        // It bypasses the kernel's page cache.
   bool holds_ownership = false;  // It keeps the host from releasing the inode.
   bool uses_locks = false;
+  bool has_had_lock_conflict = false;
   std::optional<uint64_t> flock_owner;
+  // The owners that have set an fcntl lock through it, and closed none of its descriptors since.
+  std::set<uint64_t> fcntl_owners;
   // The value of HostInode::page_generation that the kernel's pages had when the open returned.
   uint64_t page_generation = 0;
 };
@@ -86,6 +90,7 @@ struct HostInode {
   // The kernel's pages are current if these are equal.
   uint64_t page_generation = 1;
   uint64_t kernel_page_generation = 0;
+  bool was_read = false;  // Since the last append whose offset the host corrected.
 
   std::list<InodeId>::iterator lru_position;
   uint64_t charged_bytes = 0;

@@ -9,6 +9,12 @@
 namespace hivefs {
 namespace {
 
+constexpr Duration kInterruptCheckInterval = 1s;
+constexpr Duration kLockedPageTimeout = 100ms;
+constexpr uint64_t kPageSize = 4096;
+
+bool MayHaveDirtyPages(const OpenFile* file) { return file->is_writable && !file->is_direct; }
+
 Status CheckRange(uint64_t offset, uint64_t length) {
   return offset > kMaxFileSize || length > kMaxFileSize - offset ? Status::FromErrno(EFBIG)
                                                                  : Status();
@@ -48,6 +54,11 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
 Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags) {
   const uint64_t length = data.size();
   if (length == 0) co_return Status();
+  const bool bypasses_pages = file->is_direct && !flags.is_writeback;
+  if (bypasses_pages && std::ranges::any_of(file->inode->handles, MayHaveDirtyPages)) {
+    // Not every kernel writes back a mapped page first. Its later writeback would undo this write.
+    co_await InvalidatePages(file->inode->id(), offset, length, flags.interrupt);
+  }
   HIVEFS_CO_TRY(co_await PrepareChange(file, length, flags.interrupt));
   HostInode& inode = *file->inode;
   const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
@@ -58,24 +69,44 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   inode.content->Write(file_offset, std::move(data), now);
   RecordContentChange(inode, now);
 
-  if (file->is_direct && !flags.is_writeback) {
-    co_await InvalidateWrittenPages(file, file_offset, length);
-  } else if (file_offset != offset) {
-    // The kernel has copied the data into the wrong pages, which this request keeps locked.
+  if (bypasses_pages && std::ranges::all_of(inode.handles, &OpenFile::is_direct)) {
     ++inode.page_generation;
-    std::ignore = host_.kernel.InvalidatePages(inode.id());
+  } else if (bypasses_pages) {
+    // Not every kernel drops the cached pages that a write through a direct handle replaces.
+    co_await InvalidatePages(inode.id(), file_offset, length, flags.interrupt);
+  } else if (file_offset != offset) {
+    co_await DropMisplacedPages(file->inode, offset, length, file_offset);
   }
   if ((open_flags & O_DSYNC) != 0) co_return co_await Sync(file->inode);
   co_return Status();
 }
 
-// Not every kernel drops the cached pages that a write through a direct handle replaces.
-Task<> FileIo::InvalidateWrittenPages(OpenFilePointer file, uint64_t offset, uint64_t length) {
-  HostInode& inode = *file->inode;
-  if (std::ranges::all_of(inode.handles, &OpenFile::is_direct)) {
-    ++inode.page_generation;
-  } else {
-    co_await host_.kernel.InvalidatePages(inode.id(), offset, length);
+// The kernel has copied an append into the pages at the wrong `offset`, where a read would find it.
+// Only a partly written last page that was not cached is harmless. The request keeps that one
+// locked, so a wait for it ends by the timeout.
+Task<> FileIo::DropMisplacedPages(HostInodePointer inode, uint64_t offset, uint64_t length,
+                                  uint64_t true_offset) {
+  ++inode->page_generation;
+  if (!std::exchange(inode->was_read, false)) {
+    const uint64_t unlocked_end = (offset + length) / kPageSize * kPageSize;
+    if (unlocked_end < offset + kPageSize) co_return;
+    length = unlocked_end - offset;
+  } else if (true_offset / kPageSize != (offset + length - 1) / kPageSize) {
+    // A concurrent read may have cached the old last page, padded with zeros.
+    co_await AwaitFor(kLockedPageTimeout,
+                      host_.kernel.InvalidatePages(inode->id(), true_offset, 1));
+  }
+  // A longer range could block on the next request's page, and delay that request's invalidation
+  // until after its reply. The kernel would then discard the size that the next read asks for.
+  co_await AwaitFor(kLockedPageTimeout, host_.kernel.InvalidatePages(inode->id(), offset, length));
+}
+
+// After the caller is killed, later requests wait for this one, and may hold locks on the pages.
+Task<> FileIo::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length,
+                               InterruptFlag interrupt) {
+  const Future<> invalidation = host_.kernel.InvalidatePages(inode, offset, length);
+  while (!co_await AwaitFor(kInterruptCheckInterval, invalidation)) {
+    if (IsInterrupted(interrupt)) break;
   }
 }
 

@@ -19,7 +19,9 @@ class FileIo {
  private:
   // Until the caller next suspends, the file accepts a change of `byte_count` bytes.
   Task<Status> PrepareChange(OpenFilePointer file, uint64_t byte_count, InterruptFlag interrupt);
-  Task<> InvalidateWrittenPages(OpenFilePointer file, uint64_t offset, uint64_t length);
+  Task<> DropMisplacedPages(HostInodePointer inode, uint64_t offset, uint64_t length,
+                            uint64_t true_offset);
+  Task<> InvalidatePages(InodeId inode, uint64_t offset, uint64_t length, InterruptFlag interrupt);
 
   HostContext& host_;
   OwnershipManager& ownership_;

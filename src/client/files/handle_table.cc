@@ -87,7 +87,8 @@ OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int fl
   // shared.
   const bool lacks_ownership = file.is_writable && !file.holds_ownership;
   // The page cache only adds a copy for a write-only handle, which cannot be mapped at all.
-  const bool is_bulk_writer = (flags & O_ACCMODE) == O_WRONLY && inode.handles.size() == 1;
+  const bool is_bulk_writer =
+      (flags & O_ACCMODE) == O_WRONLY && (inode.handles.size() == 1 || (flags & O_APPEND) != 0);
   file.is_direct = file.is_direct || lacks_ownership || is_bulk_writer;
   file.page_generation = inode.page_generation;
   return {.handle = handle,

@@ -5,8 +5,9 @@
 namespace hivefs {
 namespace {
 
-// The kernel ends a flock lock only after close(2) has returned, so a conflict is checked again.
-constexpr Duration kFlockReleaseDelay = 30ms;
+// The kernel ends the locks of an open file description only after close(2) has returned, so a
+// conflict is checked again. For fcntl locks, which databases poll, only a handle's first one is.
+constexpr Duration kLockReleaseDelay = 30ms;
 // Each child process closes its copy of a locked descriptor, also on a host that is cut off.
 constexpr Duration kCloseCommitTimeout = 100ms;
 constexpr Duration kSilentOwnerRetryDelay = 100ms;
@@ -16,14 +17,28 @@ bool IsReplacedBy(const FileLock& held, const FileLock& lock) {
          held.start <= lock.last && lock.start <= held.last;
 }
 
+// The kernel neither marks an open-file-description lock nor unlocks it at the last close. Its
+// owner is the only one that never closes a descriptor.
+std::vector<FileLock> ListHandleUnlocks(const OpenFile& file) {
+  std::vector<FileLock> unlocks;
+  if (file.flock_owner) unlocks.push_back({.is_flock = true, .lock_owner = *file.flock_owner});
+  for (const uint64_t owner : file.fcntl_owners) unlocks.push_back({.lock_owner = owner});
+  return unlocks;
+}
+
 }  // namespace
 
 Task<Result<std::optional<FileLock>>> LockManager::TestLock(OpenFilePointer file, FileLock lock) {
   const InodeId id = file->inode->id();
   file->uses_locks = true;
   lock.journal = host_.mount.journal;
+  co_await WaitForPendingUnlocks(file->inode);
   TestLockReply reply =
       HIVEFS_CO_TRY(co_await host_.router->Call(host_.GetShardOf(id), TestLockRequest{id, lock}));
+  if (reply.conflict && !std::exchange(file->has_had_lock_conflict, true)) {
+    co_await SleepFor(kLockReleaseDelay);
+    co_return co_await TestLock(file, lock);
+  }
   if (reply.conflict && reply.conflict->journal != lock.journal) reply.conflict->pid = 0;
   co_return reply.conflict;
 }
@@ -33,7 +48,12 @@ Task<Status> LockManager::SetLock(OpenFilePointer file, FileLock lock, bool wait
   file->uses_locks = true;
   if (lock.is_flock) file->flock_owner = lock.lock_owner;
   if (lock.type == LockType::kUnlock) co_return co_await Unlock(file->inode, lock);
-  HIVEFS_CO_TRY(co_await AcquireLock(file->inode, lock, wait, interrupt));
+  if (lock.type == LockType::kShared &&
+      GetReplacedType(file->inode->id(), lock) == LockType::kExclusive) {
+    HIVEFS_CO_TRY(co_await CommitProtectedWrites());
+  }
+  HIVEFS_CO_TRY(co_await AcquireLock(file, lock, wait, interrupt));
+  if (!lock.is_flock) file->fcntl_owners.insert(lock.lock_owner);
   const bool is_conversion = GetReplacedType(file->inode->id(), lock) != LockType::kUnlock;
   RecordLock(*file->inode, lock);
   // The holder must not act on a version that lacks a silent owner's writes.
@@ -50,22 +70,28 @@ Task<Status> LockManager::SetLock(OpenFilePointer file, FileLock lock, bool wait
   co_return Status();
 }
 
-Task<Status> LockManager::AcquireLock(HostInodePointer inode, FileLock lock, bool wait,
-                                      InterruptFlag interrupt) {
-  const InodeId id = inode->id();
-  while (locks_.contains(id) && locks_.at(id).pending_unlock_count > 0) {
+Task<> LockManager::WaitForPendingUnlocks(HostInodePointer inode) {
+  while (locks_.contains(inode->id()) && locks_.at(inode->id()).pending_unlock_count > 0) {
     co_await inode->changed.Wait();
   }
+}
+
+Task<Status> LockManager::AcquireLock(OpenFilePointer file, FileLock lock, bool wait,
+                                      InterruptFlag interrupt) {
+  const HostInodePointer inode = file->inode;
+  const InodeId id = inode->id();
   for (bool is_first_attempt = true;; is_first_attempt = false) {
+    co_await WaitForPendingUnlocks(inode);
     const SetLockOperation operation{id, lock, wait && !is_first_attempt};
     const Status status = (co_await executor_.Execute(id, operation)).status();
     if (status.ToErrno() != EAGAIN) co_return status;
     if (is_first_attempt && lock.is_flock) {
       // As flock(2) says, a conversion first ends the old lock; two upgrades would deadlock.
       HIVEFS_CO_TRY(co_await RemoveLocks(inode, lock.lock_owner, /*is_flock=*/true));
-      if (!wait) co_await SleepFor(kFlockReleaseDelay);
+      if (!wait) co_await SleepFor(kLockReleaseDelay);
     } else if (!wait) {
-      co_return status;
+      if (lock.is_flock || std::exchange(file->has_had_lock_conflict, true)) co_return status;
+      co_await SleepFor(kLockReleaseDelay);
     } else if (IsInterrupted(interrupt)) {
       co_return Status::FromErrno(EINTR);
     }
@@ -102,12 +128,22 @@ Task<Status> LockManager::RemoveAllLocks() {
 }
 
 Task<Status> LockManager::CloseDescriptor(OpenFilePointer file, uint64_t lock_owner) {
-  // The flock lock ends after close(2) has returned, and must then end quickly.
-  const FileLock flock{.is_flock = true, .lock_owner = file->flock_owner.value_or(0)};
-  if (file->flock_owner && GetReplacedType(file->inode->id(), flock) == LockType::kExclusive) {
+  file->fcntl_owners.erase(lock_owner);
+  // The handle's locks end after close(2) has returned, and must then end quickly.
+  const auto is_exclusive = [&](const FileLock& unlock) {
+    return GetReplacedType(file->inode->id(), unlock) == LockType::kExclusive;
+  };
+  if (std::ranges::any_of(ListHandleUnlocks(*file), is_exclusive)) {
     co_await AwaitFor(kCloseCommitTimeout, CommitProtectedWrites());
   }
   co_return co_await RemoveLocks(file->inode, lock_owner, /*is_flock=*/false);
+}
+
+Task<Status> LockManager::ReleaseHandle(OpenFilePointer file) {
+  for (const FileLock& unlock : ListHandleUnlocks(*file)) {
+    HIVEFS_CO_TRY(co_await Unlock(file->inode, unlock));
+  }
+  co_return Status();
 }
 
 // A lock may protect any files. If this host failed after the unlock, the next holder would read

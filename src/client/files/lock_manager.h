@@ -18,8 +18,8 @@ class LockManager {
   Task<Status> SetLock(OpenFilePointer file, FileLock lock, bool wait, InterruptFlag interrupt);
   // Ends the fcntl locks of `lock_owner`, as close(2) does.
   Task<Status> CloseDescriptor(OpenFilePointer file, uint64_t lock_owner);
-  // Ends all locks of one holder.
-  Task<Status> RemoveLocks(HostInodePointer inode, uint64_t lock_owner, bool is_flock);
+  // Ends the flock and open-file-description locks of `file`, after its last close.
+  Task<Status> ReleaseHandle(OpenFilePointer file);
   Task<Status> RemoveAllLocks();
 
  private:
@@ -28,9 +28,11 @@ class LockManager {
     uint32_t pending_unlock_count = 0;
   };
 
-  Task<Status> AcquireLock(HostInodePointer inode, FileLock lock, bool wait,
-                           InterruptFlag interrupt);
+  Task<> WaitForPendingUnlocks(HostInodePointer inode);
+  Task<Status> AcquireLock(OpenFilePointer file, FileLock lock, bool wait, InterruptFlag interrupt);
   Task<Status> Unlock(HostInodePointer inode, FileLock lock);
+  // Ends all locks of one holder.
+  Task<Status> RemoveLocks(HostInodePointer inode, uint64_t lock_owner, bool is_flock);
   Task<Status> CommitProtectedWrites();
   Task<> DropOutdatedPages(HostInodePointer inode);
   // The strongest type among the held locks that `lock` replaces, or kUnlock.
