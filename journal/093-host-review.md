@@ -11,6 +11,7 @@ kernel, so we read the code for what it assumes of FUSE, and wrote a test for ea
 | The kernel copies an append into the pages at its outdated size, and we dropped them only after the reply | Under a lock, a read returned this host's append in place of the other host's, or an early end of file: an invalidation discards a concurrent `GETATTR` reply | The write waits for that invalidation, which takes the whole 100 ms timeout if an unaligned append follows a read; write-only append handles are direct |
 | A journal group encoded during a sync carries the older synced position | A flipped bit in the sync before the last dropped both as a torn tail | Such a sync also writes a superblock |
 | A clone needed two pages of the file map, and a full extent cache dropped each for the other | `copy_file_range` hung | A clone step ends at a page |
+| With the pool and the journal both full, `close` waited for space forever | Simulator seeds 141118 and 177104 never reached their deletions | `ENOSPC` after 5 s without a commit |
 | Older kernels do not write back a mapped page before a direct write, so our invalidation would undo that write | From their source only; the test passes on Linux 7.3 either way | Invalidate before the write too |
 
 One suspicion was wrong: a lock on a file whose create is still in the journal works, because the

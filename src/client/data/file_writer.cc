@@ -173,8 +173,10 @@ Task<> FileWriter::JournalStagedRecords() {
 }
 
 Task<Status> FileWriter::JournalRecord(StagedRecord& record) {
+  is_awaiting_space_ = true;
   JournalReservation reservation =
       HIVEFS_CO_TRY(co_await components_.push.ReserveJournalSpace(GetJournalCost(record)));
+  is_awaiting_space_ = false;
   AppendUnconfirmedChunks(components_.push, reservation, record);
   const auto on_committed = [weak_view = std::weak_ptr(view_), serial = record.serial,
                              backlog_bytes = record.backlog_bytes](const Operation& operation) {
@@ -200,10 +202,18 @@ void FileWriter::CompleteFlushes() {
   }
 }
 
+// The changes stay queued, and a later flush can still succeed.
+void FileWriter::FailFlushesInFullPool() {
+  const Status status = components_.push.CheckJournalCanDrain();
+  if (status.ok()) return;
+  for (const auto& [serial, flush] : std::exchange(flushes_, {})) flush.SetValue(status);
+}
+
 Task<> FileWriter::RunTimer() {
   std::array<uint64_t, 2> tick_serials{};  // The last serial at the preceding ticks, oldest first.
   while (IsDirty() && journal_error_.ok()) {
     co_await SleepFor(kTimerInterval);
+    if (is_awaiting_space_) FailFlushesInFullPool();
     if (sealed_.empty()) {
       SealBatch(staged_serial_ < tick_serials[0] ? StreamCut::kForced : StreamCut::kNone);
     }

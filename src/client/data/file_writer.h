@@ -27,7 +27,7 @@ class FileWriter {
   void FinishStream();
 
   bool IsDirty() const { return journaled_serial_ < last_serial_; }
-  // Starts to journal all earlier changes.
+  // Starts to journal all earlier changes. Fails with ENOSPC while a full pool prevents that.
   Future<Status> Flush();
 
  private:
@@ -41,6 +41,7 @@ class FileWriter {
   Task<> JournalStagedRecords();
   Task<Status> JournalRecord(StagedRecord& record);
   void CompleteFlushes();
+  void FailFlushesInFullPool();
   Task<> RunTimer();
 
   ContentComponents& components_;
@@ -64,6 +65,7 @@ class FileWriter {
   uint64_t tail_bytes_ = 0;  // Its share of ContentComponents::tail_bytes.
   uint64_t unflushed_bytes_ = 0;
   Status journal_error_;
+  bool is_awaiting_space_ = false;
   bool is_timer_running_ = false;
   Promise<> wakeup_;
   TaskScope scope_;

@@ -150,7 +150,8 @@ Task<Status> LockManager::ReleaseHandle(OpenFilePointer file) {
 // them without its uncommitted writes.
 Task<Status> LockManager::CommitProtectedWrites() {
   if (host_.pipeline->IsPoolFull()) co_return Status();
-  co_return co_await host_.DrainAll();
+  const Status status = co_await host_.DrainAll();
+  co_return status.ToErrno() == ENOSPC ? Status() : status;
 }
 
 Task<> LockManager::DropOutdatedPages(HostInodePointer inode) {

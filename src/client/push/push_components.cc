@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kProgressCheckInterval = 250ms;
 constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kFullPoolStallTimeout = 5s;
 constexpr uint64_t kMinRecordMemoryBytes = 8 * kMiB;
 
 // Includes the record's entries in the overlay of its file.
@@ -93,6 +94,13 @@ Task<Result<JournalReservation>> PushComponents::ReserveJournalSpace(uint64_t by
   if (auto reservation = journal->TryReserve(byte_count)) co_return *std::move(reservation);
   // After a failure no commit may ever free the space.
   co_return co_await AwaitUnlessFailed(journal->Reserve(byte_count));
+}
+
+Status PushComponents::CheckJournalCanDrain() const {
+  if (!uploader.IsPoolFull() || GetTime() < throttle.GetProgressTime() + kFullPoolStallTimeout) {
+    return {};
+  }
+  return Status::FromErrno(ENOSPC, "the pool and the journal are full");
 }
 
 Task<Status> PushComponents::CheckSync(Task<Status> sync) {

@@ -36,6 +36,8 @@ struct PushComponents {
   Task<Status> WaitForWriteCapacity(const uint64_t& file_backlog_bytes);
   // Waits for journal space, and until the uncommitted records fit in memory.
   Task<Result<JournalReservation>> ReserveJournalSpace(uint64_t byte_count);
+  // Fails with ENOSPC if a full pool has stopped the commits that would free journal space.
+  Status CheckJournalCanDrain() const;
   // Awaits a journal sync. It also fails if the synced records can no longer be committed.
   Task<Status> CheckSync(Task<Status> sync);
 

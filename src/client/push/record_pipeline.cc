@@ -12,6 +12,7 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kRegistrationTimeout = 1s;
+constexpr Duration kFullPoolCheckInterval = 10s;
 constexpr uint64_t kOperationSlackBytes = 1 * kKiB;
 
 RegisterRequest MakeRegisterRequest(const Journal& journal, const JournalRecovery& recovery) {
@@ -113,7 +114,12 @@ bool RecordPipeline::IsInherited(InodeId inode) const {
 Task<Result<JournalReservation>> RecordPipeline::Reserve(const Operation& operation) {
   return [](PushComponents& components, uint64_t byte_count) -> Task<Result<JournalReservation>> {
     HIVEFS_CO_TRY(co_await components.WaitForWriteCapacity(0));
-    co_return co_await components.ReserveJournalSpace(byte_count);
+    while (true) {
+      auto reservation =
+          co_await AwaitFor(kFullPoolCheckInterval, components.ReserveJournalSpace(byte_count));
+      if (reservation) co_return *std::move(reservation);
+      HIVEFS_CO_TRY(components.CheckJournalCanDrain());
+    }
   }(*components_, Journal::GetAppendCost(GetMaxPayloadSize(operation) + kOperationSlackBytes));
 }
 

@@ -187,5 +187,34 @@ TEST_F(LargeFileTest, AReaderWhoseCachedMapNamesDeletedChunksFetchesItAgain) {
   EXPECT_TRUE(actual == new_content.substr(kMiB));
 }
 
+class FullPoolTest : public OpenFileFixture<SimulationTest> {
+ protected:
+  FullPoolTest() : OpenFileFixture(MakeOptions()) {}
+
+  static SimulatedClusterOptions MakeOptions() {
+    SimulatedClusterOptions options;
+    options.node.capacity_bytes = 32 * kMiB;
+    return options;
+  }
+
+  std::mt19937_64 generator_{1};
+};
+
+TEST_F(FullPoolTest, SyncFailsWhileTheJournalCannotDrainAndSucceedsAfterADeletion) {
+  CommitFile(0, "/old", DrawBytes(generator_, 22 * kMiB));
+  const TestFile file = OpenPath(0, "/new");
+  const std::string content = DrawBytes(generator_, 16 * kMiB);
+  WriteRange(file, 0, content);
+  const auto sync = [&](SimulatedMount& mount) { return mount.filesystem().Sync(file.handle); };
+  const auto status = Await(AwaitFor(30s, cluster_.hosts()[0].RunApplication(sync)));
+  ASSERT_EQ(status.value_or(Status()).ToErrno(), ENOSPC);
+  RunOnHost(0, [](auto& mount) { return mount.Remove("/old"); });
+  simulator_.RunFor(5s);
+  CollectGarbage();
+  simulator_.RunFor(30s);
+  SyncFile(file);
+  EXPECT_TRUE(ReadPath(1, "/new") == content);
+}
+
 }  // namespace
 }  // namespace hivefs
