@@ -12,6 +12,7 @@ constexpr size_t kScanPageCount = 512;
 constexpr size_t kRepairBatchCount = 32;
 constexpr size_t kRepairPageCount = 4 * kRepairBatchCount;
 constexpr Duration kRepairReadTimeout = 20s;
+constexpr Duration kConfirmationCatchUpTimeout = 500ms;
 constexpr Duration kUrgentRetryTimeout = 15s;
 constexpr Duration kUrgentRetryInterval = 50ms;
 
@@ -52,6 +53,13 @@ Task<> ChunkRepairer::FlushRepairs() {
 
 Task<Result<ConfirmCopiesReply>> ChunkRepairer::HandleConfirmCopies(ConfirmCopiesRequest request) {
   HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
+  const TimePoint deadline = GetTime() + kConfirmationCatchUpTimeout;
+  while (shard_.replica.GetAppliedIndex() < request.applied_index) {
+    if (GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kTimeout, "entry {} is not applied", request.applied_index);
+    }
+    co_await SleepFor(2ms);
+  }
   const uint64_t map_version = shard_.node.router.GetShardMap()->version;
   if (map_version != request.map_version) {
     co_return MakeError(ErrorCode::kConflict, "the shard map has version {}, not {}", map_version,
@@ -210,8 +218,8 @@ Task<> ChunkRepairer::DropSurplusCopies() {
   };
   std::optional<ChunkHash> cursor;
   while (shard_.copies.GetCopyCount() > 0 && is_surplus()) {
-    const std::vector<ChunkHash> hashes =
-        GetRowHashes(shard_.copies.ListLocations(cursor, kScanPageCount));
+    const auto rows = shard_.copies.ListLocations(cursor, kScanPageCount);
+    const std::vector<ChunkHash> hashes = GetRowHashes(rows);
     if (hashes.empty()) break;
     cursor = hashes.back();
     const std::vector<bool> is_confirmed = co_await shard_.ConfirmHolderCopies(hashes, true);
@@ -220,7 +228,12 @@ Task<> ChunkRepairer::DropSurplusCopies() {
     if (confirmed_count == 0 || !is_surplus()) break;
     shard_.copies.MarkSparse();
     for (size_t index = 0; index < hashes.size(); ++index) {
-      if (is_confirmed[index]) shard_.copies.EraseChunk(hashes[index]);
+      // A chunk that was deleted and stored again meanwhile is not confirmed.
+      if (is_confirmed[index] && shard_.copies.FindLocation(hashes[index]) == rows[index].second) {
+        shard_.copies.EraseChunk(hashes[index]);
+      } else {
+        is_waiting_for_peer_ = true;
+      }
     }
   }
 }

@@ -57,7 +57,9 @@ Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<Chunk
                                                                bool needs_all_holders) {
   RefreshPlacement();
   std::vector<bool> is_confirmed(hashes.size());
-  const ConfirmCopiesRequest request{.hashes = std::move(hashes), .map_version = map_->version};
+  const ConfirmCopiesRequest request{.hashes = std::move(hashes),
+                                     .map_version = map_->version,
+                                     .applied_index = replica.GetAppliedIndex()};
   std::vector<Task<Result<ConfirmCopiesReply>>> calls;
   calls.reserve(holders_.size());
   for (const NodeId holder : holders_) {

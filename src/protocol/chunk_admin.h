@@ -109,13 +109,15 @@ struct ConfirmCopiesReply {
 };
 
 // To a holder. Fails with kConflict unless the receiver's shard map has `map_version`, so that two
-// replicas never drop a chunk in reliance on each other.
+// replicas never drop a chunk in reliance on each other. The receiver first applies the log through
+// `applied_index`, because an earlier entry may still delete its copy.
 struct ConfirmCopiesRequest {
   static constexpr Method kMethod{"chunk.ConfirmCopies"};
   using Reply = ConfirmCopiesReply;
 
   std::vector<ChunkHash> hashes;
   uint64_t map_version = 0;
+  uint64_t applied_index = 0;
 };
 
 struct ChunkCopy {
