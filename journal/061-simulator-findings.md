@@ -45,3 +45,11 @@ In the two logs that were read, the owner did not reconnect for seconds, which f
 middle of its handshake: it sends nothing more until the attempt times out after 5 s. A shorter
 timeout would fail handshakes in a replay storm. Such a host is not connected, so the checker now
 treats it as disconnected, only if its handshake was in progress at the cut.
+
+## Open
+
+Three seeds of the last 100,000 stall in a pool of 3 MiB nodes. In one, the hosts' journals hold more
+than the pool does. Uploads run ahead of the commits, so the pool fills with prepared chunks, and the
+first record in line cannot get its own. Removing such a file frees nothing until its records commit.
+A host could skip the writes of a file that is removed and closed. In the other two, `gc --wait` freed
+nothing and a later background pass did; that cause is not known.
