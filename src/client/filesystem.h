@@ -72,8 +72,8 @@ class Filesystem {
   Task<Status> ChangeXattr(Caller caller, InodeId inode, XattrChange change);
 
   // Regular files. `flags` are those of open(2). If another host has just created the name and
-  // O_EXCL is not set, Create fails with ESTALE, so that the kernel looks it up again and checks
-  // its permissions.
+  // O_EXCL is not set, Create opens a file of the caller's user id. Otherwise it fails with
+  // ESTALE, so that the kernel looks the name up again and checks the permissions.
   Task<Result<CreateReply>> Create(Caller caller, InodeId parent, std::string name, uint32_t mode,
                                    int flags);
   Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags);

@@ -8,7 +8,8 @@ namespace hivefs {
 
 Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags) {
   if ((flags & O_ACCMODE) == O_RDONLY) PrefetchSiblingFiles(host_->context, inode);
-  return BeginOperation().handles.Open(std::move(caller), inode, flags);
+  return BeginOperation().handles.Open(std::move(caller), inode, flags,
+                                       host_->context.options.write_wait);
 }
 
 Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {

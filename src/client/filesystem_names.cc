@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kDotCookie = 1;
 constexpr uint64_t kDotDotCookie = 2;
+constexpr int kMaxCreateAttemptCount = 16;
 
 // Opens the new file if `open_flags` is set.
 Task<Result<CreateReply>> CreateInode(HostComponents& host, Caller caller,
@@ -31,6 +32,16 @@ Task<Result<EntryReply>> CreateUnopenedInode(HostComponents& host, Caller caller
   const CreateReply reply = HIVEFS_CO_TRY(
       co_await CreateInode(host, std::move(caller), std::move(operation), std::nullopt));
   co_return reply.entry;
+}
+
+// The kernel checks no permission and removes no privilege on a file that a create returns. For
+// the file's owner, the owner bits decide the access, whatever the groups and the ACL.
+bool MayOpenUnchecked(const Caller& caller, const Inode& inode, int flags) {
+  uint32_t required_bits = (flags & O_ACCMODE) == O_WRONLY ? 0 : S_IRUSR;
+  if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) required_bits |= S_IWUSR;
+  return inode.IsRegularFile() && inode.attributes.uid == caller.uid &&
+         (inode.attributes.mode & (required_bits | S_ISUID | S_ISGID)) == required_bits &&
+         !inode.xattrs.contains("security.capability");
 }
 
 }  // namespace
@@ -73,11 +84,29 @@ Task<Result<CreateReply>> Filesystem::Create(Caller caller, InodeId parent, std:
                                              uint32_t mode, int flags) {
   const CreateOperation operation{
       .parent = parent, .name = std::move(name), .mode = S_IFREG | (mode & ALLPERMS)};
-  Result<CreateReply> reply = co_await CreateInode(BeginOperation(), caller, operation, flags);
-  if (reply.status().ToErrno() == EEXIST && (flags & O_EXCL) == 0) {
-    co_return Status::FromErrno(ESTALE);
+  HostComponents& host = BeginOperation();
+  for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+    Result<CreateReply> reply = co_await CreateInode(host, caller, operation, flags);
+    if (reply.status().ToErrno() != EEXIST || (flags & O_EXCL) != 0) co_return reply;
+
+    const HostInodePointer directory =
+        HIVEFS_CO_TRY(co_await host.reader.GetKnownDirectory(parent));
+    const Result<HostInodePointer> found = co_await host.reader.Lookup(directory, operation.name);
+    if (!found.ok()) break;
+    const HostInodePointer& target = *found;
+    if (!target) continue;
+    // The kernel applies this reply's size even if another handle has written meanwhile.
+    if (!target->handles.empty() || !MayOpenUnchecked(caller, target->state, flags)) break;
+    // The kernel holds the directory's lock, so the open must not wait for another writer.
+    const Result<OpenReply> file =
+        co_await host.handles.Open(caller, target->id(), flags, /*write_wait=*/{});
+    if (file.ok()) {
+      const EntryReply uncached_entry{.target = {target->id(), target->state.attributes}};
+      co_return CreateReply{uncached_entry, *file};
+    }
+    if (file.status().ToErrno() != ESTALE) break;
   }
-  co_return reply;
+  co_return Status::FromErrno(ESTALE);
 }
 
 Task<Result<EntryReply>> Filesystem::Link(InodeId inode, InodeId parent, std::string name) {

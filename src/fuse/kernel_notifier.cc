@@ -3,7 +3,11 @@
 namespace hivefs {
 namespace {
 
-constexpr size_t kMaxThreadCount = 3;
+// More jobs run at once only if the last one has not ended within kStallTimeout. A job can block on
+// a page lock for as long as a write waits for another host.
+constexpr size_t kNormalJobCount = 2;
+constexpr auto kStallTimeout = std::chrono::milliseconds(10);
+constexpr size_t kMaxThreadCount = 64;
 
 }  // namespace
 
@@ -36,11 +40,16 @@ Future<> KernelNotifier::AddJob(InodeId inode, uint64_t begin, uint64_t end,
   job.end = std::max(job.end, end);
   (removes_names ? job.removed_names : job.expired_names).insert(names.begin(), names.end());
   if (is_new && !running_.contains(inode)) ready_.push_back(inode);
-  if (threads_.size() < std::min(kMaxThreadCount, running_.size() + ready_.size())) {
+  WakeIdleThread();
+  return job.waiters.emplace_back().GetFuture();
+}
+
+void KernelNotifier::WakeIdleThread() {
+  if (ready_.empty()) return;
+  if (threads_.size() == running_.size() && threads_.size() < kMaxThreadCount) {
     threads_.emplace_back([this] { RunThread(); });
   }
   changed_.notify_one();
-  return job.waiters.emplace_back().GetFuture();
 }
 
 void KernelNotifier::RunThread() {
@@ -49,10 +58,17 @@ void KernelNotifier::RunThread() {
   while (true) {
     changed_.wait(lock, [this] { return is_stopping_ || !ready_.empty(); });
     if (is_stopping_) return;
+    if (running_.size() >= kNormalJobCount && std::chrono::steady_clock::now() < stall_deadline_) {
+      const auto deadline = stall_deadline_;
+      changed_.wait_until(lock, deadline);
+      continue;
+    }
     const InodeId inode = ready_.front();
     ready_.pop_front();
     const Job job = std::move(jobs_.extract(inode).mapped());
     running_.insert(inode);
+    stall_deadline_ = std::chrono::steady_clock::now() + kStallTimeout;
+    WakeIdleThread();
     lock.unlock();
 
     // An error means that the kernel has nothing cached, or that the filesystem is unmounted.
@@ -71,6 +87,7 @@ void KernelNotifier::RunThread() {
 
     lock.lock();
     running_.erase(inode);
+    stall_deadline_ = {};  // The next job replaces this one at once.
     if (jobs_.contains(inode)) ready_.push_back(inode);
   }
 }

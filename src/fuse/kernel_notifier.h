@@ -2,6 +2,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <map>
@@ -48,16 +49,19 @@ class KernelNotifier final : public KernelCache {
 
   Future<> AddJob(InodeId inode, uint64_t begin, uint64_t end, std::vector<std::string> names,
                   bool removes_names = false);
+  // If a job is ready, ensures that a thread waits to run it. The caller holds mutex_.
+  void WakeIdleThread();
   void RunThread();
 
   fuse_session* session_ = nullptr;
-  std::vector<std::thread> threads_;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable changed_;
   std::map<InodeId, Job> jobs_;  // Not started.
   std::set<InodeId> running_;
-  std::deque<InodeId> ready_;  // The keys of jobs_ that are not in running_.
+  std::deque<InodeId> ready_;         // The keys of jobs_ that are not in running_.
+  std::vector<std::thread> threads_;  // Constant once is_stopping_ is set.
+  std::chrono::steady_clock::time_point stall_deadline_;
   bool is_stopping_ = false;
 };
 

@@ -104,6 +104,26 @@ def test_new_open_sees_synced_data_while_both_hosts_hold_the_file(mounts):
         assert reader_path.read_bytes() == content[:10]
 
 
+def test_concurrent_opens_see_each_closed_append(mounts):
+    writer_path, reader_path = (mount / "file" for mount in mounts)
+    record = generate_bytes(100)
+    writer_path.write_bytes(record)
+    last_record_offset = 0
+
+    def read_last_record():
+        offset = last_record_offset
+        descriptor = os.open(reader_path, os.O_RDONLY)  # open() would refresh the size by fstat.
+        try:
+            assert os.pread(descriptor, len(record), offset) == record
+        finally:
+            os.close(descriptor)
+
+    with repeat_in_threads(read_last_record, 8):
+        for _ in range(6000):
+            write_at(writer_path, "ab", record)
+            last_record_offset += len(record)
+
+
 def test_reader_on_the_writing_host_sees_each_write(mounts):
     path = mounts[0] / "file"
     with open(path, "wb", buffering=0) as writer, open(path, "rb") as reader:
@@ -208,6 +228,19 @@ def test_exclusive_create_succeeds_on_one_host(mounts):
                 for mount in mounts
             ]
             assert sum(future.result() for future in futures) == 1
+
+
+def test_create_succeeds_while_another_host_creates_and_removes_the_name(mounts):
+    def create_and_remove(mount):
+        for _ in range(500):
+            os.close(os.open(mount / "file", os.O_CREAT | os.O_WRONLY))
+            try:
+                os.unlink(mount / "file")
+            except OSError as error:
+                assert error.errno in (errno.ENOENT, errno.EBUSY, errno.ESTALE)
+
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        list(pool.map(create_and_remove, mounts * 2))
 
 
 def test_concurrent_directory_moves_form_no_cycle(mounts):

@@ -87,6 +87,8 @@ struct HostInode {
   uint64_t linked_tick = 0;     // The inode still had a name after this tick.
   Sequence last_name_sequence;  // Of the last namespace record of this ownership.
 
+  // The size in the last reply with attributes, if the kernel may cache that reply.
+  std::optional<uint64_t> granted_size;
   // The kernel's pages are current if these are equal.
   uint64_t page_generation = 1;
   uint64_t kernel_page_generation = 0;

@@ -236,8 +236,11 @@ AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
   if (inode.IsOwned() && inode.content) {
     inode.state.attributes.mapped_bytes = inode.content->GetMappedBytes();
   }
-  return {inode.id(), inode.state.attributes,
-          host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest))};
+  const TimePoint expiry =
+      host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest));
+  inode.granted_size.reset();
+  if (expiry != TimePoint{}) inode.granted_size = inode.state.attributes.size;
+  return {inode.id(), inode.state.attributes, expiry};
 }
 
 EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::string& name,
@@ -255,6 +258,7 @@ EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::st
   // The kernel may not have the inode yet. Only the revocation of its name waits until it does.
   if (target != nullptr && !target->IsOwned() && reply.valid_until == TimePoint{}) {
     reply.target.valid_until = {};
+    target->granted_size.reset();
   }
   return reply;
 }

@@ -6,18 +6,25 @@
 
 namespace hivefs {
 
-Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flags) {
+Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flags,
+                                          Duration write_wait) {
   // The handle exists from the start, so that neither a recall nor the reaper takes the inode.
   const FileHandleId handle = AddHandle(host_.inodes.FindOrInsert(inode), flags);
   const OpenFilePointer file = files_.at(handle);
   const uint64_t known_size = file->inode->state.attributes.size;
-  if (const Status status = co_await PrepareFile(caller, file, flags); !status.ok()) {
+  if (const Status status = co_await PrepareFile(caller, file, flags, write_wait); !status.ok()) {
     Close(handle);
     co_return status;
   }
-  if (file->inode->state.attributes.size != known_size && (flags & O_TRUNC) == 0) {
+  const uint64_t size = file->inode->state.attributes.size;
+  if (size != known_size && (flags & O_TRUNC) == 0) {
     // The kernel keeps its size across an open, and takes the offset of an append from it.
-    host_.kernel.InvalidateAttributes(inode);
+    // An invalidation also discards the reply to a concurrent read's GETATTR, and that read then
+    // ends at the old size. So none is sent unless the kernel may cache an old size.
+    if (file->inode->granted_size.value_or(size) != size) {
+      file->inode->granted_size.reset();
+      host_.kernel.InvalidateAttributes(inode);
+    }
     file->is_direct = file->is_writable && (flags & O_APPEND) != 0;
   }
   co_return ChooseCaching(handle, *file, flags);
@@ -40,7 +47,8 @@ FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
   return last_handle_;
 }
 
-Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int flags) {
+Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int flags,
+                                      Duration write_wait) {
   const HostInodePointer inode = file->inode;
   const bool may_be_reported_closed =
       inode->linked_tick < host_.open_report_tick && !inode->content;
@@ -49,7 +57,7 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   if (!inode->state.IsRegularFile()) {
     co_return Status::FromErrno(inode->directory ? EISDIR : EINVAL);
   }
-  if (file->is_writable) HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags));
+  if (file->is_writable) HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags, write_wait));
   if (may_be_reported_closed && !inode->IsOwned() && inode->state.attributes.link_count == 0) {
     co_return Status::FromErrno(ESTALE, "the hive may be removing the unlinked inode");
   }
@@ -62,10 +70,11 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
 }
 
 // An open that changes nothing succeeds without the ownership if a live owner keeps it.
-Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int flags) {
+Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int flags,
+                                        Duration write_wait) {
   const HostInodePointer inode = file->inode;
   HIVEFS_CO_TRY(host_.CheckWritable());
-  BusyRetry retry(host_.options.write_wait, caller.interrupt);
+  BusyRetry retry(write_wait, caller.interrupt);
   while (true) {
     const Status status = co_await ownership_.Acquire(inode);
     if (status.ok()) break;

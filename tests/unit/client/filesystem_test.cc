@@ -91,6 +91,28 @@ class FilesystemTest : public SeededSimulationTest {
                                       .memory_bytes = 6 * kMiB}}};
 };
 
+TEST_P(FilesystemTest, CreateOpensAnExistingFileOnlyWithItsOwnersPermission) {
+  ASSERT_OK(WriteFile(0, "/file", "content"));
+  const auto truncate_by_create = [&](uint32_t uid, uint32_t permissions) {
+    return RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+      Filesystem& filesystem = mount.filesystem();
+      const AttributeReply file = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
+      HIVEFS_CO_TRY(
+          co_await filesystem.SetAttributes({}, file.inode, {.permissions = permissions}));
+      const CreateReply reply = HIVEFS_CO_TRY(
+          co_await filesystem.Create({.uid = uid}, kRootInode, "file", 0644, O_RDWR | O_TRUNC));
+      co_return co_await mount.Close(reply.file.handle);
+    });
+  };
+  EXPECT_EQ(truncate_by_create(1, 0600).ToErrno(), ESTALE);
+  for (const uint32_t permissions : {0466, 0266, 04600, 02600}) {
+    EXPECT_EQ(truncate_by_create(0, permissions).ToErrno(), ESTALE);
+  }
+  EXPECT_EQ(ReadFile(0, "/file"), "content");
+  EXPECT_OK(truncate_by_create(0, 0600));
+  EXPECT_EQ(ReadFile(0, "/file"), "");
+}
+
 // The seed moves the reopen across the moment of the idle release.
 TEST_P(FilesystemTest, ReopenDuringAnUnansweredReleaseLosesNoWrite) {
   ASSERT_OK(WriteFile(0, "/file", "first"));

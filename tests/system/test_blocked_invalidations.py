@@ -1,0 +1,42 @@
+"""Kernel invalidations that wait for a page lock delay no other file."""
+
+import concurrent.futures
+import contextlib
+import fcntl
+import os
+import time
+
+BLOCKED_FILE_COUNT = 6
+REQUEST_ARRIVAL_SECONDS = 0.5
+
+
+def test_write_completes_while_invalidations_of_other_files_are_blocked(mounts):
+    local, remote = mounts
+    with (
+        contextlib.ExitStack() as local_stack,
+        concurrent.futures.ThreadPoolExecutor(2 * BLOCKED_FILE_COUNT + 1) as pool,
+        contextlib.ExitStack() as remote_stack,
+    ):
+        files = []
+        for name in map(str, range(BLOCKED_FILE_COUNT)):
+            file = local_stack.enter_context(open(local / name, "w+b", buffering=0))
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            fcntl.lockf(file, fcntl.LOCK_UN)
+            owner = remote_stack.enter_context(open(remote / name, "r+b", buffering=0))
+            fcntl.lockf(owner, fcntl.LOCK_EX, 1)
+            owner.write(b"remote")
+            os.fsync(owner.fileno())
+            files.append(file)
+        # Each write locks a page and waits for the ownership. Each lock then invalidates that page.
+        blocked = [pool.submit(os.pwrite, file.fileno(), b"local", 1) for file in files]
+        time.sleep(REQUEST_ARRIVAL_SECONDS)
+        blocked += [pool.submit(fcntl.lockf, file, fcntl.LOCK_SH, 1, 1) for file in files]
+        time.sleep(REQUEST_ARRIVAL_SECONDS)
+
+        writer = local_stack.enter_context(open(local / "other", "wb", buffering=0))
+        reader = local_stack.enter_context(open(local / "other", "rb"))
+        pool.submit(writer.write, b"data").result(timeout=10)
+        assert reader.read() == b"data"
+        assert not any(future.done() for future in blocked)
+    for future in blocked:
+        future.result()
