@@ -54,3 +54,11 @@ after 3 s. The simulator then removed a healthy reader's file: the leader's node
 restarted, and the idle host had not yet probed its dead connection. Now a new leader waits 20 s for
 hosts that it has never heard, and a periodic pass waits a minute for any silent host. A host that is
 cut off for longer, or during `gc --wait`, gets ESTALE for a file that was unlinked meanwhile.
+
+**Deleted files in a full pool.** When a host's backlog exceeded the pool, its prepared chunks filled
+the pool, and deleting those files freed nothing: the orphans stayed owned until they drained. The
+simulator found this once in 100,000 seeds. Dropping the records on the host is unsafe: another host
+may have the file open, and a replay could apply later writes without the earlier ones. So the hive
+decides. If no host has an orphan open and its owner answers but cannot drain, the reaper marks it
+discarded. Its writes then commit as no-ops, without their chunks. Records still commit in order, so
+deleted files that are queued behind a live one that does not fit keep their space.

@@ -111,6 +111,7 @@ struct StartTermCommand {
 // Records which hosts have each orphan open, and removes the unowned ones that none has.
 struct ReapCommand {
   std::vector<std::pair<InodeId, std::vector<JournalId>>> orphans;
+  std::vector<InodeId> discarded_orphans;  // See Inode::is_discarded.
 };
 
 // Removes a bounded number of detached pages and obsolete deltas.

@@ -31,6 +31,13 @@ Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command
 }
 
 Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command) {
+  for (const InodeId id : command.discarded_orphans) {
+    std::optional<Inode> inode = state.tables.FindInode(id);
+    if (!inode || inode->attributes.link_count > 0) continue;
+    TruncateExtents(state.tables, *inode, 0);
+    inode->is_discarded = true;
+    state.tables.PutInode(*std::move(inode));
+  }
   for (const auto& [id, holders] : command.orphans) {
     std::optional<Inode> inode = state.tables.FindInode(id);
     if (!inode || inode->attributes.link_count > 0) continue;

@@ -158,7 +158,7 @@ Task<Result<ListJournalsReply>> ReadService::Handle(ListJournalsRequest request)
 
 Result<Inode> ReadService::GetInode(InodeId id) {
   std::optional<Inode> inode = context_.tables.FindInode(id);
-  if (!inode) return Status::FromErrno(ESTALE, fmt::format("inode {}", id));
+  if (!inode || inode->is_discarded) return Status::FromErrno(ESTALE, fmt::format("inode {}", id));
   return *std::move(inode);
 }
 

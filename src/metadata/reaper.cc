@@ -93,7 +93,13 @@ Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans, HolderMap 
   for (const InodeId id : orphans) {
     const Inode inode = context_.tables.FindInode(id).value_or(Inode{});
     const bool is_removable = !inode.owner.journal && holders[id].empty();
-    if (is_removable || holders[id] != GetRecordedHolders(id)) {
+    // In a full pool the owner's uploads may be waiting for the space that this file holds.
+    const JournalId owner = inode.owner.journal;
+    const bool is_discarded = owner && holders[id].empty() && inode.IsRegularFile() &&
+                              !inode.is_discarded && !silence_start_times_.contains(owner) &&
+                              !context_.tables.GetJournal(owner).is_evicted;
+    if (is_discarded) command.discarded_orphans.push_back(id);
+    if (is_removable || is_discarded || holders[id] != GetRecordedHolders(id)) {
       command.orphans.emplace_back(id, holders[id]);
       cost += 1 + (inode.attributes.mapped_bytes / kMappedBytesPerCostUnit);
     }

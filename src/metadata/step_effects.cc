@@ -131,6 +131,7 @@ void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperati
 }
 
 void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
+  if (inode.is_discarded) return;
   const uint64_t old_size = inode.attributes.size;
   // The end of the file forced the last boundary.
   if (write.needs_rechunk && write.min_size > old_size && inode.attributes.mapped_bytes > 0) {

@@ -72,6 +72,9 @@ struct Inode {
   // Sorted ranges [first, second] near which chunk boundaries may differ from those of a sequential
   // write.
   std::vector<std::pair<uint64_t, uint64_t>> rechunk_ranges;
+  // An orphan that no host has open, but whose owner cannot drain. It has no extents, and writes to
+  // it have no effect, so their chunks need not be stored.
+  bool is_discarded = false;
 
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   bool IsRegularFile() const { return S_ISREG(attributes.mode); }

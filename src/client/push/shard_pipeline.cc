@@ -3,6 +3,7 @@
 #include "async/wait.h"
 #include "client/push/push_components.h"
 #include "client/push/registration.h"
+#include "protocol/metadata_admin.h"
 
 namespace hivefs {
 namespace {
@@ -16,6 +17,7 @@ constexpr Duration kPrepareDelay = 60ms;
 // journal sync with an application's fsync instead of delaying that.
 constexpr Duration kCommitDelay = 5ms;
 constexpr Duration kPrepareReleaseDelay = 200ms;
+constexpr Duration kDiscardCheckInterval = 1s;
 
 }  // namespace
 
@@ -185,17 +187,46 @@ Task<> ShardPipeline::RunCommitLoop() {
 TimePoint ShardPipeline::ScheduleCommit() {
   if (records_.empty()) return release_deadline_;
   const PendingRecord& record = records_.front();
-  if (PendingChunk* chunk = FindUnstoredChunk(record.chunks)) {
+  if (PendingChunk* chunk = record.FindAwaitedChunk()) {
     if (chunk->state == PendingChunkState::kLost) {
       components_.SetFailure(
           MakeError(ErrorCode::kCorruption, "chunk {} of inode {} is damaged in the journal",
                     chunk->descriptor.hash.ToHex(), ListSubjectInodes(record.payload).front()));
     }
     chunk->AddWaiter(wakeup_);
+    if (!std::exchange(is_monitoring_, true)) scope_.Spawn(MonitorDiscardedFiles());
     return release_deadline_;
   }
   if (record.payload.record.sequence <= awaited_sequence_) return GetTime();
   return std::min(release_deadline_, record.append_time + kCommitDelay);
+}
+
+// Lets the records of deleted files commit while a full pool refuses their chunks. Their Prepares
+// still last until that commit, because a replay would need them.
+Task<> ShardPipeline::MonitorDiscardedFiles() {
+  for (; !records_.empty(); co_await SleepFor(kDiscardCheckInterval)) {
+    if (GetTime() < records_.front().append_time + kDiscardCheckInterval) continue;
+    std::set<InodeId> files;
+    for (const PendingRecord& record : records_) {
+      if (files.size() == kMaxReplyEntryCount) break;
+      if (record.FindAwaitedChunk() != nullptr)
+        files.insert(ListSubjectInodes(record.payload).front());
+    }
+    if (files.empty() || !components_.uploader.IsPoolFull()) continue;
+    const auto reply =
+        co_await components_.router.Call(id_, InspectInodesRequest{{files.begin(), files.end()}});
+    if (!reply.ok()) continue;
+    files.clear();
+    for (const Inode& inode : reply->inodes) {
+      if (inode.is_discarded) files.insert(inode.id);
+    }
+    for (PendingRecord& record : records_) {
+      if (!record.chunks.empty() && files.contains(ListSubjectInodes(record.payload).front()))
+        record.is_discarded = true;
+    }
+    wakeup_.SetValue();
+  }
+  is_monitoring_ = false;
 }
 
 Task<Status> ShardPipeline::SendCommit() {
@@ -206,7 +237,7 @@ Task<Status> ShardPipeline::SendCommit() {
   size_t byte_count = 0;
   for (const PendingRecord& record : records_) {
     if (request.records.size() == kMaxCommitRecordCount || byte_count >= kMaxCommitBytes ||
-        FindUnstoredChunk(record.chunks) != nullptr) {
+        record.FindAwaitedChunk() != nullptr) {
       break;
     }
     request.records.push_back(record.payload.record);

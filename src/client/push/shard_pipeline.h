@@ -65,6 +65,7 @@ class ShardPipeline {
   std::shared_ptr<void> MakePrepareGuard(uint64_t prepare_id);
 
   Task<> RunCommitLoop();
+  Task<> MonitorDiscardedFiles();
   // When the next Commit is due. A change of the result completes wakeup_.
   TimePoint ScheduleCommit();
   Task<Status> SendCommit();
@@ -79,6 +80,7 @@ class ShardPipeline {
   uint64_t unprepared_bytes_ = 0;
   TimePoint prepare_deadline_;
   Notifier prepare_deadline_changed_;
+  bool is_monitoring_ = false;
   bool is_preparing_ = false;
   uint64_t last_prepare_id_ = 0;
 
