@@ -20,6 +20,13 @@ double ComputeDeduplicationRatio(const PoolStatus& status) {
          static_cast<double>(status.totals.distinct_bytes);
 }
 
+// Prepared references store no sizes, so this assumes the pool's mean chunk size.
+uint64_t EstimatePreparedBytes(const PoolStatus& status) {
+  if (status.totals.chunk_count == 0) return 0;
+  return status.totals.distinct_bytes / status.totals.chunk_count *
+         status.metadata.prepared_reference_count;
+}
+
 JsonValue ConvertReportToJson(const NodeReport& report) {
   const ChunkNodeStatistics& chunks = report.chunks;
   return {{"version", report.program_version},
@@ -47,20 +54,22 @@ std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
   const MetadataStatistics& metadata = status.metadata;
   const uint64_t unused_bytes =
       totals.container_bytes - std::min(totals.container_bytes, totals.stored_bytes);
-  return {{"Logical:",
-           fmt::format("{} in {} inodes ({} without holes)", FormatSize(metadata.logical_bytes),
-                       metadata.inode_count, FormatSize(metadata.mapped_bytes))},
-          {"Distinct:",
-           fmt::format("{} in {} chunks ({:.2f}x deduplication)", FormatSize(totals.distinct_bytes),
-                       totals.chunk_count, ComputeDeduplicationRatio(status))},
-          {"Stored:",
-           fmt::format("{} in {} replicas, compressed; {} of {} available",
-                       FormatSize(totals.stored_bytes), status.map.replica_count,
-                       FormatSize(totals.available_bytes), FormatSize(totals.capacity_bytes))},
-          {"Pending:",
-           fmt::format("{} awaits GC; {} is unused in containers; {} references are held for hosts",
-                       FormatSize(totals.condemned_bytes), FormatSize(unused_bytes),
-                       metadata.prepared_reference_count)}};
+  return {
+      {"Logical:",
+       fmt::format("{} in {} inodes ({} without holes)", FormatSize(metadata.logical_bytes),
+                   metadata.inode_count, FormatSize(metadata.mapped_bytes))},
+      {"Distinct:",
+       fmt::format("{} in {} chunks ({:.2f}x deduplication)", FormatSize(totals.distinct_bytes),
+                   totals.chunk_count, ComputeDeduplicationRatio(status))},
+      {"Stored:",
+       fmt::format("{} in {} replicas, compressed; {} of {} available",
+                   FormatSize(totals.stored_bytes), status.map.replica_count,
+                   FormatSize(totals.available_bytes), FormatSize(totals.capacity_bytes))},
+      {"Pending:", fmt::format("{} awaits GC; {} is unused in containers",
+                               FormatSize(totals.condemned_bytes), FormatSize(unused_bytes))},
+      {"Held:",
+       fmt::format("about {} for hosts' uncommitted writes ({} references at the mean chunk size)",
+                   FormatSize(EstimatePreparedBytes(status)), metadata.prepared_reference_count)}};
 }
 
 }  // namespace
@@ -128,6 +137,7 @@ JsonValue ConvertStatusToJson(const PoolStatus& status) {
           {"capacity_bytes", totals.capacity_bytes},
           {"available_bytes", totals.available_bytes},
           {"prepared_reference_count", status.metadata.prepared_reference_count},
+          {"estimated_prepared_bytes", EstimatePreparedBytes(status)},
           {"orphan_count", status.metadata.orphan_count},
           {"rechunk_count", status.metadata.rechunk_count},
           {"uploaded_bytes", totals.uploaded_bytes},
@@ -187,7 +197,7 @@ std::string FormatPoolStatus(const PoolStatus& status) {
   if (status.hosts) {
     std::ranges::copy_if(*status.hosts, std::back_inserter(busy_hosts),
                          &HostSummary::MayHoldUncommittedData);
-    rows.push_back({"Hosts:", fmt::format("{} writers connected; {} may hold uncommitted data",
+    rows.push_back({"Hosts:", fmt::format("{} connected; {} may hold uncommitted data",
                                           std::ranges::count(*status.hosts, "connected",
                                                              &HostSummary::GetStateName),
                                           busy_hosts.size())});

@@ -167,9 +167,9 @@ Status RpcConnectionTable::CheckRevocation(const Identity& peer) const {
   const auto entry = revocation_times_.find(peer.name);
   if (!IsHost(peer) || entry == revocation_times_.end() || entry->second < peer.issue_time)
     return {};
-  return MakeError(ErrorCode::kPermissionDenied,
-                   "the credential of host {} is revoked: issue a new one with `hivefs host add`",
-                   peer.name);
+  return MakeError(
+      ErrorCode::kPermissionDenied,
+      "the credential of host {} is revoked: replace it with `hivefs credential renew`", peer.name);
 }
 
 void RpcConnectionTable::UnregisterJournal(const RpcConnection& connection) {

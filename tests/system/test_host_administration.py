@@ -61,7 +61,7 @@ def test_forgotten_host_cannot_connect_until_it_has_a_new_credential(cluster):
     assert "revoked" in run_hivefs("status", "--config", config_path, check=False).stderr
     cluster.kill("node-*")
     cluster.start("node-*")
-    with pytest.raises(AssertionError, match="revoked"):
+    with pytest.raises(AssertionError, match="revoked.*hivefs credential renew"):
         cluster.start("host-0")
 
     cluster.run_admin("credential", "renew", config_path.with_suffix(".pem"))
@@ -95,6 +95,8 @@ def test_read_only_host_reads_and_cannot_write(cluster, mounts):
     assert (cluster.get_mount(2) / "file").read_text() == "content"
     with pytest.raises(OSError, match=f"Errno {errno.EROFS}"):
         (cluster.get_mount(2) / "file").write_text("other")
+    for command in (["host", "list"], ["top", "--count=1", "--interval=100ms"]):
+        assert "host-2" in [host["name"] for host in cluster.query_admin(*command)["hosts"]]
 
 
 def test_all_credentials_are_renewed_while_mounts_keep_working(cluster, mounts):
