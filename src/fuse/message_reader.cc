@@ -1,5 +1,6 @@
 #include "fuse/message_reader.h"
 
+#include <immintrin.h>
 #include <linux/fuse.h>
 #include <sys/uio.h>
 
@@ -11,6 +12,8 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kWriteHeaderSize = sizeof(fuse_in_header) + sizeof(fuse_write_in);
+// Experiment. Bit 0: prefetch the next buffer. Bit 1: receive into one buffer and stream out.
+const int mode = getenv("WARM") ? atoi(getenv("WARM")) : 0;
 constexpr size_t kPageSize = 4096;
 constexpr size_t kMaxSmallWriteCount = 8;
 
@@ -43,6 +46,14 @@ FuseMessageReader::FuseMessageReader()
     : message_(kMaxFuseWriteBytes + kPageSize), write_data_(kPageSize) {}
 
 std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int descriptor) {
+  static const char* last;
+  if (last != write_data_.data()) {
+    last = write_data_.data();
+    if (mode & 1)
+      for (size_t o = 0; o < write_data_.size(); o += 64)
+        asm volatile("prefetchw %0" ::"m"(last[o]));
+    if (mode & 8) memset(write_data_.data(), 0, write_data_.size());
+  }
   const size_t overflow_offset = kWriteHeaderSize + write_data_.size();
   const std::array<iovec, 3> segments{
       {{message_.data(), kWriteHeaderSize},
@@ -66,6 +77,15 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int des
 
 Buffer FuseMessageReader::TakeWriteData(size_t size) {
   const size_t capacity = write_data_.size();
+  if ((mode & 2) && size >= 65536) {
+    MutableBuffer out(size + 16, 64);
+    char* in = message_.data() + kWriteHeaderSize;
+    memcpy(in, write_data_.data(), capacity);
+    for (size_t o = 0; o < size; o += 16)
+      _mm_stream_si128((__m128i*)(out.data() + o), _mm_loadu_si128((__m128i*)(in + o)));
+    _mm_sfence();
+    return out.Share(0, size);
+  }
   Buffer data = write_data_.Share(0, size);
   if (size > capacity) {
     const Buffer overflow = message_.Share(kWriteHeaderSize + capacity, size - capacity);

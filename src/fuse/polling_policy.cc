@@ -8,7 +8,7 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kNextRequestWait = 150us;
+const Duration kNextRequestWait = 1us * (getenv("POLL") ? atoi(getenv("POLL")) : 150);
 constexpr Duration kDiskWait = 400us;
 constexpr Duration kLoadCheckInterval = 10ms;
 constexpr int kMaxCredit = 4;
