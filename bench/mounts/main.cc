@@ -24,6 +24,10 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
       ->expected(2, -1)
       ->check(CLI::ExistingDirectory);
   program.add_option("--seed", options.seed, "Selects the data; the default is random");
+  program.add_option("--library-seed", options.library_seed,
+                     "Runs with the same value draw duplicates from the same library");
+  program.add_option("--max-seconds", options.max_write_seconds,
+                     "After this time a stream starts no further file");
   program.add_option("--streams", options.stream_count,
                      "Concurrent writers; the default is one per mount");
   program.add_option("--server-pids", options.server_pids, "Comma-separated, for CPU time")

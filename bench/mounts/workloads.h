@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <random>
 #include <string>
 
@@ -12,6 +13,7 @@ namespace hivefs {
 struct WorkloadOptions {
   std::vector<std::string> mounts;
   uint64_t seed = std::random_device()();
+  std::optional<uint64_t> library_seed;
   size_t stream_count = 0;
   uint64_t bytes_per_stream = kGiB;
   uint64_t file_size = 256 * kMiB;
@@ -24,6 +26,7 @@ struct WorkloadOptions {
   uint64_t start_unix_seconds = 0;
   uint64_t verify_unix_seconds = 0;
   double duration_seconds = 4;
+  std::optional<double> max_write_seconds;
   std::vector<pid_t> server_pids;
   std::vector<pid_t> client_pids;
 

@@ -11,16 +11,13 @@ class WriteWorkload {
       : options_(options),
         random_(options.seed),
         segment_size_(std::min(options.segment_size, options.file_size)),
-        library_(CreateFileContent(
-            std::max<uint64_t>(options.library_size / segment_size_, 1) * segment_size_,
-            segment_size_, random_)),
+        library_(PlanLibrary()),
         streams_(options.stream_count) {
     std::ranges::generate(streams_, [this] { return PlanStream(); });
   }
 
   Result<BenchmarkReport> Run() {
     if (options_.duplicate_percent > 0) HIVEFS_TRY(PublishContent(options_, "library", library_));
-    const double gigabytes = ToGigabytes(streams_.size() * options_.bytes_per_stream);
     std::this_thread::sleep_until(std::chrono::sys_seconds(options_.start_unix_seconds * 1s));
     const auto start_time = std::chrono::system_clock::now();
     const CpuStopwatch server_cpu(options_.server_pids);
@@ -30,6 +27,13 @@ class WriteWorkload {
     HIVEFS_TRY(
         RunInParallel(streams_.size(), [this](size_t stream) { return WriteStream(stream); }));
     const double seconds = write_stopwatch.GetElapsedSeconds();
+    uint64_t byte_count = 0;
+    size_t file_count = 0;
+    for (const std::vector<FileContent>& files : streams_) {
+      file_count += files.size();
+      for (const FileContent& file : files) byte_count += file.size;
+    }
+    const double gigabytes = ToGigabytes(byte_count);
     BenchmarkReport report = {
         {"stream_count", streams_.size()},
         {"duplicate_percent", options_.duplicate_percent},
@@ -37,8 +41,7 @@ class WriteWorkload {
         {"start_unix_seconds", RoundFigure(ToSeconds(start_time.time_since_epoch()))},
         {"seconds", RoundFigure(seconds)},
         {"committed_gb_per_second", RoundFigure(gigabytes / seconds)},
-        {"files_per_second",
-         RoundFigure(static_cast<double>(streams_.size() * streams_[0].size()) / seconds)},
+        {"files_per_second", RoundFigure(static_cast<double>(file_count) / seconds)},
         {"fsync_ms", fsync_latencies_.ComputePercentiles()},
         {"visibility_lag_ms", visibility_lags_.ComputePercentiles()},
         {"server_cpu_seconds_per_gb", RoundFigure(server_cpu.GetElapsedSeconds() / gigabytes)},
@@ -55,6 +58,12 @@ class WriteWorkload {
   }
 
  private:
+  FileContent PlanLibrary() {
+    std::mt19937_64 random(options_.library_seed.value_or(random_()));
+    const uint64_t segment_count = std::max<uint64_t>(options_.library_size / segment_size_, 1);
+    return CreateFileContent(segment_count * segment_size_, segment_size_, random);
+  }
+
   // Exactly the duplicate share of the segments, at random positions, comes from the library.
   std::vector<FileContent> PlanStream() {
     std::vector<FileContent> files;
@@ -85,7 +94,9 @@ class WriteWorkload {
   Status WriteStream(size_t stream) {
     Status visibility;
     ThreadPool observer("observer", 1);
-    for (size_t index = 0; index < streams_[stream].size(); ++index) {
+    const Stopwatch stopwatch;
+    size_t file_count = streams_[stream].size();
+    for (size_t index = 0; index < file_count; ++index) {
       const Stopwatch since_fsync =
           HIVEFS_TRY(WriteFile(GetFilePath(stream, stream, index), streams_[stream][index]));
       observer.Post([=, this, &visibility] {
@@ -94,8 +105,11 @@ class WriteWorkload {
             WaitUntilVisible(GetFilePath(stream + 1, stream, index), streams_[stream][index]);
         visibility_lags_.AddSample(since_fsync.GetElapsedTime());
       });
+      if (stopwatch.GetElapsedSeconds() >= options_.max_write_seconds.value_or(INFINITY))
+        file_count = index + 1;
     }
     observer.Stop();
+    streams_[stream].resize(file_count);
     return visibility;
   }
 
