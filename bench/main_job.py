@@ -2,15 +2,25 @@
 """Runs the data rows of docs/performance.md, and prints one JSON object for each.
 
 Each row gets a new hivefs cluster of 3 nodes and 4 hosts on default settings, unless --mounts names
-four mount points of any filesystem.
+the mount points of any filesystem.
 """
 
 import argparse
+import contextlib
 import json
-from collections.abc import Sequence
+import os
+import subprocess
+import time
+from dataclasses import dataclass
 from pathlib import Path
 
-from local_cluster import run_mount_benchmark, start_cluster
+from local_cluster import (
+    BUILD_DIRECTORY,
+    COMMAND_TIMEOUT_SECONDS,
+    LocalCluster,
+    Report,
+    start_cluster,
+)
 
 ROW_FLAGS = {
     "write-0": "--size={size}",
@@ -20,39 +30,104 @@ ROW_FLAGS = {
     "stream-0": "--size={size} --streams=1",
     "stream-100": "--size={size} --streams=1 --duplicates=100",
     "fsync": "--workload=fsync",
-    "frames": "--size=768MiB --streams=1 --file-size=8MiB --segment-size=8MiB --rename",
-    "hot-read": "--workload=hot-read --file-size=1GiB",
-    "write-4k": "--size=128MiB --streams=1 --write-size=4KiB",
-    "write-odd": "--size=512MiB --streams=1 --write-size=70001",
+    "frames": "--size={size} --streams=1 --file-size=8MiB --rename",
+    "hot-read": "--workload=hot-read --file-size={file_size}",
+    "write-4k": "--size={small_size} --streams=1 --write-size=4KiB",
+    "write-odd": "--size={file_size} --streams=1 --write-size=70001",
+    "write-rdwr": "--size={file_size} --streams=1 --read-write",
+    "write-header": "--size={file_size} --streams=1 --rewrite-header",
+    "random-write": "--workload=fsync --writes-per-fsync=1024",
+    "random-read": "--workload=random-read --file-size={file_size}",
+    "mmap": "--workload=mmap --file-size={small_size}",
+    "clone": "--workload=clone --file-size={file_size}",
 }
 
 
-def run_row(
-    row: str, size: str, mounts: Sequence[Path], server_pids: list[int], client_pids: list[int]
-) -> None:
-    flags = ROW_FLAGS[row].format(size=size).split()
-    for flag, pids in (("--server-pids", server_pids), ("--client-pids", client_pids)):
-        flags += [f"{flag}={pid}" for pid in pids]
-    print(json.dumps({"row": row} | run_mount_benchmark(mounts, *flags)), flush=True)
+@dataclass
+class Target:
+    mounts: list[Path]
+    server_pids: list[int]
+    client_pids: list[int]
+    server_directory: Path | None
+    cluster: LocalCluster | None = None
+
+
+def wait_until_replicated(cluster: LocalCluster) -> None:
+    """Requires a cluster in which every node is a replica of every chunk."""
+    deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        status = cluster.query_admin("status", check=False)
+        chunk_counts = {node["chunk_count"] for node in status["nodes"]}
+        if len(chunk_counts) == 1 and status["repair_count"] == 0:
+            return
+    raise TimeoutError(f"the replicas differ after {COMMAND_TIMEOUT_SECONDS} s")
+
+
+def evict_pages(directory: Path, mounts: list[Path]) -> None:
+    """Evicts the files below `directory`, except those in `mounts`, from the page cache."""
+    for entry in list(os.scandir(directory)):
+        with contextlib.suppress(FileNotFoundError):
+            if entry.is_dir(follow_symlinks=False) and Path(entry).resolve() not in mounts:
+                evict_pages(Path(entry), mounts)
+            elif entry.is_file(follow_symlinks=False):
+                with open(entry, "rb") as file:
+                    os.fdatasync(file)
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def run_row(flags: list[str], target: Target) -> Report:
+    command = [str(BUILD_DIRECTORY / "mount_benchmark"), "--pause", *flags]
+    command += [f"--server-pids={pid}" for pid in target.server_pids]
+    command += [f"--client-pids={pid}" for pid in target.client_pids]
+    command += map(str, target.mounts)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        process.stdout.readline()
+        commit_time = time.monotonic()
+        if target.cluster:
+            wait_until_replicated(target.cluster)
+        replication_seconds = time.monotonic() - commit_time
+        if target.server_directory:
+            evict_pages(target.server_directory, [mount.resolve() for mount in target.mounts])
+        output, _ = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    report = dict(json.loads(output))
+    if target.cluster and "logical_gb" in report:
+        seconds = report["seconds"] + replication_seconds
+        report["replicated_gb_per_second"] = round(report["logical_gb"] / seconds, 3)
+    return report
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", nargs="+", choices=ROW_FLAGS, default=list(ROW_FLAGS))
+    parser.add_argument("--size", default="4608MiB", help="bytes per stream in the bulk rows")
+    parser.add_argument("--file-size", default="1GiB", help="bytes in the single-file rows")
+    parser.add_argument("--small-size", default="128MiB", help="bytes in write-4k and mmap")
+    parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
+    parser.add_argument("--mounts", nargs="+", type=Path, help="two or more; one stream each")
+    parser.add_argument("--server-pids", nargs="*", type=int, default=[], help="with --mounts")
+    parser.add_argument("--client-pids", nargs="*", type=int, default=[], help="with --mounts")
+    parser.add_argument(
+        "--server-directory", type=Path, help="with --mounts: files to evict before each read"
+    )
+    return parser.parse_args()
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rows", nargs="+", choices=ROW_FLAGS, default=list(ROW_FLAGS))
-    parser.add_argument("--size", default="4608MiB", help="bytes per stream in the write rows")
-    parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
-    parser.add_argument("--mounts", nargs=4, type=Path)
-    parser.add_argument("--server-pids", nargs="*", type=int, default=[], help="with --mounts")
-    parser.add_argument("--client-pids", nargs="*", type=int, default=[], help="with --mounts")
-    arguments = parser.parse_args()
+    arguments = parse_arguments()
     for row in arguments.rows:
+        flags = ROW_FLAGS[row].format_map(vars(arguments)).split()
         if arguments.mounts:
             pids = arguments.server_pids, arguments.client_pids
-            run_row(row, arguments.size, arguments.mounts, *pids)
-            continue
-        with start_cluster(arguments.directory, "--hosts=4") as cluster:
-            pids = cluster.list_pids("node"), cluster.list_pids("host")
-            run_row(row, arguments.size, cluster.list_mounts(), *pids)
+            report = run_row(flags, Target(arguments.mounts, *pids, arguments.server_directory))
+        else:
+            with start_cluster(arguments.directory, "--hosts=4") as cluster:
+                pids = cluster.list_pids("node"), cluster.list_pids("host")
+                target = Target(cluster.list_mounts(), *pids, cluster.directory, cluster)
+                report = run_row(flags, target)
+        print(json.dumps({"row": row} | report), flush=True)
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <thread>
 
 #include "measurement.h"
@@ -12,6 +13,7 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kReadSize = kMiB;
+constexpr size_t kHeaderSize = 512;
 
 // Compares the size, and the bytes from `offset` on.
 Status VerifySuffix(const std::string& path, const FileContent& content, uint64_t offset) {
@@ -21,18 +23,10 @@ Status VerifySuffix(const std::string& path, const FileContent& content, uint64_
                      content.size);
   }
   const MutableBuffer actual(kReadSize, kDiskBlockSize);
-  const MutableBuffer expected(64 * kKiB);
   while (offset < content.size) {
     const size_t length = std::min(kReadSize, content.size - offset);
-    const Buffer bytes = actual.Share(0, HIVEFS_TRY(file.Read(offset, {actual.data(), length})));
-    for (size_t start = 0; start < length; start += expected.size()) {
-      const size_t size = std::min(expected.size(), length - start);
-      content.GenerateBytes(offset + start, {expected.data(), size});
-      if (bytes.Slice(start, size) != expected.Share(0, size)) {
-        return MakeError(ErrorCode::kCorruption, "{} differs within {} bytes of offset {}", path,
-                         size, offset + start);
-      }
-    }
+    const size_t read_size = HIVEFS_TRY(file.Read(offset, {actual.data(), length}));
+    HIVEFS_TRY(VerifyBytes(path, content, offset, length, {actual.data(), read_size}));
     offset += length;
   }
   return {};
@@ -41,9 +35,11 @@ Status VerifySuffix(const std::string& path, const FileContent& content, uint64_
 }  // namespace
 
 Result<std::unique_ptr<BlockingFile>> WriteContent(const std::string& path,
-                                                   const FileContent& content, size_t write_size) {
-  FileDescriptor descriptor = HIVEFS_TRY(OpenDescriptor(path, O_WRONLY | O_CREAT | O_EXCL));
-  auto file = std::make_unique<BlockingFile>(path, std::move(descriptor));
+                                                   const FileContent& content,
+                                                   const WritePattern& pattern) {
+  const int flags = (pattern.opens_read_write ? O_RDWR : O_WRONLY) | O_CREAT | O_EXCL;
+  auto file = std::make_unique<BlockingFile>(path, HIVEFS_TRY(OpenDescriptor(path, flags)));
+  const size_t write_size = pattern.write_size;
   const MutableBuffer buffer(std::max<size_t>(kMiB / write_size, 1) * write_size, kDiskBlockSize);
   for (uint64_t offset = 0; offset < content.size; offset += buffer.size()) {
     const size_t length = std::min(buffer.size(), content.size - offset);
@@ -52,6 +48,11 @@ Result<std::unique_ptr<BlockingFile>> WriteContent(const std::string& path,
       HIVEFS_TRY(
           file->Write(offset + start, {buffer.Share(start, std::min(write_size, length - start))}));
     }
+    if (!pattern.rewrites_header) continue;
+    // Only the last version of the header is that of `content`.
+    const size_t header_size = std::min(kHeaderSize, content.size);
+    if (offset + length == content.size) content.GenerateBytes(0, {buffer.data(), header_size});
+    HIVEFS_TRY(file->Write(0, {buffer.Share(0, header_size)}));
   }
   return file;
 }
@@ -70,6 +71,20 @@ Status WaitUntilVisible(const std::string& path, const FileContent& content) {
 
 Status VerifyContent(const std::string& path, const FileContent& content) {
   return VerifySuffix(path, content, 0);
+}
+
+Status VerifyBytes(const std::string& path, const FileContent& content, uint64_t offset,
+                   size_t length, std::string_view bytes) {
+  std::array<char, 64 * kKiB> expected;
+  for (size_t start = 0; start < length; start += expected.size()) {
+    const size_t size = std::min(expected.size(), length - start);
+    content.GenerateBytes(offset + start, {expected.data(), size});
+    if (bytes.substr(start, size) != std::string_view(expected.data(), size)) {
+      return MakeError(ErrorCode::kCorruption, "{} differs within {} bytes of offset {}", path,
+                       size, offset + start);
+    }
+  }
+  return {};
 }
 
 Status RetryUntilOk(const std::function<Status()>& check) {

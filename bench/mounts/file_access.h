@@ -8,9 +8,16 @@
 
 namespace hivefs {
 
-// Creates `path` and writes `content` in calls of `write_size` bytes. Does not sync.
+struct WritePattern {
+  uint64_t write_size = kMiB;
+  bool opens_read_write = false;
+  bool rewrites_header = false;  // Overwrites the first 512 bytes after about every MiB.
+};
+
+// Creates `path` and writes `content`. Does not sync.
 Result<std::unique_ptr<BlockingFile>> WriteContent(const std::string& path,
-                                                   const FileContent& content, size_t write_size);
+                                                   const FileContent& content,
+                                                   const WritePattern& pattern = {});
 // fsync(2); returns its duration.
 Result<Duration> SyncFile(const BlockingFile& file);
 
@@ -18,6 +25,9 @@ Result<Duration> SyncFile(const BlockingFile& file);
 Status WaitUntilVisible(const std::string& path, const FileContent& content);
 // Compares every byte and the size.
 Status VerifyContent(const std::string& path, const FileContent& content);
+// Compares `bytes`, which were read at `offset` of `path`, with `length` bytes of `content`.
+Status VerifyBytes(const std::string& path, const FileContent& content, uint64_t offset,
+                   size_t length, std::string_view bytes);
 
 // Repeats `check` until it succeeds, for at most two minutes.
 Status RetryUntilOk(const std::function<Status()>& check);

@@ -38,17 +38,27 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
       ->allow_extra_args(false);
   program.add_flag("--rename", options.publish_by_rename,
                    "Write under a temporary name, then rename");
+  program.add_flag("--read-write", options.write_pattern.opens_read_write,
+                   "Open new files with O_RDWR instead of O_WRONLY");
+  program.add_flag("--rewrite-header", options.write_pattern.rewrites_header,
+                   "Overwrite the first 512 bytes of a file after each MiB");
+  program.add_flag("--pause", options.pauses_before_reading,
+                   "Before reading, print an empty line and wait for the end of stdin");
   program.add_option("--start-time", options.start_unix_seconds,
                      "Unix time of the first write, to align runs on several machines");
   program.add_option("--verify-time", options.verify_unix_seconds, "The same for the verification");
   program.option_defaults()->always_capture_default();
   add_size("--size", options.bytes_per_stream, "Bytes that each stream writes");
   add_size("--file-size", options.file_size, "Bytes per file");
-  add_size("--write-size", options.write_size, "Bytes per write call");
+  add_size("--write-size", options.write_pattern.write_size, "Bytes per write call");
   add_size("--segment-size", options.segment_size, "Length of a run of new or duplicate bytes");
   add_size("--library-size", options.library_size, "Distinct bytes that duplicates are drawn from");
   program.add_option("--duplicates", options.duplicate_percent, "Percentage of duplicate segments")
       ->check(CLI::Range(0, 100));
+  program.add_option("--seconds", options.duration_seconds, "Duration of fsync and random-read")
+      ->check(CLI::PositiveNumber);
+  program.add_option("--writes-per-fsync", options.writes_per_fsync, "For the fsync workload")
+      ->check(CLI::PositiveNumber);
   program.add_option("--zipf", options.zipf_exponent, "Exponent of the duplicates' popularity")
       ->check(CLI::Range(0.0, 10.0));
 }
@@ -70,7 +80,9 @@ Status RunBenchmark(Workload workload, const WorkloadOptions& options, bool keep
 
 int RunProgram(int argc, char** argv) {
   const std::map<std::string, Workload> workloads = {
-      {"write", RunWriteWorkload}, {"fsync", RunFsyncWorkload}, {"hot-read", RunHotReadWorkload}};
+      {"write", RunWriteWorkload},      {"fsync", RunFsyncWorkload},
+      {"hot-read", RunHotReadWorkload}, {"random-read", RunRandomReadWorkload},
+      {"mmap", RunMmapWorkload},        {"clone", RunCloneWorkload}};
   CLI::App program("Benchmarks a shared filesystem, verifies every byte and prints JSON");
   program.footer("Example: mount_benchmark --duplicates 80 --size 5GiB pool/mnt/0 pool/mnt/1");
   std::string workload = "write";

@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 #include "measurement.h"
-#include "mounts/content.h"
+#include "mounts/file_access.h"
 
 namespace hivefs {
 
@@ -17,7 +17,7 @@ struct WorkloadOptions {
   size_t stream_count = 0;
   uint64_t bytes_per_stream = kGiB;
   uint64_t file_size = 256 * kMiB;
-  uint64_t write_size = kMiB;
+  WritePattern write_pattern;
   uint64_t segment_size = 16 * kMiB;
   uint64_t library_size = 512 * kMiB;
   unsigned duplicate_percent = 0;
@@ -27,6 +27,8 @@ struct WorkloadOptions {
   uint64_t verify_unix_seconds = 0;
   double duration_seconds = 4;
   std::optional<double> max_write_seconds;
+  uint64_t writes_per_fsync = 1;
+  bool pauses_before_reading = false;
   std::vector<pid_t> server_pids;
   std::vector<pid_t> client_pids;
 
@@ -39,14 +41,22 @@ struct WorkloadOptions {
 // Writes a file through mount 0, and waits until mount 1 shows it.
 Status PublishContent(const WorkloadOptions& options, std::string_view name,
                       const FileContent& content);
+// With `pauses_before_reading`, prints an empty line and waits for the end of the standard input.
+void PauseBeforeReading(const WorkloadOptions& options);
 
 // In each workload, stream N uses mount N, and mount N + 1 verifies what the stream wrote.
 
 // The main job: writes files, and stops the clock when another mount shows them all.
 Result<BenchmarkReport> RunWriteWorkload(const WorkloadOptions& options);
-// Overwrites random 4 KiB blocks of one file, with an fsync after each.
+// Overwrites random 4 KiB blocks of one file, with an fsync after every `writes_per_fsync`.
 Result<BenchmarkReport> RunFsyncWorkload(const WorkloadOptions& options);
 // All mounts but the first read one file at once.
 Result<BenchmarkReport> RunHotReadWorkload(const WorkloadOptions& options);
+// Reads distinct random 4 KiB blocks of a file that another mount wrote.
+Result<BenchmarkReport> RunRandomReadWorkload(const WorkloadOptions& options);
+// Writes one file through a shared mapping, and reads it through a mapping on another mount.
+Result<BenchmarkReport> RunMmapWorkload(const WorkloadOptions& options);
+// Copies one file with copy_file_range(2).
+Result<BenchmarkReport> RunCloneWorkload(const WorkloadOptions& options);
 
 }  // namespace hivefs

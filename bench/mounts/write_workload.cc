@@ -48,6 +48,7 @@ class WriteWorkload {
         {"client_cpu_seconds_per_gb", RoundFigure(client_cpu.GetElapsedSeconds() / gigabytes)},
         {"writer_cpu_seconds_per_gb", RoundFigure(writer_cpu.GetElapsedSeconds() / gigabytes)}};
 
+    PauseBeforeReading(options_);
     std::this_thread::sleep_until(std::chrono::sys_seconds(options_.verify_unix_seconds * 1s));
     const Stopwatch read_stopwatch;
     HIVEFS_TRY(
@@ -116,7 +117,7 @@ class WriteWorkload {
   // The result started when fsync returned.
   Result<Stopwatch> WriteFile(const std::string& path, const FileContent& content) {
     const std::string write_path = options_.publish_by_rename ? path + ".tmp" : path;
-    auto file = HIVEFS_TRY(WriteContent(write_path, content, options_.write_size));
+    auto file = HIVEFS_TRY(WriteContent(write_path, content, options_.write_pattern));
     fsync_latencies_.AddSample(HIVEFS_TRY(SyncFile(*file)));
     const Stopwatch since_fsync;
     file.reset();
