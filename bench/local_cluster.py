@@ -50,6 +50,26 @@ class LocalCluster:
         flags = ("--json", "--config", self.directory / "admin.toml")
         return dict(json.loads(run_command(HIVEFS, *arguments, *flags, check=check)))
 
+    def get_mount(self, index: int) -> Path:
+        return self.directory / "mnt" / str(index)
+
+    def get_log_path(self, name: str) -> Path:
+        return self.directory / "logs" / f"{name}.log"
+
+    def count_logged_elections(self) -> int:
+        paths = self.directory.glob("logs/node-*.log")
+        return sum(path.read_text().count("leads shard") for path in paths)
+
+    def set_option(self, name: str, option: str, value: object) -> None:
+        """Sets `option`, KEY or TABLE.KEY, for the process `name`. A false `value` removes it."""
+        (path,) = (self.directory / "config" / name).glob("*.toml")
+        table, _, key = option.rpartition(".")
+        lines = [line for line in path.read_text().splitlines() if not line.startswith(f"{key} =")]
+        if value:
+            index = lines.index(f"[{table}]") + 1 if table else 0
+            lines.insert(index, f"{key} = {json.dumps(value)}")
+        path.write_text("\n".join(lines) + "\n")
+
     def list_mounts(self) -> list[Path]:
         return sorted((self.directory / "mnt").iterdir(), key=lambda path: int(path.name))
 

@@ -1,11 +1,14 @@
 """Small runs of the replay storm and overload benchmarks, which verify all data and run fsck."""
 
 import json
+import random
+import shutil
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.commands import REPOSITORY, run_command
+from harness.commands import HIVEFS, REPOSITORY, run_command
 
 
 def run_benchmark(name, directory, *flags):
@@ -33,3 +36,31 @@ def test_a_scale_scenario_verifies_its_data_and_ends_consistent(tmp_path, scenar
     flags = ["--nodes=3", "--hosts=8", "--size=2MiB", "--files=10", "--references=80000"]
     report = run_benchmark("scale.py", tmp_path, scenario, "--idle-seconds=1", *flags)
     assert (report["chunk_count"] == 0) == (scenario == "hot-references")
+
+
+@pytest.mark.large
+def test_the_scenarios_for_separate_machines_verify_their_data(tmp_path):
+    command = [sys.executable, REPOSITORY / "bench/multi_machine.py"]
+    host = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
+    flags = [f"--listen-host={host}", "--hosts=9", "--journal-size=8MiB"]
+    pool = tmp_path / "pool"
+    run_command(*command, pool, "configure", *flags, *(f"{host}:{17400 + n}" for n in range(3)))
+    directories = [shutil.copytree(pool, tmp_path / f"machine-{index}") for index in range(3)]
+
+    def run_scenario(scenario, *flags):
+        def run_machine(index):
+            arguments = [directories[index], scenario, "--machines=3", "--mounts=2"]
+            return run_command(*command, *arguments, f"--index={index}", *flags).stdout
+
+        with ThreadPoolExecutor(3) as executor:
+            return json.loads(list(executor.map(run_machine, range(3)))[0])
+
+    try:
+        run_command(HIVEFS, "cluster", "start", pool, "node-*")
+        storm = run_scenario("storm", "--run=1", "--journal-mib=8")
+        flags = ["--seconds=1", "--setup-seconds=1", "--", "--size=4MiB", "--file-size=4MiB"]
+        write = run_scenario("write", "--run=2", *flags)
+    finally:
+        run_command(HIVEFS, "cluster", "down", pool)
+    assert storm["replay_seconds"]["count"] == 4
+    assert write["logical_gb"] == pytest.approx(6 * 4 * 2**20 / 1e9, abs=0.01)
