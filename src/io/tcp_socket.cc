@@ -37,8 +37,7 @@ Result<AddressList> ResolveAddress(const std::string& address, int flags) {
   return AddressList(list, freeaddrinfo);
 }
 
-void EnableOption(int socket, int level, int option) {
-  const int value = 1;
+void SetOption(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof(value));
 }
 
@@ -46,11 +45,11 @@ void EnableOption(int socket, int level, int option) {
 Result<FileDescriptor> CreateSocket(int family) {
   FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.IsOpen()) return MakeSocketError(errno);
-  EnableOption(descriptor.get(), IPPROTO_TCP, TCP_NODELAY);
+  SetOption(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   // Retransmits a ping without exponential backoff.
-  EnableOption(descriptor.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS);
+  SetOption(descriptor.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // On outgoing sockets too, or one that draws a stopped node's port would prevent its restart.
-  EnableOption(descriptor.get(), SOL_SOCKET, SO_REUSEADDR);
+  SetOption(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   return descriptor;
 }
 
@@ -130,6 +129,13 @@ Task<SocketResult> ConnectOverTcp(std::string address, ThreadPool& resolver_thre
   for (Duration timeout = kConnectAttemptInterval;; timeout += timeout / 4) {
     if (auto outcome = co_await ConnectToAny(*addresses, timeout)) co_return *std::move(outcome);
   }
+}
+
+void SetTcpKeepalive(int socket, bool is_enabled) {
+  constexpr int kIntervalSeconds = 1;
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kIntervalSeconds);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kIntervalSeconds);
+  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, is_enabled ? 1 : 0);
 }
 
 std::string GetLocalSocketAddress(int socket) { return FormatSocketAddress(socket, getsockname); }

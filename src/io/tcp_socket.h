@@ -27,6 +27,9 @@ Result<FileDescriptor> ListenOnTcp(const std::string& address);
 // Host names are resolved on `resolver_threads`.
 Task<Result<std::unique_ptr<WatchedSocket>>> ConnectOverTcp(std::string address,
                                                             ThreadPool& resolver_threads);
+// While enabled, the kernel probes an idle peer every second, which costs the peer's process
+// nothing.
+void SetTcpKeepalive(int socket, bool is_enabled);
 std::string GetLocalSocketAddress(int socket);
 std::string GetPeerSocketAddress(int socket);
 

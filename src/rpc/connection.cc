@@ -138,7 +138,8 @@ Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
   HIVEFS_CO_TRY(co_await ExchangeHellos(reader));
   is_established_ = true;
   if (failure_detector_.RecordPong(GetTime())) SendPing();
-  tasks_->Spawn(RunUntilFailure(RunWriter()));
+  if (!is_outgoing_) tasks_->Spawn(RunUntilFailure(RunWriter()));
+  hello_wait_interrupted_.NotifyAll();
   while (!is_closed_) {
     IncomingRpcFrame frame = HIVEFS_CO_TRY(co_await reader.ReadFrame(kMaxRpcPayloadSize));
     HIVEFS_CO_TRY(HandleFrame(std::move(frame)));
@@ -158,6 +159,7 @@ Task<Status> RpcConnection::ExchangeHellos(RpcFrameReader& reader) {
       co_return Status(ErrorCode::kPermissionDenied, "the peer has no node credential");
     }
     HIVEFS_CO_TRY(co_await WriteFrame(hello));
+    tasks_->Spawn(RunUntilFailure(RunWriter()));
   }
   const IncomingRpcFrame peer_hello =
       HIVEFS_CO_TRY(co_await reader.ReadFrame(kMaxHelloPayloadSize));
@@ -219,6 +221,11 @@ void RpcConnection::HandleReceivedBytes() {
 }
 
 Task<Status> RpcConnection::RunWriter() {
+  // Only probes precede the peer's hello.
+  while (!is_established_) {
+    co_await hello_wait_interrupted_.Wait();
+    if (!is_established_) HIVEFS_CO_TRY(co_await WriteFrame({{.type = RpcFrameType::kProgress}}));
+  }
   while (true) {
     co_await send_queue_.WaitForFrames();
     std::vector<OutgoingRpcFrame> batch = send_queue_.TakeBatch();
@@ -243,6 +250,7 @@ Task<Status> RpcConnection::MonitorPeer() {
     co_await SleepUntil(TimePoint((GetTime().time_since_epoch() / kInterval + 1) * kInterval));
     if (!is_awaiting_peer()) continue;
     failure_detector_.RecordTick();
+    if (failure_detector_.IsProbeDue()) SendProbe();
     if (failure_detector_.IsPingDue()) SendPing();
     if (!failure_detector_.IsCallTimeoutReached()) continue;
     const std::string message =
@@ -259,6 +267,16 @@ void RpcConnection::SendPing() {
   if (failure_detector_.IsPingOutstanding()) return;
   failure_detector_.RecordPing(GetTime());
   send_queue_.PushReply({{.type = RpcFrameType::kPing}});
+}
+
+// A machine that lost power after it acknowledged our bytes resets the connection only when more
+// bytes arrive.
+void RpcConnection::SendProbe() {
+  if (!is_established_) {
+    hello_wait_interrupted_.NotifyAll();
+  } else if (!is_writing_) {
+    send_queue_.PushReply({{.type = RpcFrameType::kProgress}});
+  }
 }
 
 std::string RpcConnection::DescribePeer() const {

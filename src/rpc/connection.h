@@ -77,6 +77,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   Task<Status> RunWriter();
   Task<Status> MonitorPeer();
   void SendPing();
+  void SendProbe();
   std::string DescribePeer() const;
 
   const uint64_t id_;
@@ -101,6 +102,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   std::optional<TimePoint> unacknowledged_time_;
   RpcFailureDetector failure_detector_;
   Notifier batch_taken_;
+  Notifier hello_wait_interrupted_;  // By the hello, or by a due probe.
   std::unique_ptr<Stream> stream_;
   std::unique_ptr<TaskScope> tasks_;
 };

@@ -37,6 +37,8 @@ class RpcFailureDetector {
     return IsPingOutstanding() || has_unconfirmed_request_ || silence_ > Duration::zero();
   }
   bool IsPingDue() const { return silence_ >= kPingDelay; }
+  // True once in every kPingDelay of silence while a ping or the handshake is unanswered.
+  bool IsProbeDue() const { return IsPingOutstanding() && silence_ % kPingDelay == Duration{}; }
   bool IsCallTimeoutReached() const { return silence_ > kCallTimeout + (2 * round_trip_time_); }
   bool IsCloseTimeoutReached() const { return silence_ > kCloseTimeout + (4 * round_trip_time_); }
   Duration GetSilence() const { return silence_; }

@@ -10,7 +10,11 @@ namespace {
 Task<Result<std::unique_ptr<Stream>>> EstablishStream(TlsHandshaker& handshaker,
                                                       std::unique_ptr<WatchedSocket> socket,
                                                       TlsSide side) {
+  // Nothing else is sent while a handshake message is awaited, so nothing else would reveal that
+  // the peer's machine has restarted.
+  SetTcpKeepalive(socket->descriptor.get(), true);
   const TlsSession session = HIVEFS_CO_TRY(co_await handshaker.RunHandshake(*socket, side));
+  SetTcpKeepalive(socket->descriptor.get(), false);
   co_return CreateTlsStream(std::move(socket), session);
 }
 

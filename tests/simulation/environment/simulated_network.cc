@@ -97,15 +97,6 @@ void SimulatedFabric::ResetConnections(const std::string& name, double probabili
   }
 }
 
-std::set<std::string> SimulatedFabric::ListConnectingPeers(const std::string& name) {
-  std::set<std::string> names;
-  for (const auto& socket : ListSockets()) {
-    if (socket->remote().name() == name && socket->IsConnecting())
-      names.insert(socket->local().name());
-  }
-  return names;
-}
-
 void SimulatedFabric::PowerOff(const std::string& name) {
   powered_off_names_.insert(name);
   for (const auto& socket : ListSockets()) {

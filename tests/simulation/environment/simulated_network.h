@@ -37,8 +37,6 @@ class SimulatedFabric {
   bool IsBlocked(const std::string& source, const std::string& destination) const;
   // Breaks the connections of `name` at both ends, each with `probability`.
   void ResetConnections(const std::string& name, double probability = 1);
-  // The machines that have connected to `name` and still await its first bytes.
-  std::set<std::string> ListConnectingPeers(const std::string& name);
   // Makes `name` send nothing, not even resets, until it listens or connects again.
   void PowerOff(const std::string& name);
 

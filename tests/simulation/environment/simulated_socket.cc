@@ -134,7 +134,6 @@ void SimulatedSocket::ReceiveSegment(Buffer bytes) {
     is_closed_ = true;
     writable_.NotifyAll();
   } else {
-    has_received_bytes_ = true;
     incoming_.push_back(std::move(bytes));
   }
   readable_.NotifyAll();

@@ -23,8 +23,6 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
 
   const SimulatedNetwork& local() const { return local_; }
   const SimulatedNetwork& remote() const { return remote_; }
-  // True until the peer's first bytes arrive.
-  bool IsConnecting() const { return !is_closed_ && !has_received_bytes_; }
   bool IsFinished() const { return is_closed_ && outgoing_.empty(); }
 
   Task<Result<size_t>> Read(char* destination, size_t capacity);
@@ -55,7 +53,6 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   std::deque<Buffer> incoming_;
   size_t unread_bytes_ = 0;  // Written here, and not yet read by the peer.
   bool is_delivery_scheduled_ = false;
-  bool has_received_bytes_ = false;
   bool is_closed_ = false;
   Notifier readable_;
   Notifier writable_;

@@ -77,7 +77,7 @@ Task<> FaultSchedule::CrashDaemons(Daemons daemons, std::function<void()> while_
     for (SimulatedDaemon* daemon : daemons) {
       if (is_first) context_.BeginDisconnection(daemon->name());
       RecordFault(is_power_cut ? "power_cut" : "kill", daemon->name());
-      is_power_cut ? CutPower(daemon->process()) : daemon->process().Kill();
+      is_power_cut ? daemon->process().CutPower() : daemon->process().Kill();
     }
     if (is_first) while_down();
     co_await SleepFor(is_first ? outage.value_or(GenerateOutageDuration()) : 1ms);
@@ -90,20 +90,6 @@ Task<> FaultSchedule::CrashDaemons(Daemons daemons, std::function<void()> while_
     stopped_names_.erase(daemon->name());
     context_.EndDisconnection(daemon->name());
   }
-}
-
-// A peer that is waiting for the handshake reply stays unconnected until its attempt times out.
-void FaultSchedule::CutPower(SimulatedProcess& process) {
-  for (const std::string& name :
-       context_.simulator().fabric().ListConnectingPeers(process.name())) {
-    RecordFault("interrupted_handshake", name);
-    faults_.Spawn([this, name]() -> Task<> {
-      context_.BeginDisconnection(name);
-      co_await SleepFor(1s);
-      context_.EndDisconnection(name);
-    });
-  }
-  process.CutPower();
 }
 
 Task<> FaultSchedule::PauseProcess() {

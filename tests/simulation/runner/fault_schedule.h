@@ -41,7 +41,6 @@ class FaultSchedule {
   Task<> CrashDaemons(
       Daemons daemons, std::function<void()> while_down = [] {},
       std::optional<Duration> outage = std::nullopt);
-  void CutPower(SimulatedProcess& process);
   Daemons PickDaemons(double probability);
   SimulatedNode& PickNode();
   Duration GenerateOutageDuration();

@@ -1,4 +1,6 @@
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "io/tls/handshake.h"
 #include "io/tls/network.h"
@@ -75,6 +77,30 @@ TEST_F(TlsTest, RefusesClientWithoutCertificate) {
         EXPECT_EQ((co_await AcceptStream(*listener)).status().code(), ErrorCode::kPermissionDenied);
         co_await client;
       });
+}
+
+TEST_F(TlsTest, HandshakeFailsSoonAfterThePeerLosesTheConnectionSilently) {
+  // A socket in repair mode closes without sending a segment, like one whose machine loses power.
+  const auto enter_repair_mode = [](const FileDescriptor& socket) {
+    const int value = 1;
+    return setsockopt(socket.get(), IPPROTO_TCP, TCP_REPAIR, &value, sizeof(value)) == 0;
+  };
+  if (!enter_repair_mode(FileDescriptor(socket(AF_INET, SOCK_STREAM, 0))))
+    GTEST_SKIP() << "TCP_REPAIR needs CAP_NET_ADMIN";
+  RunOnLinux({.credential_path = WriteCredential(Role::kHost, "host")},
+             [&](Environment& environment) -> Task<> {
+               const FileDescriptor listener = TakeValue(ListenOnTcp("127.0.0.1:0"));
+               TaskScope scope;
+               const auto status = scope.Submit([&]() -> Task<Status> {
+                 const std::string address = GetLocalSocketAddress(listener.get());
+                 co_return (co_await environment.GetNetwork().Connect(address)).status();
+               });
+               co_await SleepFor(300ms);
+               EXPECT_TRUE(enter_repair_mode(
+                   FileDescriptor(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC))));
+               EXPECT_EQ((co_await AwaitFor(4s, status)).value_or(Status()).code(),
+                         ErrorCode::kUnavailable);
+             });
 }
 
 TEST_F(TlsTest, BothSidesRefuseAnotherPool) {

@@ -178,6 +178,22 @@ TEST_F(RpcEndpointTest, HostReconnectsAfterRestartPartitionAndPowerLoss) {
   EXPECT_OK(CallHost());
 }
 
+TEST_F(RpcEndpointTest, HostReconnectsAtOnceIfAPowerLossInterruptsItsHelloOrItsPing) {
+  for (const bool is_established : {false, true}) {
+    node_.Pause();
+    if (is_established) {
+      ASSERT_FALSE(CallNode().ok());
+    } else {
+      AnnounceJournal(host_);
+    }
+    node_.CutPower();
+    StartEndpoint(node_);
+    simulator_.RunFor(700ms);
+    EXPECT_OK(CallHost()) << "is_established: " << is_established;
+    simulator_.RunFor(6s);
+  }
+}
+
 TEST_F(RpcEndpointTest, AnotherHostCannotTakeOverAJournal) {
   AnnounceJournal(host_);
   SimulatedProcess& other = simulator_.AddProcess("other", {.role = Role::kHost});
