@@ -3,8 +3,21 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "base/key.h"
+
 namespace hivefs {
 namespace {
+
+constexpr char kUnreadableTag = 'd';
+
+struct UnreadableMark {
+  uint64_t log_index = 0;
+  ChunkLocation location;
+
+  std::string GetKey() const {
+    return MakeKey(kUnreadableTag, location.container, location.offset);
+  }
+};
 
 Result<StoreChunksCommand> DecodeStoreCommand(const Buffer& bytes) {
   ChunkCommand command = HIVEFS_TRY(Decode<ChunkCommand>(bytes));
@@ -25,6 +38,21 @@ absl::flat_hash_map<ChunkHash, const StagedCopy*> MapStagedCopies(const StagedCo
 }
 
 }  // namespace
+
+ChunkAttachmentStore::ChunkAttachmentStore(ChunkShardContext& shard, StagedCopyMap& staged)
+    : shard_(shard), staged_(staged) {
+  ShardStore& store = shard_.replica.GetLocalStore();
+  std::vector<UnreadableMark> marks;
+  store.Scan(MakeKey(kUnreadableTag), GetPrefixEnd(MakeKey(kUnreadableTag)),
+             [&](std::string_view /*key*/, std::string_view value) {
+               marks.push_back(*Decode<UnreadableMark>(value));
+               return true;
+             });
+  for (const UnreadableMark& mark : marks) {
+    store.Delete(mark.GetKey());
+    MarkUnreadable(mark.log_index, mark.location);
+  }
+}
 
 Task<Status> ChunkAttachmentStore::PersistAttachment(uint64_t log_index, Buffer command,
                                                      BufferList attachment) {
@@ -81,6 +109,8 @@ Task<Result<BufferList>> ChunkAttachmentStore::LoadAttachment(uint64_t log_index
       MarkUnreadable(log_index, copies[position]);
     }
   }
+  // The entry may commit without these bytes, and a restart may then apply it again.
+  if (!std::ranges::all_of(reads, &Result<Buffer>::ok)) co_await shard_.replica.FlushStores();
   co_return attachment;
 }
 
@@ -88,7 +118,17 @@ void ChunkAttachmentStore::MarkUnreadable(uint64_t log_index, const ChunkLocatio
   const auto copies = staged_.find(log_index);
   if (copies == staged_.end()) return;
   shard_.node.AddToCounter(&ChunkStoreCounters::damaged_count, 1);
-  for (StagedCopy& copy : copies->second) copy.is_unreadable |= copy.location == location;
+  const UnreadableMark mark{log_index, location};
+  for (StagedCopy& copy : copies->second) {
+    if (copy.location != location) continue;
+    copy.is_unreadable = true;
+    shard_.replica.GetLocalStore().Put(mark.GetKey(), EncodeToString(mark));
+  }
+}
+
+void ChunkAttachmentStore::DeleteUnreadableMark(uint64_t log_index, const StagedCopy& copy) {
+  if (copy.is_unreadable)
+    shard_.replica.GetLocalStore().Delete(UnreadableMark{log_index, copy.location}.GetKey());
 }
 
 std::map<ChunkHash, ChunkLocation> ChunkAttachmentStore::FindStagedCopies(
@@ -119,7 +159,9 @@ void ChunkAttachmentStore::ApplyCommand(uint64_t log_index, const StoreChunksCom
       shard_.copies.PutLocation(hash, copy->second->location);  // The old copy may be damaged.
     }
   }
-  staged_.erase(log_index);
+  if (const auto copies = staged_.extract(log_index)) {
+    for (const StagedCopy& copy : copies.mapped()) DeleteUnreadableMark(log_index, copy);
+  }
 }
 
 void ChunkAttachmentStore::ReleaseAppliedCopies() {
@@ -133,7 +175,10 @@ void ChunkAttachmentStore::ReleaseTruncatedCopies() {
 void ChunkAttachmentStore::ReleaseCopies(StagedCopyMap::iterator begin,
                                          StagedCopyMap::iterator end) {
   for (auto copies = begin; copies != end; ++copies) {
-    for (const StagedCopy& copy : copies->second) InstallIfAbsent(copy);
+    for (const StagedCopy& copy : copies->second) {
+      InstallIfAbsent(copy);
+      DeleteUnreadableMark(copies->first, copy);
+    }
   }
   staged_.erase(begin, end);
 }

@@ -12,7 +12,7 @@ struct StagedCopy {
   ChunkHash hash;
   ChunkLocation location;
   ContainerPin pin;
-  bool is_unreadable = false;
+  bool is_unreadable = false;  // Also recorded in the local store.
 };
 
 // By log index. One index may have copies from several entries that replaced each other.
@@ -23,8 +23,7 @@ using StagedCopyMap = std::map<uint64_t, std::vector<StagedCopy>>;
 class ChunkAttachmentStore {
  public:
   // `staged` outlives the replica, and starts with the records that a restart has recovered.
-  ChunkAttachmentStore(ChunkShardContext& shard, StagedCopyMap& staged)
-      : shard_(shard), staged_(staged) {}
+  ChunkAttachmentStore(ChunkShardContext& shard, StagedCopyMap& staged);
 
   Task<Status> PersistAttachment(uint64_t log_index, Buffer command, BufferList attachment);
   // A chunk with no readable copy gets an empty segment. It then joins the repair queue of each
@@ -41,6 +40,7 @@ class ChunkAttachmentStore {
 
  private:
   void MarkUnreadable(uint64_t log_index, const ChunkLocation& location);
+  void DeleteUnreadableMark(uint64_t log_index, const StagedCopy& copy);
   void InstallIfAbsent(const StagedCopy& copy);
   void ReleaseCopies(StagedCopyMap::iterator begin, StagedCopyMap::iterator end);
 

@@ -128,6 +128,33 @@ TEST_F(ChunkRepairTest, DamagedUncommittedEntryIsNotReportedAsStored) {
   ExpectExactReplicas(chunks);
 }
 
+TEST_F(ChunkRepairTest, UnreadableUncommittedChunkStaysMarkedAfterASecondPowerCut) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(1);
+  const size_t leader = FindLeader();
+  const std::array followers = {(leader + 1) % 3, (leader + 2) % 3};
+  for (const size_t index : followers)
+    FailContainerOperations(index, SimulatedFileOperation::kWrite);
+  ASSERT_FALSE(Await(uploader_->StoreChunks(MakeBatch(chunks), GetTime() + 1s)).ok());
+  for (SimulatedProcess* node : nodes_) node->CutPower();
+  for (const size_t index : followers) RemoveContainers(index, "/disk-0");
+
+  // The entry commits without the bytes after the first restart, and is applied again after the
+  // second. Each answer precedes the repair reads that would find the damage again.
+  for (int restart_count = 1; restart_count <= 2; ++restart_count) {
+    nodes_[leader]->disk().options().inject_error = nullptr;
+    StartNode(leader);
+    FailContainerOperations(leader, SimulatedFileOperation::kRead);
+    for (const size_t index : followers) StartNode(index);
+    const OfferRequest offer{GetDescriptors(chunks)};
+    Result<OfferReply> reply = Status(ErrorCode::kUnavailable, "no reply");
+    for (; !reply.ok(); simulator_.RunFor(1ms))
+      reply = Await(endpoint_->Call(map_.nodes[leader].address, GetShard(), offer));
+    EXPECT_THAT(reply->answers, Each(OfferAnswer::kRepairing)) << "restart " << restart_count;
+    for (SimulatedProcess* node : nodes_) node->CutPower();
+  }
+}
+
 TEST_F(ChunkRepairTest, ChunkOfALostContainerIsNeverReportedAsStored) {
   StartPool({.node_count = 1, .replica_count = 1});
   const TestChunks chunks = MakeChunks(4);
