@@ -129,7 +129,9 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
     return reply;
   }
   if (epoch != journal.epoch || request.nonce != journal.nonce) {
-    if (epoch <= journal.epoch || journal.watermark > request.journal_end) {
+    const bool has_missed_mount = journal.epoch != 0 && !request.known_nonces.empty() &&
+                                  std::ranges::count(request.known_nonces, journal.nonce) == 0;
+    if (has_missed_mount || epoch <= journal.epoch || journal.watermark > request.journal_end) {
       reply.outcome = RegisterOutcome::kOutdated;
       return reply;
     }

@@ -74,6 +74,9 @@ struct RegisterRequest {
   MountId mount;
   uint64_t nonce = 0;
   Sequence journal_end;  // No record of an earlier mount that survived recovery is later.
+  // The nonces of the mounts that this copy of the journal has seen. Unless it is empty, a shard
+  // that has registered any other mount answers kOutdated.
+  std::vector<uint64_t> known_nonces;
 };
 
 // References `hashes` until a CommitRequest releases the batch. Prepare ids count from 1, without

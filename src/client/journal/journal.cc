@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "client/journal/journal_recovery.h"
 #include "client/journal/ring_journal.h"
 
@@ -28,6 +30,8 @@ Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan) {
       recovery.records.empty() && recovery.chunks.empty() && recovery.damage.empty();
   JournalSuperblock superblock = file.superblock();
   ++superblock.mount_epoch;
+  std::shift_right(superblock.mount_nonces.begin(), superblock.mount_nonces.end(), 1);
+  superblock.mount_nonces.front() = GenerateRandom() | 1;
   superblock.epoch_position = superblock.synced_position = scan.end_position;
   superblock.synced_sequence = recovery.last_sequence;
   if (is_empty) {
@@ -71,6 +75,8 @@ Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
   LogRecovery(options.path, scan.recovery);
   HIVEFS_CO_TRY(co_await StartMountEpoch(file, scan));
   HIVEFS_CO_TRY(co_await ApplySize(file, options));
+  const auto& nonces = file.superblock().mount_nonces;
+  scan.recovery.mount_nonces.assign(nonces.begin(), std::ranges::find(nonces, 0));
   co_return std::make_unique<RingJournal>(environment, std::move(options), std::move(file),
                                           std::move(scan.recovery));
 }

@@ -2,6 +2,7 @@
 
 // The byte layout of a journal file (docs/formats/journal.md).
 
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -33,6 +34,8 @@ struct JournalSuperblock {
   uint64_t synced_position = 0;
   Sequence synced_sequence;  // The last record before synced_position.
   uint64_t write_limit = 0;  // No byte at or after this position has been written.
+  // Random values that identify the latest mounts, newest first. Unused ones are 0.
+  std::array<uint64_t, 128> mount_nonces{};
 };
 
 // Returns a whole slot.

@@ -55,6 +55,8 @@ struct JournalRecovery {
   std::vector<JournalDamage> damage;
   Sequence last_sequence;   // Of all earlier mounts, released records included.
   uint64_t torn_bytes = 0;  // The extent of the unsynced tail that was dropped.
+  // The nonce of the mount that Journal::Open has started, then those of its latest predecessors.
+  std::vector<uint64_t> mount_nonces;
 };
 
 }  // namespace hivefs

@@ -17,6 +17,7 @@ class ExportSession {
   explicit ExportSession(PushComponents& push) : push_(push) {}
 
   ShardRouter& GetRouter() { return push_.router; }
+  Timestamp GetWallTime() const { return push_.environment.GetWallTime(); }
 
   // Returns the directory at the absolute `path`. Missing ones are created, private to root.
   Task<Result<InodeId>> CreateDirectories(std::string path);

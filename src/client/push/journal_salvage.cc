@@ -31,7 +31,7 @@ class JournalSalvage {
     const ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterOldIdentity(records));
     spdlog::error("journal {:016x} is {}; this mount continues as journal {:016x}",
                   request_.mount.journal, DescribeCause(registrations), successor_.mount.journal);
-    HIVEFS_CO_TRY(co_await RegisterWithShards(router, {successor_.mount, GenerateRandom()}));
+    HIVEFS_CO_TRY(co_await RegisterWithShards(router, {successor_.mount, request_.nonce}));
 
     for (const auto& [shard, registration] : registrations) {
       if (registration.outcome == RegisterOutcome::kOutdated) continue;

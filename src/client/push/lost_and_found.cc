@@ -5,6 +5,7 @@
 
 #include "async/wait.h"
 #include "base/overloaded.h"
+#include "chunking/hash.h"
 #include "protocol/inode_update.h"
 #include "protocol/metadata_admin.h"
 #include "transfer/inode_paths.h"
@@ -25,6 +26,25 @@ struct ExportedFile {
   std::string path;
 };
 
+// By inode, a directory and a name.
+using EntryMap = std::map<InodeId, std::pair<InodeId, std::string>>;
+
+EntryMap ListNewEntries(const RecordPayload& payload) {
+  EntryMap entries;
+  const Operation& operation = payload.record.operation;
+  if (const auto* create = std::get_if<CreateOperation>(&operation)) {
+    entries[create->inode] = {create->parent, create->name};
+  } else if (const auto* link = std::get_if<LinkOperation>(&operation)) {
+    entries[link->inode] = {link->parent, link->name};
+  } else if (const auto* rename = std::get_if<RenameOperation>(&operation);
+             rename != nullptr && !payload.targets.empty()) {
+    if (rename->mode == RenameMode::kExchange)
+      entries[payload.targets.back()] = {rename->parent, rename->name};
+    entries[payload.targets.front()] = {rename->new_parent, rename->new_name};
+  }
+  return entries;
+}
+
 std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapplied) {
   std::map<InodeId, ExportedFile> files;
   for (const PendingRecord& record : unapplied.records) {
@@ -36,10 +56,9 @@ std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapp
     } else if (const auto* change = std::get_if<SetAttributesOperation>(&operation)) {
       files[change->inode].changes.push_back(&record);
     }
+    for (const auto& [inode, entry] : ListNewEntries(record.payload)) files.try_emplace(inode);
   }
-  std::erase_if(files, [&](const auto& entry) {
-    return unapplied.selected_inodes && !unapplied.selected_inodes->contains(entry.first);
-  });
+  std::erase_if(files, [&](const auto& entry) { return !unapplied.IsSelected(entry.first); });
   for (auto& [inode, file] : files) {
     file.inode = inode;
     file.is_incomplete = unapplied.incomplete_inodes.contains(inode);
@@ -55,9 +74,11 @@ std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapp
 Task<Result<Inode>> LoadBaseInode(ShardRouter& router, ExportedFile& file) {
   if (file.create) co_return MakeInode(*file.create, {}, {});
   const ShardId shard = router.GetShardMap()->GetMetadataShard(file.inode).id;
-  const InspectInodesRequest request{{file.base_inode}};
+  const InspectInodesRequest request{{file.base_inode ? file.base_inode : file.inode}};
   const InspectInodesReply reply = HIVEFS_CO_TRY(co_await router.Call(shard, request));
-  if (!reply.inodes.empty()) co_return reply.inodes.front();
+  // An eviction retains only regular files, since other types have no content that can change.
+  if (!reply.inodes.empty() && (file.base_inode || !reply.inodes.front().IsRegularFile()))
+    co_return reply.inodes.front();
   file.is_incomplete = true;
   co_return Inode{.attributes = {.mode = S_IFREG | S_IRUSR | S_IWUSR}};
 }
@@ -123,34 +144,93 @@ Task<Status> ExportFile(ExportSession& session, Semaphore& concurrency, InodeId 
   co_return status.ToErrno() == EEXIST ? Status() : status;
 }
 
-// Links, renames and removals have no content to export.
-Task<> ReportDroppedNameChanges(ShardRouter& router, const std::vector<PendingRecord>& records) {
-  std::vector<InodeId> directories;
-  std::vector<std::pair<const char*, std::string>> changes;
-  const auto add_change = [&](const char* action, InodeId directory, const std::string& name) {
-    directories.push_back(directory);
-    changes.emplace_back(action, name);
-  };
-  for (const PendingRecord& record : records) {
-    std::visit(Overloaded{[&](const LinkOperation& link) {
-                            add_change("link to", link.parent, link.name);
-                          },
-                          [&](const UnlinkOperation& unlink) {
-                            add_change("removal of", unlink.parent, unlink.name);
-                          },
-                          [&](const RenameOperation& rename) {
-                            add_change("rename to", rename.new_parent, rename.new_name);
-                          },
-                          [](const auto& /*other*/) {}},
-               record.payload.record.operation);
+// An action, and the (directory, name) of each of its paths. An empty name is the inode itself.
+struct NameChange {
+  const char* action = nullptr;
+  std::vector<std::pair<InodeId, std::string>> entries;
+};
+
+NameChange DescribeNameChange(const Operation& operation) {
+  return std::visit(
+      Overloaded{[](const LinkOperation& link) -> NameChange {
+                   return {"link", {{link.parent, link.name}}};
+                 },
+                 [](const UnlinkOperation& unlink) -> NameChange {
+                   return {"remove", {{unlink.parent, unlink.name}}};
+                 },
+                 [](const RenameOperation& rename) -> NameChange {
+                   return {rename.mode == RenameMode::kExchange ? "exchange" : "rename",
+                           {{rename.parent, rename.name}, {rename.new_parent, rename.new_name}}};
+                 },
+                 [](const CreateOperation& create) -> NameChange {
+                   return {"create", {{create.parent, create.name}}};
+                 },
+                 [](const SetAttributesOperation& change) -> NameChange {
+                   return {"set-attributes", {{change.inode, ""}}};
+                 },
+                 [](const auto& /*other*/) { return NameChange{}; }},
+      operation);
+}
+
+Task<Status> WriteTextFile(ExportSession& session, std::string path, std::string text) {
+  const size_t separator = path.rfind('/');
+  const InodeId directory =
+      HIVEFS_CO_TRY(co_await session.CreateDirectories(path.substr(0, separator)));
+  const CreateOperation create{.parent = directory,
+                               .name = path.substr(separator + 1),
+                               .mode = S_IFREG | S_IRUSR | S_IWUSR,
+                               .time = session.GetWallTime(),
+                               .acquire = true};
+  const InodeId inode = HIVEFS_CO_TRY(co_await session.CreateInode(create));
+  const Buffer content = Buffer::FromString(std::move(text));
+  const size_t chunk_size = session.GetRouter().GetShardMap()->chunking.max_size;
+  for (uint64_t offset = 0; offset < content.size(); offset += chunk_size) {
+    const Buffer bytes = content.Slice(offset, chunk_size);
+    const auto size = static_cast<uint32_t>(bytes.size());
+    const Extent extent{offset, size, ComputeChunkHash(bytes.view()), 0, size};
+    PendingRecord record{.chunks = {MakePendingChunk({extent.hash, size}, {bytes})}};
+    record.payload.record.operation =
+        WriteOperation{.ranges = {{offset, size, {extent}}}, .min_size = extent.GetEnd()};
+    HIVEFS_CO_TRY(co_await session.ApplyRecords(inode, {&record}));
   }
-  const std::set<InodeId> distinct(directories.begin(), directories.end());
+  co_return Status();
+}
+
+// Lists the changes other than writes in a text file, since exported files cannot show them all.
+Task<Status> ExportNameChanges(ExportSession& session, std::string output_directory,
+                               const UnappliedRecords& unapplied) {
+  const auto is_selected = [&](InodeId inode) { return unapplied.IsSelected(inode); };
+  std::vector<NameChange> changes;
+  std::set<InodeId> inodes;
+  for (const PendingRecord& record : unapplied.records) {
+    NameChange change = DescribeNameChange(record.payload.record.operation);
+    if (change.entries.empty() ||
+        std::ranges::none_of(ListChangedInodes(record.payload), is_selected)) {
+      continue;
+    }
+    for (const auto& [inode, name] : change.entries) inodes.insert(inode);
+    changes.push_back(std::move(change));
+  }
+  if (changes.empty()) co_return Status();
+  ShardRouter& router = session.GetRouter();
   const auto paths =
-      co_await FindUncommittedPaths(router, records, {distinct.begin(), distinct.end()});
-  for (size_t index = 0; index < changes.size(); ++index) {
-    spdlog::warn("the {} {} in directory {} is not applied", changes[index].first,
-                 absl::CEscape(changes[index].second), absl::CEscape(paths.at(directories[index])));
+      co_await FindUncommittedPaths(router, unapplied.records, {inodes.begin(), inodes.end()});
+  std::string text;
+  for (const NameChange& change : changes) {
+    text += change.action;
+    for (const auto& [inode, name] : change.entries) {
+      text +=
+          fmt::format(" \"{}\"", absl::CEscape(paths.at(inode) + (name.empty() ? "" : "/") + name));
+    }
+    text += '\n';
   }
+  // The random name of the directory keeps this name apart from those of exported files.
+  const std::string path = fmt::format("{}{}.unapplied-{}", output_directory,
+                                       output_directory.substr(output_directory.rfind('/')),
+                                       router.GetShardMap()->GetMetadataShard(*inodes.begin()).id);
+  spdlog::warn("{} changes of names and attributes are not applied; {} lists them", changes.size(),
+               path);
+  co_return co_await WriteTextFile(session, path, std::move(text));
 }
 
 }  // namespace
@@ -158,16 +238,9 @@ Task<> ReportDroppedNameChanges(ShardRouter& router, const std::vector<PendingRe
 Task<std::map<InodeId, std::string>> FindUncommittedPaths(ShardRouter& router,
                                                           const std::vector<PendingRecord>& records,
                                                           std::vector<InodeId> inodes) {
-  std::map<InodeId, std::pair<InodeId, std::string>> entries;
+  EntryMap entries;
   for (const PendingRecord& record : records) {
-    const Operation& operation = record.payload.record.operation;
-    if (const auto* create = std::get_if<CreateOperation>(&operation)) {
-      entries[create->inode] = {create->parent, create->name};
-    }
-    const auto* rename = std::get_if<RenameOperation>(&operation);
-    if (rename != nullptr && !record.payload.targets.empty()) {
-      entries[record.payload.targets.front()] = {rename->new_parent, rename->new_name};
-    }
+    for (const auto& [inode, entry] : ListNewEntries(record.payload)) entries[inode] = entry;
   }
   std::map<InodeId, std::string> paths;
   std::vector<InodeId> ancestors = inodes;  // The nearest with a committed path.
@@ -188,8 +261,7 @@ Task<std::map<InodeId, std::string>> FindUncommittedPaths(ShardRouter& router,
 
 Task<Status> ExportFiles(ExportSession& session, std::string output_directory,
                          UnappliedRecords unapplied) {
-  if (!unapplied.selected_inodes)
-    co_await ReportDroppedNameChanges(session.GetRouter(), unapplied.records);
+  HIVEFS_CO_TRY(co_await ExportNameChanges(session, output_directory, unapplied));
   std::map<InodeId, ExportedFile> files = GroupRecordsByFile(unapplied);
   if (files.empty()) co_return Status();
   std::vector<InodeId> inodes;

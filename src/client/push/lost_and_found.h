@@ -14,6 +14,10 @@ struct UnappliedRecords {
   std::set<InodeId> incomplete_inodes;  // Some of their records may be lost.
   // After an eviction, the records change these copies and not the inodes themselves.
   std::optional<std::vector<RetainedFile>> retained_files;
+
+  bool IsSelected(InodeId inode) const {
+    return !selected_inodes || selected_inodes->contains(inode);
+  }
 };
 
 // Returns the absolute path that each of `inodes` would have if `records` were committed.
@@ -21,8 +25,9 @@ Task<std::map<InodeId, std::string>> FindUncommittedPaths(ShardRouter& router,
                                                           const std::vector<PendingRecord>& records,
                                                           std::vector<InodeId> inodes);
 
-// Rebuilds each file that `unapplied` creates or changes, at its own path below the absolute
-// `output_directory`. The name of a file that may lack changes ends in ".incomplete".
+// Rebuilds each file that `unapplied` names or changes, at its own path below the absolute
+// `output_directory`. The name of a file that may lack changes ends in ".incomplete". A text
+// file in that directory lists the changes of names and attributes.
 Task<Status> ExportFiles(ExportSession& session, std::string output_directory,
                          UnappliedRecords unapplied);
 

@@ -17,8 +17,9 @@ constexpr uint64_t kOperationSlackBytes = 1 * kKiB;
 
 RegisterRequest MakeRegisterRequest(const Journal& journal, const JournalRecovery& recovery) {
   return {{journal.GetId(), journal.GetMountEpoch()},
-          GenerateRandom(),
-          std::max(recovery.last_sequence, kLastExportSequence)};
+          recovery.mount_nonces.front(),
+          std::max(recovery.last_sequence, kLastExportSequence),
+          recovery.mount_nonces};
 }
 
 Task<Result<ShardRegistrations>> RegisterMount(ShardRouter& router, RegisterRequest request) {
@@ -45,8 +46,9 @@ Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& 
   ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterMount(router, request));
   if (!recovery.damage.empty() || HasOutcome(registrations, RegisterOutcome::kOutdated) ||
       HasOutcome(registrations, RegisterOutcome::kEvicted)) {
-    HIVEFS_CO_TRY(co_await SalvageJournal(environment, router, journal, std::exchange(recovery, {}),
-                                          request));
+    HIVEFS_CO_TRY(co_await SalvageJournal(
+        environment, router, journal, std::exchange(recovery, {.mount_nonces = {request.nonce}}),
+        request));
     request = MakeRegisterRequest(*journal, recovery);
     registrations = HIVEFS_CO_TRY(co_await RegisterMount(router, request));
   }

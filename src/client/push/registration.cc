@@ -25,6 +25,7 @@ void SupersedeRegistration(const RegisterReply& reply, RegisterRequest& request)
   constexpr uint64_t kEpochIncrement = 1'000'000;
   request.mount.epoch = std::max(request.mount.epoch, reply.epoch + kEpochIncrement);
   request.journal_end = std::max(request.journal_end, reply.watermark);
+  request.known_nonces.clear();
 }
 
 bool HasOutcome(const ShardRegistrations& registrations, RegisterOutcome outcome) {

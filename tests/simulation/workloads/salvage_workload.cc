@@ -34,15 +34,14 @@ class SalvageWorkload final : public Workload {
     HIVEFS_CO_TRY(co_await DescribeMountedTree(mount, "", tree));
     std::set<std::string> complete_names;
     for (const auto& [path, description] : tree) {
-      // An eviction discards an uncommitted rename, which leaves the temporary name.
-      const auto file =
-          files_.find(absl::StrReplaceAll(path.substr(path.rfind('/') + 1), {{".tmp", ""}}));
+      const std::string name = path.substr(path.rfind('/') + 1);
+      const auto file = files_.find(absl::StrReplaceAll(name, {{".tmp", ""}}));
       if (file == files_.end()) continue;
       const std::string content = HIVEFS_CO_TRY(co_await mount.ReadFile(path));
       if (!file->second.content.starts_with(content)) {
         context_.ReportViolation("integrity", path + " is no prefix of the written bytes");
       }
-      if (file->second.content == content) complete_names.insert(file->first);
+      if (file->second.content == content) complete_names.insert(name);
     }
     for (const auto& [name, file] : files_) {
       if (!file.is_closed || complete_names.contains(name)) continue;

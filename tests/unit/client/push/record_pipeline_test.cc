@@ -1,4 +1,5 @@
 #include "admin/hosts.h"
+#include "client/journal/journal.h"
 #include "client/push/registration.h"
 #include "unit/chunking/test_bytes.h"
 #include "unit/client/open_file_fixture.h"
@@ -68,6 +69,26 @@ class RecordPipelineTest : public OpenFileFixture<SimulationTest> {
     CutPowerAndHeal();
   }
 
+  // Leaves host 0 stopped, with a copy of its journal from before a mount that owns /file.
+  void StopWithOutdatedJournal() {
+    CommitFile(0, "/file", "");
+    simulator_.RunFor(5s);
+    GetProcess(0).CutPower();
+    const SimulatedDiskImage snapshot = GetProcess(0).disk().TakeSnapshot();
+    cluster_.hosts()[0].Start();
+    OpenPath(0, "/file");
+    GetProcess(0).CutPower();
+    GetProcess(0).disk().RestoreSnapshot(snapshot);
+  }
+
+  void ExpectNextMountToReleaseNothing() {
+    RestartAfterPowerCut(0);
+    simulator_.RunFor(5s);
+    const std::vector<HostSummary> journals = ListJournals();
+    ASSERT_EQ(journals.size(), 2U);
+    EXPECT_EQ(journals[0].owned_inode_count + journals[1].owned_inode_count, 1U);
+  }
+
   std::mt19937_64 generator_{1};
   const std::string content_ = DrawBytes(generator_, 400 * kKiB) + std::string(8 * kKiB, '\0');
 };
@@ -100,6 +121,28 @@ TEST_F(RecordPipelineTest, ReplayReleasesTheInodesThatItCreates) {
   simulator_.RunFor(1s);
   EXPECT_EQ(ListJournals().at(0).owned_inode_count, 0U);
   EXPECT_EQ(ListJournals().at(0).prepare_count, 0U);
+}
+
+TEST_F(RecordPipelineTest, AnEvictionExportsUncommittedNameChanges) {
+  RunOnHost(0, [](auto& mount) { return mount.MakeDirectory("/directory"); });
+  CommitFile(0, "/directory/removed", "");
+  CommitFile(0, "/directory/temporary", content_);
+  IsolateHost();
+  RunOnHost(0, [](auto& mount) { return mount.Rename("/directory/temporary", "/directory/file"); });
+  RunOnHost(0, [](auto& mount) { return mount.Remove("/directory/removed"); });
+  CutPowerAndHeal();
+  EvictHost();
+  CommitFile(1, "/directory/temporary", "changed after the eviction");
+  cluster_.hosts()[0].Start();
+  const std::string directory = GetExportDirectory();
+  EXPECT_TRUE(ReadPath(1, directory + "/directory/file") == content_);
+  const InodeId inode =
+      RunOnHost(0, [](auto& mount) { return mount.ResolvePath("/directory"); }).inode;
+  const ShardId shard = cluster_.router().GetShardMap()->GetMetadataShard(inode).id;
+  EXPECT_EQ(ReadPath(1, fmt::format("{}{}.unapplied-{}", directory,
+                                    directory.substr(directory.rfind('/')), shard)),
+            "rename \"/directory/temporary\" \"/directory/file\"\n"
+            "remove \"/directory/removed\"\n");
 }
 
 TEST_F(RecordPipelineTest, AnInterruptedExportStartsAgain) {
@@ -139,26 +182,25 @@ TEST_F(RecordPipelineTest, RecordsOfARestoredJournalAreNotIgnoredAsRepeats) {
   EXPECT_EQ(ListJournals().size(), 2U);
 }
 
-TEST_F(RecordPipelineTest, AnOutdatedJournalThatRegistersLateReleasesNothingAtItsNextMount) {
-  CommitFile(0, "/file", "");
-  simulator_.RunFor(5s);
-  GetProcess(0).CutPower();
-  const SimulatedDiskImage snapshot = GetProcess(0).disk().TakeSnapshot();
-  cluster_.hosts()[0].Start();
-  OpenPath(0, "/file");
-  GetProcess(0).CutPower();
-  GetProcess(0).disk().RestoreSnapshot(snapshot);
+TEST_F(RecordPipelineTest, FailedMountsDoNotHideThatAJournalIsOutdated) {
+  StopWithOutdatedJournal();
+  for (int count = 0; count < 3; ++count) {
+    Await(GetProcess(0).Submit([&]() -> Task<> {
+      TakeValue(co_await Journal::Open(
+          GetProcess(0), {"/journal", cluster_.router().GetShardMap()->pool, 8 * kMiB}));
+    }));
+  }
+  ExpectNextMountToReleaseNothing();
+}
 
+TEST_F(RecordPipelineTest, AnOutdatedJournalThatRegistersLateReleasesNothingAtItsNextMount) {
+  StopWithOutdatedJournal();
   for (const size_t index : {1, 2}) cluster_.nodes()[index].process().Pause();
   cluster_.hosts()[0].Start();
   GetHostStatus(0);  // Waits until it is mounted.
   for (const size_t index : {1, 2}) cluster_.nodes()[index].process().Resume();
   simulator_.RunFor(10s);
-  RestartAfterPowerCut(0);
-  simulator_.RunFor(5s);
-  const std::vector<HostSummary> journals = ListJournals();
-  ASSERT_EQ(journals.size(), 2U);
-  EXPECT_EQ(journals[0].owned_inode_count + journals[1].owned_inode_count, 1U);
+  ExpectNextMountToReleaseNothing();
 }
 
 TEST_F(RecordPipelineTest, ARestoredJournalReplaysItsUnappliedRecords) {
