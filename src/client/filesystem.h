@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "async/semaphore.h"
 #include "async/task.h"
 #include "base/buffer.h"
 #include "client/filesystem_types.h"
@@ -79,6 +80,9 @@ class Filesystem {
   Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags);
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Result<BufferList>> Read(FileHandleId handle, uint64_t offset, size_t length);
+  // The kernel sends the parts of a large direct write concurrently. Those of an append keep their
+  // order if each takes this first-in first-out lock on arrival, and holds it during its Write.
+  Task<Result<Semaphore::Permit>> LockAppends(FileHandleId handle);
   // Writes all of `data`, or fails.
   Task<Status> Write(FileHandleId handle, uint64_t offset, Buffer data, WriteFlags flags = {});
   // close(2): makes the file's changes durable, and ends the fcntl locks of `lock_owner`.

@@ -19,6 +19,12 @@ Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, 
   co_return co_await content->Read(offset, length);
 }
 
+Task<Result<Semaphore::Permit>> Filesystem::LockAppends(FileHandleId handle) {
+  const OpenFilePointer file = HIVEFS_CO_TRY(host_->handles.GetFile(handle));
+  if (!file->append_mutex) file->append_mutex = std::make_unique<Semaphore>(1);
+  co_return co_await file->append_mutex->Acquire();
+}
+
 Task<Status> Filesystem::Write(FileHandleId handle, uint64_t offset, Buffer data,
                                WriteFlags flags) {
   OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));

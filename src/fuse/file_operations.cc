@@ -78,6 +78,10 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
                          .is_writeback = file.info.writepage != 0,
                          .interrupt = request.GetCaller().interrupt};
   request.DeclareChange(request.inode());
+  Semaphore::Permit append_lock;
+  if ((flags.open_flags & O_APPEND) != 0 && !flags.is_writeback) {
+    append_lock = HIVEFS_CO_TRY(co_await request.filesystem().LockAppends(file.GetHandle()));
+  }
   if (!flags.is_writeback) HIVEFS_CO_TRY(co_await RemovePrivileges(request));
   HIVEFS_CO_TRY(co_await request.filesystem().Write(file.GetHandle(), offset,
                                                     std::move(request.extras().write_data), flags));

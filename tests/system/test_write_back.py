@@ -1,6 +1,7 @@
 """Data that is durable only on its host reaches the hive."""
 
 import contextlib
+import mmap
 import os
 import random
 import shutil
@@ -228,3 +229,14 @@ def test_a_journal_works_on_a_full_volume(start_cluster):
     cluster.start("host-0")
     hashes["after"] = write_file(cluster.get_mount(0) / "after", generate_blocks(20 * MIB, 2))
     assert {name: hash_file(cluster.get_mount(1) / name) for name in hashes} == hashes
+
+
+def test_throttling_keeps_the_parts_of_a_direct_append_in_order(mounts):
+    content = random.Random(1).randbytes(96 * MIB)
+    with mmap.mmap(-1, len(content)) as aligned_buffer:
+        aligned_buffer[:] = content
+        descriptor = os.open(mounts[0] / "log", os.O_RDWR | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+        assert os.write(descriptor, aligned_buffer) == len(content)
+        os.close(descriptor)
+    is_equal = (mounts[1] / "log").read_bytes() == content
+    assert is_equal

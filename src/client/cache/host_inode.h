@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "async/notifier.h"
+#include "async/semaphore.h"
 #include "client/cache/directory_cache.h"
 #include "client/cache/kernel_grants.h"
 #include "client/cache/lease_cache.h"
@@ -29,11 +30,13 @@ enum class OwnershipState : uint8_t {
 struct OpenFile {
   HostInodePointer inode;
   bool is_writable = false;
+  bool is_synchronous = false;   // It has O_SYNC or O_DSYNC.
   bool expects_flush = false;    // It is writable, and none of its descriptors was closed yet.
   bool is_direct = false;        // It bypasses the kernel's page cache.
   bool holds_ownership = false;  // It keeps the host from releasing the inode.
   bool uses_locks = false;
   bool has_had_lock_conflict = false;
+  std::unique_ptr<Semaphore> append_mutex;  // Created by the first append.
   std::optional<uint64_t> flock_owner;
   // The owners that have set an fcntl lock through it, and closed none of its descriptors since.
   std::set<uint64_t> fcntl_owners;

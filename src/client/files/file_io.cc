@@ -129,6 +129,7 @@ Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, u
     ChangeAttributes(
         inode, {.inode = inode.id(), .size = offset + length, .modify_time = now, .time = now});
   }
+  if (file->is_synchronous) co_return co_await Sync(file->inode);
   co_return Status();
 }
 
@@ -153,6 +154,7 @@ Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer des
     RecordContentChange(inode, now);
     copied_bytes += *length;
   }
+  if (destination->is_synchronous) HIVEFS_CO_TRY(co_await Sync(destination->inode));
   co_return copied_bytes;
 }
 

@@ -39,8 +39,10 @@ OpenReply HandleTable::OpenNewFile(const HostInodePointer& inode, int flags) {
 
 FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
-  auto file = std::make_shared<OpenFile>(
-      OpenFile{.inode = inode, .is_writable = is_writable, .expects_flush = is_writable});
+  auto file = std::make_shared<OpenFile>(OpenFile{.inode = inode,
+                                                  .is_writable = is_writable,
+                                                  .is_synchronous = (flags & O_DSYNC) != 0,
+                                                  .expects_flush = is_writable});
   inode->handles.push_back(file.get());
   ++last_handle_.value;
   files_.emplace(last_handle_, std::move(file));

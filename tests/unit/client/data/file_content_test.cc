@@ -173,6 +173,19 @@ TEST_F(LargeFileTest, AnUnsyncedWriteBecomesDurableWhileTheHostIsPartitioned) {
   EXPECT_TRUE(ReadPath(0, "/file") == content);
 }
 
+TEST_F(LargeFileTest, ClonesAndAllocationsThroughASynchronousHandleAreDurable) {
+  CommitFile(0, "/source", "content");
+  const CopyRange range{OpenPath(0, "/source", O_RDONLY).handle, 0,
+                        OpenPath(0, "/copy", O_WRONLY | O_CREAT | O_SYNC).handle, 0, 7};
+  RunOnHost(0, [&](auto& mount) { return mount.filesystem().CopyFileRange(range); });
+  RestartAfterPowerCut(0);
+  EXPECT_EQ(ReadPath(0, "/copy"), "content");
+
+  CallOnFile(OpenPath(0, "/zeros", O_WRONLY | O_CREAT | O_DSYNC), &Filesystem::Allocate, 0, 0, 3);
+  RestartAfterPowerCut(0);
+  EXPECT_EQ(ReadPath(0, "/zeros"), std::string(3, '\0'));
+}
+
 TEST_F(LargeFileTest, AReaderWhoseCachedMapNamesDeletedChunksFetchesItAgain) {
   const std::string old_content = DrawBytes(generator_, 2 * kMiB);
   CommitFile(0, "/file", old_content);
