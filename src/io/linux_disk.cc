@@ -14,8 +14,11 @@ bool IsBlockAligned(const Buffer& segment) {
 }
 
 // A transfer that io_uring leaves incomplete is repeated with blocking calls, which tell the end of
-// the file, a full disk and an interruption apart.
-bool IsIncomplete(int result) { return result >= 0 || result == -EAGAIN || result == -EINTR; }
+// the file, a full disk and an interruption apart. ECANCELED means that the kernel could not start
+// a worker thread.
+bool IsIncomplete(int result) {
+  return result >= 0 || result == -EAGAIN || result == -EINTR || result == -ECANCELED;
+}
 
 class LinuxFile final : public File {
  public:
@@ -57,6 +60,12 @@ class LinuxFile final : public File {
   }
 
   Task<Status> WriteAndSync(uint64_t offset, BufferList data) override {
+    // Without Linux commit 91562895f803 (6.7), ext4 completes a synchronous direct write before
+    // the new file size is durable (journal/130-io-and-rpc-review.md).
+    const uint64_t file_size = HIVEFS_CO_TRY(file_->GetSize());
+    if (offset + GetTotalSize(data) > file_size) {
+      co_return co_await File::WriteAndSync(offset, std::move(data));
+    }
     co_return co_await StartWrite(offset, std::move(data), /*sync=*/true);
   }
 
@@ -64,9 +73,16 @@ class LinuxFile final : public File {
     IoRing* ring = GetIoRing();
     if (ring == nullptr) return threads_.Submit([file = file_] { return file->Sync(); });
     const Promise<Status> promise;
-    ring->StartDataSync(file_->descriptor(), [file = file_, promise](int result) {
-      promise.SetValue(result == 0 ? Status() : file->MakeIoError(-result, "sync"));
-    });
+    ring->StartDataSync(file_->descriptor(),
+                        [file = file_, &threads = threads_, promise](int result) {
+                          if (result == 0) {
+                            promise.SetValue();
+                          } else if (IsIncomplete(result)) {
+                            threads.Post([file, promise] { promise.SetValue(file->Sync()); });
+                          } else {
+                            promise.SetValue(file->MakeIoError(-result, "sync"));
+                          }
+                        });
     return promise.GetFuture();
   }
 

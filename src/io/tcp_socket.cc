@@ -15,6 +15,7 @@ namespace {
 
 // The kernel repeats a lost SYN only after 1 s. New sockets find a healed network sooner.
 constexpr Duration kConnectAttemptInterval = 250ms;
+constexpr int kKeepaliveProbeCount = 9;
 
 using AddressList = std::shared_ptr<const addrinfo>;
 using SocketResult = Result<std::unique_ptr<WatchedSocket>>;
@@ -50,6 +51,9 @@ Result<FileDescriptor> CreateSocket(int family) {
   SetOption(descriptor.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // On outgoing sockets too, or one that draws a stopped node's port would prevent its restart.
   SetOption(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  SetOption(descriptor.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(descriptor.get(), IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  SetTcpKeepaliveInterval(descriptor.get(), kIdleKeepaliveInterval);
   return descriptor;
 }
 
@@ -131,11 +135,9 @@ Task<SocketResult> ConnectOverTcp(std::string address, ThreadPool& resolver_thre
   }
 }
 
-void SetTcpKeepalive(int socket, bool is_enabled) {
-  constexpr int kIntervalSeconds = 1;
-  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kIntervalSeconds);
-  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kIntervalSeconds);
-  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, is_enabled ? 1 : 0);
+void SetTcpKeepaliveInterval(int socket, std::chrono::seconds interval) {
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(interval.count()));
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(interval.count()));
 }
 
 std::string GetLocalSocketAddress(int socket) { return FormatSocketAddress(socket, getsockname); }

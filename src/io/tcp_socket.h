@@ -27,9 +27,10 @@ Result<FileDescriptor> ListenOnTcp(const std::string& address);
 // Host names are resolved on `resolver_threads`.
 Task<Result<std::unique_ptr<WatchedSocket>>> ConnectOverTcp(std::string address,
                                                             ThreadPool& resolver_threads);
-// While enabled, the kernel probes an idle peer every second, which costs the peer's process
-// nothing.
-void SetTcpKeepalive(int socket, bool is_enabled);
+// A peer that loses power sends no reset. So the kernel probes every idle connection, and closes it
+// after ten intervals with no answer.
+inline constexpr std::chrono::seconds kIdleKeepaliveInterval{30};
+void SetTcpKeepaliveInterval(int socket, std::chrono::seconds interval);
 std::string GetLocalSocketAddress(int socket);
 std::string GetPeerSocketAddress(int socket);
 

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "node/node_service.h"
+#include "rpc/frame.h"
 
 namespace hivefs {
 namespace {
@@ -50,7 +51,8 @@ class HiveNode final : public Node {
  private:
   Status StartNetwork(const std::optional<ShardMap>& saved_map) {
     const NodeOptions& options = components_.options;
-    components_.endpoint = RpcEndpoint::Create(components_.environment);
+    components_.endpoint = RpcEndpoint::Create(
+        components_.environment, std::max(options.memory_bytes / 4, kMaxRpcPayloadSize));
     components_.router = ShardRouter::Create(*components_.endpoint, options.seed_map);
     if (saved_map) components_.router->UpdateShardMap(*saved_map);
     components_.endpoint->SetRevokedHosts(components_.router->GetShardMap()->revoked_hosts);

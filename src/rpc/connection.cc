@@ -4,6 +4,7 @@
 
 #include "async/wait.h"
 #include "base/codec.h"
+#include "rpc/endpoint.h"
 
 namespace hivefs {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kProgressInterval = 200ms;
 // Bytes that arrive after a longer gap start a new transfer.
 constexpr Duration kMaxTransferGap = 2s;
 constexpr size_t kMaxHelloPayloadSize = 4 * kKiB;
+// The memory limits do not refuse a small frame that starts no handler.
+constexpr size_t kMaxExemptPayloadSize = 4 * kKiB;
 constexpr size_t kMaxQueuedReplyByteCount = 64 * kMiB;
 
 Task<Result<std::unique_ptr<Stream>>> ConnectAt(TimePoint start_time, Network* network,
@@ -45,6 +48,16 @@ Status ValidateHello(const IncomingRpcFrame& frame) {
   return MakeError(ErrorCode::kUnsupportedVersion,
                    "wire versions {} and {} are incompatible: upgrade the older hivefs",
                    frame.header.method_id, kWireVersion);
+}
+
+// Small requests that were admitted together may all have large replies. Those get a second budget,
+// because dropping a reply wastes the handler's work.
+Status CheckReplySize(const BufferList& reply, const RpcMemoryAccount& account) {
+  const size_t size = GetTotalSize(reply);
+  if (size <= kMaxExemptPayloadSize) return {};
+  HIVEFS_TRY(CheckRpcPayloadSize(reply));
+  const Status capacity = account.CheckCapacity(size, /*budget_multiple=*/2);
+  return capacity.ok() ? capacity : Status(ErrorCode::kOutcomeUnknown, capacity.message());
 }
 
 }  // namespace
@@ -80,6 +93,20 @@ void RpcConnection::ProbePeer() {
   loop_.Post([self = shared_from_this()] { self->SendPing(); });
 }
 
+void RpcConnection::SendReply(uint64_t call_id, Result<BufferList> reply) {
+  const Status status = reply.ok() ? CheckReplySize(*reply, *memory_account_) : reply.status();
+  if (call_id != 0) {
+    OutgoingRpcFrame frame{{.type = status.ok() ? RpcFrameType::kReply : RpcFrameType::kErrorReply,
+                            .call_id = call_id},
+                           status.ok() ? *std::move(reply) : EncodeToBuffers(status)};
+    frame.memory_charge = std::make_shared<RpcMemoryCharge>(memory_account_, frame.GetWireSize());
+    send_queue_.PushReply(std::move(frame));
+  } else if (status.code() == ErrorCode::kCorruption ||
+             status.code() == ErrorCode::kPermissionDenied) {
+    spdlog::warn("dropped a message from {}: {}", peer_.name, status.message());
+  }
+}
+
 std::optional<RpcConnection::Closure> RpcConnection::GetClosure() const {
   const std::lock_guard lock(closure_mutex_);
   return closure_;
@@ -106,8 +133,7 @@ Task<> RpcConnection::RunUntilFailure(Task<Status> task) { CloseOnLoop(co_await 
 void RpcConnection::CloseOnLoop(const Status& cause) {
   if (std::exchange(is_closed_, true)) return;
   const std::shared_ptr<RpcConnection> self = shared_from_this();
-  const bool is_refusal = cause.code() == ErrorCode::kPermissionDenied ||
-                          cause.code() == ErrorCode::kUnsupportedVersion;
+  const bool is_refusal = IsConnectionRefusal(cause);
   const Status reason = MakeError(is_refusal ? cause.code() : ErrorCode::kUnavailable, "{}: {}",
                                   DescribePeer(), cause.message());
   // The callers on an outgoing connection report a refusal themselves.
@@ -134,6 +160,7 @@ void RpcConnection::CloseOnLoop(const Status& cause) {
 Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
   stream_ = HIVEFS_CO_TRY(co_await open_stream);
   peer_ = stream_->GetPeerIdentity();
+  memory_account_ = std::make_shared<RpcMemoryAccount>(observer_->GetMemoryBudget(peer_));
   RpcFrameReader reader(*stream_, [this] { HandleReceivedBytes(); });
   HIVEFS_CO_TRY(co_await ExchangeHellos(reader));
   is_established_ = true;
@@ -141,8 +168,19 @@ Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
   if (!is_outgoing_) tasks_->Spawn(RunUntilFailure(RunWriter()));
   hello_wait_interrupted_.NotifyAll();
   while (!is_closed_) {
-    IncomingRpcFrame frame = HIVEFS_CO_TRY(co_await reader.ReadFrame(kMaxRpcPayloadSize));
-    HIVEFS_CO_TRY(HandleFrame(std::move(frame)));
+    const RpcFrameHeader header = HIVEFS_CO_TRY(co_await reader.ReadHeader(kMaxRpcPayloadSize));
+    const bool is_exempt =
+        header.type != RpcFrameType::kRequest && header.payload_size <= kMaxExemptPayloadSize;
+    const Status capacity =
+        is_exempt ? Status() : memory_account_->CheckCapacity(header.payload_size);
+    if (capacity.ok()) {
+      const RpcMemoryCharge charge(memory_account_, header.payload_size);
+      IncomingRpcFrame frame = HIVEFS_CO_TRY(co_await reader.ReadPayload(header));
+      HIVEFS_CO_TRY(HandleFrame(std::move(frame)));
+    } else {
+      HIVEFS_CO_TRY(co_await reader.DiscardPayload(header));
+      HIVEFS_CO_TRY(RefuseFrame(header, capacity));
+    }
     // Only one side stops reading, or both could wait for each other.
     while (!is_outgoing_ && send_queue_.GetReplyByteCount() > kMaxQueuedReplyByteCount) {
       co_await batch_taken_.Wait();
@@ -201,6 +239,17 @@ Status RpcConnection::HandleFrame(IncomingRpcFrame frame) {
     case RpcFrameType::kHello:
     case RpcFrameType::kRefusal:
       return {ErrorCode::kCorruption, "malformed message: a second hello"};
+  }
+  return {};
+}
+
+Status RpcConnection::RefuseFrame(const RpcFrameHeader& header, const Status& reason) {
+  if (header.type == RpcFrameType::kRequest) {
+    SendReply(header.call_id, reason);
+  } else if (header.type == RpcFrameType::kReply) {
+    send_queue_.CompleteCall(header.call_id, Status(ErrorCode::kOutcomeUnknown, reason.message()));
+  } else {
+    return reason;
   }
   return {};
 }

@@ -23,6 +23,8 @@ class RpcConnectionObserver {
   virtual Status RegisterJournal(RpcConnection& connection, JournalId journal) = 0;
   virtual void DispatchRequest(RpcConnection& connection, IncomingRpcFrame request) = 0;
   virtual void RemoveConnection(RpcConnection& connection) = 0;
+  // Returns null for a peer that shares no budget.
+  virtual std::shared_ptr<RpcMemoryBudget> GetMemoryBudget(const Identity& peer) = 0;
   // Limits the rate at which peers can cause warnings.
   virtual bool ConsumeWarningQuota() = 0;
 };
@@ -50,6 +52,8 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   void Close(Status reason);
   // Verifies that an idle peer still has the connection.
   void ProbePeer();
+  // Answers the request with `call_id`. A one-way request has the id 0, and gets no answer.
+  void SendReply(uint64_t call_id, Result<BufferList> reply);
 
   std::optional<Closure> GetClosure() const;
   // Only the latest waiter is notified.
@@ -59,8 +63,8 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   RpcSendQueue& send_queue() { return send_queue_; }
   // Valid from RpcConnectionObserver::AdmitPeer on.
   const Identity& peer() const { return peer_; }
-  // The memory that the running handlers of this peer's requests are charged with.
-  std::atomic<size_t>& handler_byte_count() { return handler_byte_count_; }
+  // Valid once the connection dispatches requests.
+  const std::shared_ptr<RpcMemoryAccount>& memory_account() const { return memory_account_; }
 
  private:
   using StreamResult = Result<std::unique_ptr<Stream>>;
@@ -73,6 +77,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   Task<Status> ExchangeHellos(RpcFrameReader& reader);
   Task<Status> WriteFrame(OutgoingRpcFrame frame);
   Status HandleFrame(IncomingRpcFrame frame);
+  Status RefuseFrame(const RpcFrameHeader& header, const Status& reason);
   void HandleReceivedBytes();
   Task<Status> RunWriter();
   Task<Status> MonitorPeer();
@@ -85,7 +90,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   EventLoop& loop_;
   const std::shared_ptr<RpcConnectionObserver> observer_;
   RpcSendQueue send_queue_;
-  std::atomic<size_t> handler_byte_count_ = 0;
+  std::shared_ptr<RpcMemoryAccount> memory_account_;
   Identity peer_;
 
   mutable std::mutex closure_mutex_;

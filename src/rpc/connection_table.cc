@@ -134,6 +134,10 @@ void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
   admitted_.erase(connection.id());
 }
 
+std::shared_ptr<RpcMemoryBudget> RpcConnectionTable::GetMemoryBudget(const Identity& peer) {
+  return IsHost(peer) ? host_budget_ : nullptr;
+}
+
 bool RpcConnectionTable::ConsumeWarningQuota() {
   constexpr Duration kInterval = 1s;
   constexpr int kMaxBurstCount = 60;

@@ -17,8 +17,11 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   static constexpr size_t kMaxHandshakeCount = 2048;
   static constexpr size_t kMaxConnectionCount = 16384;
 
-  RpcConnectionTable(Environment& environment, std::shared_ptr<RpcHandlerTable> handlers)
-      : environment_(environment), handlers_(std::move(handlers)) {}
+  RpcConnectionTable(Environment& environment, std::shared_ptr<RpcHandlerTable> handlers,
+                     size_t host_memory_bytes)
+      : environment_(environment),
+        handlers_(std::move(handlers)),
+        host_budget_(std::make_shared<RpcMemoryBudget>(host_memory_bytes)) {}
 
   // Opens a connection to an address that has none.
   Result<std::shared_ptr<RpcConnection>> GetConnection(const Destination& destination,
@@ -37,6 +40,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   Status RegisterJournal(RpcConnection& connection, JournalId journal) override;
   void DispatchRequest(RpcConnection& connection, IncomingRpcFrame request) override;
   void RemoveConnection(RpcConnection& connection) override;
+  std::shared_ptr<RpcMemoryBudget> GetMemoryBudget(const Identity& peer) override;
   bool ConsumeWarningQuota() override;
 
  private:
@@ -51,6 +55,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
 
   Environment& environment_;
   const std::shared_ptr<RpcHandlerTable> handlers_;
+  const std::shared_ptr<RpcMemoryBudget> host_budget_;
 
   std::mutex mutex_;
   bool is_server_ = false;

@@ -21,9 +21,10 @@ OutgoingRpcFrame MakeRequestFrame(ShardId shard, Method method, BufferList reque
 
 class StreamRpcEndpoint final : public RpcEndpoint {
  public:
-  explicit StreamRpcEndpoint(Environment& environment)
+  StreamRpcEndpoint(Environment& environment, size_t host_memory_bytes)
       : environment_(environment),
-        connections_(std::make_shared<RpcConnectionTable>(environment, handlers_)) {}
+        connections_(
+            std::make_shared<RpcConnectionTable>(environment, handlers_, host_memory_bytes)) {}
 
   ~StreamRpcEndpoint() override { connections_->CloseAll(); }
 
@@ -142,8 +143,9 @@ class StreamRpcEndpoint final : public RpcEndpoint {
 
 }  // namespace
 
-std::unique_ptr<RpcEndpoint> RpcEndpoint::Create(Environment& environment) {
-  return std::make_unique<StreamRpcEndpoint>(environment);
+std::unique_ptr<RpcEndpoint> RpcEndpoint::Create(Environment& environment,
+                                                 size_t host_memory_bytes) {
+  return std::make_unique<StreamRpcEndpoint>(environment, host_memory_bytes);
 }
 
 }  // namespace hivefs

@@ -23,6 +23,12 @@ inline bool IsRetryableCallError(const Status& status) {
          status.code() == ErrorCode::kOutcomeUnknown;
 }
 
+// True if the peers do not accept each other's credential or version. The call was not executed.
+inline bool IsConnectionRefusal(const Status& status) {
+  return status.code() == ErrorCode::kPermissionDenied ||
+         status.code() == ErrorCode::kUnsupportedVersion;
+}
+
 // Keeps a handler installed. Destroying it, on the loop that created it, cancels the running
 // handlers, whose callers get kOutcomeUnknown.
 class HandlerRegistration {
@@ -44,8 +50,10 @@ class RpcEndpoint {
   using RawHandler =
       std::function<Task<Result<BufferList>>(const Identity& caller, Buffer request)>;
 
-  // Call on the main loop. Connections spread over the environment's loops.
-  static std::unique_ptr<RpcEndpoint> Create(Environment& environment);
+  // Call on the main loop. Connections spread over the environment's loops. All connected hosts
+  // share `host_memory_bytes` for their requests and replies (rpc/memory_budget.h).
+  static std::unique_ptr<RpcEndpoint> Create(Environment& environment,
+                                             size_t host_memory_bytes = 256 * kMiB);
   virtual ~RpcEndpoint() = default;
 
   virtual Status Listen(std::string address) = 0;

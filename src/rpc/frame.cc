@@ -45,19 +45,35 @@ Status CheckRpcPayloadSize(const BufferList& payload) {
                    kMaxRpcPayloadSize);
 }
 
-Task<Result<IncomingRpcFrame>> RpcFrameReader::ReadFrame(size_t max_payload_size) {
-  IncomingRpcFrame frame;
-  std::span<char> missing =
-      CopyStagedBytes({reinterpret_cast<char*>(&frame.header), sizeof(frame.header)});
+Task<Result<RpcFrameHeader>> RpcFrameReader::ReadHeader(size_t max_payload_size) {
+  RpcFrameHeader header;
+  const std::span<char> missing =
+      CopyStagedBytes({reinterpret_cast<char*>(&header), sizeof(header)});
   if (!missing.empty()) HIVEFS_CO_TRY(co_await ReadExactly(missing));
-  HIVEFS_CO_TRY(ValidateHeader(frame.header, max_payload_size));
-  if (frame.header.payload_size == 0) co_return frame;
+  HIVEFS_CO_TRY(ValidateHeader(header, max_payload_size));
+  co_return header;
+}
 
-  const MutableBuffer payload(frame.header.payload_size);
-  missing = CopyStagedBytes({payload.data(), payload.size()});
+Task<Result<IncomingRpcFrame>> RpcFrameReader::ReadPayload(RpcFrameHeader header) {
+  if (header.payload_size == 0) co_return IncomingRpcFrame{header};
+  const MutableBuffer payload(header.payload_size);
+  const std::span<char> missing = CopyStagedBytes({payload.data(), payload.size()});
   if (!missing.empty()) HIVEFS_CO_TRY(co_await ReadExactly(missing));
-  frame.payload = payload.Share();
-  co_return frame;
+  co_return IncomingRpcFrame{header, payload.Share()};
+}
+
+Task<Status> RpcFrameReader::DiscardPayload(RpcFrameHeader header) {
+  std::array<char, 4 * kKiB> block{};
+  for (size_t offset = 0; offset < header.payload_size; offset += block.size()) {
+    HIVEFS_CO_TRY(co_await ReadExactly(
+        CopyStagedBytes({block.data(), std::min(block.size(), header.payload_size - offset)})));
+  }
+  co_return Status();
+}
+
+Task<Result<IncomingRpcFrame>> RpcFrameReader::ReadFrame(size_t max_payload_size) {
+  const RpcFrameHeader header = HIVEFS_CO_TRY(co_await ReadHeader(max_payload_size));
+  co_return co_await ReadPayload(header);
 }
 
 std::span<char> RpcFrameReader::CopyStagedBytes(std::span<char> destination) {

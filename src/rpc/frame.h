@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "io/network.h"
+#include "rpc/memory_budget.h"
 
 namespace hivefs {
 
@@ -40,6 +41,7 @@ static_assert(sizeof(RpcFrameHeader) == 24 && std::endian::native == std::endian
 struct OutgoingRpcFrame {
   RpcFrameHeader header;
   BufferList payload;
+  std::shared_ptr<RpcMemoryCharge> memory_charge;  // Of a reply, until it is written.
 
   size_t GetWireSize() const { return sizeof(header) + GetTotalSize(payload); }
 };
@@ -63,6 +65,10 @@ class RpcFrameReader {
       : stream_(stream), on_progress_(std::move(on_progress)) {}
 
   // A malformed header gives kCorruption.
+  Task<Result<RpcFrameHeader>> ReadHeader(size_t max_payload_size);
+  // One of these two follows each ReadHeader.
+  Task<Result<IncomingRpcFrame>> ReadPayload(RpcFrameHeader header);
+  Task<Status> DiscardPayload(RpcFrameHeader header);
   Task<Result<IncomingRpcFrame>> ReadFrame(size_t max_payload_size);
 
  private:

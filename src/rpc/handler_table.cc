@@ -1,13 +1,10 @@
 #include "rpc/handler_table.h"
 
-#include <spdlog/spdlog.h>
-
 namespace hivefs {
 namespace {
 
 // A running handler is charged with its request and this estimate of its coroutine frames.
 constexpr size_t kHandlerOverheadByteCount = 4 * kKiB;
-constexpr size_t kMaxHandlerByteCountPerConnection = 256 * kMiB;
 
 // Answers one request exactly once: destruction before SendReply reports kOutcomeUnknown.
 class Responder {
@@ -15,9 +12,8 @@ class Responder {
   Responder(RpcConnection& connection, const RpcFrameHeader& request)
       : connection_(connection.shared_from_this()),
         call_id_(request.call_id),
-        byte_count_(request.payload_size + kHandlerOverheadByteCount) {
-    connection_->handler_byte_count() += byte_count_;
-  }
+        memory_charge_(connection.memory_account(),
+                       request.payload_size + kHandlerOverheadByteCount) {}
   Responder(Responder&&) noexcept = default;
   ~Responder() {
     if (connection_) SendReply(Status(ErrorCode::kOutcomeUnknown, "the handler was cancelled"));
@@ -26,24 +22,13 @@ class Responder {
   const Identity& GetCaller() const { return connection_->peer(); }
 
   void SendReply(Result<BufferList> reply) {
-    const std::shared_ptr<RpcConnection> connection = std::exchange(connection_, nullptr);
-    connection->handler_byte_count() -= byte_count_;
-    const Status status = reply.ok() ? CheckRpcPayloadSize(*reply) : reply.status();
-    if (call_id_ != 0) {
-      connection->send_queue().PushReply(
-          {{.type = status.ok() ? RpcFrameType::kReply : RpcFrameType::kErrorReply,
-            .call_id = call_id_},
-           status.ok() ? *std::move(reply) : EncodeToBuffers(status)});
-    } else if (status.code() == ErrorCode::kCorruption ||
-               status.code() == ErrorCode::kPermissionDenied) {
-      spdlog::warn("dropped a message from {}: {}", connection->peer().name, status.message());
-    }
+    std::exchange(connection_, nullptr)->SendReply(call_id_, std::move(reply));
   }
 
  private:
   std::shared_ptr<RpcConnection> connection_;
   uint64_t call_id_;
-  size_t byte_count_;
+  RpcMemoryCharge memory_charge_;
 };
 
 Task<> RunHandler(const RpcEndpoint::RawHandler* function, Buffer request, Responder responder) {
@@ -105,12 +90,6 @@ std::unique_ptr<HandlerRegistration> RpcHandlerTable::AddHandler(ShardId shard, 
 
 void RpcHandlerTable::DispatchRequest(RpcConnection& connection, IncomingRpcFrame frame) {
   Responder responder(connection, frame.header);
-  if (connection.handler_byte_count() > kMaxHandlerByteCountPerConnection) {
-    responder.SendReply(MakeError(ErrorCode::kUnavailable,
-                                  "the running requests of {} exceed the limit of {} bytes",
-                                  connection.peer().name, kMaxHandlerByteCountPerConnection));
-    return;
-  }
   auto found = FindHandler({frame.header.shard, frame.header.method_id}, connection.peer());
   if (!found.ok()) {
     responder.SendReply(found.status());

@@ -1,6 +1,7 @@
 #include "rpc/shard_router.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <mutex>
 
@@ -56,12 +57,17 @@ class CachingShardRouter final : public ShardRouter {
   Task<Result<Buffer>> CallLeader(ShardId shard, Method method, BufferList request,
                                   Status* last_error) {
     TimePoint first_failure_time;
+    absl::flat_hash_set<NodeId> refusing_nodes;
     for (int64_t failure_count = 0;; ++failure_count) {
       bool is_redirected = false;
       if (Result<Target> target = SelectTarget(shard); target.ok()) {
         Result<Buffer> reply =
             co_await endpoint_.CallRaw(std::move(target->address), shard, method, request);
-        if (!IsRetryableCallError(reply.status())) co_return reply;
+        // One node may have an expired credential, a wrong clock or another version. Its refusal is
+        // final when it is selected again: as the named leader, or because all replicas failed.
+        const bool tries_other_nodes =
+            IsConnectionRefusal(reply.status()) && refusing_nodes.insert(target->node).second;
+        if (!IsRetryableCallError(reply.status()) && !tries_other_nodes) co_return reply;
         // Two nodes may name each other, so only every second redirect is followed at once.
         const bool was_redirected =
             last_error->code() == ErrorCode::kNotLeader && last_error->detail() != 0;

@@ -12,9 +12,9 @@ Task<Result<std::unique_ptr<Stream>>> EstablishStream(TlsHandshaker& handshaker,
                                                       TlsSide side) {
   // Nothing else is sent while a handshake message is awaited, so nothing else would reveal that
   // the peer's machine has restarted.
-  SetTcpKeepalive(socket->descriptor.get(), true);
+  SetTcpKeepaliveInterval(socket->descriptor.get(), 1s);
   const TlsSession session = HIVEFS_CO_TRY(co_await handshaker.RunHandshake(*socket, side));
-  SetTcpKeepalive(socket->descriptor.get(), false);
+  SetTcpKeepaliveInterval(socket->descriptor.get(), kIdleKeepaliveInterval);
   co_return CreateTlsStream(std::move(socket), session);
 }
 

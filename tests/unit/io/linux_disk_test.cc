@@ -53,6 +53,47 @@ TEST_P(LinuxDiskTest, RunsMoreOperationsThanTheRingHolds) {
   });
 }
 
+// Models ext4 before Linux 6.7, where a synchronous write does not make the new size durable.
+class SizeTrackingDisk final : public BlockingDisk {
+ public:
+  Result<std::shared_ptr<BlockingFile>> OpenFile(const std::string& path,
+                                                 OpenOptions options) override {
+    return std::make_shared<TrackedFile>(path, TakeValue(OpenWithOptions(path, options)), *this);
+  }
+  uint64_t durable_size() const { return durable_size_; }
+
+ private:
+  class TrackedFile final : public BlockingFile {
+   public:
+    TrackedFile(std::string path, FileDescriptor descriptor, SizeTrackingDisk& disk)
+        : BlockingFile(std::move(path), std::move(descriptor)), disk_(disk) {}
+    Status WriteAndSync(uint64_t offset, const BufferList& data) override {
+      return Write(offset, data);
+    }
+    Status Sync() override {
+      disk_.durable_size_ = HIVEFS_TRY(GetSize());
+      return {};
+    }
+
+   private:
+    SizeTrackingDisk& disk_;
+  };
+
+  uint64_t durable_size_ = 0;
+};
+
+TEST_F(LinuxTest, SyncedAppendMakesTheFileSizeDurable) {
+  SizeTrackingDisk blocking_disk;
+  ThreadPool threads("test", 1);
+  RunOnLinux({}, [&](Environment&) -> Task<> {
+    const auto disk = CreateLinuxDisk(blocking_disk, threads, /*use_io_ring=*/false);
+    const auto file = TakeValue(co_await disk->OpenFile(GetPath("file"), {.create = true}));
+    TakeValue(co_await file->WriteAndSync(0, {Buffer::CopyFrom("appended")}));
+    EXPECT_EQ(blocking_disk.durable_size(), 8);
+    threads.Stop();
+  });
+}
+
 TEST_P(LinuxDiskTest, ChangesDirectoriesAndNamesPathsInErrors) {
   RunWithFile([this](Disk& disk, File&) -> Task<> {
     EXPECT_EQ((co_await disk.OpenFile(GetPath("file"), {.lock = true})).status().ToErrno(),

@@ -65,6 +65,26 @@ TEST_F(TlsTest, InteroperatesWithTheOpenSslRecordLayer) {
       });
 }
 
+TEST_F(TlsTest, AcceptedSocketProbesAnIdlePeer) {
+  RunOnLinux({}, [](Environment&) -> Task<> {
+    const FileDescriptor listener = TakeValue(ListenOnTcp("127.0.0.1:0"));
+    DescriptorWatcher watcher(listener.get());
+    ThreadPool threads("test", 1);
+    const auto client =
+        TakeValue(co_await ConnectOverTcp(GetLocalSocketAddress(listener.get()), threads));
+    co_await watcher.WaitUntilReadable();
+    const FileDescriptor accepted(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    const auto get_option = [&](int level, int option) {
+      int value = 0;
+      socklen_t size = sizeof(value);
+      EXPECT_EQ(getsockopt(accepted.get(), level, option, &value, &size), 0);
+      return value;
+    };
+    EXPECT_EQ(get_option(SOL_SOCKET, SO_KEEPALIVE), 1);
+    EXPECT_LE(get_option(IPPROTO_TCP, TCP_KEEPIDLE), 60);
+  });
+}
+
 TEST_F(TlsTest, RefusesClientWithoutCertificate) {
   RunOnLinux(
       {.credential_path = WriteCredential(Role::kNode, "node")},

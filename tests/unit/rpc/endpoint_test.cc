@@ -60,11 +60,14 @@ class RpcEndpointTest : public SimulationTest {
     simulator_.RunFor(100ms);
   }
 
+  static BufferList EncodeHeaders(const std::vector<RpcFrameHeader>& headers) {
+    return {Buffer::CopyFrom(
+        {reinterpret_cast<const char*>(headers.data()), std::span(headers).size_bytes()})};
+  }
   // Connects without an endpoint, and sends `headers`.
   std::unique_ptr<Stream> SendRawHeaders(const std::vector<RpcFrameHeader>& headers) {
     auto stream = TakeValue(Await(environment_.GetNetwork().Connect(kAddress)));
-    TakeValue(Await(stream->Write({Buffer::CopyFrom(
-        {reinterpret_cast<const char*>(headers.data()), std::span(headers).size_bytes()})})));
+    TakeValue(Await(stream->Write(EncodeHeaders(headers))));
     return stream;
   }
   std::string ReadUntilClosed(Stream& stream, Duration timeout = 100ms) {
@@ -254,6 +257,47 @@ TEST_F(RpcEndpointTest, RefusesRequestsBeyondTheLimitOfRunningHandlers) {
   EXPECT_THAT(CallNode().message(), HasSubstr("exceed the limit"));
   simulator_.RunFor(1min);
   EXPECT_OK(CallNode());
+}
+
+TEST_F(RpcEndpointTest, HostsShareOneMemoryBudgetAndEachKeepsItsShare) {
+  const EchoRequest large{.padding = Buffer::FromString(std::string(8 * kMiB, 'x'))};
+  // Each of these hosts starts a message of the maximum size: 2.5 GiB in all.
+  std::vector<SimulatedProcess*> hosts;
+  for (int index = 0; index < 40; ++index) {
+    SimulatedProcess* host = hosts.emplace_back(
+        &simulator_.AddProcess(fmt::format("host-{}", index), {.role = Role::kHost}));
+    host->Spawn([host]() -> Task<> {
+      const auto stream = TakeValue(co_await host->GetNetwork().Connect(kAddress));
+      TakeValue(
+          co_await stream->Write(EncodeHeaders({kHello, {.payload_size = kMaxRpcPayloadSize}})));
+      co_await SleepFor(1min);
+    });
+  }
+  simulator_.RunFor(1s);
+  EXPECT_THAT(CallNode(large).message(), HasSubstr("exceed the limit"));
+  EXPECT_OK(CallNode({.padding = large.padding.Slice(0, kMiB)}));
+  EXPECT_OK(Await(StartCall(node_, kAddress, large)));
+  simulator_.RunFor(1min);
+  EXPECT_OK(CallNode(large));
+}
+
+TEST_F(RpcEndpointTest, DropsLargeRepliesBeyondTheMemoryLimit) {
+  constexpr Method kMethod{"test.Read", kWriterRoles};
+  const Buffer reply = Buffer::FromString(std::string(60 * kMiB, 'x'));
+  node_.Call([&] {
+    node_.Own(node_endpoint_.ServeRaw(
+        {}, kMethod, [reply](const Identity&, Buffer) -> Task<Result<BufferList>> {
+          co_await SleepUntil(std::chrono::ceil<std::chrono::seconds>(GetTime() + 500ms));
+          co_return BufferList(1, reply);
+        }));
+  });
+  const auto replies = Await(host_.Submit([&] {
+    std::vector<Task<Result<Buffer>>> calls;
+    while (calls.size() < 5) calls.push_back(host_endpoint_.CallRaw(kAddress, {}, kMethod, {}));
+    return AwaitAll(std::move(calls));
+  }));
+  EXPECT_OK(replies.front());
+  EXPECT_EQ(replies.back().status().code(), ErrorCode::kOutcomeUnknown);
 }
 
 TEST_F(RpcEndpointTest, SilentConnectionsAreClosedAndDoNotBlockHosts) {

@@ -78,6 +78,18 @@ TEST_F(ShardRouterTest, ReachesTheSuccessorOfAPausedLeaderPromptly) {
   }
 }
 
+TEST_F(ShardRouterTest, SkipsAFollowerThatRefusesTheCredential) {
+  const auto refuse_host = [this](uint32_t node) {
+    node_routers_[node]->GetEndpoint().SetRevokedHosts(
+        {{environment_.name(), {.seconds = INT64_MAX}}});
+    simulator_.RunFor(100ms);
+  };
+  refuse_host(1);
+  EXPECT_OK(CallLeader());
+  refuse_host(leader_.value);
+  EXPECT_EQ(CallLeader().status().code(), ErrorCode::kPermissionDenied);
+}
+
 TEST_F(ShardRouterTest, FetchesTheMapForAnUnknownLeader) {
   AddNode();
   leader_ = {4};
