@@ -109,6 +109,8 @@ class Machine:
                 sleep_until(start_time + delay)
                 replay = {"seconds": storm.replay_journals(0), "end_time": time.time()}
             verification_time, replays = self.pass_barrier("replayed", replay)
+        replay_seconds = [value for replay in replays for value in replay["seconds"]]
+        summary = storm.summarize_replay(replay_seconds) if replays else {}
         sleep_until(verification_time)
         if not is_bystander:
             storm.verify_files(storm_machine_count * arguments.mounts)
@@ -119,7 +121,7 @@ class Machine:
         samples = [sample for report in reports for sample in report["samples"]]
         return (
             compare_phases(samples, start_time, end_time)
-            | storm.summarize_replay([value for replay in replays for value in replay["seconds"]])
+            | summary
             | {"seconds": round(end_time - start_time, 1)}
             | {"verification_seconds": round(time.time() - verification_time, 1)}
         )
