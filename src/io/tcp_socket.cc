@@ -16,6 +16,7 @@ namespace {
 // The kernel repeats a lost SYN only after 1 s. New sockets find a healed network sooner.
 constexpr Duration kConnectAttemptInterval = 250ms;
 constexpr int kKeepaliveProbeCount = 9;
+constexpr int kMaxUnsentBytes = 512 * kKiB;
 
 using AddressList = std::shared_ptr<const addrinfo>;
 using SocketResult = Result<std::unique_ptr<WatchedSocket>>;
@@ -49,6 +50,8 @@ Result<FileDescriptor> CreateSocket(int family) {
   SetOption(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   // Retransmits a ping without exponential backoff.
   SetOption(descriptor.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  // Otherwise each slow peer holds 4 MiB of the kernel's TCP memory, which all sockets share.
+  SetOption(descriptor.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   // On outgoing sockets too, or one that draws a stopped node's port would prevent its restart.
   SetOption(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   SetOption(descriptor.get(), SOL_SOCKET, SO_KEEPALIVE, 1);

@@ -9,18 +9,25 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 200ms;
 // The first interval is partial, so these are 200 to 400 ms and 800 to 1,000 ms of silence.
-constexpr int64_t kConnectionCheckIntervalCount = 2;
+constexpr int64_t kOverdueIntervalCount = 2;
 constexpr int64_t kSilentIntervalCount = 5;
+// The limit for a peer that is known to be running, but whose heartbeats do not arrive.
+constexpr int64_t kMaxSilentIntervalCount = 12;
+constexpr size_t kWitnessCount = 4;
 
 }  // namespace
 
 RaftPeerMonitor::RaftPeerMonitor(ShardRouter& router, NodeId self, std::function<void()> on_change)
-    : router_(router), self_(self), on_change_(std::move(on_change)) {
-  registration_ = router.GetEndpoint().Serve<RaftNodeHeartbeatRequest>(
+    : router_(router), self_(self), on_change_(std::move(on_change)), sequence_(GenerateRandom()) {
+  heartbeat_handler_ = router.GetEndpoint().Serve<RaftNodeHeartbeatRequest>(
       ShardId{},
       [this](const Identity&, RaftNodeHeartbeatRequest request) -> Task<Result<EmptyReply>> {
         ReceiveHeartbeat(std::move(request));
         co_return EmptyReply{};
+      });
+  sequence_handler_ = router.GetEndpoint().Serve<RaftHeartbeatSequenceRequest>(
+      ShardId{}, [this](const Identity&, RaftHeartbeatSequenceRequest request) {
+        return MakeReadyFuture(Result<uint64_t>(GetSequence(request.node)));
       });
   scope_.Spawn(SendHeartbeats());
 }
@@ -49,13 +56,12 @@ void RaftPeerMonitor::SetLinks(ShardId shard, uint64_t term, const std::vector<N
 
 Task<> RaftPeerMonitor::SendHeartbeats() {
   while (true) {
+    ++sequence_;
     const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
     for (const NodeInfo& node : map->nodes) {
       if (node.id == self_) continue;
       router_.GetEndpoint().Send(node.address, ShardId{}, MakeHeartbeat(node.id));
-      const int64_t interval_count = CountSilentInterval(node.id);
-      if (interval_count == kConnectionCheckIntervalCount) scope_.Spawn(CheckConnection(node));
-      if (interval_count == kSilentIntervalCount) MarkSilent(node.id);
+      CountSilentInterval(*map, node);
     }
     co_await SleepFor(kHeartbeatInterval);
   }
@@ -64,21 +70,64 @@ Task<> RaftPeerMonitor::SendHeartbeats() {
 RaftNodeHeartbeatRequest RaftPeerMonitor::MakeHeartbeat(NodeId receiver) {
   const std::scoped_lock lock(mutex_);
   const auto& links = peers_[receiver].announced_links;
-  return {.sender = self_, .links = RaftLinks(links.begin(), links.end())};
+  return {.sender = self_, .sequence = sequence_, .links = RaftLinks(links.begin(), links.end())};
 }
 
-int64_t RaftPeerMonitor::CountSilentInterval(NodeId node) {
-  const std::scoped_lock lock(mutex_);
-  return ++peers_[node].silent_interval_count;
-}
-
-// A refused connection shows that the process has ended, before the heartbeats time out.
-Task<> RaftPeerMonitor::CheckConnection(NodeInfo node) {
-  const Result<EmptyReply> reply =
-      co_await router_.GetEndpoint().Call(node.address, ShardId{}, MakeHeartbeat(node.id));
-  if (reply.status().code() == ErrorCode::kUnavailable && GetSilenceDuration(node.id) > 0s) {
+void RaftPeerMonitor::CountSilentInterval(const ShardMap& map, const NodeInfo& node) {
+  std::unique_lock lock(mutex_);
+  Peer& peer = peers_[node.id];
+  if (++peer.silent_interval_count < kOverdueIntervalCount || !peer.is_alive) return;
+  const bool has_timed_out =
+      peer.silent_interval_count >=
+      std::min(kSilentIntervalCount + peer.delayed_heartbeat_count, kMaxSilentIntervalCount);
+  lock.unlock();
+  if (has_timed_out) {
     MarkSilent(node.id);
+    return;
   }
+  scope_.Spawn(AskForSequence(node, node.id));
+  for (const NodeInfo& witness : SelectWitnesses(map)) {
+    scope_.Spawn(AskForSequence(witness, node.id));
+  }
+}
+
+std::vector<NodeInfo> RaftPeerMonitor::SelectWitnesses(const ShardMap& map) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<NodeInfo> witnesses;
+  const size_t first_index = GenerateRandom() % map.nodes.size();
+  for (size_t count = 0; count < map.nodes.size() && witnesses.size() < kWitnessCount; ++count) {
+    const NodeInfo& node = map.nodes[(first_index + count) % map.nodes.size()];
+    const auto peer = peers_.find(node.id);
+    if (peer != peers_.end() && peer->second.silent_interval_count < kOverdueIntervalCount) {
+      witnesses.push_back(node);
+    }
+  }
+  return witnesses;
+}
+
+Task<> RaftPeerMonitor::AskForSequence(NodeInfo witness, NodeId node) {
+  const Result<uint64_t> sequence = co_await router_.GetEndpoint().Call(
+      witness.address, ShardId{}, RaftHeartbeatSequenceRequest{node});
+  std::unique_lock lock(mutex_);
+  Peer& peer = peers_[node];
+  if (sequence.ok()) {
+    // The difference is huge for an older heartbeat, and for one of another process.
+    const uint64_t count = *sequence - peer.received_sequence;
+    if (count > kMaxSilentIntervalCount) co_return;
+    peer.delayed_heartbeat_count = std::max<int64_t>(peer.delayed_heartbeat_count, count);
+  } else if (witness.id == node && sequence.status().code() == ErrorCode::kUnavailable &&
+             peer.silent_interval_count >= kOverdueIntervalCount &&
+             peer.delayed_heartbeat_count == 0) {
+    lock.unlock();
+    MarkSilent(node);  // A refused connection shows that the process has ended.
+  }
+}
+
+uint64_t RaftPeerMonitor::GetSequence(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  if (node == self_) return sequence_;
+  const auto peer = peers_.find(node);
+  return peer == peers_.end() ? 0 : peer->second.received_sequence;
 }
 
 void RaftPeerMonitor::MarkSilent(NodeId node) {
@@ -95,6 +144,8 @@ void RaftPeerMonitor::ReceiveHeartbeat(RaftNodeHeartbeatRequest request) {
     const std::scoped_lock lock(mutex_);
     Peer& peer = peers_[request.sender];
     peer.silent_interval_count = 0;
+    peer.received_sequence = request.sequence;
+    peer.delayed_heartbeat_count = 0;
     if (std::exchange(peer.is_alive, true) && peer.received_links == request.links) return;
     peer.received_links = std::move(request.links);
   }

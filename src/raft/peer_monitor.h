@@ -15,6 +15,10 @@ namespace hivefs {
 
 // The failure detector of all groups of a node. Each heartbeat lists the groups that link its two
 // nodes, so that an idle group needs no timer and no message. The public methods are thread-safe.
+//
+// Packet loss stalls single connections. So when a peer's heartbeat is overdue, the monitor asks
+// the peer and other nodes for later ones. They know of none if the peer has failed, which is
+// therefore detected no later (journal/160-elections-under-load.md).
 class RaftPeerMonitor {
  public:
   // `on_change` runs on the constructing loop after a result of GetPeerLink may have changed.
@@ -29,6 +33,9 @@ class RaftPeerMonitor {
   struct Peer {
     // Counted in this node's own heartbeats, so that a pause of this process blames no peer.
     int64_t silent_interval_count = 0;
+    uint64_t received_sequence = 0;
+    // The number of later heartbeats that are known to have been sent.
+    int64_t delayed_heartbeat_count = 0;
     bool is_alive = false;
     RaftLinks received_links;
     absl::btree_map<ShardId, uint64_t> announced_links;
@@ -36,9 +43,10 @@ class RaftPeerMonitor {
 
   Task<> SendHeartbeats();
   RaftNodeHeartbeatRequest MakeHeartbeat(NodeId receiver);
-  // Returns the new count.
-  int64_t CountSilentInterval(NodeId node);
-  Task<> CheckConnection(NodeInfo node);
+  void CountSilentInterval(const ShardMap& map, const NodeInfo& node);
+  std::vector<NodeInfo> SelectWitnesses(const ShardMap& map) const;
+  Task<> AskForSequence(NodeInfo witness, NodeId node);
+  uint64_t GetSequence(NodeId node) const;
   void MarkSilent(NodeId node);
   void ReceiveHeartbeat(RaftNodeHeartbeatRequest request);
 
@@ -47,7 +55,9 @@ class RaftPeerMonitor {
   const std::function<void()> on_change_;
   mutable std::mutex mutex_;
   std::map<NodeId, Peer> peers_;
-  std::unique_ptr<HandlerRegistration> registration_;
+  uint64_t sequence_;  // Only the constructing loop accesses it.
+  std::unique_ptr<HandlerRegistration> heartbeat_handler_;
+  std::unique_ptr<HandlerRegistration> sequence_handler_;
   TaskScope scope_;
 };
 

@@ -46,7 +46,15 @@ struct RaftNodeHeartbeatRequest {
   static constexpr Method kMethod{"raft.NodeHeartbeat"};
   using Reply = EmptyReply;
   NodeId sender;
+  uint64_t sequence = 0;  // Starts at a random value, and grows by 1 in each interval.
   RaftLinks links;
+};
+
+// Returns the sequence of the last heartbeat of `node` that the callee has sent or received.
+struct RaftHeartbeatSequenceRequest {
+  static constexpr Method kMethod{"raft.HeartbeatSequence"};
+  using Reply = uint64_t;
+  NodeId node;
 };
 
 }  // namespace hivefs

@@ -1,5 +1,6 @@
 #include "io/tls/handshake.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "io/tls/certificate.h"
@@ -65,6 +66,13 @@ Status DescribeHandshakeFailure(const SSL& connection, int ssl_error) {
 
 }  // namespace
 
+struct TlsHandshaker::Handshake {
+  FileDescriptor socket;  // A duplicate, because a step may outlive a cancelled RunHandshake.
+  TlsSide side = TlsSide::kClient;
+  TlsSession session;
+  OpenSslPointer<SSL, SSL_free> connection;
+};
+
 Status TlsHandshaker::LoadCredential() {
   const Result<std::string> pem = ReadFileContents(path_);
   const std::string text = pem.ok() ? *pem : "";
@@ -88,30 +96,40 @@ OpenSslPointer<SSL, SSL_free> TlsHandshaker::CreateConnection() {
 Task<Result<TlsSession>> TlsHandshaker::RunHandshake(WatchedSocket& socket, TlsSide side) {
   // A silent client costs no OpenSSL state.
   if (side == TlsSide::kServer) co_await socket.watcher.WaitUntilReadable();
-  TlsSession session;
-  const auto connection = CreateConnection();
-  CheckOpenSsl(SSL_set_fd(connection.get(), socket.descriptor.get()));
-  CheckOpenSsl(SSL_set_app_data(connection.get(), &session));
-  while (true) {
-    ERR_clear_error();
-    const int result =
-        side == TlsSide::kServer ? SSL_accept(connection.get()) : SSL_connect(connection.get());
-    if (result == 1) break;
+  const auto handshake = std::make_shared<Handshake>(
+      FileDescriptor(fcntl(socket.descriptor.get(), F_DUPFD_CLOEXEC, 0)), side);
+  if (!handshake->socket.IsOpen()) co_return MakeSocketError(errno);
+  const auto run_step = [this, weak_handshake = std::weak_ptr(handshake)]() -> Result<int> {
+    const auto uncancelled = weak_handshake.lock();
+    return uncancelled ? AdvanceHandshake(*uncancelled) : SSL_ERROR_NONE;
+  };
+  while (const int wait_reason = HIVEFS_CO_TRY(co_await threads_.Submit(run_step))) {
+    co_await (wait_reason == SSL_ERROR_WANT_READ ? socket.watcher.WaitUntilReadable()
+                                                 : socket.watcher.WaitUntilWritable());
+  }
+  co_return handshake->session;
+}
+
+Result<int> TlsHandshaker::AdvanceHandshake(Handshake& handshake) {
+  auto& [socket, side, session, connection] = handshake;
+  if (!connection) {
+    connection = CreateConnection();
+    CheckOpenSsl(SSL_set_fd(connection.get(), socket.get()));
+    CheckOpenSsl(SSL_set_app_data(connection.get(), &session));
+  }
+  ERR_clear_error();
+  const int result =
+      side == TlsSide::kServer ? SSL_accept(connection.get()) : SSL_connect(connection.get());
+  if (result != 1) {
     const int error = SSL_get_error(connection.get(), result);
-    if (error == SSL_ERROR_WANT_READ) {
-      co_await socket.watcher.WaitUntilReadable();
-    } else if (error == SSL_ERROR_WANT_WRITE) {
-      co_await socket.watcher.WaitUntilWritable();
-    } else {
-      co_return DescribeHandshakeFailure(*connection, error);
-    }
+    if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return error;
+    return DescribeHandshakeFailure(*connection, error);
   }
   HIVEFS_CHECK(
       session.send_secret != TlsTrafficSecret{} && session.receive_secret != TlsTrafficSecret{},
       "OpenSSL did not export the traffic secrets");
-  session.peer =
-      HIVEFS_CO_TRY(GetCertificateIdentity(*SSL_get0_peer_certificate(connection.get())));
-  co_return session;
+  session.peer = HIVEFS_TRY(GetCertificateIdentity(*SSL_get0_peer_certificate(connection.get())));
+  return SSL_ERROR_NONE;
 }
 
 }  // namespace hivefs

@@ -30,12 +30,18 @@ class TlsHandshaker {
   Task<Result<TlsSession>> RunHandshake(WatchedSocket& socket, TlsSide side);
 
  private:
+  struct Handshake;
+
+  // Returns SSL_ERROR_WANT_READ, SSL_ERROR_WANT_WRITE or, at the end, SSL_ERROR_NONE.
+  Result<int> AdvanceHandshake(Handshake& handshake);
   OpenSslPointer<SSL, SSL_free> CreateConnection();
 
   const std::string path_;
   std::mutex mutex_;
   std::optional<std::string> last_read_pem_;
   OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
+  // A handshake takes about 1 ms of CPU time, so hundreds at once would stall an event loop.
+  ThreadPool threads_{"handshake", 1};
 };
 
 }  // namespace hivefs

@@ -203,6 +203,32 @@ TEST(TlsRecordTest, UpdatesKeysAndRejectsModifiedOrRepeatedRecords) {
   EXPECT_FALSE(TlsRecordDecryptor(secret).DecryptRecord(record, output.data()).ok());
 }
 
+TEST_F(TlsTest, HandshakesComputeOutsideTheLoop) {
+  RunOnLinux({.credential_path = WriteCredential(Role::kNode, "node")},
+             [](Environment& environment) -> Task<> {
+               const auto get_cpu_time = [](clockid_t clock) {
+                 timespec time{};
+                 clock_gettime(clock, &time);
+                 return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+               };
+               const auto listener = TakeValue(environment.GetNetwork().Listen("127.0.0.1:0"));
+               const Duration loop_start = get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+               const Duration process_start = get_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
+               TaskScope server;
+               server.Spawn([&]() -> Task<> {
+                 while (true) {
+                   const auto pending = TakeValue(co_await listener->Accept());
+                   std::ignore = co_await pending->RunHandshake();
+                 }
+               });
+               for (int count = 0; count < 100; ++count) {
+                 TakeValue(co_await environment.GetNetwork().Connect(listener->GetAddress()));
+               }
+               EXPECT_LT(get_cpu_time(CLOCK_THREAD_CPUTIME_ID) - loop_start,
+                         (get_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - process_start) * 4 / 5);
+             });
+}
+
 TEST_F(TlsTest, CarriesConcurrentCallsAcrossLoops) {
   RunOnLinux({.loop_count = 3, .credential_path = WriteCredential(Role::kNode, "node")},
              [](Environment& environment) -> Task<> {

@@ -119,6 +119,30 @@ TEST_F(RaftHostTest, ReplacesPausedLeader) {
   ExpectCatchUp(1);
 }
 
+TEST_F(RaftHostTest, StalledConnectionsOfRunningLeaderCauseElectionOnlyIfTheyLast) {
+  StartCluster({.node_count = 4});
+  const uint64_t term = cluster_->GetStatus(1).term;
+  const auto stall_connections = [this] {
+    for (const uint32_t node : {2, 3}) {
+      simulator_.fabric().BlockLink(GetProcess(1).name(), GetProcess(node).name());
+    }
+  };
+  stall_connections();
+  simulator_.RunFor(2s);
+  simulator_.fabric().HealAll();
+  EXPECT_TRUE(WaitForIncrements(10));
+  EXPECT_EQ(cluster_->GetStatus(2).term, term);
+  stall_connections();
+  simulator_.RunFor(2600ms);
+  EXPECT_GT(cluster_->GetStatus(2).term, term);
+}
+
+TEST_F(RaftHostTest, WitnessesDoNotDelayReplacementOfPausedLeader) {
+  StartCluster({.node_count = 8});
+  GetProcess(1).Pause();
+  EXPECT_TRUE(WaitForIncrements(1, 1200ms));
+}
+
 TEST_F(RaftHostTest, SlowDisksAndPauseOfAllNodesCauseNoElection) {
   StartCluster();
   const uint64_t term = cluster_->GetStatus(1).term;
