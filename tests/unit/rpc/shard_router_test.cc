@@ -26,7 +26,7 @@ class ShardRouterTest : public SimulationTest {
     const NodeId id{static_cast<uint32_t>(++map_.version)};
     SimulatedProcess& node = simulator_.AddProcess(fmt::format("node-{}", id));
     nodes_[id.value] = &node;
-    map_.nodes.push_back({.id = id, .address = node.name() + ":1"});
+    map_.nodes.push_back({.id = id, .name = node.name(), .address = node.name() + ":1"});
     map_.control_shard.nodes.push_back(id);
     node.Call([&] {
       RpcEndpoint& endpoint = node.Own(RpcEndpoint::Create(node));
