@@ -86,7 +86,8 @@ Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans, HolderMap 
   for (const InodeId id : orphans) {
     if (!holders.contains(id)) recalls.push_back(hosts_.RecallForRead(id, header));
   }
-  co_await AwaitAll(std::move(recalls));
+  std::set<JournalId> stalled_owners;
+  for (const JournalId owner : co_await AwaitAll(std::move(recalls))) stalled_owners.insert(owner);
 
   ReapCommand command;
   size_t cost = 0;
@@ -95,8 +96,9 @@ Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans, HolderMap 
     const bool is_removable = !inode.owner.journal && holders[id].empty();
     // In a full pool the owner's uploads may be waiting for the space that this file holds.
     const JournalId owner = inode.owner.journal;
-    const bool is_discarded = owner && holders[id].empty() && inode.IsRegularFile() &&
-                              !inode.is_discarded && !silence_start_times_.contains(owner) &&
+    const bool is_discarded = owner && stalled_owners.contains(owner) && holders[id].empty() &&
+                              inode.IsRegularFile() && !inode.is_discarded &&
+                              !silence_start_times_.contains(owner) &&
                               !context_.tables.GetJournal(owner).is_evicted;
     if (is_discarded) command.discarded_orphans.push_back(id);
     if (is_removable || is_discarded || holders[id] != GetRecordedHolders(id)) {

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "protocol/inode_update.h"
+
 namespace hivefs {
 namespace {
 
@@ -33,6 +35,20 @@ Result<HostInodePointer> RequireDirectory(Result<HostInodePointer> inode) {
   return inode;
 }
 
+// `inode` may already reflect a prefix of `changes`.
+Status ApplyToAttributes(std::vector<Operation> changes, Inode& inode) {
+  for (Operation& change : changes) {
+    if (const auto* write = std::get_if<WriteOperation>(&change)) {
+      ApplyWriteAttributes(*write, inode);
+      continue;
+    }
+    auto& update = std::get<SetAttributesOperation>(change);
+    for (XattrChange& xattr : update.xattrs) xattr.condition = XattrCondition::kNone;
+    HIVEFS_TRY(ApplySetAttributes(update, inode));
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Result<HostInodePointer>> MetadataReader::GetInode(InodeId id) {
@@ -47,9 +63,15 @@ Task<Result<bool>> MetadataReader::RefreshInode(HostInodePointer inode) {
     while (inode->ownership == OwnershipState::kReleasing) co_await inode->changed.Wait();
     co_await host_.leases.RenewExpiredLease(inode->interest);
     if (IsCurrent(*inode)) break;
-    HIVEFS_CO_TRY(co_await WaitForReplay(id));
+    const std::vector<Operation> changes =
+        HIVEFS_CO_TRY(co_await host_.pipeline->ReplayOrListChanges(id));
     LeaseCache::Read read(host_.leases, id);
     GetInodeReply reply = HIVEFS_CO_TRY(co_await read.Call(GetInodeRequest{.inode = id}));
+    if (!changes.empty() && reply.view.inode.owner.journal == host_.mount.journal) {
+      // After its replay, the inode may have later changes.
+      if (!host_.pipeline->HasUncommittedRecords(id)) continue;
+      HIVEFS_CO_TRY(ApplyToAttributes(changes, reply.view.inode));
+    }
     if (host_.inodes.AdoptView(read, std::move(reply.view))) co_return !reply.lease.silent_owner;
   }
   co_return true;
@@ -208,16 +230,7 @@ HostInodePointer MetadataReader::AdoptEntryView(LeaseCache::Read& read, Director
 
 Task<Status> MetadataReader::PrepareEntryRead(HostInodePointer parent) {
   co_await host_.leases.RenewExpiredLease(parent->directory->interest);
-  co_return co_await WaitForReplay(parent->id());
-}
-
-Task<Status> MetadataReader::WaitForReplay(InodeId id) {
-  RecordPipeline& pipeline = *host_.pipeline;
-  const ShardId shard = host_.GetShardOf(id);
-  if (pipeline.IsReplayed(shard)) co_return Status();
-  HIVEFS_CO_TRY(co_await pipeline.WaitUntilRegistered(shard));
-  if (!pipeline.IsInherited(id)) co_return Status();
-  co_return co_await pipeline.WaitUntilReplayed(shard);
+  co_return (co_await host_.pipeline->ReplayOrListChanges(parent->id())).status();
 }
 
 bool MetadataReader::IsCurrent(const HostInode& inode) {

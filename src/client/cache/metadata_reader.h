@@ -39,7 +39,6 @@ class MetadataReader {
  private:
   bool IsCurrent(const HostInode& inode);
   bool HasCurrentEntries(const HostInode& parent);
-  Task<Status> WaitForReplay(InodeId id);
   Task<Status> PrepareEntryRead(HostInodePointer parent);
   Task<Result<HostInodePointer>> LookupOnce(HostInodePointer parent, std::string name);
   Task<Result<HostInodePointer>> FetchEntry(HostInodePointer parent, std::string name);

@@ -54,6 +54,7 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   const HostInodePointer inode = file->inode;
   const bool may_be_reported_closed =
       inode->linked_tick < host_.open_report_tick && !inode->content;
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilReleasedByReplay(inode->id()));
   HIVEFS_CO_TRY(co_await (file->is_writable ? reader_.GetKnownInode(inode->id())
                                             : reader_.GetInode(inode->id())));
   if (!inode->state.IsRegularFile()) {

@@ -55,6 +55,8 @@ Task<Result<bool>> AttributeWriter::TrySendRequest(HostInodePointer inode,
                                                    SetAttributesOperation operation) {
   const auto transition = co_await OwnershipManager::Transition::Begin(inode);
   if (inode->AcceptsRecords()) co_return false;
+  // An earlier mount may have left changes.
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
   HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), std::move(operation)));
   co_return true;
 }

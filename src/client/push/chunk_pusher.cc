@@ -23,7 +23,8 @@ void SettleChunk(PendingChunk& chunk, PendingChunkState state) {
 // Removes the chunks that are settled, or that no change names any more.
 void EraseFinishedChunks(PendingChunkList& chunks) {
   std::erase_if(chunks, [](const auto& chunk) {
-    return chunk->state != PendingChunkState::kPushing || chunk.use_count() == 1;
+    return chunk->state != PendingChunkState::kPushing || chunk->is_discarded ||
+           chunk.use_count() == 1;
   });
 }
 

@@ -27,6 +27,7 @@ struct PendingChunk {
   std::shared_ptr<void> prepare_guard;
   std::shared_ptr<void> memory_guard;  // Accounts for `data` after it is journaled.
   std::vector<Promise<>> waiters;      // Completed when the state changes.
+  bool is_discarded = false;           // See Inode::is_discarded.
 
   bool HasLocalBytes() const { return !data.empty() || location.has_value(); }
   void AddWaiter(const Promise<>& waiter) {

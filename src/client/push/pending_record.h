@@ -19,12 +19,6 @@ struct PendingRecord {
   uint64_t position = 0;  // The lowest journal position of the record and its chunks.
   size_t payload_size = 0;
   TimePoint append_time;
-  bool is_discarded = false;  // See Inode::is_discarded.
-
-  // Returns a chunk that the commit must wait for, or nullptr.
-  PendingChunk* FindAwaitedChunk() const {
-    return is_discarded ? nullptr : FindUnstoredChunk(chunks);
-  }
 };
 
 using RecordsByShard = std::map<ShardId, std::vector<PendingRecord>>;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kRegistrationTimeout = 1s;
 constexpr Duration kFullPoolCheckInterval = 10s;
+constexpr Duration kReplayCheckInterval = 500ms;
 constexpr uint64_t kOperationSlackBytes = 1 * kKiB;
 
 RegisterRequest MakeRegisterRequest(const Journal& journal, const JournalRecovery& recovery) {
@@ -105,12 +106,21 @@ Task<Status> RecordPipeline::WaitUntilReplayed(ShardId shard) {
   return components_->shards.at(shard).WaitUntilReplayed();
 }
 
-bool RecordPipeline::IsReplayed(ShardId shard) const {
-  return components_->shards.at(shard).IsReplayed();
+Task<Status> RecordPipeline::WaitUntilReleasedByReplay(InodeId inode) {
+  return components_->GetShard(inode).WaitUntilReleasedByReplay(inode);
 }
 
-bool RecordPipeline::IsInherited(InodeId inode) const {
-  return components_->GetShard(inode).IsInherited(inode);
+Task<Result<std::vector<Operation>>> RecordPipeline::ReplayOrListChanges(InodeId inode) {
+  ShardPipeline& shard = components_->GetShard(inode);
+  if (shard.IsInherited(inode)) HIVEFS_CO_TRY(co_await shard.WaitUntilRegistered());
+  while (shard.IsInherited(inode) && HasUncommittedRecords(inode)) {
+    if (IsPoolFull()) {
+      if (auto changes = shard.ListContentChanges(inode)) co_return *std::move(changes);
+    }
+    HIVEFS_CO_TRY(
+        (co_await AwaitFor(kReplayCheckInterval, WaitUntilCommitted(inode))).value_or(Status()));
+  }
+  co_return std::vector<Operation>();
 }
 
 Task<Result<JournalReservation>> RecordPipeline::Reserve(const Operation& operation) {

@@ -46,10 +46,12 @@ class RecordPipeline {
   Task<Status> WaitUntilRegistered(ShardId shard);
   // The records of earlier mounts are committed, and their ownerships are released.
   Task<Status> WaitUntilReplayed(ShardId shard);
-  bool IsReplayed(ShardId shard) const;
-  // True if an earlier mount owned `inode`, until the pipeline has released it after the replay.
-  // True for every inode of a shard that is not registered yet.
-  bool IsInherited(InodeId inode) const;
+  // Waits until no earlier mount owns `inode`. This precedes any open of it.
+  Task<Status> WaitUntilReleasedByReplay(InodeId inode);
+  // Waits until the changes of earlier mounts to `inode` are committed. If a full pool delays them,
+  // and all are writes and attribute changes, it returns them instead, so that the file can be
+  // looked up and removed.
+  Task<Result<std::vector<Operation>>> ReplayOrListChanges(InodeId inode);
 
   // Waits for the journal space of `operation`. The reservation also fits any operation whose
   // names, symlink target and xattrs are at most 1 KiB longer.

@@ -48,6 +48,7 @@ void ShardPipeline::StartRegistration(RegisterRequest request) {
 void ShardPipeline::StartReplay(RegisterReply registration,
                                 const std::function<bool(InodeId)>& stays_owned) {
   is_registered_ = true;
+  has_earlier_prepares_ = registration.has_earlier_prepares;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
   RemoveCommittedRecords(registration.watermark);
   std::vector<OwnedInode>& owned_inodes = registration.owned_inodes;
@@ -97,26 +98,31 @@ Task<> ShardPipeline::SendPrepares() {
   while (!unprepared_chunks_.empty()) {
     if (GetTime() < prepare_deadline_)
       co_await AwaitUntil(prepare_deadline_, prepare_deadline_changed_.Wait());
-    PrepareRequest request{components_.mount, ++last_prepare_id_};
     PendingChunkList chunks;
     while (!unprepared_chunks_.empty() && chunks.size() < kMaxPrepareHashCount) {
       unprepared_bytes_ -= unprepared_chunks_.front()->descriptor.size;
-      request.hashes.push_back(unprepared_chunks_.front()->descriptor.hash);
       chunks.push_back(std::move(unprepared_chunks_.front()));
       unprepared_chunks_.pop_front();
     }
-    std::ranges::sort(request.hashes);
-    request.hashes.erase(std::ranges::unique(request.hashes).begin(), request.hashes.end());
-    const auto reply = co_await components_.router.Call(id_, request);
-    if (!reply.ok()) {
-      components_.SetFailure(reply.status().WithContext(fmt::format("Prepare on shard {}", id_)));
-      co_return;
-    }
-    const std::shared_ptr<void> guard = MakePrepareGuard(request.prepare_id);
-    for (const auto& chunk : chunks) chunk->prepare_guard = guard;
+    if (!(co_await PrepareChunks(chunks)).ok()) co_return;
     components_.pusher.EnqueueChunks(chunks);
   }
   is_preparing_ = false;
+}
+
+Task<Status> ShardPipeline::PrepareChunks(const PendingChunkList& chunks) {
+  PrepareRequest request{components_.mount, ++last_prepare_id_};
+  for (const auto& chunk : chunks) request.hashes.push_back(chunk->descriptor.hash);
+  std::ranges::sort(request.hashes);
+  request.hashes.erase(std::ranges::unique(request.hashes).begin(), request.hashes.end());
+  const auto reply = co_await components_.router.Call(id_, request);
+  if (!reply.ok()) {
+    components_.SetFailure(reply.status().WithContext(fmt::format("Prepare on shard {}", id_)));
+    co_return reply.status();
+  }
+  const std::shared_ptr<void> guard = MakePrepareGuard(request.prepare_id);
+  for (const auto& chunk : chunks) chunk->prepare_guard = guard;
+  co_return Status();
 }
 
 std::shared_ptr<void> ShardPipeline::MakePrepareGuard(uint64_t prepare_id) {
@@ -187,12 +193,7 @@ Task<> ShardPipeline::RunCommitLoop() {
 TimePoint ShardPipeline::ScheduleCommit() {
   if (records_.empty()) return release_deadline_;
   const PendingRecord& record = records_.front();
-  if (PendingChunk* chunk = record.FindAwaitedChunk()) {
-    if (chunk->state == PendingChunkState::kLost) {
-      components_.SetFailure(
-          MakeError(ErrorCode::kCorruption, "chunk {} of inode {} is damaged in the journal",
-                    chunk->descriptor.hash.ToHex(), ListSubjectInodes(record.payload).front()));
-    }
+  if (PendingChunk* chunk = FindUnstoredChunk(record.chunks)) {
     chunk->AddWaiter(wakeup_);
     if (!std::exchange(is_monitoring_, true)) scope_.Spawn(MonitorDiscardedFiles());
     return release_deadline_;
@@ -201,32 +202,70 @@ TimePoint ShardPipeline::ScheduleCommit() {
   return std::min(release_deadline_, record.append_time + kCommitDelay);
 }
 
-// Lets the records of deleted files commit while a full pool refuses their chunks. Their Prepares
-// still last until that commit, because a replay would need them.
+// Frees the space of deleted files whose records a full pool keeps from committing. After a restart
+// their chunks may be gone, so a lost chunk is damage only if its file is not discarded.
 Task<> ShardPipeline::MonitorDiscardedFiles() {
-  for (; !records_.empty(); co_await SleepFor(kDiscardCheckInterval)) {
-    if (GetTime() < records_.front().append_time + kDiscardCheckInterval) continue;
-    std::set<InodeId> files;
-    for (const PendingRecord& record : records_) {
-      if (files.size() == kMaxReplyEntryCount) break;
-      if (record.FindAwaitedChunk() != nullptr)
-        files.insert(ListSubjectInodes(record.payload).front());
+  for (; !records_.empty() && components_.failure.ok(); co_await SleepFor(kDiscardCheckInterval)) {
+    const PendingRecord& first = records_.front();
+    const InodeId first_file = ListSubjectInodes(first.payload).front();
+    const PendingChunk* chunk = FindUnstoredChunk(first.chunks);
+    Status damage;
+    if (chunk != nullptr && chunk->state == PendingChunkState::kLost) {
+      damage = MakeError(ErrorCode::kCorruption, "chunk {} of inode {} is damaged in the journal",
+                         chunk->descriptor.hash.ToHex(), first_file);
+    } else if (!components_.uploader.IsPoolFull() ||
+               GetTime() < first.append_time + kDiscardCheckInterval) {
+      continue;
     }
-    if (files.empty() || !components_.uploader.IsPoolFull()) continue;
-    const auto reply =
-        co_await components_.router.Call(id_, InspectInodesRequest{{files.begin(), files.end()}});
-    if (!reply.ok()) continue;
-    files.clear();
-    for (const Inode& inode : reply->inodes) {
-      if (inode.is_discarded) files.insert(inode.id);
-    }
-    for (PendingRecord& record : records_) {
-      if (!record.chunks.empty() && files.contains(ListSubjectInodes(record.payload).front()))
-        record.is_discarded = true;
-    }
-    wakeup_.SetValue();
+    const Result<std::set<InodeId>> files = co_await FindDiscardedFiles();
+    if (!files.ok()) continue;
+    if (!damage.ok() && !files->contains(first_file)) components_.SetFailure(damage);
+    if (!files->empty()) co_await DropChunksOfFiles(*files);
   }
   is_monitoring_ = false;
+}
+
+Task<Result<std::set<InodeId>>> ShardPipeline::FindDiscardedFiles() {
+  std::set<InodeId> files;
+  for (const PendingRecord& record : records_) {
+    if (!record.chunks.empty()) files.insert(ListSubjectInodes(record.payload).front());
+  }
+  std::set<InodeId> discarded_files;
+  while (!files.empty()) {
+    InspectInodesRequest request;
+    while (!files.empty() && request.inodes.size() < kMaxReplyEntryCount) {
+      request.inodes.push_back(files.extract(files.begin()).value());
+    }
+    const InspectInodesReply reply = HIVEFS_CO_TRY(co_await components_.router.Call(id_, request));
+    for (const Inode& inode : reply.inodes) {
+      if (inode.is_discarded) discarded_files.insert(inode.id);
+    }
+  }
+  co_return discarded_files;
+}
+
+// A Prepare covers several files, so the other files' chunks move to new Prepares.
+Task<> ShardPipeline::DropChunksOfFiles(std::set<InodeId> files) {
+  PendingChunkList kept_chunks;
+  for (PendingRecord& record : records_) {
+    if (record.chunks.empty() || !files.contains(ListSubjectInodes(record.payload).front())) {
+      kept_chunks.insert(kept_chunks.end(), record.chunks.begin(), record.chunks.end());
+      continue;
+    }
+    for (const auto& chunk : std::exchange(record.chunks, {})) {
+      chunk->prepare_guard.reset();
+      chunk->is_discarded = true;
+    }
+  }
+  wakeup_.SetValue();
+  for (size_t index = 0; index < kept_chunks.size(); index += kMaxPrepareHashCount) {
+    const auto batch =
+        std::span(kept_chunks)
+            .subspan(index, std::min(kMaxPrepareHashCount, kept_chunks.size() - index));
+    if (!(co_await PrepareChunks({batch.begin(), batch.end()})).ok()) co_return;
+  }
+  next_commit_.release_earlier_prepares = has_earlier_prepares_;
+  std::ignore = co_await CommitReleases({});
 }
 
 Task<Status> ShardPipeline::SendCommit() {
@@ -237,7 +276,7 @@ Task<Status> ShardPipeline::SendCommit() {
   size_t byte_count = 0;
   for (const PendingRecord& record : records_) {
     if (request.records.size() == kMaxCommitRecordCount || byte_count >= kMaxCommitBytes ||
-        record.FindAwaitedChunk() != nullptr) {
+        FindUnstoredChunk(record.chunks) != nullptr) {
       break;
     }
     request.records.push_back(record.payload.record);
@@ -255,6 +294,20 @@ Task<Status> ShardPipeline::SendCommit() {
 Sequence ShardPipeline::GetUncommittedSequence(InodeId inode) const {
   const auto found = uncommitted_sequences_.find(inode);
   return found == uncommitted_sequences_.end() ? Sequence{} : found->second;
+}
+
+std::optional<std::vector<Operation>> ShardPipeline::ListContentChanges(InodeId inode) const {
+  std::vector<Operation> changes;
+  for (const PendingRecord& record : records_) {
+    if (std::ranges::count(ListChangedInodes(record.payload), inode) == 0) continue;
+    const Operation& operation = record.payload.record.operation;
+    if (!std::holds_alternative<WriteOperation>(operation) &&
+        !std::holds_alternative<SetAttributesOperation>(operation)) {
+      return std::nullopt;
+    }
+    changes.push_back(operation);
+  }
+  return changes;
 }
 
 void ShardPipeline::AddBacklog(HostStatus& status) const {
@@ -278,6 +331,10 @@ Task<Status> ShardPipeline::WaitUntilRegistered() {
 
 Task<Status> ShardPipeline::WaitUntilReplayed() {
   return WaitUntil([this] { return is_replayed_; });
+}
+
+Task<Status> ShardPipeline::WaitUntilReleasedByReplay(InodeId inode) {
+  return WaitUntil([this, inode] { return !IsInherited(inode); });
 }
 
 Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence) {

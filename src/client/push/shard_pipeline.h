@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <set>
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
@@ -39,17 +40,19 @@ class ShardPipeline {
   // Journals `record`, each of whose chunks is pushed, and is either journaled or stored.
   Sequence AppendRecord(JournalReservation& reservation, PendingRecord record);
 
-  bool IsReplayed() const { return is_replayed_; }
   bool IsInherited(InodeId inode) const {
     return !is_registered_ || inherited_inodes_.contains(inode);
   }
   Sequence GetLastSequence() const { return last_sequence_; }
   // The last uncommitted record that changes `inode`, or {0, 0}.
   Sequence GetUncommittedSequence(InodeId inode) const;
+  // The uncommitted operations on `inode`, or nullopt if one of them changes a name.
+  std::optional<std::vector<Operation>> ListContentChanges(InodeId inode) const;
   void AddBacklog(HostStatus& status) const;
 
   Task<Status> WaitUntilRegistered();
   Task<Status> WaitUntilReplayed();
+  Task<Status> WaitUntilReleasedByReplay(InodeId inode);
   Task<Status> WaitUntilCommitted(Sequence sequence);
   // Waits until the release of `inodes`, and of the Prepares that no chunk needs, has committed.
   Task<Status> CommitReleases(std::vector<OwnedInode> inodes);
@@ -62,10 +65,13 @@ class ShardPipeline {
   Task<Status> WaitUntil(std::function<bool()> condition);
 
   Task<> SendPrepares();
+  Task<Status> PrepareChunks(const PendingChunkList& chunks);
   std::shared_ptr<void> MakePrepareGuard(uint64_t prepare_id);
 
   Task<> RunCommitLoop();
   Task<> MonitorDiscardedFiles();
+  Task<Result<std::set<InodeId>>> FindDiscardedFiles();
+  Task<> DropChunksOfFiles(std::set<InodeId> files);
   // When the next Commit is due. A change of the result completes wakeup_.
   TimePoint ScheduleCommit();
   Task<Status> SendCommit();
@@ -74,6 +80,7 @@ class ShardPipeline {
   const ShardId id_;
   bool is_registered_ = false;
   bool is_replayed_ = false;
+  bool has_earlier_prepares_ = false;
   absl::flat_hash_set<InodeId> inherited_inodes_;
 
   std::deque<std::shared_ptr<PendingChunk>> unprepared_chunks_;

@@ -26,6 +26,7 @@ struct RunnerOptions {
   uint64_t seed_count = 1;
   size_t job_count = std::thread::hardware_concurrency();
   uint64_t max_failure_count = 20;
+  std::optional<SeedKind> kind;
   bool check_determinism = false;
   bool print_counters = false;
 };
@@ -79,8 +80,9 @@ class SeedRunner {
     for (uint64_t seed = child.first_seed; seed < child.end_seed; ++seed) {
       const itimerval cpu_timeout{.it_value = {.tv_sec = kCpuSecondsPerSeed}};
       setitimer(ITIMER_VIRTUAL, &cpu_timeout, nullptr);
-      SeedOutcome& outcome = outcomes.emplace_back(RunSeed(seed));
-      if (options_.check_determinism && RunSeed(seed).trace_hash != outcome.trace_hash) {
+      SeedOutcome& outcome = outcomes.emplace_back(RunSeed(seed, options_.kind));
+      if (options_.check_determinism &&
+          RunSeed(seed, options_.kind).trace_hash != outcome.trace_hash) {
         outcome.violation = "determinism: two runs of the seed differ";
       }
       const std::string bytes = EncodeToString(outcomes);
@@ -136,6 +138,15 @@ int main(int argument_count, char** arguments) {
   program.add_option("--count", options.seed_count, "The number of consecutive seeds");
   program.add_option("--jobs", options.job_count, "Parallel processes")->check(CLI::PositiveNumber);
   program.add_option("--max-failures", options.max_failure_count, "Stop after this many failures");
+  const std::map<std::string, hivefs::SeedKind> kinds{
+      {"general", hivefs::SeedKind::kGeneral},
+      {"journal-faults", hivefs::SeedKind::kJournalFaults},
+      {"full-pool", hivefs::SeedKind::kFullPool}};
+  program
+      .add_option_function<std::string>(
+          "--kind", [&](const std::string& name) { options.kind = kinds.at(name); },
+          "Give all seeds this kind of workload")
+      ->check(CLI::IsMember(kinds));
   program.add_flag("--check-determinism", options.check_determinism, "Run each seed twice");
   program.add_flag("--counters", options.print_counters, "Print how often each event occurred");
   CLI11_PARSE(program, argument_count, arguments);

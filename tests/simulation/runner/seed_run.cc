@@ -14,9 +14,6 @@ namespace {
 constexpr Duration kPhaseTimeout = 300s;
 constexpr Duration kReplayTimeout = 10s;
 
-// The last two void promises that the general workloads check, so each has a workload of its own.
-enum class SeedKind : uint8_t { kGeneral, kJournalFaults, kFullPool };
-
 SeedKind GenerateSeedKind(SeededRandom& random) {
   if (random.GenerateBool(0.85)) return SeedKind::kGeneral;
   return random.GenerateBool(0.7) ? SeedKind::kJournalFaults : SeedKind::kFullPool;
@@ -51,7 +48,8 @@ SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind ki
 
 class SeedRun {
  public:
-  explicit SeedRun(uint64_t seed) : simulator_(seed, {.role = Role::kAdmin}) {}
+  SeedRun(uint64_t seed, std::optional<SeedKind> kind)
+      : simulator_(seed, {.role = Role::kAdmin}), kind_(kind.value_or(GenerateSeedKind(random_))) {}
   // The applications on the hosts refer to the workloads.
   ~SeedRun() {
     for (SimulatedHost& host : cluster_.hosts()) host.process().Kill();
@@ -250,7 +248,7 @@ class SeedRun {
 
   Simulator simulator_;
   SeededRandom& random_ = simulator_.random();
-  const SeedKind kind_ = GenerateSeedKind(random_);
+  const SeedKind kind_;
   EventCounts event_counts_;
   RareBranchCounter branch_counter_{event_counts_};
   SimulatedCluster cluster_{simulator_, GenerateClusterOptions(random_, kind_)};
@@ -261,6 +259,8 @@ class SeedRun {
 
 }  // namespace
 
-SeedOutcome RunSeed(uint64_t seed) { return SeedRun(seed).Run(); }
+SeedOutcome RunSeed(uint64_t seed, std::optional<SeedKind> kind) {
+  return SeedRun(seed, kind).Run();
+}
 
 }  // namespace hivefs

@@ -6,6 +6,9 @@
 
 namespace hivefs {
 
+// The last two void promises that the general workloads check, so each has a workload of its own.
+enum class SeedKind : uint8_t { kGeneral, kJournalFaults, kFullPool };
+
 struct SeedOutcome {
   std::string violation;  // Empty if every checker passed.
   uint64_t trace_hash = 0;
@@ -13,6 +16,7 @@ struct SeedOutcome {
 };
 
 // Derives a cluster, workloads and faults from `seed`, runs them, and checks the final state.
-SeedOutcome RunSeed(uint64_t seed);
+// Without `kind`, the seed selects one.
+SeedOutcome RunSeed(uint64_t seed, std::optional<SeedKind> kind);
 
 }  // namespace hivefs

@@ -16,10 +16,13 @@ class MountedPoolTest : public ChunkPoolTest {
 
   void StartPoolAndHost(const ChunkPoolOptions& options = {}) {
     StartPool(options);
-    SimulatedProcess& process = simulator_.AddProcess("host", {.role = Role::kHost});
-    host_process_ = &process;
-    host_ = &process.Own(RunOnHost([&] {
-      return Filesystem::Start(process, {{map_.nodes[0].address}, "/journal", 16 * kMiB});
+    host_process_ = &simulator_.AddProcess("host", {.role = Role::kHost});
+    StartHost();
+  }
+
+  void StartHost() {
+    host_ = &host_process_->Own(RunOnHost([&] {
+      return Filesystem::Start(*host_process_, {{map_.nodes[0].address}, "/journal", 16 * kMiB});
     }));
   }
 
