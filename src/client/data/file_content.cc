@@ -84,6 +84,7 @@ Task<Result<uint64_t>> FileContent::Seek(uint64_t offset, int whence) {
 }
 
 Task<Status> FileContent::WaitForCapacity(uint64_t byte_count) {
+  const Semaphore::Permit permit = co_await admission_mutex_.Acquire();
   HIVEFS_CO_TRY(co_await components_.push.WaitForWriteCapacity(view_->backlog_bytes));
   if (byte_count == 0 || !components_.push.uploader.IsPoolFull()) co_return Status();
   co_return Status::FromErrno(ENOSPC, "the pool is full");

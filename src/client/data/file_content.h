@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "async/semaphore.h"
 #include "async/task.h"
 #include "base/buffer.h"
 #include "base/status.h"
@@ -50,6 +51,7 @@ class FileContent {
 
   // Applies backpressure; call it before each Write, PunchHole and SetAttributes. Fails with the
   // pipeline's failure, or with ENOSPC if `byte_count` is not 0 and the pool is full.
+  // Concurrent calls return in order, because they may be the parts of one write call.
   Task<Status> WaitForCapacity(uint64_t byte_count);
 
   // Changes need the ownership and valid arguments. They are visible at once, and become records in
@@ -79,6 +81,7 @@ class FileContent {
 
   ContentComponents& components_;
   uint64_t generation_ = 0;  // Of the ownership, or 0.
+  Semaphore admission_mutex_{1};
   std::shared_ptr<FileView> view_;
   std::unique_ptr<FileReader> reader_;
   std::unique_ptr<FileWriter> writer_;  // Created by the first change of an ownership.

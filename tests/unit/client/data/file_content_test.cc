@@ -186,6 +186,29 @@ TEST_F(LargeFileTest, ClonesAndAllocationsThroughASynchronousHandleAreDurable) {
   EXPECT_EQ(ReadPath(0, "/zeros"), std::string(3, '\0'));
 }
 
+// Otherwise a crash could keep a later part of a large direct write, and a hole before it.
+TEST_F(LargeFileTest, ThrottledWritesOfAFileKeepTheirOrder) {
+  const TestFile file = OpenPath(0, "/file");
+  std::vector<uint64_t> finished_offsets;
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    uint64_t next_offset = 0;
+    const auto write_parts = [&]() -> Task<Status> {
+      while (next_offset < 24 * kMiB) {
+        const uint64_t offset = std::exchange(next_offset, next_offset + (256 * kKiB));
+        const Buffer bytes = Buffer::FromString(DrawBytes(generator_, 256 * kKiB));
+        HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, offset, bytes));
+        finished_offsets.push_back(offset);
+      }
+      co_return Status();
+    };
+    std::vector<Task<Status>> writers;
+    writers.push_back(write_parts());
+    writers.push_back(write_parts());
+    co_return co_await AwaitAllOk(std::move(writers));
+  });
+  EXPECT_TRUE(std::ranges::is_sorted(finished_offsets));
+}
+
 TEST_F(LargeFileTest, AReaderWhoseCachedMapNamesDeletedChunksFetchesItAgain) {
   const std::string old_content = DrawBytes(generator_, 2 * kMiB);
   CommitFile(0, "/file", old_content);
