@@ -62,6 +62,8 @@ class Filesystem {
   Task<Result<std::vector<ListedEntry>>> ReadDirectory(InodeId directory, uint64_t cookie,
                                                        size_t max_count, bool with_attributes);
   Task<Status> SyncDirectory(InodeId directory);
+  // Returns the names that lead from the root to `directory`.
+  Task<Result<std::vector<std::string>>> GetDirectoryPath(InodeId directory);
 
   // Attributes.
   Task<Result<AttributeReply>> GetAttributes(InodeId inode);
@@ -100,6 +102,10 @@ class Filesystem {
   // Locks. TestLock returns a conflicting lock, whose pid is 0 if it is on another host.
   Task<Result<std::optional<FileLock>>> TestLock(FileHandleId handle, FileLock lock);
   Task<Status> SetLock(Caller caller, FileHandleId handle, FileLock lock, bool wait);
+
+  // The calls that KernelCache causes.
+  Task<Result<Attributes>> GetKnownAttributes(InodeId inode);
+  Task<> UpdateLockedFile(InodeId inode);
 
  private:
   // Counts one operation.

@@ -9,7 +9,15 @@ namespace hivefs {
 Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode) {
   MetadataReader& reader = BeginOperation().reader;
   const HostInodePointer target = HIVEFS_CO_TRY(co_await reader.GetInode(inode));
+  if (!target->handles.empty() && !target->kernel.HasCurrentSize()) {
+    co_await host_->kernel_updater.UpdateFile(target);
+  }
   co_return reader.MakeAttributeReply(*target);
+}
+
+Task<Result<Attributes>> Filesystem::GetKnownAttributes(InodeId inode) {
+  const HostInodePointer target = HIVEFS_CO_TRY(co_await host_->reader.GetKnownInode(inode));
+  co_return host_->reader.MakeAttributeReply(*target).attributes;
 }
 
 Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId inode,
@@ -28,6 +36,8 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
                                          .modify_time = change.modify_time,
                                          .time = now};
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, operation, caller.interrupt));
+  if (change.size) target->RecordTruncation();
+  co_await host.kernel_updater.UpdateSizeBeforeReply(target);
   co_return host.reader.MakeAttributeReply(*target);
 }
 

@@ -15,7 +15,7 @@ Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags
 Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
   const std::shared_ptr<FileContent> content = file->inode->content;
-  file->inode->was_read = true;
+  file->inode->kernel.was_read = true;
   co_return co_await content->Read(offset, length);
 }
 
@@ -73,6 +73,12 @@ Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range) {
   const OpenFilePointer destination = HIVEFS_CO_TRY(handles.GetFile(range.destination));
   co_return co_await host_->io.Clone(source, destination,
                                      {range.source_offset, range.destination_offset, range.length});
+}
+
+Task<> Filesystem::UpdateLockedFile(InodeId inode) {
+  if (const HostInodePointer file = host_->context.inodes.Find(inode)) {
+    co_await host_->kernel_updater.UpdateLockedFile(file);
+  }
 }
 
 Task<Result<std::optional<FileLock>>> Filesystem::TestLock(FileHandleId handle, FileLock lock) {

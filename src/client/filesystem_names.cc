@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include <cerrno>
+#include <set>
 
 #include "client/filesystem.h"
 #include "client/host_components.h"
@@ -52,11 +53,12 @@ Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
   const HostInodePointer target = HIVEFS_CO_TRY(co_await reader.Lookup(directory, name));
   if (!target) ++directory->directory->absent_name_count;
   KernelGrants& kernel = host_->context.kernel;
-  if (target && target->directory) {
-    kernel.RemoveOldDirectoryNames(target->directory->kernel_names, {parent, name});
-  }
+  const bool has_moved =
+      target && target->directory &&
+      kernel.RemoveOldDirectoryNames(target->directory->kernel_names, {parent, name});
   co_await kernel.WaitForNameRemovals();
-  const EntryReply reply = reader.MakeEntryReply(*directory, name, target.get());
+  EntryReply reply = reader.MakeEntryReply(*directory, name, target.get());
+  reply.has_moved = has_moved;
   if (target && reply.valid_until != TimePoint{}) {
     kernel.RecordLookupReply(parent);
     kernel.RecordLookupReply(target->state.cache_group);
@@ -178,6 +180,19 @@ Task<Status> Filesystem::SyncDirectory(InodeId directory) {
   const HostInodePointer inode = context.inodes.Find(directory);
   co_return co_await context.pipeline->WaitUntilDurable(inode ? inode->last_name_sequence
                                                               : Sequence{});
+}
+
+Task<Result<std::vector<std::string>>> Filesystem::GetDirectoryPath(InodeId directory) {
+  std::vector<std::string> names;
+  // The states are of different instants, so concurrent moves can make them form a cycle.
+  for (std::set<InodeId> visited; directory != kRootInode;) {
+    if (!visited.insert(directory).second) co_return Status::FromErrno(ELOOP);
+    const HostInodePointer inode = HIVEFS_CO_TRY(co_await host_->reader.GetDirectory(directory));
+    names.push_back(inode->state.name);
+    directory = inode->state.parent;
+  }
+  std::ranges::reverse(names);
+  co_return names;
 }
 
 }  // namespace hivefs

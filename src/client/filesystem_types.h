@@ -46,8 +46,9 @@ struct AttributeReply {
 };
 
 struct EntryReply {
-  AttributeReply target;  // Its inode is 0 if the name is absent, which Lookup alone reports.
-  TimePoint valid_until;  // Of the name.
+  AttributeReply target;   // Its inode is 0 if the name is absent, which Lookup alone reports.
+  TimePoint valid_until;   // Of the name.
+  bool has_moved = false;  // The kernel may know the directory under another parent.
 };
 
 struct OpenReply {
@@ -75,6 +76,7 @@ struct AttributeChange {
 struct WriteFlags {
   int open_flags = 0;         // The current flags of the descriptor: O_APPEND, O_SYNC, O_DSYNC.
   bool is_writeback = false;  // A mapped page; open_flags is ignored.
+  bool has_kernel_offset = false;  // The offset of an append is a size that the file has had.
   InterruptFlag interrupt;
 };
 

@@ -16,9 +16,10 @@ struct HostComponents {
   OwnershipManager ownership{context, executor};
   NamespaceWriter names{context, reader, executor, ownership};
   AttributeWriter attributes{context, executor};
-  HandleTable handles{context, reader, ownership, attributes};
-  FileIo io{context, ownership};
-  LockManager locks{context, reader, executor};
+  KernelUpdater kernel_updater{context};
+  HandleTable handles{context, reader, ownership, attributes, kernel_updater};
+  FileIo io{context, ownership, kernel_updater};
+  LockManager locks{context, reader, executor, kernel_updater};
   SpaceReporter space{context};
   HostCallbackService callbacks{context, executor, ownership};
   uint64_t operation_count = 0;

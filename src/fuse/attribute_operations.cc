@@ -26,7 +26,8 @@ AttributeChange ConvertToChange(const struct stat& values, int fields) {
 }
 
 Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile) {
-  co_return request.ReplyAttributes(co_await request.filesystem().GetAttributes(request.inode()));
+  co_return request.ReplyAttributes(
+      co_await request.context().stale_retries.GetAttributes(request.thread_id(), request.inode()));
 }
 
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
@@ -92,7 +93,15 @@ Task<Status> HandleSetXattr(FuseRequest& request, const char* name, const char* 
   return HandleChangeXattr(request, std::move(change));
 }
 
+Task<Status> HandleInodeLock(FuseRequest& request) {
+  co_await request.filesystem().UpdateLockedFile(request.inode());
+  co_return Status::FromErrno(ENODATA);  // Success would cause an inotify event.
+}
+
 Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
+  if (name == MountAccess::kLockXattrName && MountAccess::IsOwnThread(request.thread_id())) {
+    return HandleInodeLock(request);
+  }
   return HandleChangeXattr(request, {.name = name});
 }
 

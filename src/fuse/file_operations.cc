@@ -54,8 +54,9 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
 Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
   request.DeclareChange(request.inode(), name);
-  const CreateReply reply = HIVEFS_CO_TRY(co_await filesystem.Create(
-      request.GetCaller(), request.inode(), std::move(name), mode, file.info.flags));
+  const CreateReply reply = HIVEFS_CO_TRY(co_await request.context().stale_retries.Create(
+      request.thread_id(), request.GetCaller(), request.inode(), std::move(name), mode,
+      file.info.flags));
   const fuse_entry_param entry = ConvertToFuseEntry(reply.entry);
   const fuse_file_info info = BuildFileInfo(reply.file);
   if (!request.SendReply(fuse_reply_create, &entry, &info)) {
@@ -76,6 +77,7 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
                          FuseFile file) {
   const WriteFlags flags{.open_flags = file.info.flags,
                          .is_writeback = file.info.writepage != 0,
+                         .has_kernel_offset = true,
                          .interrupt = request.GetCaller().interrupt};
   request.DeclareChange(request.inode());
   Semaphore::Permit append_lock;

@@ -62,7 +62,8 @@ Result<std::string> PrepareMountPoint(const std::string& path) {
 FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options)
     : options_(std::move(options)),
       polling_([this] { return options_.allows_polling && HasIdleProcessors(); }),
-      dispatcher_({environment, filesystem, notifier_}, [this] {
+      stale_retries_(filesystem, notifier_, access_),
+      dispatcher_({environment, filesystem, notifier_, stale_retries_}, [this] {
         LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordReply(GetTime()));
       }) {}
 

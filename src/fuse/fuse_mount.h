@@ -43,7 +43,9 @@ class FuseMount {
   const FuseMountOptions options_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   PollingPolicy polling_;
-  KernelNotifier notifier_;
+  MountAccess access_{options_.mount_point};
+  KernelNotifier notifier_{access_};
+  StaleRetryHandler stale_retries_;
   FuseDispatcher dispatcher_;
   FuseMessageReader reader_;
   bool is_initialized_ = false;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/filesystem.h"
+#include "fuse/stale_retry.h"
 
 namespace hivefs {
 
@@ -14,6 +15,7 @@ struct FuseContext {
   Environment& environment;
   Filesystem& filesystem;
   KernelCache& kernel_cache;
+  StaleRetryHandler& stale_retries;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
 };
 

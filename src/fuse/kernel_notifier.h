@@ -2,67 +2,62 @@
 
 #include <fuse_lowlevel.h>
 
-#include <chrono>
-#include <condition_variable>
-#include <deque>
 #include <map>
 #include <mutex>
 #include <set>
-#include <thread>
 
 #include "client/kernel_cache.h"
+#include "fuse/mount_access.h"
 
 namespace hivefs {
 
-// Sends invalidations to the kernel. Those that take kernel locks run on threads that start on
-// demand. Invalidations of one inode are merged, so the queue is bounded by what the kernel caches,
-// and a blocked inode occupies one thread only.
+// Sends notifications to the kernel. Those that take kernel locks run on other threads.
+// Notifications of one inode are merged, so the queue is bounded by what the kernel caches, and a
+// blocked inode occupies one thread only.
 class KernelNotifier final : public KernelCache {
  public:
-  ~KernelNotifier() override;
+  explicit KernelNotifier(MountAccess& access) : access_(access) {}
 
-  // With nullptr, later invalidations complete at once.
+  // With nullptr, later notifications complete at once.
   void SetSession(fuse_session* session) { session_ = session; }
-  // True if no thread uses the session.
-  bool IsIdle();
+  // True if no thread uses the session or the mount.
+  bool IsIdle() { return threads_.IsIdle() && access_.IsIdle(); }
 
   void InvalidateAttributes(InodeId inode) override;
   Future<> InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) override {
-    return AddJob(inode, offset, length == 0 ? INT64_MAX : offset + length, {});
+    return AddJob(inode, {.begin = offset, .end = length == 0 ? INT64_MAX : offset + length});
   }
+  Future<> RaiseSize(InodeId inode, uint64_t size) override {
+    return AddJob(inode, {.min_size = size});
+  }
+  Future<uint64_t> ReloadSize(InodeId inode) override { return access_.ReloadSize(inode); }
+  Future<> RequestLockedUpdate(InodeId inode) override { return access_.LockInode(inode); }
   Future<> InvalidateEntries(InodeId directory, std::vector<std::string> names) override {
-    return AddJob(directory, INT64_MAX, 0, std::move(names));
+    return AddJob(directory, {.expired_names = {names.begin(), names.end()}});
   }
   Future<> RemoveEntry(InodeId directory, std::string name) override {
-    return AddJob(directory, INT64_MAX, 0, {std::move(name)}, /*removes_names=*/true);
+    return AddJob(directory, {.removed_names = {std::move(name)}});
   }
 
  private:
   struct Job {
-    fuse_session* session = nullptr;
     uint64_t begin = INT64_MAX;  // The byte range of the pages to drop.
     uint64_t end = 0;
+    uint64_t min_size = 0;
     std::set<std::string> expired_names;
     std::set<std::string> removed_names;
     std::vector<Promise<>> waiters;
   };
 
-  Future<> AddJob(InodeId inode, uint64_t begin, uint64_t end, std::vector<std::string> names,
-                  bool removes_names = false);
-  // If a job is ready, ensures that a thread waits to run it. The caller holds mutex_.
-  void WakeIdleThread();
-  void RunThread();
+  Future<> AddJob(InodeId inode, Job addition);
+  void RunJob(fuse_session* session, InodeId inode);
 
+  MountAccess& access_;
   fuse_session* session_ = nullptr;
-
-  std::mutex mutex_;  // Guards the members below.
-  std::condition_variable changed_;
-  std::map<InodeId, Job> jobs_;  // Not started.
-  std::set<InodeId> running_;
-  std::deque<InodeId> ready_;         // The keys of jobs_ that are not in running_.
-  std::vector<std::thread> threads_;  // Constant once is_stopping_ is set.
-  std::chrono::steady_clock::time_point stall_deadline_;
-  bool is_stopping_ = false;
+  std::mutex mutex_;
+  // Guarded by mutex_. The next job, which may be empty, of each inode that is in threads_.
+  std::map<InodeId, Job> jobs_;
+  ElasticThreadPool threads_{"fuse-notifier"};
 };
 
 }  // namespace hivefs

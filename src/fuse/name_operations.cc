@@ -11,8 +11,12 @@ namespace hivefs {
 namespace {
 
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
-  co_return request.ReplyEntry(
-      co_await request.filesystem().Lookup(request.inode(), std::move(name)));
+  if (const auto inode = MountAccess::ParseInodeName(request.thread_id(), name)) {
+    const auto attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(*inode));
+    co_return request.ReplyEntry(EntryReply{{*inode, attributes}});
+  }
+  co_return request.ReplyEntry(co_await request.context().stale_retries.Lookup(
+      request.thread_id(), request.inode(), std::move(name)));
 }
 
 Task<Status> HandleMakeNode(FuseRequest& request, std::string name, mode_t mode, dev_t device) {

@@ -6,7 +6,7 @@ import fcntl
 import os
 import time
 
-BLOCKED_FILE_COUNT = 6
+BLOCKED_FILE_COUNT = 80
 REQUEST_ARRIVAL_SECONDS = 0.5
 
 

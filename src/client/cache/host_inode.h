@@ -9,6 +9,7 @@
 #include "async/notifier.h"
 #include "async/semaphore.h"
 #include "client/cache/directory_cache.h"
+#include "client/cache/kernel_file.h"
 #include "client/cache/kernel_grants.h"
 #include "client/cache/lease_cache.h"
 #include "client/data/file_content.h"
@@ -40,8 +41,13 @@ struct OpenFile {
   std::optional<uint64_t> flock_owner;
   // The owners that have set an fcntl lock through it, and closed none of its descriptors since.
   std::set<uint64_t> fcntl_owners;
-  // The value of HostInode::page_generation that the kernel's pages had when the open returned.
+  // The value of KernelFile::page_generation that the kernel's pages had when the open returned.
   uint64_t page_generation = 0;
+  // The kernel's size is at least this, so an O_APPEND write below it has RWF_NOAPPEND set.
+  uint64_t min_append_offset = 0;
+  bool is_truncating = false;  // The kernel may not have applied the open's O_TRUNC yet.
+
+  bool WritesPages() const { return is_writable && !is_direct; }
 };
 
 struct HostDirectory {
@@ -90,12 +96,7 @@ struct HostInode {
   uint64_t linked_tick = 0;     // The inode still had a name after this tick.
   Sequence last_name_sequence;  // Of the last namespace record of this ownership.
 
-  // The size in the last reply with attributes, if the kernel may cache that reply.
-  std::optional<uint64_t> granted_size;
-  // The kernel's pages are current if these are equal.
-  uint64_t page_generation = 1;
-  uint64_t kernel_page_generation = 0;
-  bool was_read = false;  // Since the last append whose offset the host corrected.
+  KernelFile kernel;
 
   std::list<InodeId>::iterator lru_position;
   uint64_t charged_bytes = 0;
@@ -106,6 +107,15 @@ struct HostInode {
   }
   bool AcceptsRecords() const { return ownership == OwnershipState::kOwned; }
   bool HasWritableHandle() const { return std::ranges::any_of(handles, &OpenFile::is_writable); }
+  void RecordTruncation() {
+    for (OpenFile* handle : handles) handle->min_append_offset = 0;
+  }
+  // The kernel has the current size once it has the reply to the current request of `file`.
+  void RecordKernelSize(OpenFile& file) const {
+    if (kernel.HasCurrentSize() && std::ranges::none_of(handles, &OpenFile::is_truncating)) {
+      file.min_append_offset = state.attributes.size;
+    }
+  }
 };
 
 // Keeps the host from starting to release an owned inode while it exists.

@@ -85,7 +85,13 @@ HostInodePointer InodeCache::AdoptOwnChange(const Inode& state, uint64_t start_t
 
 void InodeCache::UpdateState(HostInode& inode, Inode state) {
   if (state.version < inode.state.version) return;
-  if (!HaveEqualBytes(inode.state, state)) ++inode.page_generation;
+  if (!HaveEqualBytes(inode.state, state)) ++inode.kernel.page_generation;
+  const bool is_known_to_kernel = inode.last_lookup_time != TimePoint{} || !inode.handles.empty();
+  const bool is_resized = inode.state.attributes.size != state.attributes.size;
+  if (state.IsRegularFile() && (inode.kernel.is_size_tracked ? is_resized : is_known_to_kernel)) {
+    inode.kernel.RecordSizeChange(inode.state.attributes.size, state.attributes.size);
+  }
+  if (state.attributes.size < inode.state.attributes.size) inode.RecordTruncation();
   inode.state = std::move(state);
   if (inode.state.owner.journal) inode.interest = nullptr;
   if (inode.content) inode.content->Refresh(inode.state);

@@ -119,22 +119,37 @@ Future<> KernelGrants::InvalidatePages(InodeId inode, uint64_t offset, uint64_t 
                            : MakeReadyFuture(Unit{});
 }
 
+Future<> KernelGrants::RaiseSize(InodeId inode, uint64_t size) {
+  return cache_ != nullptr ? cache_->RaiseSize(inode, size) : MakeReadyFuture(Unit{});
+}
+
+Future<uint64_t> KernelGrants::ReloadSize(InodeId inode) {
+  return cache_ != nullptr ? cache_->ReloadSize(inode) : MakeReadyFuture(uint64_t{0});
+}
+
+Future<> KernelGrants::RequestLockedUpdate(InodeId inode) {
+  return cache_ != nullptr ? cache_->RequestLockedUpdate(inode) : MakeReadyFuture(Unit{});
+}
+
 void KernelGrants::RecordDirectoryName(std::vector<KernelName>& names, KernelName name) {
   std::erase(names, name);
   if (names.size() == kMaxDirectoryNameCount) names.erase(names.begin());
   names.push_back(std::move(name));
 }
 
-void KernelGrants::RemoveOldDirectoryNames(std::vector<KernelName>& names,
+bool KernelGrants::RemoveOldDirectoryNames(std::vector<KernelName>& names,
                                            const KernelName& current) {
+  bool has_moved = false;
   for (const KernelName& old : std::exchange(names, {current})) {
     if (cache_ == nullptr || old.parent == current.parent) continue;
+    has_moved = true;
     name_removal_deadline_ = GetTime() + kLeaseDuration;
     name_removals_.Spawn([this, old]() -> Task<> {
       co_await cache_->RemoveEntry(old.parent, old.name);
       name_removed_.NotifyAll();
     });
   }
+  return has_moved;
 }
 
 Task<> KernelGrants::WaitForNameRemovals() {

@@ -43,13 +43,17 @@ class KernelGrants {
   Task<> RevokeInode(InodeId inode, InodeId group);
   void InvalidateAttributes(InodeId inode);
   Future<> InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
+  Future<> RaiseSize(InodeId inode, uint64_t size);
+  Future<uint64_t> ReloadSize(InodeId inode);
+  Future<> RequestLockedUpdate(InodeId inode);
   void RemoveExpiredGrants();
 
   // The kernel keeps one entry per directory, and cannot move it during a rename: a lookup that
   // finds the directory under another parent then fails with ESTALE. So the host records each
   // directory's `names`, and removes the others before it replies with `current`.
   static void RecordDirectoryName(std::vector<KernelName>& names, KernelName name);
-  void RemoveOldDirectoryNames(std::vector<KernelName>& names, const KernelName& current);
+  // Returns true if there was a name under another parent.
+  bool RemoveOldDirectoryNames(std::vector<KernelName>& names, const KernelName& current);
   // Bounded, because the rename may hold the old parent's lock. The kernel then repeats the rename,
   // whose first lookups wait here without that lock.
   Task<> WaitForNameRemovals();

@@ -251,8 +251,10 @@ AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
   }
   const TimePoint expiry =
       host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest));
-  inode.granted_size.reset();
-  if (expiry != TimePoint{}) inode.granted_size = inode.state.attributes.size;
+  // The kernel then passes this reply to its caller, and does not apply it (KernelUpdater).
+  if (!inode.handles.empty() && !inode.kernel.MayApplyReplies()) {
+    host_.kernel.InvalidateAttributes(inode.id());
+  }
   return {inode.id(), inode.state.attributes, expiry};
 }
 
@@ -271,7 +273,6 @@ EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::st
   // The kernel may not have the inode yet. Only the revocation of its name waits until it does.
   if (target != nullptr && !target->IsOwned() && reply.valid_until == TimePoint{}) {
     reply.target.valid_until = {};
-    target->granted_size.reset();
   }
   return reply;
 }

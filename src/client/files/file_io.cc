@@ -9,12 +9,6 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kInterruptCheckInterval = 1s;
-constexpr Duration kLockedPageTimeout = 100ms;
-constexpr uint64_t kPageSize = 4096;
-
-bool MayHaveDirtyPages(const OpenFile* file) { return file->is_writable && !file->is_direct; }
-
 Status CheckRange(uint64_t offset, uint64_t length) {
   return offset > kMaxFileSize || length > kMaxFileSize - offset ? Status::FromErrno(EFBIG)
                                                                  : Status();
@@ -42,10 +36,6 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
     const Status status = co_await ownership_.Acquire(inode);
     if (!status.ok()) HIVEFS_CO_TRY(co_await retry.WaitAfter(status));
   }
-  if (!file->holds_ownership && inode->kernel_page_generation != inode->page_generation) {
-    // Another host has written since the open. The request may hold a page lock, so it cannot wait.
-    std::ignore = host_.kernel.InvalidatePages(inode->id());
-  }
   file->holds_ownership = true;
   const OwnershipPin pin(*inode);
   co_return co_await content->WaitForCapacity(byte_count);
@@ -55,59 +45,57 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   const uint64_t length = data.size();
   if (length == 0) co_return Status();
   const bool bypasses_pages = file->is_direct && !flags.is_writeback;
-  if (bypasses_pages && std::ranges::any_of(file->inode->handles, MayHaveDirtyPages)) {
+  if (bypasses_pages && std::ranges::any_of(file->inode->handles, &OpenFile::WritesPages)) {
     // Not every kernel writes back a mapped page first. Its later writeback would undo this write.
-    co_await InvalidatePages(file->inode->id(), offset, length, flags.interrupt);
+    co_await AwaitInvalidation(InvalidatePages(file->inode->id(), offset, length), flags.interrupt);
   }
+  KernelFile& kernel = file->inode->kernel;
+  const uint64_t page_generation = kernel.applied_page_generation;
+  const bool acquires_ownership = !file->holds_ownership;
   HIVEFS_CO_TRY(co_await PrepareChange(file, length, flags.interrupt));
   HostInode& inode = *file->inode;
   const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
   // The kernel's offset for an append is its cached size, which another host may have changed.
-  const uint64_t file_offset = (open_flags & O_APPEND) != 0 ? inode.content->GetSize() : offset;
+  const bool is_append = (open_flags & O_APPEND) != 0 &&
+                         (!flags.has_kernel_offset || offset >= file->min_append_offset);
+  const uint64_t file_offset = is_append ? inode.content->GetSize() : offset;
   HIVEFS_CO_TRY(CheckRange(file_offset, length));
   const Timestamp now = host_.GetWallTime();
   inode.content->Write(file_offset, std::move(data), now);
   RecordContentChange(inode, now);
 
-  if (bypasses_pages && std::ranges::all_of(inode.handles, &OpenFile::is_direct)) {
-    ++inode.page_generation;
-  } else if (bypasses_pages) {
-    // Not every kernel drops the cached pages that a write through a direct handle replaces.
-    co_await InvalidatePages(inode.id(), file_offset, length, flags.interrupt);
-  } else if (file_offset != offset) {
-    co_await DropMisplacedPages(file->inode, offset, length, file_offset);
+  if (file_offset != offset) {
+    ++kernel.page_generation;
+    kernel.RecordSizeChange(offset, file_offset);
   }
-  if ((open_flags & O_DSYNC) != 0) co_return co_await Sync(file->inode);
+  if (bypasses_pages) {
+    if (std::ranges::all_of(inode.handles, &OpenFile::is_direct)) {
+      ++kernel.page_generation;
+    } else {
+      // Not every kernel drops the cached pages that a write through a direct handle replaces.
+      co_await AwaitInvalidation(InvalidatePages(inode.id(), file_offset, length), flags.interrupt);
+    }
+    if (!kernel.HasCurrentSize()) co_await kernel_updater_.UpdateSizeBeforeReply(file->inode);
+  } else if (file_offset != offset) {
+    co_await kernel_updater_.DropMisplacedPages(file->inode, offset, length, file_offset);
+    // The call may continue with further requests, whose pages a higher size would expose.
+    kernel_updater_.StartUpdate(file->inode);
+  } else if (acquires_ownership && page_generation != kernel.page_generation) {
+    // Another host has written. An update during this request may have dropped the written pages,
+    // and a read may have cached their old bytes.
+    ++kernel.page_generation;
+    co_await AwaitFor(KernelUpdater::kLockedPageTimeout,
+                      kernel_updater_.UpdateLockedFile(file->inode));
+  }
+  if ((open_flags & O_DSYNC) != 0) HIVEFS_CO_TRY(co_await Sync(file->inode));
+  if (is_append && file_offset == offset && !IsInterrupted(flags.interrupt)) {
+    inode.RecordKernelSize(*file);
+  }
   co_return Status();
 }
 
-// The kernel has copied an append into the pages at the wrong `offset`, where a read would find it.
-// Only a partly written last page that was not cached is harmless. The request keeps that one
-// locked, so a wait for it ends by the timeout.
-Task<> FileIo::DropMisplacedPages(HostInodePointer inode, uint64_t offset, uint64_t length,
-                                  uint64_t true_offset) {
-  ++inode->page_generation;
-  if (!std::exchange(inode->was_read, false)) {
-    const uint64_t unlocked_end = (offset + length) / kPageSize * kPageSize;
-    if (unlocked_end < offset + kPageSize) co_return;
-    length = unlocked_end - offset;
-  } else if (true_offset / kPageSize != (offset + length - 1) / kPageSize) {
-    // A concurrent read may have cached the old last page, padded with zeros.
-    co_await AwaitFor(kLockedPageTimeout,
-                      host_.kernel.InvalidatePages(inode->id(), true_offset, 1));
-  }
-  // A longer range could block on the next request's page, and delay that request's invalidation
-  // until after its reply. The kernel would then discard the size that the next read asks for.
-  co_await AwaitFor(kLockedPageTimeout, host_.kernel.InvalidatePages(inode->id(), offset, length));
-}
-
-// After the caller is killed, later requests wait for this one, and may hold locks on the pages.
-Task<> FileIo::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length,
-                               InterruptFlag interrupt) {
-  const Future<> invalidation = host_.kernel.InvalidatePages(inode, offset, length);
-  while (!co_await AwaitFor(kInterruptCheckInterval, invalidation)) {
-    if (IsInterrupted(interrupt)) break;
-  }
+Task<> FileIo::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) {
+  co_await host_.kernel.InvalidatePages(inode, offset, length);
 }
 
 Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length) {
@@ -130,6 +118,7 @@ Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, u
         inode, {.inode = inode.id(), .size = offset + length, .modify_time = now, .time = now});
   }
   if (file->is_synchronous) co_return co_await Sync(file->inode);
+  co_await kernel_updater_.UpdateSizeBeforeReply(file->inode);
   co_return Status();
 }
 
@@ -155,6 +144,7 @@ Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer des
     copied_bytes += *length;
   }
   if (destination->is_synchronous) HIVEFS_CO_TRY(co_await Sync(destination->inode));
+  co_await kernel_updater_.UpdateSizeBeforeReply(destination->inode);
   co_return copied_bytes;
 }
 

@@ -7,7 +7,8 @@ namespace hivefs {
 // Changes the content of open files, under the ownership, and keeps the kernel's pages coherent.
 class FileIo {
  public:
-  FileIo(HostContext& host, OwnershipManager& ownership) : host_(host), ownership_(ownership) {}
+  FileIo(HostContext& host, OwnershipManager& ownership, KernelUpdater& kernel_updater)
+      : host_(host), ownership_(ownership), kernel_updater_(kernel_updater) {}
 
   Task<Status> Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags);
   Task<Status> Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length);
@@ -19,12 +20,11 @@ class FileIo {
  private:
   // Until the caller next suspends, the file accepts a change of `byte_count` bytes.
   Task<Status> PrepareChange(OpenFilePointer file, uint64_t byte_count, InterruptFlag interrupt);
-  Task<> DropMisplacedPages(HostInodePointer inode, uint64_t offset, uint64_t length,
-                            uint64_t true_offset);
-  Task<> InvalidatePages(InodeId inode, uint64_t offset, uint64_t length, InterruptFlag interrupt);
+  Task<> InvalidatePages(InodeId inode, uint64_t offset, uint64_t length);
 
   HostContext& host_;
   OwnershipManager& ownership_;
+  KernelUpdater& kernel_updater_;
 };
 
 }  // namespace hivefs

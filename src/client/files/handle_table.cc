@@ -5,28 +5,30 @@
 #include <cerrno>
 
 namespace hivefs {
+namespace {
+
+// The kernel chooses an append's offset, and so the file position, before the write can wait for
+// the ownership. So the open waits, unless one owner keeps the file for longer than this.
+constexpr Duration kAppendOwnerTimeout = 1s;
+
+}  // namespace
 
 Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flags,
                                           Duration write_wait) {
   // The handle exists from the start, so that neither a recall nor the reaper takes the inode.
   const FileHandleId handle = AddHandle(host_.inodes.FindOrInsert(inode), flags);
   const OpenFilePointer file = files_.at(handle);
-  const uint64_t known_size = file->inode->state.attributes.size;
+  file->is_truncating = (flags & O_TRUNC) != 0;
+  if (file->is_truncating) file->inode->RecordTruncation();
   if (const Status status = co_await PrepareFile(caller, file, flags, write_wait); !status.ok()) {
     Close(handle);
     co_return status;
   }
-  const uint64_t size = file->inode->state.attributes.size;
-  if (size != known_size && (flags & O_TRUNC) == 0) {
-    // The kernel keeps its size across an open, and takes the offset of an append from it.
-    // An invalidation also discards the reply to a concurrent read's GETATTR, and that read then
-    // ends at the old size. So none is sent unless the kernel may cache an old size.
-    if (file->inode->granted_size.value_or(size) != size) {
-      file->inode->granted_size.reset();
-      host_.kernel.InvalidateAttributes(inode);
-    }
-    file->is_direct = file->is_writable && (flags & O_APPEND) != 0;
+  // The kernel keeps its size across an open.
+  if (!file->inode->kernel.HasCurrentSize()) {
+    co_await AwaitInvalidation(kernel_updater_.UpdateFile(file->inode), caller.interrupt);
   }
+  file->inode->RecordKernelSize(*file);
   co_return ChooseCaching(handle, *file, flags);
 }
 
@@ -34,15 +36,18 @@ OpenReply HandleTable::OpenNewFile(const HostInodePointer& inode, int flags) {
   const FileHandleId handle = AddHandle(inode, flags);
   OpenFile& file = *files_.at(handle);
   file.holds_ownership = file.is_writable;
+  inode->kernel.is_size_tracked = true;
   return ChooseCaching(handle, file, flags);
 }
 
 FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
+  // It uses no page before ChooseCaching.
   auto file = std::make_shared<OpenFile>(OpenFile{.inode = inode,
                                                   .is_writable = is_writable,
                                                   .is_synchronous = (flags & O_DSYNC) != 0,
-                                                  .expects_flush = is_writable});
+                                                  .expects_flush = is_writable,
+                                                  .is_direct = true});
   inode->handles.push_back(file.get());
   ++last_handle_.value;
   files_.emplace(last_handle_, std::move(file));
@@ -78,13 +83,23 @@ Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int
   const HostInodePointer inode = file->inode;
   HIVEFS_CO_TRY(host_.CheckWritable());
   BusyRetry retry(write_wait, caller.interrupt);
+  uint64_t owner_generation = 0;
+  TimePoint owner_deadline;
   while (true) {
     const Status status = co_await ownership_.Acquire(inode);
     if (status.ok()) break;
     if (IsDeclinedByOwner(status)) {
       HIVEFS_CO_TRY(co_await reader_.GetInode(inode->id()));
       if (inode->IsOwned() || !inode->state.owner.journal) continue;
-      if ((flags & O_TRUNC) == 0 || inode->state.attributes.size == 0) co_return Status();
+      if ((flags & O_TRUNC) == 0 || inode->state.attributes.size == 0) {
+        if ((flags & O_APPEND) != 0 && owner_generation != inode->state.owner.generation) {
+          owner_generation = inode->state.owner.generation;
+          owner_deadline = GetTime() + kAppendOwnerTimeout;
+        }
+        if (GetTime() >= owner_deadline) co_return Status();
+        if (!(co_await retry.WaitAfter(status)).ok()) co_return Status();
+        continue;
+      }
     }
     HIVEFS_CO_TRY(co_await retry.WaitAfter(status));
   }
@@ -101,10 +116,10 @@ OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int fl
   // The page cache only adds a copy for a write-only handle, which cannot be mapped at all.
   const bool is_bulk_writer =
       (flags & O_ACCMODE) == O_WRONLY && (inode.handles.size() == 1 || (flags & O_APPEND) != 0);
-  file.is_direct = file.is_direct || lacks_ownership || is_bulk_writer;
-  file.page_generation = inode.page_generation;
+  file.is_direct = lacks_ownership || is_bulk_writer;
+  file.page_generation = inode.kernel.page_generation;
   return {.handle = handle,
-          .keep_cache = inode.kernel_page_generation == inode.page_generation,
+          .keep_cache = inode.kernel.applied_page_generation == file.page_generation,
           .direct_io = file.is_direct};
 }
 
@@ -126,9 +141,9 @@ Result<OpenFilePointer> HandleTable::GetFile(FileHandleId handle) {
   const auto found = files_.find(handle);
   if (found == files_.end()) return Status::FromErrno(EBADF);
   // The kernel drops outdated pages after the reply to an open. A use of the handle proves that.
-  HostInode& inode = *found->second->inode;
-  inode.kernel_page_generation =
-      std::max(inode.kernel_page_generation, found->second->page_generation);
+  uint64_t& applied_generation = found->second->inode->kernel.applied_page_generation;
+  applied_generation = std::max(applied_generation, found->second->page_generation);
+  found->second->is_truncating = false;
   return found->second;
 }
 

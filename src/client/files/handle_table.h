@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "client/files/kernel_updater.h"
 #include "client/names/attribute_writer.h"
 
 namespace hivefs {
@@ -13,8 +14,12 @@ using OpenFilePointer = std::shared_ptr<OpenFile>;
 class HandleTable {
  public:
   HandleTable(HostContext& host, MetadataReader& reader, OwnershipManager& ownership,
-              AttributeWriter& attributes)
-      : host_(host), reader_(reader), ownership_(ownership), attributes_(attributes) {}
+              AttributeWriter& attributes, KernelUpdater& kernel_updater)
+      : host_(host),
+        reader_(reader),
+        ownership_(ownership),
+        attributes_(attributes),
+        kernel_updater_(kernel_updater) {}
 
   Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags, Duration write_wait);
   // For a file that this host has just created.
@@ -35,6 +40,7 @@ class HandleTable {
   MetadataReader& reader_;
   OwnershipManager& ownership_;
   AttributeWriter& attributes_;
+  KernelUpdater& kernel_updater_;
   std::map<FileHandleId, OpenFilePointer> files_;
   FileHandleId last_handle_;
 };

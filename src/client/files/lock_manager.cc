@@ -66,7 +66,7 @@ Task<Status> LockManager::SetLock(OpenFilePointer file, FileLock lock, bool wait
     }
     co_await SleepFor(kSilentOwnerRetryDelay);
   }
-  co_await DropOutdatedPages(file->inode);
+  co_await kernel_updater_.UpdateFile(file->inode);
   co_return Status();
 }
 
@@ -152,13 +152,6 @@ Task<Status> LockManager::CommitProtectedWrites() {
   if (host_.pipeline->IsPoolFull()) co_return Status();
   const Status status = co_await host_.DrainAll();
   co_return status.ToErrno() == ENOSPC ? Status() : status;
-}
-
-Task<> LockManager::DropOutdatedPages(HostInodePointer inode) {
-  const uint64_t generation = inode->page_generation;
-  if (inode->kernel_page_generation == generation) co_return;
-  co_await host_.kernel.InvalidatePages(inode->id());
-  inode->kernel_page_generation = std::max(inode->kernel_page_generation, generation);
 }
 
 LockType LockManager::GetReplacedType(InodeId inode, const FileLock& lock) const {

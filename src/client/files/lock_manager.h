@@ -10,8 +10,9 @@ namespace hivefs {
 // flock and fcntl locks. The inode's shard decides all conflicts, also within this host.
 class LockManager {
  public:
-  LockManager(HostContext& host, MetadataReader& reader, RequestExecutor& executor)
-      : host_(host), reader_(reader), executor_(executor) {}
+  LockManager(HostContext& host, MetadataReader& reader, RequestExecutor& executor,
+              KernelUpdater& kernel_updater)
+      : host_(host), reader_(reader), executor_(executor), kernel_updater_(kernel_updater) {}
 
   Task<Result<std::optional<FileLock>>> TestLock(OpenFilePointer file, FileLock lock);
   // After a lock is granted, the host and its kernel see all earlier writes of other hosts.
@@ -34,7 +35,6 @@ class LockManager {
   // Ends all locks of one holder.
   Task<Status> RemoveLocks(HostInodePointer inode, uint64_t lock_owner, bool is_flock);
   Task<Status> CommitProtectedWrites();
-  Task<> DropOutdatedPages(HostInodePointer inode);
   // The strongest type among the held locks that `lock` replaces, or kUnlock.
   LockType GetReplacedType(InodeId inode, const FileLock& lock) const;
   void RecordLock(HostInode& inode, const FileLock& lock);
@@ -42,6 +42,7 @@ class LockManager {
   HostContext& host_;
   MetadataReader& reader_;
   RequestExecutor& executor_;
+  KernelUpdater& kernel_updater_;
   std::map<InodeId, InodeLocks> locks_;
 };
 

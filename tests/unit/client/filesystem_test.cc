@@ -15,12 +15,20 @@ class BlockedKernelCache : public KernelCache {
   Future<> InvalidatePages(InodeId /*inode*/, uint64_t /*offset*/, uint64_t /*length*/) override {
     return MakeReadyFuture(Unit{});
   }
+  Future<> RaiseSize(InodeId /*inode*/, uint64_t size) override {
+    file_size = std::max(file_size, size);
+    return MakeReadyFuture(Unit{});
+  }
+  Future<uint64_t> ReloadSize(InodeId /*inode*/) override { return MakeReadyFuture(uint64_t{0}); }
+  Future<> RequestLockedUpdate(InodeId /*inode*/) override { return MakeReadyFuture(Unit{}); }
   Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
     return Promise<>().GetFuture();
   }
   Future<> RemoveEntry(InodeId directory, std::string name) override {
     return InvalidateEntries(directory, {std::move(name)});
   }
+
+  uint64_t file_size = 0;  // No reply changes it.
 };
 
 // A kernel with one entry, which every invalidation expires.
@@ -231,6 +239,16 @@ TEST_P(FilesystemTest, ChangeOutlastsAKernelEntryThatCannotBeRevoked) {
     EXPECT_LT(valid_until, GetTime());
     co_return Status();
   }));
+}
+
+TEST_P(FilesystemTest, OpenRaisesTheSizeOfAKernelThatDiscardsEveryReply) {
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    mount.filesystem().SetKernelCache(&blocked_kernel_);
+    co_return co_await mount.WriteFile("/file", "old");
+  }));
+  ASSERT_OK(WriteFile(0, "/file", "longer"));
+  OpenPath(1, "/file", O_RDONLY);
+  EXPECT_EQ(blocked_kernel_.file_size, 6);
 }
 
 TEST_P(FilesystemTest, LockIsRefusedWhileASilentOwnerHasUncommittedWrites) {

@@ -1,0 +1,58 @@
+# Setting the kernel's file size
+
+## Problem
+
+The kernel ends reads and starts appends at `i_size`. The host relied on replies with attributes to
+set it. New tests showed four wrong results on the old code within seconds:
+
+| Result | Cause in `fs/fuse` (Linux 6.1.197 and mainline) |
+|---|---|
+| Position 301 after an append that ended at 302, under a lock | `generic_write_checks` takes `i_size`, and nothing refreshes it |
+| A read returned an append's bytes at the old end | `fuse_fill_write_pages` copies before the request, and a reader's `GETATTR` raised the size meanwhile |
+| **A read returned zeros that nobody wrote** (not known before) | `fuse_change_attributes` raises the size first and drops the zero-padded last page afterwards |
+| `RWF_NOAPPEND` appended | `fuse_write_flags` sends the descriptor's flags, not the call's |
+
+The early end of file has the same root: `fuse_change_attributes` discards a reply after any
+invalidation, write or other reply that overlapped its request.
+
+## Decision
+
+When the host learns of a new size of an open file, it updates the kernel itself, before it answers
+an open, a lock or a `GETATTR`. Until then it makes the kernel discard replies.
+
+1. If a cached writable handle exists, it takes the kernel's inode lock: a thread calls `removexattr`
+   on the mount, and the host does the rest inside that request. No write is then in progress.
+2. It drops the pages.
+3. It raises the size with `NOTIFY_STORE`, which the kernel never discards.
+4. If the file has shrunk, a thread looks the inode up until `statx` shows the size. Nothing but a
+   reply lowers it.
+
+The threads reach an inode through a 256-byte name, which no entry can have.
+
+The notifier's limit of 64 threads is gone. Each blocked notification waits for the request of a
+different application thread, so their number is bounded anyway. Idle threads now end after 2 s.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| An empty store | No effect: `fuse_write_update_attr` needs `written > 0` |
+| A store of the true last byte | Needs a chunk read, and overwrites that byte of a dirty mapped page or a concurrent write |
+| **A store whose source address is null** | Chosen. `fuse_notify_store` sets the size before the copy, which fails with `EFAULT` |
+| Direct I/O for every append descriptor | No shared mappings, and no help for `fcntl(O_APPEND)`, the position or the zeros |
+| `DIRECT_IO_ALLOW_MMAP` | Is per mount, so a host without the ownership could dirty pages |
+| Lookups alone, for both directions | Discarded throughout a stream of appends, and depends on the mount point's path |
+| `NOTIFY_INVAL_ENTRY` on the file as the inode lock | Waits for the lock on 6.1, but does not hold it |
+
+## What the kernel makes impossible
+
+A write that itself has to acquire the ownership has its offset before any request. The new position
+is that offset plus the reply's count, and a count above the length is `EIO` (`fuse_send_write`). A
+reply cannot restart the call, because `fuse_dev_do_write` rejects errors of -512 and below. A count of
+0 would make stdio repeat the write, and other programs lose it. So the choice is between a low
+position and an error for a write that can be stored correctly. We store it: most appenders never ask
+for the position, and none retries. An open with `O_APPEND` now waits for a briefly held ownership, so
+that open, append, close is exact without a lock.
+
+A request does not say whether its caller holds the inode lock, and `lseek(SEEK_END)` does. So step 1
+gives up after 250 ms. That delays only a descriptor that has yielded and seeks without a lock.

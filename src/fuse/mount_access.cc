@@ -1,0 +1,72 @@
+#include "fuse/mount_access.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "io/posix_file.h"
+#include "protocol/metadata.h"
+
+namespace hivefs {
+namespace {
+
+// No directory entry has such a name, and the kernel passes up to 1,024 bytes.
+constexpr size_t kInodeNameLength = kMaxNameLength + 1;
+
+}  // namespace
+
+bool MountAccess::IsOwnThread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
+
+std::optional<InodeId> MountAccess::ParseInodeName(pid_t thread_id, const std::string& name) {
+  InodeId inode;
+  const bool is_inode_name = name.size() == kInodeNameLength && IsOwnThread(thread_id) &&
+                             absl::SimpleAtoi(name, &inode.value);
+  return is_inode_name ? std::optional(inode) : std::nullopt;
+}
+
+std::string MountAccess::GetInodePath(InodeId inode) const {
+  return fmt::format("{}/{:0{}}", mount_point_, inode.value, kInodeNameLength);
+}
+
+template <typename Function>
+auto MountAccess::RunOnThread(Function function) {
+  const Promise<std::invoke_result_t<Function>> promise;
+  threads_.Submit([promise, function = std::move(function)] { promise.SetValue(function()); });
+  return promise.GetFuture();
+}
+
+Future<> MountAccess::LockInode(InodeId inode) {
+  return RunOnThread([path = GetInodePath(inode)] {
+    // The kernel checks no permission in the "system" namespace.
+    lremovexattr(path.c_str(), kLockXattrName.data());
+    return Unit{};
+  });
+}
+
+Future<uint64_t> MountAccess::ReloadSize(InodeId inode) {
+  return RunOnThread([path = GetInodePath(inode)]() -> uint64_t {
+    struct statx attributes{};
+    statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_SIZE,
+          &attributes);
+    return attributes.stx_size;
+  });
+}
+
+Future<int> MountAccess::ResolvePath(std::vector<std::string> names) {
+  return RunOnThread([this, names = std::move(names)] {
+    constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
+    FileDescriptor directory(open(mount_point_.c_str(), kFlags));
+    for (const std::string& name : names) {
+      const int child = openat(directory.get(), name.c_str(), kFlags | O_NOFOLLOW);
+      if (child < 0) return errno;
+      directory = FileDescriptor(child);
+    }
+    return 0;
+  });
+}
+
+}  // namespace hivefs

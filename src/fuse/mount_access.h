@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "async/future.h"
+#include "base/ids.h"
+#include "fuse/elastic_thread_pool.h"
+
+namespace hivefs {
+
+// System calls on this process's own mount, for effects that no FUSE notification has
+// (journal/100-kernel-file-size.md). They have no effect if the mount point no longer leads to the
+// mount. Their requests may wait for the hive, so callers bound their waits.
+class MountAccess {
+ public:
+  // The REMOVEXATTR request of LockInode has this name.
+  static constexpr std::string_view kLockXattrName = "system.hivefs.inode_lock";
+
+  explicit MountAccess(std::string mount_point) : mount_point_(std::move(mount_point)) {}
+
+  static bool IsOwnThread(pid_t thread_id);
+  // Returns the inode if a lookup comes from LockInode or ReloadSize.
+  static std::optional<InodeId> ParseInodeName(pid_t thread_id, const std::string& name);
+
+  // Makes the kernel send a request while it holds the lock of `inode`.
+  Future<> LockInode(InodeId inode);
+  // Makes the kernel look `inode` up. Returns the size that it then has, or 0 after an error.
+  Future<uint64_t> ReloadSize(InodeId inode);
+  // Makes the kernel look up each of the nested directories `names`. Returns an errno, or 0.
+  Future<int> ResolvePath(std::vector<std::string> names);
+  bool IsIdle() { return threads_.IsIdle(); }
+
+ private:
+  template <typename Function>
+  auto RunOnThread(Function function);
+  std::string GetInodePath(InodeId inode) const;
+
+  const std::string mount_point_;
+  ElasticThreadPool threads_{"fuse-access"};
+};
+
+}  // namespace hivefs

@@ -1,0 +1,83 @@
+#include "fuse/stale_retry.h"
+
+#include <cerrno>
+
+#include "async/wait.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kEntryLifetime = 10s;
+// The waiting request may hold a directory lock that the move needs.
+constexpr Duration kMoveTimeout = 1s;
+constexpr int kMaxCreateAttemptCount = 16;
+
+}  // namespace
+
+Task<Result<EntryReply>> StaleRetryHandler::Lookup(pid_t thread_id, InodeId parent,
+                                                   std::string name) {
+  if (!moved_directories_.empty()) co_await WaitForMovedDirectory(thread_id);
+  const auto found = existing_files_.find(thread_id);
+  const bool is_create_retry = found != existing_files_.end() && found->second.parent == parent &&
+                               found->second.name == name;
+  const std::optional<Entry> existing_file =
+      is_create_retry ? TakeEntry(existing_files_, thread_id) : std::nullopt;
+
+  const EntryReply reply = HIVEFS_CO_TRY(co_await filesystem_.Lookup(parent, name));
+  if (reply.has_moved) {
+    RecordEntry(moved_directories_, thread_id, {parent, name, reply.target.inode});
+    // The second attempt then sends a request before it takes any lock.
+    kernel_cache_.InvalidateAttributes(parent);
+  }
+  if (reply.target.inode || !existing_file) co_return reply;
+  // Another create could fail again. The file had this name during the call, so the call opens it.
+  const Result<AttributeReply> removed = co_await filesystem_.GetAttributes(existing_file->inode);
+  co_return removed.ok() ? EntryReply{{removed->inode, removed->attributes}} : EntryReply{};
+}
+
+Task<Result<AttributeReply>> StaleRetryHandler::GetAttributes(pid_t thread_id, InodeId inode) {
+  if (!moved_directories_.empty()) co_await WaitForMovedDirectory(thread_id);
+  co_return co_await filesystem_.GetAttributes(inode);
+}
+
+Task<Result<CreateReply>> StaleRetryHandler::Create(pid_t thread_id, Caller caller, InodeId parent,
+                                                    std::string name, uint32_t mode, int flags) {
+  for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+    Result<CreateReply> reply = co_await filesystem_.Create(caller, parent, name, mode, flags);
+    if (reply.status().ToErrno() != ESTALE) co_return reply;
+    const EntryReply existing = HIVEFS_CO_TRY(co_await filesystem_.Lookup(parent, name));
+    if (!existing.target.inode) continue;
+    RecordEntry(existing_files_, thread_id, {parent, name, existing.target.inode});
+    break;
+  }
+  co_return Status::FromErrno(ESTALE);
+}
+
+void StaleRetryHandler::RecordEntry(EntryMap& entries, pid_t thread_id, Entry entry) {
+  std::erase_if(entries,
+                [&](const auto& item) { return item.second.time + kEntryLifetime < entry.time; });
+  // Threads outside this PID namespace all have id 0.
+  if (thread_id != 0 && !MountAccess::IsOwnThread(thread_id)) entries[thread_id] = std::move(entry);
+}
+
+std::optional<StaleRetryHandler::Entry> StaleRetryHandler::TakeEntry(EntryMap& entries,
+                                                                     pid_t thread_id) {
+  auto node = entries.extract(thread_id);
+  if (!node || node.mapped().time + kEntryLifetime < GetTime()) return std::nullopt;
+  return std::move(node.mapped());
+}
+
+Task<> StaleRetryHandler::WaitForMovedDirectory(pid_t thread_id) {
+  if (const std::optional<Entry> moved = TakeEntry(moved_directories_, thread_id)) {
+    co_await AwaitFor(kMoveTimeout, MoveKernelEntry(moved->inode));
+  }
+}
+
+// A lookup moves the kernel's only entry of `directory`, but not while any rename is in progress.
+Task<Status> StaleRetryHandler::MoveKernelEntry(InodeId directory) {
+  const auto names = HIVEFS_CO_TRY(co_await filesystem_.GetDirectoryPath(directory));
+  while (co_await access_.ResolvePath(names) == ESTALE) co_await SleepFor(1ms);
+  co_return Status();
+}
+
+}  // namespace hivefs

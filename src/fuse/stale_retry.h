@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "client/filesystem.h"
+#include "fuse/mount_access.h"
+
+namespace hivefs {
+
+// After ESTALE the kernel repeats a system call once, on the same thread. This class makes that
+// second attempt succeed (journal/101-estale-retries.md).
+class StaleRetryHandler {
+ public:
+  StaleRetryHandler(Filesystem& filesystem, KernelCache& kernel_cache, MountAccess& access)
+      : filesystem_(filesystem), kernel_cache_(kernel_cache), access_(access) {}
+
+  // Like the methods of Filesystem.
+  Task<Result<EntryReply>> Lookup(pid_t thread_id, InodeId parent, std::string name);
+  Task<Result<AttributeReply>> GetAttributes(pid_t thread_id, InodeId inode);
+  Task<Result<CreateReply>> Create(pid_t thread_id, Caller caller, InodeId parent, std::string name,
+                                   uint32_t mode, int flags);
+
+ private:
+  struct Entry {
+    InodeId parent;
+    std::string name;
+    InodeId inode;
+    TimePoint time = GetTime();
+  };
+  using EntryMap = std::map<pid_t, Entry>;
+
+  static void RecordEntry(EntryMap& entries, pid_t thread_id, Entry entry);
+  static std::optional<Entry> TakeEntry(EntryMap& entries, pid_t thread_id);
+  Task<> WaitForMovedDirectory(pid_t thread_id);
+  Task<Status> MoveKernelEntry(InodeId directory);
+
+  Filesystem& filesystem_;
+  KernelCache& kernel_cache_;
+  MountAccess& access_;
+  EntryMap existing_files_;     // What made each thread's create fail.
+  EntryMap moved_directories_;  // What each thread's last lookup found under a new parent.
+};
+
+}  // namespace hivefs

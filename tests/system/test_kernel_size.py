@@ -1,0 +1,145 @@
+"""Reads and appends use the true size of a file, whatever size the kernel has cached."""
+
+import concurrent.futures
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+
+import pytest
+
+from harness.files import MIB
+from harness.threads import repeat_in_threads
+
+RWF_NOAPPEND = 0x20
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags):
+    """Unlike open(), it calls no fstat or lseek, which would refresh the kernel's size."""
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def hold_lock(descriptor):
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    yield
+    fcntl.flock(descriptor, fcntl.LOCK_UN)
+
+
+@contextlib.contextmanager
+def open_on_each_host(mounts, flags):
+    """Yields descriptors that have used a lock, so that their hosts yield the ownership."""
+    with contextlib.ExitStack() as stack:
+        descriptors = []
+        for mount in mounts:
+            descriptor = stack.enter_context(open_descriptor(mount / "log", flags | os.O_CREAT))
+            with hold_lock(descriptor):
+                descriptors.append(descriptor)
+        yield descriptors
+
+
+def get_position(descriptor):
+    return os.lseek(descriptor, 0, os.SEEK_CUR)
+
+
+def test_position_after_a_locked_append_is_the_end_of_the_file(mounts):
+    expected = b""
+    for flags in (os.O_RDWR | os.O_APPEND, os.O_WRONLY | os.O_APPEND, os.O_RDWR):
+        with open_on_each_host(mounts, flags) as descriptors:
+            for index, descriptor in enumerate(descriptors * 20):
+                record = bytes([index + 1]) * (index * 300 + 1)
+                fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+                with hold_lock(descriptor):
+                    os.write(descriptor, record)
+                    expected += record
+                    assert get_position(descriptor) == len(expected)
+                    if index % 7 == 6:
+                        expected = expected[:index]
+                        os.ftruncate(descriptor, index)
+        assert [(mount / "log").read_bytes() for mount in mounts] == [expected] * 2
+
+
+def test_positions_of_concurrent_appenders_locate_their_records(mounts):
+    def append_record(index):
+        flags = os.O_APPEND | (os.O_RDWR if index % 3 == 0 else os.O_WRONLY)
+        with open_descriptor(mounts[index % 2] / "log", flags) as descriptor:
+            os.write(descriptor, b"%04d" % index)
+            return get_position(descriptor)
+
+    (mounts[0] / "log").touch()
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        positions = list(pool.map(append_record, range(200)))
+    content = (mounts[1] / "log").read_bytes()
+    assert [int(content[end - 4 : end]) for end in positions] == list(range(200))
+
+
+def test_read_during_an_unlocked_append_sees_no_misplaced_bytes(mounts):
+    records = [bytes([index % 255 + 1]) * 8192 for index in range(300)]
+    expected = b"".join(records)
+    size = 0
+
+    def read_tails():
+        offset = max(0, size - 3 * len(records[0]))
+        for descriptor in descriptors:
+            tail = os.pread(descriptor, MIB, offset)
+            assert tail == expected[offset : offset + len(tail)]
+
+    with (
+        open_on_each_host(mounts, os.O_RDWR | os.O_APPEND) as descriptors,
+        repeat_in_threads(read_tails, 3),
+    ):
+        for index, record in enumerate(records):
+            size += os.write(descriptors[index % 2], record)
+    assert (mounts[0] / "log").read_bytes() == expected
+
+
+def test_append_descriptor_can_be_mapped_after_a_remote_append(mounts):
+    for mount in mounts:
+        with open(mount / "log", "ab") as file:
+            file.write(b"line\n")
+    with open_descriptor(mounts[0] / "log", os.O_RDWR | os.O_APPEND) as descriptor:
+        with mmap.mmap(descriptor, 10) as mapping:
+            assert mapping[:] == b"line\n" * 2
+
+
+def test_write_can_override_the_append_flag(mounts):
+    with open_descriptor(mounts[0] / "log", os.O_RDWR | os.O_APPEND | os.O_CREAT) as descriptor:
+        os.write(descriptor, b"header, body")
+        try:
+            os.pwritev(descriptor, [b"HEADER"], 0, RWF_NOAPPEND)
+        except OSError as error:
+            assert error.errno == errno.EOPNOTSUPP
+            pytest.skip("RWF_NOAPPEND needs Linux 6.9")
+    assert (mounts[1] / "log").read_bytes() == b"HEADER, body"
+
+
+def test_reads_follow_appends_while_invalidations_discard_replies(mounts):
+    """No read ends at an old size, or sees the zero padding of an old last page."""
+    writer_path, reader_path = (mount / "log" for mount in mounts)
+    record = b"x" * 100
+    size = writer_path.write_bytes(record)
+
+    def check_tail(descriptor, min_size):
+        tail = os.pread(descriptor, MIB, min_size - len(record))
+        assert tail.startswith(record) and b"\0" not in tail
+
+    def open_and_check_tail():
+        min_size = size
+        with open_descriptor(reader_path, os.O_RDONLY) as descriptor:
+            for _ in range(3):
+                check_tail(descriptor, min_size)
+
+    with (
+        repeat_in_threads(open_and_check_tail, 6),
+        repeat_in_threads(lambda: os.utime(mounts[0]), 1),
+    ):
+        for _ in range(2000):
+            with open(writer_path, "ab") as file:
+                file.write(record)
+            size += len(record)

@@ -1,0 +1,47 @@
+"""Calls that the kernel retries only once after ESTALE do not fail with it."""
+
+import concurrent.futures
+import errno
+import os
+
+import pytest
+
+
+@pytest.mark.parametrize("destination", ["old", "other"])
+def test_rename_of_an_open_directory_that_another_host_has_moved(mounts, destination):
+    local, remote = mounts
+    descriptors = {}
+    try:
+        for name in ("old", "new", "other", "old/first", "old/second"):
+            (local / name).mkdir()
+            descriptors[name] = os.open(local / name, os.O_RDONLY)
+        for name in ("first", "second"):
+            (remote / "old" / name).rename(remote / "new" / name)
+        (local / "new/first").rename(local / destination / "first")
+        # Without a path, the call looks up no name before it locks the directories.
+        os.rename(
+            "second", "second", src_dir_fd=descriptors["new"], dst_dir_fd=descriptors[destination]
+        )
+        assert sorted(os.listdir(remote / destination)) == ["first", "second"]
+        link = os.readlink(f"/proc/self/fd/{descriptors['old/second']}")
+        assert link == str(local / destination / "second")
+    finally:
+        for descriptor in descriptors.values():
+            os.close(descriptor)
+
+
+def test_create_succeeds_while_other_hosts_create_and_remove_a_privileged_file(start_cluster):
+    """Only the kernel may decide to open a set-user-ID file, or one of another user."""
+    cluster = start_cluster(hosts=3)
+
+    def create_and_remove(path):
+        for _ in range(300):
+            os.close(os.open(path, os.O_CREAT | os.O_WRONLY, 0o4644))
+            try:
+                os.unlink(path)
+            except OSError as error:
+                assert error.errno in (errno.ENOENT, errno.EBUSY)
+
+    with concurrent.futures.ThreadPoolExecutor(6) as pool:
+        paths = [cluster.get_mount(index % 3) / "file" for index in range(6)]
+        list(pool.map(create_and_remove, paths))
