@@ -35,7 +35,10 @@ def measure_node_cpu(cluster: LocalCluster, run_load: Callable[[], Report]) -> R
     report = run_load()
     seconds = [get_cpu_seconds(pid) - start for pid, start in start_seconds.items()]
     median = max(statistics.median(seconds), 0.01)
-    return report | {"max_over_median_node_cpu": round(max(seconds) / median, 2)}
+    return report | {
+        "node_cpu_seconds": [round(value, 2) for value in seconds],
+        "max_over_median_node_cpu": round(max(seconds) / median, 2),
+    }
 
 
 def start_toolchain(mounts: list[Path]) -> Report:
@@ -99,14 +102,18 @@ def run_hot_file(cluster: LocalCluster, arguments: argparse.Namespace) -> Report
 
 
 def run_hot_duplicates(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    """Directories are spread over all metadata shards, so that only the chunks are hot."""
+
     def write_duplicates(library_size: str, segment_size: str) -> Report:
         flags = [f"--size={arguments.size}", "--duplicates=100", "--zipf=0", "--keep"]
         flags += [f"--library-size={library_size}", f"--segment-size={segment_size}"]
+        flags += [f"--file-size={arguments.image_mib}MiB", f"--directories={40 * arguments.nodes}"]
         return measure_node_cpu(cluster, lambda: run_mount_benchmark(cluster.list_mounts(), *flags))
 
+    image_size = f"{arguments.image_mib}MiB"
     return {
-        "spread": write_duplicates("1GiB", "16MiB"),
-        "same_image": write_duplicates(arguments.size, arguments.size),
+        "spread": write_duplicates(f"{16 * arguments.image_mib}MiB", image_size),
+        "same_image": write_duplicates(image_size, image_size),
         "same_chunk": write_duplicates("64KiB", "64KiB"),
     }
 
@@ -170,6 +177,7 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=1000)
     parser.add_argument("--journal-size", default="8MiB")
     parser.add_argument("--size", default="16MiB", help="bytes that each host writes or reads")
+    parser.add_argument("--image-mib", type=int, default=64, help="in hot-duplicates")
     parser.add_argument("--files", type=int, default=200, help="per host, in hot-directory")
     parser.add_argument("--references", type=int, default=1 << 32, help="in hot-references")
     parser.add_argument("--idle-seconds", type=int, default=20, help="in density")

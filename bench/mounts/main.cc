@@ -28,6 +28,8 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
                      "Runs with the same value draw duplicates from the same library");
   program.add_option("--max-seconds", options.max_write_seconds,
                      "After this time a stream starts no further file");
+  program.add_option("--directories", options.directory_count,
+                     "Spread the files over this many subdirectories");
   program.add_option("--streams", options.stream_count,
                      "Concurrent writers; the default is one per mount");
   program.add_option("--server-pids", options.server_pids, "Comma-separated, for CPU time")

@@ -15,6 +15,7 @@ struct WorkloadOptions {
   uint64_t seed = std::random_device()();
   std::optional<uint64_t> library_seed;
   size_t stream_count = 0;
+  size_t directory_count = 0;
   uint64_t bytes_per_stream = kGiB;
   uint64_t file_size = 256 * kMiB;
   WritePattern write_pattern;

@@ -1,3 +1,4 @@
+#include "config/paths.h"
 #include "io/thread_pool.h"
 #include "mounts/file_access.h"
 #include "mounts/workloads.h"
@@ -17,6 +18,7 @@ class WriteWorkload {
   }
 
   Result<BenchmarkReport> Run() {
+    HIVEFS_TRY(CreateDirectories());
     if (options_.duplicate_percent > 0) HIVEFS_TRY(PublishContent(options_, "library", library_));
     std::this_thread::sleep_until(std::chrono::sys_seconds(options_.start_unix_seconds * 1s));
     const auto start_time = std::chrono::system_clock::now();
@@ -89,7 +91,17 @@ class WriteWorkload {
   }
 
   std::string GetFilePath(size_t mount_index, size_t stream, size_t file_index) const {
-    return options_.GetPath(mount_index, fmt::format("file-{}-{}", stream, file_index));
+    std::string name = fmt::format("file-{}-{}", stream, file_index);
+    if (const size_t count = options_.directory_count; count > 0)
+      name = fmt::format("{}/{}", ((file_index * streams_.size()) + stream) % count, name);
+    return options_.GetPath(mount_index, name);
+  }
+
+  Status CreateDirectories() const {
+    for (size_t index = 0; index < options_.directory_count; ++index) {
+      HIVEFS_TRY(CreateLocalDirectories(options_.GetPath(index, std::to_string(index))));
+    }
+    return {};
   }
 
   Status WriteStream(size_t stream) {
