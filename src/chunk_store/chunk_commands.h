@@ -40,7 +40,13 @@ struct SweepChunksCommand {
   uint32_t max_count = 0;
 };
 
-using ChunkCommand =
-    std::variant<StoreChunksCommand, ReviveChunksCommand, DeliverDeltasCommand, SweepChunksCommand>;
+// For a shard that has lost earlier epochs with its only disk: makes `epoch` the next to deliver.
+// Its deltas are then the differences from a full recount.
+struct StartRecountCommand {
+  uint64_t epoch = 0;
+};
+
+using ChunkCommand = std::variant<StoreChunksCommand, ReviveChunksCommand, DeliverDeltasCommand,
+                                  SweepChunksCommand, StartRecountCommand>;
 
 }  // namespace hivefs

@@ -77,6 +77,14 @@ void ChunkIndex::ReviveChunks(const ReviveChunksCommand& command) {
   SaveSummary();
 }
 
+void ChunkIndex::StartRecount(const StartRecountCommand& command) {
+  if (command.epoch <= summary_.swept_epoch + 1) return;
+  summary_.recount_epoch = command.epoch;
+  summary_.delivered_epoch = summary_.swept_epoch = command.epoch - 1;
+  summary_.delivery_watermark.reset();
+  SaveSummary();
+}
+
 void ChunkIndex::DeliverDeltas(const DeliverDeltasCommand& command) {
   if (command.epoch != summary_.delivered_epoch + 1 || command.epoch != summary_.swept_epoch + 1 ||
       command.after_hash != summary_.delivery_watermark) {

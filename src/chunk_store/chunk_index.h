@@ -19,6 +19,7 @@ struct ChunkIndexSummary {
   uint64_t delivered_epoch = 0;
   std::optional<ChunkHash> delivery_watermark;  // Within delivered_epoch + 1.
   uint64_t swept_epoch = 0;
+  uint64_t recount_epoch = 0;  // See StartRecountCommand.
 
   // The candidate queue holds the batches [queue_begin, queue_end). The running sweep takes those
   // before sweep_end.
@@ -55,6 +56,7 @@ class ChunkIndex {
   // Returns, for each chunk, whether it was not stored before.
   std::vector<bool> StoreChunks(const StoreChunksCommand& command);
   void ReviveChunks(const ReviveChunksCommand& command);
+  void StartRecount(const StartRecountCommand& command);
   void DeliverDeltas(const DeliverDeltasCommand& command);
   // Returns the deleted chunks.
   std::vector<ChunkHash> SweepChunks(const SweepChunksCommand& command);

@@ -58,6 +58,7 @@ std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
       Overloaded{
           [&](const StoreChunksCommand& store) { attachments_.ApplyCommand(log_index, store); },
           [&](const ReviveChunksCommand& revival) { index.ReviveChunks(revival); },
+          [&](const StartRecountCommand& start) { index.StartRecount(start); },
           [&](const DeliverDeltasCommand& page) { index.DeliverDeltas(page); },
           [&](const SweepChunksCommand& sweep) {
             const std::vector<ChunkHash> deleted = index.SweepChunks(sweep);

@@ -1,6 +1,9 @@
 #include "chunk_store/collector.h"
 
 #include <absl/container/btree_map.h>
+#include <spdlog/spdlog.h>
+
+#include "protocol/audit.h"
 
 namespace hivefs {
 namespace {
@@ -20,6 +23,12 @@ class DeltaMerger {
       sources_.back().request.max_count = static_cast<uint32_t>(std::clamp<size_t>(
           kMergeBufferCount / map->metadata_shards.size(), 64, kMaxRequestChunkCount));
     }
+  }
+
+  // Makes the sums the differences between all references as of the seal and the counts of `shard`.
+  void UseRecount(ShardId shard) {
+    recount_number_ = GenerateRandom();
+    sources_.push_back({.shard = shard, .request = sources_.front().request});
   }
 
   // Fills `deltas` and `last_hash`.
@@ -67,9 +76,25 @@ class DeltaMerger {
     co_return Status();
   }
 
+  Task<Result<PullDeltasReply>> FetchPage(const Source& source) {
+    const TimePoint deadline = GetTime() + 30s;
+    if (!recount_number_) co_return co_await router_.Call(source.shard, source.request, deadline);
+    if (!router_.GetShardMap()->IsChunkShard(source.shard)) {
+      // The first request scans the whole shard.
+      const PullRecountRequest request{*recount_number_, RecountKind::kReferences, source.request};
+      co_return co_await router_.Call(source.shard, request);
+    }
+    const ListChunkIndexRequest request{source.request.after_hash, source.request.max_count};
+    const ListChunkIndexReply page =
+        HIVEFS_CO_TRY(co_await router_.Call(source.shard, request, deadline));
+    PullDeltasReply reply{.is_end = page.is_end};
+    for (const auto& [hash, entry] : page.entries)
+      reply.deltas.push_back({hash, -entry.reference_count});
+    co_return reply;
+  }
+
   Task<Status> PullSource(Source& source) {
-    const PullDeltasReply reply =
-        HIVEFS_CO_TRY(co_await router_.Call(source.shard, source.request, GetTime() + 30s));
+    const PullDeltasReply reply = HIVEFS_CO_TRY(co_await FetchPage(source));
     for (const auto& [hash, delta] : reply.deltas) sums_[hash] += delta;
     source.is_end = reply.is_end;
     if (!reply.deltas.empty()) {
@@ -80,6 +105,7 @@ class DeltaMerger {
   }
 
   ShardRouter& router_;
+  std::optional<uint64_t> recount_number_;
   std::vector<Source> sources_;  // Those with more deltas.
   absl::btree_map<ChunkHash, int64_t> sums_;
   std::optional<ChunkHash> final_hash_;  // All sources have been read up to this hash.
@@ -92,9 +118,9 @@ Task<Status> ChunkCollector::CollectEpoch(uint64_t epoch) {
   HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
   const ChunkIndexSummary& summary = shard_.index.GetSummary();
   if (epoch > summary.swept_epoch + 1) {
-    co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "shard {} cannot collect epoch {} after epoch {}", shard_.id, epoch,
-                        summary.swept_epoch);
+    spdlog::warn("shard {} has lost the epochs after {}, and recounts its references in epoch {}",
+                 shard_.id, summary.swept_epoch, epoch);
+    HIVEFS_CO_TRY(co_await shard_.ProposeCommand(StartRecountCommand{epoch}));
   }
   while (summary.delivered_epoch < epoch) HIVEFS_CO_TRY(co_await DeliverDeltas(epoch));
   while (summary.swept_epoch < epoch) {
@@ -111,6 +137,7 @@ Task<Status> ChunkCollector::DeliverDeltas(uint64_t epoch) {
                                           .prefix_begin = shard_.GetShardInfo().range_begin,
                                           .prefix_end = shard_.GetShardInfo().range_end,
                                           .after_hash = watermark});
+  if (summary.recount_epoch == epoch) merger.UseRecount(shard_.id);
   // The watermarks differ if another leader has delivered pages meanwhile.
   while (summary.delivered_epoch < epoch && summary.delivery_watermark == watermark) {
     DeliverDeltasCommand page{.epoch = epoch, .after_hash = watermark};

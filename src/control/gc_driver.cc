@@ -11,7 +11,7 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
-// A shard that has lost its only replica refuses every epoch.
+// A metadata shard that has lost its majority refuses every epoch.
 constexpr uint64_t kMaxRefusalCount = 5;
 
 }  // namespace

@@ -9,7 +9,9 @@ namespace {
 
 constexpr std::string_view kStampMagic = "HIVENODE";
 constexpr std::string_view kShardMapMagic = "HIVESMAP";
-constexpr uint32_t kFormatVersion = 1;
+// Covers everything in a data directory, the values of the key-value store and the Raft commands
+// included. Those are decoded without a version check of their own.
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kVersionOffset = 8;
 constexpr size_t kChecksumOffset = 12;
 constexpr size_t kHeaderSize = 16;
@@ -25,8 +27,8 @@ Result<std::string_view> RemoveHeader(std::string_view magic, std::string_view c
   const auto version = ParseKeyPart<uint32_t>(content, kVersionOffset);
   if (version != kFormatVersion) {
     return MakeError(ErrorCode::kUnsupportedVersion,
-                     "the file has format version {}, but this program reads version {}; install a "
-                     "newer hivefs",
+                     "the file has format version {}, but this program reads version {}; run the "
+                     "hivefs release that wrote it",
                      version, kFormatVersion);
   }
   const std::string_view body = content.substr(kHeaderSize);

@@ -16,7 +16,7 @@ struct DirectoryStamp {
   uint32_t directory_index = 0;  // The position in NodeOptions::data_directories.
 };
 
-// The decoders fail with kUnsupportedVersion for a newer format, and otherwise with kCorruption.
+// The decoders fail with kUnsupportedVersion for another format, and otherwise with kCorruption.
 std::string EncodeStampFile(const DirectoryStamp& stamp);
 Result<DirectoryStamp> DecodeStampFile(std::string_view content);
 std::string EncodeShardMapFile(const ShardMap& map);

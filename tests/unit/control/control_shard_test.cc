@@ -1,5 +1,6 @@
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
+#include "audit/pool_audit.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/simulation_test.h"
 
@@ -111,6 +112,63 @@ TEST_P(ControlShardTest, WipedNodeDoesNotFoundAShardThatHasMovedAway) {
   const auto reply = Await(cluster_->router().GetEndpoint().Call(former_voter.GetInfo().address,
                                                                  shard.id, LookupChunksRequest{}));
   EXPECT_EQ(reply.status().code(), ErrorCode::kNotLeader);
+}
+
+TEST_P(ControlShardTest, NoReplicaMovesToANodeThatHasNotAppliedTheCurrentMap) {
+  StartCluster({.node_count = 4, .host_count = 0});
+  const ShardInfo shard = cluster_->router().GetShardMap()->control_shard;
+  const NodeId target{4};
+  ASSERT_FALSE(shard.HasReplicaOn(target));
+  // A node that cannot save a map keeps acting on its previous one, which may remove the replica.
+  SimulatedDiskOptions& disk = GetNode(target).process().disk().options();
+  disk.inject_error = [](SimulatedFileOperation /*operation*/, const std::string& path) {
+    return path.ends_with("pool.map.tmp") ? EIO : 0;
+  };
+  CallControl(RemoveNodeRequest{shard.nodes.back()});
+  simulator_.RunFor(10s);
+  EXPECT_FALSE(CallControl(CheckPlacementRequest{}).map.control_shard.HasReplicaOn(target));
+  disk.inject_error = nullptr;
+  EXPECT_OK(Await(WaitForNodeRemoval(cluster_->router(), shard.nodes.back(), [](auto&) {})));
+}
+
+TEST_P(ControlShardTest, SoleReplicaRecountsItsReferencesAfterARestoreOrAWipe) {
+  StartCluster({.host_count = 1, .replica_count = 1, .chunk_shard_count = 1});
+  SimulatedNode& holder = GetNode(cluster_->router().GetShardMap()->chunk_shards[0].nodes[0]);
+  const auto write_file = [&](const std::string& path, const std::string& content) {
+    TakeValue(Await(cluster_->hosts().front().RunApplication(
+        [&](SimulatedMount& mount) { return mount.WriteFile(path, content); })));
+    simulator_.RunFor(3s);
+  };
+  const auto audit = [&] {
+    WaitUntilSettled();
+    return TakeValue(Await(AuditPool(cluster_->router(), true, [](const auto&) {}))).findings;
+  };
+  const auto replace_disk = [&](const SimulatedDiskImage& image) {
+    holder.process().Kill();
+    holder.process().disk().RestoreSnapshot(image);
+    holder.Start();
+    simulator_.RunFor(5s);
+  };
+  WriteFile();
+  write_file("/deleted", random_.GenerateBytes(kMiB));
+  WaitUntilSettled();
+  holder.process().Kill();
+  const SimulatedDiskImage snapshot = holder.process().disk().TakeSnapshot();
+  holder.Start();
+  write_file("/copy", content_);
+  write_file("/deleted", "");
+  const uint64_t chunk_count = audit().chunk_count;
+
+  replace_disk(snapshot);
+  EXPECT_TRUE(audit().IsClean());
+  EXPECT_EQ(audit().chunk_count, chunk_count);
+  ExpectFileOnNewHost();
+
+  replace_disk({});
+  EXPECT_FALSE(audit().IsClean());
+  write_file("/copy", content_);
+  EXPECT_TRUE(audit().IsClean());
+  ExpectFileOnNewHost();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ControlShardTest, testing::Range<uint64_t>(0, 5));

@@ -20,11 +20,13 @@ TEST(NodeFilesTest, ShardMapRoundTripsAndEveryChangedByteIsDetected) {
   }
 }
 
-TEST(NodeFilesTest, NewerVersionIsNotReportedAsCorruption) {
+TEST(NodeFilesTest, OlderOrNewerVersionIsNotReportedAsCorruption) {
   std::string content = EncodeStampFile({PoolId{7}, NodeId{2}, 0});
   EXPECT_EQ(DecodeStampFile(content)->node, NodeId{2});
-  ++content[11];
-  EXPECT_EQ(DecodeStampFile(content).status().code(), ErrorCode::kUnsupportedVersion);
+  for (const int version : {1, content[11] + 1}) {
+    content[11] = static_cast<char>(version);
+    EXPECT_EQ(DecodeStampFile(content).status().code(), ErrorCode::kUnsupportedVersion);
+  }
 }
 
 }  // namespace
