@@ -29,6 +29,17 @@ TEST_F(OverfullPoolTest, DeletingAJournaledFileThatExceedsThePoolFreesIt) {
   EXPECT_EQ(findings.chunk_count, 0);
 }
 
+TEST_F(OverfullPoolTest, TheSmallestNodeLimitsTheReportedSpace) {
+  StartPoolAndHost({.capacity_bytes = kGiB});
+  options_.capacity_bytes = 64 * kMiB;
+  nodes_[1]->Kill();
+  StartNode(1);
+  simulator_.RunFor(3s);
+  const FilesystemSpace space = RunOnHost([&] { return host_->GetSpace(); });
+  EXPECT_EQ(space.total_bytes, 64 * kMiB);
+  EXPECT_EQ(space.available_bytes / kMiB, GetNodeStatistics(1).available_bytes / kMiB);
+}
+
 // The parameter is the step before which the host loses power, or 0.
 class QueuedDeletionTest : public MountedPoolTest, public testing::WithParamInterface<int> {
  protected:
