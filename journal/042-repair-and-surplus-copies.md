@@ -34,7 +34,8 @@ cases, and directed tests reproduced them; the random tests had not.
 | Between finding a container lost and reconciling its locations, a leader counted them as copies. | While a reconciliation is due, an Offer also checks the container. |
 
 The first fix keeps its mark in memory. If that leader restarts again before the entry's application is
-flushed, only a follower's repair read reveals the damage.
+flushed, only a follower's repair read reveals the damage. [110](110-silent-peers-and-outdated-journals.md)
+makes it durable.
 
 **Settling tried each peer once.** After a power cut an idle connection fails its first calls, so a few
 of 1,500 seeds kept surplus copies after `gc --wait`. Settling now retries for 15 s.

@@ -37,6 +37,8 @@ gave reads that miss confirmed writes.
 
 ## Accepted
 
+[110](110-silent-peers-and-outdated-journals.md) later fixed both.
+
 An eviction discards uncommitted renames of files that are already committed. The content stays
 under its earlier name, and the checker accepts that.
 

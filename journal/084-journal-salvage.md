@@ -41,3 +41,4 @@ Prepares, which this model does not have.
 
 An outdated journal is not recognized if the true one committed nothing since the copy, and the copy
 was opened often enough to pass the registered epoch without completing a registration or a salvage.
+[110](110-silent-peers-and-outdated-journals.md) removes this limit.

@@ -4,10 +4,10 @@
 
 #include "admin/formatting.h"
 #include "admin/pool_directory.h"
-#include "cli/command.h"
-#include "cli/options.h"
+#include "cli/pool_command.h"
 #include "config/paths.h"
 #include "io/credentials.h"
+#include "protocol/control.h"
 
 namespace hivefs {
 namespace {
@@ -61,10 +61,22 @@ Status IssueCredentials(const CredentialArguments& arguments) {
   return PrintCredentials(arguments);
 }
 
+Task<Status> RevokeOlderCredentials(ShardRouter& router, const CredentialArguments& arguments) {
+  for (const std::string& path : arguments.paths) {
+    const CredentialInfo info = HIVEFS_CO_TRY(InspectCredentialFile(path));
+    const Identity& identity = info.identity;
+    const RevokeCredentialsRequest request{identity.GetRevocationKey(), identity.issue_time};
+    HIVEFS_CO_TRY(co_await router.Call(kControlShard, request, GetTime() + kCommandTimeout));
+    fmt::print("Revoked the credentials of {} {} that were issued before {:%FT%TZ}.\n",
+               GetRoleName(identity.role), identity.name, fmt::gmtime(identity.issue_time.seconds));
+  }
+  co_return Status();
+}
+
 void AddCredentialCommand(CLI::App& program) {
   const auto arguments = std::make_shared<CredentialArguments>();
-  CLI::App& credential =
-      AddCommand(program, "credential", "Show, renew and issue credentials", "show host.pem");
+  CLI::App& credential = AddCommand(program, "credential",
+                                    "Show, renew, issue and revoke credentials", "show host.pem");
   credential.require_subcommand(1);
   CLI::App& show = AddCommand(credential, "show", "Show each credential's identity and expiry",
                               "/etc/hivefs/host.pem");
@@ -81,6 +93,14 @@ void AddCredentialCommand(CLI::App& program) {
     command->add_option("FILE", arguments->paths, "A credential file")->required();
     AddJsonFlag(*command, arguments->use_json);
   }
+  CLI::App& revoke =
+      AddCommand(credential, "revoke-older",
+                 "Revoke the earlier credentials with the role and name of each FILE",
+                 "pool/config/n1/node.pem");
+  revoke
+      .add_option("FILE", SetPoolAction(revoke, RevokeOlderCredentials).paths,
+                  "A credential that stays valid")
+      ->required();
   AddConfigOption(renew, arguments->config_path);
   AddConfigOption(issue, arguments->config_path);
   SetAction(issue, [arguments] { return IssueCredentials(*arguments); });

@@ -87,14 +87,10 @@ Task<Status> EvictHost(ShardRouter& router, const HostArguments& arguments) {
 }
 
 Task<Status> RevokeCredentials(ShardRouter& router, std::string name) {
-  // A certificate's issue time is in whole seconds, so a new one is valid only from the next
-  // second.
-  const Timestamp now{.seconds =
-                          std::chrono::system_clock::to_time_t(std::chrono::system_clock::now())};
-  const TimePoint next_second = GetTime() + 1s;
-  HIVEFS_CO_TRY(co_await router.Call(kControlShard, RevokeHostRequest{name, now},
+  const Duration elapsed = std::chrono::system_clock::now().time_since_epoch();
+  const Timestamp now{elapsed / 1s, static_cast<uint32_t>(elapsed % 1s / 1ns)};
+  HIVEFS_CO_TRY(co_await router.Call(kControlShard, RevokeCredentialsRequest{name, now},
                                      GetTime() + kCommandTimeout));
-  co_await SleepUntil(next_second);
   co_return Status();
 }
 

@@ -35,7 +35,8 @@ class ControlShard final : public StateMachine {
 
  private:
   void ServeRequests() {
-    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, RevokeHostRequest, CheckPlacementRequest>(
+    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, RevokeCredentialsRequest,
+                  CheckPlacementRequest>(
         [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
     ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest>(
         [this](auto request) { return gc_driver_->HandleRequest(request); });

@@ -7,7 +7,8 @@
 namespace hivefs {
 namespace {
 
-// A map takes effect only if it is the successor of the stored one.
+// A map takes effect only if it is newer than the stored one. It may skip versions after the group
+// has lost its majority's disks, because it is derived from the leader's cached map.
 using ControlCommand = std::variant<ShardMap, GcProgress>;
 
 constexpr std::string_view kShardMapKey = "map";
@@ -31,7 +32,7 @@ ControlState::ControlState(ShardRouter& router, Replica& replica)
 bool ControlState::ApplyCommand(const Buffer& command) {
   const ControlCommand decoded = *Decode<ControlCommand>(command);
   if (const auto* map = std::get_if<ShardMap>(&decoded)) {
-    if (map->version != map_version_ + 1) return false;
+    if (map->version <= map_version_) return false;
     replica_.GetStore().Put(kShardMapKey, EncodeToString(*map));
   } else {
     replica_.GetStore().Put(kGcProgressKey, EncodeToString(std::get<GcProgress>(decoded)));

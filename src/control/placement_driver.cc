@@ -79,9 +79,9 @@ Task<Result<ShardMap>> PlacementDriver::HandleRequest(RemoveNodeRequest request)
   });
 }
 
-Task<Result<ShardMap>> PlacementDriver::HandleRequest(RevokeHostRequest request) {
+Task<Result<ShardMap>> PlacementDriver::HandleRequest(RevokeCredentialsRequest request) {
   Result<ShardMap> result = co_await state_.UpdateShardMap([&](ShardMap& map) {
-    Timestamp& time = map.revoked_hosts[request.host_name];
+    Timestamp& time = map.revocation_times[request.revocation_key];
     time = std::max(time, request.time);
     return Status();
   });

@@ -19,7 +19,7 @@ class PlacementDriver {
 
   Task<Result<ShardMap>> HandleRequest(AddNodeRequest request);
   Task<Result<ShardMap>> HandleRequest(RemoveNodeRequest request);
-  Task<Result<ShardMap>> HandleRequest(RevokeHostRequest request);
+  Task<Result<ShardMap>> HandleRequest(RevokeCredentialsRequest request);
   Task<Result<CheckPlacementReply>> HandleRequest(CheckPlacementRequest request);
 
  private:

@@ -23,6 +23,12 @@ struct Identity {
   Role role = Role::kHost;
   std::string name;
   Timestamp issue_time;  // By the issuer's clock.
+
+  bool IsHost() const { return role == Role::kHost || role == Role::kReadOnlyHost; }
+  // A host's credentials are revoked together, whichever of the two host roles they have.
+  std::string GetRevocationKey() const {
+    return IsHost() ? name : std::string(GetRoleName(role)) + "/" + name;
+  }
 };
 
 // A mutually authenticated, ordered byte stream that belongs to one loop. At most one Read and one

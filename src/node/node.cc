@@ -55,7 +55,6 @@ class HiveNode final : public Node {
         components_.environment, std::max(options.memory_bytes / 4, kMaxRpcPayloadSize));
     components_.router = ShardRouter::Create(*components_.endpoint, options.seed_map);
     if (saved_map) components_.router->UpdateShardMap(*saved_map);
-    components_.endpoint->SetRevokedHosts(components_.router->GetShardMap()->revoked_hosts);
     return components_.endpoint->Listen(options.listen_address.empty()
                                             ? options.seed_map.FindNode(options.id)->address
                                             : options.listen_address);

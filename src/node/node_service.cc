@@ -56,10 +56,7 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
 
 Task<Result<NodeReport>> NodeService::HandleRequest(SyncNodeRequest request) {
   ShardRouter& router = *components_.router;
-  if (request.map) {
-    router.UpdateShardMap(*std::move(request.map));
-    components_.endpoint->SetRevokedHosts(router.GetShardMap()->revoked_hosts);
-  }
+  if (request.map) router.UpdateShardMap(*std::move(request.map));
   NodeReport report = HIVEFS_CO_TRY(co_await HandleRequest(GetNodeReportRequest{}));
   if (router.GetShardMap()->version == request.map_version) {
     reconciler_.ConfirmShardMap(report.replicas);

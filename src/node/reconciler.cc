@@ -59,7 +59,6 @@ Task<Status> Reconciler::ApplyShardMap() {
   const bool was_confirmed = is_map_confirmed_;
   const NodeId node = components_.options.id;
   RaftHost& raft = *components_.raft;
-  components_.endpoint->SetRevokedHosts(map->revoked_hosts);
   if (map->version > saved_map_version_) {
     HIVEFS_CO_TRY(co_await components_.directories.SaveShardMap(*map));
     saved_map_version_ = map->version;

@@ -22,13 +22,13 @@ struct RemoveNodeRequest {
   NodeId node;
 };
 
-// Invalidates the credentials of a host that were issued until `time`, by the issuer's clock.
+// Invalidates the credentials that were issued before `time`, by the issuer's clock.
 // Returns when the reachable nodes refuse them.
-struct RevokeHostRequest {
-  static constexpr Method kMethod{"control.RevokeHost", kAdminRoles};
+struct RevokeCredentialsRequest {
+  static constexpr Method kMethod{"control.RevokeCredentials", kAdminRoles};
   using Reply = ShardMap;
 
-  std::string host_name;
+  std::string revocation_key;  // See Identity::GetRevocationKey.
   Timestamp time;
 };
 

@@ -63,8 +63,8 @@ struct ShardMap {
   std::vector<ShardInfo> metadata_shards;  // Sorted by range, covering all slots.
   std::vector<ShardInfo> chunk_shards;     // Sorted by range, covering all prefixes.
   NodeId last_node_id;                     // Ids are never reused.
-  // The credentials of these hosts are invalid unless they were issued after the given time.
-  std::map<std::string, Timestamp> revoked_hosts;
+  // By Identity::GetRevocationKey: credentials are invalid if issued before this time.
+  std::map<std::string, Timestamp> revocation_times;
 
   const ShardInfo& GetMetadataShard(InodeId inode) const;
   const ShardInfo& GetChunkShard(const ChunkHash& hash) const;

@@ -3,10 +3,6 @@
 namespace hivefs {
 namespace {
 
-bool IsHost(const Identity& peer) {
-  return peer.role == Role::kHost || peer.role == Role::kReadOnlyHost;
-}
-
 Status MakeShutdownError() { return {ErrorCode::kUnavailable, "the process is stopping"}; }
 
 }  // namespace
@@ -67,7 +63,7 @@ void RpcConnectionTable::PublishToHosts(const OutgoingRpcFrame& request) {
   }
 }
 
-void RpcConnectionTable::SetRevokedHosts(std::map<std::string, Timestamp> revocation_times) {
+void RpcConnectionTable::SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) {
   const std::lock_guard lock(mutex_);
   if (revocation_times == revocation_times_) return;
   revocation_times_ = std::move(revocation_times);
@@ -95,7 +91,7 @@ Status RpcConnectionTable::AdmitPeer(RpcConnection& connection) {
   if (is_closed_) return MakeShutdownError();
   HIVEFS_TRY(CheckRevocation(connection.peer()));
   // Nodes and administrators are exempt, so that hosts cannot lock them out.
-  if (IsHost(connection.peer()) && admitted_.size() >= kMaxConnectionCount) {
+  if (connection.peer().IsHost() && admitted_.size() >= kMaxConnectionCount) {
     return MakeError(ErrorCode::kUnavailable, "the node has reached its limit of {} connections",
                      kMaxConnectionCount);
   }
@@ -105,7 +101,7 @@ Status RpcConnectionTable::AdmitPeer(RpcConnection& connection) {
 }
 
 Status RpcConnectionTable::RegisterJournal(RpcConnection& connection, JournalId journal) {
-  if (!IsHost(connection.peer())) {
+  if (!connection.peer().IsHost()) {
     return {ErrorCode::kPermissionDenied, "only a host credential may announce a journal"};
   }
   const std::lock_guard lock(mutex_);
@@ -135,7 +131,7 @@ void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
 }
 
 std::shared_ptr<RpcMemoryBudget> RpcConnectionTable::GetMemoryBudget(const Identity& peer) {
-  return IsHost(peer) ? host_budget_ : nullptr;
+  return peer.IsHost() ? host_budget_ : nullptr;
 }
 
 bool RpcConnectionTable::ConsumeWarningQuota() {
@@ -168,12 +164,11 @@ void RpcConnectionTable::SendAnnouncement(RpcConnection& connection) const {
 }
 
 Status RpcConnectionTable::CheckRevocation(const Identity& peer) const {
-  const auto entry = revocation_times_.find(peer.name);
-  if (!IsHost(peer) || entry == revocation_times_.end() || entry->second < peer.issue_time)
-    return {};
-  return MakeError(
-      ErrorCode::kPermissionDenied,
-      "the credential of host {} is revoked: replace it with `hivefs credential renew`", peer.name);
+  const auto entry = revocation_times_.find(peer.GetRevocationKey());
+  if (entry == revocation_times_.end() || entry->second <= peer.issue_time) return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "the credential of {} {} is revoked: replace it with `hivefs credential renew`",
+                   GetRoleName(peer.role), peer.name);
 }
 
 void RpcConnectionTable::UnregisterJournal(const RpcConnection& connection) {

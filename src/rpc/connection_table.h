@@ -32,7 +32,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   void MarkAsServer();
   void AnnounceJournal(JournalId journal);
   void PublishToHosts(const OutgoingRpcFrame& request);
-  void SetRevokedHosts(std::map<std::string, Timestamp> revocation_times);
+  void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times);
   // Releases the connections, which own the table.
   void CloseAll();
 

@@ -54,8 +54,8 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     connections_->PublishToHosts(MakeRequestFrame(ShardId{}, method, std::move(request)));
   }
 
-  void SetRevokedHosts(std::map<std::string, Timestamp> revocation_times) override {
-    connections_->SetRevokedHosts(std::move(revocation_times));
+  void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) override {
+    connections_->SetRevocationTimes(std::move(revocation_times));
   }
 
   Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,

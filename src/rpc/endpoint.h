@@ -65,9 +65,9 @@ class RpcEndpoint {
   // For a node: sends `request` to ShardId 0 of every host that has announced a journal, and, until
   // the next call, of each host that announces one later.
   virtual void PublishToHosts(Method method, BufferList request) = 0;
-  // Replaces the revocation list, and closes the connections that it covers. A host credential is
-  // refused if its name is listed with a time that is not before its issue time.
-  virtual void SetRevokedHosts(std::map<std::string, Timestamp> revocation_times) = 0;
+  // Replaces the revocation list, and closes the connections that it covers. A credential is
+  // refused if its key is listed with a time after its issue time.
+  virtual void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) = 0;
 
   virtual Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                        BufferList request) = 0;

@@ -68,6 +68,7 @@ void ShardMapCache::RequestRefresh(NodeId source, uint64_t min_version) {
 }
 
 void ShardMapCache::PublishVersion() {
+  endpoint_.SetRevocationTimes(map_->revocation_times);
   endpoint_.PublishToHosts(ShardMapVersionRequest::kMethod,
                            EncodeToBuffers(ShardMapVersionRequest{map_->version}));
 }

@@ -52,7 +52,7 @@ constexpr auto kChecks = MakeChecks<
     RaftControlRequest, RaftNodeHeartbeatRequest, RaftSnapshotPageRequest, ReadChunksRequest,
     ReadDirectoryRequest, ReapOrphansRequest, RecallRequest, RechunkFilesRequest, RegisterRequest,
     RemoveNodeRequest, RenewLeaseRequest, metadata::ResolveEntryRequest, metadata::ResolveRequest,
-    RevokeHostRequest, RunGcRequest, SealRequest, SettleChunksRequest, StartGcRequest,
+    RevokeCredentialsRequest, RunGcRequest, SealRequest, SettleChunksRequest, StartGcRequest,
     SyncNodeRequest, TestLockRequest, UploadRequest, metadata::VoteRequest>();
 
 }  // namespace

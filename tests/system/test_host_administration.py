@@ -2,10 +2,11 @@
 
 import contextlib
 import errno
+import subprocess
 
 import pytest
 
-from harness.commands import run_hivefs
+from harness.commands import HIVEFS, run_hivefs, wait_until
 
 
 def find_host(cluster, name):
@@ -70,6 +71,24 @@ def test_forgotten_host_cannot_connect_until_it_has_a_new_credential(cluster):
     assert (cluster.get_mount(1) / "file").read_text() == "new"
     hosts = cluster.query_admin("host", "list")["hosts"]
     assert [host["state"] for host in hosts if host["name"] == "host-0"] == ["connected"]
+
+
+def test_older_node_and_admin_credentials_are_refused_after_their_revocation(cluster):
+    node_path = cluster.get_config_path("node-0").with_suffix(".pem")
+    admin_path = cluster.admin_config.with_suffix(".pem")
+    old_node_credential, old_admin_credential = node_path.read_bytes(), admin_path.read_bytes()
+    cluster.run_admin("credential", "renew", node_path, admin_path)
+    cluster.run_admin("credential", "revoke-older", node_path, admin_path)
+    cluster.wait_until_healthy()
+
+    cluster.kill("node-0")
+    node_path.write_bytes(old_node_credential)
+    command = [HIVEFS, "node", "run", "--config", cluster.get_config_path("node-0")]
+    with subprocess.Popen(command) as process, contextlib.ExitStack() as cleanup:
+        cleanup.callback(process.kill)
+        wait_until(lambda: "node node-0 is revoked" in cluster.read_log("node-1"))
+    admin_path.write_bytes(old_admin_credential)
+    assert "revoked" in cluster.run_admin("status", check=False).stderr
 
 
 def test_host_credential_cannot_administer_or_run_a_node(cluster):

@@ -135,3 +135,20 @@ def test_nodes_that_are_killed_and_restarted_in_turn_cause_no_error(cluster):
             stop_event.set()
         assert load.result() > 1
     cluster.assert_consistent()
+
+
+def test_disks_that_another_program_has_filled_lose_nothing(start_cluster):
+    cluster = start_cluster(fault_injection=True)
+    hashes = write_version(cluster, 1)
+    content = generate_bytes(4096 * KIB, "journaled")
+    with open(cluster.get_mount(0) / "journaled", "wb") as file:
+        cluster.run_cluster_command("disk-fault", "node-0", "node-1", no_space=1)
+        file.write(content)
+    wait_until(lambda: "No space left" in cluster.read_log("node-0"))
+    cluster.run_cluster_command("disk-fault", "node-0", "node-1")
+    # A service manager starts the nodes that have exited.
+    wait_until(lambda: cluster.start("node-*") or cluster.get_status()["health"] == "ok")
+    cluster.drain(0)
+    assert (cluster.get_mount(1) / "journaled").read_bytes() == content
+    assert read_hashes(cluster, hashes) == hashes
+    cluster.assert_consistent()

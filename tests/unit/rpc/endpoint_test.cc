@@ -216,10 +216,10 @@ TEST_F(RpcEndpointTest, RefusesWrongRoleAndRevokedHost) {
               HasSubstr("no node credential"));
   EXPECT_TRUE(received_values_.empty());
 
-  node_endpoint_.SetRevokedHosts(
+  node_endpoint_.SetRevocationTimes(
       {{"host", {.seconds = -1}}});  // Before the credential's issue time.
   EXPECT_OK(CallNode());
-  node_endpoint_.SetRevokedHosts({{"host", {.seconds = INT64_MAX}}});
+  node_endpoint_.SetRevocationTimes({{"host", {.seconds = INT64_MAX}}});
   simulator_.RunFor(100ms);
   EXPECT_EQ(CallNode().code(), ErrorCode::kPermissionDenied);
   EXPECT_THAT(CallNode().message(), HasSubstr("revoked"));

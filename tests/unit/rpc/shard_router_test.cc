@@ -80,7 +80,7 @@ TEST_F(ShardRouterTest, ReachesTheSuccessorOfAPausedLeaderPromptly) {
 
 TEST_F(ShardRouterTest, SkipsAFollowerThatRefusesTheCredential) {
   const auto refuse_host = [this](uint32_t node) {
-    node_routers_[node]->GetEndpoint().SetRevokedHosts(
+    node_routers_[node]->GetEndpoint().SetRevocationTimes(
         {{environment_.name(), {.seconds = INT64_MAX}}});
     simulator_.RunFor(100ms);
   };
