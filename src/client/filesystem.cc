@@ -39,6 +39,8 @@ HostComponents& Filesystem::BeginOperation() {
 
 void Filesystem::SetKernelCache(KernelCache* cache) { host_->context.kernel.SetKernelCache(cache); }
 
+ReplyTracker& Filesystem::GetReplyTracker() { return host_->context.kernel.replies(); }
+
 Task<Status> Filesystem::Drain() {
   HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
   co_return co_await host_->context.pipeline->Drain();

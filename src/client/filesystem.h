@@ -7,6 +7,7 @@
 #include "async/semaphore.h"
 #include "async/task.h"
 #include "base/buffer.h"
+#include "client/cache/reply_tracker.h"
 #include "client/filesystem_types.h"
 #include "client/kernel_cache.h"
 #include "io/environment.h"
@@ -38,6 +39,8 @@ class Filesystem {
 
   // `cache` stays valid until it is replaced; nullptr detaches it.
   void SetKernelCache(KernelCache* cache);
+  // Whoever passes replies to a kernel cache reports them here.
+  ReplyTracker& GetReplyTracker();
   // Completes once all earlier changes are committed in the hive.
   Task<Status> Drain();
   // Closes all handles, drains, and releases all ownerships and locks. The caller bounds the wait.
@@ -65,8 +68,8 @@ class Filesystem {
   // Returns the names that lead from the root to `directory`.
   Task<Result<std::vector<std::string>>> GetDirectoryPath(InodeId directory);
 
-  // Attributes.
-  Task<Result<AttributeReply>> GetAttributes(InodeId inode);
+  // Attributes. `thread` is the caller, if the kernel is asking.
+  Task<Result<AttributeReply>> GetAttributes(InodeId inode, pid_t thread = 0);
   Task<Result<AttributeReply>> SetAttributes(Caller caller, InodeId inode, AttributeChange change);
   Task<Result<std::string>> ReadSymlink(InodeId inode);
   Task<Result<std::string>> GetXattr(InodeId inode, std::string name);

@@ -6,11 +6,18 @@
 
 namespace hivefs {
 
-Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode) {
+Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thread) {
   MetadataReader& reader = BeginOperation().reader;
   const HostInodePointer target = HIVEFS_CO_TRY(co_await reader.GetInode(inode));
   if (!target->handles.empty() && !target->kernel.HasCurrentSize()) {
     co_await host_->kernel_updater.UpdateFile(target);
+  }
+  ReplyTracker& replies = GetReplyTracker();
+  for (const auto& entry : replies.ListGuardedEntries(inode)) {
+    const HostInodePointer current =
+        HIVEFS_CO_TRY(co_await reader.Lookup(target, entry->reply.name));
+    HIVEFS_CO_TRY(
+        co_await replies.CorrectEntry(entry, current ? &current->state : nullptr, thread));
   }
   co_return reader.MakeAttributeReply(*target);
 }

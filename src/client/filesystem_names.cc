@@ -59,10 +59,9 @@ Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
   co_await kernel.WaitForNameRemovals();
   EntryReply reply = reader.MakeEntryReply(*directory, name, target.get());
   reply.has_moved = has_moved;
-  if (target && reply.valid_until != TimePoint{}) {
-    kernel.RecordLookupReply(parent);
-    kernel.RecordLookupReply(target->state.cache_group);
-  }
+  reply.may_revalidate = target != nullptr;
+  reply.may_drop_pages = target && target->kernel.applied_page_generation != 0 &&
+                         target->kernel.applied_page_generation != target->kernel.page_generation;
   co_return reply;
 }
 

@@ -43,12 +43,18 @@ struct AttributeReply {
   InodeId inode;
   Attributes attributes;
   TimePoint valid_until;
+  InodeId cache_group;
+  uint64_t version = 0;
 };
 
 struct EntryReply {
   AttributeReply target;   // Its inode is 0 if the name is absent, which Lookup alone reports.
   TimePoint valid_until;   // Of the name.
   bool has_moved = false;  // The kernel may know the directory under another parent.
+  InodeId parent;
+  std::string name;
+  bool may_revalidate = false;  // The kernel may apply the reply without the lock of `parent`.
+  bool may_drop_pages = false;  // The kernel may first have to drop the target's outdated pages.
 };
 
 struct OpenReply {

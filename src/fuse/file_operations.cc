@@ -57,7 +57,7 @@ Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, F
   const CreateReply reply = HIVEFS_CO_TRY(co_await request.context().stale_retries.Create(
       request.thread_id(), request.GetCaller(), request.inode(), std::move(name), mode,
       file.info.flags));
-  const fuse_entry_param entry = ConvertToFuseEntry(reply.entry);
+  const fuse_entry_param entry = request.GrantEntry(reply.entry);
   const fuse_file_info info = BuildFileInfo(reply.file);
   if (!request.SendReply(fuse_reply_create, &entry, &info)) {
     co_await filesystem.Release(reply.file.handle);

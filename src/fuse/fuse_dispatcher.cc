@@ -1,48 +1,17 @@
 #include "fuse/fuse_dispatcher.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <csignal>
-#include <cstdlib>
 
 #include "async/wait.h"
-#include "io/posix_file.h"
+#include "fuse/thread_state.h"
 
 namespace hivefs {
 namespace {
 
 // The kernel sends one interrupt for the first signal, and none for a later SIGKILL.
 constexpr Duration kKillCheckInterval = 200ms;
-
-// Returns "" for a thread that is not visible.
-std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
-  auto contents = ReadFileContents(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
-  return contents.ok() ? *std::move(contents) : "";
-}
-
-// The kernel turns every fatal signal into a pending SIGKILL for each thread. Once the thread is
-// exiting, the signal is in its exit code instead.
-bool IsKilled(pid_t thread_id) {
-  constexpr std::string_view kPendingField = "\nSigPnd:";
-  const std::string status = ReadThreadFile(thread_id, "status");
-  const size_t offset = status.find(kPendingField);
-  if (offset == std::string::npos) return false;
-  const uint64_t signals = std::strtoull(&status[offset + kPendingField.size()], nullptr, 16);
-  if ((signals & (1U << (SIGKILL - 1))) != 0) return true;
-
-  // Only an exiting thread has no memory. For any other, reading "stat" could deadlock: it needs a
-  // lock that execve holds while it closes descriptors.
-  if (status.find("\nVmSize:") != std::string::npos) return false;
-  constexpr size_t kExitCodeIndex = 50;  // Field 52 of proc_pid_stat(5), counted from field 2.
-  const std::string line = ReadThreadFile(thread_id, "stat");
-  const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')') + 1), ' ');
-  int exit_code = 0;
-  return fields.size() > kExitCodeIndex && absl::SimpleAtoi(fields[kExitCodeIndex], &exit_code) &&
-         WIFSIGNALED(exit_code);
-}
 
 }  // namespace
 
@@ -105,7 +74,7 @@ Task<> FuseDispatcher::AnswerKilledCallers() {
   while (!watched_.empty()) {
     co_await SleepFor(kKillCheckInterval);
     for (const auto& [request, deadline] : watched_) {
-      if (request->IsAnswered() || GetTime() < deadline || !IsKilled(request->thread_id()))
+      if (request->IsAnswered() || GetTime() < deadline || !IsThreadKilled(request->thread_id()))
         continue;
       if (running_.at(request)) abandoned_.insert(request);
       request->ReplyErrno(EINTR);

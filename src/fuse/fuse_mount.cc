@@ -13,6 +13,7 @@
 #include "fuse/fuse_capabilities.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/mount_control.h"
+#include "fuse/thread_state.h"
 #include "io/descriptor_watcher.h"
 #include "io/linux_event_loop.h"
 
@@ -39,6 +40,12 @@ void RaiseReadahead(const std::string& mount_point) {
   if (!(std::ofstream(path) << kReadaheadBytes / kKiB << std::flush)) {
     spdlog::info("cannot write {}; sequential reads use the kernel's default readahead", path);
   }
+}
+
+// False for a request that the kernel can send in the background, or while it applies a reply.
+bool FollowsAppliedReply(uint32_t opcode) {
+  return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_RELEASE &&
+         opcode != FUSE_RELEASEDIR && opcode != FUSE_GETXATTR;
 }
 
 }  // namespace
@@ -145,12 +152,16 @@ bool FuseMount::ProcessMessage() {
     ProcessFuseInit(session_.get(), message->bytes);
     notifier_.SetSession(session_.get());
     dispatcher_.context().filesystem.SetKernelCache(&notifier_);
+    dispatcher_.context().filesystem.GetReplyTracker().SetThreadProbe(GetThreadProgress);
     is_initialized_ = true;
     state_changed_.NotifyAll();
     return true;
   }
   const bool awaits_disk = message->opcode == FUSE_FSYNC || message->opcode == FUSE_FLUSH;
   LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordRequest(GetTime(), awaits_disk));
+  if (FollowsAppliedReply(message->opcode)) {
+    dispatcher_.context().filesystem.GetReplyTracker().ConfirmReply(message->thread_id);
+  }
   dispatcher_.SetExtras(std::move(message->extras));
   const fuse_buf buffer{.size = message->bytes.size(), .mem = message->bytes.data()};
   fuse_session_process_buf(session_.get(), &buffer);

@@ -51,13 +51,6 @@ int SendData(fuse_req_t request, const BufferList& data) {
 
 }  // namespace
 
-fuse_entry_param ConvertToFuseEntry(const EntryReply& entry) {
-  return {.ino = entry.target.inode.value,
-          .attr = ConvertToStat(entry.target),
-          .attr_timeout = GetRemainingSeconds(entry.target.valid_until),
-          .entry_timeout = GetRemainingSeconds(entry.valid_until)};
-}
-
 FuseRequest::FuseRequest(FuseContext& context, fuse_req_t request, InodeId inode,
                          FuseRequestExtras extras)
     : context_(context), request_(request), inode_(inode), extras_(std::move(extras)) {
@@ -73,17 +66,27 @@ Caller FuseRequest::GetCaller() {
 
 void FuseRequest::SetInterrupted() { *GetCaller().interrupt = true; }
 
+fuse_entry_param FuseRequest::GrantEntry(const EntryReply& entry) const {
+  fuse_entry_param parameters{.ino = entry.target.inode.value, .attr = ConvertToStat(entry.target)};
+  // A thread outside this process's PID namespace has no id, so its reply cannot be tracked.
+  if (thread_id_ == 0 || IsAnswered()) return parameters;
+  filesystem().GetReplyTracker().RecordReply(thread_id_, entry);
+  parameters.attr_timeout = GetRemainingSeconds(entry.target.valid_until);
+  parameters.entry_timeout = GetRemainingSeconds(entry.valid_until);
+  return parameters;
+}
+
 Status FuseRequest::ReplyEntry(const Result<EntryReply>& entry) {
   if (!entry.ok()) return entry.status();
-  const fuse_entry_param parameters = ConvertToFuseEntry(*entry);
+  const fuse_entry_param parameters = GrantEntry(*entry);
   SendReply(fuse_reply_entry, &parameters);
   return {};
 }
 
 Status FuseRequest::ReplyAttributes(const Result<AttributeReply>& attributes) {
   if (!attributes.ok()) return attributes.status();
-  const struct stat converted = ConvertToStat(*attributes);
-  SendReply(fuse_reply_attr, &converted, GetRemainingSeconds(attributes->valid_until));
+  const fuse_entry_param parameters = GrantEntry({.target = *attributes});
+  SendReply(fuse_reply_attr, &parameters.attr, parameters.attr_timeout);
   return {};
 }
 

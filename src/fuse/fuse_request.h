@@ -63,6 +63,8 @@ class FuseRequest {
     return !IsAnswered() && reply(std::exchange(request_, nullptr), arguments...) == 0;
   }
   void ReplyErrno(int error_number) { SendReply(fuse_reply_err, error_number); }
+  // Converts an entry of this request's reply, which the caller sends at once.
+  fuse_entry_param GrantEntry(const EntryReply& entry) const;
   Status ReplyEntry(const Result<EntryReply>& entry);
   Status ReplyAttributes(const Result<AttributeReply>& attributes);
   // Large data is copied to the kernel on a worker.
@@ -77,7 +79,5 @@ class FuseRequest {
   pid_t thread_id_;
   std::vector<FuseChange> changes_;
 };
-
-fuse_entry_param ConvertToFuseEntry(const EntryReply& entry);
 
 }  // namespace hivefs

@@ -56,7 +56,9 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int des
 
   fuse_in_header header{};
   std::memcpy(&header, message_.data(), sizeof(header));
-  Message message{.opcode = header.opcode, .bytes = {message_.data(), header.len}};
+  Message message{.opcode = header.opcode,
+                  .thread_id = static_cast<pid_t>(header.pid),
+                  .bytes = {message_.data(), header.len}};
   if (header.opcode == FUSE_WRITE) {
     message.extras.write_data = TakeWriteData(header.len - kWriteHeaderSize);
   } else if (header.len > kWriteHeaderSize) {

@@ -72,8 +72,9 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
 }
 
 // Returns false if `entry` does not fit in `space`, which it otherwise advances.
-bool AddListedEntry(const ListedEntry& entry, bool with_attributes, std::span<char>& space) {
-  fuse_entry_param parameters = entry.entry ? ConvertToFuseEntry(*entry.entry) : fuse_entry_param{};
+bool AddListedEntry(const FuseRequest& request, const ListedEntry& entry, bool with_attributes,
+                    std::span<char>& space) {
+  fuse_entry_param parameters = entry.entry ? request.GrantEntry(*entry.entry) : fuse_entry_param{};
   if (!entry.entry) {
     parameters.attr.st_ino = entry.inode.value;
     parameters.attr.st_mode = entry.type;
@@ -102,7 +103,7 @@ Task<Status> HandleReadDirectory(FuseRequest& request, size_t size, off_t cookie
   const MutableBuffer reply(size);
   std::span<char> space(reply.data(), size);
   for (const ListedEntry& entry : entries) {
-    if (!AddListedEntry(entry, kWithAttributes, space)) break;
+    if (!AddListedEntry(request, entry, kWithAttributes, space)) break;
   }
   request.SendReply(fuse_reply_buf, reply.data(), size - space.size());
   co_return Status();

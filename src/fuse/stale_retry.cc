@@ -37,7 +37,7 @@ Task<Result<EntryReply>> StaleRetryHandler::Lookup(pid_t thread_id, InodeId pare
 
 Task<Result<AttributeReply>> StaleRetryHandler::GetAttributes(pid_t thread_id, InodeId inode) {
   if (!moved_directories_.empty()) co_await WaitForMovedDirectory(thread_id);
-  co_return co_await filesystem_.GetAttributes(inode);
+  co_return co_await filesystem_.GetAttributes(inode, thread_id);
 }
 
 Task<Result<CreateReply>> StaleRetryHandler::Create(pid_t thread_id, Caller caller, InodeId parent,

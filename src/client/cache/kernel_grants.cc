@@ -9,8 +9,7 @@ namespace hivefs {
 namespace {
 
 // The kernel starts a timeout when the caller resumes, and rounds it up to a scheduler tick.
-constexpr Duration kExpiryMargin = 20ms;
-constexpr Duration kReplyApplyDelay = 40ms;
+constexpr Duration kExpiryMargin = 25ms;
 // Hosts that change one directory hold its kernel lock while they wait for each other's
 // revocations, which need that lock. So a directory that another host changes gets no name grants.
 constexpr Duration kContentionDuration = 5s;
@@ -22,7 +21,9 @@ bool IsExpired(TimePoint expiry, TimePoint now) { return expiry + kExpiryMargin 
 }  // namespace
 
 TimePoint KernelGrants::GrantAttributes(const Inode& inode, TimePoint expiry) {
-  if (cache_ == nullptr || expiry <= GetTime()) return {};
+  if (cache_ == nullptr || expiry < GetTime() + ReplyTracker::kMinGrantDuration ||
+      replies_.IsGuarded(inode.id))
+    return {};
   TimePoint& recorded = groups_[inode.cache_group].attribute_expiries[inode.id];
   recorded = std::max(recorded, expiry);
   return expiry;
@@ -30,17 +31,13 @@ TimePoint KernelGrants::GrantAttributes(const Inode& inode, TimePoint expiry) {
 
 TimePoint KernelGrants::GrantName(InodeId directory, const std::string& name, TimePoint expiry) {
   const TimePoint now = GetTime();
-  if (cache_ == nullptr || expiry <= now) return {};
+  if (cache_ == nullptr || expiry < now + ReplyTracker::kMinGrantDuration) return {};
   Group& group = groups_[directory];
   if (now < group.contention_end_time) return {};
   group.last_name_grant_time = now;
   TimePoint& recorded = group.name_expiries[name];
   recorded = std::max(recorded, expiry);
   return expiry;
-}
-
-void KernelGrants::RecordLookupReply(InodeId group) {
-  groups_[group].reply_apply_deadline = GetTime() + kReplyApplyDelay;
 }
 
 TimePoint KernelGrants::GetNameExpiry(InodeId directory, const std::string& name) const {
@@ -60,6 +57,7 @@ void KernelGrants::InheritName(InodeId directory, const std::string& name, TimeP
 Task<> KernelGrants::RevokeGroup(InodeId group) {
   if (cache_ == nullptr) co_return;
   groups_[group].contention_end_time = GetTime() + kContentionDuration;
+  co_await replies_.WithdrawReplies(group);
   co_await RevokeNames(group);
   for (const auto& [inode, expiry] : std::exchange(groups_[group].attribute_expiries, {})) {
     InvalidateAttributes(inode);
@@ -67,6 +65,7 @@ Task<> KernelGrants::RevokeGroup(InodeId group) {
 }
 
 Task<> KernelGrants::RevokeInode(InodeId inode, InodeId group) {
+  co_await replies_.WithdrawReplies(inode);
   if (inode == group) co_await RevokeNames(inode);
   const auto found = groups_.find(group);
   if (found != groups_.end() && found->second.attribute_expiries.erase(inode) > 0) {
@@ -75,8 +74,6 @@ Task<> KernelGrants::RevokeInode(InodeId inode, InodeId group) {
 }
 
 Task<> KernelGrants::RevokeNames(InodeId directory) {
-  const TimePoint apply_deadline = groups_[directory].reply_apply_deadline;
-  if (GetTime() < apply_deadline) co_await SleepUntil(apply_deadline);
   const auto found = groups_.find(directory);
   if (found == groups_.end() || found->second.name_expiries.empty()) co_return;
   // The grants stay recorded meanwhile, so that a concurrent revocation waits too.
@@ -92,22 +89,10 @@ Task<> KernelGrants::RevokeNames(InodeId directory) {
     last_expiry = std::max(last_expiry, expiry);
   }
   if (cache_ == nullptr || names.empty()) co_return;
-  repetitions_.Spawn(RepeatInvalidation(directory, names, apply_deadline));
   co_await AwaitUntil(last_expiry + kExpiryMargin,
                       cache_->InvalidateEntries(directory, std::move(names)));
   Group& group = groups_[directory];
   if (group.last_name_grant_time == grant_time) group.name_expiries.clear();
-}
-
-// A caller that was descheduled beyond `apply_deadline` renews its entry after the invalidation.
-// The entry then stays for no longer than the caller was descheduled.
-Task<> KernelGrants::RepeatInvalidation(InodeId directory, std::vector<std::string> names,
-                                        TimePoint apply_deadline) {
-  for (Duration delay = kReplyApplyDelay; delay < kLeaseDuration; delay *= 2) {
-    if (apply_deadline + delay <= GetTime()) continue;
-    co_await SleepUntil(apply_deadline + delay);
-    if (cache_ != nullptr) co_await cache_->InvalidateEntries(directory, names);
-  }
 }
 
 void KernelGrants::InvalidateAttributes(InodeId inode) {

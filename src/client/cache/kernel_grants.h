@@ -8,7 +8,7 @@
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
-#include "client/kernel_cache.h"
+#include "client/cache/reply_tracker.h"
 #include "protocol/inode.h"
 
 namespace hivefs {
@@ -25,14 +25,15 @@ struct KernelName {
 // Every grant expires within about a second, so a revocation that a kernel lock blocks ends then.
 class KernelGrants {
  public:
-  void SetKernelCache(KernelCache* cache) { cache_ = cache; }
+  void SetKernelCache(KernelCache* cache) {
+    cache_ = cache;
+    replies_.SetKernelCache(cache);
+  }
+  ReplyTracker& replies() { return replies_; }
 
   // These return the deadline for the reply, which is at most `expiry`.
   TimePoint GrantAttributes(const Inode& inode, TimePoint expiry);
   TimePoint GrantName(InodeId directory, const std::string& name, TimePoint expiry);
-  // A lookup's reply grants part of `group`. The kernel applies it when the caller next runs, maybe
-  // under no lock that a notification takes. So a revocation leaves it time to do so.
-  void RecordLookupReply(InodeId group);
   // Returns a time in the past if the kernel cannot use the name.
   TimePoint GetNameExpiry(InodeId directory, const std::string& name) const;
   // A rename moves a kernel entry, with its `expiry`, to a name that may be cached until `limit`.
@@ -63,20 +64,17 @@ class KernelGrants {
     absl::btree_map<InodeId, TimePoint> attribute_expiries;
     absl::flat_hash_map<std::string, TimePoint> name_expiries;
     TimePoint last_name_grant_time;
-    TimePoint reply_apply_deadline;
     TimePoint contention_end_time;  // No name is granted before this.
   };
 
   Task<> RevokeNames(InodeId directory);
-  Task<> RepeatInvalidation(InodeId directory, std::vector<std::string> names,
-                            TimePoint apply_deadline);
 
   KernelCache* cache_ = nullptr;
+  ReplyTracker replies_;
   absl::flat_hash_map<InodeId, Group> groups_;
   TimePoint name_removal_deadline_;  // A removal that is blocked for longer delays no lookup.
   Notifier name_removed_;
   TaskScope name_removals_;
-  TaskScope repetitions_;
 };
 
 }  // namespace hivefs

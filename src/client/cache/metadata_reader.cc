@@ -255,15 +255,16 @@ AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
   if (!inode.handles.empty() && !inode.kernel.MayApplyReplies()) {
     host_.kernel.InvalidateAttributes(inode.id());
   }
-  return {inode.id(), inode.state.attributes, expiry};
+  return {inode.id(), inode.state.attributes, expiry, inode.state.cache_group, inode.state.version};
 }
 
 EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::string& name,
                                           HostInode* target) {
-  EntryReply reply;
+  EntryReply reply{.parent = parent.id(), .name = name};
   if (target != nullptr) reply.target = MakeAttributeReply(*target);
   if (target != nullptr && target->directory) {
     KernelGrants::RecordDirectoryName(target->directory->kernel_names, {parent.id(), name});
+    host_.kernel.replies().RecordMove(target->id(), parent.id(), name);
   }
   // The entry may have changed while the caller read its inode.
   const std::optional<EntryTarget> entry = parent.directory->entries.Find(name);

@@ -131,10 +131,12 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
     if (swapped) HIVEFS_CO_TRY(co_await host_.DrainInode(swapped));
     HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
   }
-  if (source && source->directory)
-    source->directory->kernel_names = {{operation.new_parent, operation.new_name}};
-  if (swapped && swapped->directory)
-    swapped->directory->kernel_names = {{operation.parent, operation.name}};
+  const auto record_move = [this](HostInode& inode, const KernelName& name) {
+    if (inode.directory) inode.directory->kernel_names = {name};
+    host_.kernel.replies().RecordMove(inode.id(), name.parent, name.name);
+  };
+  if (source) record_move(*source, {operation.new_parent, operation.new_name});
+  if (swapped) record_move(*swapped, {operation.parent, operation.name});
   if (!is_record) co_return Status();
   SetOwnedEntry(*parent, operation.name, swapped.get(), operation.time);
   SetOwnedEntry(*new_parent, operation.new_name, source.get(), operation.time);

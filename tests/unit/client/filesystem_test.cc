@@ -31,14 +31,19 @@ class BlockedKernelCache : public KernelCache {
   uint64_t file_size = 0;  // No reply changes it.
 };
 
-// A kernel with one entry, which every invalidation expires.
+// A kernel with one entry, which every invalidation affects.
 struct SingleEntryKernelCache final : BlockedKernelCache {
   Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
-    is_entry_valid = false;
+    is_expired = true;
+    return MakeReadyFuture(Unit{});
+  }
+  Future<> RemoveEntry(InodeId /*directory*/, std::string /*name*/) override {
+    is_detached = true;
     return MakeReadyFuture(Unit{});
   }
 
-  bool is_entry_valid = true;
+  bool is_expired = false;
+  bool is_detached = false;
 };
 
 class FilesystemTest : public SeededSimulationTest {
@@ -150,19 +155,39 @@ TEST_P(FilesystemTest, ReopenDuringAnUnansweredReleaseLosesNoWrite) {
   EXPECT_EQ(ReadFile(1, "/file"), "second");
 }
 
-TEST_P(FilesystemTest, EntryThatADescheduledCallerRenewsIsExpiredAgain) {
+TEST_P(FilesystemTest, DirectoryIsGuardedUntilADescheduledCallerHasAppliedItsLookup) {
   ASSERT_OK(WriteFile(0, "/file", "content"));
   simulator_.RunFor(kReleaseTime);
+  ThreadProgress progress;
   ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
-    mount.filesystem().SetKernelCache(&single_entry_kernel_);
-    co_return (co_await mount.ResolvePath("/file")).status();
+    Filesystem& filesystem = mount.filesystem();
+    filesystem.SetKernelCache(&single_entry_kernel_);
+    filesystem.GetReplyTracker().SetThreadProbe([&progress](pid_t) { return progress; });
+    const EntryReply reply = HIVEFS_CO_TRY(co_await filesystem.Lookup(kRootInode, "file"));
+    filesystem.GetReplyTracker().RecordReply(/*thread=*/1, reply);
+    co_return Status();
   }));
+  const auto may_cache_root = [&] {
+    AttributeReply reply;
+    EXPECT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+      reply = HIVEFS_CO_TRY(co_await mount.filesystem().GetAttributes(kRootInode, /*thread=*/2));
+      co_return Status();
+    }));
+    return reply.valid_until != TimePoint{};
+  };
+  simulator_.RunFor(10s);
+  EXPECT_FALSE(may_cache_root());
+  EXPECT_FALSE(single_entry_kernel_.is_detached);
+
   ASSERT_OK(RunOnHost(0, [](SimulatedMount& mount) { return mount.Remove("/file"); }));
-  ASSERT_FALSE(single_entry_kernel_.is_entry_valid);
-  simulator_.RunFor(60ms);
-  single_entry_kernel_.is_entry_valid = true;
-  simulator_.RunFor(150ms);
-  EXPECT_FALSE(single_entry_kernel_.is_entry_valid);
+  EXPECT_FALSE(may_cache_root());
+  EXPECT_TRUE(single_entry_kernel_.is_detached);
+
+  single_entry_kernel_.is_expired = false;
+  progress.is_idle = true;
+  simulator_.RunFor(kReleaseTime);
+  EXPECT_TRUE(single_entry_kernel_.is_expired);
+  EXPECT_TRUE(may_cache_root());
 }
 
 TEST_P(FilesystemTest, DirectoryOwnerCannotUnlinkAFileThatAnotherHostOwns) {

@@ -1,0 +1,41 @@
+# Replies that the kernel applies late
+
+## Problem
+
+The kernel applies a reply, and starts its timeouts, when the calling thread next runs. The host
+waited 40 ms for that and then repeated its invalidations. A test that starves the caller with a
+real-time spinner showed a removed file as present in two ways: the late reply undid a revocation,
+or it started a timeout after the lease had ended, when no revocation is sent at all. The second
+was not documented, and applies to attributes and absent names too.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Detach every granted name instead of expiring it | A late timeout is then harmless, but detaching an unchanged directory unmounts what is below it and breaks `getcwd`; a running program's `/proc/self/exe` becomes "(deleted)". Not built. |
+| Detach only the changed name | The revocation precedes the change, which may fail, and later changes send none. Not built. |
+| Acknowledge a revocation only after the caller has run | The hive stops waiting when the lease ends, and must. Not built. |
+| **Check the entry at the parent's permission check** | Chosen. |
+
+With `default_permissions`, every path walk checks the mode of each directory, and an attribute
+invalidation takes no lock and cannot be undone by a late reply. So while a reply may be unapplied,
+the host keeps the parent's attributes uncached. At each resulting `GETATTR` it compares the entry
+with the hive, and detaches it only if it is wrong, as the kernel itself would.
+
+A reply counts as applied when its thread sends another synchronous request, sleeps interruptibly,
+exits, or twice gains a millisecond of CPU time. Replies other than a positive `LOOKUP` are applied
+under the directory's lock, so a completed notification proves them. A reply that is not confirmed
+within 5 ms is withdrawn 300 ms before its grant ends, or at a revocation. The fixed 40 ms wait is gone.
+
+## Wrong guesses
+
+- The first test passed on the old code. Its set-up had changed the directory, and a host grants no
+  names for 5 s after a revocation.
+- A starved *first* lookup left no stale attributes on Linux 7.3, with either code. We did not find
+  out why; the host handles that case anyway.
+
+## What remains
+
+A stopped mount process withdraws nothing. If a caller is delayed *and* the process stays stopped
+past the lease, the kernel's timeout outlasts the lease by the caller's delay. Only timeouts of 0
+avoid that. Callers outside the mount's PID namespace cannot be followed, and get timeouts of 0.

@@ -1,0 +1,201 @@
+#include "client/cache/reply_tracker.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "async/wait.h"
+#include "protocol/metadata.h"
+
+namespace hivefs {
+namespace {
+
+// The margins of grants and leases cover a reply that is applied within this time.
+constexpr Duration kMaxApplyDelay = 5ms;
+// Any other reply is withdrawn this long before its grant expires.
+constexpr Duration kWithdrawalLeadTime = 300ms;
+constexpr Duration kPollInterval = 50ms;
+// A withdrawal that takes longer guards its directory.
+constexpr Duration kGuardDelay = 10ms;
+constexpr Duration kMaxKernelTimeout = kLeaseDuration + 30ms;
+
+bool RefersTo(const EntryReply& entry, InodeId id) {
+  return entry.parent == id || entry.target.inode == id || entry.target.cache_group == id;
+}
+
+}  // namespace
+
+void ReplyTracker::RecordReply(pid_t thread, const EntryReply& entry) {
+  if (entry.valid_until == TimePoint{} && entry.target.valid_until == TimePoint{}) return;
+  ReplyPointer& reply = unconfirmed_replies_[thread];
+  if (!reply) reply = std::make_shared<Reply>(Reply{.thread = thread});
+  for (const TimePoint expiry : {entry.valid_until, entry.target.valid_until}) {
+    if (expiry != TimePoint{}) reply->first_expiry = std::min(reply->first_expiry, expiry);
+  }
+  reply->entries.push_back(entry);
+  if (!std::exchange(is_timer_running_, true)) scope_.Spawn(WithdrawAgeingReplies());
+}
+
+void ReplyTracker::ConfirmReply(pid_t thread) {
+  auto found = unconfirmed_replies_.extract(thread);
+  if (!found) return;
+  Reply& reply = *found.mapped();
+  reply.is_applied = true;
+  if (reply.is_withdrawing || GetTime() > reply.send_time + kMaxApplyDelay) {
+    late_replies_.push_back(std::move(found.mapped()));
+  }
+}
+
+// A reply wakes its thread, which then runs for microseconds, and does not sleep interruptibly,
+// until it has applied the reply. One advance of its CPU time could be an interrupt or steal time.
+bool ReplyTracker::CheckApplied(Reply& reply) {
+  if (reply.is_applied) return true;
+  const ThreadProgress progress = probe_(reply.thread);
+  if (!reply.cpu_time) reply.cpu_time = progress.cpu_time;
+  if (progress.cpu_time >= *reply.cpu_time + 1ms && !reply.entries.front().may_drop_pages) {
+    reply.cpu_time = progress.cpu_time;
+    ++reply.cpu_advance_count;
+  }
+  reply.is_applied = progress.is_idle || reply.cpu_advance_count >= 2;
+  return reply.is_applied;
+}
+
+Task<> ReplyTracker::WithdrawReplies(InodeId id) {
+  const auto refers_to_id = [id](const EntryReply& entry) { return RefersTo(entry, id); };
+  const std::vector<ReplyPointer> replies = StartWithdrawals(
+      [&](const Reply& reply) { return std::ranges::any_of(reply.entries, refers_to_id); });
+  for (const ReplyPointer& reply : replies) {
+    while (!reply->is_harmless) co_await reply->became_harmless.Wait();
+  }
+}
+
+std::vector<ReplyTracker::ReplyPointer> ReplyTracker::StartWithdrawals(
+    const std::function<bool(const Reply&)>& matches) {
+  std::vector<ReplyPointer> replies;
+  const auto add_reply = [&](const ReplyPointer& reply) {
+    if (!reply->is_harmless && matches(*reply)) replies.push_back(reply);
+  };
+  for (const auto& [thread, reply] : unconfirmed_replies_) add_reply(reply);
+  std::ranges::for_each(late_replies_, add_reply);
+  for (const ReplyPointer& reply : replies) {
+    if (!std::exchange(reply->is_withdrawing, true)) scope_.Spawn(WithdrawReply(reply));
+  }
+  return replies;
+}
+
+Task<> ReplyTracker::WithdrawAgeingReplies() {
+  while (!unconfirmed_replies_.empty() || !late_replies_.empty()) {
+    co_await SleepFor(kPollInterval);
+    const TimePoint horizon = GetTime() + kWithdrawalLeadTime;
+    StartWithdrawals([horizon](const Reply& reply) { return reply.first_expiry <= horizon; });
+    absl::erase_if(unconfirmed_replies_, [](const auto& item) {
+      const Reply& reply = *item.second;
+      return reply.is_harmless && (reply.is_applied || !reply.entries.front().may_revalidate);
+    });
+    late_replies_.remove_if([](const ReplyPointer& reply) { return reply->is_harmless; });
+  }
+  is_timer_running_ = false;
+}
+
+Task<> ReplyTracker::WithdrawReply(ReplyPointer reply) {
+  std::vector<GuardedEntryPointer> entries;
+  for (const EntryReply& entry : reply->entries) {
+    // If the kernel has the inode, this also makes it discard the attributes in the reply.
+    InvalidateAttributes(entry.target.inode);
+    if (entry.parent) entries.push_back(std::make_shared<GuardedEntry>(GuardedEntry{entry}));
+  }
+  if (!entries.empty()) {
+    const Future<> expired = StartExpiry(reply, entries);
+    if (!co_await AwaitFor(kGuardDelay, expired)) scope_.Spawn(GuardEntries(entries, expired));
+  }
+  reply->is_harmless = true;
+  reply->became_harmless.NotifyAll();
+}
+
+void ReplyTracker::RecordMove(InodeId inode, InodeId parent, const std::string& name) {
+  for (const auto& [thread, reply] : unconfirmed_replies_) {
+    const EntryReply& old = reply->entries.front();
+    if (old.target.inode != inode || !old.may_revalidate) continue;
+    if (old.parent == parent && old.name == name) continue;
+    const auto moved = std::make_shared<GuardedEntry>(GuardedEntry{old});
+    moved->reply.parent = parent;
+    moved->reply.name = name;
+    scope_.Spawn(GuardEntries({moved}, StartExpiry(reply, {moved})));
+  }
+}
+
+Task<> ReplyTracker::GuardEntries(std::vector<GuardedEntryPointer> entries, Future<> expired) {
+  const InodeId directory = entries.front()->reply.parent;
+  std::ranges::copy(entries, std::back_inserter(guarded_entries_[directory]));
+  InvalidateAttributes(directory);
+  co_await expired;
+  std::vector<GuardedEntryPointer>& remaining = guarded_entries_[directory];
+  std::erase_if(remaining, [](const GuardedEntryPointer& entry) { return entry->is_withdrawn; });
+  if (remaining.empty()) guarded_entries_.erase(directory);
+  if (guarded_entries_.empty()) refused_threads_.clear();
+}
+
+Future<> ReplyTracker::StartExpiry(ReplyPointer reply, std::vector<GuardedEntryPointer> entries) {
+  return scope_.Submit([this, reply = std::move(reply), entries = std::move(entries)] {
+    return ExpireNames(reply, entries);
+  });
+}
+
+Task<> ReplyTracker::ExpireNames(ReplyPointer reply, std::vector<GuardedEntryPointer> entries) {
+  const EntryReply& first = entries.front()->reply;
+  std::vector<std::string> names;
+  names.reserve(entries.size());
+  for (const GuardedEntryPointer& entry : entries) names.push_back(entry->reply.name);
+  // A notification takes the directory's lock, which only a revalidation does not hold.
+  for (bool is_final = !first.may_revalidate || CheckApplied(*reply);; is_final = true) {
+    if (cache_ != nullptr) co_await cache_->InvalidateEntries(first.parent, names);
+    for (const GuardedEntryPointer& entry : entries) {
+      InvalidateAttributes(entry->reply.target.inode);
+      entry->is_instantiated = true;
+      entry->is_withdrawn = entry->is_withdrawn || is_final;
+      entry->changed.NotifyAll();
+    }
+    if (is_final) co_return;
+    for (Duration delay = 1ms; !CheckApplied(*reply); delay = std::min(2 * delay, kPollInterval)) {
+      co_await SleepFor(delay);
+    }
+  }
+}
+
+std::vector<ReplyTracker::GuardedEntryPointer> ReplyTracker::ListGuardedEntries(
+    InodeId directory) const {
+  const auto found = guarded_entries_.find(directory);
+  return found == guarded_entries_.end() ? std::vector<GuardedEntryPointer>() : found->second;
+}
+
+Task<Status> ReplyTracker::CorrectEntry(GuardedEntryPointer entry, const Inode* current,
+                                        pid_t thread) {
+  const AttributeReply& granted = entry->reply.target;
+  const bool has_same_inode = granted.inode == (current != nullptr ? current->id : InodeId{});
+  if (has_same_inode && (current == nullptr || current->version == granted.version)) {
+    co_return Status();
+  }
+  // A detached entry cannot be renewed. The kernel itself detaches one that it finds to be wrong.
+  const bool needs_removal = !has_same_inode && entry->reply.may_revalidate;
+  if (needs_removal && !entry->is_withdrawn && cache_ != nullptr) {
+    scope_.Spawn([this, entry]() -> Task<> {
+      co_await cache_->RemoveEntry(entry->reply.parent, entry->reply.name);
+      entry->is_withdrawn = true;
+      entry->changed.NotifyAll();
+    });
+  }
+  const TimePoint deadline = GetTime() + kMaxKernelTimeout;
+  while (!entry->is_withdrawn && (needs_removal || !entry->is_instantiated)) {
+    if (co_await AwaitUntil(deadline, entry->changed.Wait())) continue;
+    // After ESTALE the kernel unlocks the directory, and repeats the walk without cached names.
+    if (std::erase(refused_threads_, thread) > 0) break;
+    refused_threads_.push_back(thread);
+    co_return Status::FromErrno(ESTALE, "a kernel lock delays the removal of an outdated entry");
+  }
+  co_return Status();
+}
+
+void ReplyTracker::InvalidateAttributes(InodeId inode) {
+  if (cache_ != nullptr && inode) cache_->InvalidateAttributes(inode);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,15 @@
+#pragma once
+
+// What /proc shows about a thread that uses the mount.
+
+#include <sys/types.h>
+
+#include "client/cache/reply_tracker.h"
+
+namespace hivefs {
+
+// True if a fatal signal is pending for the thread, or is ending it.
+bool IsThreadKilled(pid_t thread_id);
+ThreadProgress GetThreadProgress(pid_t thread_id);
+
+}  // namespace hivefs
