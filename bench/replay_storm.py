@@ -7,6 +7,7 @@ Another host verifies every byte, and the run ends with a clean `fsck --deep`.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
@@ -26,6 +27,8 @@ STORED_STREAM, SHARED_STREAM = -1, -3
 BASELINE_SECONDS = 5
 SLOW_REPLAY_SECONDS = 25
 REPLAY_TIMEOUT_SECONDS = 300
+CORES = sorted(os.sched_getaffinity(0))
+CORE_SHARES = {"node": (0.0, 0.5), "bystander": (0.5, 0.75), "storm": (0.75, 1.0)}
 
 
 class Storm:
@@ -148,10 +151,23 @@ class Storm:
         }
 
 
+def assign_cores(role: str, pids: list[int], is_enabled: bool) -> None:
+    """Confines the processes, and those that they start, to the share of the cores for `role`."""
+    start, end = (round(fraction * len(CORES)) for fraction in CORE_SHARES[role])
+    for pid in pids if is_enabled else []:
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):  # The thread has ended, or belongs to io_uring.
+                os.sched_setaffinity(int(thread.name), CORES[start:end])
+
+
 def run_storm(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
     storm = Storm(cluster, range(arguments.hosts), arguments)
     storm.fill_journals()
+    bystander_pids = cluster.list_pids("host")[arguments.hosts :]
+    assign_cores("node", cluster.list_pids("node"), arguments.separate_cores)
+    assign_cores("bystander", [os.getpid(), *bystander_pids], arguments.separate_cores)
     with run_bystanders(cluster.list_mounts()[arguments.hosts :], 1) as samples:
+        assign_cores("storm", [os.getpid()], arguments.separate_cores)
         time.sleep(BASELINE_SECONDS)
         start_time = time.time()
         election_count = cluster.count_logged_elections()
@@ -188,6 +204,11 @@ def main() -> None:
     parser.add_argument("--restart-seconds", type=int, default=0, help="0 starts all at once")
     parser.add_argument(
         "--faults", action="store_true", help="kill a node and cut the hosts' power during replay"
+    )
+    parser.add_argument(
+        "--separate-cores",
+        action="store_true",
+        help="give nodes, bystanders and storm hosts their own cores, as on separate machines",
     )
     arguments = parser.parse_args()
     flags = [f"--nodes={arguments.nodes}", f"--hosts={arguments.hosts + arguments.bystanders}"]
