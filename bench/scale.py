@@ -24,6 +24,7 @@ from local_cluster import (
     run_mount_benchmark,
     start_cluster,
 )
+from stamped_files import compute_percentiles
 
 HOT_CHUNK_SIZE = 4096
 MAX_CLONE_SIZE = 1 << 30
@@ -39,6 +40,27 @@ def measure_node_cpu(cluster: LocalCluster, run_load: Callable[[], Report]) -> R
         "node_cpu_seconds": [round(value, 2) for value in seconds],
         "max_over_median_node_cpu": round(max(seconds) / median, 2),
     }
+
+
+def get_memory_kib(pid: int, field: str) -> int:
+    text = Path(f"/proc/{pid}/smaps_rollup").read_text()
+    return int(text.partition(f"\n{field}:")[2].split()[0])
+
+
+def get_watchdog_kib(host_pid: int, field: str) -> int:
+    children = Path(f"/proc/{host_pid}/task/{host_pid}/children").read_text().split()
+    return sum(get_memory_kib(int(child), field) for child in children)
+
+
+# The resident set includes program and library pages, which all hosts of the machine share.
+HOST_MEMORY_MEASURES: dict[str, Callable[[int], int]] = {
+    "host_and_watchdog_peak_mib": lambda pid: (
+        get_status_field(pid, "VmHWM") + get_watchdog_kib(pid, "Private_Dirty")
+    ),
+    "host_and_watchdog_proportional_mib": lambda pid: (
+        get_memory_kib(pid, "Pss") + get_watchdog_kib(pid, "Pss")
+    ),
+}
 
 
 def start_toolchain(mounts: list[Path]) -> Report:
@@ -78,6 +100,8 @@ def run_density(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
         for name, field, unit in (("peak_mib", "VmHWM", 1024), ("threads", "Threads", 1)):
             values = [get_status_field(pid, field) // unit for pid in role_pids]
             report[f"{role}_{name}"] = {"median": statistics.median(values), "max": max(values)}
+    for name, measure_kib in HOST_MEMORY_MEASURES.items():
+        report[name] = compute_percentiles(list(map(measure_kib, pids["host"])), 1 / 1024)
     cluster.check_consistency()
     start_seconds = sum(map(get_cpu_seconds, pids["host"] + pids["node"]))
     time.sleep(arguments.idle_seconds)

@@ -174,6 +174,7 @@ Status RunMount(MountArguments& arguments) {
   if (options.read_only) arguments.fuse.kernel_options.emplace_back("ro");
   arguments.fuse.allows_polling = !arguments.no_polling;
 
+  if (options.memory_bytes >= 64 * kMiB) EnableHugePages();
   // A host with little memory gets few threads too.
   const uint64_t parallelism =
       std::min<uint64_t>(std::thread::hardware_concurrency(), options.memory_bytes / (48 * kMiB));

@@ -79,6 +79,7 @@ Status RunNode(const std::string& config_path) {
   if (!config.worker_thread_count)
     config.worker_thread_count = std::clamp(half_core_count, 2U, 16U);
   umask(S_IRWXG | S_IRWXO);
+  EnableHugePages();
   return RunInEnvironment(config, [&](LinuxEnvironment& environment) {
     return ServeUntilStopSignal(environment, config);
   });

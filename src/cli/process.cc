@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
@@ -36,7 +38,14 @@ DaemonDescriptors& GetDaemonDescriptors() {
   _exit(WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 1);
 }
 
+// Runs before the constructors of libraries, which already allocate.
+[[gnu::used, gnu::section(".preinit_array")]] constexpr void (*kDisableHugePages)() = [] {
+  syscall(SYS_prctl, PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
+};
+
 }  // namespace
+
+void EnableHugePages() { prctl(PR_SET_THP_DISABLE, 0UL, 0UL, 0UL, 0UL); }
 
 Status RunInEnvironment(const Config& config,
                         const std::function<Task<Status>(LinuxEnvironment&)>& main) {

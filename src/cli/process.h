@@ -12,6 +12,10 @@
 
 namespace hivefs {
 
+// The program starts without transparent huge pages, because partly used ones cost up to 8 MiB
+// (journal/161-host-density.md).
+void EnableHugePages();
+
 // Creates the environment that `config` describes (credential, thread counts, fault injection), and
 // runs `main` on its main loop. Blocks until `main` finishes. A thread count that `config` leaves
 // unset is 1, so a daemon fills in its own defaults first.
