@@ -36,7 +36,7 @@ It also handles a restored disk, and writing a lost file's content again heals e
 | `df` summed the nodes, although hashes fill them evenly. | It reports the limit of the node that fills first. |
 | Stored values had changed under format version 1, so a node aborted on an older directory. | The directory's version is 2, and covers those values. |
 | `host forget` rounded its time down to a second, but issue times have nanoseconds. A credential issued in the same second stayed valid. A wrong comment hid this; the test of `credential revoke-older` exposed it. | No rounding. |
-| After the control group had lost its majority's disks, its stored map could be older than the cached one, and every update was refused. Found by reading; it has no test. | Any newer version applies. |
+| After the control group had lost its majority's disks, its stored map could be older than the cached one, and every update was refused. | Any newer version applies. |
 
 ## Not changed
 
@@ -44,3 +44,6 @@ A node exits when its Raft log or key-value store cannot be written. A ballast f
 the same program that filled the disk. Waiting inside the store's synchronous writes would block an event
 loop, which peers cannot tell from an exit. A system test now fills a majority's disks, and checks that
 restarts alone recover everything once there is space.
+
+Scenario C1 had hung once on an early build. It passed 186 consecutive runs, 150 of them six at a time on
+8 cores, so the cause was not found.

@@ -171,6 +171,23 @@ TEST_P(ControlShardTest, SoleReplicaRecountsItsReferencesAfterARestoreOrAWipe) {
   ExpectFileOnNewHost();
 }
 
+TEST_P(ControlShardTest, MapChangesContinueFromACachedMapAfterAllVotersLostTheirDisks) {
+  StartCluster({.node_count = 4, .host_count = 0});
+  const ShardMap map = CallControl(RevokeCredentialsRequest{"first", {1}});
+  simulator_.RunFor(2s);
+  for (const NodeId voter : map.control_shard.nodes) {
+    GetNode(voter).process().Kill();
+    GetNode(voter).process().disk().Wipe();
+    GetNode(voter).Start();
+  }
+  simulator_.RunFor(30s);
+  for (const NodeId voter : map.control_shard.nodes) {
+    ASSERT_OK(Await(cluster_->router().GetEndpoint().Call(
+        map.FindNode(voter)->address, {}, ConfirmDiskRequest{.accept_data_loss = true})));
+  }
+  EXPECT_EQ(CallControl(RevokeCredentialsRequest{"second", {1}}).revocation_times.size(), 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ControlShardTest, testing::Range<uint64_t>(0, 5));
 
 }  // namespace
