@@ -37,6 +37,7 @@ It also handles a restored disk, and writing a lost file's content again heals e
 | Stored values had changed under format version 1, so a node aborted on an older directory. | The directory's version is 2, and covers those values. |
 | `host forget` rounded its time down to a second, but issue times have nanoseconds. A credential issued in the same second stayed valid. A wrong comment hid this; the test of `credential revoke-older` exposed it. | No rounding. |
 | After the control group had lost its majority's disks, its stored map could be older than the cached one, and every update was refused. | Any newer version applies. |
+| The test for that showed more: voters that had all lost their disks started a second line of maps from the initial one. Other nodes would later have adopted it, and deleted their moved replicas. | The leader first adopts any newer map that a node reports. |
 
 ## Not changed
 

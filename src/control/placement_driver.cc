@@ -119,10 +119,24 @@ Task<> PlacementDriver::RunRounds() {
 Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   reports_ = co_await PollNodes();
+  HIVEFS_CO_TRY(co_await AdoptNewestMap());
   MoveLeaders(HIVEFS_CO_TRY(co_await state_.UpdateShardMap([this](ShardMap& map) {
     UpdatePlacement(map);
     return Status();
   })));
+  co_return Status();
+}
+
+// A group whose voters have all lost their disks starts again from the initial map. Maps derived
+// from that one would make the other nodes delete every replica that has ever moved.
+Task<Status> PlacementDriver::AdoptNewestMap() {
+  for (const auto& [id, report] : reports_) {
+    const auto map = router_.GetShardMap();
+    const NodeInfo* node = map->FindNode(id);
+    if (node == nullptr || report.map_version <= map->version) continue;
+    router_.UpdateShardMap(HIVEFS_CO_TRY(co_await CallNode(
+        router_.GetEndpoint(), *node, GetShardMapRequest{}, GetTime() + kPollTimeout)));
+  }
   co_return Status();
 }
 

@@ -25,6 +25,7 @@ class PlacementDriver {
  private:
   Task<> RunRounds();
   Task<Status> RunRound();
+  Task<Status> AdoptNewestMap();
   Task<NodeReports> PollNodes();
   PlacementConditions GetConditions(const ShardMap& map, Duration dead_node_timeout) const;
   bool IsMoveFinished(const ShardMap& map, const ShardInfo& shard);
