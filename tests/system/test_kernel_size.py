@@ -143,3 +143,23 @@ def test_reads_follow_appends_while_invalidations_discard_replies(mounts):
             with open(writer_path, "ab") as file:
                 file.write(record)
             size += len(record)
+
+
+@pytest.mark.parametrize("writer_count", [1, 2])
+def test_reader_beside_a_local_appender_sees_no_zeros(mounts, writer_count):
+    paths = [mount / "log" for mount in mounts]
+    size = paths[0].write_bytes(b"x" * MIB)  # Cached pages prolong the kernel's own invalidation.
+
+    def append_records(path):
+        for _ in range(300):
+            with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+                for length in (1, 70, 300):
+                    os.write(descriptor, b"x" * length)
+
+    def check_content():
+        with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+            for offset in (0, *[size] * 10):
+                assert os.pread(descriptor, 2 * MIB, offset).find(0) == -1
+
+    with repeat_in_threads(check_content, 4), concurrent.futures.ThreadPoolExecutor() as pool:
+        list(pool.map(append_records, paths[:writer_count]))

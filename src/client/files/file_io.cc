@@ -58,7 +58,8 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   // The kernel's offset for an append is its cached size, which another host may have changed.
   const bool is_append = (open_flags & O_APPEND) != 0 &&
                          (!flags.has_kernel_offset || offset >= file->min_append_offset);
-  const uint64_t file_offset = is_append ? inode.content->GetSize() : offset;
+  const uint64_t old_size = inode.content->GetSize();
+  const uint64_t file_offset = is_append ? old_size : offset;
   HIVEFS_CO_TRY(CheckRange(file_offset, length));
   const Timestamp now = host_.GetWallTime();
   inode.content->Write(file_offset, std::move(data), now);
@@ -72,6 +73,8 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
     if (std::ranges::all_of(inode.handles, &OpenFile::is_direct)) {
       ++kernel.page_generation;
     } else {
+      // No other reply may raise the size before the old last page is dropped.
+      if (file_offset + length > old_size) kernel.RecordSizeChange(old_size, file_offset + length);
       // Not every kernel drops the cached pages that a write through a direct handle replaces.
       co_await AwaitInvalidation(InvalidatePages(inode.id(), file_offset, length), flags.interrupt);
     }
