@@ -27,6 +27,10 @@ an open, a lock or a `GETATTR`. Until then it makes the kernel discard replies.
 4. If the file has shrunk, a thread looks the inode up until `statx` shows the size. Nothing but a
    reply lowers it.
 
+We first did this only for other hosts' writes. The history test then found zeros again: a direct write
+on the reader's own host also changes the size before the kernel knows, and a concurrent reply carried
+it there early. Such a write now counts as a size change too, if a cached handle exists.
+
 The threads reach an inode through a 256-byte name, which no entry can have.
 
 The notifier's limit of 64 threads is gone. Each blocked notification waits for the request of a
