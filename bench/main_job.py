@@ -76,7 +76,7 @@ def evict_pages(directory: Path, mounts: list[Path]) -> None:
 
 
 def run_row(flags: list[str], target: Target) -> Report:
-    command = [str(BUILD_DIRECTORY / "mount_benchmark"), "--pause", *flags]
+    command = [str(BUILD_DIRECTORY / "mount_benchmark"), "--pause", "--pregenerate", *flags]
     command += [f"--server-pids={pid}" for pid in target.server_pids]
     command += [f"--client-pids={pid}" for pid in target.client_pids]
     command += map(str, target.mounts)

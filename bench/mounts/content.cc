@@ -41,6 +41,15 @@ FileContent CreateFileContent(uint64_t size, uint64_t segment_size, std::mt19937
   return content;
 }
 
+Buffer FileContent::GetBytes(uint64_t offset, size_t length, const MutableBuffer& scratch) const {
+  if (stored_segments && (offset % segment_size) + length <= segment_size) {
+    return stored_segments->at(segment_ids.at(offset / segment_size))
+        .Slice(offset % segment_size, length);
+  }
+  GenerateBytes(offset, {scratch.data(), length});
+  return scratch.Share(0, length);
+}
+
 void FileContent::GenerateBytes(uint64_t offset, std::span<char> output) const {
   while (!output.empty()) {
     const uint64_t segment_id = segment_ids.at(offset / segment_size);

@@ -43,10 +43,9 @@ Result<std::unique_ptr<BlockingFile>> WriteContent(const std::string& path,
   const MutableBuffer buffer(std::max<size_t>(kMiB / write_size, 1) * write_size, kDiskBlockSize);
   for (uint64_t offset = 0; offset < content.size; offset += buffer.size()) {
     const size_t length = std::min(buffer.size(), content.size - offset);
-    content.GenerateBytes(offset, {buffer.data(), length});
+    const Buffer bytes = content.GetBytes(offset, length, buffer);
     for (size_t start = 0; start < length; start += write_size) {
-      HIVEFS_TRY(
-          file->Write(offset + start, {buffer.Share(start, std::min(write_size, length - start))}));
+      HIVEFS_TRY(file->Write(offset + start, {bytes.Slice(start, write_size)}));
     }
     if (!pattern.rewrites_header) continue;
     // Only the last version of the header is that of `content`.

@@ -44,6 +44,8 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
                    "Open new files with O_RDWR instead of O_WRONLY");
   program.add_flag("--rewrite-header", options.write_pattern.rewrites_header,
                    "Overwrite the first 512 bytes of a file after each MiB");
+  program.add_flag("--pregenerate", options.pregenerates,
+                   "Generate all distinct data in memory before the clock starts");
   program.add_flag("--pause", options.pauses_before_reading,
                    "Before reading, print an empty line and wait for the end of stdin");
   program.add_option("--start-time", options.start_unix_seconds,

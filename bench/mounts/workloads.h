@@ -23,6 +23,7 @@ struct WorkloadOptions {
   uint64_t library_size = 512 * kMiB;
   unsigned duplicate_percent = 0;
   double zipf_exponent = 1;
+  bool pregenerates = false;
   bool publish_by_rename = false;
   uint64_t start_unix_seconds = 0;
   uint64_t verify_unix_seconds = 0;

@@ -18,6 +18,7 @@ class WriteWorkload {
   }
 
   Result<BenchmarkReport> Run() {
+    if (options_.pregenerates) HIVEFS_TRY(StoreSegments());
     HIVEFS_TRY(CreateDirectories());
     if (options_.duplicate_percent > 0) HIVEFS_TRY(PublishContent(options_, "library", library_));
     std::this_thread::sleep_until(std::chrono::sys_seconds(options_.start_unix_seconds * 1s));
@@ -88,6 +89,25 @@ class WriteWorkload {
     std::discrete_distribution<size_t> popularity(weights.begin(), weights.end());
     for (uint64_t* segment_id : segments) *segment_id = library_.segment_ids[popularity(random_)];
     return files;
+  }
+
+  Status StoreSegments() {
+    constexpr size_t kThreadCount = 8;
+    const auto segments = std::make_shared<SegmentsById>();
+    for (std::vector<FileContent>& files : streams_) {
+      for (FileContent& file : files) {
+        file.stored_segments = segments;
+        for (const uint64_t segment_id : file.segment_ids) segments->try_emplace(segment_id);
+      }
+    }
+    return RunInParallel(kThreadCount, [&](size_t thread_index) {
+      for (auto& [segment_id, bytes] : *segments) {
+        if (segment_id % kThreadCount != thread_index) continue;
+        const FileContent segment{segment_size_, segment_size_, {segment_id}};
+        bytes = segment.GetBytes(0, segment_size_, MutableBuffer(segment_size_, kDiskBlockSize));
+      }
+      return Status();
+    });
   }
 
   std::string GetFilePath(size_t mount_index, size_t stream, size_t file_index) const {
