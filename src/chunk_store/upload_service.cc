@@ -11,6 +11,10 @@ constexpr uint64_t kConcurrentProposalCount = 4;
 // The claim of an upload that has arrived. Callers use odd ids.
 constexpr uint64_t kArrivedClaimId = 2;
 
+bool NeedsUpload(OfferAnswer answer) {
+  return answer != OfferAnswer::kStored && answer != OfferAnswer::kInFlight;
+}
+
 Status CheckChunkSize(const ChunkDescriptor& chunk, size_t stored_size) {
   if (chunk.size > 0 && chunk.size <= kMaxChunkSize && stored_size <= chunk.size) return {};
   return MakeError(
@@ -114,27 +118,41 @@ Task<> ChunkUploadService::ConfirmAtHolders(const std::vector<ChunkHash>& hashes
 Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
                                                     const OfferRequest& request,
                                                     std::vector<OfferAnswer>& answers) {
-  std::vector<ChunkHash> hashes;
-  uint64_t byte_count = 0;
-  for (size_t index = 0; index < answers.size(); ++index) {
-    if (answers[index] == OfferAnswer::kStored) continue;
-    const ChunkDescriptor& chunk = request.chunks[index];
-    const std::shared_ptr<UploadClaim> claim = claims_.FindClaim(chunk.hash);
-    if (claim && claim->id != request.claim_id) {
-      answers[index] = OfferAnswer::kInFlight;
-    } else {
-      hashes.push_back(chunk.hash);
-      byte_count += chunk.size;
+  // Marks the chunks that others upload, and returns the size of the remaining ones.
+  const auto skip_claimed_chunks = [&] {
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < answers.size(); ++index) {
+      if (!NeedsUpload(answers[index])) continue;
+      const std::shared_ptr<UploadClaim> claim = claims_.FindClaim(request.chunks[index].hash);
+      if (claim && claim->id != request.claim_id) {
+        answers[index] = OfferAnswer::kInFlight;
+      } else {
+        byte_count += request.chunks[index].size;
+      }
     }
-  }
-  if (request.claim_id == 0 || hashes.empty()) co_return Status();
+    return byte_count;
+  };
+  const uint64_t byte_count = skip_claimed_chunks();
+  if (request.claim_id == 0 || byte_count == 0) co_return Status();
 
-  const std::shared_ptr<UploadClaim> claim = claims_.AddClaim(request.claim_id, std::move(hashes));
-  absl::Cleanup release_claim = [&] { claims_.Release(*claim); };
+  // The claim follows the credit, so that no host depends on another's position in the queue.
   const uint64_t memory_bytes = (2 * kKiB) + (4 * sizeof(ChunkDescriptor) * answers.size());
-  claim->credit = HIVEFS_CO_TRY(co_await shard_.node.upload_credits.Acquire(
+  const uint64_t upload_count = finished_upload_count_;
+  TransferCredit credit = HIVEFS_CO_TRY(co_await shard_.node.upload_credits.Acquire(
       caller.name, std::min<uint64_t>(byte_count, kMaxRequestChunkBytes), memory_bytes));
-  std::move(release_claim).Cancel();
+  skip_claimed_chunks();
+  std::vector<ChunkHash> hashes;
+  for (size_t index = 0; index < answers.size(); ++index) {
+    const ChunkHash& hash = request.chunks[index].hash;
+    if (answers[index] == OfferAnswer::kMissing && finished_upload_count_ != upload_count &&
+        shard_.index.GetEntry(hash).size != 0) {
+      answers[index] = OfferAnswer::kInFlight;
+    }
+    if (NeedsUpload(answers[index])) hashes.push_back(hash);
+  }
+  if (hashes.empty()) co_return Status();
+  const std::shared_ptr<UploadClaim> claim = claims_.AddClaim(request.claim_id, std::move(hashes));
+  claim->credit = std::move(credit);
   claims_.ReleaseAfterTimeout(claim);
   co_return Status();
 }
@@ -238,6 +256,7 @@ Task<> ChunkUploadService::RunProposal(std::shared_ptr<Proposal> proposal) {
       co_await shard_.ProposeCommand(proposal->command, std::move(proposal->attachment));
   for (const StoredChunkHeader& chunk : proposal->command.chunks)
     proposals_.erase(chunk.descriptor.hash);
+  ++finished_upload_count_;
   proposal->finished.NotifyAll();
 }
 

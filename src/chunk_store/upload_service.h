@@ -46,6 +46,7 @@ class ChunkUploadService {
   Semaphore proposal_slots_;
   std::shared_ptr<Proposal> open_proposal_;
   absl::flat_hash_map<ChunkHash, std::shared_ptr<Proposal>> proposals_;
+  uint64_t finished_upload_count_ = 0;
   TaskScope scope_;
 };
 

@@ -66,6 +66,21 @@ TEST_F(ChunkUploadTest, ClaimOfADeadHostExpires) {
   ExpectReadable(chunks);
 }
 
+TEST_F(ChunkUploadTest, OfferThatWaitsForCreditsClaimsNothing) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(3);
+  TaskScope offers;
+  const auto send_offer = [&](std::vector<ChunkDescriptor> descriptors) -> Task<> {
+    std::ignore = co_await router_->Call(GetShard(), OfferRequest{std::move(descriptors), 99});
+  };
+  for (int count = 0; count < 16; ++count) {
+    offers.Spawn(send_offer(GetDescriptors(MakeChunks(16, 256 * kKiB))));
+  }
+  offers.Spawn(send_offer(GetDescriptors(chunks)));
+  simulator_.RunFor(100ms);
+  EXPECT_THAT(OfferChunks(chunks), Each(OfferAnswer::kMissing));
+}
+
 TEST_F(ChunkUploadTest, RejectsMalformedUploads) {
   StartPool({.chunk_shard_count = 2});
   const EncodedChunk valid = MakeChunks(1).front();
