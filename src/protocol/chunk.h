@@ -77,7 +77,7 @@ struct ReadChunksReply {
 
 // Any replica answers.
 struct ReadChunksRequest {
-  static constexpr Method kMethod{"chunk.Read", kAllRoles, Channel::kBulk};
+  static constexpr Method kMethod{"chunk.Read", kAllRoles, Channel::kBulk, 4 * sizeof(ChunkHash)};
   using Reply = ReadChunksReply;
 
   std::vector<ChunkHash> hashes;

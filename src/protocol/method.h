@@ -25,6 +25,8 @@ struct Method {
   std::string_view name;
   RoleSet allowed_roles = kNodeRoles;
   Channel channel = Channel::kControl;
+  // A smaller bulk call uses the control connection rather than wait for a handshake.
+  size_t control_fallback_bytes = 0;
 
   // The wire identifier: the 32-bit FNV-1a hash of the name.
   constexpr uint32_t GetId() const {

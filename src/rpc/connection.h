@@ -59,6 +59,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   // Only the latest waiter is notified.
   Future<Status> WaitUntilClosed();
 
+  bool IsEstablished() const { return is_established_; }
   uint64_t id() const { return id_; }
   RpcSendQueue& send_queue() { return send_queue_; }
   // Valid from RpcConnectionObserver::AdmitPeer on.
@@ -91,6 +92,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   const std::shared_ptr<RpcConnectionObserver> observer_;
   RpcSendQueue send_queue_;
   std::shared_ptr<RpcMemoryAccount> memory_account_;
+  std::atomic<bool> is_established_ = false;
   Identity peer_;
 
   mutable std::mutex closure_mutex_;
@@ -99,7 +101,6 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
 
   // Once started, only loop_ accesses these.
   bool is_outgoing_ = false;
-  bool is_established_ = false;
   bool is_unresponsive_ = false;
   bool is_writing_ = false;
   bool is_closed_ = false;

@@ -61,7 +61,10 @@ class StreamRpcEndpoint final : public RpcEndpoint {
   Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                BufferList request) override {
     HIVEFS_CO_TRY(CheckRpcPayloadSize(request).WithContext(method.name));
-    const auto connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, method.channel));
+    auto connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, method.channel));
+    if (!connection->IsEstablished() && GetTotalSize(request) < method.control_fallback_bytes) {
+      connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, Channel::kControl));
+    }
     RpcSendQueue& queue = connection->send_queue();
     const RpcSendQueue::ReplyPromise promise;
     const uint64_t call_id =
