@@ -131,7 +131,7 @@ def run_hot_duplicates(cluster: LocalCluster, arguments: argparse.Namespace) -> 
     def write_duplicates(library_size: str, segment_size: str) -> Report:
         flags = [f"--size={arguments.size}", "--duplicates=100", "--zipf=0", "--keep"]
         flags += [f"--library-size={library_size}", f"--segment-size={segment_size}"]
-        flags += [f"--file-size={arguments.image_mib}MiB", f"--directories={40 * arguments.nodes}"]
+        flags.append(f"--directories={40 * arguments.nodes}")
         return measure_node_cpu(cluster, lambda: run_mount_benchmark(cluster.list_mounts(), *flags))
 
     image_size = f"{arguments.image_mib}MiB"

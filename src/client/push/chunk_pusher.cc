@@ -13,13 +13,6 @@ constexpr uint64_t kMaxInlineJoinBytes = 256 * kKiB;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kConfirmationDelay = 100ms;
 
-void SettleChunk(PendingChunk& chunk, PendingChunkState state) {
-  chunk.state = state;
-  chunk.data.clear();
-  chunk.memory_guard.reset();
-  for (const Promise<>& waiter : std::exchange(chunk.waiters, {})) waiter.SetValue();
-}
-
 // Removes the chunks that are settled, or that no change names any more.
 void EraseFinishedChunks(PendingChunkList& chunks) {
   std::erase_if(chunks, [](const auto& chunk) {
@@ -88,7 +81,7 @@ Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks) {
                                     },
                                 .on_stored =
                                     [this, &chunks](size_t index, bool was_uploaded) {
-                                      SettleChunk(*chunks[index], PendingChunkState::kStored);
+                                      chunks[index]->Settle(PendingChunkState::kStored);
                                       if (was_uploaded)
                                         on_uploaded_(chunks[index]->descriptor.size);
                                     }});
@@ -101,8 +94,8 @@ Task<> ChunkPusher::ConfirmChunks(PendingChunkList chunks) {
     if (!answers.ok()) spdlog::warn("offer will be retried: {}", answers.status().message());
     for (size_t index = 0; answers.ok() && index < chunks.size(); ++index) {
       const OfferAnswer answer = (*answers)[index];
-      if (answer == OfferAnswer::kStored) SettleChunk(*chunks[index], PendingChunkState::kStored);
-      if (answer == OfferAnswer::kMissing) SettleChunk(*chunks[index], PendingChunkState::kLost);
+      if (answer == OfferAnswer::kStored) chunks[index]->Settle(PendingChunkState::kStored);
+      if (answer == OfferAnswer::kMissing) chunks[index]->Settle(PendingChunkState::kLost);
     }
     EraseFinishedChunks(chunks);
     if (chunks.empty()) co_return;

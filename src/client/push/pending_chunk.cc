@@ -2,6 +2,13 @@
 
 namespace hivefs {
 
+void PendingChunk::Settle(PendingChunkState final_state) {
+  state = final_state;
+  data.clear();
+  memory_guard.reset();
+  for (const Promise<>& waiter : std::exchange(waiters, {})) waiter.SetValue();
+}
+
 std::shared_ptr<PendingChunk> MakePendingChunk(ChunkDescriptor descriptor, BufferList data) {
   return std::make_shared<PendingChunk>(descriptor, PendingChunkState::kPushing, std::move(data));
 }

@@ -30,6 +30,7 @@ struct PendingChunk {
   bool is_discarded = false;           // See Inode::is_discarded.
 
   bool HasLocalBytes() const { return !data.empty() || location.has_value(); }
+  void Settle(PendingChunkState final_state);
   void AddWaiter(const Promise<>& waiter) {
     std::erase_if(waiters, [](const Promise<>& other) { return other.IsAbandoned(); });
     waiters.push_back(waiter);

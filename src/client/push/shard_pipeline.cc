@@ -78,11 +78,13 @@ Task<> ShardPipeline::FinishReplay(RegisterReply registration) {
 }
 
 void ShardPipeline::PushChunks(const PendingChunkList& chunks) {
-  if (chunks.empty()) return;
-  if (unprepared_chunks_.empty()) prepare_deadline_ = GetTime() + kPrepareDelay;
+  const TimePoint now = GetTime();
+  if (unprepared_chunks_.empty()) prepare_deadline_ = now + kPrepareDelay;
   for (const auto& chunk : chunks) {
+    if (repeated_chunks_.ConfirmChunk(chunk, now)) continue;
     unprepared_bytes_ += unprepared_chunks_.emplace_back(chunk)->descriptor.size;
   }
+  if (unprepared_chunks_.empty()) return;
   const uint64_t max_bytes = std::min(components_.pusher.GetMaxBatchBytes(),
                                       components_.throttle.GetBacklogLimit(GetTime()));
   if (unprepared_bytes_ >= max_bytes / 2) ExpediteChunks();
@@ -122,6 +124,7 @@ Task<Status> ShardPipeline::PrepareChunks(const PendingChunkList& chunks) {
   }
   const std::shared_ptr<void> guard = MakePrepareGuard(request.prepare_id);
   for (const auto& chunk : chunks) chunk->prepare_guard = guard;
+  if (request.hashes.size() < chunks.size()) repeated_chunks_.AddChunks(chunks, GetTime());
   co_return Status();
 }
 

@@ -10,6 +10,7 @@
 #include "async/task_scope.h"
 #include "client/journal/journal.h"
 #include "client/push/pending_record.h"
+#include "client/push/repeated_chunks.h"
 #include "protocol/control_host_status.h"
 #include "protocol/metadata.h"
 
@@ -90,6 +91,7 @@ class ShardPipeline {
   bool is_monitoring_ = false;
   bool is_preparing_ = false;
   uint64_t last_prepare_id_ = 0;
+  RepeatedChunks repeated_chunks_;
 
   std::deque<PendingRecord> records_;
   absl::flat_hash_map<InodeId, Sequence> uncommitted_sequences_;

@@ -25,6 +25,14 @@ class RecordPipelineTest : public OpenFileFixture<SimulationTest> {
 
   void IsolateHost() { simulator_.fabric().Isolate(GetProcess(0).name()); }
 
+  void IsolateHostAtNextRecord() {
+    RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+      while (mount.filesystem().GetHostStatus().backlog_record_count == 0) co_await SleepFor(100us);
+      IsolateHost();
+      co_return Status();
+    });
+  }
+
   void CutPowerAndHeal() {
     GetProcess(0).CutPower();
     simulator_.fabric().HealAll();
@@ -38,11 +46,7 @@ class RecordPipelineTest : public OpenFileFixture<SimulationTest> {
     DrainHost(0);
     // The trailing hole ends the last chunk, so that no forced cut is needed.
     WriteRange(file, 0, content_);
-    RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
-      while (mount.filesystem().GetHostStatus().backlog_record_count == 0) co_await SleepFor(100us);
-      IsolateHost();
-      co_return Status();
-    });
+    IsolateHostAtNextRecord();
     SyncFile(file);
     ASSERT_EQ(GetHostStatus(0).backlog_record_count, 1U);
     ASSERT_LT(GetHostStatus(0).journal_used_bytes, 32 * kKiB);
@@ -101,6 +105,27 @@ TEST_F(RecordPipelineTest, OmittedChunksSurviveGarbageCollectionUntilTheReplay) 
   EXPECT_EQ(GetHostStatus(0).uploaded_bytes, 0U);
   CollectGarbage();
   EXPECT_TRUE(ReadPath(1, "/copy") == content_);
+}
+
+TEST_F(RecordPipelineTest, ARepeatedChunkSharesItsPrepareAndSurvivesGarbageCollection) {
+  const std::string block = DrawBytes(generator_, 64 * kKiB) + std::string(8 * kKiB, '\0');
+  std::string half;
+  while (half.size() < 2 * kMiB) half += block;
+  const TestFile file = OpenPath(0, "/file");
+  DrainHost(0);
+  WriteRange(file, 0, half);
+  IsolateHostAtNextRecord();
+  SyncFile(file);
+  const uint64_t used_bytes = GetHostStatus(0).journal_used_bytes;
+  WriteRange(file, half.size(), half);
+  SyncFile(file);
+  EXPECT_LT(GetHostStatus(0).journal_used_bytes - used_bytes, 32 * kKiB);
+  CutPowerAndHeal();
+  CollectGarbage();
+  cluster_.hosts()[0].Start();
+  DrainHost(0);
+  CollectGarbage();
+  EXPECT_TRUE(ReadPath(1, "/file") == half + half);
 }
 
 TEST_F(RecordPipelineTest, OmittedChunksSurviveAnEvictionUntilTheExport) {
