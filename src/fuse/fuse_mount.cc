@@ -140,7 +140,7 @@ bool FuseMount::ProcessMessage() {
   std::optional<FuseMessageReader::Message> message =
       reader_.ReadMessage(fuse_session_fd(session_.get()));
   if (!message) {
-    if (errno == EAGAIN) return false;
+    if (errno == EAGAIN) return reader_.WarmWriteBuffer();
     if (errno == EINTR || errno == ENOENT) return true;  // ENOENT: the request was interrupted.
     if (errno != ENODEV) spdlog::error("{}", Status::FromErrno(errno, "/dev/fuse").message());
     fuse_session_exit(session_.get());

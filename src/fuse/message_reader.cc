@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kWriteHeaderSize = sizeof(fuse_in_header) + sizeof(fuse_write_in);
 constexpr size_t kPageSize = 4096;
+constexpr size_t kWarmingStepBytes = 128 * kKiB;
 constexpr size_t kMaxSmallWriteCount = 8;
 
 template <typename Arguments>
@@ -42,11 +43,14 @@ bool HasKillSetIdFlag(uint32_t opcode, const char* message) {
 FuseMessageReader::FuseMessageReader()
     : message_(kMaxFuseWriteBytes + kPageSize), write_data_(kPageSize) {}
 
+bool FuseMessageReader::WarmWriteBuffer() {
+  const size_t size = std::min(kWarmingStepBytes, write_data_.size() - warm_bytes_);
+  std::memset(write_data_.data() + warm_bytes_, 0, size);
+  warm_bytes_ += size;
+  return warm_bytes_ < write_data_.size();
+}
+
 std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int descriptor) {
-  // Takes the cache misses while the writer prepares its next call (journal/075-fuse-polling.md).
-  if (std::exchange(is_write_data_cold_, false)) {
-    std::memset(write_data_.data(), 0, write_data_.size());
-  }
   const size_t overflow_offset = kWriteHeaderSize + write_data_.size();
   const std::array<iovec, 3> segments{
       {{message_.data(), kWriteHeaderSize},
@@ -81,7 +85,7 @@ Buffer FuseMessageReader::TakeWriteData(size_t size) {
     if (++small_write_count_ < kMaxSmallWriteCount) return data;
   }
   small_write_count_ = 0;
-  is_write_data_cold_ = true;
+  warm_bytes_ = 0;
   write_data_ = MutableBuffer((size + kPageSize - 1) / kPageSize * kPageSize);
   return data;
 }

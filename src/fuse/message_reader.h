@@ -26,13 +26,15 @@ class FuseMessageReader {
 
   // Returns nullopt and sets errno if read(2) fails.
   std::optional<Message> ReadMessage(int descriptor);
+  // Takes some of the next write's cache misses in advance. Returns true if more remain.
+  bool WarmWriteBuffer();
 
  private:
   Buffer TakeWriteData(size_t size);
 
   MutableBuffer message_;
   MutableBuffer write_data_;
-  bool is_write_data_cold_ = false;
+  size_t warm_bytes_ = 0;
   size_t small_write_count_ = 0;  // Consecutive writes that used under half of write_data_.
 };
 

@@ -1,5 +1,6 @@
 #include "io/linux_event_loop.h"
 
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
@@ -142,7 +143,9 @@ void LinuxEventLoop::ArmTimer() {
 
 void LinuxEventLoop::WaitForEvents() {
   if (!callbacks_.empty() || GetTime() < poll_deadline_) {
-    PollDescriptors(0);
+    // The awaited thread, such as the kernel worker that completes a write, may need this
+    // processor.
+    if (PollDescriptors(0) == 0 && callbacks_.empty() && !has_remote_callbacks_) sched_yield();
     return;
   }
   ArmTimer();

@@ -14,6 +14,11 @@ constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
 constexpr Duration kTimerInterval = 25ms;
 // How long a staged record waits for a hive that is making progress.
 constexpr Duration kMaxConfirmationWait = 900ms;
+// The flush of a bulk write first waits for the hive, for a fraction of the time that the writing
+// took. The hive is about to confirm the buffered chunks, which the journal then omits.
+constexpr uint64_t kMinBulkFlushBytes = 32 * kMiB;
+constexpr int kBulkFlushWaitDivisor = 8;
+constexpr Duration kMaxBulkFlushWait = 50ms;
 
 }  // namespace
 
@@ -47,6 +52,7 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
   write.serial = StartChange(write.GetBacklogBytes());
   view_->WriteBytes(write.serial, offset, write.data);
   stream_end_ = write.GetEnd();
+  if (unflushed_bytes_ == 0) first_unflushed_time_ = GetTime();
   unflushed_bytes_ += write.data.size();
   open_batch_cost_ += cost;
   open_batch_.writes.push_back(std::move(write));
@@ -70,7 +76,18 @@ void FileWriter::FinishStream() {
 }
 
 Future<Status> FileWriter::Flush() {
-  DemandJournaling(last_serial_);
+  const uint64_t byte_count = std::exchange(unflushed_bytes_, 0);
+  // A rename or another host's open often follows the flush of a large file.
+  if (byte_count >= kMinBatchBytes) expedited_serial_ = last_serial_;
+  if (byte_count >= kMinBulkFlushBytes && components_.push.throttle.IsProgressing(GetTime())) {
+    scope_.Spawn([this, serial = last_serial_]() -> Task<> {
+      co_await SleepFor(
+          std::min((GetTime() - first_unflushed_time_) / kBulkFlushWaitDivisor, kMaxBulkFlushWait));
+      DemandJournaling(serial);
+    });
+  } else {
+    DemandJournaling(last_serial_);
+  }
   SealBatch(StreamCut::kForced);
   if (!IsDirty() || !journal_error_.ok()) return MakeReadyFuture(journal_error_);
   return flushes_.emplace(last_serial_, Promise<Status>())->second.GetFuture();
@@ -105,12 +122,11 @@ void FileWriter::EnqueueSealed(std::variant<FileWriteBatch, StagedRecord> change
 Task<> FileWriter::ChunkSealedBatches() {
   for (; !sealed_.empty(); sealed_.pop_front()) {
     if (auto* batch = std::get_if<FileWriteBatch>(&sealed_.front())) {
+      // The write that sealed the batch is answered before a worker is woken.
+      if (batch->cut == StreamCut::kNone) co_await YieldToLoop();
       auto [new_chunks, record] = co_await chunker_.ChunkBatch(std::move(*batch));
-      shard_.PushChunks(new_chunks);
-      // A rename or another host's open often follows the flush of a large file.
-      if (record && record->serial == demanded_serial_ &&
-          std::exchange(unflushed_bytes_, 0) >= kMinBatchBytes)
-        shard_.ExpediteChunks();
+      shard_.PushChunks(new_chunks, /*are_journaled=*/record && record->serial <= demanded_serial_);
+      if (record && record->serial == expedited_serial_) shard_.ExpediteChunks();
       LimitTailMemory();
       if (record) {
         if (const auto* write = std::get_if<WriteOperation>(&record->operation)) {

@@ -53,7 +53,8 @@ class FileWriter {
   uint64_t last_serial_ = 0;
   uint64_t cut_serial_ = 0;  // Changes up to this one become records with no further batch.
   uint64_t staged_serial_ = 0;
-  uint64_t demanded_serial_ = 0;  // Changes up to this one do not wait for the hive.
+  uint64_t demanded_serial_ = 0;   // Changes up to this one do not wait for the hive.
+  uint64_t expedited_serial_ = 0;  // The chunks of its record do not wait for a larger batch.
   uint64_t journaled_serial_ = 0;
 
   FileWriteBatch open_batch_;
@@ -64,6 +65,7 @@ class FileWriter {
   std::multimap<uint64_t, Promise<Status>> flushes_;              // By serial.
   uint64_t tail_bytes_ = 0;  // Its share of ContentComponents::tail_bytes.
   uint64_t unflushed_bytes_ = 0;
+  TimePoint first_unflushed_time_;
   Status journal_error_;
   bool is_awaiting_space_ = false;
   bool is_timer_running_ = false;

@@ -70,10 +70,16 @@ Task<Status> PushComponents::WaitForWriteCapacity(const uint64_t& file_backlog_b
   // A full pool does not drain, and must not delay the changes that free space.
   while (failure.ok() && !uploader.IsPoolFull() &&
          !throttle.AdmitsWrite(file_backlog_bytes, GetTime())) {
+    LimitPrepareDelays();
     if (!std::exchange(is_monitoring_, true)) scope_.Spawn(MonitorProgress());
     co_await capacity_changed.Wait();
   }
   co_return failure;
+}
+
+// A writer that waits for the backlog to shrink cannot enlarge any batch.
+void PushComponents::LimitPrepareDelays() {
+  for (auto& [id, shard] : shards) shard.LimitPrepareDelay();
 }
 
 // Tells a slow hive, for which writers wait, from an unreachable one.
@@ -89,9 +95,11 @@ Task<> PushComponents::MonitorProgress() {
 
 Task<Result<JournalReservation>> PushComponents::ReserveJournalSpace(uint64_t byte_count) {
   while (failure.ok() && record_memory_bytes_ > max_record_memory_bytes_) {
+    LimitPrepareDelays();
     co_await capacity_changed.Wait();
   }
   if (auto reservation = journal->TryReserve(byte_count)) co_return *std::move(reservation);
+  LimitPrepareDelays();
   // After a failure no commit may ever free the space.
   co_return co_await AwaitUnlessFailed(journal->Reserve(byte_count));
 }

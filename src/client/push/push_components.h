@@ -58,6 +58,7 @@ struct PushComponents {
   std::map<ShardId, ShardPipeline> shards;
 
  private:
+  void LimitPrepareDelays();
   Task<> MonitorProgress();
 
   const uint64_t max_record_memory_bytes_;

@@ -13,6 +13,8 @@ constexpr size_t kMaxCommitRecordCount = 2048;
 constexpr size_t kMaxCommitBytes = 1 * kMiB;
 // The hive's cost is mostly per request, and a batch is divided among all chunk shards.
 constexpr Duration kPrepareDelay = 60ms;
+// Each batch also delays a few fsyncs, so those of chunks that the journal holds are rarer.
+constexpr Duration kJournaledPrepareInterval = 1s;
 // A record that nobody awaits is held this long. It then shares its Commit with others, and its
 // journal sync with an application's fsync instead of delaying that.
 constexpr Duration kCommitDelay = 5ms;
@@ -77,9 +79,14 @@ Task<> ShardPipeline::FinishReplay(RegisterReply registration) {
   progress_.NotifyAll();
 }
 
-void ShardPipeline::PushChunks(const PendingChunkList& chunks) {
+void ShardPipeline::PushChunks(const PendingChunkList& chunks, bool are_journaled) {
+  if (chunks.empty()) return;
   const TimePoint now = GetTime();
-  if (unprepared_chunks_.empty()) prepare_deadline_ = now + kPrepareDelay;
+  if (unprepared_chunks_.empty()) {
+    batch_start_time_ = now;
+    prepare_deadline_ = std::max(now + kPrepareDelay, next_journaled_prepare_time_);
+  }
+  if (!are_journaled) LimitPrepareDelay();
   for (const auto& chunk : chunks) {
     if (repeated_chunks_.ConfirmChunk(chunk, now)) continue;
     unprepared_bytes_ += unprepared_chunks_.emplace_back(chunk)->descriptor.size;
@@ -91,6 +98,12 @@ void ShardPipeline::PushChunks(const PendingChunkList& chunks) {
   if (!std::exchange(is_preparing_, true)) scope_.Spawn(SendPrepares());
 }
 
+void ShardPipeline::LimitPrepareDelay() {
+  if (prepare_deadline_ <= batch_start_time_ + kPrepareDelay) return;
+  prepare_deadline_ = batch_start_time_ + kPrepareDelay;
+  prepare_deadline_changed_.NotifyAll();
+}
+
 void ShardPipeline::ExpediteChunks() {
   prepare_deadline_ = {};
   prepare_deadline_changed_.NotifyAll();
@@ -98,8 +111,9 @@ void ShardPipeline::ExpediteChunks() {
 
 Task<> ShardPipeline::SendPrepares() {
   while (!unprepared_chunks_.empty()) {
-    if (GetTime() < prepare_deadline_)
+    while (GetTime() < prepare_deadline_)
       co_await AwaitUntil(prepare_deadline_, prepare_deadline_changed_.Wait());
+    next_journaled_prepare_time_ = GetTime() + kJournaledPrepareInterval;
     PendingChunkList chunks;
     while (!unprepared_chunks_.empty() && chunks.size() < kMaxPrepareHashCount) {
       unprepared_bytes_ -= unprepared_chunks_.front()->descriptor.size;

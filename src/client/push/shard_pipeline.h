@@ -34,9 +34,11 @@ class ShardPipeline {
   void StartReplay(RegisterReply registration,
                    const std::function<bool(InodeId)>& stays_owned = {});
 
-  // Prepares `chunks`, and then has them stored. They may first wait briefly for a larger batch.
-  void PushChunks(const PendingChunkList& chunks);
-  // Ends that wait for the chunks pushed so far.
+  // Prepares `chunks`, and then has them stored. They may first wait for a larger batch, and
+  // for longer if they `are_journaled` whatever the hive answers.
+  void PushChunks(const PendingChunkList& chunks, bool are_journaled = false);
+  // For the chunks pushed so far, these select the shorter wait, or none.
+  void LimitPrepareDelay();
   void ExpediteChunks();
   // Journals `record`, each of whose chunks is pushed, and is either journaled or stored.
   Sequence AppendRecord(JournalReservation& reservation, PendingRecord record);
@@ -86,7 +88,9 @@ class ShardPipeline {
 
   std::deque<std::shared_ptr<PendingChunk>> unprepared_chunks_;
   uint64_t unprepared_bytes_ = 0;
+  TimePoint batch_start_time_;
   TimePoint prepare_deadline_;
+  TimePoint next_journaled_prepare_time_;
   Notifier prepare_deadline_changed_;
   bool is_monitoring_ = false;
   bool is_preparing_ = false;
