@@ -19,6 +19,7 @@ from stamped_files import (
 
 FILE_SIZE = 32 << 10
 BYSTANDERS_PER_PROCESS = 32
+BASELINE_SECONDS = 5
 
 # The Unix time of the write, and the seconds for each of MEASURES.
 Sample = tuple[float, float, float, float]
@@ -96,7 +97,7 @@ def compare_phases(samples: Sequence[Sample], start_time: float, end_time: float
         for second in range(-3, int(end_time - start_time) + 1)
     ]
     return {
-        "bystanders_before": summarize_interval(0, start_time),
+        "bystanders_before": summarize_interval(start_time - BASELINE_SECONDS, start_time),
         "bystanders_during": summarize_interval(start_time, end_time),
         "bystander_p99_from_second_minus_3": {
             measure: [second[measure].get("p99") for second in seconds] for measure in MEASURES

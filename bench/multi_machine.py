@@ -12,9 +12,9 @@ import json
 import time
 from pathlib import Path
 
-from bystanders import compare_phases, run_bystanders
+from bystanders import BASELINE_SECONDS, compare_phases, run_bystanders
 from local_cluster import HIVEFS, LocalCluster, Report, run_command, run_mount_benchmark
-from replay_storm import BASELINE_SECONDS, Storm, add_data_arguments
+from replay_storm import Storm, add_data_arguments
 from stamped_files import compute_percentiles
 
 BARRIER_TIMEOUT_SECONDS = 300

@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from bystanders import compare_phases, run_bystanders
+from bystanders import BASELINE_SECONDS, compare_phases, run_bystanders
 from local_cluster import HIVEFS, LocalCluster, Report, get_status_field, run_command, start_cluster
 from stamped_files import BlockId, compute_percentiles, create_file, verify_blocks, write_blocks
 
@@ -24,7 +24,6 @@ JOURNAL_FILL_FRACTION = 0.85
 BLOCKS_PER_MIB = 4
 BLOCK_SIZE = (1 << 20) // BLOCKS_PER_MIB
 STORED_STREAM, SHARED_STREAM = -1, -3
-BASELINE_SECONDS = 5
 SLOW_REPLAY_SECONDS = 25
 REPLAY_TIMEOUT_SECONDS = 300
 CORES = sorted(os.sched_getaffinity(0))
