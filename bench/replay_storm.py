@@ -39,6 +39,7 @@ class Storm:
         self.cluster = cluster
         self.indexes = indexes
         self.seed = seed
+        self.has_own_directories = arguments.own_directories
         self.mounts = [cluster.get_mount(index) for index in indexes]
         self.names = [f"host-{index}" for index in indexes]
         block_count = int(arguments.journal_mib * BLOCKS_PER_MIB * JOURNAL_FILL_FRACTION)
@@ -56,7 +57,8 @@ class Storm:
         )
 
     def get_file_name(self, stream: int) -> str:
-        return f"storm-{self.seed}-{stream}"
+        name = f"storm-{self.seed}-{stream}"
+        return f"{name}/file" if self.has_own_directories and stream >= 0 else name
 
     def set_fault_injection(self, is_enabled: bool) -> None:
         """Fault injection slows a host, so it is off during the timed replay."""
@@ -85,10 +87,11 @@ class Storm:
         if 0 in self.indexes:
             descriptor = create_file(self.mounts[0] / self.get_file_name(STORED_STREAM))
             write_blocks(descriptor, self.list_blocks(STORED_STREAM, self.shared_count), BLOCK_SIZE)
-        descriptors = [
-            create_file(mount / self.get_file_name(index))
-            for index, mount in zip(self.indexes, self.mounts)
-        ]
+        descriptors = []
+        for index, mount in zip(self.indexes, self.mounts):
+            path = mount / self.get_file_name(index)
+            path.parent.mkdir(exist_ok=True)
+            descriptors.append(create_file(path))
         self.drain_hosts()
         self.cluster.run_cluster_command("partition", *self.names)
         contents = map(self.list_host_blocks, self.indexes)
@@ -191,6 +194,9 @@ def add_data_arguments(
 ) -> None:
     parser.add_argument("--journal-mib", type=int, default=journal_mib)
     parser.add_argument("--unique-percent", type=int, default=unique_percent)
+    parser.add_argument(
+        "--own-directories", action="store_true", help="otherwise all files are in one directory"
+    )
 
 
 def main() -> None:

@@ -31,15 +31,19 @@ MAX_CLONE_SIZE = 1 << 30
 TOOLCHAIN_HEADERS = Path("/usr/include/asm-generic")
 
 
+def summarize_node_cpu(seconds: list[float]) -> Report:
+    median = max(statistics.median(seconds), 0.01)
+    return {
+        "node_cpu_seconds": [round(value, 2) for value in seconds],
+        "max_over_median_node_cpu": round(max(seconds) / median, 2),
+    }
+
+
 def measure_node_cpu(cluster: LocalCluster, run_load: Callable[[], Report]) -> Report:
     start_seconds = {pid: get_cpu_seconds(pid) for pid in cluster.list_pids("node")}
     report = run_load()
     seconds = [get_cpu_seconds(pid) - start for pid, start in start_seconds.items()]
-    median = max(statistics.median(seconds), 0.01)
-    return report | {
-        "node_cpu_seconds": [round(value, 2) for value in seconds],
-        "max_over_median_node_cpu": round(max(seconds) / median, 2),
-    }
+    return report | summarize_node_cpu(seconds)
 
 
 def get_memory_kib(pid: int, field: str) -> int:
@@ -132,7 +136,9 @@ def run_hot_duplicates(cluster: LocalCluster, arguments: argparse.Namespace) -> 
         flags = [f"--size={arguments.size}", "--duplicates=100", "--zipf=0", "--keep"]
         flags += [f"--library-size={library_size}", f"--segment-size={segment_size}"]
         flags.append(f"--directories={40 * arguments.nodes}")
-        return measure_node_cpu(cluster, lambda: run_mount_benchmark(cluster.list_mounts(), *flags))
+        flags.append("--server-pids=" + ",".join(map(str, cluster.list_pids("node"))))
+        report = run_mount_benchmark(cluster.list_mounts(), *flags)
+        return summarize_node_cpu(report.pop("cpu_seconds_by_server")) | report
 
     image_size = f"{arguments.image_mib}MiB"
     return {

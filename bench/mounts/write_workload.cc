@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "config/paths.h"
 #include "io/thread_pool.h"
 #include "mounts/file_access.h"
@@ -24,6 +26,8 @@ class WriteWorkload {
     std::this_thread::sleep_until(std::chrono::sys_seconds(options_.start_unix_seconds * 1s));
     const auto start_time = std::chrono::system_clock::now();
     const CpuStopwatch server_cpu(options_.server_pids);
+    std::deque<CpuStopwatch> server_cpus;
+    for (const pid_t pid : options_.server_pids) server_cpus.emplace_back(std::vector{pid});
     const CpuStopwatch client_cpu(options_.client_pids);
     const CpuStopwatch writer_cpu({0});
     const Stopwatch write_stopwatch;
@@ -51,7 +55,10 @@ class WriteWorkload {
         {"client_cpu_seconds_per_gb", RoundFigure(client_cpu.GetElapsedSeconds() / gigabytes)},
         {"writer_cpu_seconds_per_gb", RoundFigure(writer_cpu.GetElapsedSeconds() / gigabytes)}};
 
-    PauseBeforeReading(options_);
+    PauseBeforeReading(options_);    for (const CpuStopwatch& cpu : server_cpus) {
+      report["cpu_seconds_by_server"].push_back(RoundFigure(cpu.GetElapsedSeconds()));
+    }
+
     std::this_thread::sleep_until(std::chrono::sys_seconds(options_.verify_unix_seconds * 1s));
     const Stopwatch read_stopwatch;
     HIVEFS_TRY(
