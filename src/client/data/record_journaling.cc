@@ -45,8 +45,12 @@ std::vector<StagedRecord> DivideRecord(StagedRecord record, uint64_t max_cost) {
     }
     part_cost += cost;
     auto& write = std::get<WriteOperation>(parts.back().operation);
+    // Adjacent ranges are joined again, since the hive rewrites a page of the map for each.
+    if (write.ranges.empty() || write.min_size != range.offset)
+      write.ranges.push_back({range.offset});
     write.min_size = range.offset + range.length;
-    write.ranges.push_back(std::move(range));
+    write.ranges.back().length += range.length;
+    std::ranges::copy(range.extents, std::back_inserter(write.ranges.back().extents));
     if (chunk) parts.back().chunks.push_back(chunk);
   };
   size_t chunk_index = 0;
