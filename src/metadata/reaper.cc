@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMinInterval = 5s;
 constexpr Duration kIntervalPerHost = 60ms;
 constexpr Duration kQueryTimeout = 3s;
+// For the later pages of a pass, so that a silent host does not limit the rate of reaping.
+constexpr Duration kRepeatedQueryTimeout = 100ms;
 constexpr Duration kRetryDelay = 500ms;
 // An idle host notices a restarted node only at its next connection probe.
 constexpr Duration kReconnectGracePeriod = 20s;
@@ -30,7 +32,7 @@ Reaper::Reaper(const ShardContext& context, HostCaller& hosts) : context_(contex
 Task<> Reaper::RunPeriodically() {
   while (true) {
     co_await SleepFor(std::max<Duration>(kMinInterval, host_count_ * kIntervalPerHost));
-    const auto result = co_await Handle({});
+    const auto result = co_await RunPass(/*is_requested=*/false);
     if (!result.ok()) {
       spdlog::debug("shard {}: reaping failed: {}", context_.replica.GetShardId(),
                     result.status().message());
@@ -53,9 +55,9 @@ Task<Result<bool>> Reaper::RunPass(bool is_requested) {
     std::vector<InodeId> orphans =
         context_.tables.ListInodes(MakeKey(kOrphanTag), last, kMaxQueryInodeCount);
     if (orphans.empty()) break;
-    last = orphans.back();
+    const bool is_first_page = !std::exchange(last, orphans.back());
     const bool is_last_page = orphans.size() < kMaxQueryInodeCount;
-    HolderMap holders = co_await FindHolders(orphans);
+    HolderMap holders = co_await FindHolders(orphans, is_first_page);
     if (IsAnyHostInGracePeriod(is_requested)) {
       is_complete = false;
       std::erase_if(orphans, [&](InodeId id) { return !holders.contains(id); });
@@ -113,13 +115,16 @@ Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans, HolderMap 
   co_return Status();
 }
 
-Task<Reaper::HolderMap> Reaper::FindHolders(const std::vector<InodeId>& orphans) {
+Task<Reaper::HolderMap> Reaper::FindHolders(const std::vector<InodeId>& orphans,
+                                            bool is_first_page) {
   std::vector<JournalId> journals;
   std::vector<Task<std::optional<QueryOpenInodesReply>>> calls;
   for (const auto& [id, journal] : context_.tables.ListHostJournals()) {
     if (journal.is_evicted) continue;
     journals.push_back(id);
-    calls.push_back(hosts_.Call(id, QueryOpenInodesRequest{orphans}, kQueryTimeout));
+    const bool has_timed_out = !is_first_page && silence_start_times_.contains(id);
+    calls.push_back(hosts_.Call(id, QueryOpenInodesRequest{orphans},
+                                has_timed_out ? kRepeatedQueryTimeout : kQueryTimeout));
   }
   host_count_ = journals.size();
   const auto replies = co_await AwaitAll(std::move(calls));

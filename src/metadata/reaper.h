@@ -21,7 +21,7 @@ class Reaper {
   using HolderMap = std::map<InodeId, std::vector<JournalId>>;
 
   Task<> RunPeriodically();
-  Task<HolderMap> FindHolders(const std::vector<InodeId>& orphans);
+  Task<HolderMap> FindHolders(const std::vector<InodeId>& orphans, bool is_first_page);
   // Returns false if a silent host's grace period postponed the removal of orphans.
   Task<Result<bool>> RunPass(bool is_requested);
   bool IsAnyHostInGracePeriod(bool is_requested) const;
