@@ -1,15 +1,15 @@
-// Loads one node's production chunk index (ChunkIndex and CopyTable on the Raft stores and RocksDB)
+// Loads one node's production chunk index (ChunkIndex and CopyTable on their tables and RocksDB)
 // with synthetic entries, and measures ingest, lookups, a restart and garbage collection. It has no
 // network, Raft log or chunk bytes.
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include <CLI/CLI.hpp>
 #include <cstring>
 #include <deque>
 #include <filesystem>
 #include <fstream>
-#include <future>
 #include <random>
 #include <thread>
 
@@ -33,31 +33,72 @@ struct IndexOptions {
   std::string directory;
   uint64_t chunk_count = 4'000'000;
   uint64_t sample_count = 400'000;
-  uint64_t memory_mebibytes = 256;
+  uint64_t epoch_chunk_count = 3'000'000;
+  uint64_t memory_mebibytes = 8192;
+  std::optional<uint64_t> page_cache_mebibytes;
   uint32_t shard_count = 128;
   uint32_t thread_count = 4;
-  bool is_cold = false;
 };
 
-// Keeps the files of `directory` out of the page cache.
-void EvictFilePages(const std::stop_token& stop, const std::string& directory) {
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) {
-    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-      const Result<FileDescriptor> file = OpenDescriptor(entry.path(), O_RDONLY);
-      if (file.ok()) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
-    }
+// Returns the files under `directory` with their sizes, the smallest first.
+std::multimap<uint64_t, std::string> ListFilesBySize(const std::string& directory) {
+  std::multimap<uint64_t, std::string> files;
+  for (const auto& file : std::filesystem::recursive_directory_iterator(directory)) {
+    std::error_code error;  // A merge may remove the file.
+    const uint64_t size = file.file_size(error);
+    if (!error && size > 0) files.emplace(size, file.path());
   }
+  return files;
 }
+
+uint64_t CountCachedBytes(const FileDescriptor& file, uint64_t size) {
+  void* mapping = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
+  std::vector<unsigned char> is_cached((size / kDiskBlockSize) + 1);
+  HIVEFS_CHECK(mapping != MAP_FAILED && mincore(mapping, size, is_cached.data()) == 0);
+  munmap(mapping, size);
+  return std::ranges::count(is_cached, 1) * kDiskBlockSize;
+}
+
+// Evicts the largest files until at most `limit_bytes` are cached. Returns the earlier size.
+uint64_t TrimPageCache(const std::string& directory, uint64_t limit_bytes) {
+  uint64_t cached_bytes = 0;
+  for (const auto& [size, path] : ListFilesBySize(directory)) {
+    const Result<FileDescriptor> file = OpenDescriptor(path, O_RDONLY);
+    if (!file.ok()) continue;
+    cached_bytes += CountCachedBytes(*file, size);
+    if (cached_bytes > limit_bytes) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  return cached_bytes;
+}
+
+// Returns a number from a file of /proc/self, such as "VmHWM:" of "status".
+uint64_t ReadProcessField(const std::string& file_name, std::string_view field) {
+  std::ifstream file("/proc/self/" + file_name);
+  std::string word;
+  while (file >> word && word != field) continue;
+  uint64_t value = 0;
+  file >> value;
+  return value;
+}
+
+struct IndexNode {
+  Environment& environment;
+  const IndexOptions& options;
+  ContainerTable containers{environment.GetDisk(), {options.directory}, 0};
+  RunDirectory runs{environment.GetDisk(), options.directory + "/index"};
+  std::unique_ptr<KeyValueStore> store;
+};
 
 class IndexShard {
  public:
-  IndexShard(KeyValueStore& store, ContainerTable& containers, ShardId id,
-             const IndexOptions& options)
+  IndexShard(IndexNode& node, ShardId id)
       : id_(id),
-        shard_count_(options.shard_count),
-        stores_(store, id, {}, [] {}),
-        index_(stores_.replicated(), options.memory_mebibytes * kMiB * 3 / 2 / options.shard_count),
-        copies_(stores_.local(), containers, usage_) {}
+        shard_count_(node.options.shard_count),
+        memory_(DivideIndexMemory(node.options.memory_mebibytes * kMiB / 16 * 3 / shard_count_)),
+        stores_(*node.store, id, {}, [] {}),
+        table_(node.environment, node.runs, stores_.local(), id, memory_),
+        index_(stores_.replicated(), table_, memory_.entry_cache_bytes),
+        copies_(stores_.local(), table_, node.containers, usage_) {}
 
   // The index operations of a leader for new chunks: Offer, Upload and Apply.
   void IngestEntry() {
@@ -81,27 +122,41 @@ class IndexShard {
     });
   }
 
-  void OfferDuplicate() {
-    const ChunkHash hash = MakeHash(random_() % GetChunkCount());
-    HIVEFS_CHECK(index_.GetEntry(hash).size == kChunkSize && copies_.HoldsIndexedChunk(hash));
+  // Each of these is a request for kEntryChunkCount chunks.
+  Task<> OfferDuplicates() {
+    const std::vector<ChunkHash> hashes = PickHashes(0);
+    co_await index_.PrefetchEntries(hashes);
+    for (const ChunkHash& hash : hashes) {
+      HIVEFS_CHECK(index_.GetEntry(hash).size == kChunkSize && copies_.HoldsIndexedChunk(hash));
+    }
   }
-  void OfferDuplicateBatch() {
-    std::vector<ChunkHash> hashes(kEntryChunkCount);
-    for (ChunkHash& hash : hashes) hash = MakeHash(random_() % GetChunkCount());
-    std::promise<void> prefetched;
-    const std::future<void> future = prefetched.get_future();
-    index_.PrefetchEntries(hashes,
-                           [promise = std::move(prefetched)]() mutable { promise.set_value(); });
-    future.wait();
-    for (const ChunkHash& hash : hashes) HIVEFS_CHECK(index_.GetEntry(hash).size == kChunkSize);
+  Task<> OfferNewChunks() {
+    const std::vector<ChunkHash> hashes = PickHashes(GetChunkCount());
+    co_await index_.PrefetchEntries(hashes);
+    for (const ChunkHash& hash : hashes) HIVEFS_CHECK(index_.GetEntry(hash).size == 0);
   }
-  void OfferNewChunk() {
-    HIVEFS_CHECK(index_.GetEntry(MakeHash(random_() | (uint64_t{1} << 63))).size == 0);
+  Task<> LocateChunks() {
+    const std::vector<ChunkHash> hashes = PickHashes(0);
+    co_await copies_.PrefetchLocations(hashes);
+    for (const ChunkHash& hash : hashes) HIVEFS_CHECK(copies_.FindLocation(hash));
   }
-  void LocateChunk() { HIVEFS_CHECK(copies_.FindLocation(MakeHash(random_() % GetChunkCount()))); }
+
+  // Checks that every chunk has one reference and a location.
+  Task<> ScanRows() {
+    uint64_t row_count = 0;
+    const auto check_row = [&](const TableRow& row) {
+      const auto& [entry, location] = row.values;
+      HIVEFS_CHECK(entry && location && Decode<ChunkIndexEntry>(*entry)->reference_count == 1);
+      ++row_count;
+    };
+    for (std::optional<ChunkHash> cursor; (cursor = table_.VisitRows(cursor, 16384, check_row));) {
+      co_await YieldToLoop();
+    }
+    HIVEFS_CHECK(row_count == GetChunkCount());
+  }
 
   // One epoch, which adds `delta` to the counts of the chunks [begin, end).
-  void CollectEpoch(uint64_t begin, uint64_t end, int64_t delta) {
+  Task<> CollectEpoch(uint64_t begin, uint64_t end, int64_t delta) {
     const uint64_t epoch = index_.GetSummary().swept_epoch + 1;
     std::deque<ChunkHash> hashes;
     for (uint64_t number = begin; number < end; ++number) hashes.push_back(MakeHash(number));
@@ -114,32 +169,46 @@ class IndexShard {
       }
       if (!hashes.empty()) page.last_hash = page.deltas.back().hash;
       ApplyEntry([&] { index_.DeliverDeltas(page); });
+      co_await YieldToLoop();
     }
     while (index_.GetSummary().swept_epoch < epoch) {
       ApplyEntry([&] {
         const std::vector<ChunkHash> deleted = index_.SweepChunks({epoch, kPageCount});
-        if (index_.ExceedsMemory()) copies_.PrefetchLocations(deleted, [] {});
+        table_.StartPrefetch(deleted, kLocationColumn);
         for (const ChunkHash& hash : deleted) copies_.EraseChunk(hash);
       });
+      co_await YieldToLoop();
     }
   }
 
   uint64_t GetChunkCount() const { return index_.GetSummary().chunk_count; }
+  void CommitWrites() { stores_.WriteBatch(); }
 
  private:
   ChunkHash MakeHash(uint64_t number) const { return ComputeChunkHash(MakeKey(id_, number)); }
 
+  std::vector<ChunkHash> PickHashes(uint64_t first_number) {
+    std::vector<ChunkHash> hashes(kEntryChunkCount);
+    for (ChunkHash& hash : hashes) hash = MakeHash(first_number + (random_() % GetChunkCount()));
+    return hashes;
+  }
+
   void ApplyEntry(absl::FunctionRef<void()> apply) {
     stores_.BeginApply();
-    apply();
+    {
+      const auto batch = table_.BeginBatch();
+      apply();
+    }
     stores_.EndApply(stores_.applied().position.index + 1, {});
-    stores_.WriteBatch();
+    stores_.WriteBatchIfLarge();
   }
 
   const ShardId id_;
   const uint32_t shard_count_;
   std::mt19937_64 random_{std::random_device{}()};
+  const IndexMemory memory_;
   RaftReplicaStores stores_;
+  ChunkTable table_;
   ContainerUsageMap usage_;
   ChunkIndex index_;
   CopyTable copies_;
@@ -148,101 +217,163 @@ class IndexShard {
 class IndexBenchmark {
  public:
   IndexBenchmark(Environment& environment, const IndexOptions& options)
-      : environment_(environment),
-        options_(options),
-        containers_(environment.GetDisk(), {options.directory}, 0) {
-    containers_.SetDiskSpace(0, DiskSpace());
+      : node_{environment, options}, shards_(options.shard_count) {
+    node_.containers.SetDiskSpace(0, DiskSpace());
     for (uint64_t index = 0; index <= options.chunk_count / kContainerChunkCount; ++index) {
-      containers_.AddContainer({(uint64_t{1} << 55) + index}, 0);
+      node_.containers.AddContainer({(uint64_t{1} << 55) + index}, 0);
     }
   }
 
   Task<Status> Run() {
-    HIVEFS_CO_TRY(OpenShards());
-    const uint64_t entry_count = options_.chunk_count / options_.shard_count / kEntryChunkCount;
-    const uint64_t sample_count = options_.sample_count / options_.shard_count;
-    const uint64_t epoch_chunk_count = ((sample_count / kEntryChunkCount) + 1) * kEntryChunkCount;
-    MeasurePhase("ingest and first count", entry_count, kEntryChunkCount, [&](IndexShard& shard) {
-      shard.IngestEntry();
-      const uint64_t count = shard.GetChunkCount();
-      if (count % epoch_chunk_count == 0 || count == entry_count * kEntryChunkCount) {
-        shard.CollectEpoch((count - 1) / epoch_chunk_count * epoch_chunk_count, count, 1);
+    const IndexOptions& options = node_.options;
+    HIVEFS_CO_TRY(co_await node_.runs.GetDisk().CreateDirectories(node_.runs.GetPath()));
+    const std::jthread cache_limiter([&](const std::stop_token& stop) {
+      for (; options.page_cache_mebibytes && !stop.stop_requested();
+           std::this_thread::sleep_for(1s)) {
+        const uint64_t size =
+            TrimPageCache(options.directory, *options.page_cache_mebibytes * kMiB);
+        peak_cached_bytes_ = std::max(peak_cached_bytes_.load(), size);
       }
     });
-    std::jthread evictor;
-    if (options_.is_cold) evictor = std::jthread(EvictFilePages, options_.directory);
-    MeasurePhase("offer of a duplicate", sample_count, 1, &IndexShard::OfferDuplicate);
-    MeasurePhase("the same, prefetched", sample_count / kEntryChunkCount, kEntryChunkCount,
-                 &IndexShard::OfferDuplicateBatch);
-    MeasurePhase("offer of a new chunk", sample_count, 1, &IndexShard::OfferNewChunk);
-    MeasurePhase("location for a read", sample_count, 1, &IndexShard::LocateChunk);
-    HIVEFS_CO_TRY(co_await store_->Flush());
-    PrintFootprint();
+    co_await OpenShards();
+    const uint64_t chunk_count = GetShardShare(options.chunk_count);
+    co_await MeasureIngest(chunk_count);
+    co_await MeasureLookups("offer of a duplicate", &IndexShard::OfferDuplicates);
+    co_await MeasureLookups("offer of a new chunk", &IndexShard::OfferNewChunks);
+    co_await MeasureLookups("location for a read", &IndexShard::LocateChunks);
+    co_await CloseShards();
 
+    if (options.page_cache_mebibytes) TrimPageCache(options.directory, 0);
     const Stopwatch restart;
-    HIVEFS_CO_TRY(OpenShards());
+    co_await OpenShards();
     fmt::print("restart: {:.2f} s\n", restart.GetElapsedSeconds());
-    MeasurePhase("unreference, condemn, delete", 1, sample_count, [&](IndexShard& shard) {
-      shard.CollectEpoch(0, sample_count, -1);
-      shard.CollectEpoch(0, 0, 0);
-      HIVEFS_CHECK(shard.GetChunkCount() == (entry_count * kEntryChunkCount) - sample_count);
-    });
-    MeasurePhase("epoch of a shard with no garbage", 1, 1,
-                 [](IndexShard& shard) { shard.CollectEpoch(0, 0, 0); });
+    co_await MeasurePhase("scan and check of a row", chunk_count, &IndexShard::ScanRows);
+    co_await MeasureCollection(chunk_count);
+    co_await CloseShards();
+    PrintFootprint();
     co_return Status();
   }
 
  private:
-  Status OpenShards() {
-    shards_.clear();
-    store_.reset();
-    store_ = HIVEFS_TRY(environment_.OpenKeyValueStore(
-        options_.directory, {.memory_bytes = options_.memory_mebibytes * kMiB}));
-    for (uint32_t id = 1; id <= options_.shard_count; ++id)
-      shards_.emplace_back(*store_, containers_, ShardId{id}, options_);
-    return {};
+  using ShardStep = std::function<Task<>(IndexShard&)>;
+
+  // Rounds up to whole entries.
+  uint64_t GetShardShare(uint64_t chunk_count) const {
+    return (((chunk_count - 1) / shards_.size() / kEntryChunkCount) + 1) * kEntryChunkCount;
   }
 
-  // Calls `step`, which does `step_size` operations, `step_count` times for each shard. The CPU
-  // time includes RocksDB's background threads.
-  void MeasurePhase(std::string_view name, uint64_t step_count, uint64_t step_size,
-                    const std::function<void(IndexShard&)>& step) {
-    const Stopwatch stopwatch;
-    const CpuStopwatch cpu({0});
-    std::vector<std::jthread> threads;
-    while (threads.size() < options_.thread_count) {
-      threads.emplace_back([&, first_index = threads.size()] {
-        for (uint64_t count = 0; count < step_count; ++count) {
-          for (size_t index = first_index; index < shards_.size(); index += options_.thread_count)
-            step(shards_[index]);
-        }
+  // Runs `step` concurrently with the index of each shard, on that shard's loop.
+  Task<> RunOnShards(const std::function<Task<>(size_t)>& step) {
+    const std::span loops = node_.environment.GetLoops();
+    std::vector<Future<>> completions;
+    for (size_t index = 0; index < shards_.size(); ++index) {
+      const Promise<> completed;
+      completions.push_back(completed.GetFuture());
+      loops[index % loops.size()]->Post([&step, index, completed] {
+        const auto scope = std::make_shared<TaskScope>();
+        scope->Spawn([&step, index, completed, scope]() -> Task<> {
+          co_await step(index);
+          scope->loop().Post([scope, completed] { completed.SetValue(); });
+        });
       });
     }
-    threads.clear();
-    const auto count = static_cast<double>(step_count * step_size * shards_.size());
+    for (const Future<>& completion : completions) co_await completion;
+  }
+
+  Task<> OpenShards() {
+    node_.store = TakeValue(node_.environment.OpenKeyValueStore(
+        node_.options.directory + "/store", {node_.options.memory_mebibytes * kMiB / 4}));
+    co_await RunOnShards([this](uint32_t index) -> Task<> {
+      shards_[index] = std::make_unique<IndexShard>(node_, ShardId{index + 1});
+      co_return;
+    });
+  }
+
+  Task<bool> FlushShards() {
+    co_await RunOnShards(
+        [this](size_t index) -> Task<> { co_return shards_[index]->CommitWrites(); });
+    TakeValue(co_await node_.store->Flush());
+    co_return true;
+  }
+
+  Task<> CloseShards() {
+    co_await node_.runs.RemoveGarbage(FlushShards());
+    co_await RunOnShards([this](size_t index) -> Task<> { co_return shards_[index].reset(); });
+    TakeValue(co_await node_.store->Flush());
+    node_.store.reset();
+  }
+
+  Task<> MeasureIngest(uint64_t chunk_count) {
+    Semaphore removal_mutex(1);
+    TaskScope scope;
+    scope.Spawn([&]() -> Task<> {
+      while (true) {
+        co_await SleepFor(1s);
+        const Semaphore::Permit lock = co_await removal_mutex.Acquire();
+        if (node_.runs.IsRemovalDue()) co_await node_.runs.RemoveGarbage(FlushShards());
+      }
+    });
+    const uint64_t epoch_chunk_count = GetShardShare(node_.options.epoch_chunk_count);
+    const ShardStep ingest = [&](IndexShard& shard) -> Task<> {
+      for (uint64_t begin = 0; begin < chunk_count; begin += epoch_chunk_count) {
+        while (shard.GetChunkCount() < std::min(begin + epoch_chunk_count, chunk_count)) {
+          shard.IngestEntry();
+          co_await YieldToLoop();
+        }
+        co_await shard.CollectEpoch(begin, shard.GetChunkCount(), 1);
+      }
+    };
+    co_await MeasurePhase("ingest and first count", chunk_count, ingest);
+    co_await removal_mutex.Acquire();
+  }
+
+  Task<> MeasureLookups(std::string_view name, Task<> (IndexShard::*request)()) {
+    const uint64_t lookup_count = GetShardShare(node_.options.sample_count);
+    const ShardStep look_up = [&](IndexShard& shard) -> Task<> {
+      for (uint64_t count = 0; count < lookup_count; count += kEntryChunkCount) {
+        co_await (shard.*request)();
+      }
+    };
+    co_await MeasurePhase(name, lookup_count, look_up);
+  }
+
+  Task<> MeasureCollection(uint64_t chunk_count) {
+    const uint64_t garbage_count = GetShardShare(node_.options.sample_count);
+    const ShardStep run_empty_epoch = [](IndexShard& shard) { return shard.CollectEpoch(0, 0, 0); };
+    const ShardStep collect = [&](IndexShard& shard) -> Task<> {
+      co_await shard.CollectEpoch(0, garbage_count, -1);
+      co_await run_empty_epoch(shard);
+      HIVEFS_CHECK(shard.GetChunkCount() == chunk_count - garbage_count);
+    };
+    co_await MeasurePhase("unreference, condemn, delete", garbage_count, collect);
+    co_await MeasurePhase("epoch of a shard with no garbage", 1, run_empty_epoch);
+  }
+
+  // `step` does `operation_count` operations on each shard. The CPU time includes merges and
+  // RocksDB's background threads.
+  Task<> MeasurePhase(std::string_view name, uint64_t operation_count, const ShardStep& step) {
+    const Stopwatch stopwatch;
+    const CpuStopwatch cpu({0});
+    co_await RunOnShards([&](size_t index) { return step(*shards_[index]); });
+    const auto count = static_cast<double>(operation_count * shards_.size());
     fmt::print("{:33} {:9.0f} /s, CPU {:6.2f} us each\n", name,
                count / stopwatch.GetElapsedSeconds(), 1e6 * cpu.GetElapsedSeconds() / count);
+    std::fflush(stdout);
   }
 
   void PrintFootprint() const {
     uint64_t disk_bytes = 0;
-    for (const auto& file : std::filesystem::directory_iterator(options_.directory)) {
-      std::error_code error;  // Compaction may remove the file.
-      const uint64_t size = file.file_size(error);
-      disk_bytes += error ? 0 : size;
-    }
-    fmt::print("disk: {} bytes per chunk\n", disk_bytes / options_.chunk_count);
-    std::ifstream status("/proc/self/status");
-    for (std::string line; std::getline(status, line);) {
-      if (line.starts_with("VmHWM")) fmt::print("peak memory{}\n", line.substr(line.find(':')));
-    }
+    for (const auto& [size, path] : ListFilesBySize(node_.options.directory)) disk_bytes += size;
+    fmt::print("disk: {} bytes per chunk stored, {} written\n",
+               disk_bytes / node_.options.chunk_count,
+               ReadProcessField("io", "write_bytes:") / node_.options.chunk_count);
+    fmt::print("peak memory: {} MiB\n", ReadProcessField("status", "VmHWM:") / 1024);
+    if (peak_cached_bytes_ > 0) fmt::print("peak page cache: {} MiB\n", peak_cached_bytes_ / kMiB);
   }
 
-  Environment& environment_;
-  const IndexOptions& options_;
-  ContainerTable containers_;
-  std::unique_ptr<KeyValueStore> store_;
-  std::deque<IndexShard> shards_;
+  IndexNode node_;
+  std::vector<std::unique_ptr<IndexShard>> shards_;
+  std::atomic<uint64_t> peak_cached_bytes_ = 0;
 };
 
 }  // namespace
@@ -256,18 +387,22 @@ int main(int argc, char** argv) {
       ->required()
       ->check(CLI::NonexistentPath);
   app.add_option("--chunks", options.chunk_count)->check(CLI::Range(1e6, 1e11));
-  app.add_option("--samples", options.sample_count, "Lookups per phase, and chunks per epoch")
+  app.add_option("--samples", options.sample_count, "Lookups per phase, and chunks to delete")
       ->check(CLI::Range(1e4, 1e8));
-  app.add_option("--memory-mebibytes", options.memory_mebibytes, "Of the key-value store")
+  app.add_option("--epoch-chunks", options.epoch_chunk_count, "Chunks ingested between GC epochs")
+      ->check(CLI::Range(1e4, 1e8));
+  app.add_option("--memory-mebibytes", options.memory_mebibytes, "As node.memory")
       ->check(CLI::PositiveNumber);
   app.add_option("--shards", options.shard_count)->check(CLI::Range(1, 4096));
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
-  app.add_flag("--cold", options.is_cold, "After the ingest, run with no page cache");
+  app.add_option("--page-cache-mebibytes", options.page_cache_mebibytes,
+                 "Evict cached files beyond this every second, and all before the restart");
   CLI11_PARSE(app, argc, argv);
   if (2 * options.sample_count > options.chunk_count) {
     return app.exit(CLI::ValidationError("--samples exceeds half of --chunks"));
   }
-  const auto environment = TakeValue(hivefs::LinuxEnvironment::Create({}));
+  const auto environment = TakeValue(hivefs::LinuxEnvironment::Create(
+      {.loop_count = options.thread_count, .worker_count = options.thread_count}));
   const hivefs::Status status =
       environment->Run(hivefs::IndexBenchmark(*environment, options).Run());
   std::filesystem::remove_all(options.directory);

@@ -1,5 +1,7 @@
 #include "audit/chunk_audit.h"
 
+#include <ranges>
+
 #include "async/wait.h"
 #include "audit/tally_join.h"
 #include "protocol/chunk_admin.h"
@@ -7,7 +9,8 @@
 namespace hivefs::audit {
 namespace {
 
-constexpr uint32_t kPageCount = 1024;
+constexpr uint32_t kPageCount = kMaxRequestChunkCount;
+constexpr uint32_t kRecountPageCount = 1024;  // Smaller, since each metadata shard is a source.
 // Long enough to replace a connection that a power loss has left half-open.
 constexpr Duration kHolderTimeout = 7s;
 constexpr Duration kRetryDelay = 200ms;
@@ -22,15 +25,17 @@ Task<Result<TallyPage>> ListIndex(ShardRouter& router, AuditShardRequest request
   }
   TallyPage page{.is_end = reply.is_end};
   for (const auto& [hash, entry] : reply.entries) {
-    page.tallies[hash] = {.indexed_count = entry.reference_count, .is_stored = entry.size != 0};
+    page.tallies.emplace_back(
+        hash, Tally{.indexed_count = entry.reference_count, .is_stored = entry.size != 0});
   }
   co_return page;
 }
 
 // A node that stays unreachable, or has no replica of the shard, holds nothing for a reader.
 Task<Result<TallyPage>> ListCopies(ShardRouter& router, AuditShardRequest request, NodeInfo node,
-                                   bool is_holder, std::optional<ChunkHash> after_hash) {
-  const ListReplicaRecordsRequest listing{after_hash, kPageCount, request.is_deep};
+                                   bool is_holder, uint64_t listing_id,
+                                   std::optional<ChunkHash> after_hash) {
+  const ListReplicaRecordsRequest listing{after_hash, kPageCount, request.is_deep, listing_id};
   auto reply = co_await router.GetEndpoint().Call(node.address, request.shard, listing);
   for (const TimePoint deadline = GetTime() + kHolderTimeout;
        is_holder && !reply.ok() && GetTime() < deadline;) {
@@ -40,7 +45,7 @@ Task<Result<TallyPage>> ListCopies(ShardRouter& router, AuditShardRequest reques
   if (!reply.ok()) co_return TallyPage{.is_end = true};
   TallyPage page{.is_end = reply->is_end};
   for (const ReplicaRecord& record : reply->records) {
-    Tally& tally = page.tallies[record.hash];
+    Tally& tally = page.tallies.emplace_back(record.hash, Tally()).second;
     if (record.is_corrupt) {
       ++tally.corrupt_count;
     } else {
@@ -48,6 +53,31 @@ Task<Result<TallyPage>> ListCopies(ShardRouter& router, AuditShardRequest reques
     }
   }
   co_return page;
+}
+
+std::vector<TallySource> MakeCopySources(ShardRouter& router, const ShardInfo& shard,
+                                         const AuditShardRequest& request) {
+  const auto map = router.GetShardMap();
+  std::vector<TallySource> sources;
+  for (const NodeInfo& node : map->nodes) {
+    const bool is_holder = std::ranges::count(GetHolderNodes(*map, shard), node.id) > 0;
+    sources.emplace_back(
+        std::bind_front(ListCopies, std::ref(router), request, node, is_holder, GenerateRandom()));
+  }
+  return sources;
+}
+
+// A chunk that only a Prepare references may have been uploaded after its copies were listed.
+Task<Status> ListCopiesAgain(std::vector<TallySource> sources, ChunkHash hash, Tally& tally) {
+  ChunkHash previous_hash = hash;
+  for (uint8_t& byte : std::views::reverse(previous_hash.bytes)) {
+    if (byte-- != 0) break;
+  }
+  const TallyPage page = HIVEFS_CO_TRY(co_await TallyJoin(sources, previous_hash).ReadPage());
+  if (page.tallies.empty() || page.tallies.front().first != hash) co_return Status();
+  tally.intact_count = page.tallies.front().second.intact_count;
+  tally.surplus_count = page.tallies.front().second.surplus_count;
+  co_return Status();
 }
 
 // A chunk with no reference at the seal is garbage or still being written, so only damage counts.
@@ -99,7 +129,7 @@ Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard
                                             AuditShardRequest request) {
   const auto map = router.GetShardMap();
   const PullDeltasRequest range{request.audit.epoch, shard.range_begin, shard.range_end,
-                                std::nullopt, kPageCount};
+                                std::nullopt, kRecountPageCount};
   std::vector<TallySource> sources =
       MakeRecountSources(router, {request.audit.number, RecountKind::kReferences, range});
   std::ranges::move(
@@ -108,17 +138,19 @@ Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard
   // The scans must precede the index pages: a chunk is stored before an extent names it.
   HIVEFS_CO_TRY(co_await TallyJoin(sources).ReadPage());
   sources.emplace_back(std::bind_front(ListIndex, std::ref(router), request));
-  for (const NodeInfo& node : map->nodes) {
-    const bool is_holder = std::ranges::count(GetHolderNodes(*map, shard), node.id) > 0;
-    sources.emplace_back(std::bind_front(ListCopies, std::ref(router), request, node, is_holder));
-  }
+  std::ranges::move(MakeCopySources(router, shard, request), std::back_inserter(sources));
 
   AuditFindings findings;
   TallyJoin join(sources);
   for (TallyPage page; !page.is_end;) {
     page = HIVEFS_CO_TRY(co_await join.ReadPage());
     std::vector<ChunkHash> unindexed_hashes;
-    for (const auto& [hash, tally] : page.tallies) {
+    for (auto& [hash, tally] : page.tallies) {
+      if (tally.is_stored && tally.recount > 0 && tally.extent_count == 0 &&
+          tally.intact_count < map->replica_count && findings.IsClean()) {
+        HIVEFS_CO_TRY(
+            co_await ListCopiesAgain(MakeCopySources(router, shard, request), hash, tally));
+      }
       CheckChunk(hash, tally, map->replica_count, findings);
       if (tally.is_stored) continue;
       if (tally.extent_count > 0) {

@@ -11,7 +11,7 @@ Task<Result<TallyPage>> PullRecount(ShardRouter& router, ShardId shard, PullReco
   const PullDeltasReply reply = HIVEFS_CO_TRY(co_await router.Call(shard, request));
   TallyPage page{.is_end = reply.is_end};
   for (const ReferenceDelta& delta : reply.deltas) {
-    Tally& tally = page.tallies[delta.hash];
+    Tally& tally = page.tallies.emplace_back(delta.hash, Tally()).second;
     (request.kind == RecountKind::kExtents ? tally.extent_count : tally.recount) = delta.delta;
   }
   co_return page;
@@ -40,19 +40,24 @@ std::vector<TallySource> MakeRecountSources(ShardRouter& router,
   return sources;
 }
 
-TallyJoin::TallyJoin(const std::vector<TallySource>& sources) {
-  for (const TallySource& source : sources) cursors_.push_back({source});
+TallyJoin::TallyJoin(const std::vector<TallySource>& sources, std::optional<ChunkHash> after_hash) {
+  for (const TallySource& source : sources) cursors_.push_back({source, after_hash});
+}
+
+Task<Status> TallyJoin::RefillCursor(Cursor& cursor) {
+  const TallyPage page = HIVEFS_CO_TRY(co_await cursor.source(cursor.last_hash));
+  if (!page.tallies.empty()) cursor.last_hash = page.tallies.back().first;
+  cursor.page.tallies.insert(cursor.page.tallies.end(), page.tallies.begin(), page.tallies.end());
+  cursor.page.is_end = page.is_end;
+  cursor.refill_size = page.tallies.size() / 2;
+  co_return Status();
 }
 
 Task<Result<TallyPage>> TallyJoin::ReadPage() {
   std::vector<Task<Status>> refills;
   for (Cursor& cursor : cursors_) {
-    if (cursor.page.is_end || !cursor.page.tallies.empty()) continue;
-    refills.push_back([](Cursor& empty) -> Task<Status> {
-      empty.page = HIVEFS_CO_TRY(co_await empty.source(empty.last_hash));
-      if (!empty.page.tallies.empty()) empty.last_hash = empty.page.tallies.rbegin()->first;
-      co_return Status();
-    }(cursor));
+    if (cursor.page.is_end || cursor.page.tallies.size() > cursor.refill_size) continue;
+    refills.push_back(RefillCursor(cursor));
   }
   HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(refills)));
 
@@ -65,12 +70,20 @@ Task<Result<TallyPage>> TallyJoin::ReadPage() {
     }
     joined.is_end = false;
   }
+  std::vector<std::pair<ChunkHash, Tally>> parts;
   for (Cursor& cursor : cursors_) {
     auto& tallies = cursor.page.tallies;
-    while (!tallies.empty() && (joined.is_end || tallies.begin()->first <= last_complete_hash)) {
-      AddTally(tallies.begin()->second, joined.tallies[tallies.begin()->first]);
-      tallies.erase(tallies.begin());
-    }
+    const auto end = std::ranges::partition_point(tallies, [&](const auto& tally) {
+      return joined.is_end || tally.first <= last_complete_hash;
+    });
+    parts.insert(parts.end(), tallies.begin(), end);
+    tallies.erase(tallies.begin(), end);
+  }
+  std::ranges::sort(parts, {}, &std::pair<ChunkHash, Tally>::first);
+  for (const auto& [hash, tally] : parts) {
+    if (joined.tallies.empty() || joined.tallies.back().first != hash)
+      joined.tallies.emplace_back(hash, Tally());
+    AddTally(tally, joined.tallies.back().second);
   }
   co_return joined;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <vector>
 
 #include "protocol/audit.h"
 #include "rpc/shard_router.h"
@@ -20,7 +20,7 @@ struct Tally {
 };
 
 struct TallyPage {
-  std::map<ChunkHash, Tally> tallies;  // Not empty unless is_end.
+  std::vector<std::pair<ChunkHash, Tally>> tallies;  // Sorted. Not empty unless is_end.
   bool is_end = false;
 };
 
@@ -30,10 +30,11 @@ using TallySource = std::function<Task<Result<TallyPage>>(std::optional<ChunkHas
 // One source for each metadata shard. `request` selects the audit and the range.
 std::vector<TallySource> MakeRecountSources(ShardRouter& router, const PullRecountRequest& request);
 
-// Joins sorted sources by hash, with one page of each in memory.
+// Joins sorted sources by hash, with under two pages of each in memory.
 class TallyJoin {
  public:
-  explicit TallyJoin(const std::vector<TallySource>& sources);
+  explicit TallyJoin(const std::vector<TallySource>& sources,
+                     std::optional<ChunkHash> after_hash = {});
 
   Task<Result<TallyPage>> ReadPage();
 
@@ -42,7 +43,10 @@ class TallyJoin {
     TallySource source;
     std::optional<ChunkHash> last_hash;
     TallyPage page;
+    size_t refill_size = 0;  // Refilling early lets many sources share one round trip.
   };
+
+  static Task<Status> RefillCursor(Cursor& cursor);
 
   std::vector<Cursor> cursors_;
 };

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <endian.h>
 #include <fmt/format.h>
 
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <cstring>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -44,12 +46,24 @@ struct ChunkHash {
 
   // The first 16 bits, which select the chunk shard.
   uint32_t GetPrefix() const { return (uint32_t{bytes[0]} << 8) | bytes[1]; }
+  // The big-endian integer in the bytes [8 * index, 8 * index + 8).
+  uint64_t GetWord(size_t index) const {
+    uint64_t word = 0;
+    std::memcpy(&word, &bytes[sizeof(word) * index], sizeof(word));
+    return be64toh(word);
+  }
   std::string_view view() const {
     return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
   }
   std::string ToHex() const { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 
-  auto operator<=>(const ChunkHash&) const = default;
+  bool operator==(const ChunkHash& other) const {
+    return GetWord(0) == other.GetWord(0) && bytes == other.bytes;
+  }
+  // Byte order. The first word almost always decides, with no call of memcmp.
+  std::strong_ordering operator<=>(const ChunkHash& other) const {
+    return GetWord(0) != other.GetWord(0) ? GetWord(0) <=> other.GetWord(0) : bytes <=> other.bytes;
+  }
   template <typename State>
   friend State AbslHashValue(State state, const ChunkHash& hash) {
     return State::combine_contiguous(std::move(state), hash.bytes.data(), 16);

@@ -4,15 +4,13 @@
 
 #include <algorithm>
 
-#include "chunk_store/hash_keys.h"
+#include "chunk_store/stored_rows.h"
 
 namespace hivefs {
 namespace {
 
 constexpr char kCandidateTag = 'c';
-constexpr char kEntryTag = 'e';
 constexpr std::string_view kSummaryKey = "s";
-constexpr uint64_t kStoredBytesPerChunk = 115;  // The entry and the location.
 
 }  // namespace
 
@@ -23,26 +21,25 @@ void ChunkIndex::Reload() {
                "the chunk index has the unsupported format version {}", summary_.format_version);
 }
 
-bool ChunkIndex::ExceedsMemory() const {
-  return summary_.chunk_count * kStoredBytesPerChunk > memory_bytes_;
-}
-
-void ChunkIndex::PrefetchEntries(std::vector<ChunkHash> hashes, Callback on_done) const {
+Task<> ChunkIndex::PrefetchEntries(std::vector<ChunkHash> hashes) const {
   std::erase_if(hashes, [this](const ChunkHash& hash) { return cache_.ContainsEntry(hash); });
-  PrefetchHashRows(store_, kEntryTag, hashes, std::move(on_done));
+  co_await table_.PrefetchValues(hashes, kEntryColumn);
 }
 
 ChunkIndexEntry ChunkIndex::GetEntry(const ChunkHash& hash) const {
   if (const std::optional<ChunkIndexEntry> cached = cache_.FindEntry(hash)) return *cached;
-  const ChunkIndexEntry entry = FindStoredValue<ChunkIndexEntry>(store_, MakeKey(kEntryTag, hash))
-                                    .value_or(ChunkIndexEntry());
-  cache_.PutEntry(hash, entry);
+  const ChunkIndexEntry entry = ReadEntry(hash);
+  if (entry.size != 0) cache_.PutEntry(hash, entry);
   return entry;
 }
 
-std::vector<std::pair<ChunkHash, ChunkIndexEntry>> ChunkIndex::ListEntries(
+ChunkIndexEntry ChunkIndex::ReadEntry(const ChunkHash& hash) const {
+  return table_.FindValue<ChunkIndexEntry>(hash, kEntryColumn).value_or(ChunkIndexEntry());
+}
+
+Task<std::vector<std::pair<ChunkHash, ChunkIndexEntry>>> ChunkIndex::ListEntries(
     const std::optional<ChunkHash>& after_hash, size_t max_count) const {
-  return ListHashRows<ChunkIndexEntry>(store_, kEntryTag, after_hash, max_count);
+  return table_.ListValues<ChunkIndexEntry>(kEntryColumn, after_hash, max_count);
 }
 
 std::vector<bool> ChunkIndex::StoreChunks(const StoreChunksCommand& command) {
@@ -50,7 +47,7 @@ std::vector<bool> ChunkIndex::StoreChunks(const StoreChunksCommand& command) {
   std::vector<ChunkHash> candidates;
   for (const StoredChunkHeader& chunk : command.chunks) {
     const auto& [hash, size] = chunk.descriptor;
-    ChunkIndexEntry entry = GetEntry(hash);
+    ChunkIndexEntry entry = ReadEntry(hash);
     is_new.push_back(entry.size == 0);
     if (entry.size == 0) {
       entry.size = size;
@@ -69,7 +66,7 @@ std::vector<bool> ChunkIndex::StoreChunks(const StoreChunksCommand& command) {
 void ChunkIndex::ReviveChunks(const ReviveChunksCommand& command) {
   // A revived chunk stays in the queue, so it is condemned again if its deltas net to 0.
   for (const ChunkHash& hash : command.hashes) {
-    ChunkIndexEntry entry = GetEntry(hash);
+    ChunkIndexEntry entry = ReadEntry(hash);
     if (entry.condemned_epoch == 0) continue;
     SetCondemnedEpoch(entry, 0);
     PutEntry(hash, entry);
@@ -90,14 +87,12 @@ void ChunkIndex::DeliverDeltas(const DeliverDeltasCommand& command) {
       command.after_hash != summary_.delivery_watermark) {
     return;
   }
-  if (ExceedsMemory()) {
-    std::vector<ChunkHash> hashes(command.deltas.size());
-    std::ranges::transform(command.deltas, hashes.begin(), &ReferenceDelta::hash);
-    PrefetchEntries(std::move(hashes), [] {});
-  }
+  std::vector<ChunkHash> hashes(command.deltas.size());
+  std::ranges::transform(command.deltas, hashes.begin(), &ReferenceDelta::hash);
+  table_.StartPrefetch(hashes, kEntryColumn);
   std::vector<ChunkHash> candidates;
   for (const auto& [hash, delta] : command.deltas) {
-    ChunkIndexEntry entry = GetEntry(hash);
+    ChunkIndexEntry entry = ReadEntry(hash);
     entry.reference_count += delta;
     if (entry.reference_count < 0) {  // The chunk is kept, and fsck reports it.
       spdlog::error("chunk {} has reference count {}", hash.ToHex(), entry.reference_count);
@@ -124,7 +119,7 @@ std::vector<ChunkHash> ChunkIndex::SweepChunks(const SweepChunksCommand& command
     return deleted;
   }
   const std::vector<ChunkHash> candidates = PopCandidates(command.max_count);
-  if (ExceedsMemory()) PrefetchEntries(candidates, [] {});
+  table_.StartPrefetch(candidates, kEntryColumn);
   std::vector<ChunkHash> condemned;
   for (const ChunkHash& hash : candidates) {
     SweepCandidate(hash, command.epoch, condemned, deleted);
@@ -138,7 +133,7 @@ std::vector<ChunkHash> ChunkIndex::SweepChunks(const SweepChunksCommand& command
 void ChunkIndex::SweepCandidate(const ChunkHash& hash, uint64_t epoch,
                                 std::vector<ChunkHash>& condemned,
                                 std::vector<ChunkHash>& deleted) {
-  ChunkIndexEntry entry = GetEntry(hash);
+  ChunkIndexEntry entry = ReadEntry(hash);
   if (entry.size == 0 || entry.reference_count != 0 || entry.condemned_epoch == epoch) return;
   if (entry.condemned_epoch == 0) {
     SetCondemnedEpoch(entry, epoch);
@@ -153,12 +148,9 @@ void ChunkIndex::SweepCandidate(const ChunkHash& hash, uint64_t epoch,
 }
 
 void ChunkIndex::PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry) {
-  cache_.PutEntry(hash, entry);
-  if (entry.size == 0 && entry.reference_count == 0) {
-    store_.Delete(MakeKey(kEntryTag, hash));
-  } else {
-    store_.Put(MakeKey(kEntryTag, hash), EncodeToString(entry));
-  }
+  cache_.UpdateEntry(hash, entry);
+  const bool is_absent = entry.size == 0 && entry.reference_count == 0;
+  table_.PutValue(hash, kEntryColumn, is_absent ? "" : EncodeToString(entry));
 }
 
 void ChunkIndex::SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch) {

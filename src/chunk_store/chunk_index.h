@@ -5,12 +5,12 @@
 
 #include "chunk_store/chunk_commands.h"
 #include "chunk_store/entry_cache.h"
-#include "raft/state_machine.h"
+#include "chunk_store/table/chunk_table.h"
 
 namespace hivefs {
 
 struct ChunkIndexSummary {
-  uint32_t format_version = 1;
+  uint32_t format_version = 2;
   uint64_t chunk_count = 0;
   uint64_t distinct_bytes = 0;
   uint64_t condemned_count = 0;
@@ -33,24 +33,20 @@ struct ChunkIndexSummary {
 // candidates for deletion. Every stored chunk with count 0 is in the candidate queue.
 class ChunkIndex {
  public:
-  // `memory_bytes` is this shard's part of the chunk store's memory; an eighth of it caches
-  // entries.
-  ChunkIndex(ShardStore& store, uint64_t memory_bytes)
-      : store_(store), memory_bytes_(memory_bytes), cache_(memory_bytes / 8) {
+  ChunkIndex(ShardStore& store, ChunkTable& table, uint64_t cache_bytes)
+      : store_(store), table_(table), cache_(cache_bytes) {
     Reload();
   }
 
-  // Call it after the content of the store has been replaced.
+  // Call it after the content of the store and the table has been replaced.
   void Reload();
 
   const ChunkIndexSummary& GetSummary() const { return summary_; }
-  // True if lookups probably read the disk. They block the loop, so callers then prefetch.
-  bool ExceedsMemory() const;
-  // Calls `on_done` on any thread.
-  void PrefetchEntries(std::vector<ChunkHash> hashes, Callback on_done) const;
+  // Lookups block the loop, so a request first brings its entries into memory.
+  Task<> PrefetchEntries(std::vector<ChunkHash> hashes) const;
   // All fields are 0 for an unknown hash.
   ChunkIndexEntry GetEntry(const ChunkHash& hash) const;
-  std::vector<std::pair<ChunkHash, ChunkIndexEntry>> ListEntries(
+  Task<std::vector<std::pair<ChunkHash, ChunkIndexEntry>>> ListEntries(
       const std::optional<ChunkHash>& after_hash, size_t max_count) const;
 
   // Returns, for each chunk, whether it was not stored before.
@@ -62,6 +58,8 @@ class ChunkIndex {
   std::vector<ChunkHash> SweepChunks(const SweepChunksCommand& command);
 
  private:
+  // Bypasses the cache.
+  ChunkIndexEntry ReadEntry(const ChunkHash& hash) const;
   void PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry);
   void SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch);
   void SweepCandidate(const ChunkHash& hash, uint64_t epoch, std::vector<ChunkHash>& condemned,
@@ -71,7 +69,7 @@ class ChunkIndex {
   void SaveSummary();
 
   ShardStore& store_;
-  const uint64_t memory_bytes_;
+  ChunkTable& table_;
   ChunkIndexSummary summary_;
   mutable ChunkEntryCache cache_;
 };

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/overloaded.h"
-#include "chunk_store/hash_keys.h"
+#include "chunk_store/stored_rows.h"
 
 namespace hivefs {
 namespace {
@@ -54,6 +54,7 @@ ChunkShard::~ChunkShard() { registry_.DetachShard(context_.id); }
 
 std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
   ChunkIndex& index = context_.index;
+  const auto batch = context_.table.BeginBatch();
   std::visit(
       Overloaded{
           [&](const StoreChunksCommand& store) { attachments_.ApplyCommand(log_index, store); },
@@ -62,7 +63,7 @@ std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
           [&](const DeliverDeltasCommand& page) { index.DeliverDeltas(page); },
           [&](const SweepChunksCommand& sweep) {
             const std::vector<ChunkHash> deleted = index.SweepChunks(sweep);
-            if (index.ExceedsMemory()) context_.copies.PrefetchLocations(deleted, [] {});
+            context_.table.StartPrefetch(deleted, kLocationColumn);
             for (const ChunkHash& hash : deleted) context_.copies.EraseChunk(hash);
             context_.node.AddToCounter(&ChunkStoreCounters::deleted_count, deleted.size());
           }},
@@ -81,6 +82,7 @@ Task<Result<BufferList>> ChunkShard::LoadAttachment(uint64_t log_index, Buffer c
 
 void ChunkShard::ReloadState() {
   context_.copies.RequestReconciliation();
+  context_.table.ActivateSnapshot();
   context_.index.Reload();
 }
 
@@ -124,8 +126,9 @@ Task<Result<LookupChunksReply>> ChunkShard::HandleLookup(LookupChunksRequest req
 Task<Result<ListChunkIndexReply>> ChunkShard::HandleListIndex(ListChunkIndexRequest request) {
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   const size_t max_count = std::clamp<size_t>(request.max_count, 1, kMaxRequestChunkCount);
+  auto entries = co_await context_.index.ListEntries(request.after_hash, max_count);
   const ChunkIndexSummary& summary = context_.index.GetSummary();
-  ListChunkIndexReply reply{.entries = context_.index.ListEntries(request.after_hash, max_count),
+  ListChunkIndexReply reply{.entries = std::move(entries),
                             .delivered_epoch = summary.delivered_epoch,
                             .is_delivery_partial = summary.delivery_watermark.has_value()};
   reply.is_end = reply.entries.size() < max_count;
@@ -135,7 +138,7 @@ Task<Result<ListChunkIndexReply>> ChunkShard::HandleListIndex(ListChunkIndexRequ
 Task<Result<ListReplicaRecordsReply>> ChunkShard::HandleListRecords(
     ListReplicaRecordsRequest request) {
   HIVEFS_CO_TRY(co_await CatchUpWithLeader());
-  co_return co_await reader_.HandleListRecords(request);
+  co_return co_await auditor_.HandleListRecords(request);
 }
 
 Task<Result<ChunkShardStatistics>> ChunkShard::HandleCollect(CollectChunksRequest request) {
@@ -198,14 +201,19 @@ Task<> ChunkShard::RunScrubLoop() {
 
 Task<std::optional<ChunkHash>> ChunkShard::ScrubCopies(std::optional<ChunkHash> cursor,
                                                        uint64_t copy_count) {
-  for (uint64_t count = 0; count < copy_count; count += kScrubBatchCount) {
+  while (copy_count > 0) {
+    const size_t page_count = std::min<uint64_t>(copy_count, kMaxRequestChunkCount);
     const std::vector<ChunkHash> hashes =
-        GetRowHashes(context_.copies.ListLocations(cursor, kScrubBatchCount));
-    for (const Result<LocatedChunk>& copy : co_await reader_.ReadCopies(hashes, true)) {
-      if (copy.ok())
-        context_.node.AddToCounter(&ChunkStoreCounters::scrubbed_bytes, copy->location.stored_size);
+        GetRowHashes(co_await context_.copies.ListLocations(cursor, page_count));
+    for (const std::vector<ChunkHash>& batch : SplitHashes(hashes, kScrubBatchCount)) {
+      for (const Result<LocatedChunk>& copy : co_await reader_.ReadCopies(batch, true)) {
+        if (copy.ok())
+          context_.node.AddToCounter(&ChunkStoreCounters::scrubbed_bytes,
+                                     copy->location.stored_size);
+      }
     }
-    if (hashes.size() < kScrubBatchCount) co_return std::nullopt;
+    if (hashes.size() < page_count) co_return std::nullopt;
+    copy_count -= page_count;
     cursor = hashes.back();
   }
   co_return cursor;

@@ -5,6 +5,7 @@
 
 #include "chunk_store/attachment_store.h"
 #include "chunk_store/collector.h"
+#include "chunk_store/copy_auditor.h"
 #include "chunk_store/repairer.h"
 #include "chunk_store/shard_registry.h"
 #include "chunk_store/upload_service.h"
@@ -24,6 +25,10 @@ class ChunkShard final : public StateMachine {
   Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command) override;
   void StartLeading() override {}
   void StopLeading() override {}
+  SnapshotPartSource OpenSnapshotParts() override { return context_.table.OpenSnapshotParts(); }
+  Task<Status> StageSnapshotPart(SnapshotPart part) override {
+    return context_.table.StageSnapshotPart(std::move(part));
+  }
   void ReloadState() override;
 
   ChunkShardStatistics GetStatistics();
@@ -56,6 +61,7 @@ class ChunkShard final : public StateMachine {
   ChunkAttachmentStore attachments_{context_, container_state_->staged};
   ChunkUploadService uploads_{context_};
   CopyReader reader_{context_, attachments_};
+  CopyAuditor auditor_{context_, reader_};
   ChunkCollector collector_{context_};
   ChunkRepairer repairer_{context_, reader_};
   std::vector<std::unique_ptr<HandlerRegistration>> handlers_;

@@ -33,6 +33,7 @@ class ChunkStoreImpl final : public ChunkStore {
       : node_(environment, router, std::move(options)), compactor_(node_, store, registry_) {}
 
   Task<Status> Start(KeyValueStore& store) {
+    HIVEFS_CO_TRY(co_await node_.runs.GetDisk().CreateDirectories(node_.runs.GetPath()));
     ContainerTable& containers = node_.containers;
     std::vector<Task<Status>> recoveries;
     recoveries.reserve(containers.GetDiskCount());
@@ -73,11 +74,16 @@ class ChunkStoreImpl final : public ChunkStore {
         co_await SleepFor(kMaintenanceInterval);
         co_await compactor_.CheckpointContainers();
         if (compaction_scope_.size() == 0) compaction_scope_.Spawn(compactor_.RunPass(false));
+        if (node_.runs.IsRemovalDue())
+          co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
       }
     });
   }
 
-  void ForgetShard(ShardId shard) override { registry_.ForgetShard(shard, node_.containers); }
+  void ForgetShard(ShardId shard) override {
+    registry_.ForgetShard(shard, node_.containers);
+    node_.runs.ReleaseShard(shard);
+  }
 
   Task<ChunkNodeStatistics> GetStatistics() override {
     const auto shards = co_await registry_.RunOnAllShards(
@@ -117,6 +123,13 @@ class ChunkStoreImpl final : public ChunkStore {
       co_return Unit{};
     });
     co_await compactor_.RunPass(true);
+    for (const ShardId id : registry_.ListShards()) {  // In turn, since a merge needs disk space.
+      co_await registry_.RunOnShard(id, [](ChunkShard& shard) -> Task<Unit> {
+        co_await shard.GetContext().table.CompactTable(shard.GetStatistics().chunk_count);
+        co_return Unit{};
+      });
+    }
+    co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
     co_return co_await GetStatistics();
   }
 

@@ -14,9 +14,11 @@ namespace hivefs {
 struct ChunkStoreOptions {
   NodeId node;
   std::vector<std::string>
-      directories;                     // One for each disk, for containers only. Created if absent.
-  uint64_t memory_bytes = 384 * kMiB;  // Upload credits, repair buffers and caches.
-  uint64_t capacity_bytes = 0;         // Limits the containers; 0 leaves that to the disks.
+      directories;              // One for each disk, for containers only. Created if absent.
+  std::string index_directory;  // For the runs of the chunk tables. Created if absent.
+  uint64_t index_memory_bytes = 192 * kMiB;  // Memtables and entry caches.
+  uint64_t memory_bytes = 384 * kMiB;        // Upload credits, repair buffers and caches.
+  uint64_t capacity_bytes = 0;               // Limits the containers; 0 leaves that to the disks.
   uint64_t repair_bytes_per_second = 512 * kMiB;
   uint64_t compaction_bytes_per_second = 512 * kMiB;
   Duration scrub_period = 14 * 24h;  // Every held chunk is verified once in this time.

@@ -8,9 +8,13 @@
 namespace hivefs {
 namespace {
 
-// A page is applied without yielding, so its size bounds the delay of foreground requests.
-constexpr uint32_t kCollectionPageCount = 512;
 constexpr size_t kMergeBufferCount = 65536;
+
+// A page is applied without yielding, so its size bounds the delay of foreground requests. But each
+// page costs a commit, so those of a long epoch grow until they match the largest upload.
+uint32_t GetPageChunkCount(uint64_t page_index) {
+  return std::clamp<uint64_t>(64 * page_index, 512, kMaxRequestChunkCount);
+}
 
 // Merges the sorted runs of all metadata shards in bounded memory.
 class DeltaMerger {
@@ -32,8 +36,8 @@ class DeltaMerger {
   }
 
   // Fills `deltas` and `last_hash`.
-  Task<Status> FillPage(DeliverDeltasCommand& page) {
-    for (uint32_t count = 0; count < kCollectionPageCount; ++count) {
+  Task<Status> FillPage(DeliverDeltasCommand& page, uint32_t max_count) {
+    for (uint32_t count = 0; count < max_count; ++count) {
       while (!IsFirstSumFinal()) {
         if (sources_.empty()) {
           page.last_hash.reset();
@@ -123,9 +127,9 @@ Task<Status> ChunkCollector::CollectEpoch(uint64_t epoch) {
     HIVEFS_CO_TRY(co_await shard_.ProposeCommand(StartRecountCommand{epoch}));
   }
   while (summary.delivered_epoch < epoch) HIVEFS_CO_TRY(co_await DeliverDeltas(epoch));
-  while (summary.swept_epoch < epoch) {
+  for (uint64_t page_index = 0; summary.swept_epoch < epoch; ++page_index) {
     HIVEFS_CO_TRY(co_await shard_.ProposeCommand(
-        SweepChunksCommand{.epoch = epoch, .max_count = kCollectionPageCount}));
+        SweepChunksCommand{.epoch = epoch, .max_count = GetPageChunkCount(page_index)}));
   }
   co_return Status();
 }
@@ -139,9 +143,10 @@ Task<Status> ChunkCollector::DeliverDeltas(uint64_t epoch) {
                                           .after_hash = watermark});
   if (summary.recount_epoch == epoch) merger.UseRecount(shard_.id);
   // The watermarks differ if another leader has delivered pages meanwhile.
-  while (summary.delivered_epoch < epoch && summary.delivery_watermark == watermark) {
+  for (uint64_t page_index = 0;
+       summary.delivered_epoch < epoch && summary.delivery_watermark == watermark; ++page_index) {
     DeliverDeltasCommand page{.epoch = epoch, .after_hash = watermark};
-    HIVEFS_CO_TRY(co_await merger.FillPage(page));
+    HIVEFS_CO_TRY(co_await merger.FillPage(page, GetPageChunkCount(page_index)));
     watermark = page.last_hash;
     HIVEFS_CO_TRY(co_await shard_.ProposeCommand(std::move(page)));
   }

@@ -24,6 +24,7 @@ constexpr uint64_t kMaxUnflushedGroupCount = 32768;
 // Moves those of the shard's chunks that are still in `container`, and returns their size.
 Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<ChunkHash> hashes) {
   ChunkShardContext& context = shard.GetContext();
+  co_await context.copies.PrefetchLocations(hashes);
   std::erase_if(hashes, [&](const ChunkHash& hash) {
     return context.copies.FindLocation(hash).value_or(ChunkLocation()).container != container;
   });
@@ -40,6 +41,7 @@ Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<
       co_await context.node.background_writers.AppendRecords(records);
   if (!appended.ok()) co_return 0;
   uint64_t moved_bytes = 0;
+  const auto batch = context.table.BeginBatch();
   for (size_t index = 0; index < records.size(); ++index) {
     const ChunkHash& hash = records[index].chunk.descriptor.hash;
     if (context.copies.FindLocation(hash) != old_locations[index]) continue;
@@ -55,12 +57,13 @@ Task<Unit> MoveUnlistedCopies(ChunkShard& shard, ContainerId container) {
   const CopyTable& copies = shard.GetContext().copies;
   std::optional<ChunkHash> cursor;
   while (copies.UsesContainer(container)) {
-    const auto rows = copies.ListLocations(cursor, kMoveWindowBytes / kMaxChunkSize);
+    const auto rows = co_await copies.ListLocations(cursor, kMaxRequestChunkCount);
     if (rows.empty()) break;
-    cursor = rows.back().first;
     std::vector<ChunkHash> hashes;
     for (const auto& [hash, location] : rows) {
+      cursor = hash;
       if (location.container == container) hashes.push_back(hash);
+      if (hashes.size() == kMoveWindowBytes / kMaxChunkSize) break;
     }
     co_await MoveCopies(shard, container, std::move(hashes));
     co_await YieldToLoop();
@@ -185,8 +188,7 @@ Task<> ContainerCompactor::RemoveEmptyContainers() {
     return container.is_pinned || container.live_bytes != 0 || !table.IsAvailable(container.id);
   });
   // After a crash, no location and no entry that is applied again may need these containers.
-  if (containers.empty() || !co_await CommitShardWrites()) co_return;
-  if (!(co_await store_.Flush()).ok()) co_return;
+  if (containers.empty() || !co_await FlushShardWrites()) co_return;
   for (const ContainerSummary& container : containers) {
     const Status status = co_await table.GetDisk().RemoveFile(table.GetPath(container.id));
     if (!status.ok() && status.ToErrno() != ENOENT) {
@@ -196,6 +198,11 @@ Task<> ContainerCompactor::RemoveEmptyContainers() {
     table.EraseContainer(container.id);
     store_.Write({.values = {{MakeContainerCheckpointKey(container.id), std::nullopt}}});
   }
+}
+
+Task<bool> ContainerCompactor::FlushShardWrites() {
+  if (!co_await CommitShardWrites()) co_return false;
+  co_return (co_await store_.Flush()).ok();
 }
 
 Task<bool> ContainerCompactor::CommitShardWrites() {

@@ -24,6 +24,8 @@ class ContainerCompactor {
   // Passes run one at a time. An urgent one has no rate limit and a lower garbage threshold, and
   // includes the open containers.
   Task<> RunPass(bool is_urgent);
+  // Makes the earlier writes of all shards durable. False if that fails or a shard is not open.
+  Task<bool> FlushShardWrites();
 
  private:
   bool IsDue(const ContainerSummary& container, double max_live_fraction) const;

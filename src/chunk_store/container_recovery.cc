@@ -19,10 +19,17 @@ Task<Status> StageRecords(ContainerTable& table, ContainerId id, ContainerPin pi
   const Result<ContainerContents> contents = co_await ScanContainer(file, id);
   if (!contents.ok()) co_return contents.status().WithContext(table.GetPath(id));
   table.GrowContainer(id, contents->size, false);
+  std::vector<ChunkLocation> unsynced_locations;
   for (const ScannedRecord& record : contents->records) {
+    if (record.log_index != 0 && record.location.offset >= contents->synced_size) {
+      unsynced_locations.push_back(record.location);
+    }
+  }
+  const std::vector<Result<Buffer>> reads = co_await table.ReadCopies(unsynced_locations);
+  for (auto read = reads.begin(); const ScannedRecord& record : contents->records) {
     if (record.log_index == 0) continue;
     if (record.location.offset >= contents->synced_size) {
-      const Result<Buffer> bytes = co_await table.ReadCopy(record.location);
+      const Result<Buffer>& bytes = *read++;
       if (bytes.status().code() == ErrorCode::kCorruption) continue;  // Torn.
       if (!bytes.ok()) co_return bytes.status();
     }

@@ -7,22 +7,14 @@
 #include "transfer/chunk_verification.h"
 
 namespace hivefs {
-namespace {
-
-constexpr uint64_t kConcurrentAuditCount = 16;
 
 bool IsAbsenceError(const Status& status) {
   return status.code() == ErrorCode::kNotFound ||
          (status.code() == ErrorCode::kErrno && status.detail() == ENOENT);
 }
 
-}  // namespace
-
 CopyReader::CopyReader(ChunkShardContext& shard, const ChunkAttachmentStore& attachments)
-    : shard_(shard),
-      attachments_(attachments),
-
-      audit_slots_(kConcurrentAuditCount) {}
+    : shard_(shard), attachments_(attachments) {}
 
 Task<std::vector<Result<LocatedChunk>>> CopyReader::ReadCopies(const std::vector<ChunkHash>& hashes,
                                                                bool verifies_hashes) {
@@ -93,7 +85,7 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
                                                      ReadChunksRequest request) {
   HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
   ChunkNodeContext& node = shard_.node;
-  if (shard_.index.ExceedsMemory()) co_await PrefetchUncachedLocations(request.hashes);
+  if (shard_.table.ExceedsMemory()) co_await PrefetchUncachedLocations(request.hashes);
   ReadChunksReply reply{.map_version = node.router.GetShardMap()->version};
   std::optional<std::map<ChunkHash, ChunkLocation>> staged;
   std::vector<RequestedCopy> reads;
@@ -137,13 +129,11 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
   co_return reply;
 }
 
-Future<> CopyReader::PrefetchUncachedLocations(std::vector<ChunkHash> hashes) {
+Task<> CopyReader::PrefetchUncachedLocations(std::vector<ChunkHash> hashes) {
   std::erase_if(hashes, [this](const ChunkHash& hash) {
     return shard_.node.cache.FindChunk(hash).has_value();
   });
-  const Promise<> prefetched;
-  shard_.copies.PrefetchLocations(hashes, [prefetched] { prefetched.SetValue(); });
-  return prefetched.GetFuture();
+  return shard_.copies.PrefetchLocations(std::move(hashes));
 }
 
 Task<Result<LocateChunksReply>> CopyReader::HandleLocate(LocateChunksRequest request) {
@@ -158,50 +148,6 @@ Task<Result<LocateChunksReply>> CopyReader::HandleLocate(LocateChunksRequest req
                      .stored_size = location->stored_size};
   }
   co_return reply;
-}
-
-Task<Result<ListReplicaRecordsReply>> CopyReader::HandleListRecords(
-    ListReplicaRecordsRequest request) {
-  const size_t max_count = std::clamp<size_t>(request.max_count, 1, kMaxRequestChunkCount);
-  shard_.node.containers.CloseFiles();
-  ListReplicaRecordsReply reply;
-  while (reply.records.empty() && !reply.is_end) {
-    const auto rows = shard_.copies.ListLocations(request.after_hash, max_count);
-    reply.is_end = rows.size() < max_count;
-    std::vector<Task<Status>> audits;
-    audits.reserve(rows.size());
-    for (const auto& [hash, location] : rows)
-      audits.push_back(AuditCopy(hash, location, request.is_deep));
-    const std::vector<Status> statuses = co_await AwaitAll(std::move(audits));
-    for (size_t index = 0; index < rows.size(); ++index) {
-      request.after_hash = rows[index].first;
-      if (IsAbsenceError(statuses[index])) continue;
-      reply.records.push_back({.hash = rows[index].first, .is_corrupt = !statuses[index].ok()});
-    }
-  }
-  co_return reply;
-}
-
-Task<Status> CopyReader::AuditCopy(ChunkHash hash, ChunkLocation location, bool is_deep) {
-  const Semaphore::Permit slot = co_await audit_slots_.Acquire();
-  if (!is_deep && !shard_.copies.NeedsRepair(hash)) {
-    if ((co_await CheckRecordHeader(hash, location)).ok()) co_return Status();
-  }
-  // Reads do not use the header, so the bytes decide.
-  co_return (co_await ReadSingleCopy({hash, location}, true)).status();
-}
-
-Task<Status> CopyReader::CheckRecordHeader(ChunkHash hash, ChunkLocation location) {
-  const std::shared_ptr<File> file =
-      HIVEFS_CO_TRY(co_await shard_.node.containers.OpenContainer(location.container));
-  const uint32_t offset = location.offset - location.header_distance;
-  const Buffer header = HIVEFS_CO_TRY(co_await file->Read(offset, kRecordHeaderSize));
-  const uint64_t file_size = HIVEFS_CO_TRY(co_await file->GetSize());
-  if (!MatchesRecordHeader(header.view(), hash, location) ||
-      file_size < location.offset + location.stored_size) {
-    co_return MakeError(ErrorCode::kCorruption, "no complete record at offset {}", offset);
-  }
-  co_return Status();
 }
 
 void CopyReader::ReportDamage(const ChunkHash& hash, const Status& error) {

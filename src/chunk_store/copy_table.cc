@@ -1,16 +1,14 @@
 #include "chunk_store/copy_table.h"
 
-#include "chunk_store/hash_keys.h"
+#include "chunk_store/stored_rows.h"
 
 namespace hivefs {
 namespace {
 
 constexpr std::string_view kFlagsKey = "f";
-constexpr char kLocationTag = 'l';
 constexpr char kRepairTag = 'r';
 constexpr char kUsageTag = 'u';
-
-struct RepairMarker {};
+constexpr size_t kMaxSparseHashCount = 65536;
 
 void ScanTable(ShardStore& store, char tag, ShardStore::Visitor visitor) {
   store.Scan(MakeKey(tag), GetPrefixEnd(MakeKey(tag)), visitor);
@@ -18,8 +16,10 @@ void ScanTable(ShardStore& store, char tag, ShardStore::Visitor visitor) {
 
 }  // namespace
 
-CopyTable::CopyTable(ShardStore& store, ContainerTable& containers, ContainerUsageMap& usage)
+CopyTable::CopyTable(ShardStore& store, ChunkTable& table, ContainerTable& containers,
+                     ContainerUsageMap& usage)
     : store_(store),
+      table_(table),
       containers_(containers),
       usage_(usage),
       flags_(FindStoredValue<Flags>(store, kFlagsKey).value_or(Flags())) {
@@ -45,17 +45,25 @@ CopyTable::CopyTable(ShardStore& store, ContainerTable& containers, ContainerUsa
   if (has_lost_container) RequestReconciliation();
 }
 
-void CopyTable::PrefetchLocations(const std::vector<ChunkHash>& hashes, Callback on_done) const {
-  PrefetchHashRows(store_, kLocationTag, hashes, std::move(on_done));
+Task<> CopyTable::PrefetchLocations(std::vector<ChunkHash> hashes) const {
+  co_await table_.PrefetchValues(hashes, kLocationColumn);
 }
 
 std::optional<ChunkLocation> CopyTable::FindLocation(const ChunkHash& hash) const {
-  return FindStoredValue<ChunkLocation>(store_, MakeKey(kLocationTag, hash));
+  return table_.FindValue<ChunkLocation>(hash, kLocationColumn);
 }
 
-std::vector<std::pair<ChunkHash, ChunkLocation>> CopyTable::ListLocations(
-    const std::optional<ChunkHash>& after_hash, size_t max_count) const {
-  return ListHashRows<ChunkLocation>(store_, kLocationTag, after_hash, max_count);
+Task<std::vector<std::pair<ChunkHash, ChunkLocation>>> CopyTable::ListLocations(
+    std::optional<ChunkHash> after_hash, size_t max_count) const {
+  if (sparse_hashes_.size() != copy_count_) {
+    co_return co_await table_.ListValues<ChunkLocation>(kLocationColumn, after_hash, max_count);
+  }
+  std::vector<std::pair<ChunkHash, ChunkLocation>> rows;
+  for (auto hash = after_hash ? sparse_hashes_.upper_bound(*after_hash) : sparse_hashes_.begin();
+       hash != sparse_hashes_.end() && rows.size() < max_count; ++hash) {
+    if (const auto location = FindLocation(*hash)) rows.emplace_back(*hash, *location);
+  }
+  co_return rows;
 }
 
 bool CopyTable::HoldsIndexedChunk(const ChunkHash& hash) const {
@@ -84,14 +92,15 @@ void CopyTable::PutNewLocation(const ChunkHash& hash, const ChunkLocation& locat
 void CopyTable::EraseChunk(const ChunkHash& hash) {
   DequeueRepair(hash);
   if (const std::optional<ChunkLocation> location = FindLocation(hash)) {
-    store_.Delete(MakeKey(kLocationTag, hash));
+    table_.PutValue(hash, kLocationColumn, "");
+    sparse_hashes_.erase(hash);
     CountLocation(*location, -1);
   }
 }
 
 void CopyTable::EnqueueRepair(const ChunkHash& hash) {
   if (NeedsRepair(hash)) return;
-  store_.Put(MakeKey(kRepairTag, hash), EncodeToString(RepairMarker()));
+  store_.Put(MakeKey(kRepairTag, hash), "");
   ++repair_count_;
   ++enqueued_count_;
   work_requested_.NotifyAll();
@@ -109,7 +118,14 @@ bool CopyTable::NeedsRepair(const ChunkHash& hash) const {
 
 std::vector<ChunkHash> CopyTable::ListRepairs(const std::optional<ChunkHash>& after_hash,
                                               size_t max_count) const {
-  return GetRowHashes(ListHashRows<RepairMarker>(store_, kRepairTag, after_hash, max_count));
+  std::vector<ChunkHash> hashes;
+  store_.Scan(after_hash ? MakeKey(kRepairTag, *after_hash, '\0') : MakeKey(kRepairTag),
+              GetPrefixEnd(MakeKey(kRepairTag)),
+              [&](std::string_view key, std::string_view /*value*/) {
+                std::memcpy(hashes.emplace_back().bytes.data(), &key[1], sizeof(ChunkHash));
+                return hashes.size() < max_count;
+              });
+  return hashes;
 }
 
 void CopyTable::MarkSparse() {
@@ -128,7 +144,8 @@ void CopyTable::BeginReconciliation() { flags_since_reconciliation_began_ = {}; 
 void CopyTable::FinishReconciliation() { SetFlags(flags_since_reconciliation_began_); }
 
 void CopyTable::InsertLocation(const ChunkHash& hash, const ChunkLocation& location) {
-  store_.Put(MakeKey(kLocationTag, hash), EncodeToString(location));
+  table_.PutValue(hash, kLocationColumn, EncodeToString(location));
+  if (flags_.is_sparse && sparse_hashes_.size() < kMaxSparseHashCount) sparse_hashes_.insert(hash);
   CountLocation(location, 1);
   DequeueRepair(hash);
 }

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
 #include <vector>
 
 #include "async/notifier.h"
 #include "chunk_store/container_table.h"
-#include "raft/state_machine.h"
+#include "chunk_store/table/chunk_table.h"
 
 namespace hivefs {
 
@@ -26,13 +27,15 @@ using ContainerUsageMap = absl::btree_map<ContainerId, ContainerUsage>;
 class CopyTable {
  public:
   // `usage` is what `containers` counts as live for this shard. It outlives the replica.
-  CopyTable(ShardStore& store, ContainerTable& containers, ContainerUsageMap& usage);
+  CopyTable(ShardStore& store, ChunkTable& table, ContainerTable& containers,
+            ContainerUsageMap& usage);
 
-  // Calls `on_done` on any thread.
-  void PrefetchLocations(const std::vector<ChunkHash>& hashes, Callback on_done) const;
+  // Lookups block the loop, so a request first brings its locations into memory.
+  Task<> PrefetchLocations(std::vector<ChunkHash> hashes) const;
   std::optional<ChunkLocation> FindLocation(const ChunkHash& hash) const;
-  std::vector<std::pair<ChunkHash, ChunkLocation>> ListLocations(
-      const std::optional<ChunkHash>& after_hash, size_t max_count) const;
+  // Returns fewer than `max_count` only at the end. Locations may change during the call.
+  Task<std::vector<std::pair<ChunkHash, ChunkLocation>>> ListLocations(
+      std::optional<ChunkHash> after_hash, size_t max_count) const;
   // For an indexed chunk: it has a copy that is not known to be damaged.
   bool HoldsIndexedChunk(const ChunkHash& hash) const;
   // Replaces any earlier copy, and ends the repair.
@@ -80,10 +83,13 @@ class CopyTable {
   void SetFlags(Flags flags);
 
   ShardStore& store_;
+  ChunkTable& table_;
   ContainerTable& containers_;
   ContainerUsageMap& usage_;
   Flags flags_;
   Flags flags_since_reconciliation_began_;
+  // Chunks whose copies were added while sparse. If they are all, a listing needs no table scan.
+  absl::btree_set<ChunkHash> sparse_hashes_;
   uint64_t copy_count_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t repair_count_ = 0;

@@ -10,9 +10,8 @@
 
 namespace hivefs {
 
-// The recently used index entries of one shard, absent ones included. A new chunk is looked up five
-// times before its first sweep, and a lookup in the key-value store costs 5 to 15 microseconds
-// (journal/041-chunk-index.md). When the young generation is full, the old one is dropped.
+// The index entries of a shard's recently offered duplicates; a lookup in a run costs a system
+// call. When the young generation is full, the old one is dropped.
 class ChunkEntryCache {
  public:
   // A generation fills 7/8 of a power-of-two table, the load at which the table would grow.
@@ -36,6 +35,13 @@ class ChunkEntryCache {
   void PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry) {
     if (young_.size() >= generation_size_) old_ = std::exchange(young_, {});
     young_[hash] = entry;
+  }
+
+  void UpdateEntry(const ChunkHash& hash, const ChunkIndexEntry& entry) {
+    for (Generation* generation : {&young_, &old_}) {
+      if (const auto found = generation->find(hash); found != generation->end())
+        found->second = entry;
+    }
   }
 
   void Clear() {

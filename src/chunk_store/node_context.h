@@ -8,6 +8,7 @@
 #include "chunk_store/container_writer.h"
 #include "chunk_store/read_cache.h"
 #include "chunk_store/space_monitor.h"
+#include "chunk_store/table/run_directory.h"
 #include "chunk_store/transfer_credits.h"
 
 namespace hivefs {
@@ -53,6 +54,7 @@ class ChunkNodeContext {
   ShardRouter& router;
   const ChunkStoreOptions options;
   ContainerTable containers{environment.GetDisk(), options.directories, options.capacity_bytes};
+  RunDirectory runs{environment.GetDisk(), options.index_directory};
   ContainerWriterSet ingest_writers{environment, containers};
   ContainerWriterSet background_writers{environment, containers};  // Repair and compaction.
   TransferCredits upload_credits{options.memory_bytes / 3, /*min_window_bytes=*/12 * kMiB};

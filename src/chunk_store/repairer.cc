@@ -1,14 +1,13 @@
 #include "chunk_store/repairer.h"
 
-#include <absl/container/btree_map.h>
-
 #include "base/checksum.h"
-#include "chunk_store/hash_keys.h"
+#include "chunk_store/stored_rows.h"
 
 namespace hivefs {
 namespace {
 
 constexpr size_t kScanPageCount = 512;
+constexpr size_t kReconcilePageCount = 2048;
 constexpr size_t kRepairBatchCount = 32;
 constexpr size_t kRepairPageCount = 4 * kRepairBatchCount;
 constexpr Duration kRepairReadTimeout = 20s;
@@ -99,28 +98,22 @@ Task<> ChunkRepairer::Reconcile() {
 }
 
 std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkHash>& after_hash) {
-  struct Presence {
-    bool is_indexed = false;
-    bool is_held = false;
-  };
-  const auto entries = shard_.index.ListEntries(after_hash, kScanPageCount);
-  const auto locations = shard_.copies.ListLocations(after_hash, kScanPageCount);
-  absl::btree_map<ChunkHash, Presence> chunks;
-  for (const auto& [hash, entry] : entries) chunks[hash].is_indexed = entry.size != 0;
-  for (const auto& [hash, location] : locations) {
-    chunks[hash].is_held = shard_.node.containers.IsAvailable(location.container);
-  }
-  // Both lists are complete for the first kScanPageCount hashes of their union.
-  size_t count = 0;
-  for (const auto& [hash, presence] : chunks) {
-    if (!presence.is_indexed) {
-      shard_.copies.EraseChunk(hash);
-    } else if (!presence.is_held) {
-      shard_.HandleAbsentChunk(hash);
-    }
-    if (++count == kScanPageCount) return hash;
-  }
-  return std::nullopt;
+  std::vector<ChunkHash> unindexed_hashes;
+  std::vector<ChunkHash> absent_hashes;
+  const auto last_hash =
+      shard_.table.VisitRows(after_hash, kReconcilePageCount, [&](const TableRow& row) {
+        const auto& [entry, location] = row.values;
+        if (!entry || Decode<ChunkIndexEntry>(*entry)->size == 0) {
+          unindexed_hashes.push_back(row.hash);
+        } else if (!location || !shard_.node.containers.IsAvailable(
+                                    Decode<ChunkLocation>(*location)->container)) {
+          absent_hashes.push_back(row.hash);
+        }
+      });
+  const auto batch = shard_.table.BeginBatch();
+  for (const ChunkHash& hash : unindexed_hashes) shard_.copies.EraseChunk(hash);
+  for (const ChunkHash& hash : absent_hashes) shard_.HandleAbsentChunk(hash);
+  return last_hash;
 }
 
 Task<> ChunkRepairer::DrainRepairQueue() {
@@ -132,10 +125,8 @@ Task<> ChunkRepairer::DrainRepairQueue() {
     if (hashes.empty()) break;
     cursor = hashes.back();
     std::vector<Task<uint64_t>> batches;
-    for (std::span remaining(hashes); !remaining.empty();) {
-      const std::span batch = remaining.first(std::min(remaining.size(), kRepairBatchCount));
-      batches.push_back(RepairChunks({batch.begin(), batch.end()}));
-      remaining = remaining.subspan(batch.size());
+    for (std::vector<ChunkHash>& batch : SplitHashes(hashes, kRepairBatchCount)) {
+      batches.push_back(RepairChunks(std::move(batch)));
     }
     for (const uint64_t count : co_await AwaitAll(std::move(batches))) unrepairable_count += count;
   }
@@ -196,6 +187,7 @@ Task<> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> records) {
     const Result<AppendedRecords> appended =
         co_await shard_.node.background_writers.AppendRecords(records);
     if (!appended.ok()) co_return;
+    const auto batch = shard_.table.BeginBatch();
     for (size_t index = 0; index < records.size(); ++index) {
       const ChunkHash& hash = records[index].chunk.descriptor.hash;
       if (!shard_.copies.NeedsRepair(hash)) continue;  // Deleted or uploaded meanwhile.
@@ -218,7 +210,7 @@ Task<> ChunkRepairer::DropSurplusCopies() {
   };
   std::optional<ChunkHash> cursor;
   while (shard_.copies.GetCopyCount() > 0 && is_surplus()) {
-    const auto rows = shard_.copies.ListLocations(cursor, kScanPageCount);
+    const auto rows = co_await shard_.copies.ListLocations(cursor, kScanPageCount);
     const std::vector<ChunkHash> hashes = GetRowHashes(rows);
     if (hashes.empty()) break;
     cursor = hashes.back();
@@ -227,6 +219,7 @@ Task<> ChunkRepairer::DropSurplusCopies() {
     is_waiting_for_peer_ |= confirmed_count < std::ssize(hashes);
     if (confirmed_count == 0 || !is_surplus()) break;
     shard_.copies.MarkSparse();
+    const auto batch = shard_.table.BeginBatch();
     for (size_t index = 0; index < hashes.size(); ++index) {
       // A chunk that was deleted and stored again meanwhile is not confirmed.
       if (is_confirmed[index] && shard_.copies.FindLocation(hashes[index]) == rows[index].second) {

@@ -4,10 +4,11 @@ namespace hivefs {
 namespace {
 
 // An equal part of the node's budget for each replica that a node has on average.
-uint64_t GetShardMemoryBytes(ChunkNodeContext& node) {
+IndexMemory GetShardIndexMemory(ChunkNodeContext& node) {
   const std::shared_ptr<const ShardMap> map = node.router.GetShardMap();
   const uint64_t replica_count = map->chunk_shards.size() * map->chunk_shards.front().nodes.size();
-  return node.options.memory_bytes / std::max<uint64_t>(replica_count / map->nodes.size(), 1);
+  return DivideIndexMemory(node.options.index_memory_bytes /
+                           std::max<uint64_t>(replica_count / map->nodes.size(), 1));
 }
 
 }  // namespace
@@ -17,8 +18,9 @@ ChunkShardContext::ChunkShardContext(ChunkNodeContext& node_context, Replica& ra
     : node(node_context),
       replica(raft_replica),
       id(replica.GetShardId()),
-      index(replica.GetStore(), GetShardMemoryBytes(node)),
-      copies(replica.GetLocalStore(), node.containers, usage) {}
+      table(node.environment, node.runs, replica.GetLocalStore(), id, GetShardIndexMemory(node)),
+      index(replica.GetStore(), table, GetShardIndexMemory(node).entry_cache_bytes),
+      copies(replica.GetLocalStore(), table, node.containers, usage) {}
 
 const ShardInfo& ChunkShardContext::GetShardInfo() {
   RefreshPlacement();

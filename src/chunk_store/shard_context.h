@@ -30,6 +30,7 @@ class ChunkShardContext {
   ChunkNodeContext& node;
   Replica& replica;
   const ShardId id;
+  ChunkTable table;
   ChunkIndex index;
   CopyTable copies;
 

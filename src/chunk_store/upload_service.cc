@@ -52,11 +52,7 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
   OfferReply reply;
   reply.is_pool_full =
       co_await shard_.node.space.CheckSpace(shard_.id, 0) != SpaceLevel::kAvailable;
-  if (shard_.index.ExceedsMemory()) {
-    const Promise<> prefetched;
-    shard_.index.PrefetchEntries(hashes, [prefetched] { prefetched.SetValue(); });
-    co_await prefetched.GetFuture();
-  }
+  if (shard_.table.ExceedsMemory()) co_await shard_.index.PrefetchEntries(hashes);
   const auto is_indexed = [this](const ChunkHash& hash) {
     return shard_.index.GetEntry(hash).size != 0;
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,11 @@ class File {
 
   // Returns fewer than `length` bytes only at the end of the file. Needs no alignment.
   virtual Future<Result<Buffer>> Read(uint64_t offset, size_t length) = 0;
+  // Blocks the calling thread, which may be a worker, and returns the size read. Not for a direct
+  // file.
+  virtual Result<size_t> ReadBlocking(uint64_t offset, std::span<char> destination) = 0;
+  // Starts to read the range into the page cache before it returns.
+  virtual void StartReadahead(uint64_t /*offset*/, size_t /*length*/) {}
   // Writes all bytes or fails. For a direct file, `offset` and the total size are multiples of
   // kDiskBlockSize; the data is copied unless each segment is aligned in address and size.
   virtual Future<Status> Write(uint64_t offset, BufferList data) = 0;
@@ -59,6 +65,7 @@ class Disk {
   virtual ~Disk() = default;
 
   virtual Future<Result<std::shared_ptr<File>>> OpenFile(std::string path, OpenOptions options) = 0;
+  virtual Result<std::shared_ptr<File>> OpenFileBlocking(std::string path, OpenOptions options) = 0;
   virtual Future<Status> RemoveFile(std::string path) = 0;
   virtual Future<Status> RenameFile(std::string old_path, std::string new_path) = 0;
   // Durably creates `path` and its missing ancestors, with mode 0700.

@@ -39,10 +39,6 @@ class KeyValueStore {
   virtual ~KeyValueStore() = default;
 
   virtual std::optional<std::string> Get(std::string_view key) = 0;
-  // Reads `keys` into the cache concurrently, so that Get does not wait for the disk, and then
-  // calls
-  // `on_done` on any thread.
-  virtual void Prefetch(const std::vector<std::string>& /*keys*/, Callback on_done) { on_done(); }
   // Iterates over [begin, end).
   virtual std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) = 0;
   virtual void Write(const KeyValueBatch& batch) = 0;

@@ -1,5 +1,7 @@
 #include "io/linux_disk.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <climits>
 
@@ -53,6 +55,15 @@ class LinuxFile final : public File {
                       }
                     });
     return promise.GetFuture();
+  }
+
+  Result<size_t> ReadBlocking(uint64_t offset, std::span<char> destination) override {
+    return file_->Read(offset, destination);
+  }
+
+  void StartReadahead(uint64_t offset, size_t length) override {
+    posix_fadvise(file_->descriptor(), static_cast<off_t>(offset), static_cast<off_t>(length),
+                  POSIX_FADV_WILLNEED);
   }
 
   Future<Status> Write(uint64_t offset, BufferList data) override {
@@ -150,10 +161,11 @@ class LinuxDisk final : public Disk {
       : disk_(disk), threads_(threads), use_io_ring_(use_io_ring) {}
 
   Future<Result<std::shared_ptr<File>>> OpenFile(std::string path, OpenOptions options) override {
-    return threads_.Submit([this, path, options]() -> Result<std::shared_ptr<File>> {
-      auto file = HIVEFS_TRY(disk_.OpenFile(path, options));
-      return std::make_shared<LinuxFile>(std::move(file), options.direct, threads_, use_io_ring_);
-    });
+    return threads_.Submit([this, path, options] { return OpenFileBlocking(path, options); });
+  }
+  Result<std::shared_ptr<File>> OpenFileBlocking(std::string path, OpenOptions options) override {
+    auto file = HIVEFS_TRY(disk_.OpenFile(path, options));
+    return std::make_shared<LinuxFile>(std::move(file), options.direct, threads_, use_io_ring_);
   }
   Future<Status> RemoveFile(std::string path) override {
     return threads_.Submit([this, path] { return disk_.RemoveFile(path); });

@@ -63,19 +63,6 @@ Status ConvertStatus(const rocksdb::Status& status, const std::string& directory
   return {ErrorCode::kErrno, message, static_cast<uint64_t>(status.IsNoSpace() ? ENOSPC : EIO)};
 }
 
-constexpr size_t kPrefetchThreadCount = 32;
-constexpr Duration kMinDiskLookupTime = 50us;
-constexpr uint64_t kPrefetchSampleInterval = 32;
-
-struct PrefetchJob {
-  PrefetchJob(std::vector<std::string> job_keys, Callback callback)
-      : keys(std::move(job_keys)), on_done(std::move(callback)) {}
-  ~PrefetchJob() { on_done(); }
-
-  std::vector<std::string> keys;
-  Callback on_done;
-};
-
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(Environment& environment, std::shared_ptr<BlockingFile> lock,
@@ -93,30 +80,6 @@ class RocksDbStore final : public KeyValueStore {
     if (status.IsNotFound()) return std::nullopt;
     ExitOnError(status);
     return value;
-  }
-
-  void Prefetch(const std::vector<std::string>& keys, Callback on_done) override {
-    // While the page cache holds the store, a thread switch costs more than the lookup.
-    if (mean_prefetch_time_.load() < kMinDiskLookupTime &&
-        ++prefetch_count_ % kPrefetchSampleInterval != 0) {
-      on_done();
-      return;
-    }
-    // The tasks take interleaved keys, and so stay ahead of a caller that reads them in order.
-    const auto job = std::make_shared<PrefetchJob>(keys, std::move(on_done));
-    for (size_t first = 0; first < std::min(keys.size(), kPrefetchThreadCount); ++first) {
-      prefetch_threads_.Post([this, job, first] {
-        std::string value;
-        for (size_t index = first; index < job->keys.size(); index += kPrefetchThreadCount) {
-          const auto start_time = std::chrono::steady_clock::now();
-          database_->Get({}, job->keys[index], &value).PermitUncheckedError();
-          // The limit keeps a preempted thread from dominating the mean.
-          const Duration time = std::min<Duration>(std::chrono::steady_clock::now() - start_time,
-                                                   4 * kMinDiskLookupTime);
-          mean_prefetch_time_ = (63 * mean_prefetch_time_.load() + time) / 64;
-        }
-      });
-    }
   }
 
   std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
@@ -188,11 +151,8 @@ class RocksDbStore final : public KeyValueStore {
   const std::shared_ptr<BlockingFile> lock_;
   const std::unique_ptr<rocksdb::Env> database_environment_;
   const std::unique_ptr<rocksdb::DB> database_;
-  std::atomic<Duration> mean_prefetch_time_{};
-  std::atomic<uint64_t> prefetch_count_ = 0;
   ThreadPool flush_thread_{"store-flush", 1};
   ThreadPool compaction_thread_{"store-compact", 1};
-  ThreadPool prefetch_threads_{"store-prefetch", kPrefetchThreadCount};
 };
 
 }  // namespace

@@ -7,6 +7,7 @@ namespace hivefs::metadata {
 namespace {
 
 constexpr size_t kRowsPerYield = 256;
+constexpr Duration kRecountRetention = 10min;
 
 using Deltas = std::vector<ReferenceDelta>;
 
@@ -101,8 +102,20 @@ Task<Result<PullDeltasReply>> AuditSource::Handle(PullRecountRequest request) {
     co_await recount.sorter.Finish();
     audit_numbers.insert(request.audit_number);
     recount.audit_numbers = std::move(audit_numbers);
+    scope_.Spawn(ClearWhenUnused(recount));
   }
+  recount.last_read_time = GetTime();
   co_return recount.sorter.Read(request.page);
+}
+
+Task<> AuditSource::ClearWhenUnused(Recount& recount) {
+  while (true) {
+    co_await SleepFor(kRecountRetention);
+    const Semaphore::Permit permit = co_await recount.mutex.Acquire();
+    if (GetTime() < recount.last_read_time + kRecountRetention) continue;
+    recount.audit_numbers.clear();
+    co_return co_await recount.sorter.Clear();
+  }
 }
 
 // The present references, less the deltas since the seal, are the references as of the seal.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "async/semaphore.h"
+#include "async/task_scope.h"
 #include "metadata/delta_sorter.h"
 #include "metadata/shard_context.h"
 #include "protocol/audit.h"
@@ -26,13 +27,17 @@ class AuditSource {
     uint64_t epoch = 0;
     std::set<uint64_t> audit_numbers;  // The audits that started before the sorter's scan.
     Semaphore mutex{1};
+    TimePoint last_read_time;
   };
 
   Task<Status> CountReferences(DeltaSorter& sorter, RecountKind kind, uint64_t epoch);
+  // A sorter takes about as much disk space as the file maps.
+  Task<> ClearWhenUnused(Recount& recount);
   Task<> CountLinks(DeltaSorter& sorter);
 
   const ShardContext& context_;
   std::array<Recount, 3> recounts_;  // By RecountKind.
+  TaskScope scope_;
 };
 
 }  // namespace hivefs::metadata

@@ -14,6 +14,20 @@ uint32_t GetBucket(const ReferenceDelta& delta) {
   return delta.hash.GetPrefix() / kBucketPrefixCount;
 }
 
+// Removes and nets at least `count` deltas with the lowest hashes. A bucket may have many pages,
+// and sorting all of it for each would cost quadratic time.
+std::vector<ReferenceDelta> PopFirstSums(std::vector<ReferenceDelta>& deltas, size_t count) {
+  const auto last = deltas.begin() + static_cast<ptrdiff_t>(std::min(count, deltas.size()) - 1);
+  std::ranges::nth_element(deltas, last, {}, &ReferenceDelta::hash);
+  const auto lowest = std::ranges::partition(
+      deltas,
+      [last_hash = last->hash](const ReferenceDelta& delta) { return delta.hash > last_hash; });
+  std::vector sums(lowest.begin(), lowest.end());
+  deltas.erase(lowest.begin(), lowest.end());
+  NetDeltas(sums);
+  return sums;
+}
+
 }  // namespace
 
 Task<> DeltaSorter::Clear() {
@@ -74,11 +88,16 @@ PullDeltasReply DeltaSorter::Read(const PullDeltasRequest& request) {
   const uint32_t end = std::min(request.prefix_end, kHashPrefixCount);
   PullDeltasReply reply;
   for (uint32_t bucket = begin / kBucketPrefixCount; bucket * kBucketPrefixCount < end; ++bucket) {
-    for (const ReferenceDelta& delta : ReadBucket(bucket)) {
+    std::vector<ReferenceDelta> deltas = ReadBucket(bucket);
+    std::erase_if(deltas, [&](const ReferenceDelta& delta) {
       const uint32_t prefix = delta.hash.GetPrefix();
-      if (prefix < begin || prefix >= end || delta.hash <= request.after_hash) continue;
-      if (reply.deltas.size() == max_count) return reply;
-      reply.deltas.push_back(delta);
+      return prefix < begin || prefix >= end || delta.hash <= request.after_hash;
+    });
+    while (!deltas.empty()) {
+      for (const ReferenceDelta& delta : PopFirstSums(deltas, max_count + 1)) {
+        if (reply.deltas.size() == max_count) return reply;
+        reply.deltas.push_back(delta);
+      }
     }
   }
   reply.is_end = true;
@@ -95,7 +114,6 @@ std::vector<ReferenceDelta> DeltaSorter::ReadBucket(uint32_t bucket) {
                                   std::back_inserter(deltas));
                 return true;
               });
-  NetDeltas(deltas);
   return deltas;
 }
 

@@ -24,6 +24,7 @@ class DeltaSorter {
 
  private:
   Task<> NetInMemory();
+  // The result is neither sorted nor netted.
   std::vector<ReferenceDelta> ReadBucket(uint32_t bucket);
 
   Environment& environment_;

@@ -27,7 +27,7 @@ void CountInode(const Inode& inode, uint64_t factor, MetadataStatistics& statist
 }  // namespace
 
 void NetDeltas(std::vector<ReferenceDelta>& deltas) {
-  std::ranges::sort(deltas, {}, [](const ReferenceDelta& delta) { return delta.hash.view(); });
+  std::ranges::sort(deltas, {}, &ReferenceDelta::hash);
   size_t count = 0;
   for (const ReferenceDelta& delta : deltas) {
     if (count > 0 && deltas[count - 1].hash == delta.hash) {

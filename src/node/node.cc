@@ -7,9 +7,12 @@ namespace hivefs {
 namespace {
 
 ChunkStoreOptions CreateChunkStoreOptions(const NodeOptions& node) {
-  ChunkStoreOptions options{.node = node.id,
-                            .memory_bytes = node.memory_bytes / 8 * 3,
-                            .capacity_bytes = node.capacity_bytes};
+  ChunkStoreOptions options{
+      .node = node.id,
+      .index_directory = node.data_directories.front() + "/index",
+      .index_memory_bytes = node.index_memory_bytes.value_or(node.memory_bytes / 16 * 3),
+      .memory_bytes = node.memory_bytes / 8 * 3,
+      .capacity_bytes = node.capacity_bytes};
   for (const std::string& directory : node.data_directories) {
     options.directories.push_back(directory + "/containers");
   }

@@ -26,6 +26,7 @@ struct NodeOptions {
   std::optional<uint64_t> repair_bytes_per_second;
   std::optional<uint64_t> compaction_bytes_per_second;
   std::optional<Duration> scrub_period;
+  std::optional<uint64_t> index_memory_bytes;  // By default a part of memory_bytes.
   ControlOptions control;
 };
 

@@ -174,6 +174,8 @@ struct ListReplicaRecordsRequest {
   std::optional<ChunkHash> after_hash;
   uint32_t max_count = kMaxRequestChunkCount;
   bool is_deep = false;  // Also reads and hashes the bytes.
+  // Random, and the same for all pages of a listing. Their copies may be read in advance.
+  uint64_t listing_id = 0;
 };
 
 }  // namespace hivefs

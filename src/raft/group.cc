@@ -38,7 +38,7 @@ RaftGroup::RaftGroup(const RaftServices& services, ShardId shard, RaftStoredRepl
   ServeMessages<RaftBulkRequest>();
   registrations_.push_back(services_.router.GetEndpoint().Serve<RaftSnapshotPageRequest>(
       shard_, [this](const Identity&, RaftSnapshotPageRequest page) -> Task<Result<EmptyReply>> {
-        HIVEFS_CO_TRY(ReceiveSnapshotPage(std::move(page)));
+        HIVEFS_CO_TRY(co_await ReceiveSnapshotPage(std::move(page)));
         co_return EmptyReply{};
       }));
   ScheduleStep();
@@ -134,28 +134,40 @@ void RaftGroup::ReceiveMessage(RaftMessage message) {
   GetMutableCore().ReceiveMessage(std::move(message));
 }
 
-Status RaftGroup::ReceiveSnapshotPage(RaftSnapshotPageRequest page) {
+Task<Status> RaftGroup::ReceiveSnapshotPage(RaftSnapshotPageRequest page) {
+  const Semaphore::Permit lock = co_await snapshot_page_mutex_.Acquire();
+  HIVEFS_CO_TRY(AcceptSnapshotLeader(page));
+  const bool is_complete =
+      HIVEFS_CO_TRY(co_await snapshot_receiver_.StagePage(page, stores_, *state_machine_));
+  if (!is_complete || !page.snapshot_state) co_return Status();
+  HIVEFS_CO_TRY(AcceptSnapshotLeader(page));  // The term may have changed during the staging.
+  InstallSnapshot(*page.snapshot_state);
+  co_return Status();
+}
+
+Status RaftGroup::AcceptSnapshotLeader(const RaftSnapshotPageRequest& page) {
   if (!GetMutableCore().AcceptLeader(page.leader, page.term)) {
     return MakeError(ErrorCode::kConflict, "snapshot term {} precedes term {}", page.term,
                      core_.term());
   }
   EndLostLeadership();
-  const bool is_complete = HIVEFS_TRY(snapshot_receiver_.StagePage(page, stores_));
-  if (!is_complete || !page.snapshot_state) return {};
-  std::optional<RaftWrite> write = core_.InstallSnapshot(*page.snapshot_state);
+  return {};
+}
+
+void RaftGroup::InstallSnapshot(const RaftAppliedState& state) {
+  std::optional<RaftWrite> write = core_.InstallSnapshot(state);
   if (!write) {
     stores_.ClearStagedSnapshot();
-    return {};
+    return;
   }
   stores_.WriteBatch();
-  stores_.ActivateSnapshot(*page.snapshot_state);
+  stores_.ActivateSnapshot(state);
   writer_.SubmitSnapshotWrite(std::move(*write));
   ++services_.counters.installed_snapshot_count;
   spdlog::info("shard {} on node {} installed a snapshot at index {}", shard_,
                services_.options.node, GetAppliedIndex());
   state_machine_->ReloadState();
   stores_.WriteBatch();
-  return {};
 }
 
 void RaftGroup::ScheduleStep() {
@@ -183,7 +195,7 @@ void RaftGroup::RunStep() {
     state_machine_->StartLeading();
   }
   CompleteReadBarriers();
-  stores_.WriteBatch();
+  stores_.WriteBatchIfLarge();
   TrimLog();
   AnnounceLinks();
   ScheduleTick();
@@ -291,7 +303,7 @@ void RaftGroup::ScheduleTick() {
 
 Task<> RaftGroup::SendSnapshot(NodeId target) {
   const Result<uint64_t> index =
-      co_await SendRaftSnapshot(services_, shard_, stores_, target, core_.term());
+      co_await SendRaftSnapshot(services_, shard_, stores_, *state_machine_, target, core_.term());
   if (!index.ok()) {
     spdlog::warn("shard {} cannot send a snapshot to node {}: {}", shard_, target,
                  index.status().message());

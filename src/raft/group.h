@@ -66,7 +66,9 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   template <typename Request>
   void ServeMessages();
   void ReceiveMessage(RaftMessage message);
-  Status ReceiveSnapshotPage(RaftSnapshotPageRequest page);
+  Task<Status> ReceiveSnapshotPage(RaftSnapshotPageRequest page);
+  Status AcceptSnapshotLeader(const RaftSnapshotPageRequest& page);
+  void InstallSnapshot(const RaftAppliedState& state);
 
   void ScheduleStep();
   void RunStep();
@@ -91,6 +93,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   RaftCore core_;
   RaftGroupWriter writer_;
   RaftSnapshotReceiver snapshot_receiver_;
+  Semaphore snapshot_page_mutex_{1};
 
   uint64_t led_term_ = 0;  // 0 unless the core led at the last step.
   bool is_leading_ = false;

@@ -1,9 +1,13 @@
 #include "raft/replica_stores.h"
 
 #include "base/codec.h"
+#include "base/units.h"
 
 namespace hivefs {
 namespace {
+
+constexpr uint64_t kLargeBatchBytes = 128 * kKiB;
+constexpr uint64_t kBatchRowOverheadBytes = 128;
 
 class PrefixRemovingIterator final : public KeyValueIterator {
  public:
@@ -44,11 +48,6 @@ std::optional<std::string> RaftReplicaStores::PrefixedStore::Get(std::string_vie
   return change != owner_.batch_.values.end() ? change->second : owner_.store_.Get(full_key);
 }
 
-void RaftReplicaStores::PrefixedStore::Prefetch(std::vector<std::string> keys, Callback on_done) {
-  for (std::string& key : keys) key.insert(0, prefix_);
-  owner_.store_.Prefetch(keys, std::move(on_done));
-}
-
 void RaftReplicaStores::PrefixedStore::Scan(std::string_view begin, std::string_view end,
                                             Visitor visitor) {
   const std::string full_begin = AddPrefix(begin);
@@ -87,16 +86,17 @@ void RaftReplicaStores::PrefixedStore::SetValue(std::string_view key,
                                                 std::optional<std::string> value) {
   HIVEFS_CHECK(owner_.is_applying_ || this == &owner_.local_,
                "the replicated store is written outside Apply");
-  if (owner_.batch_.values.empty() && !owner_.is_applying_) owner_.on_change_();
+  owner_.batch_bytes_ += kBatchRowOverheadBytes + key.size() + (value ? value->size() : 0);
+  if (owner_.batch_bytes_ >= kLargeBatchBytes && !owner_.is_applying_) owner_.on_large_batch_();
   owner_.batch_.values.insert_or_assign(AddPrefix(key), std::move(value));
 }
 
 RaftReplicaStores::RaftReplicaStores(KeyValueStore& store, ShardId shard, RaftAppliedRecord applied,
-                                     std::function<void()> on_change)
+                                     std::function<void()> on_large_batch)
     : store_(store),
       shard_(shard),
       applied_(std::move(applied)),
-      on_change_(std::move(on_change)),
+      on_large_batch_(std::move(on_large_batch)),
       replicated_(*this, applied_.replicated_space),
       local_(*this, RaftKeySpace::kLocal) {}
 
@@ -122,6 +122,11 @@ void RaftReplicaStores::WriteBatch() {
   if (batch_.values.empty()) return;
   store_.Write(batch_);
   batch_ = {};
+  batch_bytes_ = 0;
+}
+
+void RaftReplicaStores::WriteBatchIfLarge() {
+  if (batch_bytes_ >= kLargeBatchBytes) WriteBatch();
 }
 
 RaftKeySpace RaftReplicaStores::GetStagingSpace() const {

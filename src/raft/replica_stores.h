@@ -15,9 +15,9 @@ namespace hivefs {
 // WriteBatch stores it atomically with the applied position.
 class RaftReplicaStores {
  public:
-  // `on_change` runs when a write outside Apply makes the batch non-empty.
+  // `on_large_batch` runs when a write outside Apply leaves the batch large.
   RaftReplicaStores(KeyValueStore& store, ShardId shard, RaftAppliedRecord applied,
-                    std::function<void()> on_change);
+                    std::function<void()> on_large_batch);
 
   ShardStore& replicated() { return replicated_; }
   ShardStore& local() { return local_; }
@@ -28,6 +28,9 @@ class RaftReplicaStores {
   void EndApply(uint64_t index, const RaftEntry& entry);
   void PutCheckpoint(std::string checkpoint);
   void WriteBatch();
+  // Only a flush makes a write durable, and each is preceded by WriteBatch. So small changes wait,
+  // and a key that they all set is written once.
+  void WriteBatchIfLarge();
 
   // A snapshot is staged beside the replicated state, which stays intact until the activation.
   void ClearStagedSnapshot();
@@ -41,7 +44,6 @@ class RaftReplicaStores {
     PrefixedStore(RaftReplicaStores& owner, RaftKeySpace space);
 
     std::optional<std::string> Get(std::string_view key) override;
-    void Prefetch(std::vector<std::string> keys, Callback on_done) override;
     void Scan(std::string_view begin, std::string_view end, Visitor visitor) override;
     std::unique_ptr<KeyValueIterator> OpenIterator(std::string_view begin,
                                                    std::string_view end) override;
@@ -65,8 +67,9 @@ class RaftReplicaStores {
   KeyValueStore& store_;
   const ShardId shard_;
   RaftAppliedRecord applied_;
-  const std::function<void()> on_change_;
+  const std::function<void()> on_large_batch_;
   KeyValueBatch batch_;
+  uint64_t batch_bytes_ = 0;  // Overwritten values included.
   bool must_write_applied_ = false;
   bool is_applying_ = false;
   PrefixedStore replicated_;

@@ -8,6 +8,7 @@
 
 #include "protocol/method.h"
 #include "raft/messages.h"
+#include "raft/state_machine.h"
 
 namespace hivefs {
 
@@ -36,6 +37,7 @@ struct RaftSnapshotPageRequest {
   uint64_t page_index = 0;
   RaftSnapshotRows rows;
   std::optional<RaftAppliedState> snapshot_state;  // Set on the last page.
+  std::optional<SnapshotPart> part;
 };
 
 // Sorted (shard, term) pairs in which one of two nodes leads the other.

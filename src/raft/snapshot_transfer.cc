@@ -39,35 +39,48 @@ Task<Status> SendPage(const RaftServices& services, ShardId shard, NodeId target
 }  // namespace
 
 Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId shard,
-                                        RaftReplicaStores& stores, NodeId target, uint64_t term) {
+                                        RaftReplicaStores& stores, StateMachine& state_machine,
+                                        NodeId target, uint64_t term) {
   const Semaphore::Permit slot = co_await services.snapshot_slots.Acquire();
   const std::unique_ptr<KeyValueIterator> cursor = stores.replicated().OpenIterator("", "");
+  SnapshotPartSource read_part = state_machine.OpenSnapshotParts();
   const RaftAppliedState state = stores.applied();
   RaftSnapshotPageRequest page{
       .leader = services.options.node, .term = term, .transfer_id = GenerateRandom()};
   for (; !page.snapshot_state; ++page.page_index) {
     page.rows = ReadPage(*cursor, services.options.snapshot_page_bytes);
-    if (!cursor->IsValid()) page.snapshot_state = state;
+    if (!cursor->IsValid() && read_part) {
+      const bool is_first = !page.part;
+      page.part = read_part(services.options.snapshot_page_bytes);
+      page.part->is_first = is_first;
+    }
+    if (page.part ? page.part->is_last : !cursor->IsValid()) page.snapshot_state = state;
     HIVEFS_CO_TRY(co_await SendPage(services, shard, target, page));
   }
   co_return state.position.index;
 }
 
-Result<bool> RaftSnapshotReceiver::StagePage(RaftSnapshotPageRequest& page,
-                                             RaftReplicaStores& stores) {
+Task<Result<bool>> RaftSnapshotReceiver::StagePage(RaftSnapshotPageRequest& page,
+                                                   RaftReplicaStores& stores,
+                                                   StateMachine& state_machine) {
   if (page.transfer_id != transfer_id_ && page.page_index == 0) {
     transfer_id_ = page.transfer_id;
     next_page_index_ = 0;
     stores.ClearStagedSnapshot();
   }
   if (page.transfer_id != transfer_id_ || page.page_index > next_page_index_) {
-    return MakeError(ErrorCode::kConflict, "the pages before snapshot page {} are not staged",
-                     page.page_index);
+    co_return MakeError(ErrorCode::kConflict, "the pages before snapshot page {} are not staged",
+                        page.page_index);
   }
-  if (page.page_index < next_page_index_) return false;
+  if (page.page_index < next_page_index_) co_return false;
   ++next_page_index_;
   stores.StageSnapshotRows(std::move(page.rows));
-  return page.snapshot_state.has_value();
+  if (page.part) {
+    transfer_id_ = 0;  // A failure or a cancellation ends the transfer.
+    HIVEFS_CO_TRY(co_await state_machine.StageSnapshotPart(*page.part));
+    transfer_id_ = page.transfer_id;
+  }
+  co_return page.snapshot_state.has_value();
 }
 
 }  // namespace hivefs

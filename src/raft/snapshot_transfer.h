@@ -5,16 +5,19 @@
 
 namespace hivefs {
 
-// Streams the replicated store to `target`, one page at a time, and resumes at the same page after
+// Streams the replicated state to `target`, one page at a time, and resumes at the same page after
 // a broken connection. Returns the index of the installed snapshot.
 Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId shard,
-                                        RaftReplicaStores& stores, NodeId target, uint64_t term);
+                                        RaftReplicaStores& stores, StateMachine& state_machine,
+                                        NodeId target, uint64_t term);
 
 // Stages the pages of the newest transfer.
 class RaftSnapshotReceiver {
  public:
-  // Returns true if `page` completes the snapshot. Fails if an earlier page is missing.
-  Result<bool> StagePage(RaftSnapshotPageRequest& page, RaftReplicaStores& stores);
+  // Returns true if `page` completes the snapshot. Fails if an earlier page is missing. Calls must
+  // not overlap.
+  Task<Result<bool>> StagePage(RaftSnapshotPageRequest& page, RaftReplicaStores& stores,
+                               StateMachine& state_machine);
 
  private:
   uint64_t transfer_id_ = 0;

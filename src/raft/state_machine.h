@@ -31,8 +31,6 @@ class ShardStore {
   virtual ~ShardStore() = default;
 
   virtual std::optional<std::string> Get(std::string_view key) = 0;
-  // See KeyValueStore::Prefetch.
-  virtual void Prefetch(std::vector<std::string> /*keys*/, Callback on_done) { on_done(); }
   // Visits [begin, end) in key order. An empty `end` is unbounded.
   virtual void Scan(std::string_view begin, std::string_view end, Visitor visitor) = 0;
   // A cursor over [begin, end) as of this call, which may be kept across co_await. Not callable
@@ -76,6 +74,14 @@ class Replica {
   virtual Future<Status> AwaitReadBarrier() = 0;
 };
 
+// A piece of the replicated state that a service keeps outside GetStore.
+struct SnapshotPart {
+  Buffer bytes;
+  bool is_first = false;  // Set by Raft.
+  bool is_last = false;
+};
+using SnapshotPartSource = absl::AnyInvocable<SnapshotPart(uint64_t target_size)>;
+
 // A replicated service. It is constructed on the state of some applied index, and destroyed before
 // its Replica.
 class StateMachine {
@@ -105,8 +111,14 @@ class StateMachine {
   virtual void StartLeading() = 0;
   // Never called from inside a call to Replica.
   virtual void StopLeading() = 0;
-  // A snapshot has replaced the content of GetStore. Writes to the local store in this call, up to
-  // any OpenIterator or CommitStoreWrites, reach the disk atomically with the snapshot.
+  // Returns the parts as of this call, or nullptr if GetStore has the whole replicated state.
+  virtual SnapshotPartSource OpenSnapshotParts() { return nullptr; }
+  // Stores the next part beside the state; the last makes all durable. Calls do not overlap, and
+  // after a failed or cancelled one comes a first part.
+  virtual Task<Status> StageSnapshotPart(SnapshotPart /*part*/) { co_return Status(); }
+  // A snapshot has replaced the content of GetStore, and the staged parts take effect. Writes to
+  // the local store in this call, up to any OpenIterator or CommitStoreWrites, reach the disk
+  // atomically with the snapshot.
   virtual void ReloadState() = 0;
 };
 

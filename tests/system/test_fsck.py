@@ -18,15 +18,29 @@ def run_ldb(cluster, node, *arguments):
     return run_command("ldb", f"--db={store}", "--hex", "--try_load_options=false", *arguments)
 
 
+def list_stored_rows(cluster, node, shard_key_prefix):
+    lines = run_ldb(cluster, node, "scan").stdout.splitlines()
+    rows = [[bytes.fromhex(part[2:]) for part in line.split(" : ")] for line in lines]
+    return [row for row in rows if row[0][SHARD_PREFIX_SIZE:].startswith(shard_key_prefix)]
+
+
 def change_stored_value(cluster, shard_key, change_value):
     """Replaces a value on every node with the result of `change_value`; None deletes it."""
     cluster.down()
     for node in NODES:
-        lines = run_ldb(cluster, node, "scan").stdout.splitlines()
-        rows = [[bytes.fromhex(part[2:]) for part in line.split(" : ")] for line in lines]
-        [(key, value)] = [row for row in rows if row[0][SHARD_PREFIX_SIZE:] == shard_key]
+        [(key, value)] = list_stored_rows(cluster, node, shard_key)
         value = change_value(value)
         run_ldb(cluster, node, *(["delete", key] if value is None else ["put", key, value]))
+    cluster.up()
+
+
+def set_index_entry(cluster, chunk_hash, entry):
+    """Appends a row to the chunk table's log on every node. An empty `entry` is a deletion."""
+    cluster.down()
+    for node in NODES:
+        log = list_stored_rows(cluster, node, b"w")
+        key, rows = [row for row in log if chunk_hash in row[1]][-1]
+        run_ldb(cluster, node, "put", key, rows + chunk_hash + bytes([len(entry), 255]) + entry)
     cluster.up()
 
 
@@ -39,8 +53,8 @@ def run_failing_fsck(cluster):
     return counts, report
 
 
-def make_index_key(file_report):
-    return b"e" + bytes.fromhex(file_report["extents"][0]["hash"])
+def get_chunk_hash(file_report):
+    return bytes.fromhex(file_report["extents"][0]["hash"])
 
 
 @pytest.fixture
@@ -58,12 +72,8 @@ def file_report(cluster):
 
 
 def test_reports_a_wrong_count(cluster, file_report):
-    def set_count_to_two(entry):
-        # The field count and a 3-byte size precede the zigzag-encoded count.
-        assert entry[4] == 2
-        return entry[:4] + bytes([4]) + entry[5:]
-
-    change_stored_value(cluster, make_index_key(file_report), set_count_to_two)
+    # Three fields: the size of 16 KiB, the zigzag-encoded count of 2, and no condemnation.
+    set_index_entry(cluster, get_chunk_hash(file_report), bytes([3, 128, 128, 1, 4, 0]))
     counts, report = run_failing_fsck(cluster)
     assert counts == {"reference_count_mismatches": 1}
     assert report["affected_paths"] == ["/file"]
@@ -84,11 +94,11 @@ def test_reports_a_missing_replica(cluster, file_report):
 
 
 def test_reports_extra_replicas(cluster, file_report):
-    chunk_hash = bytes.fromhex(file_report["extents"][0]["hash"])
+    chunk_hash = get_chunk_hash(file_report)
     other_hash = chunk_hash[::-1]
     inode_key = b"I" + file_report["inode"].to_bytes(8, "big")
     change_stored_value(cluster, inode_key, lambda inode: inode.replace(chunk_hash, other_hash))
-    change_stored_value(cluster, make_index_key(file_report), lambda entry: None)
+    set_index_entry(cluster, chunk_hash, b"")
     counts, report = run_failing_fsck(cluster)
     # The other two counts are those of the chunk that the inode now names.
     assert counts == {

@@ -39,6 +39,7 @@ class SimulatedDisk final : public Disk {
   explicit SimulatedDisk(SimulatedScheduler& scheduler) : scheduler_(scheduler) {}
 
   Future<Result<std::shared_ptr<File>>> OpenFile(std::string path, OpenOptions options) override;
+  Result<std::shared_ptr<File>> OpenFileBlocking(std::string path, OpenOptions options) override;
   Future<Status> RemoveFile(std::string path) override;
   Future<Status> RenameFile(std::string old_path, std::string new_path) override;
   Future<Status> CreateDirectories(std::string path) override;

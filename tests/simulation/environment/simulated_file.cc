@@ -25,6 +25,13 @@ class SimulatedDisk::FileHandle final : public File {
     });
   }
 
+  // Like a read of the key-value store it gets no injected error, which would end the process.
+  Result<size_t> ReadBlocking(uint64_t offset, std::span<char> destination) override {
+    return image_->Read(offset, destination.size())
+        .view()
+        .copy(destination.data(), destination.size());
+  }
+
   Future<Status> Write(uint64_t offset, BufferList data) override {
     return StartChange(
         [*this, offset, data = std::move(data)] { return ApplyWrite(offset, data); });
@@ -119,18 +126,22 @@ class SimulatedDisk::FileHandle final : public File {
 
 Future<Result<std::shared_ptr<File>>> SimulatedDisk::OpenFile(std::string path,
                                                               OpenOptions options) {
+  return StartOperation(options_.access_latency,
+                        [=, this] { return OpenFileBlocking(path, options); });
+}
+
+Result<std::shared_ptr<File>> SimulatedDisk::OpenFileBlocking(std::string path,
+                                                              OpenOptions options) {
   path = SimulatedDiskImage::NormalizePath(path);
-  return StartOperation(options_.access_latency, [=, this]() -> Result<std::shared_ptr<File>> {
-    if (image_.directories.contains(path)) return Status::FromErrno(EISDIR, path);
-    if (!image_.files.contains(path)) {
-      if (!options.create) return Status::FromErrno(ENOENT, path);
-      HIVEFS_TRY(CheckDirectory(SimulatedDiskImage::GetParentPath(path)));
-      image_.ChangeDirectory({.added_path = path, .file = std::make_shared<SimulatedFileImage>()});
-    }
-    std::shared_ptr<void> lock;
-    if (options.lock) lock = HIVEFS_TRY(LockPath(path));
-    return std::make_shared<FileHandle>(*this, path, options, std::move(lock));
-  });
+  if (image_.directories.contains(path)) return Status::FromErrno(EISDIR, path);
+  if (!image_.files.contains(path)) {
+    if (!options.create) return Status::FromErrno(ENOENT, path);
+    HIVEFS_TRY(CheckDirectory(SimulatedDiskImage::GetParentPath(path)));
+    image_.ChangeDirectory({.added_path = path, .file = std::make_shared<SimulatedFileImage>()});
+  }
+  std::shared_ptr<void> lock;
+  if (options.lock) lock = HIVEFS_TRY(LockPath(path));
+  return std::make_shared<FileHandle>(*this, path, options, std::move(lock));
 }
 
 }  // namespace hivefs

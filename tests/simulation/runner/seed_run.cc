@@ -36,6 +36,8 @@ SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind ki
   }
   if (random.GenerateBool(0.2)) options.node.data_directories.emplace_back("/second-disk");
   options.node.memory_bytes = random.PickValue({64 * kMiB, kGiB});
+  // Small nodes flush and merge their chunk tables all the time.
+  if (options.node.memory_bytes < kGiB) options.node.index_memory_bytes = 8 * kKiB;
   options.node.control.gc_interval = random.PickValue<Duration>({50ms, 500ms, 500ms, 3s});
   options.node.control.dead_node_timeout = random.PickValue<Duration>({3s, 30s});
   options.host.write_wait = random.PickValue<Duration>({200ms, 3s, 30s});

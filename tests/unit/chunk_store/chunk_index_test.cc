@@ -26,7 +26,9 @@ class ChunkIndexTest : public SimulationTest {
 
   std::unique_ptr<KeyValueStore> store_ = TakeValue(environment_.OpenKeyValueStore("/store", {}));
   RaftReplicaStores stores_{*store_, ShardId{1}, {}, [] {}};
-  ChunkIndex index_{stores_.replicated(), /*memory_bytes=*/0};
+  RunDirectory runs_{environment_.GetDisk(), "/"};
+  ChunkTable table_{environment_, runs_, stores_.local(), ShardId{1}, DivideIndexMemory(kGiB)};
+  ChunkIndex index_{stores_.replicated(), table_, /*cache_bytes=*/0};
 };
 
 TEST_F(ChunkIndexTest, RepeatedDeltaPagesCountOnce) {
@@ -74,7 +76,7 @@ TEST_F(ChunkIndexTest, CountsPast32BitsAndBackToZero) {
   EXPECT_EQ(index_.GetEntry(kFirstHash).reference_count, kCount);
   RunEpoch(3, {{kFirstHash, -kCount}});
   EXPECT_THAT(RunEpoch(4), ElementsAre(kFirstHash));
-  EXPECT_THAT(index_.ListEntries(std::nullopt, 10), IsEmpty());
+  EXPECT_THAT(Await(index_.ListEntries(std::nullopt, 10)), IsEmpty());
   EXPECT_EQ(index_.GetSummary().distinct_bytes, 0);
 }
 
@@ -82,6 +84,7 @@ TEST_F(ChunkIndexTest, CacheAgreesWithTheStoreAcrossEvictions) {
   std::map<ChunkHash, int64_t> expected;
   for (uint64_t epoch = 1; epoch <= 2000; ++epoch) {
     const ChunkHash changed{{static_cast<uint8_t>(random_.GenerateBelow(40))}};
+    StoreChunk(changed);
     RunEpoch(epoch, {{changed, 1}});
     ++expected[changed];
     const ChunkHash checked{{static_cast<uint8_t>(random_.GenerateBelow(40))}};

@@ -38,6 +38,7 @@ void ChunkPoolTest::StartPool(const ChunkPoolOptions& options) {
 void ChunkPoolTest::StartNode(size_t index) {
   NodeOptions options{.id = map_.nodes[index].id, .seed_map = map_};
   options.memory_bytes = options_.memory_bytes;
+  options.index_memory_bytes = 32 * kKiB;
   options.capacity_bytes = options_.capacity_bytes;
   options.control = {.gc_interval = 1000h, .dead_node_timeout = options_.dead_node_timeout};
   for (uint32_t disk = 0; disk < options_.disk_count; ++disk) {

@@ -1,3 +1,4 @@
+#include "chunk_store/table/table_row.h"
 #include "metadata/schema.h"
 #include "raft/store_keys.h"
 #include "unit/pool/pool_fixture.h"
@@ -18,21 +19,22 @@ class AuditTest : public MountedPoolTest {
     EXPECT_TRUE(Audit().findings.IsClean());
   }
 
-  // Sets a replicated key on every replica.
-  void PlantValue(ShardId shard, const std::string& key, std::optional<std::string> value) {
+  // Sets a key on every replica.
+  void PlantValue(ShardId shard, const std::string& key, std::optional<std::string> value,
+                  RaftKeySpace space = RaftKeySpace::kReplicatedEven) {
     for (size_t index = 0; index < nodes_.size(); ++index) {
       nodes_[index]->Kill();
       const auto store = TakeValue(nodes_[index]->OpenKeyValueStore("/disk-0/store", {}));
-      store->Write(
-          {.values = {{MakeRaftDataPrefix(shard, RaftKeySpace::kReplicatedEven) + key, value}}});
+      store->Write({.values = {{MakeRaftDataPrefix(shard, space) + key, value}}});
       ASSERT_OK(Await(store->Flush()));
     }
     RestartAllNodesAfterPowerCut();
   }
 
   void PlantIndexEntry(std::optional<ChunkIndexEntry> entry) {
-    PlantValue(GetShard(), MakeKey('e', chunk_.descriptor.hash),
-               entry ? std::optional(EncodeToString(*entry)) : std::nullopt);
+    std::string log_row;
+    AppendTableRow({chunk_.descriptor.hash, {entry ? EncodeToString(*entry) : ""}}, log_row);
+    PlantValue(GetShard(), MakeKey('w', uint64_t{1000}), log_row, RaftKeySpace::kLocal);
   }
 
   void PlantEntry(InodeId directory, const metadata::StoredEntry& entry) {
@@ -60,6 +62,32 @@ class AuditTest : public MountedPoolTest {
   InodeId inode_;
   PoolAudit audit_;
 };
+
+TEST_F(AuditTest, PreparedChunksThatArriveDuringTheAuditAreNoProblem) {
+  const TestChunks late_chunks = MakeChunks(1000, 64);
+  ReferenceChunks(late_chunks);
+  ReferenceAndStore(MakeChunks(4000, 64));
+  TaskScope uploads;
+  uploads.Spawn([&]() -> Task<> {
+    for (const EncodedChunk& chunk : late_chunks) {
+      const TestChunks upload = {chunk};
+      TakeValue(co_await uploader_->StoreChunks(MakeBatch(upload)));
+    }
+  });
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(CountProblems(), Counts());
+}
+
+TEST_F(AuditTest, ReportsDamageInAnyWindowOfALargeShard) {
+  TestChunks chunks;
+  for (int batch = 0; batch < 5; ++batch) {
+    chunks = MakeChunks(4000, 64);
+    ReferenceAndStore(chunks);
+  }
+  CollectGarbage();
+  for (size_t index = 0; index < 50; ++index) DamageCopy(index % 3, chunks[index]);
+  EXPECT_EQ(CountProblems(), (Counts{0, 50, 50, 0, 0, 0}));
+  EXPECT_EQ(audit_.findings.chunk_count, 20001);
+}
 
 TEST_F(AuditTest, ReportsAWrongCount) {
   PlantIndexEntry(ChunkIndexEntry{chunk_.descriptor.size, 2});

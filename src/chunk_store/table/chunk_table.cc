@@ -1,0 +1,399 @@
+#include "chunk_store/table/chunk_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/key.h"
+
+namespace hivefs {
+namespace {
+
+constexpr std::string_view kManifestKey = "m";
+constexpr char kLogTag = 'w';
+
+constexpr size_t kRowsPerMergeStep = 16384;  // About a millisecond of a worker.
+constexpr size_t kRowsPerSnapshotStep = 16;
+constexpr size_t kLogDeletionsPerYield = 256;
+constexpr uint64_t kMaxCompactBytesPerRow = 100;  // A row takes about 70.
+constexpr Duration kFlushRetryDelay = 1s;
+constexpr Duration kMergeRetryDelay = 250ms;
+
+struct TableManifest {
+  std::vector<std::pair<RunDescriptor, bool>> runs;  // With RunLayer::has_entries.
+  uint64_t unflushed_log_begin = 0;
+  uint64_t snapshot_log_end = 0;
+};
+
+struct SnapshotRows {
+  uint64_t max_row_count = 0;  // Of the whole snapshot.
+  std::string rows;
+};
+
+}  // namespace
+
+// A run that is being written. Unless it is taken, its file becomes garbage.
+class ChunkTable::NewRun {
+ public:
+  NewRun(RunDirectory& directory, ShardId shard, uint64_t max_row_count)
+      : directory_(directory),
+        writer_(std::make_shared<SortedRunWriter>(directory, id_, max_row_count)) {
+    directory.RetainRun(shard, id_);
+  }
+  NewRun(const NewRun&) = delete;
+  NewRun& operator=(const NewRun&) = delete;
+  ~NewRun() {
+    if (!is_taken_) directory_.ReleaseRun(id_, 0);
+  }
+
+  const std::shared_ptr<SortedRunWriter>& GetWriter() const { return writer_; }
+  Task<Status> FinishRun() {
+    run_ = HIVEFS_CO_TRY(co_await writer_->FinishRun());
+    co_return Status();
+  }
+  // Returns nullptr if the finished run has no row.
+  std::shared_ptr<SortedRun> TakeRun() {
+    is_taken_ = run_ != nullptr;
+    return run_;
+  }
+
+ private:
+  RunDirectory& directory_;
+  const RunId id_{GenerateRandom()};
+  const std::shared_ptr<SortedRunWriter> writer_;
+  std::shared_ptr<SortedRun> run_;
+  bool is_taken_ = false;
+};
+
+ChunkTable::ChunkTable(Environment& environment, RunDirectory& directory, ShardStore& store,
+                       ShardId shard, const IndexMemory& memory)
+    : environment_(environment),
+      directory_(directory),
+      store_(store),
+      shard_(shard),
+      memory_(memory) {
+  LoadState();
+  scope_.Spawn(RunFlushLoop());
+  scope_.Spawn(RunMergeLoop());
+}
+
+void ChunkTable::LoadState() {
+  const std::optional<std::string> stored = store_.Get(kManifestKey);
+  const TableManifest manifest = stored ? *Decode<TableManifest>(*stored) : TableManifest();
+  for (const auto& [descriptor, has_entries] : manifest.runs) {
+    directory_.RetainRun(shard_, descriptor.id);
+    const Result<std::shared_ptr<SortedRun>> run = SortedRun::Open(directory_, descriptor);
+    if (run.ok()) {
+      runs_.push_back({*run, has_entries});
+    } else {
+      ExitWithError(run.status());
+    }
+  }
+  stored_log_begin_ = unflushed_log_begin_ = log_end_ = manifest.unflushed_log_begin;
+  snapshot_log_end_ = manifest.snapshot_log_end;
+  store_.Scan(MakeKey(kLogTag), GetPrefixEnd(MakeKey(kLogTag)),
+              [this](std::string_view key, std::string_view rows) {
+                const auto number = ParseKeyPart<uint64_t>(key, 1);
+                stored_log_begin_ = std::min(stored_log_begin_, number);
+                log_end_ = std::max(log_end_, number + 1);
+                while (number >= unflushed_log_begin_ && !rows.empty()) {
+                  TableRow row = PopTableRow(rows);
+                  if (number < snapshot_log_end_) row.values[kEntryColumn].reset();
+                  memtable_->AddRow(row);
+                }
+                return true;
+              });
+  saved_log_bytes_ = memtable_->GetLog().size();
+}
+
+void ChunkTable::SaveManifest() {
+  TableManifest manifest{{}, unflushed_log_begin_, snapshot_log_end_};
+  for (const auto& [run, has_entries] : runs_) {
+    manifest.runs.emplace_back(run->GetDescriptor(), has_entries);
+  }
+  store_.Put(kManifestKey, EncodeToString(manifest));
+}
+
+void ChunkTable::PutValue(const ChunkHash& hash, TableColumn column, std::string_view bytes) {
+  HIVEFS_CHECK(bytes.size() < TableRow::kUnchangedSize);
+  const auto batch = BeginBatch();
+  TableRow row{hash};
+  row.values[column] = bytes;
+  memtable_->AddRow(row);
+}
+
+void ChunkTable::EndBatch() {
+  const std::string_view log = memtable_->GetLog();
+  if (--batch_depth_ > 0 || log.size() == saved_log_bytes_) return;
+  store_.Put(MakeKey(kLogTag, log_end_++), std::string(log.substr(saved_log_bytes_)));
+  saved_log_bytes_ = log.size();
+  if (log.size() >= memory_.flush_bytes) flush_requested_.NotifyAll();
+}
+
+std::string_view ChunkTable::FindBytes(const ChunkHash& hash, TableColumn column) const {
+  if (const TableValue value = FindInMemtables(hash, column)) return *value;
+  for (const RunLayer& layer : runs_) layer.run->GetFilter().PrefetchBlock(hash);
+  for (const auto& [run, has_entries] : std::views::reverse(runs_)) {
+    if (column == kEntryColumn && !has_entries) continue;
+    const std::optional<uint64_t> page_index = run->FindPage(hash);
+    if (!page_index) continue;
+    const Result<TableValue> value = run->FindValue(*page_index, hash, column);
+    if (!value.ok()) {
+      ExitWithError(value.status());
+      break;
+    }
+    if (const TableValue& bytes = *value) return *bytes;
+  }
+  return {};
+}
+
+TableValue ChunkTable::FindInMemtables(const ChunkHash& hash, TableColumn column) const {
+  const TableValue value = memtable_->FindValue(hash, column);
+  if (value || !flushing_memtable_) return value;
+  if (column == kEntryColumn && !flushing_memtable_has_entries_) return std::nullopt;
+  return flushing_memtable_->FindValue(hash, column);
+}
+
+void ChunkTable::VisitUncachedPages(std::span<const ChunkHash> hashes, TableColumn column,
+                                    absl::FunctionRef<void(File&, uint64_t)> visitor) const {
+  if (!ExceedsMemory()) return;
+  std::vector<std::optional<uint64_t>> last_page_indexes(runs_.size());
+  for (const ChunkHash& hash : hashes) {
+    if (FindInMemtables(hash, column)) continue;
+    for (size_t index = 0; index < runs_.size(); ++index) {
+      const SortedRun& run = *runs_[index].run;
+      const std::optional<uint64_t> page_index = run.FindPage(hash);
+      if (page_index && std::exchange(last_page_indexes[index], page_index) != page_index) {
+        visitor(run.GetFile(), *page_index * SortedRun::kPageSize);
+      }
+    }
+  }
+}
+
+void ChunkTable::StartPrefetch(std::span<const ChunkHash> hashes, TableColumn column) const {
+  VisitUncachedPages(hashes, column, [](File& file, uint64_t offset) {
+    file.StartReadahead(offset, SortedRun::kPageSize);
+  });
+}
+
+Task<> ChunkTable::PrefetchValues(std::span<const ChunkHash> hashes, TableColumn column) const {
+  std::vector<Future<Result<Buffer>>> reads;
+  // One byte brings its page into the page cache.
+  VisitUncachedPages(hashes, column,
+                     [&](File& file, uint64_t offset) { reads.push_back(file.Read(offset, 1)); });
+  for (const auto& read : reads) std::ignore = co_await read;
+}
+
+TableRowMerger ChunkTable::OpenMerger(const Memtable& newest,
+                                      const std::optional<ChunkHash>& after_hash) const {
+  TableRowMerger merger(/*keeps_deletions=*/false);
+  for (const auto& [run, has_entries] : runs_) {
+    merger.AddSource(run->OpenSource(after_hash), has_entries);
+  }
+  if (flushing_memtable_) {
+    merger.AddSource(flushing_memtable_->OpenSource(after_hash), flushing_memtable_has_entries_);
+  }
+  merger.AddSource(newest.OpenSource(after_hash), /*has_entries=*/true);
+  return merger;
+}
+
+std::optional<ChunkHash> ChunkTable::VisitRows(
+    const std::optional<ChunkHash>& after_hash, size_t max_count,
+    absl::FunctionRef<void(const TableRow&)> visitor) const {
+  const auto last_hash = OpenMerger(*memtable_, after_hash).VisitRows(max_count, visitor);
+  if (last_hash.ok()) return *last_hash;
+  ExitWithError(last_hash.status());
+  return std::nullopt;
+}
+
+uint64_t ChunkTable::SumRunBytes(size_t first_index) const {
+  uint64_t size = 0;
+  for (const RunLayer& layer : std::span(runs_).subspan(first_index)) {
+    size += layer.run->GetPageBytes();
+  }
+  return size;
+}
+
+Task<> ChunkTable::RunFlushLoop() {
+  co_await YieldToLoop();
+  while (true) {
+    co_await DeleteFlushedLog();
+    if (!flushing_memtable_ && memtable_->GetLog().size() < memory_.flush_bytes) {
+      co_await flush_requested_.Wait();
+    } else if (!CheckBackgroundStatus(co_await FlushMemtable())) {
+      co_await SleepFor(kFlushRetryDelay);
+    }
+  }
+}
+
+Task<Status> ChunkTable::FlushMemtable() {
+  const Semaphore::Permit lock = co_await flush_mutex_.Acquire();
+  if (!flushing_memtable_) {  // Otherwise an earlier attempt has failed.
+    HIVEFS_CHECK(batch_depth_ == 0);
+    flushing_memtable_ = std::exchange(memtable_, std::make_shared<Memtable>());
+    memtable_->ReserveLike(*flushing_memtable_);
+    flushing_memtable_has_entries_ = true;
+    memtable_log_begin_ = log_end_;
+    saved_log_bytes_ = 0;
+  }
+  TableRowMerger merger(/*keeps_deletions=*/!runs_.empty());
+  merger.AddSource(flushing_memtable_->OpenSource({}), flushing_memtable_has_entries_);
+  const RunLayer layer =
+      HIVEFS_CO_TRY(co_await WriteRun(std::move(merger), flushing_memtable_->GetRowCount()));
+  if (layer.run) runs_.push_back(layer);
+  flushing_memtable_.reset();
+  unflushed_log_begin_ = memtable_log_begin_;
+  SaveManifest();
+  run_added_.NotifyAll();
+  co_return Status();
+}
+
+Task<> ChunkTable::DeleteFlushedLog() {
+  while (stored_log_begin_ < unflushed_log_begin_) {
+    store_.Delete(MakeKey(kLogTag, stored_log_begin_++));
+    if (stored_log_begin_ % kLogDeletionsPerYield == 0) co_await YieldToLoop();
+  }
+}
+
+Task<> ChunkTable::RunMergeLoop() {
+  co_await YieldToLoop();
+  while (true) {
+    const Future<> run_added = run_added_.Wait();
+    if (co_await MergeDueRuns()) {
+      co_await run_added;
+    } else {
+      co_await SleepFor(kMergeRetryDelay);
+    }
+  }
+}
+
+Task<bool> ChunkTable::MergeDueRuns() {
+  const Semaphore::Permit lock = co_await merge_mutex_.Acquire();
+  bool is_complete = true;
+  for (size_t index = 0; index + 1 < runs_.size(); ++index) {
+    if (!IsMergeDue(index)) continue;
+    if (const std::shared_ptr<void> reservation = directory_.TryReserveMerge(SumRunBytes(index))) {
+      const Status status = co_await MergeRuns(index);
+      co_return CheckBackgroundStatus(status) && is_complete;
+    }
+    is_complete = false;
+  }
+  co_return is_complete;
+}
+
+// Four runs of about equal size are merged, so a row is written once for each factor of 4 in the
+// table's size. The oldest run is merged sooner, which bounds the space of replaced rows.
+bool ChunkTable::IsMergeDue(size_t first_index) const {
+  const uint64_t size = runs_[first_index].run->GetPageBytes();
+  return 2 * SumRunBytes(first_index + 1) >= (first_index == 0 ? size : 5 * size);
+}
+
+Task<Status> ChunkTable::MergeRuns(size_t first_index) {
+  const std::vector inputs(runs_.begin() + static_cast<ptrdiff_t>(first_index), runs_.end());
+  TableRowMerger merger(/*keeps_deletions=*/first_index > 0);
+  uint64_t row_count = 0;
+  for (const auto& [run, has_entries] : inputs) {
+    merger.AddSource(run->OpenSource({}), has_entries);
+    row_count += run->GetDescriptor().row_count;
+  }
+  const RunLayer output = HIVEFS_CO_TRY(co_await WriteRun(std::move(merger), row_count));
+  // Meanwhile runs have only been appended.
+  auto position = runs_.begin() + static_cast<ptrdiff_t>(first_index);
+  position = runs_.erase(position, position + std::ssize(inputs));
+  if (output.run) runs_.insert(position, output);
+  SaveManifest();
+  for (const RunLayer& input : inputs) {
+    directory_.ReleaseRun(input.run->GetDescriptor().id, input.run->GetPageBytes());
+  }
+  co_return Status();
+}
+
+Task<Result<ChunkTable::RunLayer>> ChunkTable::WriteRun(TableRowMerger merger,
+                                                        uint64_t max_row_count) {
+  const uint64_t snapshot_count = snapshot_count_;
+  NewRun output(directory_, shard_, max_row_count);
+  const auto merge_rows = [writer = output.GetWriter(),
+                           rows = std::make_shared<TableRowMerger>(std::move(merger))] {
+    return rows->VisitRows(kRowsPerMergeStep, [&](const TableRow& row) { writer->AddRow(row); });
+  };
+  while (true) {
+    const auto last_hash = HIVEFS_CO_TRY(co_await environment_.RunOnWorker(merge_rows));
+    if (!last_hash) break;
+    HIVEFS_CO_TRY(co_await output.GetWriter()->WriteFullPages());
+  }
+  HIVEFS_CO_TRY(co_await output.FinishRun());
+  co_return RunLayer{output.TakeRun(), snapshot_count == snapshot_count_};
+}
+
+Task<> ChunkTable::CompactTable(uint64_t live_row_count) {
+  if (SumRunBytes(0) + memtable_->GetLog().size() <=
+      SortedRun::kPageSize + (live_row_count * kMaxCompactBytesPerRow)) {
+    co_return;
+  }
+  if (!CheckBackgroundStatus(co_await FlushMemtable())) flush_requested_.NotifyAll();
+  co_await DeleteFlushedLog();
+  const Semaphore::Permit lock = co_await merge_mutex_.Acquire();
+  if (runs_.size() > 1) CheckBackgroundStatus(co_await MergeRuns(0));
+}
+
+SnapshotPartSource ChunkTable::OpenSnapshotParts() const {
+  uint64_t row_count = memtable_->GetRowCount();
+  if (flushing_memtable_) row_count += flushing_memtable_->GetRowCount();
+  for (const RunLayer& layer : runs_) row_count += layer.run->GetDescriptor().row_count;
+  return [this, row_count,
+          merger = OpenMerger(*memtable_->CopyRows(), {})](uint64_t target_size) mutable {
+    SnapshotRows part{row_count};
+    bool is_last = false;
+    while (!is_last && part.rows.size() < target_size) {
+      const auto last_hash = merger.VisitRows(kRowsPerSnapshotStep, [&](const TableRow& row) {
+        const TableValue& entry = row.values[kEntryColumn];
+        if (entry) AppendTableRow({row.hash, {entry}}, part.rows);
+      });
+      if (!last_hash.ok()) {
+        ExitWithError(last_hash.status());
+        break;
+      }
+      is_last = !*last_hash;
+    }
+    return SnapshotPart{.bytes = EncodeToBuffer(part), .is_last = is_last};
+  };
+}
+
+Task<Status> ChunkTable::StageSnapshotPart(SnapshotPart part) {
+  const SnapshotRows received = HIVEFS_CO_TRY(Decode<SnapshotRows>(part.bytes));
+  if (part.is_first) {
+    staged_run_ = std::make_shared<NewRun>(directory_, shard_, received.max_row_count);
+  }
+  for (std::string_view rows = received.rows; !rows.empty();) {
+    staged_run_->GetWriter()->AddRow(PopTableRow(rows));
+  }
+  if (part.is_last) co_return co_await staged_run_->FinishRun();
+  co_return co_await staged_run_->GetWriter()->WriteFullPages();
+}
+
+void ChunkTable::ActivateSnapshot() {
+  ++snapshot_count_;
+  snapshot_log_end_ = log_end_;
+  memtable_->ClearColumn(kEntryColumn);
+  flushing_memtable_has_entries_ = false;
+  for (RunLayer& layer : runs_) layer.has_entries = false;
+  if (auto run = std::exchange(staged_run_, {})->TakeRun()) runs_.push_back({std::move(run)});
+  SaveManifest();
+  run_added_.NotifyAll();
+}
+
+bool ChunkTable::CheckBackgroundStatus(const Status& status) const {
+  if (status.code() == ErrorCode::kCorruption) {
+    ExitWithError(status);
+  } else if (!status.ok()) {
+    spdlog::warn("cannot write the chunk index of shard {}: {}", shard_, status.message());
+  }
+  return status.ok();
+}
+
+void ChunkTable::ExitWithError(const Status& error) const {
+  environment_.ExitWithError(
+      error.WithContext(fmt::format("the chunk index of shard {} is unreadable", shard_)));
+}
+
+}  // namespace hivefs

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "base/ids.h"
+#include "io/disk.h"
+
+namespace hivefs {
+
+using RunId = Id<struct RunIdTag>;  // Random.
+
+// The run files of all chunk tables of a node. It knows which are in use, and limits the disk space
+// that merges take. Thread-safe.
+class RunDirectory {
+ public:
+  RunDirectory(Disk& disk, std::string path) : disk_(disk), path_(std::move(path)) {}
+
+  Disk& GetDisk() const { return disk_; }
+  const std::string& GetPath() const { return path_; }
+  std::string GetRunPath(RunId id) const;
+
+  // A run is retained from before its file is created until its table's manifest omits it.
+  void RetainRun(ShardId shard, RunId id);
+  void ReleaseRun(RunId id, uint64_t size);
+  void ReleaseShard(ShardId shard);
+
+  // Returns nullptr while other merges and their garbage take too much space. The reservation ends
+  // when the result is destroyed.
+  std::shared_ptr<void> TryReserveMerge(uint64_t input_bytes);
+
+  // True if the garbage is worth a flush of the key-value store.
+  bool IsRemovalDue() const;
+  // Removes the files that are not retained; every stored shard must be open. It first awaits
+  // `flush_manifests`, which returns whether all earlier manifest changes are durable.
+  Task<> RemoveGarbage(Task<bool> flush_manifests);
+
+ private:
+  Disk& disk_;
+  const std::string path_;
+  mutable std::mutex mutex_;
+  std::map<std::string, ShardId> retained_names_;
+  uint64_t reserved_bytes_ = 0;
+  // Their difference estimates the garbage, and is 0 only if there is none. A crash may leave some.
+  uint64_t released_bytes_ = 1;
+  uint64_t removed_bytes_ = 0;
+  TimePoint next_removal_time_;
+};
+
+}  // namespace hivefs
