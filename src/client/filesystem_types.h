@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "chunking/parameters.h"
 #include "protocol/operations.h"
 
 namespace hivefs {
@@ -20,6 +21,8 @@ struct FilesystemOptions {
   Duration connect_timeout = 10s;
   bool read_only = false;
   uint64_t memory_bytes = 384 * kMiB;  // For all caches and write buffers.
+  // Overrides the pool's parameters, for scale tests. Such content matches no other host's chunks.
+  std::optional<ChunkingParameters> chunking;
 };
 
 // An open file.

@@ -25,7 +25,7 @@ struct HostContext {
   const std::unique_ptr<RecordPipeline> pipeline;
 
   const MountId mount = pipeline->GetMountId();
-  ContentStore contents{*pipeline, options.memory_bytes / kContentMemoryDivisor};
+  ContentStore contents{*pipeline, options.memory_bytes / kContentMemoryDivisor, options.chunking};
   LeaseCache leases{*router, mount};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
   KernelGrants kernel;

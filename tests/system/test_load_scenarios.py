@@ -67,3 +67,19 @@ def test_the_scenarios_for_separate_machines_verify_their_data(tmp_path):
         run_command(HIVEFS, "cluster", "down", pool)
     assert storm["replay_seconds"]["count"] == 4
     assert write["logical_gb"] == pytest.approx(6 * 4 * 2**20 / 1e9, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        ["chunks", "--count=200000", "--sample=10000"],
+        ["files", "--count=3000", "--sample=300", "--directory-items=100", "--churn-rounds=1"],
+    ],
+    ids=lambda flags: flags[0],
+)
+def test_a_pool_of_tiny_items_verifies_its_data_and_ends_consistent(tmp_path, flags):
+    flags = [*flags, "--sizes=1", "--node-memory=64MiB", "--churn-seconds=0.01"]
+    script = REPOSITORY / "bench/large_pool.py"
+    output = run_command(sys.executable, script, "--directory", tmp_path, *flags).stdout
+    reports = {report["step"]: report for report in map(json.loads, output.splitlines())}
+    assert reports["fsck --deep"]["chunks"] >= 3000

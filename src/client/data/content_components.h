@@ -21,6 +21,7 @@ struct ContentComponents {
         max_tail_bytes(cache_bytes / 8) {}
 
   PushComponents& push;
+  ChunkingParameters chunking = push.router.GetShardMap()->chunking;
   HostChunkCache chunk_cache;
   ExtentBudget extent_budget;
   // The bytes that write streams keep after their last chunk boundaries.

@@ -4,8 +4,11 @@
 
 namespace hivefs {
 
-ContentStore::ContentStore(RecordPipeline& pipeline, uint64_t cache_bytes)
-    : components_(std::make_unique<ContentComponents>(pipeline.GetComponents(), cache_bytes)) {}
+ContentStore::ContentStore(RecordPipeline& pipeline, uint64_t cache_bytes,
+                           std::optional<ChunkingParameters> chunking)
+    : components_(std::make_unique<ContentComponents>(pipeline.GetComponents(), cache_bytes)) {
+  if (chunking) components_->chunking = *chunking;
+}
 
 ContentStore::~ContentStore() = default;
 

@@ -12,7 +12,8 @@ namespace hivefs {
 class ContentStore {
  public:
   // `cache_bytes` bounds cached chunks, readahead and file maps.
-  ContentStore(RecordPipeline& pipeline, uint64_t cache_bytes);
+  ContentStore(RecordPipeline& pipeline, uint64_t cache_bytes,
+               std::optional<ChunkingParameters> chunking = {});
   ~ContentStore();
 
   // `inode` comes from the hive or from MakeInode, and this host has not changed its content since.

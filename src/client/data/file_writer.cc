@@ -28,8 +28,7 @@ FileWriter::FileWriter(ContentComponents& components, std::shared_ptr<FileView> 
       view_(std::move(view)),
       shard_(components.push.GetShard(view_->GetInode())),
       generation_(generation),
-      chunker_(components.push.environment, view_->GetInode(),
-               components.push.router.GetShardMap()->chunking) {}
+      chunker_(components.push.environment, view_->GetInode(), components.chunking) {}
 
 FileWriter::~FileWriter() {
   components_.tail_bytes -= tail_bytes_;
