@@ -54,11 +54,11 @@ class WriteWorkload {
         {"server_cpu_seconds_per_gb", RoundFigure(server_cpu.GetElapsedSeconds() / gigabytes)},
         {"client_cpu_seconds_per_gb", RoundFigure(client_cpu.GetElapsedSeconds() / gigabytes)},
         {"writer_cpu_seconds_per_gb", RoundFigure(writer_cpu.GetElapsedSeconds() / gigabytes)}};
-
-    PauseBeforeReading(options_);    for (const CpuStopwatch& cpu : server_cpus) {
+    for (const CpuStopwatch& cpu : server_cpus) {
       report["cpu_seconds_by_server"].push_back(RoundFigure(cpu.GetElapsedSeconds()));
     }
 
+    PauseBeforeReading(options_);
     std::this_thread::sleep_until(std::chrono::sys_seconds(options_.verify_unix_seconds * 1s));
     const Stopwatch read_stopwatch;
     HIVEFS_TRY(
