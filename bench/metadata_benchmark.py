@@ -19,7 +19,6 @@ from pathlib import Path
 
 INCLUDE_DIRECTORY_COUNT = 16
 HEADERS_PER_DIRECTORY = 40
-SOURCE_FILE_COUNT = 15
 # Longer than any write-back delay or cache timeout of the filesystems compared.
 SETTLE_SECONDS = 3
 
@@ -32,6 +31,7 @@ class Benchmark:
     reader_directory: Path
     archive: Path
     contents: dict[str, bytes]
+    compile_count: int
 
     def unpack_tree(self, name: str) -> float:
         """Returns the seconds until the last file is durable."""
@@ -113,10 +113,10 @@ def measure_compilation(benchmark: Benchmark) -> Report:
     root = benchmark.reader_directory
     command = ["gcc", "-c", "-o", os.devnull, f"{root}/main.c"]
     command += [f"-I{root}/include{index}" for index in range(INCLUDE_DIRECTORY_COUNT)]
-    cold_seconds, *warm_seconds = (run_command(*command)[0] for _ in range(1 + SOURCE_FILE_COUNT))
+    cold_seconds, *warm_seconds = (run_command(*command)[0] for _ in range(benchmark.compile_count))
     return {
         "cold_compile_ms": round(1000 * cold_seconds, 1),
-        "warm_compile_ms": round(1000 * sum(warm_seconds) / SOURCE_FILE_COUNT, 1),
+        "warm_compile_ms": round(1000 * sum(warm_seconds) / len(warm_seconds), 1),
     }
 
 
@@ -152,6 +152,7 @@ def main() -> None:
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
     parser.add_argument("--tree", type=Path, default=Path("/usr/include"))
     parser.add_argument("--file-count", type=int, default=5000)
+    parser.add_argument("--compile-count", type=int, default=16, help="2 or more; one is cold")
     options = parser.parse_args()
 
     writer_directory = Path(tempfile.mkdtemp(prefix="metadata-", dir=options.mounts[0]))
@@ -160,7 +161,7 @@ def main() -> None:
             archive = Path(archive_file.name)
             contents = create_archive(options.tree, options.file_count, archive)
             reader_directory = options.mounts[1] / writer_directory.name
-            benchmark = Benchmark(writer_directory, reader_directory, archive, contents)
+            benchmark = Benchmark(writer_directory, reader_directory, archive, contents, options.compile_count)
             report: Report = {"files": len(contents), "bytes": sum(map(len, contents.values()))}
             for name in options.workloads:
                 report |= WORKLOADS[name](benchmark)
