@@ -4,6 +4,16 @@
 #include <new>
 
 namespace hivefs {
+namespace {
+
+struct AllocationDeleter {
+  void operator()(char* bytes) const { ::operator delete(bytes, std::align_val_t{alignment}); }
+
+  size_t size;
+  size_t alignment;
+};
+
+}  // namespace
 
 Buffer Buffer::CopyFrom(std::string_view bytes) { return FromString(std::string(bytes)); }
 
@@ -13,9 +23,15 @@ Buffer Buffer::FromString(std::string bytes) {
   return {std::move(owner), view};
 }
 
+Buffer Buffer::GetAllocation() const {
+  const auto* deleter = std::get_deleter<AllocationDeleter>(owner_);
+  if (deleter == nullptr) return *this;
+  return {owner_, {static_cast<const char*>(owner_.get()), deleter->size}};
+}
+
 MutableBuffer::MutableBuffer(size_t size, size_t alignment)
     : bytes_(static_cast<char*>(::operator new(size, std::align_val_t{alignment})),
-             [alignment](char* bytes) { ::operator delete(bytes, std::align_val_t{alignment}); }),
+             AllocationDeleter{.size = size, .alignment = alignment}),
       size_(size) {}
 
 size_t GetTotalSize(const BufferList& buffers) {

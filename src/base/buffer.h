@@ -33,6 +33,9 @@ class Buffer {
     return {owner_, bytes_.substr(offset, length)};
   }
 
+  // Returns all of the MutableBuffer that this is a part of, or else this buffer.
+  Buffer GetAllocation() const;
+
   friend bool operator==(const Buffer& left, const Buffer& right) {
     return left.bytes_ == right.bytes_;
   }

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "chunking/parameters.h"
+#include "io/block_alignment.h"
 
 namespace hivefs {
 namespace {
@@ -15,6 +16,8 @@ constexpr uint32_t kGroupMagic = 0x47435648;  // "HVCG"
 constexpr uint32_t kContainerFormatVersion = 1;
 constexpr size_t kResynchronizationWindowSize = kMiB;
 constexpr std::array<char, kDiskBlockSize> kPadding{};
+// A message is stored as it is if at most this fraction of it is not chunk bytes.
+constexpr size_t kChunkBytesPerGapByte = 64;
 
 struct GroupHeader {
   uint32_t magic;
@@ -36,7 +39,7 @@ struct ContainerRecordHeader {
   uint32_t stored_size;
   uint32_t checksum;
   uint32_t compression;
-  uint32_t reserved;
+  uint32_t gap_size;  // Unused bytes before the stored bytes.
 };
 
 static_assert(std::endian::native == std::endian::little);
@@ -64,6 +67,65 @@ constexpr size_t GetHeadersSize(size_t record_count) {
 }
 
 constexpr uint64_t GetPaddingSize(uint64_t offset) { return -offset % kDiskBlockSize; }
+
+Buffer GetPadding(uint64_t offset) { return {nullptr, {kPadding.data(), GetPaddingSize(offset)}}; }
+
+// Returns the leading records whose bytes lie in one allocation, in ascending order.
+std::span<const ContainerRecord> GetLeadingRun(std::span<const ContainerRecord> records) {
+  const char* allocation = records.front().chunk.bytes.GetAllocation().data();
+  size_t count = 1;
+  while (count < records.size() &&
+         records[count].chunk.bytes.GetAllocation().data() == allocation &&
+         records[count].chunk.bytes.view().begin() >= records[count - 1].chunk.bytes.view().end()) {
+    ++count;
+  }
+  return records.first(count);
+}
+
+// Returns the aligned blocks of the received message that hold `run`, or an empty buffer if the
+// chunks should be copied instead.
+Buffer FindMessageBlocks(std::span<const ContainerRecord> run) {
+  const Buffer message = run.front().chunk.bytes.GetAllocation();
+  if (run.front().log_index == 0 || !IsBlockAligned(message)) return {};
+  const Buffer& last = run.back().chunk.bytes;
+  const size_t begin =
+      (run.front().chunk.bytes.data() - message.data()) / kDiskBlockSize * kDiskBlockSize;
+  const size_t end = last.data() + last.size() - message.data();
+  const size_t size = end + GetPaddingSize(end) - begin;
+  size_t chunk_bytes = 0;
+  for (const ContainerRecord& record : run) chunk_bytes += record.chunk.bytes.size();
+  return size - chunk_bytes <= chunk_bytes / kChunkBytesPerGapByte ? message.Slice(begin, size)
+                                                                   : Buffer();
+}
+
+// Appends the bytes of `records` and the final padding to `buffers`, which end at `offset` of the
+// container. Returns the offset of each record's bytes.
+std::vector<uint32_t> AppendChunkBytes(std::span<const ContainerRecord> records, uint32_t offset,
+                                       BufferList& buffers) {
+  std::vector<uint32_t> offsets;
+  offsets.reserve(records.size());
+  const auto append = [&](Buffer bytes) {
+    offset += buffers.emplace_back(std::move(bytes)).size();
+  };
+  while (offsets.size() < records.size()) {
+    const auto run = GetLeadingRun(records.subspan(offsets.size()));
+    const Buffer blocks = FindMessageBlocks(run);
+    if (blocks.empty()) {
+      for (const ContainerRecord& record : run) {
+        offsets.push_back(offset);
+        append(record.chunk.bytes);
+      }
+      continue;
+    }
+    append(GetPadding(offset));
+    for (const ContainerRecord& record : run) {
+      offsets.push_back(offset + (record.chunk.bytes.data() - blocks.data()));
+    }
+    append(blocks);
+  }
+  append(GetPadding(offset));
+  return offsets;
+}
 
 Result<GroupHeader> DecodeGroupHeader(GroupPosition position, std::string_view bytes) {
   const auto header = LoadHeader<GroupHeader>(bytes);
@@ -111,8 +173,10 @@ EncodedRecordGroup EncodeRecordGroup(GroupPosition position,
   HIVEFS_CHECK(records.size() <= kMaxGroupRecordCount);
   EncodedRecordGroup group{.buffers = {Buffer()}};
   std::string headers(sizeof(GroupHeader), '\0');
-  auto offset = static_cast<uint32_t>(position.offset + GetHeadersSize(records.size()));
+  auto end_offset = static_cast<uint32_t>(position.offset + GetHeadersSize(records.size()));
+  const std::vector<uint32_t> offsets = AppendChunkBytes(records, end_offset, group.buffers);
   for (const auto& [shard, log_index, chunk, checksum] : records) {
+    const uint32_t offset = offsets[group.locations.size()];
     const auto stored_size = static_cast<uint32_t>(chunk.bytes.size());
     group.locations.push_back(
         {.container = position.container,
@@ -129,9 +193,9 @@ EncodedRecordGroup EncodeRecordGroup(GroupPosition position,
                                        .size = chunk.descriptor.size,
                                        .stored_size = stored_size,
                                        .checksum = checksum,
-                                       .compression = static_cast<uint32_t>(chunk.compression)}));
-    group.buffers.push_back(chunk.bytes);
-    offset += stored_size;
+                                       .compression = static_cast<uint32_t>(chunk.compression),
+                                       .gap_size = offset - end_offset}));
+    end_offset = offset + stored_size;
   }
   GroupHeader header{
       .magic = kGroupMagic,
@@ -144,7 +208,6 @@ EncodedRecordGroup EncodeRecordGroup(GroupPosition position,
   header.checksum = ComputeHeaderChecksum(header);
   headers.replace(0, sizeof(header), GetBytes(header));
   group.buffers.front() = Buffer::FromString(std::move(headers));
-  group.buffers.emplace_back(nullptr, std::string_view(kPadding.data(), GetPaddingSize(offset)));
   return group;
 }
 
@@ -165,6 +228,7 @@ Result<DecodedRecordGroup> DecodeRecordGroup(GroupPosition position, std::string
   for (size_t start = sizeof(header); start < headers_size; start += kRecordHeaderSize) {
     const auto record = LoadHeader<ContainerRecordHeader>(bytes.substr(start));
     if (record.size > kMaxChunkSize || record.stored_size > record.size) return make_error();
+    offset += record.gap_size;
     group.records.push_back(
         {.shard = {record.shard},
          .log_index = record.log_index,

@@ -23,7 +23,7 @@ struct MergedRange {
   std::vector<size_t> indexes;
 };
 
-// The chunks that one upload brought to one shard are contiguous, and are usually read together.
+// The chunks that one upload brought to one shard are adjacent, and are usually read together.
 std::vector<MergedRange> MergeLocations(const std::vector<ChunkLocation>& locations) {
   std::vector<size_t> order(locations.size());
   std::iota(order.begin(), order.end(), 0);
@@ -34,7 +34,7 @@ std::vector<MergedRange> MergeLocations(const std::vector<ChunkLocation>& locati
   for (const size_t index : order) {
     const ChunkLocation& location = locations[index];
     if (ranges.empty() || ranges.back().container != location.container ||
-        ranges.back().end != location.offset ||
+        ranges.back().end + kDiskBlockSize < location.offset ||
         location.offset - ranges.back().begin >= kMaxMergedReadBytes) {
       ranges.push_back({.container = location.container, .begin = location.offset});
     }

@@ -2,25 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/block_alignment.h"
+
 namespace hivefs {
 namespace {
 
 constexpr uint64_t kTargetGroupBytes = 4 * kMiB;
 // A smaller backlog waits for the first stream, and so shares its next sync.
 constexpr uint64_t kMinConcurrentGroupBytes = kMiB;
-constexpr size_t kMinStagedGroupBytes = 256 * kKiB;
-constexpr size_t kStagingBufferBytes = 16 * kMiB;  // Only the pages that groups use are resident.
-constexpr size_t kMaxSpareBufferCount = 8;
+constexpr size_t kMaxInlineCopyBytes = 256 * kKiB;
 constexpr Duration kPauseAfterFailure = 150ms;
 
 }  // namespace
 
-ContainerWriter::ContainerWriter(Environment& environment, ContainerTable& table, size_t disk_index,
-                                 std::vector<MutableBuffer>& spare_buffers)
-    : environment_(environment),
-      table_(table),
-      disk_index_(disk_index),
-      spare_buffers_(spare_buffers) {
+ContainerWriter::ContainerWriter(Environment& environment, ContainerTable& table, size_t disk_index)
+    : environment_(environment), table_(table), disk_index_(disk_index) {
   for (AppendStream& stream : streams_) scope_.Spawn(RunStream(stream));
 }
 
@@ -124,24 +120,16 @@ Task<Result<AppendedRecords>> ContainerWriter::WriteGroup(AppendStream& stream,
   co_return AppendedRecords{.locations = std::move(group.locations), .pin = container->pin};
 }
 
-// Direct I/O needs one aligned copy. For a large group it runs on a worker, into a reused buffer:
-// the page faults of a fresh one cost four times as much as the copy.
+// Direct I/O needs an aligned copy of the unaligned buffers. A large one runs on a worker.
 Task<Status> ContainerWriter::WriteBuffers(File& file, uint64_t offset, BufferList buffers) {
-  const size_t size = GetTotalSize(buffers);
-  if (size < kMinStagedGroupBytes || size > kStagingBufferBytes) {
-    co_return co_await file.WriteAndSync(offset, std::move(buffers));
+  size_t unaligned_bytes = 0;
+  for (const Buffer& buffer : buffers)
+    unaligned_bytes += IsBlockAligned(buffer) ? 0 : buffer.size();
+  if (unaligned_bytes > kMaxInlineCopyBytes) {
+    buffers = co_await environment_.RunOnWorker(
+        [input = std::move(buffers)] { return AlignSegments(input); });
   }
-  if (spare_buffers_.empty()) spare_buffers_.emplace_back(kStagingBufferBytes, kDiskBlockSize);
-  const MutableBuffer staging = std::move(spare_buffers_.back());
-  spare_buffers_.pop_back();
-  co_await environment_.RunOnWorker([staging, buffers = std::move(buffers)] {
-    char* output = staging.data();
-    for (const Buffer& buffer : buffers) output += buffer.view().copy(output, buffer.size());
-    return Unit{};
-  });
-  const Status status = co_await file.WriteAndSync(offset, BufferList(1, staging.Share(0, size)));
-  if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(staging);
-  co_return status;
+  co_return co_await file.WriteAndSync(offset, std::move(buffers));
 }
 
 Task<Result<std::shared_ptr<ContainerWriter::OpenContainer>>> ContainerWriter::CreateContainer() {
@@ -161,7 +149,7 @@ Task<Result<std::shared_ptr<ContainerWriter::OpenContainer>>> ContainerWriter::C
 ContainerWriterSet::ContainerWriterSet(Environment& environment, ContainerTable& table)
     : table_(table) {
   for (size_t index = 0; index < table.GetDiskCount(); ++index) {
-    writers_.emplace_back(environment, table, index, spare_buffers_);
+    writers_.emplace_back(environment, table, index);
   }
 }
 

@@ -21,9 +21,7 @@ struct AppendedRecords {
 // containers, because the kernel serializes writes that extend one file.
 class ContainerWriter {
  public:
-  // `spare_buffers` is a free list that the writers of one loop share.
-  ContainerWriter(Environment& environment, ContainerTable& table, size_t disk_index,
-                  std::vector<MutableBuffer>& spare_buffers);
+  ContainerWriter(Environment& environment, ContainerTable& table, size_t disk_index);
 
   // Returns once the records are durable. They are at most kMaxRequestChunkCount. Callable from any
   // loop.
@@ -67,7 +65,6 @@ class ContainerWriter {
   Environment& environment_;
   ContainerTable& table_;
   const size_t disk_index_;
-  std::vector<MutableBuffer>& spare_buffers_;
   std::array<AppendStream, kConcurrentGroupCount> streams_;
   uint64_t group_count_ = 0;
   Status last_error_;
@@ -94,7 +91,6 @@ class ContainerWriterSet {
 
  private:
   ContainerTable& table_;
-  std::vector<MutableBuffer> spare_buffers_;
   std::deque<ContainerWriter> writers_;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/units.h"
+#include "io/block_alignment.h"
 
 namespace hivefs {
 namespace {

@@ -20,13 +20,6 @@ std::vector<iovec> MakeIoVectors(const BufferList& data) {
   return vectors;
 }
 
-MutableBuffer CopyToAlignedBuffer(const BufferList& data) {
-  MutableBuffer copy(GetTotalSize(data), kDiskBlockSize);
-  char* output = copy.data();
-  for (const Buffer& segment : data) output += segment.view().copy(output, segment.size());
-  return copy;
-}
-
 Result<size_t> BlockingFile::Read(uint64_t offset, std::span<char> destination) {
   size_t total_size = 0;
   while (total_size < destination.size()) {

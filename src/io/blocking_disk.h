@@ -13,7 +13,6 @@
 namespace hivefs {
 
 std::vector<iovec> MakeIoVectors(const BufferList& data);
-MutableBuffer CopyToAlignedBuffer(const BufferList& data);
 
 // A read that is widened to multiples of an alignment.
 class AlignedRead {

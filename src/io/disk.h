@@ -30,7 +30,7 @@ class File {
   // Starts to read the range into the page cache before it returns.
   virtual void StartReadahead(uint64_t /*offset*/, size_t /*length*/) {}
   // Writes all bytes or fails. For a direct file, `offset` and the total size are multiples of
-  // kDiskBlockSize; the data is copied unless each segment is aligned in address and size.
+  // kDiskBlockSize; a segment is copied unless it is aligned in address and size.
   virtual Future<Status> Write(uint64_t offset, BufferList data) = 0;
   // Makes the size durable, and every write that completed before this call.
   virtual Future<Status> Sync() = 0;

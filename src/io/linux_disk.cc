@@ -5,15 +5,11 @@
 #include <algorithm>
 #include <climits>
 
+#include "io/block_alignment.h"
 #include "io/io_ring.h"
 
 namespace hivefs {
 namespace {
-
-bool IsBlockAligned(const Buffer& segment) {
-  return segment.empty() ||
-         (reinterpret_cast<uintptr_t>(segment.data()) | segment.size()) % kDiskBlockSize == 0;
-}
 
 // A transfer that io_uring leaves incomplete is repeated with blocking calls, which tell the end of
 // the file, a full disk and an interruption apart. ECANCELED means that the kernel could not start
@@ -21,6 +17,8 @@ bool IsBlockAligned(const Buffer& segment) {
 bool IsIncomplete(int result) {
   return result >= 0 || result == -EAGAIN || result == -EINTR || result == -ECANCELED;
 }
+
+enum class WriteMode : uint8_t { kUnsynced, kSynced, kSyncedAppend };
 
 class LinuxFile final : public File {
  public:
@@ -67,17 +65,16 @@ class LinuxFile final : public File {
   }
 
   Future<Status> Write(uint64_t offset, BufferList data) override {
-    return StartWrite(offset, std::move(data), /*sync=*/false);
+    return StartWrite(offset, std::move(data), WriteMode::kUnsynced);
   }
 
   Task<Status> WriteAndSync(uint64_t offset, BufferList data) override {
     // Without Linux commit 91562895f803 (6.7), ext4 completes a synchronous direct write before
     // the new file size is durable (journal/130-io-and-rpc-review.md).
     const uint64_t file_size = HIVEFS_CO_TRY(file_->GetSize());
-    if (offset + GetTotalSize(data) > file_size) {
-      co_return co_await File::WriteAndSync(offset, std::move(data));
-    }
-    co_return co_await StartWrite(offset, std::move(data), /*sync=*/true);
+    const WriteMode mode =
+        offset + GetTotalSize(data) > file_size ? WriteMode::kSyncedAppend : WriteMode::kSynced;
+    co_return co_await StartWrite(offset, std::move(data), mode);
   }
 
   Future<Status> Sync() override {
@@ -108,28 +105,30 @@ class LinuxFile final : public File {
   Future<Result<uint64_t>> GetSize() override { return MakeReadyFuture(file_->GetSize()); }
 
  private:
-  Future<Status> StartWrite(uint64_t offset, BufferList data, bool sync) {
+  Future<Status> StartWrite(uint64_t offset, BufferList data, WriteMode mode) {
     const size_t size = GetTotalSize(data);
     HIVEFS_CHECK(!requires_alignment_ || (offset | size) % kDiskBlockSize == 0,
                  "unaligned write of {} bytes at offset {} of {}", size, offset, file_->path());
-    if (data.size() > IOV_MAX || (is_direct_ && !std::ranges::all_of(data, IsBlockAligned))) {
-      data = {CopyToAlignedBuffer(data).Share()};
-    }
+    if (is_direct_) data = AlignSegments(data);
+    if (data.size() > IOV_MAX) data = {CopyToAlignedBuffer(data).Share()};
     const Promise<Status> promise;
     std::vector<iovec> vectors = MakeIoVectors(data);
-    auto write_on_thread = [file = file_, offset, data = std::move(data), sync, promise]() mutable {
-      Status status = sync ? file->WriteAndSync(offset, data) : file->Write(offset, data);
+    auto write_on_thread = [file = file_, offset, data = std::move(data), mode, promise]() mutable {
+      Status status =
+          mode == WriteMode::kSynced ? file->WriteAndSync(offset, data) : file->Write(offset, data);
+      if (status.ok() && mode == WriteMode::kSyncedAppend) status = file->Sync();
       file.reset();
       promise.SetValue(std::move(status));
     };
-    IoRing* ring = GetIoRing();
+    // io_uring would pass an append and its sync to a kernel thread separately.
+    IoRing* ring = mode == WriteMode::kSyncedAppend ? nullptr : GetIoRing();
     if (ring == nullptr) {
       threads_.Post(std::move(write_on_thread));
       return promise.GetFuture();
     }
     const std::span<const iovec> segments = vectors;
     ring->StartWrite(
-        file_->descriptor(), offset, segments, sync,
+        file_->descriptor(), offset, segments, mode == WriteMode::kSynced,
         [file = file_, &threads = threads_, size, promise, vectors = std::move(vectors),
          retry = std::move(write_on_thread)](int result) mutable {
           if (std::cmp_equal(result, size)) {

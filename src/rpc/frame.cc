@@ -2,8 +2,21 @@
 
 #include <cstring>
 
+#include "io/disk.h"
+
 namespace hivefs {
 namespace {
+
+constexpr size_t kMinAlignedPayloadSize = 64 * kKiB;
+
+// A large payload gets whole disk blocks, so that direct I/O can write it without a copy.
+MutableBuffer AllocatePayload(size_t size) {
+  if (size < kMinAlignedPayloadSize) return MutableBuffer(size);
+  const size_t padding_size = -size % kDiskBlockSize;
+  MutableBuffer buffer(size + padding_size, kDiskBlockSize);
+  std::memset(buffer.data() + size, 0, padding_size);
+  return buffer;
+}
 
 Status ValidateHeader(const RpcFrameHeader& header, size_t max_payload_size) {
   if (header.type != RpcFrameType::kHello &&
@@ -56,10 +69,10 @@ Task<Result<RpcFrameHeader>> RpcFrameReader::ReadHeader(size_t max_payload_size)
 
 Task<Result<IncomingRpcFrame>> RpcFrameReader::ReadPayload(RpcFrameHeader header) {
   if (header.payload_size == 0) co_return IncomingRpcFrame{header};
-  const MutableBuffer payload(header.payload_size);
-  const std::span<char> missing = CopyStagedBytes({payload.data(), payload.size()});
+  const MutableBuffer payload = AllocatePayload(header.payload_size);
+  const std::span<char> missing = CopyStagedBytes({payload.data(), header.payload_size});
   if (!missing.empty()) HIVEFS_CO_TRY(co_await ReadExactly(missing));
-  co_return IncomingRpcFrame{header, payload.Share()};
+  co_return IncomingRpcFrame{header, payload.Share(0, header.payload_size)};
 }
 
 Task<Status> RpcFrameReader::DiscardPayload(RpcFrameHeader header) {
