@@ -40,6 +40,9 @@ class Stream {
   virtual const Identity& GetPeerIdentity() const = 0;
   // Reads from 1 to `capacity` bytes. The end of the stream is an error.
   virtual Task<Result<size_t>> Read(char* destination, size_t capacity) = 0;
+  // A hint that the peer is sending enough bytes to fill the next Read, which may then wait briefly
+  // for more of them and so save wakeups.
+  virtual void ExpectFullRead() {}
   virtual Task<Status> Write(BufferList data) = 0;
 };
 

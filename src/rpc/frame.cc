@@ -99,6 +99,7 @@ Task<Status> RpcFrameReader::ReadExactly(std::span<char> destination) {
   while (!destination.empty()) {
     const bool is_direct = destination.size() >= staging_buffer_.size();
     const std::span<char> target = is_direct ? destination : staging_buffer_;
+    if (is_direct) stream_.ExpectFullRead();
     const size_t size = HIVEFS_CO_TRY(co_await stream_.Read(target.data(), target.size()));
     on_progress_();
     if (is_direct) {

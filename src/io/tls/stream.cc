@@ -7,6 +7,11 @@
 namespace hivefs {
 namespace {
 
+// Within a large message, the reader is woken only when this much has arrived, or at the timeout.
+constexpr size_t kMaxLowWatermark = kMiB;
+constexpr size_t kMinLowWatermark = 32 * kKiB;
+constexpr Duration kLowWatermarkTimeout = 50ms;
+
 // Memory for one socket read or write. Each thread reuses its last few, which stay in the CPU
 // cache.
 class SocketBuffer {
@@ -46,12 +51,15 @@ class TlsStream final : public Stream {
   const Identity& GetPeerIdentity() const override { return peer_; }
 
   Task<Result<size_t>> Read(char* destination, size_t capacity) override {
+    const size_t expected_size = std::exchange(expects_full_read_, false) ? capacity : 0;
     while (true) {
       const size_t size = HIVEFS_CO_TRY(DecryptReceivedBytes({destination, capacity}));
       if (size > 0) co_return size;
-      HIVEFS_CO_TRY(co_await ReceiveBytes());
+      HIVEFS_CO_TRY(co_await ReceiveBytes(expected_size));
     }
   }
+
+  void ExpectFullRead() override { expects_full_read_ = true; }
 
   Task<Status> Write(BufferList data) override {
     for (std::span<Buffer> input = data; !input.empty();) {
@@ -88,12 +96,27 @@ class TlsStream final : public Stream {
     return size;
   }
 
-  // Appends to ciphertext_, which holds less than a record.
-  Task<Status> ReceiveBytes() {
-    const std::string partial_record(ciphertext_.begin(), ciphertext_.end());
+  void SetLowWatermark(int byte_count) {
+    if (std::exchange(low_watermark_, byte_count) == byte_count) return;
+    setsockopt(socket_->descriptor.get(), SOL_SOCKET, SO_RCVLOWAT, &byte_count, sizeof(byte_count));
+  }
+
+  // Appends to ciphertext_, which holds less than a record. The peer is known to send
+  // `expected_size` bytes from the start of that record.
+  Task<Status> ReceiveBytes(size_t expected_size) {
+    const std::string partial_record(ciphertext_.data(), ciphertext_.size());
     while (true) {
       receive_buffer_.reset();
-      co_await (is_socket_drained_ ? socket_->watcher.WaitUntilReadable() : YieldToLoop());
+      if (!is_socket_drained_) {
+        co_await YieldToLoop();
+      } else if (expected_size < partial_record.size() + kMinLowWatermark) {
+        SetLowWatermark(1);
+        co_await socket_->watcher.WaitUntilReadable();
+      } else {
+        SetLowWatermark(
+            static_cast<int>(std::min(expected_size - partial_record.size(), kMaxLowWatermark)));
+        co_await AwaitFor(kLowWatermarkTimeout, socket_->watcher.WaitUntilReadable());
+      }
       const std::span<char> buffer = receive_buffer_.emplace().bytes();
       const std::span<char> space = buffer.subspan(partial_record.size());
       const ssize_t size = recv(socket_->descriptor.get(), space.data(), space.size(), 0);
@@ -136,6 +159,8 @@ class TlsStream final : public Stream {
   std::string_view plaintext_;
   std::span<char> ciphertext_;
   bool is_socket_drained_ = false;
+  bool expects_full_read_ = false;
+  int low_watermark_ = 1;
 };
 
 }  // namespace
