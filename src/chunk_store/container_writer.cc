@@ -10,7 +10,6 @@ namespace {
 constexpr uint64_t kTargetGroupBytes = 4 * kMiB;
 // A smaller backlog waits for the first stream, and so shares its next sync.
 constexpr uint64_t kMinConcurrentGroupBytes = kMiB;
-constexpr size_t kMaxInlineCopyBytes = 256 * kKiB;
 constexpr Duration kPauseAfterFailure = 150ms;
 
 }  // namespace
@@ -125,10 +124,8 @@ Task<Status> ContainerWriter::WriteBuffers(File& file, uint64_t offset, BufferLi
   size_t unaligned_bytes = 0;
   for (const Buffer& buffer : buffers)
     unaligned_bytes += IsBlockAligned(buffer) ? 0 : buffer.size();
-  if (unaligned_bytes > kMaxInlineCopyBytes) {
-    buffers = co_await environment_.RunOnWorker(
-        [input = std::move(buffers)] { return AlignSegments(input); });
-  }
+  buffers = co_await environment_.RunOnWorkerIfLarge(
+      unaligned_bytes, [input = std::move(buffers)] { return AlignSegments(input); });
   co_return co_await file.WriteAndSync(offset, std::move(buffers));
 }
 

@@ -190,8 +190,11 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
     co_return MakeError(ErrorCode::kNoSpace,
                         "a node of shard {} is full; delete files or add nodes", shard_.id);
   }
-  std::vector<ContainerRecord> records = HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorker(
-      [chunks = std::move(request.chunks)]() mutable { return VerifyUpload(std::move(chunks)); }));
+  std::vector<ContainerRecord> records =
+      HIVEFS_CO_TRY(co_await shard_.node.environment.RunOnWorkerIfLarge(
+          size, [chunks = std::move(request.chunks)]() mutable {
+            return VerifyUpload(std::move(chunks));
+          }));
   HIVEFS_CO_TRY(co_await StoreRecords(std::move(records)));
   shard_.node.upload_credits.RecordUpload(size, GetTime() - start_time);
   co_return UploadReply{.is_pool_full = level != SpaceLevel::kAvailable};

@@ -80,9 +80,11 @@ Status RunNode(const std::string& config_path) {
     config.worker_thread_count = std::clamp(half_core_count, 2U, 16U);
   umask(S_IRWXG | S_IRWXO);
   EnableHugePages();
-  return RunInEnvironment(config, [&](LinuxEnvironment& environment) {
-    return ServeUntilStopSignal(environment, config);
-  });
+  const size_t network_loop_count = *config.event_loop_count > 1 ? *config.event_loop_count : 0;
+  return RunInEnvironment(
+      config,
+      [&](LinuxEnvironment& environment) { return ServeUntilStopSignal(environment, config); },
+      network_loop_count);
 }
 
 }  // namespace

@@ -48,10 +48,12 @@ DaemonDescriptors& GetDaemonDescriptors() {
 void EnableHugePages() { prctl(PR_SET_THP_DISABLE, 0UL, 0UL, 0UL, 0UL); }
 
 Status RunInEnvironment(const Config& config,
-                        const std::function<Task<Status>(LinuxEnvironment&)>& main) {
+                        const std::function<Task<Status>(LinuxEnvironment&)>& main,
+                        size_t network_loop_count) {
   const auto injector = HIVEFS_TRY(CreateFaultInjector(config.fault_directory));
   const auto environment = HIVEFS_TRY(LinuxEnvironment::Create({
       .loop_count = config.event_loop_count.value_or(1),
+      .network_loop_count = network_loop_count,
       .worker_count = config.worker_thread_count.value_or(1),
       .credential_path = config.credential_path,
       .fault_injector = injector,

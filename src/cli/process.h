@@ -20,7 +20,8 @@ void EnableHugePages();
 // runs `main` on its main loop. Blocks until `main` finishes. A thread count that `config` leaves
 // unset is 1, so a daemon fills in its own defaults first.
 Status RunInEnvironment(const Config& config,
-                        const std::function<Task<Status>(LinuxEnvironment&)>& main);
+                        const std::function<Task<Status>(LinuxEnvironment&)>& main,
+                        size_t network_loop_count = 0);
 
 // The same, with a router that is connected to the pool.
 Status RunWithPool(const std::string& config_path,

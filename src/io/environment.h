@@ -22,6 +22,8 @@ class Environment {
 
   // The process's loops; the first is the main loop.
   virtual std::span<EventLoop* const> GetLoops() = 0;
+  // The loops for connections, which may be separate ones.
+  virtual std::span<EventLoop* const> GetNetworkLoops() { return GetLoops(); }
   virtual Disk& GetDisk() = 0;
   virtual Network& GetNetwork() = 0;
   virtual Result<std::unique_ptr<KeyValueStore>> OpenKeyValueStore(std::string directory,
@@ -40,6 +42,15 @@ class Environment {
     const Promise<std::invoke_result_t<Function>> promise;
     PostWork([promise, function = std::move(function)]() mutable { promise.SetValue(function()); });
     return promise.GetFuture();
+  }
+
+  // The same for a function that processes `byte_count` bytes. It runs at once if that costs less
+  // than two thread switches.
+  template <typename Function>
+  auto RunOnWorkerIfLarge(uint64_t byte_count, Function function) {
+    constexpr uint64_t kMaxInlineByteCount = 256 * kKiB;
+    return byte_count <= kMaxInlineByteCount ? MakeReadyFuture(function())
+                                             : RunOnWorker(std::move(function));
   }
 };
 

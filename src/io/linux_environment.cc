@@ -35,14 +35,18 @@ class ThreadedEnvironment final : public LinuxEnvironment {
  public:
   ThreadedEnvironment(const LinuxEnvironmentOptions& options, std::unique_ptr<Network> network)
       : faults_(options.fault_injector),
-        loops_(options.loop_count),
+        loop_count_(options.loop_count),
+        loops_(options.loop_count + options.network_loop_count),
         worker_threads_("worker", options.worker_count),
         disk_threads_("disk", kDiskThreadsPerLoop * options.loop_count),
         disk_(CreateLinuxDisk(GetBlockingDisk(), disk_threads_,
                               /*use_io_ring=*/!faults_)),
         network_(faults_ ? faults_->WrapNetwork(std::move(network)) : std::move(network)),
         previous_loop_(LinuxEventLoop::SetCurrent(&loops_.front())) {
-    for (LinuxEventLoop& loop : loops_) loop_pointers_.push_back(&loop);
+    for (LinuxEventLoop& loop : loops_) {
+      loop_pointers_.push_back(&loop);
+      if (options.network_loop_count > 0) loop.EnableThreadSharing();
+    }
     for (size_t index = 1; index < loops_.size(); ++index) {
       loop_threads_.emplace_back([this, index] {
         pthread_setname_np(pthread_self(), fmt::format("loop-{}", index).c_str());
@@ -81,7 +85,13 @@ class ThreadedEnvironment final : public LinuxEnvironment {
     return stop_signals_->WaitForSignal();
   }
 
-  std::span<EventLoop* const> GetLoops() override { return loop_pointers_; }
+  std::span<EventLoop* const> GetLoops() override {
+    return std::span(loop_pointers_).first(loop_count_);
+  }
+  std::span<EventLoop* const> GetNetworkLoops() override {
+    return loops_.size() > loop_count_ ? std::span(loop_pointers_).subspan(loop_count_)
+                                       : GetLoops();
+  }
   Disk& GetDisk() override { return *disk_; }
   Network& GetNetwork() override { return *network_; }
 
@@ -109,6 +119,7 @@ class ThreadedEnvironment final : public LinuxEnvironment {
   BlockingDisk& GetBlockingDisk() { return faults_ ? faults_->GetDisk() : plain_disk_; }
 
   const std::shared_ptr<FaultInjector> faults_;
+  const size_t loop_count_;  // The network loops follow.
   std::vector<LinuxEventLoop> loops_;
   std::vector<EventLoop*> loop_pointers_;
   std::vector<std::thread> loop_threads_;

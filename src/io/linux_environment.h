@@ -13,12 +13,14 @@ class FaultInjector;
 struct LinuxEnvironmentOptions {
   // The main loop runs on the creating thread; each other loop has a thread.
   size_t loop_count = 1;
+  // Further loops, which serve only connections. With any, all loops share their threads
+  // (io/linux_event_loop.h).
+  size_t network_loop_count = 0;
   // The limit of threads for PostWork. They start on demand and end when idle.
   size_t worker_count = 2;
   // A credential file (io/credentials.h), reloaded when it changes. If empty, the network refuses
   // to listen and connect.
   std::string credential_path;
-  std::string fault_directory;  // Unused.
   // From CreateFaultInjector, or null for no fault injection.
   std::shared_ptr<FaultInjector> fault_injector;
 };

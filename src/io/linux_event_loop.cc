@@ -43,12 +43,17 @@ LinuxEventLoop::~LinuxEventLoop() { Stop(); }
 
 void LinuxEventLoop::Run() {
   HIVEFS_CHECK(IsCurrent());
+  LinuxEventLoop* const previous_owner = std::exchange(thread_owner_, this);
+  std::unique_lock run_lock(run_mutex_);
   while (true) {
-    RunCallbacks();
-    if (std::exchange(is_exit_requested_, false)) return;
-    WaitForEvents();
+    const TimePoint end_time = GetTime() + kCallbackTimeSlice;
+    while (RunCallbacks(end_time) && !deferred_loops_.empty()) RunDeferredLoop(end_time);
+    DelegateDeferredLoops();
+    if (std::exchange(is_exit_requested_, false)) break;
+    WaitForEvents(run_lock);
     RunExpiredTimers();
   }
+  thread_owner_ = previous_owner;
 }
 
 void LinuxEventLoop::Stop() {
@@ -67,12 +72,13 @@ void LinuxEventLoop::Post(Callback callback) {
     callbacks_.push_back(std::move(callback));
     return;
   }
-  {
-    const std::lock_guard lock(remote_mutex_);
-    remote_callbacks_.push_back(std::move(callback));
-    has_remote_callbacks_ = true;
+  PushRemoteCallback(std::move(callback));
+  if (!is_sleeping_) return;
+  if (shares_threads_ && thread_owner_ != nullptr && thread_owner_->shares_threads_) {
+    thread_owner_->DeferLoop(this);
+  } else {
+    WakeThread();
   }
-  if (is_sleeping_ && is_sleeping_.exchange(false)) eventfd_write(wakeup_event_.get(), 1);
 }
 
 TimePoint LinuxEventLoop::GetTime() {
@@ -91,28 +97,38 @@ EventLoop::TimerId LinuxEventLoop::AddTimer(TimePoint deadline, Callback callbac
 void LinuxEventLoop::CancelTimer(TimerId timer) { timers_.extract(timer); }
 
 void LinuxEventLoop::AddListener(int descriptor, uint32_t events, EpollListener* listener) {
-  epoll_event event{.events = events, .data = {.ptr = listener}};
+  const uint32_t serial = ++last_listener_serial_;
+  if (listener != nullptr) listeners_[descriptor] = {.listener = listener, .serial = serial};
+  epoll_event event{.events = events, .data = {.u64 = (uint64_t{serial} << 32) + descriptor}};
   CheckSystemCall(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
 }
 
 void LinuxEventLoop::RemoveListener(int descriptor) {
+  listeners_.erase(descriptor);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
 IoRing* LinuxEventLoop::GetIoRing() {
-  if (!io_ring_) io_ring_ = IoRing::Create(*this);
-  return io_ring_->get();
+  LinuxEventLoop& loop = thread_owner_ != nullptr ? *thread_owner_ : GetCurrent();
+  if (!loop.io_ring_) loop.io_ring_ = IoRing::Create(loop);
+  return loop.io_ring_->get();
 }
 
-void LinuxEventLoop::RunCallbacks() {
-  const TimePoint end_time = GetTime() + kCallbackTimeSlice;
+bool LinuxEventLoop::RunCallbacks(TimePoint end_time) {
   while (true) {
     TakeRemoteCallbacks();
     running_callbacks_.swap(callbacks_);
     for (Callback& callback : running_callbacks_) std::exchange(callback, nullptr)();
     running_callbacks_.clear();
-    if (callbacks_.empty() || GetTime() >= end_time) return;
+    if (GetTime() >= end_time) return false;
+    if (callbacks_.empty() && !has_remote_callbacks_) return true;
   }
+}
+
+void LinuxEventLoop::PushRemoteCallback(Callback callback) {
+  const std::lock_guard lock(remote_mutex_);
+  remote_callbacks_.push_back(std::move(callback));
+  has_remote_callbacks_ = true;
 }
 
 void LinuxEventLoop::TakeRemoteCallbacks() {
@@ -141,29 +157,81 @@ void LinuxEventLoop::ArmTimer() {
                   "timerfd_settime");
 }
 
-void LinuxEventLoop::WaitForEvents() {
-  if (!callbacks_.empty() || GetTime() < poll_deadline_) {
-    // The awaited thread, such as the kernel worker that completes a write, may need this
-    // processor.
-    if (PollDescriptors(0) == 0 && callbacks_.empty() && !has_remote_callbacks_) sched_yield();
-    return;
-  }
-  ArmTimer();
-  is_sleeping_ = true;
-  PollDescriptors(has_remote_callbacks_ ? 0 : -1);
-  is_sleeping_ = false;
+bool LinuxEventLoop::CanSleep() {
+  return callbacks_.empty() && !has_remote_callbacks_ && !is_exit_requested_ &&
+         GetTime() >= poll_deadline_;
 }
 
-int LinuxEventLoop::PollDescriptors(int timeout_ms) {
+void LinuxEventLoop::WaitForEvents(std::unique_lock<std::mutex>& run_lock) {
+  const bool can_sleep = CanSleep();
+  if (can_sleep) {
+    ArmTimer();
+    is_in_blocking_wait_ = true;
+    run_lock.unlock();
+    is_sleeping_ = true;
+  }
   std::array<epoll_event, 128> events;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
-  if (count < 0 && errno == EINTR) return 0;
-  for (const epoll_event& event : std::span(events).first(CheckSystemCall(count, "epoll_wait"))) {
-    if (auto* listener = static_cast<EpollListener*>(event.data.ptr)) {
-      listener->HandleEvents(event.events);
+  const int timeout_ms = can_sleep && !has_remote_callbacks_ ? -1 : 0;
+  const int result = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  const int count = result < 0 && errno == EINTR ? 0 : CheckSystemCall(result, "epoll_wait");
+  if (can_sleep) {
+    run_lock.lock();
+    is_in_blocking_wait_ = false;
+    is_sleeping_ = false;
+  } else if (count == 0 && callbacks_.empty() && !has_remote_callbacks_) {
+    // The awaited thread, such as the kernel worker that completes a write, may need this
+    // processor.
+    sched_yield();
+  }
+  for (const epoll_event& event : std::span(events).first(count)) {
+    // Another thread may have removed the listener since epoll_wait returned.
+    const auto entry = listeners_.find(static_cast<int>(event.data.u64));
+    if (entry != listeners_.end() && entry->second.serial == event.data.u64 >> 32) {
+      entry->second.listener->HandleEvents(event.events);
     }
   }
-  return count;
+}
+
+void LinuxEventLoop::WakeThread() {
+  if (is_sleeping_.exchange(false)) eventfd_write(wakeup_event_.get(), 1);
+}
+
+void LinuxEventLoop::DeferLoop(LinuxEventLoop* loop) {
+  if (loop != this && std::ranges::count(deferred_loops_, loop) == 0)
+    deferred_loops_.push_back(loop);
+}
+
+void LinuxEventLoop::RunDeferredLoop(TimePoint end_time) {
+  LinuxEventLoop& loop = *deferred_loops_.front();
+  deferred_loops_.erase(deferred_loops_.begin());
+  if (!loop.has_remote_callbacks_ || !loop.is_sleeping_.exchange(false)) return;
+  std::unique_lock run_lock(loop.run_mutex_, std::try_to_lock);
+  const bool can_run = run_lock && loop.is_in_blocking_wait_;
+  if (can_run) {
+    SetCurrent(&loop);
+    loop.RunCallbacks(end_time);
+    SetCurrent(this);
+    loop.ArmTimer();
+  }
+  const bool is_idle = can_run && loop.CanSleep();
+  if (run_lock) run_lock.unlock();
+  loop.is_sleeping_ = true;
+  if (!is_idle || loop.has_remote_callbacks_) loop.WakeThread();
+}
+
+void LinuxEventLoop::DelegateDeferredLoops() {
+  std::erase_if(deferred_loops_, [](const LinuxEventLoop* loop) {
+    return !loop->has_remote_callbacks_ || !loop->is_sleeping_;
+  });
+  if (deferred_loops_.empty()) return;
+  LinuxEventLoop& delegate = *deferred_loops_.front();
+  if (deferred_loops_.size() > 1) {
+    delegate.PushRemoteCallback([loops = deferred_loops_] {
+      for (LinuxEventLoop* loop : loops) thread_owner_->DeferLoop(loop);
+    });
+  }
+  deferred_loops_.clear();
+  delegate.WakeThread();
 }
 
 }  // namespace hivefs

@@ -35,7 +35,7 @@ void RpcConnectionTable::AddIncoming(std::unique_ptr<PendingStream> pending) {
         ErrorCode::kUnavailable, "more than {} handshakes are unfinished", kMaxHandshakeCount));
     incoming_handshakes_.erase(incoming_handshakes_.begin());
   }
-  const auto loops = environment_.GetLoops();
+  const auto loops = environment_.GetNetworkLoops();
   const ConnectionPointer connection =
       CreateConnection(pending->GetPeerAddress(), *loops[++incoming_count_ % loops.size()]);
   incoming_handshakes_.emplace(connection->id(), connection);
@@ -151,7 +151,7 @@ RpcConnectionTable::ConnectionPointer RpcConnectionTable::CreateConnection(std::
 }
 
 EventLoop& RpcConnectionTable::SelectOutgoingLoop(Channel channel) {
-  auto loops = environment_.GetLoops();
+  auto loops = environment_.GetNetworkLoops();
   if (!is_server_ && loops.size() > 1) {
     loops = channel == Channel::kControl ? loops.first(1) : loops.subspan(1);
   }

@@ -10,6 +10,8 @@ namespace {
 
 // After this many Offers that waited for another host's upload, the chunk is uploaded anyway.
 constexpr int kMaxInFlightWaitCount = 3;
+// Uploading a batch of this size costs less than asking whether it is stored.
+constexpr uint64_t kMaxUnofferedBatchBytes = 16 * kKiB;
 constexpr Duration kCloneRetryInterval = 50ms;
 constexpr Duration kFullPoolPollInterval = 250ms;
 
@@ -42,8 +44,10 @@ class ChunkUploader::ShardUpload {
         pending_(std::move(group.chunks)),
         deadline_(deadline) {}
 
-  Task<Status> Run() {
+  Task<Status> Run(bool is_batch_small) {
     const bool has_bytes = batch_.load_chunks != nullptr;
+    // After a failure, such as kNoSpace, an Offer may still find the chunks stored.
+    if (has_bytes && is_batch_small && (co_await UploadChunks(pending_)).ok()) co_return Status();
     const uint64_t claim_id = has_bytes ? GenerateRandom() | 1 : 0;
     for (int wait_count = 0; !pending_.empty(); ++wait_count) {
       if (!has_bytes && wait_count > 0) co_await SleepFor(kCloneRetryInterval);
@@ -90,12 +94,14 @@ class ChunkUploader::ShardUpload {
     std::vector<Buffer> buffers = HIVEFS_CO_TRY(co_await batch_.load_chunks(std::move(indexes)));
     HIVEFS_CHECK(buffers.size() == chunks.size());
 
+    const size_t byte_count = GetTotalSize(buffers);
     UploadRequest uncompressed;
     for (size_t index = 0; index < chunks.size(); ++index) {
       uncompressed.chunks.push_back(
           {.descriptor = chunks[index].descriptor, .bytes = std::move(buffers[index])});
     }
-    const UploadRequest request = co_await uploader_.environment_.RunOnWorker(
+    const UploadRequest request = co_await uploader_.environment_.RunOnWorkerIfLarge(
+        byte_count,
         [input = std::move(uncompressed)]() mutable { return CompressChunks(std::move(input)); });
     const Result<UploadReply> reply = co_await uploader_.router_.Call(shard_, request, deadline_);
     if (reply.ok() ? reply->is_pool_full : reply.status().code() == ErrorCode::kNoSpace) {
@@ -156,9 +162,12 @@ Task<Status> ChunkUploader::StoreChunks(ChunkUploadBatch batch, TimePoint deadli
                           batch.load_chunks ? kMaxRequestChunkBytes : UINT64_MAX)) {
     uploads.emplace_back(*this, batch, std::move(group), deadline);
   }
+  uint64_t byte_count = 0;
+  for (const ChunkDescriptor& chunk : batch.chunks) byte_count += chunk.size;
   std::vector<Task<Status>> tasks;
   tasks.reserve(uploads.size());
-  for (ShardUpload& upload : uploads) tasks.push_back(upload.Run());
+  for (ShardUpload& upload : uploads)
+    tasks.push_back(upload.Run(byte_count <= kMaxUnofferedBatchBytes));
   co_return co_await AwaitAllOk(std::move(tasks));
 }
 

@@ -42,8 +42,9 @@ class ChunkUploader {
   Task<Result<std::vector<OfferAnswer>>> OfferChunks(std::vector<ChunkDescriptor> chunks,
                                                      TimePoint deadline = kNoDeadline);
 
-  // Offers the chunks, then loads, compresses and uploads those that the hive lacks. Fails with
-  // kNoSpace if the pool's reserve is used up, or with the error of load_chunks.
+  // Offers the chunks, then loads, compresses and uploads those that the hive lacks. A batch of a
+  // few KiB is uploaded with no Offer. Fails with kNoSpace if the pool's reserve is used up, or
+  // with the error of load_chunks.
   Task<Status> StoreChunks(ChunkUploadBatch batch, TimePoint deadline = kNoDeadline);
 
   // While true, new writes must fail with ENOSPC; journaled data can still be stored. It is set by

@@ -4,6 +4,7 @@
 #include "chunk_store/container_recovery.h"
 #include "chunk_store/container_writer.h"
 #include "chunking/hash.h"
+#include "io/block_alignment.h"
 #include "simulation/simulation_test.h"
 
 namespace hivefs {
@@ -51,6 +52,29 @@ TEST_F(ContainerTest, ConcurrentAppendsShareASyncAndDescribeThemselves) {
     EXPECT_EQ(scanned.hash, records[index].chunk.descriptor.hash);
     EXPECT_EQ(scanned.log_index, records[index].log_index);
     EXPECT_EQ(*Await(table_.ReadCopy(scanned.location)), records[index].chunk.bytes);
+  }
+}
+
+TEST_F(ContainerTest, StoresADenseMessageWithoutACopy) {
+  constexpr size_t kChunkSize = 100'001;
+  const MutableBuffer message(kMiB, kDiskBlockSize);
+  random_.GenerateBytes(kMiB).copy(message.data(), kMiB);
+  for (const size_t gap_size : {3, 5000}) {
+    std::vector<ContainerRecord> records = {MakeRecord("before")};
+    for (size_t offset = 4500; offset + kChunkSize < kMiB; offset += kChunkSize + gap_size) {
+      const Buffer bytes = message.Share(offset, kChunkSize);
+      records.emplace_back(MakeRecord(std::string(bytes.view()))).chunk.bytes = bytes;
+    }
+    records.push_back(MakeRecord("after"));
+    EXPECT_EQ(std::ranges::count(AlignSegments(EncodeRecordGroup({}, records).buffers),
+                                 message.data() + kDiskBlockSize, &Buffer::data),
+              gap_size == 3 ? 1 : 0);
+    const auto locations = Await(writers_.AppendRecords(records))->locations;
+    const auto scanned = ScanRecords(locations[0].container)->records;
+    for (size_t index = 0; index < records.size(); ++index) {
+      EXPECT_EQ(scanned.at(scanned.size() - records.size() + index).location, locations[index]);
+      EXPECT_EQ(*Await(table_.ReadCopies(locations))[index], records[index].chunk.bytes);
+    }
   }
 }
 

@@ -90,5 +90,43 @@ TEST_F(LinuxEnvironmentTest, KeyValueStoreAppliesConcurrentBatchesWithRangeDelet
   });
 }
 
+// Each chain of callbacks moves between the loops through posts, timers and disk reads.
+TEST_F(LinuxTest, LoopsThatShareThreadsLoseNoWakeupAndNeverOverlap) {
+  RunOnLinux(
+      {.loop_count = 3, .network_loop_count = 3}, [this](Environment& environment) -> Task<> {
+        std::vector<EventLoop*> loops(environment.GetLoops().begin(), environment.GetLoops().end());
+        std::ranges::copy(environment.GetNetworkLoops(), std::back_inserter(loops));
+        const auto file =
+            TakeValue(co_await environment.GetDisk().OpenFile(GetPath("file"), {.create = true}));
+        TakeValue(co_await file->Write(0, {Buffer::CopyFrom("x")}));
+        std::vector<std::unique_ptr<TaskScope>> scopes(loops.size());
+        std::vector<std::atomic<bool>> is_running(loops.size());
+        std::function<void(int, Promise<>)> post_step = [&](int step_count, const Promise<>& done) {
+          if (step_count == 0) {
+            EventLoop::GetCurrent().Post([done] { done.SetValue(); });
+            return;
+          }
+          const size_t index = GenerateRandom() % loops.size();
+          loops[index]->Post([&, index, step_count, done] {
+            EXPECT_TRUE(loops[index]->IsCurrent());
+            EXPECT_FALSE(is_running[index].exchange(true));
+            if (!scopes[index]) scopes[index] = std::make_unique<TaskScope>();
+            scopes[index]->Spawn([&, step_count, done]() -> Task<> {
+              if (step_count % 13 == 0) std::this_thread::sleep_for(150us);  // Ends the time slice.
+              if (step_count % 17 == 0) co_await SleepFor(20us);
+              if (step_count % 19 == 0) TakeValue(co_await file->Read(0, 1));
+              post_step(step_count - 1, done);
+            });
+            is_running[index] = false;
+          });
+        };
+        for (int round = 0; round < 60; ++round) {
+          const std::vector<Promise<>> chains(1 + (round % 6));
+          for (const Promise<>& chain : chains) post_step(100, chain);
+          for (const Promise<>& chain : chains) co_await chain.GetFuture();
+        }
+      });
+}
+
 }  // namespace
 }  // namespace hivefs

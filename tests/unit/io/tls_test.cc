@@ -85,6 +85,25 @@ TEST_F(TlsTest, AcceptedSocketProbesAnIdlePeer) {
   });
 }
 
+TEST_F(TlsTest, StalledLargeMessageStillReportsProgress) {
+  RunOnLinux(
+      {.credential_path = WriteCredential(Role::kNode, "node")},
+      [](Environment& environment) -> Task<> {
+        auto streams = co_await ConnectNetworks(environment.GetNetwork(), environment.GetNetwork());
+        std::string destination(kMiB, '\0');
+        for (const bool expects_full_read : {false, true, true, false}) {
+          TaskScope scope;
+          scope.Spawn([&]() -> Task<> {
+            co_await SleepFor(5ms);
+            TakeValue(co_await (*streams[0])->Write({Buffer::CopyFrom("part")}));
+          });
+          if (expects_full_read) (*streams[1])->ExpectFullRead();
+          EXPECT_EQ(TakeValue(co_await (*streams[1])->Read(destination.data(), destination.size())),
+                    4);
+        }
+      });
+}
+
 TEST_F(TlsTest, RefusesClientWithoutCertificate) {
   RunOnLinux(
       {.credential_path = WriteCredential(Role::kNode, "node")},
