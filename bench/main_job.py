@@ -31,6 +31,7 @@ ROW_FLAGS = {
     "stream-100": "--size={size} --streams=1 --duplicates=100",
     "fsync": "--workload=fsync",
     "frames": "--size={size} --streams=1 --file-size=8MiB --rename",
+    "frames-private": "--size={size} --streams=1 --file-size=8MiB --rename --private",
     "hot-read": "--workload=hot-read --file-size={file_size}",
     "write-4k": "--size={small_size} --streams=1 --write-size=4KiB",
     "write-odd": "--size={file_size} --streams=1 --write-size=70001",

@@ -46,6 +46,8 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
                    "Overwrite the first 512 bytes of a file after each MiB");
   program.add_flag("--pregenerate", options.pregenerates,
                    "Generate all distinct data in memory before the clock starts");
+  program.add_flag("--private", options.uses_private_directories,
+                   "Each stream creates a directory, which is observed only after its last write");
   program.add_flag("--pause", options.pauses_before_reading,
                    "Before reading, print an empty line and wait for the end of stdin");
   program.add_option("--start-time", options.start_unix_seconds,

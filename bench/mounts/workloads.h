@@ -24,6 +24,7 @@ struct WorkloadOptions {
   unsigned duplicate_percent = 0;
   double zipf_exponent = 1;
   bool pregenerates = false;
+  bool uses_private_directories = false;
   bool publish_by_rename = false;
   uint64_t start_unix_seconds = 0;
   uint64_t verify_unix_seconds = 0;

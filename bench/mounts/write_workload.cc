@@ -1,4 +1,5 @@
 #include <deque>
+#include <future>
 
 #include "config/paths.h"
 #include "io/thread_pool.h"
@@ -121,6 +122,7 @@ class WriteWorkload {
     std::string name = fmt::format("file-{}-{}", stream, file_index);
     if (const size_t count = options_.directory_count; count > 0)
       name = fmt::format("{}/{}", ((file_index * streams_.size()) + stream) % count, name);
+    if (options_.uses_private_directories) name = fmt::format("stream-{}/{}", stream, name);
     return options_.GetPath(mount_index, name);
   }
 
@@ -135,6 +137,12 @@ class WriteWorkload {
     Status visibility;
     ThreadPool observer("observer", 1);
     const Stopwatch stopwatch;
+    std::optional<std::promise<void>> writing;  // Its destruction starts the observer.
+    if (options_.uses_private_directories) {
+      observer.Post([finished = writing.emplace().get_future()] { finished.wait(); });
+      HIVEFS_TRY(
+          CreateLocalDirectories(options_.GetPath(stream, fmt::format("stream-{}", stream))));
+    }
     size_t file_count = streams_[stream].size();
     for (size_t index = 0; index < file_count; ++index) {
       const Stopwatch since_fsync =
@@ -148,6 +156,7 @@ class WriteWorkload {
       if (stopwatch.GetElapsedSeconds() >= options_.max_write_seconds.value_or(INFINITY))
         file_count = index + 1;
     }
+    writing.reset();
     observer.Stop();
     streams_[stream].resize(file_count);
     return visibility;

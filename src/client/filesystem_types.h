@@ -13,6 +13,9 @@
 
 namespace hivefs {
 
+// The rename of a new file with this many mean chunk sizes uncommitted does not wait for them.
+inline constexpr uint64_t kMinEarlyRenameChunkCount = 16;
+
 struct FilesystemOptions {
   std::vector<std::string> node_addresses;
   std::string journal_path;

@@ -9,6 +9,7 @@ Status HostContext::CheckWritable() const {
 }
 
 Task<Status> HostContext::DrainInode(HostInodePointer inode) const {
+  inode->early_rename_deadline = {};
   if (const auto content = inode->content) HIVEFS_CO_TRY(co_await content->Drain());
   co_return co_await pipeline->WaitUntilCommitted(inode->id());
 }

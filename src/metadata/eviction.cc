@@ -1,6 +1,7 @@
 #include "metadata/eviction.h"
 
 #include "metadata/file_map.h"
+#include "metadata/incomplete_entries.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -72,7 +73,8 @@ bool ContinueEviction(Tables& tables, JournalId journal) {
     const bool needs_copy = inode.IsRegularFile() && inode.attributes.link_count > 0;
     if (needs_copy && !ExtendCopy(tables, inode, cost)) return false;
     cost += kInodeCost;
-    ReleaseInode(tables, std::move(inode));
+    if (needs_copy) RemoveIncompleteEntry(tables, inode);
+    ReleaseInode(tables, GetOwnedInode(tables, id));
   }
   return true;
 }

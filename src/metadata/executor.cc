@@ -91,7 +91,7 @@ Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation) 
   const auto* lock = std::get_if<SetLockOperation>(&operation);
   if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
 
-  const Plan plan = HIVEFS_CO_TRY(co_await MakePlan(operation));
+  const Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
   Steps local_steps;
   std::map<ShardId, Steps> remote_steps;
   for (const Step& step : plan.steps) {
@@ -110,7 +110,7 @@ Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation) 
   co_return Status();
 }
 
-Task<Result<Plan>> Executor::MakePlan(Operation& operation) {
+Task<Result<Plan>> Executor::MakePlan(JournalId journal, Operation& operation) {
   if (auto* create = std::get_if<CreateOperation>(&operation)) {
     create->inode = HIVEFS_CO_TRY(co_await AllocateInode(*create));
   }
@@ -123,10 +123,31 @@ Task<Result<Plan>> Executor::MakePlan(Operation& operation) {
       entries.push_back(HIVEFS_CO_TRY(co_await context_.router.Call(
           context_.GetShardOf(name.directory), ResolveEntryRequest{name})));
     }
+    if (entries.back().last_record) {
+      HIVEFS_CO_TRY(co_await AdmitIncompleteEntry(journal, operation, entries.back()));
+    }
   }
   const uint32_t slot =
       context_.router.GetShardMap()->FindShard(context_.replica.GetShardId())->range_begin;
   co_return PlanOperation(operation, entries, MakeInodeId(0, slot));
+}
+
+// The owner may remove the entry, as a full pool needs. Other changes are retried once it is
+// complete.
+Task<Status> Executor::AdmitIncompleteEntry(JournalId journal, const Operation& operation,
+                                            const StoredEntry& entry) {
+  if (entry.last_record.value_or(RecordId{}).journal != journal) {
+    const GetInodeReply recalled = HIVEFS_CO_TRY(co_await context_.router.Call(
+        context_.GetShardOf(entry.inode), GetInodeRequest{.inode = entry.inode}));
+    if (const JournalId owner = recalled.lease.silent_owner) {
+      co_return Status(ErrorCode::kBusy,
+                       fmt::format("journal {:x} owns inode {} and is silent", owner, entry.inode),
+                       static_cast<uint64_t>(BusyReason::kOwnerSilent));
+    }
+  } else if (std::holds_alternative<UnlinkOperation>(operation)) {
+    co_return Status();
+  }
+  co_return MakeError(ErrorCode::kConflict, "inode {} is incomplete", entry.inode);
 }
 
 // A directory goes to a random shard, and any other inode to the slot of its parent.

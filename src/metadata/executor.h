@@ -30,7 +30,9 @@ class Executor {
   Task<Result<Outcome>> ExecuteOnce(ExecuteRequest request);
   // On success the request has a stored outcome.
   Task<Status> TryOperation(const RequestKey& key, Operation operation);
-  Task<Result<Plan>> MakePlan(Operation& operation);
+  Task<Result<Plan>> MakePlan(JournalId journal, Operation& operation);
+  Task<Status> AdmitIncompleteEntry(JournalId journal, const Operation& operation,
+                                    const StoredEntry& entry);
   Task<Result<InodeId>> AllocateInode(const CreateOperation& create);
   // Clears the way for local steps. They must be applied before the result is destroyed.
   Task<Result<std::unique_ptr<LeaseTable::Change>>> AdmitSteps(JournalId journal,

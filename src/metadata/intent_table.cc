@@ -43,6 +43,14 @@ Status IntentTable::Check(JournalId journal, const Steps& steps) {
 Status IntentTable::Add(TransactionId transaction, MountId mount, const Steps& steps) {
   if (intents_.contains(transaction)) return {};
   HIVEFS_TRY(Check(mount.journal, steps));
+  for (const Step& step : steps) {
+    // An eviction would remove the entry under the intent.
+    const auto* entry = std::get_if<EntryStep>(&step);
+    if (entry != nullptr && entry->expected_inode &&
+        ResolveEntryName(tables_, {entry->directory, entry->name}).last_record) {
+      return MakeError(ErrorCode::kConflict, "inode {} is incomplete", entry->expected_inode);
+    }
+  }
   Intent intent{transaction, mount, steps, ListCacheGroups(tables_, steps)};
   tables_.Put(MakeIntentKey(transaction), intent);
   intents_.emplace(transaction, std::move(intent));

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/overloaded.h"
+#include "metadata/incomplete_entries.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -48,10 +49,12 @@ Result<Plan> PlanRename(const RenameOperation& rename, const StoredEntry& source
   if (source.inode == target.inode) return plan;
 
   const StoredEntry swapped = is_exchange ? target : StoredEntry{};
+  std::optional<RecordId> last_record;
+  if (source.inode == rename.incomplete_file) last_record = rename.last_record;
   plan.steps = {
       EntryStep{rename.parent, rename.name, source.inode, swapped.inode, swapped.type, rename.time},
       EntryStep{rename.new_parent, rename.new_name, target.inode, source.inode, source.type,
-                rename.time},
+                rename.time, last_record},
       LinkStep{source.inode, 0, rename.new_parent, rename.new_name, rename.time}};
   if (is_exchange) {
     plan.steps.emplace_back(LinkStep{target.inode, 0, rename.parent, rename.name, rename.time});
@@ -85,7 +88,9 @@ std::vector<EntryName> ListEntryNames(const Operation& operation) {
 
 StoredEntry ResolveEntryName(Tables& tables, const EntryName& name) {
   if (!name.name.empty()) {
-    return tables.FindEntry(name.directory, name.name).value_or(StoredEntry{});
+    StoredEntry entry = tables.FindEntry(name.directory, name.name).value_or(StoredEntry{});
+    if (!FindAwaitedJournal(tables, entry)) entry.last_record.reset();
+    return entry;
   }
   const Inode inode = tables.FindInode(name.directory).value_or(Inode{});
   return {{}, inode.id, inode.attributes.mode & S_IFMT};

@@ -19,7 +19,7 @@ struct Plan {
 
 // The entries whose current values PlanOperation needs.
 std::vector<EntryName> ListEntryNames(const Operation& operation);
-// The result has inode 0 if the entry is absent.
+// The result has inode 0 if the entry is absent, and a last_record only if it is incomplete.
 StoredEntry ResolveEntryName(Tables& tables, const EntryName& name);
 
 // Translates a valid operation into steps, given the value of each of ListEntryNames.

@@ -4,6 +4,7 @@
 
 #include "metadata/file_locks.h"
 #include "metadata/file_map.h"
+#include "metadata/incomplete_entries.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -42,11 +43,13 @@ Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
   HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
 
   const Inode directory = HIVEFS_CO_TRY(GetDirectory(request.directory));
-  LookupReply reply{.lease = GrantLease(request.header, silent_owner),
-                    .is_cacheable = AddInterest(request.header, directory)};
   if (context_.tables.log_index() != entry_log_index) {
     entry = context_.tables.FindEntry(request.directory, request.name);
   }
+  LookupReply reply{.lease = GrantLease(request.header, silent_owner)};
+  if (entry && IsEntryHidden(context_.tables, *entry, request.header.mount.journal))
+    co_return reply;
+  reply.is_cacheable = AddInterest(request.header, directory);
   if (entry) {
     reply.entry = {request.name, entry->inode, entry->type, GetEntryCookie(request.name)};
     // An inode that took the name meanwhile was not recalled; the host then asks for it.
@@ -60,23 +63,15 @@ Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
 Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest request) {
   co_await context_.intents.AwaitInode(request.directory);
   const JournalId silent_owner = co_await hosts_.RecallForRead(request.directory, request.header);
-  HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
+  if (silent_owner) request.header.silent_owners.push_back(silent_owner);
+  EntryPage page = HIVEFS_CO_TRY(co_await ReadEntryPage(request));
 
   const Inode directory = HIVEFS_CO_TRY(GetDirectory(request.directory));
-  ReadDirectoryReply reply{.lease = GrantLease(request.header, silent_owner),
-                           .is_end = true,
-                           .is_cacheable = AddInterest(request.header, directory)};
-  const size_t max_count = std::clamp(request.max_count, 1U, kMaxReplyEntryCount);
-  const std::string prefix = MakeKey(kEntryTag, request.directory);
-  context_.tables.Scan<StoredEntry>(
-      MakeKey(prefix, request.after_cookie, '\0'), GetPrefixEnd(prefix),
-      [&](std::string_view key, StoredEntry entry) {
-        reply.is_end = reply.entries.size() < max_count;
-        if (!reply.is_end) return false;
-        reply.entries.push_back({std::move(entry.name), entry.inode, entry.type,
-                                 ParseKeyPart<uint64_t>(key, kSecondPartOffset)});
-        return true;
-      });
+  ReadDirectoryReply reply{
+      .lease = GrantLease(request.header, silent_owner),
+      .entries = std::move(page.entries),
+      .is_end = page.end_cookie == UINT64_MAX,
+      .is_cacheable = page.hidden_files.empty() && AddInterest(request.header, directory)};
   size_t xattr_bytes = 0;
   for (DirectoryEntry& entry : reply.entries) {
     if (!request.with_inodes || xattr_bytes > kMaxListingXattrBytes) break;
@@ -88,6 +83,22 @@ Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest reques
     entry.view = MakeView(request.header, *std::move(inode));
   }
   co_return reply;
+}
+
+Task<Result<EntryPage>> ReadService::ReadEntryPage(const ReadDirectoryRequest& request) {
+  // An entry that appears in a range after its recalls is concurrent with the request.
+  for (uint64_t recalled_end_cookie = 0;;) {
+    HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
+    EntryPage page = ScanVisibleEntries(context_.tables, request);
+    std::vector<Task<JournalId>> recalls;
+    for (const auto& [cookie, file] : page.hidden_files) {
+      if (cookie >= recalled_end_cookie)
+        recalls.push_back(hosts_.RecallForRead(file, request.header));
+    }
+    if (recalls.empty()) co_return page;
+    recalled_end_cookie = page.end_cookie;
+    co_await AwaitAll(std::move(recalls));
+  }
 }
 
 Task<Result<GetExtentsReply>> ReadService::Handle(GetExtentsRequest request) {

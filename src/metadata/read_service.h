@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/host_caller.h"
+#include "metadata/incomplete_entries.h"
 #include "metadata/leadership_window.h"
 #include "metadata/lease_table.h"
 #include "metadata/shard_context.h"
@@ -42,6 +43,7 @@ class ReadService {
   Task<Result<ListJournalsReply>> Handle(ListJournalsRequest request);
 
  private:
+  Task<Result<EntryPage>> ReadEntryPage(const ReadDirectoryRequest& request);
   Result<Inode> GetInode(InodeId id);
   Result<Inode> GetDirectory(InodeId id);
   LeaseGrant GrantLease(const ReadHeader& header, JournalId silent_owner);

@@ -48,6 +48,7 @@ struct StoredEntry {
   std::string name;
   InodeId inode;
   uint32_t type = 0;
+  std::optional<RecordId> last_record;  // See incomplete_entries.h.
 };
 
 // `count` adjacent extents that differ only in their file offsets.

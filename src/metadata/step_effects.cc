@@ -78,7 +78,7 @@ void ApplyEntryStep(Tables& tables, Inode& directory, const EntryStep& step) {
     --directory.attributes.link_count;
   }
   if (step.inode) {
-    tables.Put(key, StoredEntry{step.name, step.inode, step.type});
+    tables.Put(key, StoredEntry{step.name, step.inode, step.type, step.last_record});
     if (S_ISDIR(step.type)) ++directory.attributes.link_count;
   } else {
     tables.Delete(key);

@@ -18,6 +18,7 @@ struct EntryStep {
   InodeId inode;
   uint32_t type = 0;
   Timestamp time;
+  std::optional<RecordId> last_record;  // See incomplete_entries.h.
 };
 
 // Adds (+1), moves (0) or removes (-1) a link of `inode`.

@@ -45,6 +45,11 @@ struct UnlinkOperation {
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 
+struct RecordId {
+  JournalId journal;
+  Sequence sequence;
+};
+
 // Goes to the shard of `parent`. Moving a directory to another parent is never a record.
 struct RenameOperation {
   InodeId parent;
@@ -53,6 +58,10 @@ struct RenameOperation {
   std::string new_name;
   RenameMode mode = RenameMode::kReplace;
   Timestamp time;
+  // Only in a request with kNoReplace and all inodes on one shard. If it moves `incomplete_file`,
+  // other hosts see the new name only once the durable `last_record` has committed.
+  InodeId incomplete_file;
+  RecordId last_record;
 };
 
 enum class XattrCondition : uint8_t { kNone, kAbsent, kPresent };

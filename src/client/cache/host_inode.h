@@ -92,9 +92,10 @@ struct HostInode {
   bool has_locks = false;
   TimePoint last_change_time;
   TimePoint last_lookup_time;
-  uint64_t release_tick = 0;    // The reply to an earlier request may lack local changes.
-  uint64_t linked_tick = 0;     // The inode still had a name after this tick.
-  Sequence last_name_sequence;  // Of the last namespace record of this ownership.
+  TimePoint early_rename_deadline;  // Set by its creation, and cleared by a drain or rename.
+  uint64_t release_tick = 0;        // The reply to an earlier request may lack local changes.
+  uint64_t linked_tick = 0;         // The inode still had a name after this tick.
+  Sequence last_name_sequence;      // Of the last namespace record of this ownership.
 
   KernelFile kernel;
 

@@ -42,6 +42,9 @@ class FileContent {
   // An upper bound if uncommitted changes replace parts of the file map that are not cached.
   uint64_t GetMappedBytes() const;
   bool HasUncommittedChanges() const;
+  uint64_t GetBacklogBytes() const;
+  // Of the last uncommitted record, or {0, 0}.
+  Sequence GetUncommittedSequence() const;
 
   // Returns fewer than `length` bytes only at the end of the file. Waits while the hive is
   // unreachable. Fails with EIO if a chunk is lost, and with ESTALE if the inode is.
@@ -77,7 +80,6 @@ class FileContent {
  private:
   FileWriter& GetWriter();
   ShardPipeline& GetShard() const;
-  Sequence GetUncommittedSequence() const;
 
   ContentComponents& components_;
   uint64_t generation_ = 0;  // Of the ownership, or 0.

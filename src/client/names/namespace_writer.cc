@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t kGrantedSerialCount = 1U << 16;
 // An owned directory keeps all entries in memory, up to this part of the host's limit.
 constexpr uint64_t kOwnedDirectoryMemoryDivisor = 4;
+// The writer of an older file gains little from an early rename, and has more to lose.
+constexpr Duration kMaxEarlyRenameAge = 2s;
 
 // True if the host knows that the rename succeeds and needs no check for a cycle.
 bool IsSimpleRename(const RenameOperation& rename, const HostInode* source,
@@ -68,7 +70,9 @@ Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer pa
   if (state->owner.journal != host_.mount.journal) {
     co_return MakeError(ErrorCode::kFenced, "the ownership of inode {} was broken", reply.target);
   }
-  co_return ownership_.BeginOwnership(*state);
+  const HostInodePointer inode = ownership_.BeginOwnership(*state);
+  inode->early_rename_deadline = GetTime() + kMaxEarlyRenameAge;
+  co_return inode;
 }
 
 Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation) {
@@ -126,7 +130,9 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
   }
   bool is_record = IsSimpleRename(operation, source.get(), replaced.get());
   if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
-  if (!is_record) {
+  bool is_renamed = is_record;
+  if (!is_renamed) is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants));
+  if (!is_renamed) {
     if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
     if (swapped) HIVEFS_CO_TRY(co_await host_.DrainInode(swapped));
     HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
@@ -157,6 +163,32 @@ Task<Result<HostInodePointer>> NamespaceWriter::ResolveName(HostInodePointer par
   if (!entry) co_return co_await reader_.Lookup(parent, name);
   if (!entry->inode) co_return HostInodePointer();
   co_return co_await reader_.GetKnownInode(entry->inode);
+}
+
+// Publishes a large new file under an absent name, without waiting for its upload. If this host
+// then fails, the file has no visible name, so it must be one whose content no other host has seen.
+Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
+                                                   Participants participants) {
+  const HostInodePointer source = participants[2];
+  const ShardId shard = host_.GetShardOf(operation.parent);
+  const uint64_t min_bytes =
+      kMinEarlyRenameChunkCount * host_.router->GetShardMap()->chunking.mean_size;
+  if (!source || participants[3] || operation.mode == RenameMode::kExchange ||
+      !source->AcceptsRecords() || !source->content || GetTime() >= source->early_rename_deadline ||
+      source->content->GetBacklogBytes() < min_bytes || source->state.attributes.link_count != 1 ||
+      host_.GetShardOf(operation.new_parent) != shard || host_.GetShardOf(source->id()) != shard ||
+      host_.pipeline->IsPoolFull()) {
+    co_return false;
+  }
+  const std::shared_ptr<FileContent> content = source->content;
+  HIVEFS_CO_TRY(co_await content->Sync());
+  source->early_rename_deadline = {};
+  operation.mode = RenameMode::kNoReplace;
+  operation.incomplete_file = source->id();
+  operation.last_record = {host_.mount.journal, content->GetUncommittedSequence()};
+  const Status status = (co_await SendRequest(operation, participants)).status();
+  if (status.ToErrno() != EEXIST) HIVEFS_CO_TRY(status);
+  co_return status.ok();
 }
 
 Task<Result<InodeId>> NamespaceWriter::AllocateInodeId(InodeId parent) {

@@ -36,6 +36,8 @@ class NamespaceWriter {
   Task<Result<InodeId>> AllocateInodeId(InodeId parent);
   Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation);
   Status CheckOperation(const Operation& operation) const;
+  // Returns false if the rename must wait for the commit.
+  Task<Result<bool>> TryRenameEarly(RenameOperation operation, Participants participants);
   bool CanJournal(const Participants& participants) const;
   // Returns false if the operation must be a request. Otherwise the caller applies it at once.
   Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants);

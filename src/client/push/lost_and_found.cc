@@ -266,14 +266,19 @@ Task<Status> ExportFiles(ExportSession& session, std::string output_directory,
   if (files.empty()) co_return Status();
   std::vector<InodeId> inodes;
   inodes.reserve(files.size());
-  for (const auto& [inode, file] : files) inodes.push_back(inode);
+  for (const auto& [inode, file] : files) {
+    inodes.push_back(inode);
+    if (file.base_inode && file.base_inode != inode) inodes.push_back(file.base_inode);
+  }
   const auto paths = co_await FindUncommittedPaths(session.GetRouter(), unapplied.records, inodes);
 
   // Directories come first, so that no file takes the name of one.
   Semaphore concurrency(kConcurrentFileCount);
   std::vector<Task<Status>> exports;
   for (auto& [inode, file] : files) {
-    file.path = output_directory + paths.at(inode);
+    // A retained copy keeps the path of a file that has been removed.
+    const bool has_lost_path = file.base_inode && paths.at(inode).starts_with("/<inode ");
+    file.path = output_directory + paths.at(has_lost_path ? file.base_inode : inode);
     const bool is_directory = file.create && S_ISDIR(file.create->mode);
     const std::string path = is_directory ? file.path : file.path.substr(0, file.path.rfind('/'));
     const InodeId directory = HIVEFS_CO_TRY(co_await session.CreateDirectories(path));

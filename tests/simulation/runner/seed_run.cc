@@ -112,14 +112,16 @@ class SeedRun {
       double probability;
     };
     const bool has_large_chunks = cluster_.options().chunking.mean_size >= 4096;
-    const Kind kinds[] = {{"shared", CreateSharedFileWorkload, 0.4},
-                          {"tree", CreateTreeWorkload, 0.4},
-                          {"tree", CreateTreeWorkload, 0.2},
-                          {"publish", CreatePublishWorkload, 0.2},
-                          {"revival", CreateRevivalWorkload, 0.4},
-                          {"move", CreateMoveWorkload, 0.15},
-                          {"lock", CreateLockWorkload, 0.15},
-                          {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
+    const Kind kinds[] = {
+        {"shared", CreateSharedFileWorkload, 0.4},
+        {"tree", CreateTreeWorkload, 0.4},
+        {"tree", CreateTreeWorkload, 0.2},
+        {"publish", CreatePublishWorkload, 0.2},
+        {"frame", CreateFrameWorkload, cluster_.options().chunking.mean_size <= 4096 ? 0.15 : 0},
+        {"revival", CreateRevivalWorkload, 0.4},
+        {"move", CreateMoveWorkload, 0.15},
+        {"lock", CreateLockWorkload, 0.15},
+        {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
     if (kind_ == SeedKind::kFullPool) {
       workloads_.push_back(CreateFullPoolWorkload(context_, "/full"));
     } else if (kind_ == SeedKind::kJournalFaults) {

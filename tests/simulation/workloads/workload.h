@@ -105,6 +105,7 @@ class Workload {
 std::unique_ptr<Workload> CreateSharedFileWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateTreeWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreatePublishWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateFrameWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateMoveWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateLockWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRevivalWorkload(WorkloadContext& context, std::string directory);

@@ -61,6 +61,29 @@ class RecordPipelineTest : public OpenFileFixture<SimulationTest> {
            RunOnHost(1, [&](auto& mount) { return mount.ListDirectory(inode); }).at(0);
   }
 
+  // Leaves host 0 stopped, after a rename to /frame that returned before the upload.
+  std::string StopAfterEarlyRename() {
+    std::mt19937_64 generator(2);
+    const std::string frame = DrawBytes(generator, 2 * kMiB);
+    simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
+    RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+      HIVEFS_CO_TRY(co_await mount.WriteFile("/temporary", frame));
+      HIVEFS_CO_TRY(co_await mount.Rename("/temporary", "/frame"));
+      IsolateHost();
+      co_return Status();
+    });
+    CutPowerAndHeal();
+    return frame;
+  }
+
+  int GetErrnoOnOtherHost(SimulatedHost::Application application) {
+    return Await(cluster_.hosts()[1].RunApplication(std::move(application))).ToErrno();
+  }
+
+  std::vector<std::string> ListRoot() {
+    return RunOnHost(1, [](auto& mount) { return mount.ListDirectory(kRootInode); });
+  }
+
   // Leaves host 0 stopped, with /directory/file created, written and renamed only in its journal.
   void StopWithUncommittedTree() {
     RunOnHost(0, [](auto& mount) { return mount.MakeDirectory("/directory"); });
@@ -168,6 +191,32 @@ TEST_F(RecordPipelineTest, AnEvictionExportsUncommittedNameChanges) {
                                     directory.substr(directory.rfind('/')), shard)),
             "rename \"/directory/temporary\" \"/directory/file\"\n"
             "remove \"/directory/removed\"\n");
+}
+
+TEST_F(RecordPipelineTest, AnIncompleteFrameIsHiddenAndReservedUntilItsHostReturns) {
+  const std::string frame = StopAfterEarlyRename();
+  EXPECT_EQ(std::ranges::count(ListRoot(), "frame"), 0);
+  EXPECT_EQ(GetErrnoOnOtherHost([](SimulatedMount& mount) -> Task<Status> {
+              co_return (co_await mount.ResolvePath("/frame")).status();
+            }),
+            ENOENT);
+  EXPECT_EQ(GetErrnoOnOtherHost([](auto& mount) { return mount.WriteFile("/frame", ""); }), EBUSY);
+  cluster_.hosts()[0].Start();
+  DrainHost(0);
+  EXPECT_TRUE(ReadPath(1, "/frame") == frame);
+  EXPECT_EQ(std::ranges::count(ListRoot(), "frame"), 1);
+}
+
+TEST_F(RecordPipelineTest, AnEvictionFreesTheNameOfAnIncompleteFrameAndExportsIt) {
+  const std::string frame = StopAfterEarlyRename();
+  EvictHost();
+  EXPECT_EQ(std::ranges::count(ListRoot(), "frame"), 0);
+  CommitFile(1, "/frame", "rendered again");
+  simulator_.RunFor(5s);
+  CollectGarbage();
+  cluster_.hosts()[0].Start();
+  EXPECT_TRUE(ReadPath(1, GetExportDirectory() + "/frame") == frame);
+  EXPECT_EQ(ReadPath(0, "/frame"), "rendered again");
 }
 
 TEST_F(RecordPipelineTest, AnInterruptedExportStartsAgain) {

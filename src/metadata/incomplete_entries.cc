@@ -1,0 +1,52 @@
+#include "metadata/incomplete_entries.h"
+
+#include "metadata/planner.h"
+#include "metadata/step_effects.h"
+
+namespace hivefs::metadata {
+
+JournalId FindAwaitedJournal(Tables& tables, const StoredEntry& entry) {
+  if (!entry.last_record) return {};
+  const auto [journal, sequence] = *entry.last_record;
+  if (tables.GetJournal(journal).watermark >= sequence) return {};
+  const bool is_owned = tables.FindInode(entry.inode).value_or(Inode{}).owner.journal == journal;
+  return is_owned ? journal : JournalId{};
+}
+
+bool IsEntryHidden(Tables& tables, const StoredEntry& entry, JournalId reader) {
+  const JournalId journal = FindAwaitedJournal(tables, entry);
+  return journal && journal != reader;
+}
+
+EntryPage ScanVisibleEntries(Tables& tables, const ReadDirectoryRequest& request) {
+  EntryPage page;
+  const size_t max_count = std::clamp(request.max_count, 1U, kMaxReplyEntryCount);
+  const std::string prefix = MakeKey(kEntryTag, request.directory);
+  const auto add_entry = [&](std::string_view key, StoredEntry entry) {
+    const auto cookie = ParseKeyPart<uint64_t>(key, kSecondPartOffset);
+    if (page.entries.size() == max_count) {
+      page.end_cookie = cookie;
+    } else if (IsEntryHidden(tables, entry, request.header.mount.journal)) {
+      page.hidden_files[cookie] = entry.inode;
+    } else {
+      page.entries.push_back({std::move(entry.name), entry.inode, entry.type, cookie});
+    }
+    return page.end_cookie != cookie;
+  };
+  tables.Scan<StoredEntry>(MakeKey(prefix, request.after_cookie, '\0'), GetPrefixEnd(prefix),
+                           add_entry);
+  return page;
+}
+
+void RemoveIncompleteEntry(Tables& tables, const Inode& inode) {
+  const std::optional<StoredEntry> entry = tables.FindEntry(inode.parent, inode.name);
+  if (!entry || entry->inode != inode.id || !FindAwaitedJournal(tables, *entry)) return;
+  // Other hosts may cache the directory's attributes, so its time stays.
+  const UnlinkOperation unlink{
+      .parent = inode.parent,
+      .name = inode.name,
+      .time = tables.FindInode(inode.parent).value_or(Inode{}).attributes.modify_time};
+  ApplySteps(tables, inode.owner.journal, TakeValue(PlanOperation(unlink, {*entry}, {})).steps);
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,109 @@
+// Every host publishes large files under new names, so that the renames do not wait for the
+// uploads. A frame is whole or absent, and absent only until it is seen or its visibility is
+// promised.
+
+#include <algorithm>
+#include <cerrno>
+#include <deque>
+
+#include "simulation/workloads/workload.h"
+
+namespace hivefs {
+namespace {
+
+class FrameWorkload final : public Workload {
+ public:
+  using Workload::Workload;
+
+  void StartActors() override {
+    for (SimulatedHost& host : context_.cluster().hosts()) {
+      context_.StartApplication(host, "frame", [this, &host](SimulatedMount& mount) {
+        return PublishFrame(host, mount);
+      });
+      context_.StartApplication(host, "frame_read", [this, &host](SimulatedMount& mount) {
+        if (frames_.empty() || random_.GenerateBool(0.3)) return ListFrames(&host, mount);
+        const size_t age = random_.GenerateBelow(std::min<size_t>(frames_.size(), 4));
+        return ReadFrame(&host, mount, frames_[frames_.size() - 1 - age]);
+      });
+    }
+  }
+
+  Task<Status> VerifyFiles(SimulatedMount& mount) override {
+    for (Frame& frame : frames_) {
+      if (frame.confirm_time != Duration::max()) frame.first_seen_time = 0s;
+      HIVEFS_CO_TRY(co_await ReadFrame(nullptr, mount, frame));
+    }
+    co_return co_await ListFrames(nullptr, mount);
+  }
+
+ private:
+  static constexpr size_t kMaxFrameCount = 200;
+
+  struct Frame {
+    const SimulatedHost* host = nullptr;
+    std::string name;
+    std::string content;
+    Duration start_time{};
+    Duration confirm_time = Duration::max();
+    Duration first_seen_time = Duration::max();  // By another host.
+  };
+
+  Task<Status> PublishFrame(const SimulatedHost& host, SimulatedMount& mount) {
+    if (frames_.size() == kMaxFrameCount) co_return Status();
+    const size_t size = kMinEarlyRenameChunkCount * context_.cluster().options().chunking.mean_size;
+    Frame& frame = frames_.emplace_back(&host, std::to_string(frames_.size()),
+                                        random_.GenerateBytes(size), context_.GetElapsedTime());
+    const std::string path = directory_ + "/" + frame.name;
+    HIVEFS_CO_TRY(co_await mount.WriteFile(path + ".tmp", frame.content));
+    HIVEFS_CO_TRY(co_await mount.Rename(path + ".tmp", path));
+    frame.confirm_time = context_.GetElapsedTime();
+    co_return Status();
+  }
+
+  Task<Status> ReadFrame(const SimulatedHost* reader, SimulatedMount& mount, Frame& frame) {
+    const Duration start_time = context_.GetElapsedTime();
+    const Result<std::string> content = co_await mount.ReadFile(directory_ + "/" + frame.name);
+    if (content.status().ToErrno() != ENOENT && HIVEFS_CO_TRY(content) != frame.content) {
+      context_.ReportViolation("atomic rename", fmt::format("frame {} is partial", frame.name));
+    }
+    CheckPresence(reader, frame, content.ok(), start_time);
+    co_return Status();
+  }
+
+  Task<Status> ListFrames(const SimulatedHost* reader, SimulatedMount& mount) {
+    const Duration start_time = context_.GetElapsedTime();
+    const InodeId directory = HIVEFS_CO_TRY(co_await mount.ResolvePath(directory_)).inode;
+    const auto names = HIVEFS_CO_TRY(co_await mount.ListDirectory(directory));
+    for (Frame& frame : frames_) {
+      CheckPresence(reader, frame, std::ranges::binary_search(names, frame.name), start_time);
+    }
+    co_return Status();
+  }
+
+  void CheckPresence(const SimulatedHost* reader, Frame& frame, bool is_present,
+                     Duration start_time) {
+    if (is_present) {
+      if (reader == frame.host) return;
+      frame.first_seen_time = std::min(frame.first_seen_time, context_.GetElapsedTime());
+      return;
+    }
+    const bool is_confirmed = frame.confirm_time < start_time;
+    if (is_confirmed) context_.CountEvent("branch.incomplete_entry_hidden");
+    if (frame.first_seen_time < start_time ||
+        (is_confirmed &&
+         (reader == frame.host ||
+          context_.IsVisibilityPromised(*frame.host, frame.start_time, start_time)))) {
+      context_.ReportViolation("visibility", fmt::format("frame {} is absent", frame.name));
+    }
+  }
+
+  std::deque<Frame> frames_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> CreateFrameWorkload(WorkloadContext& context, std::string directory) {
+  return std::make_unique<FrameWorkload>(context, std::move(directory));
+}
+
+}  // namespace hivefs
