@@ -28,10 +28,10 @@ struct TransferCredits::State {
   uint64_t granted_bytes = 0;
   uint64_t max_waiting_memory_bytes = 0;
   uint64_t waiting_memory_bytes = 0;
-  // Virtual time counts bytes. Waiters are ordered by their virtual start time.
+  // Virtual time counts bytes. Waiters are ordered by their virtual start time, then by size.
   uint64_t virtual_time = 0;
   absl::flat_hash_map<std::string, uint64_t> host_finish_times;
-  std::multimap<uint64_t, Waiter> waiters;
+  std::multimap<std::pair<uint64_t, uint64_t>, Waiter> waiters;
 };
 
 TransferCredits::TransferCredits(uint64_t capacity_bytes, uint64_t min_window_bytes)
@@ -60,7 +60,7 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
     uint64_t& finish_time = state_->host_finish_times[host_name];
     const uint64_t start_time = std::max(finish_time, state_->virtual_time);
     finish_time = start_time + byte_count;
-    state_->waiters.emplace(start_time, waiter);
+    state_->waiters.emplace(std::pair(start_time, byte_count), waiter);
     state_->waiting_memory_bytes += memory_bytes;
   }
   GrantCredits(state_, 0);
@@ -90,12 +90,12 @@ void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t
     const std::lock_guard lock(state->mutex);
     state->granted_bytes -= returned_bytes;
     while (!state->waiters.empty()) {
-      auto& [start_time, waiter] = *state->waiters.begin();
+      auto& [order, waiter] = *state->waiters.begin();
       if (state->granted_bytes > 0 && state->granted_bytes + waiter.byte_count >
                                           std::min(state->window_bytes, state->capacity_bytes)) {
         break;
       }
-      state->virtual_time = start_time;
+      state->virtual_time = order.first;
       state->granted_bytes += waiter.byte_count;
       state->waiting_memory_bytes -= waiter.memory_bytes;
       granted.push_back(std::move(waiter));

@@ -30,6 +30,18 @@ TEST_F(TransferCreditsTest, HostsGetEqualRatesWhateverTheirRequestSizesAndCounts
   EXPECT_NEAR(uploaded_bytes["small"], uploaded_bytes["large"], 5000);
 }
 
+TEST_F(TransferCreditsTest, SmallRequestOvertakesTheFirstRequestsOfOtherHosts) {
+  TransferCredits credits(kMiB);
+  std::vector<Future<Result<TransferCredit>>> requests;
+  TransferCredit first = TakeValue(Await(credits.Acquire("first", kMiB, 0)));
+  while (requests.size() < 100) {
+    requests.push_back(credits.Acquire(std::to_string(requests.size()), kMiB, 0));
+  }
+  const auto small_request = credits.Acquire("bystander", kKiB, 0);
+  first.reset();
+  EXPECT_OK(Await(small_request));
+}
+
 TEST_F(TransferCreditsTest, WindowCoversSlowHostsAndKeepsTheDiskQueueShort) {
   TransferCredits credits(kGiB, 12 * kMiB);
   Semaphore disk(1);
