@@ -60,3 +60,7 @@ that open, append, close is exact without a lock.
 
 A request does not say whether its caller holds the inode lock, and `lseek(SEEK_END)` does. So step 1
 gives up after 250 ms. That delays only a descriptor that has yielded and seeks without a lock.
+
+While a truncation waits for another host, `FUSE_I_SIZE_UNSTABLE` makes the kernel ignore every lower
+size, also that of a short read. A test read 20,000 bytes from a file of 5,000. After 32 discarded
+lookups the host now opens the file with direct I/O, and fails cached reads of its end.

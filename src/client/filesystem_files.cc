@@ -15,6 +15,14 @@ Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags
 Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
   const std::shared_ptr<FileContent> content = file->inode->content;
+  const auto would_be_padded = [&] {
+    return file->inode->kernel.is_size_too_high && !file->is_direct &&
+           offset + length > content->GetSize();
+  };
+  if (would_be_padded()) {
+    co_await host_->kernel_updater.UpdateSizeBeforeReply(file->inode);
+    if (would_be_padded()) co_return Status::FromErrno(ESTALE);
+  }
   file->inode->kernel.was_read = true;
   co_return co_await content->Read(offset, length);
 }

@@ -163,3 +163,25 @@ def test_reader_beside_a_local_appender_sees_no_zeros(mounts, writer_count):
 
     with repeat_in_threads(check_content, 4), concurrent.futures.ThreadPoolExecutor() as pool:
         list(pool.map(append_records, paths[:writer_count]))
+
+
+def test_size_follows_the_owner_while_a_local_truncation_waits(mounts):
+    """The kernel discards every reply's size during a truncation."""
+    owner_path, path = (mount / "file" for mount in mounts)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        with open(owner_path, "wb", buffering=0) as owner:
+            owner.write(b"x" * 9000)
+            assert len(path.read_bytes()) == 9000
+            truncation = pool.submit(os.truncate, path, 1)
+            with pytest.raises(TimeoutError):
+                truncation.result(timeout=0.3)
+            for size in (20000, 5000, 7000):
+                owner.truncate(0)
+                os.pwrite(owner.fileno(), b"y" * size, 0)
+                assert path.stat().st_size == size
+                # A close would wait for the truncation.
+                descriptor = os.open(path, os.O_RDONLY)
+                truncation.add_done_callback(lambda _, opened=descriptor: os.close(opened))
+                assert len(os.read(descriptor, MIB)) == size
+        truncation.result()
+    assert path.read_bytes() == b"y"

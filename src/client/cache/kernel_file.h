@@ -17,6 +17,7 @@ struct KernelFile {
   TimePoint misplaced_write_time;  // Of the last cached append whose offset the host corrected.
   bool was_read = false;           // Since that append.
   bool has_shrunk = false;
+  bool is_size_too_high = false;  // The kernel refuses a lower size, and pads reads with zeros.
   // False while the kernel's size may be from before the host cached the inode.
   bool is_size_tracked = false;
   bool is_updating = false;

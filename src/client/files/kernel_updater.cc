@@ -9,6 +9,7 @@ constexpr Duration kInterruptCheckInterval = 1s;
 // A request does not tell whether it holds the inode lock; that of lseek(SEEK_END) does.
 constexpr Duration kInodeLockTimeout = 250ms;
 constexpr Duration kUpdateTimeout = 2s;
+constexpr int kMaxReloadCount = 32;
 constexpr uint64_t kPageSize = 4096;
 
 }  // namespace
@@ -59,7 +60,13 @@ Task<> KernelUpdater::RunUpdate(HostInodePointer inode) {
   if (kernel.applied_size_generation < size_generation) {
     co_await host_.kernel.RaiseSize(inode->id(), std::min(size, inode->state.attributes.size));
     kernel.raised_size_generation = size_generation;
-    if (has_shrunk) co_await AwaitFor(kUpdateTimeout, LowerSize(inode));
+    if (has_shrunk) {
+      kernel.is_size_too_high = co_await AwaitFor(kUpdateTimeout, LowerSize(inode)) == false;
+    }
+    if (kernel.is_size_too_high) {  // The next update tries again.
+      ++kernel.size_generation;
+      kernel.has_shrunk = true;
+    }
     kernel.applied_size_generation = size_generation;
     kernel.is_size_tracked = true;
   }
@@ -67,17 +74,19 @@ Task<> KernelUpdater::RunUpdate(HostInodePointer inode) {
   inode->changed.NotifyAll();
 }
 
-// Only a reply lowers the size, and the kernel may discard each one.
-Task<> KernelUpdater::LowerSize(HostInodePointer inode) {
+// Only a reply lowers the size. The kernel may discard each one, and discards all while a
+// truncation or an extending write waits for another host. Returns false in that case.
+Task<bool> KernelUpdater::LowerSize(HostInodePointer inode) {
   KernelFile& kernel = inode->kernel;
-  while (true) {
+  for (int attempt = 0; attempt < kMaxReloadCount; ++attempt) {
     const uint64_t kernel_size = co_await host_.kernel.ReloadSize(inode->id());
-    if (kernel_size <= inode->state.attributes.size) break;
+    if (kernel_size <= inode->state.attributes.size) co_return true;
     if (!kernel.MayApplyReplies()) {
       kernel.has_shrunk = true;  // The next update continues.
-      break;
+      co_return !kernel.is_size_too_high;
     }
   }
+  co_return false;
 }
 
 // Only a partly written last page that was not cached is harmless. The request keeps that one

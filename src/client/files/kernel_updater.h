@@ -31,7 +31,7 @@ class KernelUpdater {
 
  private:
   Task<> RunUpdate(HostInodePointer inode);
-  Task<> LowerSize(HostInodePointer inode);
+  Task<bool> LowerSize(HostInodePointer inode);
 
   HostContext& host_;
   TaskScope tasks_;
