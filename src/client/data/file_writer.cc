@@ -56,6 +56,16 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
   open_batch_cost_ += cost;
   open_batch_.writes.push_back(std::move(write));
   if (open_batch_cost_ >= kMinBatchBytes && sealed_.empty()) SealBatch(StreamCut::kNone);
+  if (flush_predictor_.RecordWrite()) scope_.Spawn(SyncAhead());
+}
+
+// Overlaps the disk write with the reply to a write and the arrival of its fsync.
+Task<> FileWriter::SyncAhead() {
+  co_await YieldToLoop();
+  if (!(co_await StartFlush()).ok()) co_return;
+  // The journal's error is permanent, so the fsync reports it.
+  std::ignore = co_await components_.push.journal->SyncThrough(
+      shard_.GetUncommittedSequence(view_->GetInode()));
 }
 
 void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {
@@ -75,6 +85,11 @@ void FileWriter::FinishStream() {
 }
 
 Future<Status> FileWriter::Flush() {
+  flush_predictor_.RecordFlush();
+  return StartFlush();
+}
+
+Future<Status> FileWriter::StartFlush() {
   const uint64_t byte_count = std::exchange(unflushed_bytes_, 0);
   // A rename or another host's open often follows the flush of a large file.
   if (byte_count >= kMinBatchBytes) expedited_serial_ = last_serial_;

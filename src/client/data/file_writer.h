@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "client/data/content_components.h"
+#include "client/data/flush_predictor.h"
 #include "client/data/write_chunker.h"
 
 namespace hivefs {
@@ -31,6 +32,8 @@ class FileWriter {
   Future<Status> Flush();
 
  private:
+  Future<Status> StartFlush();
+  Task<> SyncAhead();
   uint64_t StartChange(uint64_t backlog_bytes);
   void SealBatch(StreamCut cut);
   void EnqueueSealed(std::variant<FileWriteBatch, StagedRecord> change);
@@ -49,6 +52,7 @@ class FileWriter {
   ShardPipeline& shard_;
   const uint64_t generation_;
   WriteChunker chunker_;
+  FlushPredictor flush_predictor_;
 
   uint64_t last_serial_ = 0;
   uint64_t cut_serial_ = 0;  // Changes up to this one become records with no further batch.
