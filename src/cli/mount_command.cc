@@ -173,6 +173,7 @@ Status RunMount(MountArguments& arguments) {
   arguments.fuse.mount_point = HIVEFS_TRY(PrepareMountPoint(arguments.fuse.mount_point));
   if (options.read_only) arguments.fuse.kernel_options.emplace_back("ro");
   arguments.fuse.allows_polling = !arguments.no_polling;
+  arguments.fuse.max_unanswered_write_bytes = std::max(options.memory_bytes / 4, 16 * kMiB);
 
   if (options.memory_bytes >= 64 * kMiB) EnableHugePages();
   // A host with little memory gets few threads too.

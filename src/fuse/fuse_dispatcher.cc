@@ -38,6 +38,8 @@ void FuseDispatcher::RefuseRequests() {
 
 Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler) {
   running_[request.get()] = false;
+  const size_t write_size = request->extras().write_data.size();
+  context_.write_intake.BeginWrite(write_size);
   // A close runs even if it has been answered. The kernel sends no interrupt for that of an exit.
   const auto is_needed = [&] { return request->extras().is_close || !request->IsAnswered(); };
   if (request->extras().is_close) WatchCaller(*request);
@@ -49,6 +51,7 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
     request->ReplyErrno(status.ToErrno());
     on_reply_();
   }
+  context_.write_intake.EndWrite(write_size);
   running_.erase(request.get());
   watched_.erase(request.get());
   if (abandoned_.erase(request.get()) != 0) co_await InvalidateChanges(*request);

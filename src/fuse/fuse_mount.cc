@@ -70,7 +70,7 @@ FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMount
     : options_(std::move(options)),
       polling_([this] { return options_.allows_polling && HasIdleProcessors(); }),
       stale_retries_(filesystem, notifier_, access_),
-      dispatcher_({environment, filesystem, notifier_, stale_retries_}, [this] {
+      dispatcher_({environment, filesystem, notifier_, stale_retries_, write_intake_}, [this] {
         LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordReply(GetTime()));
       }) {}
 
@@ -132,6 +132,7 @@ Task<> FuseMount::ReceiveRequests() {
   HIVEFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   DescriptorWatcher watcher(descriptor);
   while (!is_disconnected_) {
+    if (write_intake_.IsFull()) co_await write_intake_.WaitForSpace();
     co_await (ProcessMessage() ? YieldToLoop() : watcher.WaitUntilReadable());
   }
 }

@@ -15,6 +15,7 @@ struct FuseMountOptions {
   std::string mount_point;                  // From PrepareMountPoint.
   std::vector<std::string> kernel_options;  // Such as "ro" and "noexec".
   bool allows_polling = true;
+  uint64_t max_unanswered_write_bytes = 0;
 };
 
 // Detaches a mount at `path` whose process has died, and returns the absolute path. Fails if `path`
@@ -46,6 +47,7 @@ class FuseMount {
   MountAccess access_{options_.mount_point};
   KernelNotifier notifier_{access_};
   StaleRetryHandler stale_retries_;
+  WriteIntake write_intake_{options_.max_unanswered_write_bytes};
   FuseDispatcher dispatcher_;
   FuseMessageReader reader_;
   bool is_initialized_ = false;

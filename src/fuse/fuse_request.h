@@ -7,6 +7,7 @@
 
 #include "client/filesystem.h"
 #include "fuse/stale_retry.h"
+#include "fuse/write_intake.h"
 
 namespace hivefs {
 
@@ -16,6 +17,7 @@ struct FuseContext {
   Filesystem& filesystem;
   KernelCache& kernel_cache;
   StaleRetryHandler& stale_retries;
+  WriteIntake& write_intake;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
 };
 
