@@ -19,7 +19,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 from pathlib import Path
 
@@ -29,6 +29,7 @@ from pool_member import PoolMember, create_pool
 TINY_CHUNK_SIZE = 32
 MOUNT_FILE_SIZE = 1 << 20
 HOLDER_COUNT = 2
+REPAIR_WARNINGS = {"node_down", "catching_up", "repairing"}
 
 
 class LargePoolScenario:
@@ -112,6 +113,12 @@ class LargePoolScenario:
         states = {node["state"] for node in status["nodes"]}
         return status["leaderless_shard_count"] == 0 and states == {"up"}
 
+    def wait_for_repairs(self) -> Report:
+        repair_count = self.get_status()["repair_count"]
+        while REPAIR_WARNINGS & {warning["code"] for warning in self.get_status()["warnings"]}:
+            time.sleep(self.member.poll_seconds)
+        return {"chunks": repair_count}
+
     def run_fsck(self, min_chunk_count: int, *flags: str) -> Report:
         start_time = time.monotonic()
         report = {"chunks": self.query_admin("fsck", *flags)["chunk_count"]}
@@ -131,6 +138,7 @@ class LargePoolScenario:
         step(f"{size} write garbage", partial(load, "write", garbage, sample))
         step(f"{size} ingest", partial(self.ingest_items, bulk, added_count))
         admin_step(f"{size} last counting epoch", self.run_epoch)
+        admin_step(f"{size} repair of lagging replicas", self.wait_for_repairs)
         step(f"{size} restart", self.restart_node)
         write_copies = partial(load, "write", f"copy{size}", added_count, sampling, seed)
         step(f"{size} duplicates", write_copies)
@@ -165,13 +173,20 @@ class LargePoolScenario:
     def run_churn(self, name: str, has_gc: bool) -> Report:
         """Writes files with chunks of the usual size at full rate, and deletes them as fast."""
         flags = ["--directories=1000000", "--files=4", "--file-size=8MiB", "--retain=1"]
-        flags.append(f"--seconds={self.arguments.churn_seconds}")
-        start_bytes = self.get_status()["container_bytes"] if self.member.index == 0 else 0
+        flags.append(f"--seconds={self.arguments.churn_seconds / (1 if has_gc else 4)}")
+        sizes: list[int] = []
         with self.run_periodic_epochs(1) if has_gc else contextlib.nullcontext():
-            report = self.member.run_load("write", f"{name}-{self.member.index}", *flags)
-            if self.member.index == 0:
-                report["added_container_bytes"] = self.get_status()["container_bytes"] - start_bytes
-        return report
+            with ThreadPoolExecutor() as executor:
+                name = f"{name}-{self.member.index}"
+                load = executor.submit(self.member.run_load, "write", name, *flags)
+                while self.member.index == 0 and (len(sizes) < 3 or wait([load], 2).not_done):
+                    sizes.append(self.get_status()["container_bytes"])
+        # GC keeps up if the containers stop growing.
+        return load.result() | {
+            f"added_bytes_by_third_{third}": max(sizes[: len(sizes) * third // 3]) - sizes[0]
+            for third in (1, 2, 3)
+            if sizes
+        }
 
     def measure_churn(self) -> None:
         member = self.member
@@ -182,11 +197,7 @@ class LargePoolScenario:
             for index in range(2 * self.arguments.churn_rounds):
                 name = f"churn {index} with{'' if index % 2 else 'out'} GC"
                 member.run_step(name, partial(self.run_churn, f"churn{index}", index % 2 == 1))
-                member.run_admin_step(f"gc --wait {index}", self.settle_pool)
-
-    def settle_pool(self) -> Report:
-        self.query_admin("gc", "--wait")
-        return {}
+                member.run_admin_step(f"churn {index} settle", partial(self.collect_garbage, 0))
 
     def run_steps(self) -> None:
         arguments = self.arguments
@@ -200,6 +211,7 @@ class LargePoolScenario:
         for size, added_count in added_counts.items():
             verify = partial(self.run_tiny_load, "verify", f"bulk{size}", added_count)
             self.member.run_step(f"verify the ingest to {size}", verify)
+        self.member.run_admin_step("repair of lagging replicas", self.wait_for_repairs)
         self.member.run_admin_step("fsck --deep", partial(self.run_fsck, arguments.count, "--deep"))
 
 
@@ -254,7 +266,7 @@ def main() -> None:
     add_flag("--streams", type=int, default=8, help="concurrent directories of each member")
     add_flag("--gc-seconds", type=float, default=60, help="the pause between epochs in an ingest")
     add_flag("--churn-rounds", type=int, default=0, help="pairs of runs without and with GC")
-    add_flag("--churn-seconds", type=float, default=20)
+    add_flag("--churn-seconds", type=float, default=60, help="with GC; a quarter of it without")
     add_flag("--node-memory", default="2GiB")
     add_flag("--journal-size", default="128MiB")
     add_flag("--members", type=int, default=3, help="on this machine")

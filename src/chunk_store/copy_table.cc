@@ -78,10 +78,11 @@ void CopyTable::PutLocation(const ChunkHash& hash, const ChunkLocation& location
   const std::optional<ChunkLocation> previous = FindLocation(hash);
   InsertLocation(hash, location);
   if (previous) CountLocation(*previous, -1);
+  DequeueRepair(hash);
 }
 
 void CopyTable::PutNewLocation(const ChunkHash& hash, const ChunkLocation& location) {
-  // Only a snapshot leaves locations of chunks that are not indexed.
+  // Only a snapshot leaves locations and repairs of chunks that are not indexed.
   if (flags_.needs_reconciliation) {
     PutLocation(hash, location);
   } else {
@@ -147,7 +148,6 @@ void CopyTable::InsertLocation(const ChunkHash& hash, const ChunkLocation& locat
   table_.PutValue(hash, kLocationColumn, EncodeToString(location));
   if (flags_.is_sparse && sparse_hashes_.size() < kMaxSparseHashCount) sparse_hashes_.insert(hash);
   CountLocation(location, 1);
-  DequeueRepair(hash);
 }
 
 void CopyTable::CountLocation(const ChunkLocation& location, int sign) {

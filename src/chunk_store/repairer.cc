@@ -8,12 +8,19 @@ namespace {
 
 constexpr size_t kScanPageCount = 512;
 constexpr size_t kReconcilePageCount = 2048;
-constexpr size_t kRepairBatchCount = 32;
-constexpr size_t kRepairPageCount = 4 * kRepairBatchCount;
+constexpr uint64_t kRepairBatchBytes = 2 * kMiB;
+constexpr uint64_t kRepairOverheadBytes = kKiB;  // The memory for a chunk besides its bytes.
+constexpr size_t kConcurrentRepairCount = 4;
 constexpr Duration kRepairReadTimeout = 20s;
 constexpr Duration kConfirmationCatchUpTimeout = 500ms;
 constexpr Duration kUrgentRetryTimeout = 15s;
 constexpr Duration kUrgentRetryInterval = 50ms;
+
+uint64_t EstimateRepairBytes(const ChunkIndex& index) {
+  const ChunkIndexSummary& summary = index.GetSummary();
+  return kRepairOverheadBytes +
+         (summary.distinct_bytes / std::max<uint64_t>(summary.chunk_count, 1));
+}
 
 }  // namespace
 
@@ -120,22 +127,26 @@ Task<> ChunkRepairer::DrainRepairQueue() {
   const uint64_t enqueued_count = shard_.copies.GetEnqueuedCount();
   uint64_t unrepairable_count = 0;
   std::optional<ChunkHash> cursor;
-  while (shard_.copies.GetRepairCount() > 0) {
-    const std::vector<ChunkHash> hashes = shard_.copies.ListRepairs(cursor, kRepairPageCount);
-    if (hashes.empty()) break;
-    cursor = hashes.back();
-    std::vector<Task<uint64_t>> batches;
-    for (std::vector<ChunkHash>& batch : SplitHashes(hashes, kRepairBatchCount)) {
-      batches.push_back(RepairChunks(std::move(batch)));
+  const auto repair_batches = [&]() -> Task<> {
+    while (shard_.copies.GetRepairCount() > 0) {
+      std::vector<ChunkHash> hashes =
+          shard_.copies.ListRepairs(cursor, kRepairBatchBytes / EstimateRepairBytes(shard_.index));
+      if (hashes.empty()) break;
+      cursor = hashes.back();
+      const uint64_t failed_count = co_await RepairChunks(std::move(hashes));
+      unrepairable_count += failed_count;
     }
-    for (const uint64_t count : co_await AwaitAll(std::move(batches))) unrepairable_count += count;
-  }
+  };
+  std::vector<Task<>> tasks;
+  while (tasks.size() < std::min(kConcurrentRepairCount, shard_.copies.GetRepairCount()))
+    tasks.push_back(repair_batches());
+  co_await AwaitAll(std::move(tasks));
   unrepairable_count_ = unrepairable_count;
   examined_enqueued_count_ = enqueued_count;
 }
 
 Task<uint64_t> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
-  const uint64_t expected_bytes = hashes.size() * ChunkingParameters().mean_size;
+  const uint64_t expected_bytes = hashes.size() * EstimateRepairBytes(shard_.index);
   const Result<TransferCredit> credit =
       co_await shard_.node.repair_credits.Acquire({}, expected_bytes, 0);
   std::vector<ContainerRecord> records;
@@ -157,6 +168,7 @@ Task<uint64_t> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
 
 Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(
     std::vector<ChunkHash> hashes, std::vector<ContainerRecord>& records) {
+  co_await shard_.copies.PrefetchLocations(hashes);
   const std::vector<Result<LocatedChunk>> copies = co_await reader_.ReadCopies(hashes, true);
   std::vector<ChunkHash> selected;
   for (size_t index = 0; index < hashes.size(); ++index) {

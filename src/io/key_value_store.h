@@ -43,7 +43,7 @@ class KeyValueStore {
   virtual std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) = 0;
   virtual void Write(const KeyValueBatch& batch) = 0;
   virtual Future<Status> Flush() = 0;
-  // Returns the disk space of deleted keys.
+  // Returns the disk space of deleted keys, unless they are a small part of a large store.
   virtual Future<Status> Compact() = 0;
 };
 

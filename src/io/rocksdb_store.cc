@@ -63,6 +63,23 @@ Status ConvertStatus(const rocksdb::Status& status, const std::string& directory
   return {ErrorCode::kErrno, message, static_cast<uint64_t>(status.IsNoSpace() ? ENOSPC : EIO)};
 }
 
+// A full compaction costs the size of the store, and frees little unless the store is small or has
+// many deletions: automatic compactions keep the upper levels at about a tenth of the last.
+bool IsFullCompactionWorthwhile(rocksdb::DB& database) {
+  constexpr uint64_t kMaxSmallStoreBytes = 2 * kGiB;
+  rocksdb::TablePropertiesCollection tables;
+  if (!database.GetPropertiesOfAllTables(&tables).ok()) return true;
+  uint64_t size = 0;
+  uint64_t entry_count = 0;
+  uint64_t deletion_count = 0;
+  for (const auto& [name, table] : tables) {
+    size += table->data_size;
+    entry_count += table->num_entries;
+    deletion_count += table->num_deletions;
+  }
+  return size <= kMaxSmallStoreBytes || 8 * deletion_count >= entry_count;
+}
+
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(Environment& environment, std::shared_ptr<BlockingFile> lock,
@@ -107,6 +124,7 @@ class RocksDbStore final : public KeyValueStore {
 
   Future<Status> Compact() override {
     return compaction_thread_.Submit([this] {
+      if (!IsFullCompactionWorthwhile(*database_)) return Status();
       rocksdb::CompactRangeOptions options;
       options.exclusive_manual_compaction = false;
       options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;

@@ -6,7 +6,7 @@
 namespace hivefs::metadata {
 namespace {
 
-constexpr size_t kRowsPerYield = 256;
+constexpr size_t kRowsPerBatch = 256;
 constexpr Duration kRecountRetention = 10min;
 
 using Deltas = std::vector<ReferenceDelta>;
@@ -25,21 +25,21 @@ ExtentPage DecodeRuns(const KeyValueIterator& row) {
 }
 
 Task<> VisitRows(KeyValueIterator& row, absl::FunctionRef<void()> visitor) {
-  for (size_t row_count = 1; row.IsValid(); row.Next(), ++row_count) {
+  for (YieldBudget budget; row.IsValid(); row.Next()) {
     visitor();
-    if (row_count % kRowsPerYield == 0) co_await YieldToLoop();
+    co_await budget.ChargeWork(kStoredRowCost);
   }
 }
 
 Task<> CountRows(KeyValueIterator& row, DeltaSorter& sorter,
                  void (*count_row)(const KeyValueIterator&, Deltas&)) {
-  while (row.IsValid()) {
+  for (YieldBudget budget; row.IsValid();) {
     Deltas deltas;
-    for (size_t index = 0; index < kRowsPerYield && row.IsValid(); ++index, row.Next()) {
+    for (size_t index = 0; index < kRowsPerBatch && row.IsValid(); ++index, row.Next()) {
       count_row(row, deltas);
     }
     co_await sorter.Add(std::move(deltas));
-    co_await YieldToLoop();
+    co_await budget.ChargeWork(kRowsPerBatch * kStoredRowCost);
   }
 }
 
@@ -183,7 +183,7 @@ Task<Result<std::vector<DirectorySummary>>> AuditSource::Handle(ListDirectoriesR
   const auto inodes = open_iterator(kInodeTag);
   const auto entries = open_iterator(kEntryTag);
   std::vector<DirectorySummary> summaries;
-  size_t row_count = 0;
+  YieldBudget budget;
   while ((inodes->IsValid() || entries->IsValid()) && summaries.size() < kMaxReplyEntryCount) {
     DirectorySummary summary{std::min(get_position(*inodes), get_position(*entries))};
     if (get_position(*inodes) == summary.id) {
@@ -194,10 +194,10 @@ Task<Result<std::vector<DirectorySummary>>> AuditSource::Handle(ListDirectoriesR
     const bool has_entries = get_position(*entries) == summary.id;
     for (; get_position(*entries) == summary.id; entries->Next()) {
       if (S_ISDIR(Decode<StoredEntry>(entries->value())->type)) ++summary.subdirectory_count;
-      if (++row_count % kRowsPerYield == 0) co_await YieldToLoop();
+      co_await budget.ChargeWork(kStoredRowCost);
     }
     if (has_entries || summary.link_count > 0) summaries.push_back(summary);
-    if (++row_count % kRowsPerYield == 0) co_await YieldToLoop();
+    co_await budget.ChargeWork(kStoredRowCost);
   }
   co_return summaries;
 }

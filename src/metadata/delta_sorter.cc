@@ -7,8 +7,8 @@ namespace hivefs::metadata {
 namespace {
 
 constexpr uint32_t kBucketPrefixCount = 16;
-constexpr size_t kKeysPerYield = 256;
-constexpr size_t kDeltasPerYield = 4096;
+constexpr size_t kKeysPerScan = 256;
+constexpr Duration kDeltaCost = 50ns;
 
 uint32_t GetBucket(const ReferenceDelta& delta) {
   return delta.hash.GetPrefix() / kBucketPrefixCount;
@@ -38,32 +38,28 @@ Task<> DeltaSorter::Clear() {
     store_.Scan(begin, GetPrefixEnd(MakeKey(tag_)),
                 [&](std::string_view key, std::string_view /*value*/) {
                   keys.emplace_back(key);
-                  return keys.size() < kKeysPerYield;
+                  return keys.size() < kKeysPerScan;
                 });
     if (keys.empty()) co_return;
     for (const std::string& key : keys) store_.Delete(key);
     begin = keys.back();
-    co_await YieldToLoop();
+    co_await budget_.ChargeWork(std::ssize(keys) * kStoredRowCost);
   }
 }
 
 Task<> DeltaSorter::Add(std::vector<ReferenceDelta> deltas) {
   deltas_.insert(deltas_.end(), deltas.begin(), deltas.end());
-  unyielded_count_ += deltas.size() + kDeltasPerYield / kKeysPerYield;
-  if (unyielded_count_ >= kDeltasPerYield) {
-    unyielded_count_ = 0;
-    co_await YieldToLoop();
-  }
+  co_await budget_.ChargeWork(kStoredRowCost + (std::ssize(deltas) * kDeltaCost));
   if (deltas_.size() < max_memory_count_) co_return;
   co_await NetInMemory();
   if (deltas_.size() < max_memory_count_ / 2) co_return;
-  size_t key_count = 0;
   for (auto begin = deltas_.begin(); begin != deltas_.end();) {
     const uint32_t bucket = GetBucket(*begin);
     const auto end = std::ranges::upper_bound(begin, deltas_.end(), bucket, {}, GetBucket);
     store_.Put(MakeKey(tag_, bucket, spill_count_), EncodeToString(std::vector(begin, end)));
+    const Duration cost = kStoredRowCost + ((end - begin) * kDeltaCost);
     begin = end;
-    if (++key_count % kKeysPerYield == 0) co_await YieldToLoop();
+    co_await budget_.ChargeWork(cost);
   }
   ++spill_count_;
   deltas_.clear();

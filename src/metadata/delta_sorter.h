@@ -1,10 +1,13 @@
 #pragma once
 
+#include "async/yield_budget.h"
 #include "io/environment.h"
 #include "protocol/references.h"
 #include "raft/state_machine.h"
 
 namespace hivefs::metadata {
+
+inline constexpr Duration kStoredRowCost = 1us;  // To scan or write a row, for YieldBudget.
 
 // Sorts and nets any number of deltas in bounded memory. What does not fit goes to a replica's
 // local store, in buckets of hash prefixes, and is netted when its bucket is read.
@@ -31,7 +34,7 @@ class DeltaSorter {
   ShardStore& store_;
   const char tag_;
   const size_t max_memory_count_;
-  size_t unyielded_count_ = 0;
+  YieldBudget budget_;
   uint32_t spill_count_ = 0;
   std::vector<ReferenceDelta> deltas_;
 };
