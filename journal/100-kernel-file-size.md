@@ -64,3 +64,7 @@ gives up after 250 ms. That delays only a descriptor that has yielded and seeks 
 While a truncation waits for another host, `FUSE_I_SIZE_UNSTABLE` makes the kernel ignore every lower
 size, also that of a short read. A test read 20,000 bytes from a file of 5,000. After 32 discarded
 lookups the host now opens the file with direct I/O, and fails cached reads of its end.
+
+We assumed that a failed write leaves nothing behind, since `fuse_send_write_pages` clears the page's
+up-to-date flag. On Linux 7.3 a mapping and a new descriptor both still read the refused bytes. The host
+now drops those pages after an error, and once a write has waited 20 ms for the ownership.

@@ -185,3 +185,15 @@ def test_size_follows_the_owner_while_a_local_truncation_waits(mounts):
                 assert len(os.read(descriptor, MIB)) == size
         truncation.result()
     assert path.read_bytes() == b"y"
+
+
+def test_refused_write_leaves_no_bytes_in_the_page_cache(start_cluster):
+    cluster = start_cluster(write_wait="1s")
+    mounts = [cluster.get_mount(index) for index in range(2)]
+    (mounts[0] / "log").write_bytes(b"content")
+    with open_on_each_host(mounts, os.O_RDWR) as (local, remote), hold_lock(remote):
+        with mmap.mmap(local, 7, prot=mmap.PROT_READ) as mapping:
+            assert (mounts[0] / "log").read_bytes() == mapping[:] == b"content"
+            with pytest.raises(OSError, match=os.strerror(errno.EBUSY)):
+                os.pwrite(local, b"refused", 0)
+            assert [mapping[:], (mounts[0] / "log").read_bytes()] == [b"content"] * 2

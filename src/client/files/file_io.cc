@@ -9,6 +9,8 @@
 namespace hivefs {
 namespace {
 
+constexpr Duration kOwnershipTransferTime = 20ms;
+
 Status CheckRange(uint64_t offset, uint64_t length) {
   return offset > kMaxFileSize || length > kMaxFileSize - offset ? Status::FromErrno(EFBIG)
                                                                  : Status();
@@ -41,6 +43,26 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
   co_return co_await content->WaitForCapacity(byte_count);
 }
 
+// The kernel has already copied the bytes into its pages. It can serve them from there while the
+// write waits, and also after an error.
+Task<Status> FileIo::PrepareCachedWrite(OpenFilePointer file, uint64_t offset, uint64_t length,
+                                        InterruptFlag interrupt) {
+  const auto drop_pages = [&] {
+    ++file->inode->kernel.page_generation;
+    return host_.kernel.InvalidatePages(file->inode->id(), offset, length);
+  };
+  std::optional<TaskScope> timer;
+  if (!file->holds_ownership) {
+    timer.emplace().Spawn([&]() -> Task<> {
+      co_await SleepFor(kOwnershipTransferTime);
+      co_await drop_pages();
+    });
+  }
+  const Status status = co_await PrepareChange(file, length, std::move(interrupt));
+  if (!status.ok()) co_await AwaitFor(KernelUpdater::kLockedPageTimeout, drop_pages());
+  co_return status;
+}
+
 Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags) {
   const uint64_t length = data.size();
   if (length == 0) co_return Status();
@@ -52,7 +74,9 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   KernelFile& kernel = file->inode->kernel;
   const uint64_t page_generation = kernel.applied_page_generation;
   const bool acquires_ownership = !file->holds_ownership;
-  HIVEFS_CO_TRY(co_await PrepareChange(file, length, flags.interrupt));
+  HIVEFS_CO_TRY(co_await (file->is_direct || flags.is_writeback
+                              ? PrepareChange(file, length, flags.interrupt)
+                              : PrepareCachedWrite(file, offset, length, flags.interrupt)));
   HostInode& inode = *file->inode;
   const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
   // The kernel's offset for an append is its cached size, which another host may have changed.

@@ -20,6 +20,8 @@ class FileIo {
  private:
   // Until the caller next suspends, the file accepts a change of `byte_count` bytes.
   Task<Status> PrepareChange(OpenFilePointer file, uint64_t byte_count, InterruptFlag interrupt);
+  Task<Status> PrepareCachedWrite(OpenFilePointer file, uint64_t offset, uint64_t length,
+                                  InterruptFlag interrupt);
   Task<> InvalidatePages(InodeId inode, uint64_t offset, uint64_t length);
 
   HostContext& host_;
