@@ -49,4 +49,21 @@ void RemoveIncompleteEntry(Tables& tables, const Inode& inode) {
   ApplySteps(tables, inode.owner.journal, TakeValue(PlanOperation(unlink, {*entry}, {})).steps);
 }
 
+void TrackIncompleteEntry(Tables& tables, RecordId record, InodeId inode) {
+  JournalState journal = tables.GetJournal(record.journal);
+  if (record.sequence <= journal.watermark) return;
+  journal.incomplete_files[record.sequence] = inode;
+  tables.PutJournal(record.journal, std::move(journal));
+}
+
+void ResolveIncompleteEntries(Tables& tables, const Record& record, JournalState& journal) {
+  auto& files = journal.incomplete_files;
+  for (; !files.empty() && files.begin()->first <= record.sequence; files.erase(files.begin())) {
+    const auto [sequence, id] = *files.begin();
+    if (sequence == record.sequence && !std::holds_alternative<std::monostate>(record.operation))
+      continue;
+    if (const auto inode = tables.FindInode(id)) RemoveIncompleteEntry(tables, *inode);
+  }
+}
+
 }  // namespace hivefs::metadata

@@ -20,7 +20,13 @@ struct EntryPage {
 
 EntryPage ScanVisibleEntries(Tables& tables, const ReadDirectoryRequest& request);
 
-// Unlinks `inode` if its entry is incomplete. Call it before an eviction releases the inode.
+// Unlinks `inode` if its entry is incomplete. Call it before the inode is released.
 void RemoveIncompleteEntry(Tables& tables, const Inode& inode);
+
+// Records in the journal's state that the new entry of `inode` awaits `record`.
+void TrackIncompleteEntry(Tables& tables, RecordId record, InodeId inode);
+// Call it before the stored watermark reaches `record`. Unlinks the files whose awaited record a
+// damaged or restored journal has lost.
+void ResolveIncompleteEntries(Tables& tables, const Record& record, JournalState& journal);
 
 }  // namespace hivefs::metadata

@@ -1,6 +1,7 @@
 #include "metadata/commands.h"
 #include "metadata/eviction.h"
 #include "metadata/file_locks.h"
+#include "metadata/incomplete_entries.h"
 #include "metadata/step_effects.h"
 #include "protocol/inode_update.h"
 #include "protocol/shard_map.h"
@@ -76,8 +77,9 @@ Status ApplyRecord(Tables& tables, JournalId journal, const Record& record) {
   return {};
 }
 
-// Advances `watermark` over each applied record.
-Status ApplyRecords(Tables& tables, const CommitRequest& command, Sequence& watermark) {
+// Advances the watermark of `journal` over each applied record.
+Status ApplyRecords(Tables& tables, const CommitRequest& command, JournalState& journal) {
+  Sequence& watermark = journal.watermark;
   for (const Record& record : command.records) {
     if (record.sequence <= watermark) continue;
     const Status status =
@@ -90,6 +92,7 @@ Status ApplyRecords(Tables& tables, const CommitRequest& command, Sequence& wate
       return status.WithContext(
           fmt::format("record {}.{}", record.sequence.mount_epoch, record.sequence.counter));
     }
+    ResolveIncompleteEntries(tables, record, journal);
     watermark = record.sequence;
   }
   return {};
@@ -178,7 +181,7 @@ Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command
   const auto [id, epoch] = command.mount;
   HIVEFS_TRY(CheckMount(tables, command.mount));
   JournalState journal = tables.GetJournal(id);
-  const Status status = ApplyRecords(tables, command, journal.watermark);
+  const Status status = ApplyRecords(tables, command, journal);
   if (!command.records.empty()) tables.PutJournal(id, journal);
   HIVEFS_TRY(status);
 
@@ -189,6 +192,10 @@ Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command
   for (const OwnedInode& released : command.released_inodes) {
     std::optional<Inode> inode = tables.FindInode(released.inode);
     if (inode && inode->owner == Ownership{id, released.generation}) {
+      if (!journal.incomplete_files.empty()) {
+        RemoveIncompleteEntry(tables, *inode);
+        inode = tables.FindInode(released.inode).value_or(*inode);
+      }
       inode->owner.journal = {};
       tables.PutInode(*std::move(inode));
     }

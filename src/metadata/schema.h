@@ -70,6 +70,7 @@ struct JournalState {
   std::vector<uint64_t> later_prepare_ids;
   uint64_t first_unanswered_id = 0;
   std::vector<uint64_t> outcome_ids;
+  std::map<Sequence, InodeId> incomplete_files;  // By awaited record; see incomplete_entries.h.
 };
 
 struct OwnershipGrant {

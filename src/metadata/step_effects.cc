@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "metadata/file_locks.h"
 #include "metadata/file_map.h"
+#include "metadata/incomplete_entries.h"
 #include "protocol/inode_update.h"
 
 namespace hivefs::metadata {
@@ -79,6 +80,7 @@ void ApplyEntryStep(Tables& tables, Inode& directory, const EntryStep& step) {
   }
   if (step.inode) {
     tables.Put(key, StoredEntry{step.name, step.inode, step.type, step.last_record});
+    if (step.last_record) TrackIncompleteEntry(tables, *step.last_record, step.inode);
     if (S_ISDIR(step.type)) ++directory.attributes.link_count;
   } else {
     tables.Delete(key);

@@ -41,7 +41,12 @@ class SalvageWorkload final : public Workload {
       if (!file->second.content.starts_with(content)) {
         context_.ReportViolation("integrity", path + " is no prefix of the written bytes");
       }
-      if (file->second.content == content) complete_names.insert(name);
+      if (file->second.content == content) {
+        complete_names.insert(name);
+      } else if (file->second.is_published_by_rename && name == file->first &&
+                 path.starts_with(directory_)) {
+        context_.ReportViolation("atomic rename", path + " is partial");
+      }
     }
     for (const auto& [name, file] : files_) {
       if (!file.is_closed || complete_names.contains(name)) continue;
@@ -57,20 +62,27 @@ class SalvageWorkload final : public Workload {
     std::string content;
     uint64_t journal_loss_count = 0;
     bool is_closed = false;
+    bool is_published_by_rename = false;
   };
 
   Task<Status> WriteFiles(const SimulatedHost& host, SimulatedMount& mount) {
     std::string directory = directory_;
     for (uint64_t count = random_.GenerateBetween(1, 6); count > 0; --count) {
       const std::string name = fmt::format("file{}", files_.size());
-      WrittenFile& file = files_[name] = {&host, context_.GenerateContent(context_.GenerateSize()),
+      // The rename of a large file precedes the commit of its content.
+      const size_t chunk_size = context_.cluster().options().chunking.mean_size;
+      const bool is_large = chunk_size <= 4096 && random_.GenerateBool(0.2);
+      const size_t size =
+          context_.GenerateSize() + (is_large ? kMinEarlyRenameChunkCount * chunk_size : 0);
+      WrittenFile& file = files_[name] = {&host, context_.GenerateContent(size),
                                           context_.GetJournalLossCount(host)};
       if (random_.GenerateBool(0.4)) {
         directory += fmt::format("/for-{}", name);
         HIVEFS_CO_TRY(co_await mount.MakeDirectory(directory));
       }
       const std::string path = fmt::format("{}/{}", directory, name);
-      const std::string first_path = random_.GenerateBool(0.3) ? path + ".tmp" : path;
+      file.is_published_by_rename = is_large || random_.GenerateBool(0.3);
+      const std::string first_path = file.is_published_by_rename ? path + ".tmp" : path;
       HIVEFS_CO_TRY(co_await mount.WriteFile(first_path, file.content));
       if (first_path != path) HIVEFS_CO_TRY(co_await mount.Rename(first_path, path));
       spdlog::debug("closed {}", first_path);

@@ -27,6 +27,27 @@ TEST_F(JournalCommandTest, GapStopsRecordsAndReleases) {
   EXPECT_EQ(GetInode(file).owner.journal, kMountA.journal);
 }
 
+TEST_F(JournalCommandTest, EarlyRenameIsUndoneIfTheJournalLosesItsRecord) {
+  for (const std::string fate : {"applied", "skipped", "passed", "released"}) {
+    const InodeId file = CreateInode("temporary");
+    CommitRequest commit = MakeCommit(MakeWrite(file, 0, 1, 10, 1));
+    Record& record = commit.records.front();
+    TakeValue(Execute(kMountA, RenameOperation{kRootInode,
+                                               "temporary",
+                                               kRootInode,
+                                               fate,
+                                               RenameMode::kNoReplace,
+                                               {},
+                                               file,
+                                               {kMountA.journal, record.sequence}}));
+    if (fate != "applied") record.operation = {};
+    if (fate == "passed") ++record.sequence.counter;
+    if (fate == "released") commit = {.mount = kMountA, .released_inodes = {{file, 1}}};
+    TakeValue(Apply(commit));
+    EXPECT_EQ(tables_.FindEntry(kRootInode, fate).has_value(), fate == "applied") << fate;
+  }
+}
+
 TEST_F(JournalCommandTest, RecordNeedsTheCurrentOwnership) {
   const InodeId file = CreateInode("file");
   const CommitRequest commit = MakeCommit(MakeWrite(file, 0, 1, 10, 1));

@@ -1,0 +1,5 @@
+# 112: What review and fresh seeds found in the speed work
+
+| Change | Fault | Found by | Fix |
+|---|---|---|---|
+| Renames that precede the upload | An entry counted as complete once the watermark had passed its record. After journal damage, a skip record advances the watermark too, so a partial file appeared under its final name. | Reading. The salvage workload wrote only small files and accepted any prefix; extended, it failed 4 of 600 seeds. | The shard tracks the awaited records, and unlinks a file whose record is skipped or missing. |
