@@ -19,6 +19,9 @@ constexpr Duration kMaxConfirmationWait = 900ms;
 constexpr uint64_t kMinBulkFlushBytes = 32 * kMiB;
 constexpr int kBulkFlushWaitDivisor = 8;
 constexpr Duration kMaxBulkFlushWait = 50ms;
+// In a series of frames, the journal takes the bytes while the writer is still writing.
+constexpr uint64_t kMaxFrameBytes = 12 * kMiB;
+constexpr Duration kMaxFrameInterval = 1s;
 
 }  // namespace
 
@@ -56,10 +59,10 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
   open_batch_cost_ += cost;
   open_batch_.writes.push_back(std::move(write));
   if (open_batch_cost_ >= kMinBatchBytes && sealed_.empty()) SealBatch(StreamCut::kNone);
-  if (flush_predictor_.RecordWrite()) scope_.Spawn(SyncAhead());
+  if (flush_predictor_.RecordChange()) scope_.Spawn(SyncAhead());
 }
 
-// Overlaps the disk write with the reply to a write and the arrival of its fsync.
+// Overlaps the disk write with the reply to a change and the arrival of its fsync or close.
 Task<> FileWriter::SyncAhead() {
   co_await YieldToLoop();
   if (!(co_await StartFlush()).ok()) co_return;
@@ -74,6 +77,8 @@ void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {
   SealBatch(StreamCut::kForced);
   cut_serial_ = StartChange(kChangeBacklogBytes);
   view_->ApplyChange(cut_serial_, operation, chunks);
+  if (change != nullptr && components_.attribute_flush_predictor.RecordChange())
+    scope_.Spawn(SyncAhead());
   EnqueueSealed(
       StagedRecord{std::move(operation), std::move(chunks), cut_serial_, kChangeBacklogBytes});
 }
@@ -92,7 +97,11 @@ Future<Status> FileWriter::Flush() {
 Future<Status> FileWriter::StartFlush() {
   const uint64_t byte_count = std::exchange(unflushed_bytes_, 0);
   // A rename or another host's open often follows the flush of a large file.
-  if (byte_count >= kMinBatchBytes) expedited_serial_ = last_serial_;
+  if (byte_count >= kMinBatchBytes) {
+    expedited_serial_ = last_serial_;
+    components_.frame_series_end =
+        byte_count <= kMaxFrameBytes ? GetTime() + kMaxFrameInterval : TimePoint{};
+  }
   if (byte_count >= kMinBulkFlushBytes && components_.push.throttle.IsProgressing(GetTime())) {
     scope_.Spawn([this, serial = last_serial_]() -> Task<> {
       co_await SleepFor(
@@ -165,6 +174,10 @@ void FileWriter::LimitTailMemory() {
 
 void FileWriter::StageRecord(StagedRecord record) {
   staged_serial_ = record.serial;
+  if (unflushed_bytes_ >= kMinBatchBytes && unflushed_bytes_ <= kMaxFrameBytes &&
+      GetTime() < components_.frame_series_end) {
+    DemandJournaling(record.serial);
+  }
   const bool was_idle = staged_.empty();
   const uint64_t max_cost = components_.push.journal->GetMaxReservationBytes();
   for (StagedRecord& part : DivideRecord(std::move(record), max_cost)) {
