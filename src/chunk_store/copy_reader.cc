@@ -86,6 +86,10 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
   HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
   ChunkNodeContext& node = shard_.node;
   if (shard_.table.ExceedsMemory()) co_await PrefetchUncachedLocations(request.hashes);
+  // Hosts that read one file together share each disk read, through the cache.
+  for (const ChunkHash& hash : request.hashes) {
+    while (loading_hashes_.contains(hash)) co_await loaded_.Wait();
+  }
   ReadChunksReply reply{.map_version = node.router.GetShardMap()->version};
   std::optional<std::map<ChunkHash, ChunkLocation>> staged;
   std::vector<RequestedCopy> reads;
@@ -111,8 +115,13 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
     credit =
         HIVEFS_CO_TRY(co_await node.read_credits.Acquire(caller.name, disk_bytes, memory_bytes));
   }
+  for (const RequestedCopy& read : reads) loading_hashes_.insert(read.hash);
+  const absl::Cleanup end_loading = [&] {
+    for (const RequestedCopy& read : reads) loading_hashes_.erase(read.hash);
+    if (!reads.empty()) loaded_.NotifyAll();
+  };
   std::vector<Result<LocatedChunk>> copies =
-      co_await ReadRequestedCopies(std::move(reads), request.verifies_hashes);
+      co_await ReadRequestedCopies(reads, request.verifies_hashes);
   auto copy = copies.begin();
   for (EncodedChunk& chunk : reply.chunks) {
     if (!chunk.bytes.empty()) continue;

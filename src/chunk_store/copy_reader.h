@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <optional>
 #include <vector>
 
+#include "async/notifier.h"
 #include "chunk_store/attachment_store.h"
 
 namespace hivefs {
@@ -48,6 +51,8 @@ class CopyReader {
   ChunkShardContext& shard_;
   const ChunkAttachmentStore& attachments_;
   TimePoint next_warning_time_;
+  absl::flat_hash_set<ChunkHash> loading_hashes_;  // HandleRead is reading them from disk.
+  Notifier loaded_;
 };
 
 }  // namespace hivefs

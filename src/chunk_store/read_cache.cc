@@ -5,6 +5,8 @@
 namespace hivefs {
 namespace {
 
+constexpr uint64_t kReadPaddingBytes = 8 * kKiB;  // A direct read covers whole blocks.
+
 uint64_t GetMemorySize(const EncodedChunk& chunk) {
   return chunk.bytes.size() + (3 * sizeof(chunk));
 }
@@ -12,12 +14,17 @@ uint64_t GetMemorySize(const EncodedChunk& chunk) {
 }  // namespace
 
 NodeReadCache::NodeReadCache(uint64_t capacity_bytes)
-    : capacity_bytes_(capacity_bytes), recent_reads_((capacity_bytes / (16 * kKiB)) + 1) {}
+    : new_capacity_bytes_(capacity_bytes / 4),
+      capacity_bytes_(capacity_bytes - new_capacity_bytes_),
+      recent_reads_((capacity_bytes / (16 * kKiB)) + 1) {}
 
 std::optional<EncodedChunk> NodeReadCache::FindChunk(const ChunkHash& hash) {
   const std::lock_guard lock(mutex_);
   const auto position = positions_.find(hash);
-  if (position == positions_.end()) return std::nullopt;
+  if (position == positions_.end()) {
+    const auto found = new_chunks_.find(hash);
+    return found == new_chunks_.end() ? std::nullopt : std::optional(found->second);
+  }
   chunks_.splice(chunks_.begin(), chunks_, position->second);
   return chunks_.front();
 }
@@ -26,7 +33,22 @@ void NodeReadCache::RecordRead(const EncodedChunk& chunk) {
   const ChunkHash& hash = chunk.descriptor.hash;
   const size_t slot = ParseKeyPart<uint32_t>(hash.view(), 4) % recent_reads_.size();
   const auto fingerprint = ParseKeyPart<uint32_t>(hash.view(), 8);
-  if (recent_reads_[slot].exchange(fingerprint, std::memory_order_relaxed) != fingerprint) return;
+  if (recent_reads_[slot].exchange(fingerprint, std::memory_order_relaxed) == fingerprint) {
+    AdmitChunk(chunk);
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  if (!new_chunks_.emplace(hash, chunk).second) return;
+  new_hashes_.push_back(hash);
+  for (new_bytes_ += GetMemorySize(chunk) + kReadPaddingBytes; new_bytes_ > new_capacity_bytes_;
+       new_hashes_.pop_front()) {
+    new_bytes_ -=
+        GetMemorySize(new_chunks_.extract(new_hashes_.front()).mapped()) + kReadPaddingBytes;
+  }
+}
+
+void NodeReadCache::AdmitChunk(const EncodedChunk& chunk) {
+  const ChunkHash& hash = chunk.descriptor.hash;
   EncodedChunk copy = chunk;
   copy.bytes = Buffer::CopyFrom(chunk.bytes.view());  // The original is a slice of a larger read.
   const std::lock_guard lock(mutex_);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <deque>
 #include <list>
 #include <mutex>
 #include <optional>
@@ -13,7 +14,8 @@
 namespace hivefs {
 
 // A node's least-recently-used cache of stored chunks, since containers bypass the page cache. It
-// admits a chunk at its second read, so that streaming reads do not evict hot chunks. Thread-safe.
+// admits a chunk at its second read, so that streaming reads do not evict hot chunks. After a
+// first read it keeps the chunk briefly, without a copy, for hosts that read together. Thread-safe.
 class NodeReadCache {
  public:
   explicit NodeReadCache(uint64_t capacity_bytes);
@@ -22,12 +24,19 @@ class NodeReadCache {
   void RecordRead(const EncodedChunk& chunk);
 
  private:
+  void AdmitChunk(const EncodedChunk& chunk);
+
+  const uint64_t new_capacity_bytes_;
   const uint64_t capacity_bytes_;
   std::mutex mutex_;
   uint64_t used_bytes_ = 0;
   std::vector<std::atomic<uint32_t>> recent_reads_;  // Direct-mapped fingerprints.
   std::list<EncodedChunk> chunks_;                   // Most recently used first.
   absl::flat_hash_map<ChunkHash, std::list<EncodedChunk>::iterator> positions_;
+  // Read once. Evicted in order, because the chunks of one disk read share their allocation.
+  absl::flat_hash_map<ChunkHash, EncodedChunk> new_chunks_;
+  std::deque<ChunkHash> new_hashes_;
+  uint64_t new_bytes_ = 0;
 };
 
 }  // namespace hivefs

@@ -179,6 +179,7 @@ Status RunMount(MountArguments& arguments) {
   // A host with little memory gets few threads too.
   const uint64_t parallelism =
       std::min<uint64_t>(std::thread::hardware_concurrency(), options.memory_bytes / (48 * kMiB));
+  arguments.fuse.prefetches_pages = options.memory_bytes >= 256 * kMiB;
   if (!config.worker_thread_count)
     config.worker_thread_count = std::clamp<uint64_t>(parallelism, 2, 16);
   if (!config.event_loop_count)

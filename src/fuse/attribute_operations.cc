@@ -26,6 +26,11 @@ AttributeChange ConvertToChange(const struct stat& values, int fields) {
 }
 
 Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile) {
+  if (MountAccess::IsOwnThread(request.thread_id())) {
+    const auto attributes =
+        HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
+    co_return request.ReplyAttributes(AttributeReply{request.inode(), attributes});
+  }
   co_return request.ReplyAttributes(
       co_await request.context().stale_retries.GetAttributes(request.thread_id(), request.inode()));
 }

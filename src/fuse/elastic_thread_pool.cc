@@ -28,9 +28,9 @@ void ElasticThreadPool::Submit(std::function<void()> job) {
   WakeIdleThread();
 }
 
-bool ElasticThreadPool::IsIdle() {
+size_t ElasticThreadPool::GetJobCount() {
   const std::lock_guard lock(mutex_);
-  return jobs_.empty() && running_count_ == 0;
+  return jobs_.size() + running_count_;
 }
 
 void ElasticThreadPool::WakeIdleThread() {

@@ -19,7 +19,8 @@ class ElasticThreadPool {
   ~ElasticThreadPool();
 
   void Submit(std::function<void()> job);
-  bool IsIdle();
+  size_t GetJobCount();  // Queued or running.
+  bool IsIdle() { return GetJobCount() == 0; }
 
  private:
   // If a job is queued, ensures that a thread waits to run it. The caller holds mutex_.

@@ -7,6 +7,8 @@
 namespace hivefs {
 namespace {
 
+// Marks the open file of PagePrefetcher, which reads through an application's handle.
+constexpr uint64_t kBorrowedHandleBit = uint64_t{1} << 63;
 constexpr uint64_t kSeekBlockSize = 4096;
 
 uint64_t GetBlockStart(uint64_t offset) { return offset - offset % kSeekBlockSize; }
@@ -36,7 +38,19 @@ fuse_file_info BuildFileInfo(const OpenReply& reply) {
   return info;
 }
 
+// Without `noflush`, this process would wait for itself if it were killed with the file open.
+Status ReplyBorrowedHandle(FuseRequest& request) {
+  const auto handle = request.context().page_prefetcher.FindHandle(request.inode());
+  if (!handle) return Status::FromErrno(EBADF);
+  fuse_file_info info = BuildFileInfo({.handle = *handle, .keep_cache = true});
+  info.fh |= kBorrowedHandleBit;
+  info.noflush = 1;
+  request.SendReply(fuse_reply_open, &info);
+  return {};
+}
+
 Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
+  if (MountAccess::IsOwnThread(request.thread_id())) co_return ReplyBorrowedHandle(request);
   Filesystem& filesystem = request.filesystem();
   const int flags = file.info.flags;
   if ((flags & O_TRUNC) != 0) request.DeclareChange(request.inode());
@@ -65,9 +79,14 @@ Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, F
   co_return Status();
 }
 
-Task<Status> HandleRead(FuseRequest& request, size_t size, off_t offset, FuseFile file) {
-  BufferList data =
-      HIVEFS_CO_TRY(co_await request.filesystem().Read(file.GetHandle(), offset, size));
+Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, FuseFile file) {
+  const FileHandleId handle{file.info.fh & ~kBorrowedHandleBit};
+  // Only a direct read has a lock owner.
+  if (handle == file.GetHandle() && file.info.lock_owner == 0) {
+    request.context().page_prefetcher.RecordRead(
+        handle, {request.inode(), offset, size, (file.info.flags & O_ACCMODE) == O_RDWR});
+  }
+  BufferList data = HIVEFS_CO_TRY(co_await request.filesystem().Read(handle, offset, size));
   co_await request.ReplyData(std::move(data));
   co_return Status();
 }
@@ -98,6 +117,8 @@ Task<Status> HandleFlush(FuseRequest& request, FuseFile file) {
 Task<Status> HandleRelease(FuseRequest& request, FuseFile file) {
   // Nobody waits for the reply, but until then the request occupies a background slot.
   request.ReplyErrno(0);
+  if ((file.info.fh & kBorrowedHandleBit) != 0) co_return Status();
+  request.context().page_prefetcher.RemoveHandle(file.GetHandle(), request.inode());
   co_await request.filesystem().Release(file.GetHandle());
   co_return Status();
 }

@@ -13,6 +13,12 @@ namespace {
 // The kernel sends one interrupt for the first signal, and none for a later SIGKILL.
 constexpr Duration kKillCheckInterval = 200ms;
 
+// umount(8) examines its target first, and continues after an error.
+bool MayKeepWaiting(FuseRequest& request) {
+  return !IsThreadKilled(request.thread_id()) &&
+         !(request.extras().reads_root_attributes && IsUnmountProgram(request.thread_id()));
+}
+
 }  // namespace
 
 std::unique_ptr<FuseRequest> FuseDispatcher::CreateRequest(fuse_req_t request, InodeId inode) {
@@ -42,7 +48,7 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   context_.write_intake.BeginWrite(write_size);
   // A close runs even if it has been answered. The kernel sends no interrupt for that of an exit.
   const auto is_needed = [&] { return request->extras().is_close || !request->IsAnswered(); };
-  if (request->extras().is_close) WatchCaller(*request);
+  if (request->extras().is_close || request->extras().reads_root_attributes) WatchCaller(*request);
   while (is_needed() && IsBlocked(*request)) co_await unblocked_.Wait();
   if (is_needed()) {
     running_[request.get()] = true;
@@ -77,8 +83,7 @@ Task<> FuseDispatcher::AnswerKilledCallers() {
   while (!watched_.empty()) {
     co_await SleepFor(kKillCheckInterval);
     for (const auto& [request, deadline] : watched_) {
-      if (request->IsAnswered() || GetTime() < deadline || !IsThreadKilled(request->thread_id()))
-        continue;
+      if (request->IsAnswered() || GetTime() < deadline || MayKeepWaiting(*request)) continue;
       if (running_.at(request)) abandoned_.insert(request);
       request->ReplyErrno(EINTR);
       unblocked_.NotifyAll();  // Ends the request if its handler has not started.

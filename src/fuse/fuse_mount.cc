@@ -70,9 +70,9 @@ FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMount
     : options_(std::move(options)),
       polling_([this] { return options_.allows_polling && HasIdleProcessors(); }),
       stale_retries_(filesystem, notifier_, access_),
-      dispatcher_({environment, filesystem, notifier_, stale_retries_, write_intake_}, [this] {
-        LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordReply(GetTime()));
-      }) {}
+      dispatcher_(
+          {environment, filesystem, notifier_, stale_retries_, write_intake_, page_prefetcher_},
+          [this] { LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordReply(GetTime())); }) {}
 
 Status FuseMount::CreateSession() {
   fuse_lowlevel_ops operations{.init = NegotiateFuseCapabilities};

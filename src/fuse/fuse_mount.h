@@ -15,6 +15,7 @@ struct FuseMountOptions {
   std::string mount_point;                  // From PrepareMountPoint.
   std::vector<std::string> kernel_options;  // Such as "ro" and "noexec".
   bool allows_polling = true;
+  bool prefetches_pages = true;
   uint64_t max_unanswered_write_bytes = 0;
 };
 
@@ -48,6 +49,7 @@ class FuseMount {
   KernelNotifier notifier_{access_};
   StaleRetryHandler stale_retries_;
   WriteIntake write_intake_{options_.max_unanswered_write_bytes};
+  PagePrefetcher page_prefetcher_{access_, options_.prefetches_pages};
   FuseDispatcher dispatcher_;
   FuseMessageReader reader_;
   bool is_initialized_ = false;

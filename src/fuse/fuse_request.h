@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/filesystem.h"
+#include "fuse/page_prefetcher.h"
 #include "fuse/stale_retry.h"
 #include "fuse/write_intake.h"
 
@@ -18,6 +19,7 @@ struct FuseContext {
   KernelCache& kernel_cache;
   StaleRetryHandler& stale_retries;
   WriteIntake& write_intake;
+  PagePrefetcher& page_prefetcher;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
 };
 
@@ -26,6 +28,7 @@ struct FuseRequestExtras {
   Buffer write_data;
   bool clears_set_id_bits = false;
   bool is_close = false;  // FLUSH or RELEASE.
+  bool reads_root_attributes = false;
 };
 
 // A directory entry or, with an empty name, an inode's content and attributes.

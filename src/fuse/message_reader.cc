@@ -70,6 +70,8 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int des
                 std::min(header.len - kWriteHeaderSize, write_data_.size()));
   }
   message.extras.clears_set_id_bits = HasKillSetIdFlag(header.opcode, message_.data());
+  message.extras.reads_root_attributes =
+      header.opcode == FUSE_GETATTR && header.nodeid == FUSE_ROOT_ID;
   message.extras.is_close = header.opcode == FUSE_FLUSH || header.opcode == FUSE_RELEASE;
   return message;
 }

@@ -16,6 +16,7 @@ namespace {
 
 // No directory entry has such a name, and the kernel passes up to 1,024 bytes.
 constexpr size_t kInodeNameLength = kMaxNameLength + 1;
+constexpr size_t kMaxFileJobCount = 8;
 
 }  // namespace
 
@@ -53,6 +54,30 @@ Future<uint64_t> MountAccess::ReloadSize(InodeId inode) {
     statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_SIZE,
           &attributes);
     return attributes.stx_size;
+  });
+}
+
+bool MountAccess::StartFileJob(InodeId inode, std::function<void(int descriptor)> job) {
+  if (readahead_threads_.GetJobCount() >= kMaxFileJobCount) return false;
+  readahead_threads_.Submit([path = GetInodePath(inode), job = std::move(job)] {
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+    if (file.IsOpen()) job(file.get());
+  });
+  return true;
+}
+
+bool MountAccess::StartReadahead(InodeId inode, uint64_t begin, uint64_t end, uint64_t step_bytes) {
+  return StartFileJob(inode, [=](int descriptor) {
+    for (uint64_t offset = begin; offset < end; offset += step_bytes) {
+      readahead(descriptor, static_cast<off_t>(offset), std::min(step_bytes, end - offset));
+    }
+  });
+}
+
+bool MountAccess::StartWriteback(InodeId inode, uint64_t begin, uint64_t end) {
+  return StartFileJob(inode, [=](int descriptor) {
+    sync_file_range(descriptor, static_cast<off_t>(begin), static_cast<off_t>(end - begin),
+                    SYNC_FILE_RANGE_WRITE);
   });
 }
 

@@ -23,7 +23,7 @@ class MountAccess {
   explicit MountAccess(std::string mount_point) : mount_point_(std::move(mount_point)) {}
 
   static bool IsOwnThread(pid_t thread_id);
-  // Returns the inode if a lookup comes from LockInode or ReloadSize.
+  // Returns the inode if a lookup is one of this class for an inode.
   static std::optional<InodeId> ParseInodeName(pid_t thread_id, const std::string& name);
 
   // Makes the kernel send a request while it holds the lock of `inode`.
@@ -32,15 +32,21 @@ class MountAccess {
   Future<uint64_t> ReloadSize(InodeId inode);
   // Makes the kernel look up each of the nested directories `names`. Returns an errno, or 0.
   Future<int> ResolvePath(std::vector<std::string> names);
-  bool IsIdle() { return threads_.IsIdle(); }
+  // These open `inode`. They do nothing, and return false, while many of them are pending.
+  // `step_bytes` is at most the kernel's readahead limit.
+  bool StartReadahead(InodeId inode, uint64_t begin, uint64_t end, uint64_t step_bytes);
+  bool StartWriteback(InodeId inode, uint64_t begin, uint64_t end);
+  bool IsIdle() { return threads_.IsIdle() && readahead_threads_.IsIdle(); }
 
  private:
   template <typename Function>
   auto RunOnThread(Function function);
+  bool StartFileJob(InodeId inode, std::function<void(int descriptor)> job);
   std::string GetInodePath(InodeId inode) const;
 
   const std::string mount_point_;
   ElasticThreadPool threads_{"fuse-access"};
+  ElasticThreadPool readahead_threads_{"fuse-readahead"};
 };
 
 }  // namespace hivefs

@@ -40,6 +40,8 @@ bool IsThreadKilled(pid_t thread_id) {
          WIFSIGNALED(exit_code);
 }
 
+bool IsUnmountProgram(pid_t thread_id) { return ReadThreadFile(thread_id, "comm") == "umount\n"; }
+
 ThreadProgress GetThreadProgress(pid_t thread_id) {
   constexpr std::string_view kStateField = "\nState:\t";
   const std::string status = ReadThreadFile(thread_id, "status");

@@ -10,6 +10,7 @@ namespace hivefs {
 
 // True if a fatal signal is pending for the thread, or is ending it.
 bool IsThreadKilled(pid_t thread_id);
+bool IsUnmountProgram(pid_t thread_id);
 ThreadProgress GetThreadProgress(pid_t thread_id);
 
 }  // namespace hivefs

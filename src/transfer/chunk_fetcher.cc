@@ -116,8 +116,10 @@ class ChunkFetcher::GroupRead {
   Task<bool> AcceptChunks(std::vector<EncodedChunk> chunks) {
     std::erase_if(chunks, [](const EncodedChunk& chunk) { return chunk.bytes.empty(); });
     const size_t received_count = chunks.size();
+    uint64_t byte_count = 0;
+    for (const EncodedChunk& chunk : chunks) byte_count += chunk.descriptor.size;
     const std::vector<FetchedChunk> verified =
-        co_await fetcher_.environment_.RunOnWorker([chunks = std::move(chunks)] {
+        co_await fetcher_.environment_.RunOnWorkerIfLarge(byte_count, [chunks = std::move(chunks)] {
           std::vector<FetchedChunk> intact;
           for (const EncodedChunk& chunk : chunks) {
             Result<Buffer> bytes = VerifyChunk(chunk);

@@ -153,3 +153,13 @@ def test_killed_mount_releases_callers_during_a_blocked_invalidation(start_clust
     cluster.heal("host-0")
     cluster.start("host-0")
     assert path.read_bytes().startswith(b"changed")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs umount")
+def test_umount_needs_no_reachable_node(cluster, mounts):
+    assert os.listdir(mounts[0]) == []
+    cluster.pause("node-*")
+    time.sleep(2)  # The kernel's cached attributes expire.
+    for mount in mounts:
+        run_command("umount", mount, timeout=10)
+        assert not os.path.ismount(mount)

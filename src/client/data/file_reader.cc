@@ -17,7 +17,7 @@ constexpr int kMaxMissingCount = 3;
 
 constexpr size_t kMaxStreamCount = 8;
 // The kernel's concurrent reads of one stream arrive out of order.
-constexpr uint64_t kStreamToleranceBytes = 4 * kMiB;
+constexpr uint64_t kStreamToleranceBytes = 16 * kMiB;
 // The window is this multiple of the bytes that the stream has read.
 constexpr uint64_t kReadaheadGrowth = 4;
 constexpr uint64_t kMinReadaheadBytes = 256 * kKiB;
