@@ -29,13 +29,27 @@ Task<Result<EntryReply>> StaleRetryHandler::Lookup(pid_t thread_id, InodeId pare
     // The second attempt then sends a request before it takes any lock.
     kernel_cache_.InvalidateAttributes(parent);
   }
-  if (reply.target.inode || !existing_file) co_return reply;
+  if (!existing_file) co_return reply;
   // Another create could fail again. The file had this name during the call, so the call opens it.
-  const Result<AttributeReply> removed = co_await filesystem_.GetAttributes(existing_file->inode);
-  co_return removed.ok() ? EntryReply{{removed->inode, removed->attributes}} : EntryReply{};
+  Result<AttributeReply> file = reply.target;
+  if (!file->inode) file = co_await filesystem_.GetAttributes(existing_file->inode);
+  if (!file.ok() || !S_ISREG(file->attributes.mode)) {
+    co_return co_await filesystem_.Lookup(parent, name);
+  }
+  // If this reply invalidates an older entry, the kernel looks the name up once more.
+  if (!existing_file->was_returned) {
+    RecordEntry(existing_files_, thread_id,
+                {.parent = parent, .name = name, .inode = file->inode, .was_returned = true});
+  }
+  co_return EntryReply{{file->inode, file->attributes}};
 }
 
 Task<Result<AttributeReply>> StaleRetryHandler::GetAttributes(pid_t thread_id, InodeId inode) {
+  // This is the permission check that follows the last lookup.
+  if (const auto found = existing_files_.find(thread_id);
+      found != existing_files_.end() && found->second.inode == inode) {
+    existing_files_.erase(found);
+  }
   if (!moved_directories_.empty()) co_await WaitForMovedDirectory(thread_id);
   co_return co_await filesystem_.GetAttributes(inode, thread_id);
 }

@@ -26,6 +26,7 @@ class StaleRetryHandler {
     InodeId parent;
     std::string name;
     InodeId inode;
+    bool was_returned = false;
     TimePoint time = GetTime();
   };
   using EntryMap = std::map<pid_t, Entry>;

@@ -95,6 +95,7 @@ struct HostInode {
   TimePoint early_rename_deadline;  // Set by its creation, and cleared by a drain or rename.
   uint64_t release_tick = 0;        // The reply to an earlier request may lack local changes.
   uint64_t linked_tick = 0;         // The inode still had a name after this tick.
+  bool is_unreported = false;       // The host has certainly not reported it as a closed orphan.
   Sequence last_name_sequence;      // Of the last namespace record of this ownership.
 
   KernelFile kernel;

@@ -246,6 +246,7 @@ AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
   if (inode.state.attributes.link_count > 0 && IsCurrent(inode)) {
     inode.linked_tick = host_.leases.TakeTick();
   }
+  if (inode.linked_tick >= host_.open_report_tick) inode.is_unreported = true;
   if (inode.IsOwned() && inode.content) {
     inode.state.attributes.mapped_bytes = inode.content->GetMappedBytes();
   }

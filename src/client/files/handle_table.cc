@@ -58,7 +58,7 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
                                       Duration write_wait) {
   const HostInodePointer inode = file->inode;
   const bool may_be_reported_closed =
-      inode->linked_tick < host_.open_report_tick && !inode->content;
+      inode->linked_tick < host_.open_report_tick && !inode->is_unreported && !inode->content;
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilReleasedByReplay(inode->id()));
   HIVEFS_CO_TRY(co_await (file->is_writable ? reader_.GetKnownInode(inode->id())
                                             : reader_.GetInode(inode->id())));

@@ -114,6 +114,7 @@ Task<Result<QueryOpenInodesReply>> HostCallbackService::Handle(QueryOpenInodesRe
   QueryOpenInodesReply reply;
   for (const InodeId id : request.inodes) {
     const HostInodePointer inode = host_.inodes.Find(id);
+    if (inode) inode->is_unreported = false;
     if (!inode) continue;
     if (inode->handles.empty()) {
       inode->interest = nullptr;

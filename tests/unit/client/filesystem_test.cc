@@ -276,6 +276,22 @@ TEST_P(FilesystemTest, OpenRaisesTheSizeOfAKernelThatDiscardsEveryReply) {
   EXPECT_EQ(blocked_kernel_.file_size, 6);
 }
 
+TEST_P(FilesystemTest, ReapingOfAnotherFileDoesNotFailTheOpenOfARemovedFile) {
+  ASSERT_OK(WriteFile(0, "/file", "content"));
+  ASSERT_OK(WriteFile(0, "/other", "content"));
+  simulator_.RunFor(kReleaseTime);
+  InodeId inode;
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    inode = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file")).inode;
+    co_return co_await mount.Remove("/other");
+  }));
+  simulator_.RunFor(8s);
+  ASSERT_OK(RunOnHost(0, [](SimulatedMount& mount) { return mount.Remove("/file"); }));
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    co_return (co_await mount.filesystem().Open({}, inode, O_RDONLY)).status();
+  }));
+}
+
 TEST_P(FilesystemTest, LockIsRefusedWhileASilentOwnerHasUncommittedWrites) {
   const FileHandleId writer = OpenPath(0, "/file", O_RDWR | O_CREAT);
   const FileHandleId reader = OpenPath(1, "/file", O_RDONLY);
