@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kConcurrentProposalCount = 4;
 // The claim of an upload that has arrived. Callers use odd ids.
 constexpr uint64_t kArrivedClaimId = 2;
+// Halves the queues that a replay storm builds in the network (journal/163-storm-bystanders.md).
+constexpr uint64_t kReplayCreditFactor = 2;
 
 bool NeedsUpload(OfferAnswer answer) {
   return answer != OfferAnswer::kStored && answer != OfferAnswer::kInFlight;
@@ -134,8 +136,10 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
   // The claim follows the credit, so that no host depends on another's position in the queue.
   const uint64_t memory_bytes = (2 * kKiB) + (4 * sizeof(ChunkDescriptor) * answers.size());
   const uint64_t upload_count = finished_upload_count_;
-  TransferCredit credit = HIVEFS_CO_TRY(co_await shard_.node.upload_credits.Acquire(
-      caller.name, std::min<uint64_t>(byte_count, kMaxRequestChunkBytes), memory_bytes));
+  const uint64_t credit_bytes = std::min<uint64_t>(byte_count, kMaxRequestChunkBytes) *
+                                (request.is_replay ? kReplayCreditFactor : 1);
+  TransferCredit credit = HIVEFS_CO_TRY(
+      co_await shard_.node.upload_credits.Acquire(caller.name, credit_bytes, memory_bytes));
   skip_claimed_chunks();
   std::vector<ChunkHash> hashes;
   for (size_t index = 0; index < answers.size(); ++index) {

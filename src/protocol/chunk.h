@@ -52,6 +52,7 @@ struct OfferRequest {
   // kMissing answers need not be linearizable.
   uint64_t claim_id = 0;
   bool waits_for_uploads = false;  // First waits briefly for chunks that are in flight.
+  bool is_replay = false;          // The caller is replaying its journal.
 };
 
 struct UploadReply {

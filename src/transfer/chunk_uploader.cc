@@ -54,6 +54,7 @@ class ChunkUploader::ShardUpload {
       OfferRequest request = MakeOfferRequest(pending_);
       request.claim_id = claim_id;
       request.waits_for_uploads = wait_count > 0;
+      request.is_replay = uploader_.is_replaying_;
       const std::vector<OfferAnswer> answers =
           HIVEFS_CO_TRY(co_await uploader_.SendOffer(shard_, std::move(request), deadline_));
       const std::vector<GroupedChunk> missing = TakeMissingChunks(answers, wait_count);

@@ -51,6 +51,7 @@ class ChunkUploader {
   // replies, and cleared by polling in the background.
   bool IsPoolFull() const { return !full_shards_.empty(); }
   const ChunkUploadStatistics& GetStatistics() const { return statistics_; }
+  void SetReplaying(bool is_replaying) { is_replaying_ = is_replaying; }
 
  private:
   class ShardUpload;
@@ -63,6 +64,7 @@ class ChunkUploader {
   Environment& environment_;
   ShardRouter& router_;
   ChunkUploadStatistics statistics_;
+  bool is_replaying_ = false;
   std::vector<ShardId> full_shards_;
   TaskScope scope_;
 };

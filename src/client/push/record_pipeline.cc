@@ -73,7 +73,9 @@ Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& 
 }
 
 Task<> RecordPipeline::ReportReplay(size_t record_count, TimePoint start_time) {
+  components_->uploader.SetReplaying(true);
   if (!(co_await WaitUntilAllCommitted()).ok()) co_return;
+  components_->uploader.SetReplaying(false);
   spdlog::info("replayed {} records in {} ms", record_count, (GetTime() - start_time) / 1ms);
 }
 
