@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "async/wait.h"
@@ -33,6 +34,7 @@ class CachingShardRouter final : public ShardRouter {
   std::shared_ptr<const ShardMap> GetShardMap() override { return map_cache_.GetMap(); }
   void UpdateShardMap(ShardMap map) override { map_cache_.UpdateMap(std::move(map)); }
   void KeepNodesConnected() override { map_cache_.KeepNodesConnected(); }
+  TimePoint GetLastRetryTime() const override { return last_retry_time_; }
 
   Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request,
                                TimePoint deadline) override {
@@ -78,6 +80,7 @@ class CachingShardRouter final : public ShardRouter {
       }
       if (failure_count == 0) first_failure_time = GetTime();
       if (failure_count < kImmediateRetryCount || is_redirected) continue;
+      last_retry_time_ = GetTime();
       map_cache_.RequestRefresh();
       co_await SleepFor(ComputeRetryDelay(GetTime() - first_failure_time));
     }
@@ -137,6 +140,7 @@ class CachingShardRouter final : public ShardRouter {
   }
 
   RpcEndpoint& endpoint_;
+  std::atomic<TimePoint> last_retry_time_ = TimePoint::min();
   std::mutex mutex_;
   absl::flat_hash_map<ShardId, Route> routes_;
   absl::flat_hash_map<NodeId, TimePoint> failure_times_;

@@ -25,6 +25,8 @@ class ShardRouter {
   virtual void UpdateShardMap(ShardMap map) = 0;
   // For a host: keeps a control connection to every node of this and later maps.
   virtual void KeepNodesConnected() = 0;
+  // When a call was last repeated because it had not reached a leader.
+  virtual TimePoint GetLastRetryTime() const = 0;
 
   virtual Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request,
                                        TimePoint deadline) = 0;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kProgressCheckInterval = 250ms;
 constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kFailoverTimeout = 5s;
 constexpr Duration kFullPoolStallTimeout = 5s;
 constexpr uint64_t kMinRecordMemoryBytes = 8 * kMiB;
 
@@ -87,7 +88,8 @@ Task<> PushComponents::MonitorProgress() {
   const TimePoint progress_time = throttle.GetProgressTime();
   co_await SleepFor(kProgressCheckInterval);
   const auto is_stalled = [&] { return throttle.GetProgressTime() == progress_time; };
-  if (is_stalled() && !co_await IsHiveReachable(router) && is_stalled())
+  const bool is_shard_unavailable = router.GetLastRetryTime() > progress_time + kFailoverTimeout;
+  if (is_stalled() && (is_shard_unavailable || !co_await IsHiveReachable(router)) && is_stalled())
     throttle.RecordDisconnection();
   is_monitoring_ = false;
   capacity_changed.NotifyAll();

@@ -20,7 +20,7 @@ constexpr Duration kPipelineWindow = 40ms;
 constexpr uint64_t kBulkFileBacklogBytes = 2 * kMiB;
 constexpr Duration kProgressTimeout = 200ms;
 // A host whose backlog does not move for this long counts as disconnected.
-constexpr Duration kStallTimeout = 5s;
+constexpr Duration kStallTimeout = 30s;
 
 }  // namespace
 

@@ -66,6 +66,13 @@ TEST_F(WriteThrottleTest, AdmitsABoundedAmountOfSmallWritesDuringAFailover) {
   EXPECT_FALSE(throttle_.AdmitsWrite(0, now_));
 }
 
+TEST_F(WriteThrottleTest, KeepsItsLimitWhileUploadsWaitInALongQueue) {
+  throttle_.RecordAccepted(16 * kMiB, now_);
+  throttle_.RecordJournaled(16 * kMiB);
+  now_ += 8s;
+  EXPECT_FALSE(AdmitsBulkWrite());
+}
+
 TEST_F(WriteThrottleTest, LimitsOnlyMemoryWhileDisconnected) {
   throttle_.RecordAccepted(kGiB, now_);
   throttle_.RecordDisconnection();
