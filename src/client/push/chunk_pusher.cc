@@ -7,7 +7,7 @@
 namespace hivefs {
 namespace {
 
-constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
+constexpr uint64_t kMaxBatchBytes = 21 * kMiB;
 constexpr size_t kMaxBatchChunkCount = 4096;
 constexpr uint64_t kMaxInlineJoinBytes = 256 * kKiB;
 constexpr Duration kRetryDelay = 1s;
@@ -28,7 +28,7 @@ ChunkPusher::ChunkPusher(Environment& environment, Journal& journal, ChunkUpload
     : environment_(environment),
       journal_(journal),
       uploader_(uploader),
-      max_batch_bytes_(std::min(kMaxBatchBytes, max_in_flight_bytes / 4)),
+      max_batch_bytes_(std::min(kMaxBatchBytes, max_in_flight_bytes / 3)),
       on_uploaded_(std::move(on_uploaded)),
       in_flight_bytes_(max_in_flight_bytes) {}
 

@@ -19,7 +19,6 @@ class ChunkPusher {
 
   // The Prepare of `chunks` has committed.
   void EnqueueChunks(const PendingChunkList& chunks);
-  uint64_t GetMaxBatchBytes() const { return max_batch_bytes_; }
 
  private:
   Task<> DispatchBatches();

@@ -11,11 +11,11 @@ namespace {
 // nothing about how fast new data would drain.
 constexpr uint64_t kInitialBacklogBytes = 4 * kMiB;
 constexpr Duration kUploadWindow = 1500ms;
-constexpr Duration kCommitWindow = 200ms;
+constexpr Duration kCommitWindow = 400ms;
 constexpr uint64_t kSmallFileBacklogBytes = 256 * kKiB;
 // While the backlog moves, bulk writers get only enough buffer to keep the pipeline full. The hive
 // then confirms their chunks before the journal would have to take them.
-constexpr uint64_t kMinPipelineBytes = 32 * kMiB;
+constexpr uint64_t kPipelineBatchCount = 4;
 constexpr Duration kPipelineWindow = 40ms;
 constexpr uint64_t kBulkFileBacklogBytes = 2 * kMiB;
 constexpr Duration kProgressTimeout = 200ms;
@@ -34,8 +34,9 @@ uint64_t WriteThrottle::DecayingSum::GetSum(TimePoint now) const {
   return static_cast<uint64_t>(static_cast<double>(sum_) * std::exp(-age));
 }
 
-WriteThrottle::WriteThrottle(uint64_t memory_bytes)
-    : max_buffered_bytes_(memory_bytes / 5 * 2),
+WriteThrottle::WriteThrottle(uint64_t memory_bytes, uint64_t batch_bytes)
+    : min_pipeline_bytes_(std::max(32 * kMiB, kPipelineBatchCount * batch_bytes)),
+      max_buffered_bytes_(memory_bytes / 5 * 2),
       max_retained_bytes_(memory_bytes / 4),
       uploaded_bytes_(kUploadWindow),
       committed_bytes_(kCommitWindow) {}
@@ -47,7 +48,8 @@ bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) cons
   if (IsDisconnected(now)) return true;
   const uint64_t committed_bytes = committed_bytes_.GetSum(now);
   if (IsProgressing(now) && file_backlog_bytes > kBulkFileBacklogBytes &&
-      buffered_bytes_ > kMinPipelineBytes + (committed_bytes / (kCommitWindow / kPipelineWindow))) {
+      buffered_bytes_ >
+          min_pipeline_bytes_ + (committed_bytes / (kCommitWindow / kPipelineWindow))) {
     return false;
   }
   const uint64_t limit = GetBacklogLimit(now);

@@ -14,7 +14,7 @@ inline constexpr uint64_t kChangeBacklogBytes = 2 * kKiB;
 // connected host's backlog within a few seconds of its measured drain rate. It does no I/O.
 class WriteThrottle {
  public:
-  explicit WriteThrottle(uint64_t memory_bytes);
+  WriteThrottle(uint64_t memory_bytes, uint64_t batch_bytes);
 
   // `file_backlog_bytes` is the writer's own share of the backlog. A file with a small share has
   // higher limits, so that it does not wait behind bulk writers.
@@ -54,6 +54,7 @@ class WriteThrottle {
   bool IsDisconnected(TimePoint now) const;
   void RecordProgress(TimePoint now);
 
+  const uint64_t min_pipeline_bytes_;
   const uint64_t max_buffered_bytes_;
   const uint64_t max_retained_bytes_;
   uint64_t buffered_bytes_ = 0;  // Accepted and not journaled.

@@ -31,7 +31,7 @@ class WriteThrottleTest : public testing::Test {
     return committed_bytes;
   }
 
-  WriteThrottle throttle_{kMemoryBytes};
+  WriteThrottle throttle_{kMemoryBytes, 8 * kMiB};
   TimePoint now_{1h};
 };
 
