@@ -84,7 +84,7 @@ Task<Status> ChunkAttachmentStore::PersistAttachment(uint64_t log_index, Buffer 
     copies.push_back(
         {.hash = hashes[index], .location = appended.locations[index], .pin = appended.pin});
   }
-  ReleaseAppliedCopies();
+  if (log_index <= shard_.replica.GetAppliedIndex()) ReleaseCopies(log_index);
   co_return Status();
 }
 
@@ -164,23 +164,33 @@ void ChunkAttachmentStore::ApplyCommand(uint64_t log_index, const StoreChunksCom
   }
 }
 
-void ChunkAttachmentStore::ReleaseAppliedCopies() {
-  ReleaseCopies(staged_.begin(), staged_.upper_bound(shard_.replica.GetAppliedIndex()));
+Task<> ChunkAttachmentStore::ReleaseAppliedCopies() {
+  const CopyTable& table = shard_.copies;
+  while (!staged_.empty() && staged_.begin()->first <= shard_.replica.GetAppliedIndex()) {
+    const uint64_t log_index = staged_.begin()->first;
+    if (table.HoldsAllIndexedChunks()) {  // The usual case after a restart.
+      staged_.erase(log_index);
+      continue;
+    }
+    std::vector<ChunkHash> hashes;
+    for (const StagedCopy& copy : staged_.begin()->second) hashes.push_back(copy.hash);
+    if (table.NeedsReconciliation() || table.IsSparse()) co_await table.PrefetchLocations(hashes);
+    ReleaseCopies(log_index);
+    co_await YieldToLoop();
+  }
 }
 
 void ChunkAttachmentStore::ReleaseTruncatedCopies() {
-  ReleaseCopies(staged_.upper_bound(shard_.replica.GetLastIndex()), staged_.end());
+  while (!staged_.empty() && staged_.rbegin()->first > shard_.replica.GetLastIndex()) {
+    ReleaseCopies(staged_.rbegin()->first);
+  }
 }
 
-void ChunkAttachmentStore::ReleaseCopies(StagedCopyMap::iterator begin,
-                                         StagedCopyMap::iterator end) {
-  for (auto copies = begin; copies != end; ++copies) {
-    for (const StagedCopy& copy : copies->second) {
-      InstallIfAbsent(copy);
-      DeleteUnreadableMark(copies->first, copy);
-    }
+void ChunkAttachmentStore::ReleaseCopies(uint64_t log_index) {
+  for (const StagedCopy& copy : staged_[log_index]) {
+    if (!shard_.copies.HoldsIndexedChunk(copy.hash)) InstallIfAbsent(copy);
   }
-  staged_.erase(begin, end);
+  staged_.erase(log_index);
 }
 
 void ChunkAttachmentStore::InstallIfAbsent(const StagedCopy& copy) {

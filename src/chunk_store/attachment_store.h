@@ -35,14 +35,14 @@ class ChunkAttachmentStore {
 
   // Ends the staging of copies that no entry will use: those at applied indexes, and those past the
   // end of the log. One whose chunk is indexed and absent is installed; the others become garbage.
-  void ReleaseAppliedCopies();
+  Task<> ReleaseAppliedCopies();
   void ReleaseTruncatedCopies();
 
  private:
   void MarkUnreadable(uint64_t log_index, const ChunkLocation& location);
   void DeleteUnreadableMark(uint64_t log_index, const StagedCopy& copy);
   void InstallIfAbsent(const StagedCopy& copy);
-  void ReleaseCopies(StagedCopyMap::iterator begin, StagedCopyMap::iterator end);
+  void ReleaseCopies(uint64_t log_index);
 
   ChunkShardContext& shard_;
   StagedCopyMap& staged_;

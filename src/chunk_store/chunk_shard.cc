@@ -44,7 +44,6 @@ ChunkShard::ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Rep
   ServeRequest(*this, &ChunkShard::HandleListRecords);
   ServeRequest(*this, &ChunkShard::HandleCollect);
   ServeRequest(*this, &ChunkShard::HandleGetStatistics);
-  attachments_.ReleaseAppliedCopies();
   scope_.Spawn(RunRepairLoop());
   scope_.Spawn(RunScrubLoop());
   registry_.AttachShard(context_.id, *this, scope_);
@@ -107,7 +106,7 @@ ChunkShardStatistics ChunkShard::GetStatistics() {
 Task<> ChunkShard::Settle(bool scrubs) {
   const Status status = co_await CatchUpWithLeader();
   if (!status.ok()) spdlog::warn("settling an outdated replica: {}", status.message());
-  attachments_.ReleaseAppliedCopies();
+  co_await attachments_.ReleaseAppliedCopies();
   if (status.ok()) attachments_.ReleaseTruncatedCopies();
   if (scrubs) co_await ScrubCopies(std::nullopt, UINT64_MAX);
   co_await repairer_.RunUrgentPasses();
@@ -172,7 +171,7 @@ Task<> ChunkShard::RunRepairLoop() {
   while (true) {
     co_await SleepFor(kRepairDelay);
     Future<> new_work = copies.WaitForWork();
-    attachments_.ReleaseAppliedCopies();
+    co_await attachments_.ReleaseAppliedCopies();
     co_await repairer_.RunPass();
     // A flush affects the whole node, so it waits for a pause unless a replica move depends on it.
     if (!context_.GetShardInfo().leaving_nodes.empty()) co_await repairer_.FlushRepairs();

@@ -9,6 +9,7 @@ constexpr std::string_view kFlagsKey = "f";
 constexpr char kRepairTag = 'r';
 constexpr char kUsageTag = 'u';
 constexpr size_t kMaxSparseHashCount = 65536;
+constexpr size_t kMaxListedRepairCount = 16384;
 
 void ScanTable(ShardStore& store, char tag, ShardStore::Visitor visitor) {
   store.Scan(MakeKey(tag), GetPrefixEnd(MakeKey(tag)), visitor);
@@ -110,11 +111,13 @@ void CopyTable::EnqueueRepair(const ChunkHash& hash) {
 void CopyTable::DequeueRepair(const ChunkHash& hash) {
   if (!NeedsRepair(hash)) return;
   store_.Delete(MakeKey(kRepairTag, hash));
+  listed_repairs_.erase(hash);
   --repair_count_;
 }
 
 bool CopyTable::NeedsRepair(const ChunkHash& hash) const {
-  return repair_count_ > 0 && store_.Get(MakeKey(kRepairTag, hash));
+  return repair_count_ > 0 &&
+         (listed_repairs_.contains(hash) || store_.Get(MakeKey(kRepairTag, hash)));
 }
 
 std::vector<ChunkHash> CopyTable::ListRepairs(const std::optional<ChunkHash>& after_hash,
@@ -126,6 +129,8 @@ std::vector<ChunkHash> CopyTable::ListRepairs(const std::optional<ChunkHash>& af
                 std::memcpy(hashes.emplace_back().bytes.data(), &key[1], sizeof(ChunkHash));
                 return hashes.size() < max_count;
               });
+  if (listed_repairs_.size() > kMaxListedRepairCount) listed_repairs_.clear();
+  listed_repairs_.insert(hashes.begin(), hashes.end());
   return hashes;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <vector>
@@ -38,6 +39,7 @@ class CopyTable {
       std::optional<ChunkHash> after_hash, size_t max_count) const;
   // For an indexed chunk: it has a copy that is not known to be damaged.
   bool HoldsIndexedChunk(const ChunkHash& hash) const;
+  bool HoldsAllIndexedChunks() const { return repair_count_ == 0 && flags_ == Flags(); }
   // Replaces any earlier copy, and ends the repair.
   void PutLocation(const ChunkHash& hash, const ChunkLocation& location);
   // The same, usually with no lookup, for a chunk that has just entered the index.
@@ -90,6 +92,8 @@ class CopyTable {
   Flags flags_since_reconciliation_began_;
   // Chunks whose copies were added while sparse. If they are all, a listing needs no table scan.
   absl::btree_set<ChunkHash> sparse_hashes_;
+  // A part of the repair queue that was listed recently; a repair looks its chunk up four times.
+  mutable absl::flat_hash_set<ChunkHash> listed_repairs_;
   uint64_t copy_count_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t repair_count_ = 0;

@@ -9,7 +9,9 @@ namespace {
 constexpr size_t kScanPageCount = 512;
 constexpr size_t kReconcilePageCount = 2048;
 constexpr uint64_t kRepairBatchBytes = 2 * kMiB;
-constexpr uint64_t kRepairOverheadBytes = kKiB;  // The memory for a chunk besides its bytes.
+// Stands for the CPU time of a chunk besides its bytes, so that a batch holds the loop only
+// briefly.
+constexpr uint64_t kRepairOverheadBytes = 8 * kKiB;
 constexpr size_t kConcurrentRepairCount = 4;
 constexpr Duration kRepairReadTimeout = 20s;
 constexpr Duration kConfirmationCatchUpTimeout = 500ms;
