@@ -68,8 +68,12 @@ class Filesystem {
   // Returns the names that lead from the root to `directory`.
   Task<Result<std::vector<std::string>>> GetDirectoryPath(InodeId directory);
 
-  // Attributes. `thread` is the caller, if the kernel is asking.
-  Task<Result<AttributeReply>> GetAttributes(InodeId inode, pid_t thread = 0);
+  // Attributes. `thread` is the caller, if the kernel is asking. In the reply to a permission
+  // check, a directory's times and link count may be outdated, as in that of Lookup.
+  Task<Result<AttributeReply>> GetAttributes(InodeId inode, pid_t thread = 0,
+                                             bool is_permission_check = false);
+  // True if `is_permission_check` would save a request to the hive.
+  bool HasOnlyPermissions(InodeId inode);
   Task<Result<AttributeReply>> SetAttributes(Caller caller, InodeId inode, AttributeChange change);
   Task<Result<std::string>> ReadSymlink(InodeId inode);
   Task<Result<std::string>> GetXattr(InodeId inode, std::string name);

@@ -6,14 +6,21 @@
 
 namespace hivefs {
 
-Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thread) {
+bool Filesystem::HasOnlyPermissions(InodeId inode) {
+  return host_->reader.HasOnlyPermissions(inode);
+}
+
+Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thread,
+                                                       bool is_permission_check) {
   MetadataReader& reader = BeginOperation().reader;
-  const HostInodePointer target = HIVEFS_CO_TRY(co_await reader.GetInode(inode));
+  const HostInodePointer target = HIVEFS_CO_TRY(
+      co_await (is_permission_check ? reader.GetPermissions(inode) : reader.GetInode(inode)));
   if (!target->handles.empty() && !target->kernel.HasCurrentSize()) {
     co_await host_->kernel_updater.UpdateFile(target);
   }
   ReplyTracker& replies = GetReplyTracker();
   for (const auto& entry : replies.ListGuardedEntries(inode)) {
+    if (entry->is_withdrawn) continue;
     const HostInodePointer current =
         HIVEFS_CO_TRY(co_await reader.Lookup(target, entry->reply.name));
     HIVEFS_CO_TRY(
@@ -56,7 +63,8 @@ Task<Result<std::string>> Filesystem::ReadSymlink(InodeId inode) {
 }
 
 Task<Result<std::string>> Filesystem::GetXattr(InodeId inode, std::string name) {
-  const HostInodePointer target = HIVEFS_CO_TRY(co_await BeginOperation().reader.GetInode(inode));
+  const HostInodePointer target =
+      HIVEFS_CO_TRY(co_await BeginOperation().reader.GetPermissions(inode));
   const auto found = target->state.xattrs.find(name);
   if (found == target->state.xattrs.end()) co_return Status(ErrorCode::kErrno, {}, ENODATA);
   co_return found->second;

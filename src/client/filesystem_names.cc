@@ -51,7 +51,6 @@ Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
   MetadataReader& reader = BeginOperation().reader;
   const HostInodePointer directory = HIVEFS_CO_TRY(co_await reader.GetKnownDirectory(parent));
   const HostInodePointer target = HIVEFS_CO_TRY(co_await reader.Lookup(directory, name));
-  if (!target) ++directory->directory->absent_name_count;
   KernelGrants& kernel = host_->context.kernel;
   const bool has_moved =
       target && target->directory &&
@@ -134,14 +133,14 @@ Task<Status> Filesystem::Rename(InodeId parent, std::string name, InodeId new_pa
   const RenameOperation operation{parent, name, new_parent, new_name, mode, context.GetWallTime()};
   HIVEFS_CO_TRY(co_await host_->names.Rename(operation));
 
-  const auto inherit_name = [&](InodeId directory, const std::string& entry, TimePoint expiry) {
+  const auto inherit_name = [&](InodeId directory, const std::string& entry, NameGrant grant) {
     const HostInodePointer inode = context.inodes.Find(directory);
-    context.kernel.InheritName(directory, entry, expiry,
+    context.kernel.InheritName(directory, entry, grant,
                                inode ? MetadataReader::GetNameExpiry(*inode) : TimePoint{});
   };
-  const TimePoint replaced_expiry = context.kernel.GetNameExpiry(new_parent, new_name);
-  inherit_name(new_parent, new_name, context.kernel.GetNameExpiry(parent, name));
-  if (mode == RenameMode::kExchange) inherit_name(parent, name, replaced_expiry);
+  const NameGrant replaced = context.kernel.GetNameGrant(new_parent, new_name);
+  inherit_name(new_parent, new_name, context.kernel.GetNameGrant(parent, name));
+  if (mode == RenameMode::kExchange) inherit_name(parent, name, replaced);
   co_return Status();
 }
 

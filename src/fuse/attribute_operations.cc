@@ -4,6 +4,7 @@
 
 #include "fuse/fuse_operations.h"
 #include "fuse/mount_control.h"
+#include "fuse/thread_state.h"
 
 namespace hivefs {
 namespace {
@@ -31,8 +32,18 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile) {
         HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
     co_return request.ReplyAttributes(AttributeReply{request.inode(), attributes});
   }
-  co_return request.ReplyAttributes(
-      co_await request.context().stale_retries.GetAttributes(request.thread_id(), request.inode()));
+  const bool is_permission_check = request.filesystem().HasOnlyPermissions(request.inode()) &&
+                                   co_await IsCheckingPermissions(request.thread_id());
+  const auto get_attributes = [&] {
+    return request.context().stale_retries.GetAttributes(request.thread_id(), request.inode(),
+                                                         is_permission_check);
+  };
+  Result<AttributeReply> reply = co_await get_attributes();
+  // A guarded directory refuses a thread once, and the kernel does not repeat an fstat.
+  if (reply.status().ToErrno() == ESTALE && co_await IsInDescriptorStat(request.thread_id())) {
+    reply = co_await get_attributes();
+  }
+  co_return request.ReplyAttributes(reply);
 }
 
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {

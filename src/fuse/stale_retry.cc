@@ -44,14 +44,15 @@ Task<Result<EntryReply>> StaleRetryHandler::Lookup(pid_t thread_id, InodeId pare
   co_return EntryReply{{file->inode, file->attributes}};
 }
 
-Task<Result<AttributeReply>> StaleRetryHandler::GetAttributes(pid_t thread_id, InodeId inode) {
+Task<Result<AttributeReply>> StaleRetryHandler::GetAttributes(pid_t thread_id, InodeId inode,
+                                                              bool is_permission_check) {
   // This is the permission check that follows the last lookup.
   if (const auto found = existing_files_.find(thread_id);
       found != existing_files_.end() && found->second.inode == inode) {
     existing_files_.erase(found);
   }
   if (!moved_directories_.empty()) co_await WaitForMovedDirectory(thread_id);
-  co_return co_await filesystem_.GetAttributes(inode, thread_id);
+  co_return co_await filesystem_.GetAttributes(inode, thread_id, is_permission_check);
 }
 
 Task<Result<CreateReply>> StaleRetryHandler::Create(pid_t thread_id, Caller caller, InodeId parent,

@@ -17,7 +17,8 @@ class StaleRetryHandler {
 
   // Like the methods of Filesystem.
   Task<Result<EntryReply>> Lookup(pid_t thread_id, InodeId parent, std::string name);
-  Task<Result<AttributeReply>> GetAttributes(pid_t thread_id, InodeId inode);
+  Task<Result<AttributeReply>> GetAttributes(pid_t thread_id, InodeId inode,
+                                             bool is_permission_check);
   Task<Result<CreateReply>> Create(pid_t thread_id, Caller caller, InodeId parent, std::string name,
                                    uint32_t mode, int flags);
 

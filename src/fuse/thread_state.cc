@@ -2,22 +2,99 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstdlib>
 
+#include "async/wait.h"
 #include "io/posix_file.h"
 
 namespace hivefs {
 namespace {
 
+std::string GetThreadPath(pid_t thread_id, std::string_view name) {
+  return fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
+}
+
 // Returns "" for a thread that is not visible.
 std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
-  auto contents = ReadFileContents(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
+  auto contents = ReadFileContents(GetThreadPath(thread_id, name));
   return contents.ok() ? *std::move(contents) : "";
 }
 
+// Returns the line of proc_pid_syscall(5), or "" if it cannot be read. The files of recent callers
+// stay open.
+std::string ReadSystemCall(pid_t thread_id) {
+  thread_local std::array<std::pair<pid_t, FileDescriptor>, 31> open_files;
+  auto& [cached_id, file] = open_files[thread_id % open_files.size()];
+  if (cached_id != thread_id) {
+    auto opened = OpenDescriptor(GetThreadPath(thread_id, "syscall"), O_RDONLY);
+    if (!opened.ok()) return "";
+    file = *std::move(opened);
+  }
+  std::array<char, 256> line{};
+  const ssize_t size = pread(file.get(), line.data(), line.size(), 0);
+  cached_id = size > 0 ? thread_id : 0;
+  return {line.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
+}
+
+constexpr std::array kPathSystemCalls{
+    SYS_openat,   SYS_openat2,   SYS_mkdirat,    SYS_mknodat,   SYS_unlinkat,   SYS_renameat2,
+    SYS_linkat,   SYS_symlinkat, SYS_readlinkat, SYS_faccessat, SYS_faccessat2, SYS_chdir,
+#ifdef SYS_renameat
+    SYS_renameat,
+#endif
+#ifdef SYS_open
+    SYS_open,     SYS_creat,     SYS_mkdir,      SYS_unlink,    SYS_rmdir,      SYS_rename,
+    SYS_link,     SYS_symlink,   SYS_readlink,   SYS_access,
+#endif
+};
+
+struct SystemCall {
+  int number = -1;
+  std::array<uint64_t, 6> arguments{};
+};
+
+// The number is -1 if the call is unknown.
+Task<SystemCall> GetSystemCall(pid_t thread_id) {
+  std::string line = ReadSystemCall(thread_id);
+  // The request can arrive before its thread sleeps, and this process may have preempted it.
+  for (Duration delay = 20us; line.starts_with("running") && delay < 50ms; delay *= 4) {
+    co_await SleepFor(delay);
+    line = ReadSystemCall(thread_id);
+  }
+  constexpr size_t kStackPointerIndex = 7;
+  const std::vector<absl::string_view> fields = absl::StrSplit(line, ' ');
+  SystemCall call;
+  uint64_t stack_pointer = 0;
+  // A 32-bit program has other numbers, and a kernel or io_uring thread has no user stack.
+  bool is_valid = fields.size() > kStackPointerIndex && absl::SimpleAtoi(fields[0], &call.number) &&
+                  absl::SimpleHexAtoi(fields[kStackPointerIndex], &stack_pointer) &&
+                  stack_pointer > UINT32_MAX;
+  for (size_t index = 0; is_valid && index < call.arguments.size(); ++index) {
+    is_valid = absl::SimpleHexAtoi(fields[index + 1], &call.arguments[index]);
+  }
+  co_return is_valid ? call : SystemCall{};
+}
+
 }  // namespace
+
+Task<bool> IsInDescriptorStat(pid_t thread_id) {
+  const SystemCall call = co_await GetSystemCall(thread_id);
+  co_return call.number == SYS_fstat ||
+      (call.number == SYS_newfstatat && (call.arguments[3] & AT_EMPTY_PATH) != 0) ||
+      (call.number == SYS_statx && (call.arguments[2] & AT_EMPTY_PATH) != 0);
+}
+
+Task<bool> IsCheckingPermissions(pid_t thread_id) {
+  const SystemCall call = co_await GetSystemCall(thread_id);
+  co_return std::ranges::count(kPathSystemCalls, call.number) > 0;
+}
 
 // The kernel turns every fatal signal into a pending SIGKILL for each thread. Once the thread is
 // exiting, the signal is in its exit code instead.

@@ -77,7 +77,7 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
     if (auto outcome = HIVEFS_CO_TRY(FindOutcome(context_.tables, key))) {
       co_return *std::move(outcome);
     }
-    Status status = co_await TryOperation(key, request.operation);
+    Status status = co_await TryOperation(key, request.operation, request.released);
     if (!status.ok() && !IsRetryable(status)) {
       // The log makes a failure final, so that a late duplicate cannot succeed. It also confirms
       // that this replica led when it read the state.
@@ -87,16 +87,22 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
   }
 }
 
-Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation) {
+Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
+                                    OwnedInode released) {
   const auto* lock = std::get_if<SetLockOperation>(&operation);
   if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
 
   const Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
   Steps local_steps;
   std::map<ShardId, Steps> remote_steps;
-  for (const Step& step : plan.steps) {
+  for (Step step : plan.steps) {
+    if (auto* link = std::get_if<LinkStep>(&step);
+        link != nullptr && link->inode == released.inode) {
+      link->released_generation = released.generation;
+    }
     const ShardId shard = context_.GetShardOf(GetSubject(step));
-    (shard == context_.replica.GetShardId() ? local_steps : remote_steps[shard]).push_back(step);
+    (shard == context_.replica.GetShardId() ? local_steps : remote_steps[shard])
+        .push_back(std::move(step));
   }
   const auto change = HIVEFS_CO_TRY(co_await AdmitSteps(key.mount.journal, local_steps));
   if (!remote_steps.empty() || plan.moves_directory) {

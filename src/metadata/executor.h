@@ -29,7 +29,7 @@ class Executor {
 
   Task<Result<Outcome>> ExecuteOnce(ExecuteRequest request);
   // On success the request has a stored outcome.
-  Task<Status> TryOperation(const RequestKey& key, Operation operation);
+  Task<Status> TryOperation(const RequestKey& key, Operation operation, OwnedInode released);
   Task<Result<Plan>> MakePlan(JournalId journal, Operation& operation);
   Task<Status> AdmitIncompleteEntry(JournalId journal, const Operation& operation,
                                     const StoredEntry& entry);

@@ -22,13 +22,14 @@ constexpr int kGenerationCounterBits = 20;
 
 LeaseTable::Change::Change(LeaseTable& table, JournalId writer, std::vector<InodeId> groups)
     : table_(table), writer_(writer), groups_(std::move(groups)) {
+  table_.RemoveExpiredNarrowInterests();
   for (const InodeId group_id : groups_) {
     Group& group = table_.groups_[group_id];
     ++group.change_count;
     if (std::exchange(group.last_writer, writer) != writer) {
       group.contention_end = GetTime() + kContentionDuration;
     }
-    for (const JournalId holder : std::vector(group.holders.begin(), group.holders.end())) {
+    for (const auto& [holder, expiry] : std::vector(group.holders.begin(), group.holders.end())) {
       if (holder == writer) continue;
       if (!group.is_contended) table_.scope_.Spawn(table_.MarkContended(group_id));
       table_.scope_.Spawn(table_.RevokeInterest(holder, group_id));
@@ -66,6 +67,7 @@ void LeaseTable::EnableGrants(uint64_t log_index) {
 
 LeaseGrant LeaseTable::GrantLease(JournalId journal) {
   if (!journal || last_generation_ == 0) return {};
+  RemoveExpiredNarrowInterests();
   RemoveIdleHosts();
   Host& host = hosts_[journal];
   if (host.generation == 0) host.generation = ++last_generation_;
@@ -91,19 +93,25 @@ bool LeaseTable::AddInterest(JournalId journal, InodeId group_id) {
   Host& host = found->second;
   Group& group = groups_[group_id];
   if (group.change_count > 0) return false;
-  if (group.holders.contains(journal)) return true;
-  if (group.is_contended) return false;
+  const bool is_holder = group.holders.contains(journal);
+  if (group.is_contended && !is_holder) return false;
+  if (IsNarrowGroup(group_id)) {
+    group.holders[journal] = host.expiry;
+    narrow_interests_.push_back({host.expiry, journal, group_id});
+    return true;
+  }
+  if (is_holder) return true;
   if (host.groups.size() >= std::max(kMinHostInterestCount, kMaxInterestCount / hosts_.size())) {
     const auto next = host.groups.upper_bound(group_id);
     scope_.Spawn(RevokeInterest(journal, next != host.groups.end() ? *next : *host.groups.begin()));
   }
-  group.holders.insert(journal);
+  group.holders.try_emplace(journal);
   host.groups.insert(group_id);
   return true;
 }
 
 Task<> LeaseTable::RevokeInterest(JournalId journal, InodeId group_id) {
-  Host& host = hosts_.at(journal);
+  Host& host = hosts_[journal];  // RemoveHost leaves its expired narrow interests.
   Group& group = groups_.at(group_id);
   // Later grants carry the invalidation, so they do not extend this wait.
   const TimePoint expiry = host.expiry;
@@ -173,6 +181,20 @@ void LeaseTable::RemoveIdleHosts() {
     if (host.expiry + kIdleHostTimeout < now) idle_journals.push_back(journal);
   }
   for (const JournalId journal : idle_journals) RemoveHost(journal);
+}
+
+void LeaseTable::RemoveExpiredNarrowInterests() {
+  const TimePoint now = GetTime();
+  for (; !narrow_interests_.empty() && narrow_interests_.front().expiry <= now;
+       narrow_interests_.pop_front()) {
+    const NarrowInterest& interest = narrow_interests_.front();
+    const auto group = groups_.find(interest.group);
+    if (group == groups_.end()) continue;
+    auto& holders = group->second.holders;
+    const auto holder = holders.find(interest.journal);
+    if (holder != holders.end() && holder->second <= now) holders.erase(holder);
+    RemoveGroupIfUnused(interest.group);
+  }
 }
 
 void LeaseTable::RemoveGroupIfUnused(InodeId group_id) {

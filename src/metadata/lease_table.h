@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
 #include <map>
 
 #include "async/notifier.h"
@@ -53,7 +54,7 @@ class LeaseTable {
     size_t call_count = 0;
   };
   struct Group {
-    absl::btree_set<JournalId> holders;
+    absl::btree_map<JournalId, TimePoint> holders;  // With the expiry of a narrow interest.
     uint32_t change_count = 0;
     absl::btree_multiset<JournalId> revoked_holders;  // Their revocations are in progress.
     // New interest is refused after a revocation, and for as long as writers keep alternating.
@@ -62,12 +63,18 @@ class LeaseTable {
     JournalId last_writer;
     Notifier revoked;
   };
+  struct NarrowInterest {
+    TimePoint expiry;
+    JournalId journal;
+    InodeId group;
+  };
 
   Task<> RevokeInterest(JournalId journal, InodeId group_id);
   Task<bool> SendInvalidations(JournalId journal, std::vector<InodeId> groups);
   Task<> MarkContended(InodeId group_id);
   void RemoveHost(JournalId journal);
   void RemoveIdleHosts();
+  void RemoveExpiredNarrowInterests();
   void RemoveGroupIfUnused(InodeId group_id);
 
   RpcEndpoint& endpoint_;
@@ -78,6 +85,7 @@ class LeaseTable {
   uint64_t last_invalidation_serial_ = 0;
   std::map<JournalId, Host> hosts_;
   absl::node_hash_map<InodeId, Group> groups_;
+  std::deque<NarrowInterest> narrow_interests_;  // In the order of their grants.
   TaskScope scope_;
 };
 

@@ -25,7 +25,7 @@ Task<Result<GetInodeReply>> ReadService::Handle(GetInodeRequest request) {
   HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
   Inode inode = HIVEFS_CO_TRY(GetInode(request.inode));
   co_return GetInodeReply{GrantLease(request.header, silent_owner),
-                          MakeView(request.header, std::move(inode))};
+                          MakeSingleView(request.header, std::move(inode))};
 }
 
 Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
@@ -55,7 +55,7 @@ Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
     // An inode that took the name meanwhile was not recalled; the host then asks for it.
     std::optional<Inode> inode =
         entry->inode == recalled ? context_.tables.FindInode(recalled) : std::nullopt;
-    if (inode) reply.entry->view = MakeView(request.header, *std::move(inode));
+    if (inode) reply.entry->view = MakeSingleView(request.header, *std::move(inode));
   }
   co_return reply;
 }
@@ -193,6 +193,15 @@ bool ReadService::AddInterest(const ReadHeader& header, const Inode& inode) {
 InodeView ReadService::MakeView(const ReadHeader& header, Inode inode) {
   const bool is_cacheable = AddInterest(header, inode);
   return {std::move(inode), is_cacheable};
+}
+
+InodeView ReadService::MakeSingleView(const ReadHeader& header, Inode inode) {
+  InodeView view = MakeView(header, std::move(inode));
+  const InodeId group = GetNarrowGroup(view.inode.id);
+  view.has_narrow_interest = !view.is_cacheable && !view.inode.owner.journal &&
+                             !context_.intents.HasIntentInGroup(group) &&
+                             leases_.AddInterest(header.mount.journal, group);
+  return view;
 }
 
 }  // namespace hivefs::metadata

@@ -50,6 +50,8 @@ class ReadService {
   // Returns whether the host may cache `inode`, or the entries if it is a directory.
   bool AddInterest(const ReadHeader& header, const Inode& inode);
   InodeView MakeView(const ReadHeader& header, Inode inode);
+  // Falls back to the narrow group.
+  InodeView MakeSingleView(const ReadHeader& header, Inode inode);
 
   const ShardContext& context_;
   LeaseTable& leases_;

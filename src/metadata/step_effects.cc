@@ -89,7 +89,8 @@ void ApplyEntryStep(Tables& tables, Inode& directory, const EntryStep& step) {
   directory.attributes.change_time = step.time;
 }
 
-void ApplyLinkStep(Inode& inode, const LinkStep& step) {
+void ApplyLinkStep(JournalId journal, Inode& inode, const LinkStep& step) {
+  if (inode.owner == Ownership{journal, step.released_generation}) inode.owner.journal = {};
   inode.attributes.link_count += step.delta;
   if (step.delta < 0 && inode.IsDirectory()) inode.attributes.link_count = 0;
   inode.attributes.change_time = step.time;
@@ -152,7 +153,7 @@ void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
   HIVEFS_CHECK(found.has_value(), "inode {} of a checked step is absent", GetSubject(step));
   Inode& inode = *found;
   std::visit(Overloaded{[&](const EntryStep& entry) { ApplyEntryStep(tables, inode, entry); },
-                        [&](const LinkStep& link) { ApplyLinkStep(inode, link); },
+                        [&](const LinkStep& link) { ApplyLinkStep(journal, inode, link); },
                         [&](const SetAttributesOperation& change) {
                           ApplyAttributeStep(tables, inode, change);
                         },
@@ -193,12 +194,15 @@ uint64_t ApplySteps(Tables& tables, JournalId journal, const Steps& steps) {
 
 std::vector<InodeId> ListCacheGroups(Tables& tables, const Steps& steps) {
   std::vector<InodeId> groups;
+  const auto add_group = [&](InodeId group) {
+    if (std::ranges::count(groups, group) == 0) groups.push_back(group);
+  };
   for (const Step& step : steps) {
     if (!IsVisibleChange(step)) continue;
     const std::optional<Inode> inode = tables.FindInode(GetSubject(step));
-    if (inode && std::ranges::count(groups, inode->cache_group) == 0) {
-      groups.push_back(inode->cache_group);
-    }
+    if (!inode) continue;
+    add_group(inode->cache_group);
+    if (!std::holds_alternative<EntryStep>(step)) add_group(GetNarrowGroup(inode->id));
   }
   return groups;
 }

@@ -28,6 +28,7 @@ struct LinkStep {
   InodeId parent;  // The new link; 0 for a removal.
   std::string name;
   Timestamp time;
+  uint64_t released_generation = 0;  // The caller's ownership of this generation ends.
 };
 
 // Serializes the moves of directories between parents.

@@ -14,6 +14,10 @@
 // directory's group; an inode and its file map, to Inode::cache_group. An expired lease is renewed
 // by any read, without loss of the cache. A host gets no invalidation for its own changes. It needs
 // no lease for an inode that it owns, and drops what it cached that way when it releases the inode.
+//
+// While several hosts change a directory, its group is not cacheable. A host then gets an interest
+// in the narrow group of one inode, which ends with the granted lease and is not renewed. It covers
+// all of a non-directory, and the permissions and extended attributes of a directory.
 
 #include <optional>
 
@@ -130,6 +134,7 @@ struct ExecuteRequest {
   uint64_t request_id = 0;           // Increases within a mount.
   uint64_t first_unanswered_id = 0;  // The shard forgets and refuses lower ids.
   Operation operation;
+  OwnedInode released;  // Released by a rename, if that moves it.
 };
 
 struct ReadHeader {
@@ -146,9 +151,15 @@ struct LeaseGrant {
   JournalId silent_owner;  // Set if the reply is the last committed version of a silent owner.
 };
 
+inline constexpr uint64_t kNarrowGroupBit = uint64_t{1} << 63;
+constexpr InodeId GetNarrowGroup(InodeId inode) { return {inode.value | kNarrowGroupBit}; }
+constexpr InodeId GetGroupInode(InodeId group) { return {group.value & ~kNarrowGroupBit}; }
+constexpr bool IsNarrowGroup(InodeId group) { return (group.value & kNarrowGroupBit) != 0; }
+
 struct InodeView {
   Inode inode;
   bool is_cacheable = false;
+  bool has_narrow_interest = false;
 };
 
 struct DirectoryEntry {

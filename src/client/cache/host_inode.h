@@ -60,10 +60,11 @@ struct HostDirectory {
   // Current while the directory is owned, or under `interest`.
   DirectoryCache entries;
   LeaseCache::InterestPointer interest;
+  // Files that this host has created and still owns. Their names change only after a recall.
+  absl::flat_hash_map<std::string, InodeId> owned_names;
   // The latest uncacheable lookups. The kernel looks up each name just before it changes it.
   std::vector<RecentLookup> recent_lookups;
   std::vector<KernelName> kernel_names;
-  uint64_t absent_name_count = 0;  // Looked up since this host last changed an entry by a request.
   uint32_t miss_count = 0;
   bool is_prefetching = false;
   uint32_t first_open_count = 0;  // Of its files.
@@ -81,8 +82,9 @@ struct HostInode {
   // The newest known state; of an owned inode, with all local changes except the file map.
   Inode state;
   LeaseCache::InterestPointer interest;
-  std::unique_ptr<HostDirectory> directory;  // Set if it is a directory.
-  std::shared_ptr<FileContent> content;      // Set while a regular file is open or owned.
+  LeaseCache::InterestPointer permission_interest;  // The narrow interest of a directory.
+  std::unique_ptr<HostDirectory> directory;         // Set if it is a directory.
+  std::shared_ptr<FileContent> content;             // Set while a regular file is open or owned.
   std::vector<OpenFile*> handles;
   Notifier changed;  // The ownership, handles, locks or prefetch.
 
@@ -90,6 +92,7 @@ struct HostInode {
   bool is_in_transition = false;  // See OwnershipManager::Transition.
   uint32_t pin_count = 0;         // Changes in progress that need the ownership to stay.
   bool has_locks = false;
+  std::unique_ptr<KernelName> owned_name;  // Its key in HostDirectory::owned_names.
   TimePoint last_change_time;
   TimePoint last_lookup_time;
   TimePoint early_rename_deadline;  // Set by its creation, and cleared by a drain or rename.
@@ -107,6 +110,7 @@ struct HostInode {
   bool IsOwned() const {
     return ownership == OwnershipState::kOwned || ownership == OwnershipState::kDraining;
   }
+  void DropInterests() { interest = permission_interest = nullptr; }
   bool AcceptsRecords() const { return ownership == OwnershipState::kOwned; }
   bool HasWritableHandle() const { return std::ranges::any_of(handles, &OpenFile::is_writable); }
   void RecordTruncation() {

@@ -64,6 +64,9 @@ HostInodePointer InodeCache::AdoptView(LeaseCache::Read& read, InodeView view) {
   if (OverlapsRelease(*inode, read.start_tick())) return nullptr;
   if (view.inode.version < inode->state.version) return inode;
   auto interest = read.GetInterest(view.inode.cache_group, view.is_cacheable);
+  if (auto narrow = read.GetInterest(GetNarrowGroup(view.inode.id), view.has_narrow_interest)) {
+    (view.inode.IsDirectory() ? inode->permission_interest : interest) = std::move(narrow);
+  }
   if (interest || view.inode.version > inode->state.version) inode->interest = std::move(interest);
   UpdateState(*inode, std::move(view.inode));
   return inode;
@@ -76,7 +79,7 @@ HostInodePointer InodeCache::AdoptOwnChange(const Inode& state, uint64_t start_t
   if (inode->IsOwned()) {
     MergeNamespaceChange(state, is_parent, inode->state);
   } else if (OverlapsRelease(*inode, start_tick)) {
-    inode->interest = nullptr;
+    inode->DropInterests();
   } else {
     UpdateState(*inode, state);
   }
@@ -99,6 +102,12 @@ void InodeCache::UpdateState(HostInode& inode, Inode state) {
     inode.directory = std::make_unique<HostDirectory>();
   }
   UpdateCharge(inode);
+}
+
+void InodeCache::ForgetOwnedName(HostInode& file) {
+  const std::unique_ptr<KernelName> owned = std::move(file.owned_name);
+  const HostInodePointer parent = owned ? Find(owned->parent) : nullptr;
+  if (parent && parent->directory) parent->directory->owned_names.erase(owned->name);
 }
 
 void InodeCache::UpdateCharge(HostInode& inode) {

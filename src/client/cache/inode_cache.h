@@ -26,6 +26,7 @@ class InodeCache {
   HostInodePointer AdoptOwnChange(const Inode& state, uint64_t start_tick, bool is_parent);
   // Replaces the state of an unowned inode, unless `state` is older.
   void UpdateState(HostInode& inode, Inode state);
+  void ForgetOwnedName(HostInode& file);
 
   // Call after the memory use of `inode` has changed.
   void UpdateCharge(HostInode& inode);

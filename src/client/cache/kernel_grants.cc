@@ -10,9 +10,6 @@ namespace {
 
 // The kernel starts a timeout when the caller resumes, and rounds it up to a scheduler tick.
 constexpr Duration kExpiryMargin = 25ms;
-// Hosts that change one directory hold its kernel lock while they wait for each other's
-// revocations, which need that lock. So a directory that another host changes gets no name grants.
-constexpr Duration kContentionDuration = 5s;
 constexpr Duration kNameRemovalTimeout = 50ms;
 constexpr size_t kMaxDirectoryNameCount = 8;
 
@@ -29,35 +26,38 @@ TimePoint KernelGrants::GrantAttributes(const Inode& inode, TimePoint expiry) {
   return expiry;
 }
 
-TimePoint KernelGrants::GrantName(InodeId directory, const std::string& name, TimePoint expiry) {
+TimePoint KernelGrants::GrantName(InodeId directory, const std::string& name, NameGrant grant) {
   const TimePoint now = GetTime();
-  if (cache_ == nullptr || expiry < now + ReplyTracker::kMinGrantDuration) return {};
+  if (cache_ == nullptr || grant.expiry < now + ReplyTracker::kMinGrantDuration) return {};
   Group& group = groups_[directory];
-  if (now < group.contention_end_time) return {};
   group.last_name_grant_time = now;
-  TimePoint& recorded = group.name_expiries[name];
-  recorded = std::max(recorded, expiry);
-  return expiry;
+  NameGrant& recorded = group.names[name];
+  recorded = {grant.inode, std::max(recorded.expiry, grant.expiry)};
+  return grant.expiry;
 }
 
-TimePoint KernelGrants::GetNameExpiry(InodeId directory, const std::string& name) const {
+NameGrant KernelGrants::GetNameGrant(InodeId directory, const std::string& name) const {
   const auto group = groups_.find(directory);
   if (group == groups_.end()) return {};
-  const auto found = group->second.name_expiries.find(name);
-  return found == group->second.name_expiries.end() ? TimePoint{} : found->second;
+  const auto found = group->second.names.find(name);
+  return found == group->second.names.end() ? NameGrant{} : found->second;
 }
 
-void KernelGrants::InheritName(InodeId directory, const std::string& name, TimePoint expiry,
+void KernelGrants::InheritName(InodeId directory, const std::string& name, NameGrant grant,
                                TimePoint limit) {
-  if (cache_ == nullptr || IsExpired(expiry, GetTime())) return;
-  groups_[directory].name_expiries[name] = expiry;
-  if (limit < expiry) std::ignore = cache_->InvalidateEntries(directory, {name});
+  if (cache_ == nullptr || IsExpired(grant.expiry, GetTime())) return;
+  Group& group = groups_[directory];
+  group.last_name_grant_time = GetTime();
+  group.names[name] = grant;
+  if (limit < grant.expiry) {
+    replies_.GuardNames(directory, {{name, grant}}, cache_->InvalidateEntries(directory, {name}));
+  }
 }
 
 Task<> KernelGrants::RevokeGroup(InodeId group) {
   if (cache_ == nullptr) co_return;
-  groups_[group].contention_end_time = GetTime() + kContentionDuration;
-  co_await replies_.WithdrawReplies(group);
+  co_await replies_.WithdrawReplies(GetGroupInode(group));
+  if (IsNarrowGroup(group)) co_return InvalidateAttributes(GetGroupInode(group));
   co_await RevokeNames(group);
   for (const auto& [inode, expiry] : std::exchange(groups_[group].attribute_expiries, {})) {
     InvalidateAttributes(inode);
@@ -75,24 +75,25 @@ Task<> KernelGrants::RevokeInode(InodeId inode, InodeId group) {
 
 Task<> KernelGrants::RevokeNames(InodeId directory) {
   const auto found = groups_.find(directory);
-  if (found == groups_.end() || found->second.name_expiries.empty()) co_return;
+  if (found == groups_.end()) co_return;
   // The grants stay recorded meanwhile, so that a concurrent revocation waits too.
-  const std::map<std::string, TimePoint> grants(found->second.name_expiries.begin(),
-                                                found->second.name_expiries.end());
+  std::map<std::string, NameGrant> grants(found->second.names.begin(), found->second.names.end());
   const TimePoint grant_time = found->second.last_name_grant_time;
+  const TimePoint now = GetTime();
+  std::erase_if(grants, [now](const auto& item) { return IsExpired(item.second.expiry, now); });
+  if (cache_ == nullptr || grants.empty()) co_return;
 
   std::vector<std::string> names;
-  TimePoint last_expiry;
-  const TimePoint now = GetTime();
-  for (const auto& [name, expiry] : grants) {
-    if (!IsExpired(expiry, now)) names.push_back(name);
-    last_expiry = std::max(last_expiry, expiry);
+  names.reserve(grants.size());
+  for (const auto& [name, grant] : grants) names.push_back(name);
+  // Hosts that change one directory hold its kernel lock while they wait for each other's
+  // revocations, which therefore cannot wait for that lock.
+  const Future<> expired = cache_->InvalidateEntries(directory, std::move(names));
+  if (!co_await AwaitFor(ReplyTracker::kGuardDelay, expired)) {
+    replies_.GuardNames(directory, grants, expired);
   }
-  if (cache_ == nullptr || names.empty()) co_return;
-  co_await AwaitUntil(last_expiry + kExpiryMargin,
-                      cache_->InvalidateEntries(directory, std::move(names)));
   Group& group = groups_[directory];
-  if (group.last_name_grant_time == grant_time) group.name_expiries.clear();
+  if (group.last_name_grant_time == grant_time) group.names.clear();
 }
 
 void KernelGrants::InvalidateAttributes(InodeId inode) {
@@ -150,9 +151,9 @@ void KernelGrants::RemoveExpiredGrants() {
   absl::erase_if(groups_, [&](auto& item) {
     Group& group = item.second;
     absl::erase_if(group.attribute_expiries, is_expired);
-    absl::erase_if(group.name_expiries, is_expired);
-    return group.attribute_expiries.empty() && group.name_expiries.empty() &&
-           group.contention_end_time <= now;
+    absl::erase_if(group.names,
+                   [now](const auto& name) { return IsExpired(name.second.expiry, now); });
+    return group.attribute_expiries.empty() && group.names.empty();
   });
 }
 

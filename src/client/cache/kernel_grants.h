@@ -22,7 +22,7 @@ struct KernelName {
 };
 
 // Records which names and attributes the kernel may still use without asking, and revokes them.
-// Every grant expires within about a second, so a revocation that a kernel lock blocks ends then.
+// A revocation that a kernel lock blocks guards the directory instead (ReplyTracker).
 class KernelGrants {
  public:
   void SetKernelCache(KernelCache* cache) {
@@ -33,11 +33,11 @@ class KernelGrants {
 
   // These return the deadline for the reply, which is at most `expiry`.
   TimePoint GrantAttributes(const Inode& inode, TimePoint expiry);
-  TimePoint GrantName(InodeId directory, const std::string& name, TimePoint expiry);
-  // Returns a time in the past if the kernel cannot use the name.
-  TimePoint GetNameExpiry(InodeId directory, const std::string& name) const;
-  // A rename moves a kernel entry, with its `expiry`, to a name that may be cached until `limit`.
-  void InheritName(InodeId directory, const std::string& name, TimePoint expiry, TimePoint limit);
+  TimePoint GrantName(InodeId directory, const std::string& name, NameGrant grant);
+  // The expiry is in the past if the kernel cannot use the name.
+  NameGrant GetNameGrant(InodeId directory, const std::string& name) const;
+  // A rename moves a kernel entry, with its `grant`, to a name that may be cached until `limit`.
+  void InheritName(InodeId directory, const std::string& name, NameGrant grant, TimePoint limit);
 
   Task<> RevokeGroup(InodeId group);
   // Revokes the attributes of `inode`, and its entries if it is a directory.
@@ -62,9 +62,8 @@ class KernelGrants {
  private:
   struct Group {
     absl::btree_map<InodeId, TimePoint> attribute_expiries;
-    absl::flat_hash_map<std::string, TimePoint> name_expiries;
+    absl::flat_hash_map<std::string, NameGrant> names;
     TimePoint last_name_grant_time;
-    TimePoint contention_end_time;  // No name is granted before this.
   };
 
   Task<> RevokeNames(InodeId directory);

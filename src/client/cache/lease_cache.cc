@@ -12,7 +12,7 @@ LeaseCache::Interest::~Interest() {
 }
 
 TimePoint LeaseCache::Interest::GetExpiry() const {
-  return IsRevoked() ? TimePoint{} : shard_->expiry;
+  return IsRevoked() ? TimePoint{} : std::min(shard_->expiry, limit_);
 }
 
 LeaseCache::Read::Read(LeaseCache& cache, InodeId inode)
@@ -47,12 +47,14 @@ LeaseCache::InterestPointer LeaseCache::Read::GetInterest(InodeId group, bool is
   std::weak_ptr<Interest>& known = shard_.interests[group];
   InterestPointer interest = known.lock();
   if (!interest) known = interest = std::make_shared<Interest>(shard_, group);
+  const TimePoint limit = IsNarrowGroup(group) ? start_time_ + kLeaseDuration : kNoDeadline;
+  interest->limit_ = std::max(interest->limit_, limit);
   return interest;
 }
 
 bool LeaseCache::CheckInterest(const InterestPointer& interest) {
   if (!interest || interest->IsRevoked()) return false;
-  RenewIfAgeing(*interest->shard_, interest->group_);
+  if (!IsNarrowGroup(interest->group_)) RenewIfAgeing(*interest->shard_, interest->group_);
   return GetTime() < interest->GetExpiry();
 }
 
@@ -78,6 +80,11 @@ void LeaseCache::RevokeInterest(InodeId group) {
 
 void LeaseCache::MarkChanged(InodeId group) {
   for (Read* read : GetShard(group).reads) read->changed_groups_.insert(group);
+}
+
+void LeaseCache::MarkInodeChanged(const Inode& inode) {
+  MarkChanged(inode.cache_group);
+  MarkChanged(GetNarrowGroup(inode.id));
 }
 
 LeaseCache::Shard& LeaseCache::GetShard(InodeId inode) {

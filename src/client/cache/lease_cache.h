@@ -37,6 +37,7 @@ class LeaseCache {
 
     Shard* shard_;
     InodeId group_;
+    TimePoint limit_;  // No renewal extends a narrow interest.
   };
   using InterestPointer = std::shared_ptr<Interest>;
 
@@ -91,6 +92,7 @@ class LeaseCache {
   void RevokeInterest(InodeId group);
   // This host has changed `group`, so the replies of the reads in progress may be outdated.
   void MarkChanged(InodeId group);
+  void MarkInodeChanged(const Inode& inode);
   // Advances a logical clock that orders the start of reads with local events.
   uint64_t TakeTick() { return ++last_tick_; }
 

@@ -15,15 +15,6 @@ constexpr int kMaxLookupAttemptCount = 4;
 constexpr uint32_t kFirstPageMissCount = 2;
 constexpr uint32_t kNextPageMissCount = 8;
 constexpr uint64_t kInodeToEntryMemoryRatio = 16;
-constexpr uint64_t kMinSearchedNameCount = 8;
-
-// A grant cannot be revoked while this host changes the directory, which then stalls all hosts for
-// a lease duration. So a host that only publishes files in a shared directory takes no grant there.
-bool IsWorthGranting(const HostInode& parent, const HostInode* target) {
-  if (parent.IsOwned()) return true;
-  if (target == nullptr) return parent.directory->absent_name_count >= kMinSearchedNameCount;
-  return target->directory || !target->IsOwned();
-}
 
 TimePoint GetKernelExpiry(const HostInode& inode, const LeaseCache::InterestPointer& interest) {
   if (inode.IsOwned()) return inode.is_in_transition ? TimePoint{} : GetTime() + kLeaseDuration;
@@ -55,6 +46,16 @@ Task<Result<HostInodePointer>> MetadataReader::GetInode(InodeId id) {
   const HostInodePointer inode = host_.inodes.FindOrInsert(id);
   if (!IsCurrent(*inode)) HIVEFS_CO_TRY(co_await RefreshInode(inode));
   co_return inode;
+}
+
+Task<Result<HostInodePointer>> MetadataReader::GetPermissions(InodeId id) {
+  if (HasOnlyPermissions(id)) co_return host_.inodes.Find(id);
+  co_return co_await GetInode(id);
+}
+
+bool MetadataReader::HasOnlyPermissions(InodeId id) {
+  const HostInodePointer inode = host_.inodes.Find(id);
+  return inode && host_.leases.CheckInterest(inode->permission_interest) && !IsCurrent(*inode);
 }
 
 Task<Result<bool>> MetadataReader::RefreshInode(HostInodePointer inode) {
@@ -110,6 +111,10 @@ Task<Result<HostInodePointer>> MetadataReader::Lookup(HostInodePointer parent, s
 
 Task<Result<HostInodePointer>> MetadataReader::LookupOnce(HostInodePointer parent,
                                                           std::string name) {
+  const auto& owned_names = parent->directory->owned_names;
+  if (const auto owned = owned_names.find(name); owned != owned_names.end()) {
+    co_return host_.inodes.Find(owned->second);
+  }
   if (!HasCurrentEntries(*parent)) HIVEFS_CO_TRY(co_await PrepareEntryRead(parent));
   const auto find_entry = [&] {
     return HasCurrentEntries(*parent) ? parent->directory->entries.Find(name) : std::nullopt;
@@ -122,7 +127,7 @@ Task<Result<HostInodePointer>> MetadataReader::LookupOnce(HostInodePointer paren
   }
   if (!entry) co_return co_await FetchEntry(parent, name);
   if (!entry->inode) co_return HostInodePointer();
-  co_return co_await GetInode(entry->inode);
+  co_return co_await GetPermissions(entry->inode);
 }
 
 Task<Result<HostInodePointer>> MetadataReader::FetchEntry(HostInodePointer parent,
@@ -141,7 +146,7 @@ Task<Result<HostInodePointer>> MetadataReader::FetchEntry(HostInodePointer paren
   }
   const HostInodePointer target = AdoptEntryView(read, entry);
   if (target || !entry.inode) co_return target;
-  co_return co_await GetInode(entry.inode);
+  co_return co_await GetPermissions(entry.inode);
 }
 
 Task<> MetadataReader::PrefetchAfterMiss(HostInodePointer parent, std::string name) {
@@ -269,12 +274,9 @@ EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::st
   }
   // The entry may have changed while the caller read its inode.
   const std::optional<EntryTarget> entry = parent.directory->entries.Find(name);
-  if (entry && entry->inode == reply.target.inode && IsWorthGranting(parent, target)) {
-    reply.valid_until = host_.kernel.GrantName(parent.id(), name, GetNameExpiry(parent));
-  }
-  // The kernel may not have the inode yet. Only the revocation of its name waits until it does.
-  if (target != nullptr && !target->IsOwned() && reply.valid_until == TimePoint{}) {
-    reply.target.valid_until = {};
+  if (entry && entry->inode == reply.target.inode) {
+    reply.valid_until =
+        host_.kernel.GrantName(parent.id(), name, {entry->inode, GetNameExpiry(parent)});
   }
   return reply;
 }

@@ -14,6 +14,10 @@ class MetadataReader {
   explicit MetadataReader(HostContext& host) : host_(host) {}
 
   Task<Result<HostInodePointer>> GetInode(InodeId id);
+  // Like GetInode, but a directory's times and link count may be outdated.
+  Task<Result<HostInodePointer>> GetPermissions(InodeId id);
+  // True if GetInode would send a request, and GetPermissions would not.
+  bool HasOnlyPermissions(InodeId id);
   // Returns false if the owner is silent, so that the state may lack its latest changes.
   Task<Result<bool>> RefreshInode(HostInodePointer inode);
   // Fails with ENOTDIR for any other type.

@@ -14,8 +14,6 @@ constexpr Duration kMaxApplyDelay = 5ms;
 // Any other reply is withdrawn this long before its grant expires.
 constexpr Duration kWithdrawalLeadTime = 300ms;
 constexpr Duration kPollInterval = 50ms;
-// A withdrawal that takes longer guards its directory.
-constexpr Duration kGuardDelay = 10ms;
 constexpr Duration kMaxKernelTimeout = kLeaseDuration + 30ms;
 
 bool RefersTo(const EntryReply& entry, InodeId id) {
@@ -123,6 +121,24 @@ void ReplyTracker::RecordMove(InodeId inode, InodeId parent, const std::string& 
   }
 }
 
+void ReplyTracker::GuardNames(InodeId directory, const std::map<std::string, NameGrant>& grants,
+                              Future<> expired) {
+  std::vector<GuardedEntryPointer> entries;
+  for (const auto& [name, grant] : grants) {
+    const EntryReply reply{.target = {grant.inode}, .parent = directory, .name = name};
+    entries.push_back(
+        std::make_shared<GuardedEntry>(GuardedEntry{.reply = reply, .is_instantiated = true}));
+  }
+  const Future<> withdrawn = scope_.Submit([entries, expired = std::move(expired)]() -> Task<> {
+    co_await AwaitFor(kMaxKernelTimeout, expired);
+    for (const GuardedEntryPointer& entry : entries) {
+      entry->is_withdrawn = true;
+      entry->changed.NotifyAll();
+    }
+  });
+  scope_.Spawn(GuardEntries(std::move(entries), withdrawn));
+}
+
 Task<> ReplyTracker::GuardEntries(std::vector<GuardedEntryPointer> entries, Future<> expired) {
   const InodeId directory = entries.front()->reply.parent;
   std::ranges::copy(entries, std::back_inserter(guarded_entries_[directory]));
@@ -183,8 +199,8 @@ Task<Status> ReplyTracker::CorrectEntry(GuardedEntryPointer entry, const Inode* 
       entry->changed.NotifyAll();
     });
   }
-  const TimePoint deadline = GetTime() + kMaxKernelTimeout;
-  while (!entry->is_withdrawn && (needs_removal || !entry->is_instantiated)) {
+  const TimePoint deadline = GetTime() + 2 * kMaxKernelTimeout;
+  while (!entry->is_withdrawn && (!has_same_inode || !entry->is_instantiated)) {
     if (co_await AwaitUntil(deadline, entry->changed.Wait())) continue;
     // After ESTALE the kernel unlocks the directory, and repeats the walk without cached names.
     if (std::erase(refused_threads_, thread) > 0) break;

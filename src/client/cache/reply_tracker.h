@@ -20,6 +20,11 @@ struct ThreadProgress {
   Duration cpu_time{};
 };
 
+struct NameGrant {
+  InodeId inode;  // 0 for an absent name.
+  TimePoint expiry;
+};
+
 // The kernel applies a reply, and starts its timeouts, only when the calling thread next runs. A
 // delayed reply could therefore undo an invalidation or outlast its lease. This class follows each
 // reply until it is known to be applied, and withdraws those that may be late.
@@ -32,6 +37,8 @@ class ReplyTracker {
 
   // A shorter grant could expire before a late reply is withdrawn.
   static constexpr Duration kMinGrantDuration = 150ms;
+  // A withdrawal that takes longer guards its directory.
+  static constexpr Duration kGuardDelay = 10ms;
 
   struct GuardedEntry {
     EntryReply reply;
@@ -53,6 +60,9 @@ class ReplyTracker {
   // After this, no unconfirmed or late reply about the inode or cache group `id` can be used.
   Task<> WithdrawReplies(InodeId id);
 
+  // Guards `directory` until the applied `grants` have `expired` or timed out.
+  void GuardNames(InodeId directory, const std::map<std::string, NameGrant>& grants,
+                  Future<> expired);
   bool IsGuarded(InodeId directory) const { return guarded_entries_.contains(directory); }
   std::vector<GuardedEntryPointer> ListGuardedEntries(InodeId directory) const;
   // Returns once the kernel cannot use what differs between `entry` and `current`, the inode that

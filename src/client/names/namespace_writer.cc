@@ -72,6 +72,11 @@ Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer pa
   }
   const HostInodePointer inode = ownership_.BeginOwnership(*state);
   inode->early_rename_deadline = GetTime() + kMaxEarlyRenameAge;
+  const KernelName name{operation.parent, operation.name};
+  if (!inode->directory && !participants.front()->IsOwned()) {
+    participants.front()->directory->owned_names[name.name] = inode->id();
+    inode->owned_name = std::make_unique<KernelName>(name);
+  }
   co_return inode;
 }
 
@@ -133,9 +138,8 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
   bool is_renamed = is_record;
   if (!is_renamed) is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants));
   if (!is_renamed) {
-    if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
     if (swapped) HIVEFS_CO_TRY(co_await host_.DrainInode(swapped));
-    HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
+    HIVEFS_CO_TRY(co_await RenameInHive(operation, participants));
   }
   const auto record_move = [this](HostInode& inode, const KernelName& name) {
     if (inode.directory) inode.directory->kernel_names = {name};
@@ -148,6 +152,28 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
   SetOwnedEntry(*new_parent, operation.new_name, source.get(), operation.time);
   if (replaced && !swapped) RemoveOwnedLink(*replaced, operation.time);
   co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
+}
+
+// Other hosts will read a closed file that is published in a contended directory, so the rename
+// releases it. Recalls then wait for the rename, which must not itself recall a replaced file.
+Task<Status> NamespaceWriter::RenameInHive(RenameOperation operation, Participants participants) {
+  const auto [new_parent, source, replaced] =
+      std::tie(participants[1], participants[2], participants[3]);
+  if (source && source->state.IsRegularFile() && source->handles.empty() && !replaced &&
+      new_parent->permission_interest && !host_.leases.CheckInterest(new_parent->interest)) {
+    std::optional<Status> status;
+    const auto send_rename = [&](OwnedInode owned) -> Task<bool> {
+      const Result<ExecuteReply> reply = co_await SendRequest(operation, participants, owned);
+      status = reply.status();
+      co_return reply.ok() && reply->target == owned.inode && reply->replaced != owned.inode;
+    };
+    const Result<bool> released =
+        co_await ownership_.Release(source, ReleaseReason::kRemoteRead, send_rename);
+    if (status) co_return *status;
+    HIVEFS_CO_TRY(released.status());
+  }
+  if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
+  co_return (co_await SendRequest(operation, participants)).status();
 }
 
 // The result is exact in an owned directory. Elsewhere it only selects the records to drain.
@@ -246,8 +272,12 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
 }
 
 Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
-                                                        Participants participants) {
+                                                        Participants participants,
+                                                        OwnedInode released) {
   std::erase(participants, nullptr);
+  for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
+    host_.inodes.Find(change.directory)->directory->owned_names.erase(change.name);
+  }
   std::map<InodeId, LeaseCache::InterestPointer> interests;
   for (const HostInodePointer& inode : participants) {
     // Writes commute with the request, so a removal does not wait for uploads.
@@ -258,10 +288,11 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
   }
   // The kernel holds the directory's lock meanwhile, so the wait for another owner is short.
   BusyRetry retry(std::min(kBusyOwnerTimeout, host_.options.write_wait));
-  Result<ExecuteReply> reply = co_await executor_.Execute(participants.front()->id(), operation);
+  Result<ExecuteReply> reply =
+      co_await executor_.Execute(participants.front()->id(), operation, released);
   while (!reply.ok()) {
     HIVEFS_CO_TRY(co_await retry.WaitAfter(reply.status()));
-    reply = co_await executor_.Execute(participants.front()->id(), operation);
+    reply = co_await executor_.Execute(participants.front()->id(), operation, released);
   }
 
   for (const EntryChange& change : ListEntryChanges(operation, reply->target, reply->replaced)) {
@@ -270,7 +301,6 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
     const HostInodePointer target = host_.inodes.Find(change.inode);
     const uint32_t type = target ? target->state.attributes.mode & S_IFMT : 0;
     directory.recent_lookups.clear();
-    directory.absent_name_count = 0;
     directory.entries.Put(change.name, {change.inode, type});
     // After an invalidation, another host's change may have followed this one.
     if (!parent->IsOwned() &&

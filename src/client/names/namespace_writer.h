@@ -35,13 +35,15 @@ class NamespaceWriter {
   Task<Result<HostInodePointer>> ResolveName(HostInodePointer parent, std::string name);
   Task<Result<InodeId>> AllocateInodeId(InodeId parent);
   Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation);
+  Task<Status> RenameInHive(RenameOperation operation, Participants participants);
   Status CheckOperation(const Operation& operation) const;
   // Returns false if the rename must wait for the commit.
   Task<Result<bool>> TryRenameEarly(RenameOperation operation, Participants participants);
   bool CanJournal(const Participants& participants) const;
   // Returns false if the operation must be a request. Otherwise the caller applies it at once.
   Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants);
-  Task<Result<ExecuteReply>> SendRequest(Operation operation, Participants participants);
+  Task<Result<ExecuteReply>> SendRequest(Operation operation, Participants participants,
+                                         OwnedInode released = {});
 
   HostContext& host_;
   MetadataReader& reader_;

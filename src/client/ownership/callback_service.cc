@@ -62,6 +62,7 @@ Task<Result<RecallOutcome>> HostCallbackService::DrainOrRelease(RecallRequest re
   if (!inode->IsOwned())
     co_return co_await ReleaseUnknownOwnership(inode, request.inode.generation);
 
+  host_.inodes.ForgetOwnedName(*inode);
   const auto reason = request.for_write ? ReleaseReason::kRemoteWrite : ReleaseReason::kRemoteRead;
   const TimePoint deadline = GetTime() + kHandleReleaseDelay;
   while (request.for_write && !OwnershipManager::CanRelease(*inode, reason) &&

@@ -60,7 +60,8 @@ bool OwnershipManager::CanRelease(const HostInode& inode, ReleaseReason reason) 
          });
 }
 
-Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReason reason) {
+Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReason reason,
+                                             ReleaseCarrier carrier) {
   const Transition transition = co_await Transition::Begin(inode);
   if (!inode->IsOwned()) co_return true;
   if (!CanRelease(*inode, reason)) co_return false;
@@ -79,10 +80,12 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   }
   const OwnedInode owned{inode->id(), inode->state.owner.generation};
   EndOwnership(*inode);
-  const Status status = co_await host_.pipeline->ReleaseOwnership(owned);
+  const bool is_released = carrier && co_await carrier(owned);
+  Status status;
+  if (!is_released) status = co_await host_.pipeline->ReleaseOwnership(owned);
   inode->ownership = OwnershipState::kUnowned;
   inode->release_tick = host_.leases.TakeTick();
-  host_.leases.MarkChanged(inode->state.cache_group);
+  host_.leases.MarkInodeChanged(inode->state);
   owned_inodes_.erase(inode->id());
   HIVEFS_CO_TRY(status);
   co_return true;
@@ -90,6 +93,7 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
 
 void OwnershipManager::EndOwnership(HostInode& inode) {
   inode.ownership = OwnershipState::kReleasing;
+  host_.inodes.ForgetOwnedName(inode);
   inode.state.owner.journal = {};
   inode.last_name_sequence = {};
   if (inode.content) inode.content->EndOwnership();

@@ -37,8 +37,11 @@ class OwnershipManager {
   HostInodePointer BeginOwnership(const Inode& state);
 
   static bool CanRelease(const HostInode& inode, ReleaseReason reason);
+  // Sends a request that may also release the inode, and returns whether it did.
+  using ReleaseCarrier = std::function<Task<bool>(OwnedInode)>;
   // Returns false if the host keeps the inode.
-  Task<Result<bool>> Release(HostInodePointer inode, ReleaseReason reason);
+  Task<Result<bool>> Release(HostInodePointer inode, ReleaseReason reason,
+                             ReleaseCarrier carrier = {});
   // Releases every inode that no handle holds.
   Task<Status> ReleaseAll();
 

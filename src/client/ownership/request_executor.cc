@@ -28,7 +28,8 @@ bool ChangesEntriesOf(const Operation& operation, InodeId directory) {
 
 }  // namespace
 
-Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation operation) {
+Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation operation,
+                                                    OwnedInode released) {
   const ShardId shard = host_.GetShardOf(subject);
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilRegistered(shard));
   const uint64_t start_tick = host_.leases.TakeTick();
@@ -38,7 +39,8 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
   if (MayGrantOwnership(operation)) granting_ids_.insert(id);
 
   spdlog::trace("metadata.Execute {} on shard {}", operation.index(), shard);
-  const ExecuteRequest request{host_.mount, id, *unanswered.begin(), std::move(operation)};
+  const ExecuteRequest request{host_.mount, id, *unanswered.begin(), std::move(operation),
+                               released};
   Result<ExecuteReply> reply = co_await host_.router->Call(shard, request);
   unanswered.erase(id);
   if (granting_ids_.erase(id) > 0) answered_.NotifyAll();
@@ -55,13 +57,18 @@ bool RequestExecutor::HasPendingGrant(uint64_t request_id) const {
 void RequestExecutor::AdoptReply(const Operation& operation, const ExecuteReply& reply,
                                  uint64_t start_tick) {
   for (const Inode& state : reply.inodes) {
-    host_.leases.MarkChanged(state.cache_group);
-    host_.inodes.AdoptOwnChange(state, start_tick, ChangesEntriesOf(operation, state.id));
+    const bool is_parent = ChangesEntriesOf(operation, state.id);
+    if (is_parent) {
+      host_.leases.MarkChanged(state.cache_group);
+    } else {
+      host_.leases.MarkInodeChanged(state);
+    }
+    host_.inodes.AdoptOwnChange(state, start_tick, is_parent);
   }
   // The reply omits an inode that the hive has already removed.
   for (const InodeId id : {reply.target, reply.replaced}) {
     const HostInodePointer inode = host_.inodes.Find(id);
-    if (inode && std::ranges::count(reply.inodes, id, &Inode::id) == 0) inode->interest = nullptr;
+    if (inode && std::ranges::count(reply.inodes, id, &Inode::id) == 0) inode->DropInterests();
   }
 }
 

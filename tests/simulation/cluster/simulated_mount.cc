@@ -16,7 +16,18 @@ constexpr size_t kMaxFileBytes = 64 * kMiB;
 }  // namespace
 
 Task<Result<AttributeReply>> SimulatedMount::ResolvePath(std::string path) {
-  if (path.size() <= 1) co_return co_await filesystem_->GetAttributes(kRootInode);
+  AttributeReply found = HIVEFS_CO_TRY(co_await WalkPath(std::move(path)));
+  if (!S_ISDIR(found.attributes.mode)) co_return found;
+  // As in stat(2), except that the mode is the one that a permission check would have used.
+  AttributeReply current = HIVEFS_CO_TRY(co_await filesystem_->GetAttributes(found.inode));
+  current.attributes.mode = found.attributes.mode;
+  co_return current;
+}
+
+Task<Result<AttributeReply>> SimulatedMount::WalkPath(std::string path) {
+  if (path.size() <= 1) {
+    co_return co_await filesystem_->GetAttributes(kRootInode, 0, /*is_permission_check=*/true);
+  }
   const EntryName entry = HIVEFS_CO_TRY(co_await ResolveParent(path));
   const EntryReply reply = HIVEFS_CO_TRY(co_await filesystem_->Lookup(entry.parent, entry.name));
   if (!reply.target.inode) co_return Status::FromErrno(ENOENT, path);
@@ -25,7 +36,7 @@ Task<Result<AttributeReply>> SimulatedMount::ResolvePath(std::string path) {
 
 Task<Result<SimulatedMount::EntryName>> SimulatedMount::ResolveParent(std::string path) {
   const size_t separator = path.rfind('/');
-  const AttributeReply parent = HIVEFS_CO_TRY(co_await ResolvePath(path.substr(0, separator)));
+  const AttributeReply parent = HIVEFS_CO_TRY(co_await WalkPath(path.substr(0, separator)));
   co_return EntryName{parent.inode, path.substr(separator + 1)};
 }
 

@@ -22,6 +22,7 @@ class SimulatedMount {
   Filesystem& filesystem() { return *filesystem_; }
 
   Task<Result<AttributeReply>> ResolvePath(std::string path);
+  Task<Result<AttributeReply>> WalkPath(std::string path);
   Task<Result<EntryName>> ResolveParent(std::string path);
   // Returns the sorted names, without the dot names.
   Task<Result<std::vector<std::string>>> ListDirectory(InodeId directory);

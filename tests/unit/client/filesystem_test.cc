@@ -11,7 +11,9 @@ namespace {
 // A kernel whose directory locks are never free.
 class BlockedKernelCache : public KernelCache {
  public:
-  void InvalidateAttributes(InodeId /*inode*/) override {}
+  std::set<InodeId> invalidated_inodes;
+
+  void InvalidateAttributes(InodeId inode) override { invalidated_inodes.insert(inode); }
   Future<> InvalidatePages(InodeId /*inode*/, uint64_t /*offset*/, uint64_t /*length*/) override {
     return MakeReadyFuture(Unit{});
   }
@@ -247,7 +249,7 @@ TEST_P(FilesystemTest, MissedInvalidationArrivesWithTheNextLease) {
   EXPECT_EQ(ReadFile(1, "/file"), "new");
 }
 
-TEST_P(FilesystemTest, ChangeOutlastsAKernelEntryThatCannotBeRevoked) {
+TEST_P(FilesystemTest, PathWalkOutlastsAKernelEntryThatCannotBeRevoked) {
   TimePoint valid_until;
   ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
     mount.filesystem().SetKernelCache(&blocked_kernel_);
@@ -260,7 +262,11 @@ TEST_P(FilesystemTest, ChangeOutlastsAKernelEntryThatCannotBeRevoked) {
     co_return Status();
   }));
   ASSERT_OK(WriteFile(0, "/file", "new"));
-  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& /*mount*/) -> Task<Status> {
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    EXPECT_GT(valid_until, GetTime()) << "the change has waited for the kernel";
+    EXPECT_TRUE(blocked_kernel_.invalidated_inodes.contains(kRootInode));
+    HIVEFS_CO_TRY(co_await mount.filesystem().GetAttributes(kRootInode, /*thread=*/1,
+                                                            /*is_permission_check=*/true));
     EXPECT_LT(valid_until, GetTime());
     co_return Status();
   }));
