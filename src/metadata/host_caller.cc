@@ -15,10 +15,19 @@ Task<JournalId> HostCaller::RecallForRead(InodeId inode_id, const ReadHeader& he
   if (!owner || owner == header.mount.journal || context_.tables.GetJournal(owner).is_evicted) {
     co_return JournalId{};
   }
-  const RecallOutcome outcome =
-      co_await Recall(inode, /*for_write=*/false, kOwnerSilenceTimeout,
-                      std::ranges::count(header.silent_owners, owner) > 0);
+  const RecallOutcome outcome = co_await Recall(inode, /*for_write=*/false, kOwnerSilenceTimeout,
+                                                IsReportedSilent(owner, header));
   co_return outcome == RecallOutcome::kDraining ? owner : JournalId{};
+}
+
+// A report is void if the owner has reached this leader since the silence began.
+bool HostCaller::IsReportedSilent(JournalId owner, const ReadHeader& header) const {
+  const auto heard = heard_times_.find(owner);
+  return std::ranges::any_of(header.silent_owners, [&](const SilentOwner& report) {
+    const Duration silence = report.age_ms * 1ms + kOwnerSilenceTimeout - kRecallReplyTimeout;
+    return report.journal == owner &&
+           (heard == heard_times_.end() || heard->second + silence < GetTime());
+  });
 }
 
 Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) {

@@ -15,10 +15,10 @@ class HostCaller {
 
   void MarkAlive(JournalId journal) {
     silent_journals_.erase(journal);
-    heard_journals_.insert(journal);
+    heard_times_[journal] = GetTime();
   }
   // Whether the host has reached this leader at all.
-  bool WasHeard(JournalId journal) const { return heard_journals_.contains(journal); }
+  bool WasHeard(JournalId journal) const { return heard_times_.contains(journal); }
 
   // Retries until `timeout`, or makes one short attempt if the host is known to be silent.
   // Returns nullopt if it is silent.
@@ -54,6 +54,7 @@ class HostCaller {
   static constexpr Duration kProbeTimeout = 2 * kRecallReplyTimeout;
   static constexpr Duration kRetryDelay = 50ms;
 
+  bool IsReportedSilent(JournalId owner, const ReadHeader& header) const;
   // Returns kDraining if the owner is silent or does not finish.
   Task<RecallOutcome> Recall(const Inode& inode, bool for_write, Duration silence_timeout,
                              bool is_reported_silent);
@@ -61,7 +62,7 @@ class HostCaller {
   const ShardContext& context_;
   const TimePoint start_time_ = GetTime();
   std::set<JournalId> silent_journals_;
-  std::set<JournalId> heard_journals_;
+  absl::flat_hash_map<JournalId, TimePoint> heard_times_;
 };
 
 }  // namespace hivefs::metadata

@@ -35,7 +35,7 @@ Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
   const uint64_t entry_log_index = context_.tables.log_index();
   const InodeId recalled = entry ? entry->inode : InodeId{};
   if (recalled && context_.IsLocal(recalled)) {
-    if (silent_owner) request.header.silent_owners.push_back(silent_owner);
+    if (silent_owner) request.header.silent_owners.push_back({silent_owner});
     co_await context_.intents.AwaitInode(recalled);
     const JournalId owner = co_await hosts_.RecallForRead(recalled, request.header);
     if (owner) silent_owner = owner;
@@ -63,7 +63,7 @@ Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
 Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest request) {
   co_await context_.intents.AwaitInode(request.directory);
   const JournalId silent_owner = co_await hosts_.RecallForRead(request.directory, request.header);
-  if (silent_owner) request.header.silent_owners.push_back(silent_owner);
+  if (silent_owner) request.header.silent_owners.push_back({silent_owner});
   EntryPage page = HIVEFS_CO_TRY(co_await ReadEntryPage(request));
 
   const Inode directory = HIVEFS_CO_TRY(GetDirectory(request.directory));

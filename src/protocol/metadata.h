@@ -137,10 +137,15 @@ struct ExecuteRequest {
   OwnedInode released;  // Released by a rename, if that moves it.
 };
 
+struct SilentOwner {
+  JournalId journal;
+  uint32_t age_ms = 0;  // Of the report.
+};
+
 struct ReadHeader {
   MountId mount;
   // Owners that a recent reply reported silent. The shard waits only briefly for these.
-  std::vector<JournalId> silent_owners;
+  std::vector<SilentOwner> silent_owners;
 };
 
 // Renews the lease. The host first invalidates `invalidated_groups`, or everything from this shard

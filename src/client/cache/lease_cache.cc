@@ -97,7 +97,10 @@ LeaseCache::Shard& LeaseCache::GetShard(InodeId inode) {
 ReadHeader LeaseCache::MakeHeader() {
   std::erase_if(silent_owner_expiries_, [](const auto& item) { return item.second < GetTime(); });
   ReadHeader header{mount_};
-  for (const auto& [owner, expiry] : silent_owner_expiries_) header.silent_owners.push_back(owner);
+  for (const auto& [owner, expiry] : silent_owner_expiries_) {
+    const Duration age = GetTime() + kSilentOwnerRetention - expiry;
+    header.silent_owners.push_back({owner, static_cast<uint32_t>(age / 1ms)});
+  }
   return header;
 }
 

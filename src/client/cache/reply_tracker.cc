@@ -20,6 +20,13 @@ bool RefersTo(const EntryReply& entry, InodeId id) {
   return entry.parent == id || entry.target.inode == id || entry.target.cache_group == id;
 }
 
+void MarkWithdrawn(const std::vector<ReplyTracker::GuardedEntryPointer>& entries) {
+  for (const auto& entry : entries) {
+    entry->is_withdrawn = true;
+    entry->changed.NotifyAll();
+  }
+}
+
 }  // namespace
 
 void ReplyTracker::RecordReply(pid_t thread, const EntryReply& entry) {
@@ -61,6 +68,7 @@ Task<> ReplyTracker::WithdrawReplies(InodeId id) {
   const auto refers_to_id = [id](const EntryReply& entry) { return RefersTo(entry, id); };
   const std::vector<ReplyPointer> replies = StartWithdrawals(
       [&](const Reply& reply) { return std::ranges::any_of(reply.entries, refers_to_id); });
+  for (const ReplyPointer& reply : replies) reply->is_revoked = true;
   for (const ReplyPointer& reply : replies) {
     while (!reply->is_harmless) co_await reply->became_harmless.Wait();
   }
@@ -103,7 +111,11 @@ Task<> ReplyTracker::WithdrawReply(ReplyPointer reply) {
   }
   if (!entries.empty()) {
     const Future<> expired = StartExpiry(reply, entries);
-    if (!co_await AwaitFor(kGuardDelay, expired)) scope_.Spawn(GuardEntries(entries, expired));
+    while (!co_await AwaitFor(kGuardDelay, expired)) {
+      if (!reply->is_revoked && GetTime() + kMinGrantDuration < reply->first_expiry) continue;
+      scope_.Spawn(GuardEntries(entries, expired));
+      break;
+    }
   }
   reply->is_harmless = true;
   reply->became_harmless.NotifyAll();
@@ -131,10 +143,7 @@ void ReplyTracker::GuardNames(InodeId directory, const std::map<std::string, Nam
   }
   const Future<> withdrawn = scope_.Submit([entries, expired = std::move(expired)]() -> Task<> {
     co_await AwaitFor(kMaxKernelTimeout, expired);
-    for (const GuardedEntryPointer& entry : entries) {
-      entry->is_withdrawn = true;
-      entry->changed.NotifyAll();
-    }
+    MarkWithdrawn(entries);
   });
   scope_.Spawn(GuardEntries(std::move(entries), withdrawn));
 }
@@ -161,20 +170,31 @@ Task<> ReplyTracker::ExpireNames(ReplyPointer reply, std::vector<GuardedEntryPoi
   std::vector<std::string> names;
   names.reserve(entries.size());
   for (const GuardedEntryPointer& entry : entries) names.push_back(entry->reply.name);
-  // A notification takes the directory's lock, which only a revalidation does not hold.
-  for (bool is_final = !first.may_revalidate || CheckApplied(*reply);; is_final = true) {
-    if (cache_ != nullptr) co_await cache_->InvalidateEntries(first.parent, names);
+  const auto expire_names = [&] {
+    return cache_ != nullptr ? cache_->InvalidateEntries(first.parent, names)
+                             : MakeReadyFuture(Unit{});
+  };
+  const auto mark_instantiated = [&] {
     for (const GuardedEntryPointer& entry : entries) {
       InvalidateAttributes(entry->reply.target.inode);
       entry->is_instantiated = true;
-      entry->is_withdrawn = entry->is_withdrawn || is_final;
       entry->changed.NotifyAll();
     }
-    if (is_final) co_return;
-    for (Duration delay = 1ms; !CheckApplied(*reply); delay = std::min(2 * delay, kPollInterval)) {
+  };
+  std::optional<Future<>> expired;
+  for (Duration delay = 1ms; !CheckApplied(*reply); delay = std::min(2 * delay, kPollInterval)) {
+    if (!expired) expired = expire_names();
+    if (entries.front()->is_instantiated) {
       co_await SleepFor(delay);
+    } else if (co_await AwaitFor(delay, *expired)) {
+      // A notification takes the directory's lock, which only a revalidation does not hold.
+      mark_instantiated();
+      if (!first.may_revalidate) co_return MarkWithdrawn(entries);
     }
   }
+  mark_instantiated();
+  co_await AwaitFor(kMaxKernelTimeout, expire_names());
+  MarkWithdrawn(entries);
 }
 
 std::vector<ReplyTracker::GuardedEntryPointer> ReplyTracker::ListGuardedEntries(
@@ -195,15 +215,14 @@ Task<Status> ReplyTracker::CorrectEntry(GuardedEntryPointer entry, const Inode* 
   if (needs_removal && !entry->is_withdrawn && cache_ != nullptr) {
     scope_.Spawn([this, entry]() -> Task<> {
       co_await cache_->RemoveEntry(entry->reply.parent, entry->reply.name);
-      entry->is_withdrawn = true;
-      entry->changed.NotifyAll();
+      MarkWithdrawn({entry});
     });
   }
   const TimePoint deadline = GetTime() + 2 * kMaxKernelTimeout;
   while (!entry->is_withdrawn && (!has_same_inode || !entry->is_instantiated)) {
     if (co_await AwaitUntil(deadline, entry->changed.Wait())) continue;
     // After ESTALE the kernel unlocks the directory, and repeats the walk without cached names.
-    if (std::erase(refused_threads_, thread) > 0) break;
+    if (std::ranges::count(refused_threads_, thread) > 0) break;
     refused_threads_.push_back(thread);
     co_return Status::FromErrno(ESTALE, "a kernel lock delays the removal of an outdated entry");
   }

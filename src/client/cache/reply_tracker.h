@@ -78,6 +78,7 @@ class ReplyTracker {
     bool is_applied = false;
     std::optional<Duration> cpu_time;
     int cpu_advance_count = 0;
+    bool is_revoked = false;
     bool is_withdrawing = false;
     bool is_harmless = false;  // It is withdrawn, or its directory is guarded.
     Notifier became_harmless;

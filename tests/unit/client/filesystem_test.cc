@@ -230,6 +230,30 @@ TEST_P(FilesystemTest, DirectoryOwnerCannotUnlinkAFileThatAnotherHostOwns) {
   EXPECT_EQ(ReadFile(0, "/directory/file"), "new");
 }
 
+TEST_P(FilesystemTest, ReaderWaitsAgainForAnOwnerThatWasSilentEarlier) {
+  const FileHandleId handle = OpenPath(0, "/file", O_WRONLY | O_CREAT);
+  ASSERT_OK(WriteDurably(0, handle, "old"));
+  ASSERT_EQ(ReadFile(1, "/file"), "old");
+  IsolateHost(0);
+  ASSERT_EQ(ReadFile(1, "/file"), "old");
+  simulator_.fabric().HealAll();
+  simulator_.RunFor(4s);
+
+  IsolateHost(0);
+  ASSERT_OK(WriteDurably(0, handle, "new"));
+  TaskScope scope;
+  std::ignore = scope.Submit([this]() -> Task<> {
+    co_await SleepFor(800ms);
+    simulator_.fabric().HealAll();
+  });
+  ASSERT_OK(WriteDurably(0, handle, "newest"));
+  ASSERT_OK(RunOnHost(1, [](SimulatedMount& mount) -> Task<Status> {
+    const AttributeReply reply = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
+    EXPECT_EQ(reply.attributes.size, 6);
+    co_return Status();
+  }));
+}
+
 TEST_P(FilesystemTest, NewLeaderWaitsForTheLeasesOfTheOldOne) {
   ASSERT_OK(WriteFile(0, "/file", "old"));
   simulator_.RunFor(kReleaseTime);
