@@ -29,9 +29,10 @@ Result<std::vector<ContainerRecord>> VerifyUpload(std::vector<EncodedChunk> chun
   std::vector<ContainerRecord> records;
   records.reserve(chunks.size());
   for (EncodedChunk& chunk : chunks) {
+    // The checksum reads sequentially, and so loads the CPU cache faster than the hash would.
+    const uint32_t checksum = ComputeCrc32c(chunk.bytes.view());
     const Result<Buffer> bytes = VerifyChunk(chunk);
     if (!bytes.ok()) return Status(ErrorCode::kInvalidArgument, bytes.status().message());
-    const uint32_t checksum = ComputeCrc32c(chunk.bytes.view());
     records.push_back({.chunk = std::move(chunk), .checksum = checksum});
   }
   return records;

@@ -80,6 +80,7 @@ Status RunNode(const std::string& config_path) {
     config.worker_thread_count = std::clamp(half_core_count, 2U, 16U);
   umask(S_IRWXG | S_IRWXO);
   EnableHugePages();
+  RetainFreedMemory();
   const size_t network_loop_count = *config.event_loop_count > 1 ? *config.event_loop_count : 0;
   return RunInEnvironment(
       config,

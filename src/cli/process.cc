@@ -13,6 +13,9 @@
 #include "fault/injector.h"
 #include "io/posix_file.h"
 
+// From jemalloc, which sanitizer builds do not link.
+extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);  // NOLINT
+
 namespace hivefs {
 namespace {
 
@@ -46,6 +49,12 @@ DaemonDescriptors& GetDaemonDescriptors() {
 }  // namespace
 
 void EnableHugePages() { prctl(PR_SET_THP_DISABLE, 0UL, 0UL, 0UL, 0UL); }
+
+void RetainFreedMemory() {
+  ssize_t decay_ms = 60'000;
+  if (mallctl != nullptr)
+    mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof(decay_ms));
+}
 
 Status RunInEnvironment(const Config& config,
                         const std::function<Task<Status>(LinuxEnvironment&)>& main,

@@ -43,6 +43,17 @@ void SetOption(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof(value));
 }
 
+// BBR paces each segment with a timer, which costs CPU time and delays a burst on a local network
+// (journal/131-cost-per-byte.md). Any other system default stays, as does BBR if CUBIC is refused.
+void ReplaceBbrWithCubic(int socket) {
+  constexpr std::string_view kCubic = "cubic";
+  std::array<char, 32> name{};
+  socklen_t size = name.size() - 1;
+  getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  if (std::string_view(name.data()) != "bbr") return;
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+}
+
 // Accepted sockets inherit the options.
 Result<FileDescriptor> CreateSocket(int family) {
   FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -54,6 +65,7 @@ Result<FileDescriptor> CreateSocket(int family) {
   SetOption(descriptor.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   // On outgoing sockets too, or one that draws a stopped node's port would prevent its restart.
   SetOption(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  ReplaceBbrWithCubic(descriptor.get());
   SetOption(descriptor.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(descriptor.get(), IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
   SetTcpKeepaliveInterval(descriptor.get(), kIdleKeepaliveInterval);

@@ -8,7 +8,7 @@ namespace hivefs {
 namespace {
 
 // Within a large message, the reader is woken only when this much has arrived, or at the timeout.
-constexpr size_t kMaxLowWatermark = kMiB;
+constexpr size_t kMaxLowWatermark = 512 * kKiB;
 constexpr size_t kMinLowWatermark = 32 * kKiB;
 constexpr Duration kLowWatermarkTimeout = 50ms;
 
