@@ -17,11 +17,14 @@ short reference_count;
 byte condemned_epoch;            /* 0: not condemned */
 byte applied_epoch[SHARD_COUNT];
 
+byte sealed_epoch[SHARD_COUNT];
+
 bool ever_stored;                /* state of a lagging replica */
+byte lagging_swept_epoch;        /* the swept epoch just before the last condemnation */
 byte dependent_count;            /* extents whose host has discarded the bytes */
 
 inline prepare_extent(shard) {
-  atomic { open_delta[shard]++; held_count[shard]++ }
+  atomic { open_delta[shard]++; held_count[shard]++; prepare_epoch = sealed_epoch[shard] + 1 }
 }
 
 inline upload_chunk() {
@@ -50,11 +53,21 @@ inline offer_chunk() {
   fi
 }
 
+/* A deposed leader answers from an old state, with no read barrier. */
+inline offer_to_lagging_replica() {
+#ifdef BUG_LAGGING_BY_ONE_MORE_EPOCH
+  ever_stored && prepare_epoch <= lagging_swept_epoch + 3
+#else
+  ever_stored && prepare_epoch <= lagging_swept_epoch + 2
+#endif
+}
+
 inline seal_shards() {
   for (index : 0 .. SHARD_COUNT - 1) {
     atomic {
       sealed_delta[index] = open_delta[index];
       sealed_count[index] = held_count[index];
+      sealed_epoch[index]++;
       open_delta[index] = 0
     }
   }
@@ -74,7 +87,7 @@ inline deliver_delta(shard) {
 }
 
 active [2] proctype host() {
-  byte write_index, target;
+  byte write_index, target, prepare_epoch;
   bool found;
   for (write_index : 1 .. WRITE_COUNT) {
     select (target : 0 .. SHARD_COUNT - 1);
@@ -85,10 +98,11 @@ active [2] proctype host() {
     prepare_extent(target);
     if
     :: offer_chunk()
+    :: offer_to_lagging_replica()
     :: upload_chunk()
     fi;
 #endif
-    atomic { assert(stored); dependent_count++ }
+    atomic { assert(stored); dependent_count++; prepare_epoch = 0 }
     /* Overwrite or unlink. */
     atomic { dependent_count--; open_delta[target]--; held_count[target]-- }
   }
@@ -108,7 +122,9 @@ active proctype collector() {
 #endif
     atomic {
       if
-      :: stored && reference_count == 0 && condemned_epoch == 0 -> condemned_epoch = epoch
+      :: stored && reference_count == 0 && condemned_epoch == 0 ->
+         condemned_epoch = epoch;
+         lagging_swept_epoch = epoch - 1
       :: reference_count > 0 -> condemned_epoch = 0
       :: else
       fi

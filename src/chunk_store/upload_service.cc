@@ -63,6 +63,12 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
     // An outdated kMissing costs an uploader only the upload, so it needs no read barrier.
     reply.answers.assign(hashes.size(), OfferAnswer::kMissing);
   } else {
+    // However outdated this replica is, a chunk that it has not condemned cannot be deleted before
+    // epoch swept_epoch + 2. If that epoch counts the caller's Prepare, kStored is safe.
+    const bool is_prepare_counted =
+        request.claim_id != 0 && request.prepare_epoch != 0 &&
+        request.prepare_epoch <= shard_.index.GetSummary().swept_epoch + 2;
+    if (!is_prepare_counted) HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
     reply.answers = HIVEFS_CO_TRY(co_await LookUpAndRevive(hashes));
   }
   HIVEFS_CO_TRY(co_await ClaimMissingChunks(caller, request, reply.answers));
@@ -75,7 +81,6 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
 Task<Result<std::vector<OfferAnswer>>> ChunkUploadService::LookUpAndRevive(
     const std::vector<ChunkHash>& hashes) {
   std::vector<OfferAnswer> answers(hashes.size(), OfferAnswer::kMissing);
-  HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
   while (true) {
     ReviveChunksCommand revival;
     for (size_t index = 0; index < hashes.size(); ++index) {
@@ -227,6 +232,7 @@ Task<Status> ChunkUploadService::StoreRecords(std::vector<ContainerRecord> recor
       HIVEFS_CO_TRY(*proposal->outcome);
     }
     if (duplicates.empty()) break;
+    HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
     const std::vector<OfferAnswer> answers =
         HIVEFS_CO_TRY(co_await LookUpAndRevive(duplicate_hashes));
     for (size_t index = 0; index < answers.size(); ++index) {

@@ -31,7 +31,7 @@ class ChunkUploadService {
     Notifier finished;
   };
 
-  // The linearizable part of an Offer. It never answers kInFlight.
+  // Answers from the applied state. It never answers kInFlight.
   Task<Result<std::vector<OfferAnswer>>> LookUpAndRevive(const std::vector<ChunkHash>& hashes);
   Task<> ConfirmAtHolders(const std::vector<ChunkHash>& hashes, std::vector<OfferAnswer>& answers);
   Task<Status> ClaimMissingChunks(const Identity& caller, const OfferRequest& request,

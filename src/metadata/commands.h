@@ -30,7 +30,7 @@ struct EvictCommand {
 Status CheckMount(Tables& tables, const MountId& mount);
 
 Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& command);
-Result<EmptyReply> ApplyCommand(ShardState& state, const PrepareRequest& command);
+Result<PrepareReply> ApplyCommand(ShardState& state, const PrepareRequest& command);
 Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command);
 Result<bool> ApplyCommand(ShardState& state, const EvictCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const ForgetJournalRequest& command);

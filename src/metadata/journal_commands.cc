@@ -156,14 +156,15 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
   return reply;
 }
 
-Result<EmptyReply> ApplyCommand(ShardState& state, const PrepareRequest& command) {
+Result<PrepareReply> ApplyCommand(ShardState& state, const PrepareRequest& command) {
+  const PrepareReply reply{.gc_epoch = state.tables.statistics().sealed_epoch + 1};
   Tables& tables = state.tables;
   HIVEFS_TRY(CheckMount(tables, command.mount));
   JournalState journal = tables.GetJournal(command.mount.journal);
   std::vector<uint64_t>& later_ids = journal.later_prepare_ids;
   if (command.prepare_id <= journal.prepare_floor ||
       std::ranges::count(later_ids, command.prepare_id) > 0) {
-    return EmptyReply{};
+    return reply;
   }
   later_ids.push_back(command.prepare_id);
   while (std::erase(later_ids, journal.prepare_floor + 1) > 0) ++journal.prepare_floor;
@@ -173,7 +174,7 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const PrepareRequest& command
              command.hashes);
   for (const ChunkHash& hash : command.hashes) tables.AddReference(hash, 1);
   tables.statistics().prepared_reference_count += command.hashes.size();
-  return EmptyReply{};
+  return reply;
 }
 
 Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command) {

@@ -83,11 +83,15 @@ struct RegisterRequest {
   std::vector<uint64_t> known_nonces;
 };
 
+struct PrepareReply {
+  uint64_t gc_epoch = 0;  // The references are counted from this epoch on, at the latest.
+};
+
 // References `hashes` until a CommitRequest releases the batch. Prepare ids count from 1, without
 // gaps, for each mount and shard; they may arrive in any order.
 struct PrepareRequest {
   static constexpr Method kMethod{"metadata.Prepare", kWriterRoles};
-  using Reply = EmptyReply;
+  using Reply = PrepareReply;
 
   MountId mount;
   uint64_t prepare_id = 0;

@@ -53,6 +53,7 @@ class ChunkUploader::ShardUpload {
       if (!has_bytes && wait_count > 0) co_await SleepFor(kCloneRetryInterval);
       OfferRequest request = MakeOfferRequest(pending_);
       request.claim_id = claim_id;
+      request.prepare_epoch = uploader_.prepare_epoch_;
       request.waits_for_uploads = wait_count > 0;
       request.is_replay = uploader_.is_replaying_;
       const std::vector<OfferAnswer> answers =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <vector>
 
@@ -38,6 +39,10 @@ class ChunkUploader {
   ChunkUploader(Environment& environment, ShardRouter& router)
       : environment_(environment), router_(router) {}
 
+  // Optional, and makes StoreChunks cheaper. An owner that calls it does so for every Prepare,
+  // before it stores those chunks.
+  void RecordPrepareEpoch(uint64_t epoch) { prepare_epoch_ = std::max(prepare_epoch_, epoch); }
+
   // Returns one answer for each chunk, and announces no upload.
   Task<Result<std::vector<OfferAnswer>>> OfferChunks(std::vector<ChunkDescriptor> chunks,
                                                      TimePoint deadline = kNoDeadline);
@@ -65,6 +70,7 @@ class ChunkUploader {
   ShardRouter& router_;
   ChunkUploadStatistics statistics_;
   bool is_replaying_ = false;
+  uint64_t prepare_epoch_ = 0;
   std::vector<ShardId> full_shards_;
   TaskScope scope_;
 };

@@ -91,7 +91,8 @@ Task<Result<ExecuteReply>> ExportSession::ExecuteOperation(InodeId directory, Op
 Task<Result<uint64_t>> ExportSession::StoreChunks(ShardId shard, const PendingChunkList& chunks) {
   PrepareRequest prepare{push_.mount, ++shards_[shard].last_prepare_id};
   for (const auto& chunk : chunks) prepare.hashes.push_back(chunk->descriptor.hash);
-  HIVEFS_CO_TRY(co_await push_.router.Call(shard, prepare));
+  const PrepareReply reply = HIVEFS_CO_TRY(co_await push_.router.Call(shard, prepare));
+  push_.uploader.RecordPrepareEpoch(reply.gc_epoch);
   push_.pusher.EnqueueChunks(chunks);
   co_await WaitUntilSettled(chunks);
   co_return prepare.prepare_id;

@@ -136,6 +136,7 @@ Task<Status> ShardPipeline::PrepareChunks(const PendingChunkList& chunks) {
     components_.SetFailure(reply.status().WithContext(fmt::format("Prepare on shard {}", id_)));
     co_return reply.status();
   }
+  components_.uploader.RecordPrepareEpoch(reply->gc_epoch);
   const std::shared_ptr<void> guard = MakePrepareGuard(request.prepare_id);
   for (const auto& chunk : chunks) chunk->prepare_guard = guard;
   if (request.hashes.size() < chunks.size()) repeated_chunks_.AddChunks(chunks, GetTime());

@@ -107,7 +107,7 @@ uint64_t ChunkPoolTest::ReferenceChunks(const TestChunks& chunks) {
   const uint64_t id = prepare_count_++;
   const PrepareRequest request{
       .mount = kMount, .prepare_id = (id / 2) + 1, .hashes = GetHashes(chunks)};
-  EXPECT_OK(Await(router_->Call(map_.metadata_shards[id % 2].id, request)));
+  last_prepare_epoch_ = Await(router_->Call(map_.metadata_shards[id % 2].id, request))->gc_epoch;
   return id;
 }
 

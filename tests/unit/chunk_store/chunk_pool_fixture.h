@@ -85,6 +85,7 @@ class ChunkPoolTest : public SimulationTest {
   std::unique_ptr<ChunkUploader> uploader_;
   std::unique_ptr<ChunkFetcher> fetcher_;
   uint64_t prepare_count_ = 0;
+  uint64_t last_prepare_epoch_ = 0;
   uint64_t epoch_ = 0;
 };
 

@@ -68,6 +68,13 @@ TEST_F(ChunkCollectionTest, DeposedLeaderNeverAnswersStoredForADeletedChunk) {
   nodes_[leader]->Resume();
   const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::Create(environment_);
   const std::string& address = map_.nodes[leader].address;
+  // The leader has swept no epoch, so it may skip the barrier only for a Prepare of epoch 1 or 2.
+  OfferRequest offer{.chunks = GetDescriptors(chunks), .claim_id = 1, .prepare_epoch = 2};
+  EXPECT_OK(Await(endpoint->Call(address, GetShard(), offer)));
+  ReferenceChunks(chunks);
+  offer.prepare_epoch = last_prepare_epoch_;
+  EXPECT_EQ(Await(endpoint->Call(address, GetShard(), offer)).status().code(),
+            ErrorCode::kNotLeader);
   EXPECT_EQ(Await(endpoint->Call(address, GetShard(), OfferRequest{GetDescriptors(chunks)}))
                 .status()
                 .code(),
