@@ -7,9 +7,9 @@
 namespace hivefs {
 namespace {
 
-constexpr uint64_t kTargetGroupBytes = 4 * kMiB;
+constexpr uint64_t kTargetGroupBytes = 8 * kMiB;
 // A smaller backlog waits for the first stream, and so shares its next sync.
-constexpr uint64_t kMinConcurrentGroupBytes = kMiB;
+constexpr uint64_t kMinConcurrentGroupBytes = 2 * kMiB;
 constexpr Duration kPauseAfterFailure = 150ms;
 
 }  // namespace

@@ -31,7 +31,7 @@ class ContainerWriter {
   uint64_t GetGroupCount() const { return group_count_; }
 
  private:
-  static constexpr size_t kConcurrentGroupCount = 3;
+  static constexpr size_t kConcurrentGroupCount = 6;
 
   struct OpenContainer {
     ContainerId id;

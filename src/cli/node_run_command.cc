@@ -81,7 +81,7 @@ Status RunNode(const std::string& config_path) {
   umask(S_IRWXG | S_IRWXO);
   EnableHugePages();
   RetainFreedMemory();
-  const size_t network_loop_count = *config.event_loop_count > 1 ? *config.event_loop_count : 0;
+  const size_t network_loop_count = *config.event_loop_count > 1 ? 2 * *config.event_loop_count : 0;
   return RunInEnvironment(
       config,
       [&](LinuxEnvironment& environment) { return ServeUntilStopSignal(environment, config); },

@@ -21,7 +21,7 @@ Result<std::shared_ptr<RpcConnection>> RpcConnectionTable::GetConnection(
   ConnectionPointer& connection = outgoing_[channel][address];
   const auto closure = connection ? connection->GetClosure() : std::nullopt;
   if (!connection || closure) {
-    connection = CreateConnection(address, SelectOutgoingLoop(channel));
+    connection = CreateConnection(address, SelectLoop(channel));
     if (channel == Channel::kControl && own_journal_) SendAnnouncement(*connection);
     connection->StartOutgoing(environment_.GetNetwork(), closure);
   }
@@ -35,9 +35,8 @@ void RpcConnectionTable::AddIncoming(std::unique_ptr<PendingStream> pending) {
         ErrorCode::kUnavailable, "more than {} handshakes are unfinished", kMaxHandshakeCount));
     incoming_handshakes_.erase(incoming_handshakes_.begin());
   }
-  const auto loops = environment_.GetNetworkLoops();
   const ConnectionPointer connection =
-      CreateConnection(pending->GetPeerAddress(), *loops[++incoming_count_ % loops.size()]);
+      CreateConnection(pending->GetPeerAddress(), SelectLoop(Channel::kControl));
   incoming_handshakes_.emplace(connection->id(), connection);
   connection->StartIncoming(std::move(pending));
 }
@@ -150,12 +149,13 @@ RpcConnectionTable::ConnectionPointer RpcConnectionTable::CreateConnection(std::
                                          shared_from_this());
 }
 
-EventLoop& RpcConnectionTable::SelectOutgoingLoop(Channel channel) {
+EventLoop& RpcConnectionTable::SelectLoop(Channel channel) {
   auto loops = environment_.GetNetworkLoops();
   if (!is_server_ && loops.size() > 1) {
-    loops = channel == Channel::kControl ? loops.first(1) : loops.subspan(1);
+    if (channel == Channel::kControl) return *loops.front();
+    loops = loops.subspan(1);
   }
-  return *loops[++outgoing_counts_[channel] % loops.size()];
+  return *loops[++assigned_loop_count_ % loops.size()];
 }
 
 void RpcConnectionTable::SendAnnouncement(RpcConnection& connection) const {

@@ -48,7 +48,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
 
   // These require mutex_.
   ConnectionPointer CreateConnection(std::string peer_address, EventLoop& loop);
-  EventLoop& SelectOutgoingLoop(Channel channel);
+  EventLoop& SelectLoop(Channel channel);
   void SendAnnouncement(RpcConnection& connection) const;
   Status CheckRevocation(const Identity& peer) const;
   void UnregisterJournal(const RpcConnection& connection);
@@ -63,9 +63,8 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   JournalId own_journal_;
   std::optional<OutgoingRpcFrame> published_request_;
   uint64_t last_connection_id_ = 0;
-  size_t incoming_count_ = 0;
+  size_t assigned_loop_count_ = 0;
   TimePoint next_warning_time_ = TimePoint::min();
-  std::map<Channel, size_t> outgoing_counts_;
   // The latest connection to each address, which may be closed.
   std::map<Channel, std::map<std::string, ConnectionPointer>> outgoing_;
   // By connection id.
