@@ -109,9 +109,15 @@ Task<> FaultSchedule::PauseProcess() {
 Task<> FaultSchedule::PartitionNetwork() {
   if (std::exchange(is_partitioned_, true)) co_return;
   SimulatedFabric& fabric = context_.simulator().fabric();
-  const Daemons daemons = cluster_.ListDaemons();
-  const Daemons side =
-      random_.GenerateBool() ? Daemons{random_.PickElement(daemons)} : PickDaemons(0.5);
+  Daemons daemons = cluster_.ListDaemons();
+  // Hosts stay connected during a partition between nodes, so their changes must stay visible.
+  if (random_.GenerateBool(0.25)) {
+    daemons.clear();
+    for (SimulatedNode& node : cluster_.nodes()) daemons.push_back(&node);
+  }
+  Daemons side = daemons;
+  std::erase_if(side, [&](auto*) { return random_.GenerateBool(); });
+  if (random_.GenerateBool()) side = {random_.PickElement(daemons)};
   const double link_probability = random_.PickValue({1.0, 1.0, 0.5});
   const uint64_t direction = random_.GenerateBelow(5);  // 0 is outgoing alone, 1 incoming alone.
   for (const SimulatedDaemon* inside : side) {
