@@ -1,72 +1,246 @@
-"""The checker accepts a correct history, and rejects a planted violation of each promise."""
+"""The history checker accepts each correct history, and rejects it with a planted violation."""
 
-import errno
+import math
 
 import pytest
 
-from history.checker import FINAL_READER, FSCK_PROMISES, Checker
-from history.content import BLOCK_SIZE, NEVER_WRITTEN, decode_records, encode_record
-from history.events import Event
+from history.checks import check_history
+from history.checks.pool import FSCK_PROMISES
+from history.checks.report import PROMISES
+from history.content import decode_records, encode_record
+from history.heartbeats import merge_machines
+from history.records import PRESENT, Operation
 
-CLEAN_REPORT = dict.fromkeys(FSCK_PROMISES, 0)
+CASES = []
 
 
-def create_correct_history():
-    return {
-        "first write": Event("write", "a", "register", "1", 0, 1),
-        "second write": Event("write", "a", "register", "2", 2, 3),
-        "prompt read": Event("read", "b", "register", "2", 4, 5),
-        "late read": Event("read", "b", "register", "2", 20, 21),
-        "third write": Event("write", "a", "register", "3", 22, 23),
-        "power cut": Event("fault", "a", "power_cut", True, 24, 50),
-        "crash error": Event("error", "a", "read", errno.EIO, 24, 25),
-        "read while down": Event("read", "b", "register", "2", 40, 41),
-        "busy error": Event("error", "b", "write", errno.EBUSY, 42, 43),
-        "first append": Event("append", "a", "log", "a/0", 60, 61),
-        "second append": Event("append", "a", "log", "a/1", 62, 63),
-        "third append": Event("append", "b", "log", "b/0", 62, 66),
-        "log read": Event("read_log", "c", "log", ["a/0", "a/1"], 64, 65),
-        "final read": Event("read", FINAL_READER, "register", "3", 70, 71),
-        "final log": Event("read_log", FINAL_READER, "log", ["a/0", "a/1", "b/0"], 72, 73),
-        "fsck": Event("fsck", FINAL_READER, None, CLEAN_REPORT, 74, 75),
+def plant_violation(promise, correct_value, *planted_values):
+    """Registers a function that builds a history from one value."""
+
+    def register_cases(function):
+        for index, planted_value in enumerate(planted_values):
+            arguments = (promise, function, correct_value, planted_value)
+            CASES.append(pytest.param(*arguments, id=f"{function.__name__}-{promise}-{index}"))
+        return function
+
+    return register_cases
+
+
+def make_call(kind, host_index, begin, path="file", **fields):
+    end = fields.setdefault("end", begin + 0.1)
+    fields.setdefault("confirmed", math.inf if fields.get("error") else end)
+    return Operation(kind, f"host-{host_index}", path, begin, **fields)
+
+
+def make_write(host_index, begin, value, key="file", **fields):
+    return make_call("pwrite", host_index, begin, writes={key: value}, **fields)
+
+
+def make_read(host_index, begin, value, key="file", **fields):
+    return make_call("read_name", host_index, begin, reads={key: value}, **fields)
+
+
+def make_fault(kind, begin, end, target="host-0"):
+    return Operation("fault", target, kind, begin, end)
+
+
+def make_overwrite(key="file"):
+    return [make_write(0, 0, "old", key), make_write(0, 1, "new", key)]
+
+
+@plant_violation("durability", "new", "old", None)
+@plant_violation("integrity", "unconfirmed", "unwritten", "refused", "future")
+def build_power_cut(value):
+    yield from make_overwrite()
+    yield make_write(0, 2, "unconfirmed", confirmed=math.inf)
+    yield make_fault("power_cut", 3, 4)
+    yield make_write(1, 3, "refused", error="EBUSY")
+    yield from (make_read(0, 5, value), make_write(1, 6, "future"))
+
+
+@plant_violation("close-to-open", "new", "old", None)
+def build_read_during_node_fault(value):
+    return [*make_overwrite(), make_fault("partition", 0, 9, "node-0"), make_read(1, 1.11, value)]
+
+
+@plant_violation("close-to-open", {"directory|name": PRESENT}, {})
+def build_listing(reads):
+    yield from make_overwrite("directory|name")
+    yield make_call("read_directory", 1, 2, scope="directory", reads=reads)
+
+
+@plant_violation("visibility", 11, 11.2)
+def build_stale_read_during_partition(partition_time):
+    return [*make_overwrite(), make_fault("partition", partition_time, 20), make_read(1, 15, "old")]
+
+
+@plant_violation("visibility", None, "timed out")
+def build_drain(error):
+    return [make_call("drain", 0, 0, error=error)]
+
+
+@plant_violation("drain", make_call("drain", 1, 2), make_call("drain", 0, 2))
+@plant_violation("monotonic reads", make_read(0, 2, "new"), make_read(2, 2, "new"))
+def build_stale_read_after_commit(call):
+    return [*make_overwrite(), call, make_fault("pause", 3, 9), make_read(1, 5, "old")]
+
+
+@plant_violation("lock visibility", None, "lock visibility")
+@plant_violation("exclusive writes", None, "exclusive writes")
+def build_stale_read_by_next_holder(promise):
+    return [*make_overwrite(), make_fault("kill", 2, 9), make_read(1, 5, "old", promise=promise)]
+
+
+@plant_violation("exclusive writes", ("hold_ownership", 6), ("hold_ownership", 4))
+@plant_violation("exclusive writes", ("take_ownership", 4.95), ("take_ownership", 4))
+@plant_violation("lock exclusion", ("hold_lock", 6), ("hold_lock", 0.5), ("hold_lock", 4))
+def build_dead_holder(grant):
+    for kind in ("hold_ownership", "hold_lock"):
+        yield make_call(kind, 0, 0, end=2, error="ENOTCONN")
+    yield from (make_fault("power_cut", 1, 5.5), make_call("mount", 0, 5))
+    yield make_call(grant[0], 1, grant[1])
+
+
+@plant_violation("lock exclusion", True, False)
+def build_shared_lock(is_shared):
+    yield make_call("hold_lock", 0, 0, end=2, details={"is_shared": True})
+    yield make_call("hold_lock", 1, 1, details={"is_shared": is_shared})
+
+
+@plant_violation("exclusive creation", "EBUSY", None)
+def build_concurrent_creations(error):
+    yield make_write(0, 0, "first", "directory|exclusive")
+    yield make_write(1, 0.01, "second", "directory|exclusive", error=error)
+
+
+def make_log(final_ids="a/0 a/1 b/0 c/0", early_ids="a/0 a/1 b/0", remainder=None):
+    for host_index, begin, record_id in ((0, 0, "a/0"), (0, 1, "a/1"), (0, 5, "c/0")):
+        yield make_call("append", host_index, begin, details={"id": record_id})
+    yield make_call("append", 1, 0, end=2, details={"id": "b/0"})
+    yield make_call("read_log", 2, 3, details={"ids": early_ids.split(), "remainder": None})
+    details = {"ids": final_ids.split(), "remainder": remainder}
+    yield make_call("read_log", 2, 9, promise="durability", details=details)
+
+
+@plant_violation("durability", {}, {"final_ids": "a/0 a/1 b/0"})
+@plant_violation("close-to-open", {}, {"early_ids": "a/0 a/1"})
+@plant_violation("exclusive writes", {}, {"final_ids": "a/0 b/0 a/1 c/0"})
+@plant_violation("appends", {}, {"early_ids": "b/0 a/0 a/1"}, {"final_ids": "a/0 a/1 b/0 c/0 c/0"})
+@plant_violation("appends", {}, {"early_ids": "a/1 a/0 b/0", "final_ids": "a/1 a/0 b/0 c/0"})
+@plant_violation("integrity", {}, {"remainder": "truncated"}, {"early_ids": "a/0 a/1 b/0 c/0"})
+def build_log(options):
+    return make_log(**options)
+
+
+@plant_violation("integrity", [11, 22], [22, 11])
+def build_mixed_read(checksums):
+    yield make_call("pwrite", 0, 0, details={"new_pages": [[0, 11], [1, 12]]})
+    yield make_call("pwrite", 0, 1, details={"new_pages": [[0, 21], [1, 22]]})
+    yield make_call("read_pages", 1, 1, details={"read_pages": checksums})
+
+
+BUILDING = {"tree|building": "directory", "tree|building/1": "data"}
+FINISHED = {"tree|finished": "directory", "tree|finished/1": "data"}
+
+
+@plant_violation("atomic publication", FINISHED, {"tree|finished": "directory"})
+@plant_violation("crash consistency", BUILDING, {}, {**BUILDING, **FINISHED})
+def build_power_cut_during_rename(reads):
+    yield make_call("mkdir", 0, 0, "tree", writes=BUILDING)
+    writes = {**dict.fromkeys(BUILDING), **FINISHED}
+    yield make_call("publish_tree", 0, 1, "tree", writes=writes, error="ENOTCONN")
+    yield make_fault("power_cut", 1, 2)
+    fields = {"promise": "durability", "details": {"stayed_finished": "tree|finished" in reads}}
+    yield make_call("scan_tree", 1, 3, "tree", scope="tree", reads=reads, **fields)
+
+
+@plant_violation("atomic publication", ("read_published", None), ("read_published", 0))
+@plant_violation("open after unlink", ("read_retained", None), ("read_retained", -1))
+@plant_violation("clones", ("read_published", None), ("read_published", 4096))
+def build_published_read(read):
+    record_ids, remainder = decode_records(encode_record("clone-a~1")[: read[1]])
+    return [make_call(read[0], 0, 0, details={"ids": record_ids, "remainder": remainder})]
+
+
+@plant_violation("listings", {}, {"permanent": 0}, {"permanent": 2})
+def build_permanent_entries(wrong_counts):
+    return [make_call("read_listing", 0, 0, details={"wrong_counts": wrong_counts})]
+
+
+@plant_violation("inode numbers", 8, 7)
+def build_replaced_inode(inode):
+    yield from make_overwrite()
+    yield make_read(1, 0.5, "old", details={"inode": 7})
+    yield make_read(1, 2, "new", details={"inode": inode})
+
+
+@plant_violation("no spurious errors", None, "EIO", "EBUSY", "ESTALE", "ENOTCONN")
+def build_failed_read(error):
+    return [make_fault("kill", 0, 5), make_call("read_name", 1, 1, error=error)]
+
+
+@plant_violation("progress", 3, 12, math.inf)
+def build_read_of_dead_owner(end):
+    return [make_fault("kill", 0, 50), make_call("read_name", 1, 1, end=end)]
+
+
+@plant_violation("offline writes", 0.6, 5)
+def build_offline_sync(end):
+    return [make_fault("partition", 0, 5), make_call("fsync", 0, 0.5, end=end)]
+
+
+@plant_violation("exact counts", {}, {"reference_count": 3}, {"inode_count": 4})
+@plant_violation("exact counts", {}, {"prepared_reference_count": 1}, {"namespace_errors": 1})
+@plant_violation("exact replicas", {}, {"nodes": "a"}, {"nodes": "aa"}, {"nodes": "abc"})
+@plant_violation("exact replicas", {}, {"checksums": [1, 2]}, {"copy_count": 3})
+@plant_violation("integrity", {}, {"missing_chunks": 1})
+@plant_violation("space reclamation", {}, {"chunk_count": 2})
+@plant_violation("deduplication", {}, {"hash": "other"})
+def build_pool_state(changes):
+    extent = {"hash": "same", "reference_count": 2, "nodes": "ab", "checksums": [1, 1]}
+    status = {"replica_count": 2, "inode_count": 3, "prepared_reference_count": 0, "chunk_count": 1}
+    details = {
+        "inode_count": 3,
+        "fsck": dict.fromkeys(FSCK_PROMISES, 0) | changes,
+        "status": status | changes | {"nodes": [{"chunk_count": changes.get("copy_count", 2)}]},
+        "files": {"/image": [extent], "/image.copy": [extent | changes]},
     }
+    return [make_call("pool_state", 0, 0, details=details)]
 
 
-def find_broken_promises(history):
-    return {violation.promise for violation in Checker(history.values()).find_violations()}
+@pytest.mark.parametrize("promise, build_history, correct_value, planted_value", CASES)
+def test_rejects_only_the_planted_violation(promise, build_history, correct_value, planted_value):
+    assert check_history(build_history(correct_value)).violations == []
+    violations = check_history(build_history(planted_value)).violations
+    assert promise in [violation.promise for violation in violations]
 
 
-def test_accepts_a_correct_history():
-    assert find_broken_promises(create_correct_history()) == set()
-
-
-@pytest.mark.parametrize(
-    "event_name, planted_value, promise",
-    [
-        ("final read", "2", "durability"),
-        ("final log", ["a/0", "a/1"], "durability"),
-        ("final log", ["a/0", "a/1", "b/0?"], "durability"),
-        ("read while down", NEVER_WRITTEN, "integrity"),
-        ("prompt read", "3", "integrity"),
-        ("log read", ["a/1", "a/0"], "integrity"),
-        ("final log", ["a/0", "a/1", "b/0", "b/0"], "integrity"),
-        ("final log", ["a/0", "b/0", "a/1"], "exclusive writes"),
-        ("late read", "1", "visibility"),
-        ("prompt read", "1", "close-to-open"),
-        ("log read", ["a/0"], "close-to-open"),
-        ("busy error", errno.EIO, "availability"),
-        ("fsck", CLEAN_REPORT | {"reference_count_mismatches": 1}, "exact counts"),
-        ("fsck", CLEAN_REPORT | {"over_replicated_chunks": 1}, "exact replicas"),
-    ],
-)
-def test_rejects_a_planted_violation(event_name, planted_value, promise):
-    history = create_correct_history()
-    history[event_name].value = planted_value
-    assert promise in find_broken_promises(history)
+def test_each_promise_has_a_planted_violation():
+    assert {case.values[0] for case in CASES} == set(PROMISES)
 
 
 def test_records_reveal_truncation_and_damage():
-    record_id = max(map(str, range(20)), key=lambda candidate: len(encode_record(candidate)))
-    record = encode_record(record_id)
-    assert decode_records(record[:-BLOCK_SIZE] + record) == [record_id + "?", record_id]
-    assert NEVER_WRITTEN in decode_records(record[:-1] + bytes([record[-1] ^ 1]))
+    content = bytearray(encode_record("a~2") + encode_record("b~1"))
+    assert decode_records(content) == (["a~2", "b~1"], None)
+    assert decode_records(content[:-1])[1].startswith("truncated record b~1")
+    content[-1] ^= 1
+    assert decode_records(content)[1].startswith("corrupt record b~1")
+    assert decode_records(bytes(100))[1].startswith("corrupt header")
+
+
+@pytest.mark.parametrize("read_time, is_accepted", [(1.11, False), (6, True)])
+def test_heartbeats_align_clocks_and_reveal_faults(read_time, is_accepted):
+    offsets = {"host-0": 0, "host-1": -0.5, "node-0": 3, "node-1": 0, "node-2": 0}
+    outages = {"node-0": range(5, 20), "host-0": range(50, 80)}
+    history = [*make_overwrite(), make_read(1, read_time + offsets["host-1"], "old")]
+    history += [
+        Operation("heartbeat", receiver, sender, tick / 10 + offsets[sender], tick / 10 + delay)
+        for tick in range(100)
+        for sender in offsets
+        for receiver, delay in ((name, offset + 0.001) for name, offset in offsets.items())
+        if tick not in outages.get(sender, ()) and tick not in outages.get(receiver, ())
+    ]
+    operations, clock_error = merge_machines(history)
+    assert clock_error == pytest.approx(0.001)
+    assert [each.host for each in operations if each.kind == "fault"] == list(outages)
+    assert (not check_history(operations, clock_error).violations) == is_accepted

@@ -1,1 +1,1 @@
-"""A black-box audit: workers record their calls during faults, and a checker judges the record."""
+"""The black-box history audit (docs/testing.md). It relies only on documented behaviour."""

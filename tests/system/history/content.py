@@ -1,52 +1,71 @@
-"""Self-describing file content, so that a reader can tell which write it sees.
-
-A record is a unique header block and a body. The bodies are few, so their chunks are shared.
-"""
+"""Self-verifying content. A record is a header with its id, "NAME~SEED", and a body from SEED."""
 
 import functools
 import random
 import zlib
 
-BLOCK_SIZE = 4096
-BODY_BLOCK_COUNTS = (0, 0, 0, 1, 3, 48, 80)
-NEVER_WRITTEN = "bytes that were never written"
-
-
-def encode_block(record_id):
-    label = record_id.encode() + b"\n"
-    return label + random.Random(record_id).randbytes(BLOCK_SIZE - len(label))
-
-
-def decode_block(block):
-    """Returns the id, None for a hole, or NEVER_WRITTEN."""
-    if not block.strip(b"\0"):
-        return None
-    record_id = block[:100].partition(b"\n")[0].decode(errors="ignore")
-    return record_id if block == encode_block(record_id) else NEVER_WRITTEN
+HEADER_SIZE = 64
+PAGE_SIZE = 4096
+SEGMENT_SIZE = 256 * 1024
+SEGMENT_COUNT = 40
+MAX_RECORD_SIZE = 4 * SEGMENT_SIZE
 
 
 @functools.cache
-def generate_body(block_count):
-    return random.Random(block_count).randbytes(block_count * BLOCK_SIZE)
+def generate_segment(index):
+    """Segment 2 becomes a hole, segment 3 is compressible, and the others are random."""
+    generator = random.Random(index)
+    if index == 3:
+        return b"".join(8 * generator.randbytes(32) for _ in range(SEGMENT_SIZE // 256))
+    return bytes(SEGMENT_SIZE) if index == 2 else generator.randbytes(SEGMENT_SIZE)
+
+
+def pick_segment(generator):
+    """A few segments are hot. The others keep losing their last reference and being revived."""
+    return generate_segment(int(SEGMENT_COUNT ** generator.random()))
+
+
+def pick_record_id(generator, name, large_probability):
+    return f"{name}~{2 * generator.getrandbits(28) + (generator.random() < large_probability)}"
+
+
+def encode_header(record_id):
+    return record_id.encode().ljust(HEADER_SIZE)
 
 
 def encode_record(record_id):
-    block_count = BODY_BLOCK_COUNTS[zlib.crc32(record_id.encode()) % len(BODY_BLOCK_COUNTS)]
-    return encode_block(record_id) + generate_body(block_count)
+    """The body has new bytes, and for an odd seed also shared segments."""
+    seed = int(record_id.rpartition("~")[2])
+    generator = random.Random(seed)
+    parts = [encode_header(record_id), generator.randbytes(HEADER_SIZE * generator.randrange(100))]
+    parts += [pick_segment(generator) for _ in range(seed % 2 * generator.randint(1, 3))]
+    return b"".join(parts)
 
 
 def decode_records(content):
-    """Returns the ids. A record that lacks its last blocks has "?" after its id."""
+    """Returns the ids of the leading whole records, and None or a description of the remainder."""
     record_ids = []
     offset = 0
     while offset < len(content):
-        record_id = decode_block(content[offset : offset + BLOCK_SIZE])
-        if record_id in (None, NEVER_WRITTEN):
-            return record_ids + [NEVER_WRITTEN]
-        record = encode_record(record_id)
-        size = len(record)
-        while not content.startswith(record[:size], offset):
-            size -= BLOCK_SIZE
-        record_ids.append(record_id if size == len(record) else record_id + "?")
-        offset += size
-    return record_ids
+        header = content[offset : offset + HEADER_SIZE]
+        try:
+            record_id = header.decode().rstrip()
+            record = encode_record(record_id)
+        except ValueError:
+            return record_ids, f"corrupt header at offset {offset}: {header.hex()}"
+        if not content.startswith(record, offset):
+            state = "truncated" if record.startswith(content[offset:]) else "corrupt"
+            return record_ids, f"{state} record {record_id} at offset {offset} of {len(content)}"
+        record_ids.append(record_id)
+        offset += len(record)
+    return record_ids, None
+
+
+def compute_digest(content):
+    return f"{len(content)}:{zlib.crc32(content):08x}"
+
+
+def compute_page_checksums(content):
+    """The last page is padded with zeros."""
+    offsets = range(0, len(content), PAGE_SIZE)
+    return [zlib.crc32(content[at : at + PAGE_SIZE].ljust(PAGE_SIZE, b"\0")) for at in offsets]

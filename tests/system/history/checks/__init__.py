@@ -1,0 +1,27 @@
+"""Compares a history with the promises."""
+
+from history.checks import availability, exclusion, logs, pool, registers, results, trees
+from history.checks.report import History, Report
+
+CHECKS = (
+    registers.check_registers,
+    logs.check_logs,
+    trees.check_trees,
+    exclusion.check_holders,
+    exclusion.check_exclusive_creation,
+    results.check_pages,
+    results.check_published_files,
+    results.check_listings,
+    results.check_inode_numbers,
+    availability.check_errors,
+    availability.check_durations,
+    availability.check_offline_syncs,
+    pool.check_pool_states,
+)
+
+
+def check_history(operations, clock_error=0):
+    history, report = History(operations, clock_error), Report()
+    for check in CHECKS:
+        check(history, report)
+    return report

@@ -1,0 +1,63 @@
+"""Ownerships, locks and exclusively created names have one holder at a time."""
+
+import math
+from collections import defaultdict
+
+from history.checks.report import group_by_path
+
+PROMISES = {"hold_ownership": "exclusive writes", "hold_lock": "lock exclusion"}
+
+
+def find_release_time(hold, history):
+    """A hold lies between the grant and the release. A dead host keeps it until it mounts."""
+    if hold.has_succeeded or hold.is_refused:
+        return hold.end
+    mounts = (mount for mount in history.by_kind["mount"] if mount.host == hold.host)
+    return next((mount.begin for mount in mounts if mount.begin > hold.begin), math.inf)
+
+
+def check_holders(history, report):
+    for kind, promise in PROMISES.items():
+        grants = history.list_successes("take_ownership") if kind == "hold_ownership" else []
+        operations = sorted(history.by_kind[kind] + grants, key=lambda each: each.begin)
+        for path_operations in group_by_path(operations).values():
+            holds = []
+            for operation in path_operations:
+                holds = [(hold, end) for hold, end in holds if end > operation.begin]
+                granted_time = operation.begin if operation.kind == kind else operation.end
+                conflicts = [
+                    hold
+                    for hold, end in holds
+                    if hold.host != operation.host
+                    and end > granted_time + history.clock_error
+                    and hold.begin + history.clock_error < operation.begin
+                    and not (hold.details.get("is_shared") and operation.details["is_shared"])
+                ]
+                report.require(not conflicts, promise, "two holders at once", *conflicts, operation)
+                if operation.kind == kind:
+                    holds.append((operation, find_release_time(operation, history)))
+
+
+def check_exclusive_creation(history, report):
+    """The creations and removals of a name alternate, unless it is also renamed."""
+    changes_by_key = defaultdict(list)
+    for operation in history.operations:
+        for key in operation.writes:
+            if key.endswith(("|exclusive", "|directory")) and not operation.is_refused:
+                changes_by_key[key].append(operation)
+    for key, changes in changes_by_key.items():
+        creations = [change for change in changes if change.writes[key]]
+        removals = [change for change in changes if not change.writes[key]]
+        check_alternation(creations, removals, 1, history, report)
+        check_alternation(removals, creations, 0, history, report)
+
+
+def check_alternation(changes, inverse_changes, initial_count, history, report):
+    """Each successful change after the first `initial_count` needs an inverse change of its own."""
+    successes = sorted((each for each in changes if each.has_succeeded), key=lambda each: each.end)
+    for index, change in enumerate(successes[initial_count:]):
+        latest_begin = change.end + history.clock_error
+        has_inverse = index < len(inverse_changes) and inverse_changes[index].begin < latest_begin
+        description = "a name is created or removed twice in a row"
+        if not report.require(has_inverse, "exclusive creation", description, change):
+            return

@@ -1,0 +1,69 @@
+"""A log has each confirmed append once and in order, and every read is a prefix of it."""
+
+import itertools
+import math
+
+from history.checks.report import group_by_path
+from history.records import Operation
+
+
+def check_logs(history, report):
+    appends = group_by_path(each for each in history.by_kind["append"] if not each.is_refused)
+    reads = group_by_path(history.list_successes("read_log"))
+    for path in appends.keys() | reads.keys():
+        path_reads = sorted(reads[path], key=lambda read: read.end)
+        if not path_reads or not path_reads[-1].promise:
+            details = {"ids": [], "remainder": None}
+            path_reads.append(Operation("absent", "", path, promise="durability", details=details))
+        appends_by_id = {append.details["id"]: append for append in appends[path]}
+        observed_times = {}
+        for read in path_reads:
+            if check_records(read, appends_by_id, history, report):
+                check_prefix(read, path_reads[-1], appends_by_id, report)
+                check_completeness(read, appends_by_id, observed_times, history, report)
+        check_order(path_reads[-1], appends_by_id, history, report)
+
+
+def check_records(read, appends_by_id, history, report):
+    record_ids, remainder = read.details["ids"], read.details["remainder"]
+    # Only a read that races with an append may end inside it.
+    is_intact = not remainder or (remainder.startswith("truncated") and not read.promise)
+    report.require(is_intact, "integrity", f"a log has a {remainder}", read)
+    report.require(len(set(record_ids)) == len(record_ids), "appends", "a repeated record", read)
+    latest_begin = read.end + history.clock_error
+    are_known = all(
+        record_id in appends_by_id and appends_by_id[record_id].begin < latest_begin
+        for record_id in record_ids
+    )
+    return report.require(are_known, "integrity", "a record that was never appended", read)
+
+
+def check_prefix(read, final_read, appends_by_id, report):
+    pairs = itertools.zip_longest(read.details["ids"], final_read.details["ids"])
+    undone = [appends_by_id[seen] for seen, final in pairs if seen and seen != final]
+    # A host sees its own unconfirmed appends, which its crash may undo.
+    wrong = [each for each in undone if each.host != read.host or each.confirmed < math.inf]
+    description = "a read is no prefix of the final log"
+    report.require(not wrong, "appends", description, *wrong[:1], read, final_read)
+
+
+def check_completeness(read, appends_by_id, observed_times, history, report):
+    present_ids = set(read.details["ids"])
+    for record_id, append in appends_by_id.items():
+        is_present = record_id in present_ids
+        if is_present and append.host != read.host:
+            observed_times.setdefault(append, read.end)
+        if not is_present or record_id == read.details["ids"][-1]:
+            observed_time = observed_times.get(append, math.inf)
+            if promise := history.timeline.find_promise(append, read, observed_time):
+                report.require(is_present, promise, "a log lacks a record", append, read)
+
+
+def check_order(final_read, appends_by_id, history, report):
+    record_ids = final_read.details["ids"]
+    sessions = [key for key, _ in itertools.groupby(each.split("/")[0] for each in record_ids)]
+    description = "the appends of two open descriptors interleave"
+    report.require(len(set(sessions)) == len(sessions), "exclusive writes", description, final_read)
+    for first, second in itertools.pairwise(filter(None, map(appends_by_id.get, record_ids))):
+        is_ordered = first.begin < second.end + history.clock_error
+        report.require(is_ordered, "appends", "a record precedes an earlier one", first, second)

@@ -1,0 +1,81 @@
+"""A read returns a value that was written, and that no write which it must see had replaced."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+
+from history.records import PRESENT, Operation
+
+INITIAL_WRITE = Operation("initial_state", "", begin=-math.inf, end=-math.inf)
+
+
+def check_registers(history, report):
+    writes, reads, keys_by_scope = defaultdict(list), defaultdict(list), defaultdict(set)
+    for operation in history.operations:
+        for key in () if operation.is_refused else operation.writes:
+            writes[key].append(operation)
+            keys_by_scope[key.partition("|")[0]].add(key)
+    for operation in sorted(history.operations, key=lambda operation: operation.end):
+        for key in keys_by_scope[operation.scope].union(operation.reads):
+            reads[key].append(operation)
+    for key, key_reads in reads.items():
+        register = Register(key, writes[key], history.timeline)
+        for read in key_reads:
+            register.check_read(read, report)
+
+
+def count_begun(operations, time):
+    return bisect.bisect(operations, time, key=lambda operation: operation.begin)
+
+
+class Register:
+    """Takes the reads in the order of their ends."""
+
+    def __init__(self, key, writes, timeline):
+        self._key, self._writes, self._timeline = key, writes, timeline
+        self._observed_times = {}
+        # A write has taken effect by its time here, or never does.
+        self._effect_times = {INITIAL_WRITE: -math.inf}
+        self._writes_by_value = defaultdict(list, {None: [INITIAL_WRITE]})
+        for write in writes:
+            deadline = timeline.find_commit_deadline(write.host, write.end)
+            self._effect_times[write] = write.end if write.has_succeeded else deadline
+            self._writes_by_value[write.writes[key]].append(write)
+            if write.writes[key] is not None:
+                self._writes_by_value[PRESENT].append(write)
+        self._latest_effect_times = {
+            value: list(itertools.accumulate(map(self._effect_times.get, value_writes), max))
+            for value, value_writes in self._writes_by_value.items()
+        }
+
+    def check_read(self, read, report):
+        value, clock_error = read.reads.get(self._key), self._timeline.clock_error
+        candidates = self._writes_by_value[value]
+        candidate_count = count_begun(candidates, read.end + clock_error)
+        description = f"{self._key} is {value!r}"
+        if not report.require(candidate_count, "integrity", f"{description}, never written", read):
+            return
+        required_write, promise = self._find_required_write(read)
+        oldest_time, sources = required_write.begin - clock_error, []
+        for index in reversed(range(candidate_count)):
+            if len(sources) > 1 or self._latest_effect_times[value][index] < oldest_time:
+                break
+            if (write := candidates[index]) is not read:
+                sources += [write] * (self._effect_times[write] >= oldest_time)
+        if promise:
+            evidence = (candidates[candidate_count - 1], required_write, read)
+            report.require(sources, promise, f"{description}, which is outdated", *evidence)
+        if len(sources) == 1:
+            self._effect_times[sources[0]] = min(self._effect_times[sources[0]], read.end)
+            if sources[0].host != read.host:
+                self._observed_times.setdefault(sources[0], read.end)
+
+    def _find_required_write(self, read):
+        """Returns the last write that `read` must reflect, and the promise that says so."""
+        for index in reversed(range(count_begun(self._writes, read.begin))):
+            write = self._writes[index]
+            observed_time = self._observed_times.get(write, math.inf)
+            if promise := self._timeline.find_promise(write, read, observed_time):
+                return write, promise
+        return INITIAL_WRITE, None

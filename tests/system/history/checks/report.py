@@ -1,0 +1,61 @@
+"""The input and the result of the checks."""
+
+from collections import Counter, defaultdict, namedtuple
+
+from history.checks.timeline import Timeline
+
+PROMISES = (
+    *("durability", "crash consistency", "visibility", "drain", "close-to-open", "monotonic reads"),
+    *("integrity", "atomic publication", "open after unlink", "clones", "appends", "listings"),
+    *("exclusive writes", "exclusive creation", "lock exclusion", "lock visibility"),
+    *("inode numbers", "no spurious errors", "progress", "offline writes"),
+    *("exact counts", "exact replicas", "space reclamation", "deduplication"),
+)
+
+Violation = namedtuple("Violation", "promise description operations")
+
+
+def group_by_path(operations):
+    groups = defaultdict(list)
+    for operation in operations:
+        groups[operation.path].append(operation)
+    return groups
+
+
+class History:
+    """`clock_error` bounds the difference between the clocks of any two machines."""
+
+    def __init__(self, operations, clock_error):
+        self.operations = sorted(operations, key=lambda operation: operation.begin)
+        self.clock_error = clock_error
+        self.by_kind = defaultdict(list)
+        for operation in self.operations:
+            self.by_kind[operation.kind].append(operation)
+        self.timeline = Timeline(self.by_kind["fault"], self.by_kind["drain"], clock_error)
+
+    def list_successes(self, kind):
+        return [operation for operation in self.by_kind[kind] if operation.has_succeeded]
+
+
+class Report:
+    def __init__(self):
+        self.violations = []
+        self.check_counts = Counter()
+
+    def require(self, condition, promise, description, *operations):
+        """Counts one check of `promise`. `description` states what a false `condition` means."""
+        self.check_counts[promise] += 1
+        if not condition:
+            self.violations.append(Violation(promise, description, operations))
+        return condition
+
+    def list_unchecked_promises(self):
+        return [promise for promise in PROMISES if not self.check_counts[promise]]
+
+    def format_violations(self, example_count=3):
+        lines, counts = [], Counter()
+        for promise, description, operations in self.violations:
+            counts[promise] += 1
+            if counts[promise] <= example_count:
+                lines += [f"{promise}: {description}", *(f"    {each}" for each in operations)]
+        return "\n".join([*lines, f"violations: {dict(counts)}"])

@@ -1,0 +1,100 @@
+"""Decides from the recorded faults which writes a read must see."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+
+VISIBILITY_SECONDS = 10
+# A host counts as connected, and a node as a voter, this long after the end of its fault.
+RECONNECT_SECONDS = 2
+CRASH_KINDS = ("power_cut", "kill")
+
+
+class IntervalSet:
+    def __init__(self, intervals):
+        self._begins, self._ends = [], []
+        for begin, end in sorted(intervals):
+            if self._ends and begin <= self._ends[-1]:
+                self._ends[-1] = max(self._ends[-1], end)
+            else:
+                self._begins.append(begin)
+                self._ends.append(end)
+
+    def __iter__(self):
+        return zip(self._begins, self._ends)
+
+    def overlaps(self, begin, end):
+        index = bisect.bisect_left(self._ends, begin)
+        return index < len(self._ends) and self._begins[index] <= end
+
+    def find_gap_end(self, begin, duration):
+        """Returns the end of the first `duration` after `begin` that overlaps no interval."""
+        for index in range(bisect.bisect_left(self._ends, begin), len(self._ends)):
+            if begin + duration <= self._begins[index]:
+                break
+            begin = self._ends[index]
+        return begin + duration
+
+
+class Timeline:
+    """A fault is an operation whose `host` is the affected host or node, and `path` the kind.
+
+    Faults of nodes excuse no stale read. They only suspend time limits, while two overlap.
+    """
+
+    def __init__(self, faults, drains, clock_error):
+        self.clock_error = clock_error
+        self._faults = faults
+        node_faults = [fault for fault in faults if fault.host.startswith("node-")]
+        quorum_losses = [
+            (second.begin - clock_error, max(first.end, second.end) + clock_error)
+            for first, second in itertools.combinations(node_faults, 2)
+            if first.host != second.host and second.begin < first.end + RECONNECT_SECONDS
+        ]
+        self.outages = defaultdict(lambda: IntervalSet([]))
+        self.crashes = defaultdict(lambda: IntervalSet([]))
+        self.disconnections = defaultdict(lambda: IntervalSet(quorum_losses))
+        for host in {fault.host for fault in faults}:
+            self.outages[host] = IntervalSet(self._list_intervals(host))
+            self.crashes[host] = IntervalSet(self._list_intervals(host, CRASH_KINDS))
+            self.disconnections[host] = IntervalSet(self._list_intervals(host) + quorum_losses)
+        self._drains = defaultdict(list)
+        for drain in drains:
+            if drain.has_succeeded:
+                self._drains[drain.host].append(drain)
+
+    def _list_intervals(self, host, kinds=None):
+        return [
+            (fault.begin - self.clock_error, fault.end + self.clock_error)
+            for fault in self._faults
+            if fault.host == host and (kinds is None or fault.path in kinds)
+        ]
+
+    def is_connected(self, host, begin, end):
+        return not self.outages[host].overlaps(begin - RECONNECT_SECONDS, end)
+
+    def find_commit_deadline(self, host, time):
+        return self.disconnections[host].find_gap_end(time, VISIBILITY_SECONDS)
+
+    def find_promise(self, write, read, observed_time=math.inf):
+        """Returns the promise that makes `read` reflect `write`, if any.
+
+        `observed_time` is when a host other than the writer had read it, so that it was committed.
+        """
+        begin = read.begin - (0 if read.host == write.host else self.clock_error)
+        if write.confirmed < begin:
+            if read.promise or read.host == write.host:
+                return read.promise or "durability"
+            if self.find_commit_deadline(write.host, write.confirmed) < begin:
+                return "visibility"
+        if write.has_succeeded and write.end < begin:
+            if self.is_connected(write.host, write.end, read.end):
+                return "close-to-open"
+            if read.host == write.host and not self.crashes[read.host].overlaps(write.end, begin):
+                return "close-to-open"
+        drains = self._drains[write.host]
+        index = bisect.bisect(drains, write.confirmed, key=lambda drain: drain.begin)
+        if index < len(drains) and drains[index].end < begin:
+            return "drain"
+        return "monotonic reads" if observed_time + self.clock_error < read.begin else None

@@ -1,0 +1,141 @@
+"""Injects recorded faults into a local cluster. Each lasts until its context manager exits."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import time
+from collections import Counter
+
+from harness.commands import HIVEFS, run_command
+
+
+class FaultInjector:
+    def __init__(self, cluster, recorder, workers, generator):
+        self._cluster, self._recorder = cluster, recorder
+        self._workers, self._random = workers, generator
+        self.hosts = workers.hosts
+        self.nodes = [name for name in cluster.list_targets() if name.startswith("node-")]
+        self.counts = Counter()
+
+    @contextlib.contextmanager
+    def crash(self, targets, kind="power_cut"):
+        """`kind` is "power_cut", "kill" or, for nodes, "stop"."""
+        hosts = [target for target in targets if target in self.hosts]
+        with self._record_fault(kind, targets):
+            if kind == "power_cut":
+                self._cut_power(targets)
+            else:
+                self._cluster.run_cluster_command(kind, *targets)
+            self._workers.stop(hosts)
+            yield
+            with self._record_mounts(hosts):
+                self._cluster.start(*targets)
+        self._workers.start(hosts)
+
+    def interrupt_recovery(self, host):
+        """Starts the crashed `host`, and cuts its power again within milliseconds."""
+        mount = self._cluster.directory / "interrupted-mount"
+        mount.mkdir(exist_ok=True)
+        command = [HIVEFS, "mount", mount, "-f", "--config", self._cluster.get_config_path(host)]
+        with open(self._cluster.directory / f"logs/{host}.log", "a") as log:
+            with self._record_mounts([host]), subprocess.Popen(command, stderr=log) as process:
+                time.sleep(self._random.uniform(0.01, 0.08))
+                process.kill()
+        run_command("fusermount3", "-uzq", mount, check=False)
+        self._cut_power([host])
+        self.counts.update(["host_power_cut", "host_power_cut_during_recovery"])
+
+    @contextlib.contextmanager
+    def pause(self, target):
+        with self._record_fault("pause", [target]):
+            self._cluster.pause(target)
+            yield
+            self._cluster.resume(target)
+
+    @contextlib.contextmanager
+    def partition(self, target, **options):
+        with self._record_fault("partition", [target], details=options):
+            self._cluster.partition(target, **options)
+            yield
+            self._cluster.heal(target)
+
+    @contextlib.contextmanager
+    def delay_links(self, target):
+        """Widens races. The target stays connected, so the checks make no allowance for it."""
+        self.counts["slow_link"] += 1
+        self._cluster.partition(target, delay_ms=self._random.choice([2, 10, 30]))
+        yield
+        self._cluster.heal(target)
+
+    def copy_disk(self, node):
+        """Returns the path of a copy of the disk of `node`, as of a power cut."""
+        copy = self._cluster.directory / "disk-copy"
+        with self.crash([node]):
+            run_command("cp", "-a", "--sparse=always", self._cluster.directory / node, copy)
+        return copy
+
+    @contextlib.contextmanager
+    def replace_disk(self, node, copy=None):
+        """Restarts `node` with the result of copy_disk, or with an empty disk."""
+        disk = self._cluster.directory / node
+        with self.crash([node]):
+            shutil.rmtree(disk)
+            if copy:
+                copy.rename(disk)
+            else:
+                disk.mkdir(mode=0o700)
+            self.counts["restored_disk" if copy else "wiped_disk"] += 1
+            yield
+
+    def flip_bits(self, node):
+        """Damages the containers of the running `node`."""
+        for path in sorted((self._cluster.directory / node).glob("containers/*.chunks")):
+            with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+                for _ in range(20):
+                    offset = self._random.randint(0, path.stat().st_size)
+                    if byte := os.pread(file.fileno(), 1, offset):
+                        flipped = byte[0] ^ (1 << self._random.randrange(8))
+                        os.pwrite(file.fileno(), bytes([flipped]), offset)
+                        self.counts["bit_flip"] += 1
+
+    @contextlib.contextmanager
+    def replace_node(self, node):
+        """Adds a node and removes `node`. The replicas move while the body runs."""
+        node_count = len(self._cluster.list_targets()) - len(self.hosts)
+        self._cluster.up(nodes=node_count + 1)
+        removal = self._cluster.run_admin("node", "remove", node, "--timeout=300ms", check=False)
+        yield
+        if removal.returncode != 0 and self._is_member(node):
+            removal = self._cluster.run_admin("node", "remove", node, check=False)
+            assert not self._is_member(node), removal.stderr
+        self._cluster.kill(node)
+        shutil.rmtree(self._cluster.directory / node)
+        self.nodes[self.nodes.index(node)] = f"node-{node_count}"
+        self.counts["replaced_node"] += 1
+
+    def assert_all_running(self):
+        states = self._cluster.list_targets()
+        assert [name for name in self.hosts + self.nodes if not states[name]["pid"]] == []
+
+    def _is_member(self, node):
+        return any(each["name"] == node for each in self._cluster.get_status()["nodes"])
+
+    def _cut_power(self, targets):
+        report = self._cluster.cut_power(*targets, seed=self._random.getrandbits(32))
+        for losses in report["targets"].values():
+            self.counts.update(losses)
+
+    def _record_fault(self, kind, targets, **fields):
+        self.counts.update(f"{target.partition('-')[0]}_{kind}" for target in targets)
+        return self._record_calls("fault", kind, targets, **fields)
+
+    def _record_mounts(self, hosts):
+        return self._record_calls("mount", "", hosts)
+
+    @contextlib.contextmanager
+    def _record_calls(self, kind, path, targets, **fields):
+        with contextlib.ExitStack() as calls:
+            for target in targets:
+                calls.enter_context(self._recorder.record_call(kind, path, host=target, **fields))
+            yield

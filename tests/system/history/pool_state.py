@@ -1,0 +1,76 @@
+"""Records the settled pool's own counts, together with an independent recount."""
+
+import json
+import os
+import shutil
+import stat
+import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness.commands import run_hivefs
+from history.checks.timeline import VISIBILITY_SECONDS
+
+
+def record_drain(recorder, mount, host):
+    with recorder.record_call("drain", host=host) as result:
+        process = run_hivefs("drain", mount, "--timeout", VISIBILITY_SECONDS, check=False)
+        if process.returncode != 0:
+            result["error"] = process.stderr
+
+
+def compute_replica_checksum(replica):
+    with open(replica["path"], "rb") as file:
+        return zlib.crc32(os.pread(file.fileno(), replica["stored_size"], replica["offset"]))
+
+
+class PoolInspector:
+    """The pool must be idle. With `has_local_disks`, the nodes' containers are read too."""
+
+    def __init__(self, recorder, mount, admin_config, has_local_disks):
+        self._recorder = recorder
+        self._mount = Path(mount)
+        self._admin_config = admin_config
+        self._has_local_disks = has_local_disks
+
+    def record_states(self):
+        """Records the pool with a sequential copy of each image, and again with no file at all."""
+        for path in list((self._mount / "images").iterdir()):
+            path.with_suffix(".copy").write_bytes(path.read_bytes())
+        self._record_state()
+        for path in self._mount.iterdir():
+            shutil.rmtree(path)
+        self._record_state()
+
+    def _query_pool(self, *arguments, check=True):
+        process = run_hivefs(*arguments, "--json", "--config", self._admin_config, check=check)
+        return json.loads(process.stdout)
+
+    def _list_extents(self, path):
+        extents = self._query_pool("info", path, "--max-extents", 100_000)["extents"]
+        for extent in extents:
+            replicas = extent.pop("replicas")
+            extent["nodes"] = [replica["node"] for replica in replicas]
+            readable_replicas = replicas if self._has_local_disks else []
+            extent["checksums"] = list(map(compute_replica_checksum, readable_replicas))
+        return extents
+
+    def _record_state(self):
+        record_drain(self._recorder, self._mount, self._recorder.host)
+        statuses = {path: path.lstat() for path in self._mount.rglob("*")}
+        paths_by_inode = {
+            status.st_ino: f"/{path.relative_to(self._mount)}"
+            for path, status in statuses.items()
+            if stat.S_ISREG(status.st_mode) and status.st_size
+        }
+        self._query_pool("gc", "--wait")
+        details = {
+            "inode_count": len({status.st_ino for status in statuses.values()}) + 1,
+            "fsck": self._query_pool("fsck", "--deep", check=False),
+            "status": self._query_pool("status"),
+        }
+        with ThreadPoolExecutor(4) as executor:
+            paths = paths_by_inode.values()
+            details["files"] = dict(zip(paths, executor.map(self._list_extents, paths)))
+        self._recorder.add_operation("pool_state", end=time.time(), details=details)

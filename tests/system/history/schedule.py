@@ -1,0 +1,130 @@
+"""The seeded fault schedule: a series of episodes, in each of which several faults overlap."""
+
+import contextlib
+import time
+
+from history.checks.availability import MIN_PARTITION_SECONDS, READ_TIMEOUT_SECONDS
+from history.checks.timeline import VISIBILITY_SECONDS
+
+
+class Schedule:
+    def __init__(self, audit):
+        self._audit, self._cluster = audit, audit.cluster
+        self._faults, self._random = audit.faults, audit.random
+
+    def run_round(self):
+        """Runs each kind of episode, in random order."""
+        episodes = [self._wipe_disk, self._restore_disk, self._flip_bits, self._replace_node]
+        episodes += [self._cut_rack_power, self._confirm_disk, self._isolate_host]
+        episodes += 5 * [self._fail_node]
+        for episode in self._random.sample(episodes, len(episodes)):
+            time.sleep(self._random.uniform(0, 2))
+            episode()
+            self._faults.assert_all_running()
+
+    def run_long_outage(self):
+        """A host and a node stay away for longer than any read may wait."""
+        with self._pick_fault(self._random.choice(self._faults.hosts)):
+            self._cluster.wait_until_healthy()
+            with self._pick_fault(self._pick_node()):
+                time.sleep(READ_TIMEOUT_SECONDS + 2)
+
+    def cut_host_power(self):
+        time.sleep(self._random.uniform(0, 1.5))
+        hosts = self._random.sample(self._faults.hosts, self._random.choice([1, 1, 1, 2, 3]))
+        with self._faults.crash(hosts + self._faults.nodes * (self._random.random() < 0.15)):
+            while self._random.random() < 0.2:
+                self._faults.interrupt_recovery(hosts[0])
+        if self._random.random() < 0.5:
+            self._audit.drain_host(hosts[0])
+
+    def _pick_node(self):
+        return self._random.choice(self._faults.nodes)
+
+    def _pick_fault(self, target):
+        faults = self._faults
+        peer = self._random.choice([node for node in faults.nodes if node != target])
+        choices = [
+            faults.crash([target]),
+            faults.crash([target], "kill"),
+            faults.crash([target], "stop") if target in faults.nodes else self._cut_offline(target),
+            faults.pause(target),
+            faults.partition(target),
+            faults.partition(target, one_way=self._random.choice(["outgoing", "incoming"])),
+            faults.partition(target, peer=peer),
+            faults.delay_links(target),
+        ]
+        return self._random.choice(choices)
+
+    @contextlib.contextmanager
+    def _cut_offline(self, host):
+        """Cuts the power while the journal holds the only copy of confirmed writes."""
+        with contextlib.ExitStack() as crash:
+            with self._faults.partition(host):
+                time.sleep(self._random.uniform(0.2, 1))
+                crash.enter_context(self._faults.crash([host]))
+            yield
+
+    def _add_other_faults(self, excluded_targets):
+        """Overlaps one or two faults of other targets with the caller's."""
+        targets = self._faults.hosts + self._faults.nodes
+        targets = [target for target in targets if target not in excluded_targets]
+        self._random.shuffle(targets)
+        with contextlib.ExitStack() as faults:
+            for target in targets[: self._random.randint(1, 2)]:
+                faults.enter_context(self._pick_fault(target))
+                time.sleep(self._random.uniform(0, self._random.choice([0.3, 3])))
+
+    def _fail_node(self):
+        with self._pick_fault(node := self._pick_node()):
+            self._add_other_faults([node])
+
+    def _wipe_disk(self):
+        self._replace_disk(self._pick_node(), None)
+
+    def _restore_disk(self):
+        copy = self._faults.copy_disk(node := self._pick_node())
+        time.sleep(self._random.uniform(1, 3))
+        self._replace_disk(node, copy)
+
+    def _replace_disk(self, node, copy):
+        with self._faults.replace_disk(node, copy):
+            self._add_other_faults([node])
+        # The pool survives the loss of one disk at a time.
+        self._cluster.wait_until_healthy()
+
+    def _flip_bits(self):
+        self._faults.flip_bits(node := self._pick_node())
+        self._add_other_faults([node])
+        self._cluster.wait_until_healthy()
+        self._cluster.run_admin("gc", "--wait", "--scrub")
+        self._cluster.wait_until_healthy()
+
+    def _replace_node(self):
+        # The configuration files of the hosts name the other nodes.
+        with self._faults.replace_node(node := self._faults.nodes[-1]):
+            self._add_other_faults([node])
+
+    def _cut_rack_power(self):
+        targets = self._faults.hosts + self._faults.nodes
+        targets = self._random.sample(targets, len(targets) - self._random.randint(0, 2))
+        with self._faults.crash(targets):
+            # A mount fails if no node answers, so no other host may restart meanwhile.
+            self._add_other_faults(targets + self._faults.hosts)
+
+    def _confirm_disk(self):
+        """The runbook's step for a node that restarts while another is dead."""
+        self._cluster.wait_until_healthy()
+        dead_node, restarted_node = self._random.sample(self._faults.nodes, 2)
+        with self._faults.crash([dead_node]):
+            with self._faults.crash([restarted_node]):
+                pass
+            self._cluster.run_admin("node", "confirm-disk", restarted_node)
+            self._faults.counts["confirmed_disk"] += 1
+            time.sleep(self._random.uniform(1, 3))
+
+    def _isolate_host(self):
+        """What a host confirmed long enough before a partition must be visible during it."""
+        time.sleep(VISIBILITY_SECONDS + 1)
+        with self._faults.partition(self._random.choice(self._faults.hosts)):
+            time.sleep(MIN_PARTITION_SECONDS)

@@ -1,0 +1,187 @@
+"""Files that are changed in place. Each is one register, whose value is a digest of its content.
+
+A writer takes the ownership, reads the file, and predicts the digest after each of its calls. So
+the only valid digests are those of a prefix of the calls.
+"""
+
+import ctypes
+import mmap
+import os
+import time
+
+from history.content import PAGE_SIZE, compute_digest, compute_page_checksums, pick_segment
+from history.workloads.workload import Workload
+
+SHARED_IMAGES = ("images/shared-0", "images/shared-1")
+# Rewriting it takes the ownership, and changes no byte.
+MAGIC = b"image\n"
+MAX_OFFSET = 384 * 1024
+MAX_SIZE = 1024 * 1024
+MAX_READ_COUNT = 3
+PUNCH_HOLE_MODE, ZERO_RANGE_MODE = 0x03, 0x10
+LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def call_fallocate(descriptor, mode, offset, length):
+    if LIBC.fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length)):
+        raise OSError(ctypes.get_errno(), "fallocate failed")
+
+
+def overwrite_range(content, offset, data):
+    return content[:offset].ljust(offset, b"\0") + data + content[offset + len(data) :]
+
+
+class ImageWorkload(Workload):
+    def read_content(self, path):
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            return os.pread(descriptor, MAX_SIZE, 0)
+        finally:
+            os.close(descriptor)
+
+    def read_exactly(self, path, promise):
+        """Reads a file that no other process can be changing."""
+        with self.record_call("read_image", path, promise=promise) as result:
+            content = self.read_content(path)
+            result["reads"] = {path: compute_digest(content)}
+        return content
+
+    def read_concurrently(self, path):
+        """A read may mix the pages of several versions. Two equal reads must be one version."""
+        begin, previous_content = time.time(), None
+        for _ in range(MAX_READ_COUNT):
+            with self.record_call("read_pages", path) as result:
+                content = self.read_content(path)
+                if content != previous_content:
+                    checksums = compute_page_checksums(content)[: len(content) // PAGE_SIZE]
+                    result["details"] = {"read_pages": checksums}
+            if content == previous_content:
+                fields = {"begin": begin, "reads": {path: compute_digest(content)}}
+                self.recorder.add_operation("observe_image", path, end=time.time(), **fields)
+                return
+            previous_content = content
+
+
+class ImageWriter(ImageWorkload):
+    def create_image(self, path):
+        content = MAGIC + self.random.randbytes(MAX_OFFSET)
+        with self._record_change("pwrite", path, None, b"", content), open(path, "wb") as file:
+            file.write(content)
+
+    def change_image(self, path, change_count, delay_seconds):
+        sync_flag, unconfirmed_ids = self.pick_sync_flag(), []
+        access_mode = self.random.choice([os.O_RDWR, os.O_RDWR, os.O_WRONLY])
+        with self.open_file(path, access_mode | sync_flag, unconfirmed_ids) as descriptor:
+            with self.record_call("take_ownership", path):
+                os.pwrite(descriptor, MAGIC, 0)
+            with self.record_call("hold_ownership", path):
+                content = self.read_exactly(path, "exclusive writes")
+                for _ in range(change_count):
+                    if self.random.random() < 0.07:
+                        content = self._store_through_mapping(path, content, unconfirmed_ids)
+                    kind, expected, call = self._pick_change(descriptor, access_mode, content)
+                    with self._record_change(kind, path, unconfirmed_ids, content, expected):
+                        call()
+                    content = expected
+                    write_flag = sync_flag if kind == "pwrite" else 0
+                    self.sync_randomly(descriptor, path, write_flag, unconfirmed_ids)
+                    if self.random.random() < 0.03:
+                        self.read_exactly(path, "exclusive writes")
+                    time.sleep(delay_seconds)
+
+    def _store_through_mapping(self, path, content, unconfirmed_ids):
+        """Opens `path` again: a descriptor from before the ownership may refuse a mapping."""
+        offset = self.random.randrange(len(content) // PAGE_SIZE) * PAGE_SIZE
+        data = MAGIC + self.random.randbytes(PAGE_SIZE - len(MAGIC))
+        expected = overwrite_range(content, offset, data)
+        with self.open_file(path, os.O_RDWR) as descriptor:
+            with mmap.mmap(descriptor, PAGE_SIZE, offset=offset) as mapping:
+                with self._record_change("msync", path, unconfirmed_ids, content, expected):
+                    mapping[:] = data
+                    mapping.flush()
+                self.sync_randomly(descriptor, path, os.O_SYNC, unconfirmed_ids)
+        return expected
+
+    def _record_change(self, kind, path, unconfirmed_ids, old_content, new_content):
+        old_pages = set(enumerate(compute_page_checksums(old_content)))
+        pages = sorted(set(enumerate(compute_page_checksums(new_content))) - old_pages)
+        fields = {"writes": {path: compute_digest(new_content)}, "details": {"new_pages": pages}}
+        return self.record_call(kind, path, unconfirmed_ids, **fields)
+
+    def _pick_change(self, descriptor, access_mode, content):
+        """Returns the kind of a change, the content after it, and a function that makes it."""
+        kinds = 6 * ["pwrite"] + ["ftruncate", "fallocate"]
+        kind = self.random.choice(kinds + ["clone_range"] * (access_mode == os.O_RDWR))
+        offset = self.random.randrange(PAGE_SIZE, MAX_OFFSET, self.random.choice([1, PAGE_SIZE]))
+        length = self.random.choice([PAGE_SIZE, int(2 ** self.random.uniform(4, 17))])
+        if kind == "ftruncate":
+            expected = content[:offset].ljust(offset, b"\0")
+            return kind, expected, lambda: os.ftruncate(descriptor, offset)
+        if kind == "fallocate":
+            mode = self.random.choice([PUNCH_HOLE_MODE, ZERO_RANGE_MODE])
+            expected = overwrite_range(content, offset, bytes(length))
+            expected = expected[: len(content)] if mode == PUNCH_HOLE_MODE else expected
+            return kind, expected, lambda: call_fallocate(descriptor, mode, offset, length)
+        source = self.random.randrange(min(offset, len(content)))
+        if kind == "clone_range":
+            data = content[source:offset]
+        else:
+            is_shared = self.random.random() < 0.1
+            data = pick_segment(self.random) if is_shared else self.random.randbytes(length)
+
+        def transfer_data():
+            size = 0
+            while size < len(data):
+                if kind == "pwrite":
+                    size += os.pwrite(descriptor, data[size:], offset + size)
+                else:
+                    arguments = (len(data) - size, source + size, offset + size)
+                    size += os.copy_file_range(descriptor, descriptor, *arguments)
+
+        return kind, overwrite_range(content, offset, data), transfer_data
+
+
+class ImageOwner(ImageWriter):
+    """Keeps its host's image open nearly always, so that faults strike an owner."""
+
+    def create_files(self):
+        os.mkdir("images")
+        for path in (*SHARED_IMAGES, *(f"images/{host}" for host in self.hosts)):
+            self.create_image(path)
+
+    def run_step(self):
+        self.change_image(f"images/{self.host}", self.random.choice([3, 30, 60]), 0.015)
+
+
+class SharedImageWriter(ImageWriter):
+    def run_step(self):
+        path = self.random.choice(SHARED_IMAGES)
+        if self.random.random() < 0.5:
+            self.change_image(path, self.random.randint(1, 4), 0)
+        else:
+            self.read_concurrently(path)
+
+
+class ImageReader(ImageWorkload):
+    mean_delay_seconds = 0.15
+
+    def run_step(self):
+        self.read_concurrently(f"images/{self.random.choice(self.other_hosts)}")
+
+    def read_final_state(self):
+        for path in (*SHARED_IMAGES, *(f"images/{host}" for host in self.hosts)):
+            self.read_exactly(path, "durability")
+
+
+class ImageContender(Workload):
+    """Makes attribute changes that must wait or fail while another host has the image open."""
+
+    mean_delay_seconds = 0.5
+
+    def run_step(self):
+        path = f"images/{self.random.choice(self.other_hosts)}"
+        number = self.random.randrange(1, 2**31)
+        changes = [(os.chown, -1, number), (os.utime, (number, number))]
+        function, *arguments = self.random.choice(changes)
+        with self.record_call("take_ownership", path):
+            function(path, *arguments)

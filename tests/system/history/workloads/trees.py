@@ -1,0 +1,196 @@
+"""Each host builds trees in new directories, publishes them by rename, and later removes them.
+
+A tree is a scope, in which each path is a register. No path is used again after its removal.
+"""
+
+import contextlib
+import dataclasses
+import os
+import stat
+import time
+
+from history.content import compute_digest, encode_record, pick_record_id
+from history.workloads.workload import Workload, read_file
+
+STAGES = ("building", "finished", "retired")
+
+
+@dataclasses.dataclass(eq=False)
+class Inode:
+    mode: int
+    content: bytes = b""
+
+
+def describe_path(mode, link_count, size, content):
+    if stat.S_ISDIR(mode):
+        return f"{mode:o}"
+    return f"{mode:o} {link_count} {size} {compute_digest(content)}"
+
+
+class Tree:
+    """Applies each change to the filesystem and to a model, and records the model's difference."""
+
+    def __init__(self, workload):
+        self._workload, self._random = workload, workload.random
+        self._name = f"{time.time():.2f}-{workload.host}-{next(workload.unique_names)}"
+        self._inodes, self._values = {}, {}
+        self._root = f"building/{self._name}"
+        self._path_count = 0
+        self._create_directory(self._root)
+
+    def change_randomly(self):
+        self._path_count += 1
+        directories, files = self._list_paths(stat.S_ISDIR), self._list_paths(stat.S_ISREG)
+        new_path = f"{self._random.choice(directories)}/{self._path_count}"
+        kinds = ["create", "create", "mkdir", "symlink"]
+        if files:
+            kinds += ["chmod", "truncate", "link", "unlink", "rename", "replace", "move"]
+            path = self._random.choice(files)
+        match self._random.choice(kinds):
+            case "create":
+                self._create_file(new_path)
+            case "mkdir":
+                self._create_directory(new_path)
+            case "symlink":
+                self._inodes[new_path] = Inode(stat.S_IFLNK | 0o777, new_path.encode())
+                self._apply_change(os.symlink, new_path, new_path)
+            case "chmod":
+                self._inodes[path].mode = stat.S_IFREG | self._random.randrange(0o1000)
+                self._apply_change(os.chmod, path, stat.S_IMODE(self._inodes[path].mode))
+            case "truncate":
+                inode = self._inodes[path]
+                inode.content = inode.content[: self._random.randint(0, len(inode.content))]
+                self._apply_change(os.truncate, path, len(inode.content))
+            case "link":
+                self._inodes[new_path] = self._inodes[path]
+                self._apply_change(os.link, path, new_path)
+            case "unlink":
+                self._remove_path(path)
+            case "rename":
+                self._rename_path(path, new_path)
+            case "replace":
+                self._create_file(new_path)
+                self._rename_path(new_path, path)
+            case "move":
+                if not new_path.startswith((source := self._random.choice(directories)) + "/"):
+                    self._rename_path(source, new_path)
+
+    def move_root(self, stage):
+        old_root, self._root = self._root, f"{stage}/{self._name}"
+        self._rename_path(old_root, self._root, "publish_tree" if stage == "finished" else None)
+
+    def remove_all(self):
+        self.move_root("retired")
+        for path in sorted(self._inodes, reverse=True):
+            self._remove_path(path)
+
+    def _list_paths(self, has_type):
+        return [path for path, inode in self._inodes.items() if has_type(inode.mode)]
+
+    def _create_directory(self, path):
+        self._inodes[path] = Inode(stat.S_IFDIR | 0o755)
+        self._apply_change(os.mkdir, path, 0o755)
+
+    def _create_file(self, path):
+        inode = self._inodes[path] = Inode(stat.S_IFREG | 0o666)
+        unconfirmed_ids = []
+        with self._record_change("create", unconfirmed_ids):
+            file = open(path, self._random.choice(["xb", "wb"]), buffering=0)
+        with file:
+            data = inode.content = encode_record(pick_record_id(self._random, "tree", 0.15))
+            with self._record_change("write", unconfirmed_ids):
+                while data:
+                    data = data[file.write(data) :]
+        self._workload.recorder.confirm_operations(unconfirmed_ids)
+
+    def _remove_path(self, path):
+        is_directory = stat.S_ISDIR(self._inodes.pop(path).mode)
+        self._apply_change(os.rmdir if is_directory else os.unlink, path)
+
+    def _rename_path(self, source, target, kind=None):
+        for path in [path for path in self._inodes if f"{path}/".startswith(f"{source}/")]:
+            self._inodes[target + path.removeprefix(source)] = self._inodes.pop(path)
+        self._apply_change(os.rename, source, target, kind=kind)
+
+    def _apply_change(self, function, *arguments, kind=None):
+        with self._record_change(kind or function.__name__):
+            function(*arguments)
+
+    def _record_change(self, kind, unconfirmed_ids=None):
+        inodes, old_values = list(self._inodes.values()), self._values
+        self._values = {
+            get_key(self._name, path): describe_path(
+                inode.mode, inodes.count(inode), len(inode.content), inode.content
+            )
+            for path, inode in self._inodes.items()
+        }
+        keys = {key for key, _ in old_values.items() ^ self._values.items()}
+        writes = {key: self._values.get(key) for key in keys}
+        return self._workload.record_call(kind, self._name, unconfirmed_ids, writes=writes)
+
+
+def get_key(tree_name, path):
+    return f"{tree_name}|{path.replace('/' + tree_name, '')}"
+
+
+class TreeBuilder(Workload):
+    mean_delay_seconds = 0.1
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._finished_trees = []
+
+    def create_files(self):
+        for stage in STAGES:
+            os.mkdir(stage)
+
+    def run_step(self):
+        tree = Tree(self)
+        for _ in range(self.random.randrange(20)):
+            tree.change_randomly()
+            time.sleep(self.random.choice([0, 0, 0.01]))
+        # Some trees stay in each stage until the final read.
+        if self.random.random() < 0.9:
+            tree.move_root("finished")
+            if self.random.random() < 0.9:
+                self._finished_trees.append(tree)
+        if len(self._finished_trees) > 2:
+            self._finished_trees.pop(0).remove_all()
+
+
+def read_path(path):
+    """Repeats its calls until they agree, so that the value belongs to one version of `path`."""
+    previous = None
+    while True:
+        status, content = os.lstat(path), b""
+        if not stat.S_ISDIR(status.st_mode):
+            content = (os.readlink if stat.S_ISLNK(status.st_mode) else read_file)(path.encode())
+        value = describe_path(status.st_mode, status.st_nlink, status.st_size, content)
+        if previous == (status.st_ino, value):
+            return value, stat.S_ISDIR(status.st_mode)
+        previous = (status.st_ino, value)
+
+
+class TreeScanner(Workload):
+    mean_delay_seconds = 0.15
+
+    def run_step(self):
+        names = sorted(os.listdir(self.random.choice(STAGES[:2])), reverse=True)
+        if names:
+            age = int(self.random.expovariate(self.random.choice([0.5, 0.05])))
+            self._scan_tree(names[age % len(names)])
+
+    def read_final_state(self):
+        for name in {name for stage in STAGES for name in os.listdir(stage)}:
+            self._scan_tree(name, "durability")
+
+    def _scan_tree(self, name, promise=None):
+        with self.record_call("scan_tree", name, promise=promise) as result:
+            reads, paths = {}, [f"{stage}/{name}" for stage in STAGES]
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError):
+                    reads[get_key(name, path)], is_directory = read_path(path)
+                    if is_directory:
+                        paths += [f"{path}/{child}" for child in os.listdir(path)]
+            stayed_finished = f"{name}|finished" in reads and os.path.exists(f"finished/{name}")
+            result.update(scope=name, reads=reads, details={"stayed_finished": stayed_finished})
