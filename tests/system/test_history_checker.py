@@ -58,6 +58,18 @@ def build_power_cut(value):
     yield from (make_read(0, 5, value), make_write(1, 6, "future"))
 
 
+@plant_violation("durability", "ENOTCONN", None)
+def build_partial_write(error):
+    yield make_write(0, 0, "whole", error=error, details={"partial_value": "first page"})
+    yield from (make_fault("power_cut", 0, 1), make_read(0, 2, "first page"))
+
+
+@plant_violation("monotonic reads", "first page", None)
+def build_observed_partial_write(value):
+    yield make_write(0, 0, "whole", end=5, details={"partial_value": "first page"})
+    yield from (make_read(1, 1, "first page"), make_read(2, 2, value))
+
+
 @plant_violation("close-to-open", "new", "old", None)
 def build_read_during_node_fault(value):
     return [*make_overwrite(), make_fault("partition", 0, 9, "node-0"), make_read(1, 1.11, value)]

@@ -8,7 +8,8 @@ HEADER_SIZE = 64
 PAGE_SIZE = 4096
 SEGMENT_SIZE = 256 * 1024
 SEGMENT_COUNT = 40
-MAX_RECORD_SIZE = 4 * SEGMENT_SIZE
+FRAME_SIZE = 2 * 1024 * 1024
+FIRST_FRAME_SEED = 2**29
 
 
 @functools.cache
@@ -25,8 +26,9 @@ def pick_segment(generator):
     return generate_segment(int(SEGMENT_COUNT ** generator.random()))
 
 
-def pick_record_id(generator, name, large_probability):
-    return f"{name}~{2 * generator.getrandbits(28) + (generator.random() < large_probability)}"
+def pick_record_id(generator, name, segment_probability, is_frame=False):
+    seed = generator.randrange(0, FIRST_FRAME_SEED, 2) + (generator.random() < segment_probability)
+    return f"{name}~{seed + FIRST_FRAME_SEED * is_frame}"
 
 
 def encode_header(record_id):
@@ -39,7 +41,7 @@ def encode_record(record_id):
     generator = random.Random(seed)
     parts = [encode_header(record_id), generator.randbytes(HEADER_SIZE * generator.randrange(100))]
     parts += [pick_segment(generator) for _ in range(seed % 2 * generator.randint(1, 3))]
-    return b"".join(parts)
+    return b"".join(parts) + generator.randbytes(FRAME_SIZE * (seed >= FIRST_FRAME_SEED))
 
 
 def decode_records(content):

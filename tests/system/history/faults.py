@@ -106,9 +106,9 @@ class FaultInjector:
         self._cluster.up(nodes=node_count + 1)
         removal = self._cluster.run_admin("node", "remove", node, "--timeout=300ms", check=False)
         yield
-        if removal.returncode != 0 and self._is_member(node):
+        if removal.returncode != 0:
             removal = self._cluster.run_admin("node", "remove", node, check=False)
-            assert not self._is_member(node), removal.stderr
+            assert removal.returncode == 0 or "has no node" in removal.stderr, removal.stderr
         self._cluster.kill(node)
         shutil.rmtree(self._cluster.directory / node)
         self.nodes[self.nodes.index(node)] = f"node-{node_count}"
@@ -117,9 +117,6 @@ class FaultInjector:
     def assert_all_running(self):
         states = self._cluster.list_targets()
         assert [name for name in self.hosts + self.nodes if not states[name]["pid"]] == []
-
-    def _is_member(self, node):
-        return any(each["name"] == node for each in self._cluster.get_status()["nodes"])
 
     def _cut_power(self, targets):
         report = self._cluster.cut_power(*targets, seed=self._random.getrandbits(32))

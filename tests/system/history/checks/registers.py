@@ -29,12 +29,17 @@ def count_begun(operations, time):
     return bisect.bisect(operations, time, key=lambda operation: operation.begin)
 
 
+def is_partial(write, value):
+    """A partial value is valid only as long as no promise covers the whole write."""
+    return value is not None and value == write.details.get("partial_value")
+
+
 class Register:
     """Takes the reads in the order of their ends."""
 
     def __init__(self, key, writes, timeline):
         self._key, self._writes, self._timeline = key, writes, timeline
-        self._observed_times = {}
+        self._observed_times, self._wholly_observed_times = {}, {}
         # A write has taken effect by its time here, or never does.
         self._effect_times = {INITIAL_WRITE: -math.inf}
         self._writes_by_value = defaultdict(list, {None: [INITIAL_WRITE]})
@@ -44,6 +49,8 @@ class Register:
             self._writes_by_value[write.writes[key]].append(write)
             if write.writes[key] is not None:
                 self._writes_by_value[PRESENT].append(write)
+            if "partial_value" in write.details:
+                self._writes_by_value[write.details["partial_value"]].append(write)
         self._latest_effect_times = {
             value: list(itertools.accumulate(map(self._effect_times.get, value_writes), max))
             for value, value_writes in self._writes_by_value.items()
@@ -56,12 +63,13 @@ class Register:
         description = f"{self._key} is {value!r}"
         if not report.require(candidate_count, "integrity", f"{description}, never written", read):
             return
-        required_write, promise = self._find_required_write(read)
+        required_write, promise = self._find_required_write(read, value)
         oldest_time, sources = required_write.begin - clock_error, []
         for index in reversed(range(candidate_count)):
             if len(sources) > 1 or self._latest_effect_times[value][index] < oldest_time:
                 break
-            if (write := candidates[index]) is not read:
+            write = candidates[index]
+            if write is not read and not (write is required_write and is_partial(write, value)):
                 sources += [write] * (self._effect_times[write] >= oldest_time)
         if promise:
             evidence = (candidates[candidate_count - 1], required_write, read)
@@ -70,12 +78,16 @@ class Register:
             self._effect_times[sources[0]] = min(self._effect_times[sources[0]], read.end)
             if sources[0].host != read.host:
                 self._observed_times.setdefault(sources[0], read.end)
+                if not is_partial(sources[0], value):
+                    self._wholly_observed_times.setdefault(sources[0], read.end)
 
-    def _find_required_write(self, read):
+    def _find_required_write(self, read, value):
         """Returns the last write that `read` must reflect, and the promise that says so."""
         for index in reversed(range(count_begun(self._writes, read.begin))):
             write = self._writes[index]
-            observed_time = self._observed_times.get(write, math.inf)
+            is_whole = not is_partial(write, value)
+            observed_times = self._observed_times if is_whole else self._wholly_observed_times
+            observed_time = observed_times.get(write, math.inf)
             if promise := self._timeline.find_promise(write, read, observed_time):
                 return write, promise
         return INITIAL_WRITE, None

@@ -79,10 +79,10 @@ class ImageWriter(ImageWorkload):
                 for _ in range(change_count):
                     if self.random.random() < 0.07:
                         content = self._store_through_mapping(path, content, unconfirmed_ids)
-                    kind, expected, call = self._pick_change(descriptor, access_mode, content)
-                    with self._record_change(kind, path, unconfirmed_ids, content, expected):
+                    kind, call, *versions = self._pick_change(descriptor, access_mode, content)
+                    with self._record_change(kind, path, unconfirmed_ids, content, *versions):
                         call()
-                    content = expected
+                    content = versions[0]
                     write_flag = sync_flag if kind == "pwrite" else 0
                     self.sync_randomly(descriptor, path, write_flag, unconfirmed_ids)
                     if self.random.random() < 0.03:
@@ -102,26 +102,32 @@ class ImageWriter(ImageWorkload):
                 self.sync_randomly(descriptor, path, os.O_SYNC, unconfirmed_ids)
         return expected
 
-    def _record_change(self, kind, path, unconfirmed_ids, old_content, new_content):
+    def _record_change(self, kind, path, unconfirmed_ids, old_content, new_content, partial=None):
         old_pages = set(enumerate(compute_page_checksums(old_content)))
         pages = sorted(set(enumerate(compute_page_checksums(new_content))) - old_pages)
         fields = {"writes": {path: compute_digest(new_content)}, "details": {"new_pages": pages}}
+        if partial and partial != new_content:
+            fields["details"]["partial_value"] = compute_digest(partial)
         return self.record_call(kind, path, unconfirmed_ids, **fields)
 
     def _pick_change(self, descriptor, access_mode, content):
-        """Returns the kind of a change, the content after it, and a function that makes it."""
+        """Returns the kind of a change, a function that makes it, and the content after it.
+
+        The kernel may send the partial first page of a write as a write of its own. For such a
+        write, a fourth result is the content in between.
+        """
         kinds = 6 * ["pwrite"] + ["ftruncate", "fallocate"]
         kind = self.random.choice(kinds + ["clone_range"] * (access_mode == os.O_RDWR))
         offset = self.random.randrange(PAGE_SIZE, MAX_OFFSET, self.random.choice([1, PAGE_SIZE]))
         length = self.random.choice([PAGE_SIZE, int(2 ** self.random.uniform(4, 17))])
         if kind == "ftruncate":
             expected = content[:offset].ljust(offset, b"\0")
-            return kind, expected, lambda: os.ftruncate(descriptor, offset)
+            return kind, lambda: os.ftruncate(descriptor, offset), expected
         if kind == "fallocate":
             mode = self.random.choice([PUNCH_HOLE_MODE, ZERO_RANGE_MODE])
             expected = overwrite_range(content, offset, bytes(length))
             expected = expected[: len(content)] if mode == PUNCH_HOLE_MODE else expected
-            return kind, expected, lambda: call_fallocate(descriptor, mode, offset, length)
+            return kind, lambda: call_fallocate(descriptor, mode, offset, length), expected
         source = self.random.randrange(min(offset, len(content)))
         if kind == "clone_range":
             data = content[source:offset]
@@ -138,7 +144,10 @@ class ImageWriter(ImageWorkload):
                     arguments = (len(data) - size, source + size, offset + size)
                     size += os.copy_file_range(descriptor, descriptor, *arguments)
 
-        return kind, overwrite_range(content, offset, data), transfer_data
+        versions = [overwrite_range(content, offset, data)]
+        if kind == "pwrite" and offset % PAGE_SIZE:
+            versions.append(overwrite_range(content, offset, data[: -offset % PAGE_SIZE]))
+        return kind, transfer_data, *versions
 
 
 class ImageOwner(ImageWriter):

@@ -8,6 +8,8 @@ from history import content
 from history.workloads.workload import Workload
 
 PATHS = ("published/a", "published/b", "published/c")
+# These get megabytes of new data, and are removed first, so that the rename replaces nothing.
+FRAME_PATHS = ("published/frame-0", "published/frame-1")
 MAX_OPEN_FILE_COUNT = 12
 
 
@@ -19,15 +21,20 @@ class Publisher(Workload):
         os.mkdir("temporary")
 
     def run_step(self):
-        path = self.random.choice(PATHS)
-        if self.random.random() < 0.1:
-            with self.record_call("unlink", path, writes={path: None}) as result:
-                try:
-                    os.unlink(path)
-                except FileNotFoundError:
-                    result.update(writes={}, reads={path: None})
-        else:
+        if self.random.random() < 0.15:
+            self._remove_file(path := self.random.choice(FRAME_PATHS))
             self._publish_file(path)
+        elif self.random.random() < 0.1:
+            self._remove_file(self.random.choice(PATHS))
+        else:
+            self._publish_file(self.random.choice(PATHS))
+
+    def _remove_file(self, path):
+        with self.record_call("unlink", path, writes={path: None}) as result:
+            try:
+                os.unlink(path)
+            except FileNotFoundError:
+                result.update(writes={}, reads={path: None})
 
     def _publish_file(self, path):
         name = next(self.unique_names)
@@ -35,16 +42,17 @@ class Publisher(Workload):
         with contextlib.ExitStack() as stack:
             flags = os.O_WRONLY | os.O_CREAT | self.random.choice([os.O_EXCL, os.O_TRUNC])
             descriptor = stack.enter_context(self.open_file(temporary_path, flags))
-            record_id = self.random.random() < 0.3 and self._clone_record(descriptor, name)
-            record_id = record_id or self._write_record(descriptor, name)
+            is_clone = path in PATHS and self.random.random() < 0.3
+            record_id = is_clone and self._clone_record(descriptor, name)
+            record_id = record_id or self._write_record(descriptor, name, path in FRAME_PATHS)
             # The rename must also order writes that neither fsync nor close has confirmed.
             if self.random.random() < 0.7:
                 stack.close()
             with self.record_call("publish_file", path, writes={path: record_id}):
                 os.rename(temporary_path, path)
 
-    def _write_record(self, descriptor, name):
-        record_id = content.pick_record_id(self.random, name, 0.6)
+    def _write_record(self, descriptor, name, is_frame):
+        record_id = content.pick_record_id(self.random, name, 0.6, is_frame)
         record, write_size = content.encode_record(record_id), self.random.choice([50_000, 2**20])
         with self.record_call("write_record", name):
             while record:
@@ -59,7 +67,7 @@ class Publisher(Workload):
                 seed = source.read(content.HEADER_SIZE).rstrip().rpartition(b"~")[2]
                 record_id = f"clone-{name}~{seed[:10].decode(errors='ignore')}"
                 os.write(descriptor, content.encode_header(record_id))
-                while os.copy_file_range(source.fileno(), descriptor, content.MAX_RECORD_SIZE):
+                while os.copy_file_range(source.fileno(), descriptor, content.FRAME_SIZE):
                     pass
             return record_id
 
@@ -70,7 +78,7 @@ class PublicationReader(Workload):
         self._open_files = {}
 
     def run_step(self):
-        opened = self._open_published(self.random.choice(PATHS))
+        opened = self._open_published(self.random.choice(PATHS + FRAME_PATHS))
         if opened and self.random.random() < 0.3:
             # High indexes are rare, so their files stay open for many GC epochs.
             index = min(int(self.random.expovariate(0.5)), MAX_OPEN_FILE_COUNT)
@@ -81,7 +89,7 @@ class PublicationReader(Workload):
             self._read_published(*opened, "read_published")
 
     def read_final_state(self):
-        for path in PATHS:
+        for path in PATHS + FRAME_PATHS:
             if opened := self._open_published(path, "durability"):
                 self._read_published(*opened, "read_published")
 
