@@ -83,6 +83,9 @@ class Timeline:
         `observed_time` is when a host other than the writer had read it, so that it was committed.
         """
         begin = read.begin - (0 if read.host == write.host else self.clock_error)
+        # The writer's own kernel learns of a change only from the reply to its call.
+        if read.host == write.host and begin <= write.end < math.inf:
+            return None
         if write.confirmed < begin:
             if read.promise or read.host == write.host:
                 return read.promise or "durability"
