@@ -17,7 +17,7 @@ CLUSTER_OPTIONS = (
     {"nodes": 4, "journal_size": "16MiB", "write_wait": "1s", "replicas": 2},
 )
 # Their checks need a coincidence of a call and a fault, which a short run may lack.
-RARELY_CHECKED_PROMISES = {"drain", "monotonic reads", "offline writes"}
+RARELY_CHECKED_PROMISES = {"drain", "monotonic reads", "offline writes", "visibility"}
 
 
 @pytest.fixture
@@ -38,6 +38,7 @@ def assert_promises_hold(audit, start_time):
     if report.violations:
         pytest.fail(report.format_violations(), pytrace=False)
     assert set(report.list_unchecked_promises()) <= RARELY_CHECKED_PROMISES
+    return report
 
 
 def test_power_cuts_lose_nothing_that_was_confirmed(audit, pytestconfig):
@@ -57,4 +58,4 @@ def test_promises_hold_under_all_faults(audit, pytestconfig):
     while time.monotonic() < start_time + pytestconfig.getoption("fault_seconds"):
         schedule.run_long_outage()
         schedule.run_round()
-    assert_promises_hold(audit, start_time)
+    assert assert_promises_hold(audit, start_time).check_counts["visibility"] > 0

@@ -247,7 +247,7 @@ def test_heartbeats_align_clocks_and_reveal_faults(read_time, is_accepted):
     history = [*make_overwrite(), make_read(1, read_time + offsets["host-1"], "old")]
     history += [
         Operation("heartbeat", receiver, sender, tick / 10 + offsets[sender], tick / 10 + delay)
-        for tick in range(100)
+        for tick in range(300)
         for sender in offsets
         for receiver, delay in ((name, offset + 0.001) for name, offset in offsets.items())
         if tick not in outages.get(sender, ()) and tick not in outages.get(receiver, ())

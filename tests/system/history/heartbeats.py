@@ -4,8 +4,10 @@ So the audit needs no cooperation from whatever cuts the power or the network.
 """
 
 import itertools
+import math
 import select
 import socket
+import statistics
 import time
 from collections import defaultdict
 
@@ -43,38 +45,49 @@ def merge_machines(operations):
             links[operation.path, operation.host].append(operation)
     if not links:
         return others, 0
-    offsets = estimate_offsets(links)
+    clock_models = fit_clock_models(find_least_delays(links))
+
+    def convert_time(machine, local_time):
+        drift, offset = clock_models[machine]
+        return local_time - (drift * local_time + offset) if local_time < math.inf else local_time
+
     for operation in operations:
-        is_heartbeat = operation.kind == "heartbeat"
-        operation.begin -= offsets[operation.path if is_heartbeat else operation.host]
-        operation.end -= offsets[operation.host]
-        operation.confirmed -= offsets[operation.host]
-        if "open_time" in operation.details:
-            operation.details["open_time"] -= offsets[operation.host]
+        begin_machine = operation.path if operation.kind == "heartbeat" else operation.host
+        operation.begin = convert_time(begin_machine, operation.begin)
+        operation.end = convert_time(operation.host, operation.end)
+        operation.confirmed = convert_time(operation.host, operation.confirmed)
+        if open_time := operation.details.get("open_time"):
+            operation.details["open_time"] = convert_time(operation.host, open_time)
+    # A receiver's clock is ahead of the sender's by at most any heartbeat's apparent delay.
+    delays = [delay for each in find_least_delays(links).values() for delay in each.values()]
     mounts = [operation for operation in others if operation.kind == "mount"]
-    return others + infer_faults(links, mounts), bound_clock_error(links)
+    return others + infer_faults(links, mounts), max(map(abs, delays))
 
 
-def find_least_delay(heartbeats):
-    return min(heartbeat.end - heartbeat.begin for heartbeat in heartbeats)
-
-
-def estimate_offsets(links):
-    reference, *machines = sorted({sender for sender, _ in links})
-    delays = {link: find_least_delay(heartbeats) for link, heartbeats in links.items()}
-    offsets = {name: (delays[reference, name] - delays[name, reference]) / 2 for name in machines}
-    return {reference: 0, **offsets}
-
-
-def bound_clock_error(links):
-    """A receiver's clock is ahead of the sender's by at most any heartbeat's apparent delay."""
-    windows = defaultdict(list)
-    for link, heartbeats in links.items():
-        for heartbeat in heartbeats:
-            windows[link, heartbeat.end // CLOCK_WINDOW_SECONDS].append(heartbeat)
+def find_least_delays(links):
+    """Returns the least apparent delay by link and time window."""
     # A window that a fault fills almost entirely may have only delayed heartbeats.
     least_count = CLOCK_WINDOW_SECONDS / INTERVAL_SECONDS / 4
-    return max(abs(find_least_delay(each)) for each in windows.values() if len(each) >= least_count)
+    least_delays = defaultdict(dict)
+    for link, heartbeats in links.items():
+        delays = defaultdict(list)
+        for heartbeat in heartbeats:
+            delays[heartbeat.end // CLOCK_WINDOW_SECONDS].append(heartbeat.end - heartbeat.begin)
+        for window in (window for window in delays if len(delays[window]) >= least_count):
+            least_delays[link][(window + 0.5) * CLOCK_WINDOW_SECONDS] = min(delays[window])
+    return least_delays
+
+
+def fit_clock_models(least_delays):
+    """Returns the drift and the offset of each machine's clock, relative to one of them."""
+    reference, *machines = sorted({sender for sender, _ in least_delays})
+    models = {reference: (0, 0)}
+    for machine in machines:
+        outbound, inbound = least_delays[reference, machine], least_delays[machine, reference]
+        windows = list(outbound.keys() & inbound.keys())
+        offsets = [(outbound[window] - inbound[window]) / 2 for window in windows]
+        models[machine] = statistics.linear_regression(windows, offsets)
+    return models
 
 
 def find_silences(heartbeats):
