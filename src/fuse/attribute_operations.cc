@@ -9,6 +9,10 @@
 namespace hivefs {
 namespace {
 
+// A kernel with SELinux does not pass this attribute to FUSE. After one EOPNOTSUPP, `ls -l` stops
+// asking for it.
+constexpr std::string_view kSelinuxLabelName = "security.selinux";
+
 Timestamp ConvertToTimestamp(timespec time) {
   return {time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
 }
@@ -79,6 +83,7 @@ Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t ca
 
 Task<Status> HandleGetXattr(FuseRequest& request, std::string name, size_t capacity) {
   if (IsMountControlName(name)) co_return co_await HandleMountControl(request, name, capacity);
+  if (name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   const std::string value =
       HIVEFS_CO_TRY(co_await request.filesystem().GetXattr(request.inode(), std::move(name)));
   co_return ReplyXattrBytes(request, value, capacity);
@@ -96,6 +101,7 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 }
 
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
+  if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   request.DeclareChange(request.inode());
   co_return co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
                                                       std::move(change));

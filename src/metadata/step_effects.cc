@@ -67,7 +67,8 @@ Status CheckStep(Tables& tables, JournalId journal, const Step& step) {
           [&](const EntryStep& entry) { return CheckEntryStep(tables, inode, entry); },
           [&](const LinkStep& link) { return CheckLinkStep(tables, inode, link); },
           [&](const SetAttributesOperation& change) { return ApplySetAttributes(change, inode); },
-          [&](const auto& /*write_or_acquire*/) {
+          [](const AcquireOperation& /*acquire*/) { return Status(); },
+          [&](const auto& /*write*/) {
             return inode.IsRegularFile() ? Status() : Status::FromErrno(EINVAL, "file type");
           }},
       step);

@@ -17,6 +17,7 @@ bool IsExcludedBy(const Step& step, const Step& other) {
            (link->delta < 0 && HoldsAny<EntryStep>(step));
   }
   if (const auto* other_entry = std::get_if<EntryStep>(&other)) {
+    if (HoldsAny<AcquireOperation>(step)) return true;
     const auto* entry = std::get_if<EntryStep>(&step);
     return entry != nullptr && GetEntryCookie(entry->name) == GetEntryCookie(other_entry->name);
   }

@@ -102,7 +102,7 @@ struct WriteOperation {
   bool needs_rechunk = false;       // The boundaries may differ from those of a sequential write.
 };
 
-// Only a request: takes ownership of a regular file. If the host has it, the generation stays.
+// Only a request: takes ownership of an inode. If the host has it, the generation stays.
 struct AcquireOperation {
   InodeId inode;
 };

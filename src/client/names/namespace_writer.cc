@@ -105,9 +105,10 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation) {
 Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
   const HostInodePointer parent =
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
+  HIVEFS_CO_TRY(CheckOperation(operation));
+  co_await tree_removal_.PrepareRemoval(parent, operation.name);
   const HostInodePointer inode = HIVEFS_CO_TRY(co_await ResolveName(parent, operation.name));
   const Participants participants{parent, inode};
-  HIVEFS_CO_TRY(CheckOperation(operation));
   bool is_record =
       inode && IsKnownRemovable(*inode, operation.is_directory) && !host_.pipeline->IsPoolFull();
   if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));

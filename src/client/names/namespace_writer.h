@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/cache/metadata_reader.h"
+#include "client/names/tree_removal.h"
 #include "client/ownership/ownership_manager.h"
 
 namespace hivefs {
@@ -49,6 +50,7 @@ class NamespaceWriter {
   MetadataReader& reader_;
   RequestExecutor& executor_;
   OwnershipManager& ownership_;
+  TreeRemovalDetector tree_removal_{host_, reader_, ownership_};
   std::map<ShardId, SerialRange> serial_ranges_;
 };
 

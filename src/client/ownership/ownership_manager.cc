@@ -29,10 +29,18 @@ Task<Status> OwnershipManager::Acquire(HostInodePointer inode) {
   if (inode->AcceptsRecords()) co_return Status();
   const Transition transition = co_await Transition::Begin(inode);
   if (inode->AcceptsRecords()) co_return Status();
+  const auto entry_interest = inode->directory ? inode->directory->interest : nullptr;
   const ExecuteReply reply =
       HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), AcquireOperation{inode->id()}));
   if (reply.inodes.empty() || reply.inodes.front().owner.journal != host_.mount.journal) {
     co_return MakeError(ErrorCode::kFenced, "the ownership of inode {} was broken", inode->id());
+  }
+  if (inode->directory &&
+      !(host_.leases.CheckInterest(entry_interest) && inode->directory->entries.IsComplete())) {
+    HIVEFS_CO_TRY(co_await host_.pipeline->ReleaseOwnership(
+        {inode->id(), reply.inodes.front().owner.generation}));
+    co_return MakeError(ErrorCode::kConflict, "the entries of directory {} are not cached",
+                        inode->id());
   }
   BeginOwnership(reply.inodes.front());
   co_return Status();
@@ -43,7 +51,6 @@ HostInodePointer OwnershipManager::BeginOwnership(const Inode& state) {
   host_.inodes.UpdateState(*inode, state);
   inode->ownership = OwnershipState::kOwned;
   inode->last_change_time = GetTime();
-  // Only a new directory is ever acquired.
   if (inode->directory) inode->directory->entries.MarkComplete();
   if (state.IsRegularFile()) {
     if (!inode->content) inode->content = host_.contents.OpenContent(inode->state);

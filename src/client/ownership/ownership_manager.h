@@ -31,7 +31,8 @@ class OwnershipManager {
 
   OwnershipManager(HostContext& host, RequestExecutor& executor);
 
-  // Makes one attempt. On success, the regular file accepts records.
+  // Makes one attempt. On success, the inode accepts records. For a directory, the caller excludes
+  // local changes, and all entries must stay cached meanwhile.
   Task<Status> Acquire(HostInodePointer inode);
   // `state` is owned by this host: the reply to a create or an acquire, or a journaled create.
   HostInodePointer BeginOwnership(const Inode& state);

@@ -254,6 +254,49 @@ TEST_P(FilesystemTest, ReaderWaitsAgainForAnOwnerThatWasSilentEarlier) {
   }));
 }
 
+// Odd seeds interrupt the removal by a power loss, and even ones by another host's changes.
+TEST_P(FilesystemTest, InterruptedTreeRemovalKeepsExactlyTheRemainingFiles) {
+  const auto list_tree = [](SimulatedMount& mount) -> Task<Result<std::vector<ListedEntry>>> {
+    const AttributeReply tree = HIVEFS_CO_TRY(co_await mount.ResolvePath("/tree"));
+    co_return co_await mount.filesystem().ReadDirectory(tree.inode, /*cookie=*/2, 100, false);
+  };
+  ASSERT_OK(RunOnHost(1, [](SimulatedMount& mount) -> Task<Status> {
+    HIVEFS_CO_TRY(co_await mount.MakeDirectory("/tree"));
+    for (int index = 0; index < 30; ++index) {
+      const std::string path = fmt::format("/tree/{}", index);
+      HIVEFS_CO_TRY(
+          co_await (index % 3 == 0 ? mount.MakeDirectory(path) : mount.WriteFile(path, "content")));
+    }
+    co_return Status();
+  }));
+  simulator_.RunFor(kReleaseTime);
+  std::vector<ListedEntry> entries;
+  ASSERT_OK(RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    entries = HIVEFS_CO_TRY(co_await list_tree(mount));
+    for (; entries.size() > 10; entries.erase(entries.begin())) {
+      HIVEFS_CO_TRY(co_await mount.Remove("/tree/" + entries.front().name));
+      if (mount.filesystem().GetHostStatus().backlog_record_count > 0) co_return Status();
+    }
+    co_return MakeError(ErrorCode::kFailedPrecondition, "no removal was a journal record");
+  }));
+  if (GetParam() % 2 == 1) {
+    cluster_.hosts()[0].process().CutPower();
+    cluster_.hosts()[0].Start();
+    simulator_.RunFor(kReleaseTime);
+  }
+  EXPECT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    const std::vector<ListedEntry> remaining = HIVEFS_CO_TRY(co_await list_tree(mount));
+    EXPECT_EQ(remaining.size(), entries.size() - 1);
+    co_return Status();
+  }));
+  for (const ListedEntry& entry : std::span(entries).subspan(1)) {
+    if (S_ISDIR(entry.type)) continue;
+    EXPECT_EQ(ReadFile(1, "/tree/" + entry.name), "content");
+    EXPECT_OK(WriteFile(1, "/tree/" + entry.name, "new"));
+    EXPECT_EQ(ReadFile(0, "/tree/" + entry.name), "new");
+  }
+}
+
 TEST_P(FilesystemTest, NewLeaderWaitsForTheLeasesOfTheOldOne) {
   ASSERT_OK(WriteFile(0, "/file", "old"));
   simulator_.RunFor(kReleaseTime);
