@@ -79,3 +79,22 @@ def test_hosts_that_begin_to_create_together_see_each_others_names(mounts):
             list(pool.map(create_file, (local, remote), ("local", "remote")))
             (remote / "last").touch()
             assert all((local / name).exists() for name in ("last", "local", "remote"))
+
+
+def test_recursive_removal_keeps_links_and_open_files_of_another_host(cluster, mounts):
+    local, remote = mounts
+    for directory_index in range(8):
+        directory = remote / f"tree/{directory_index}"
+        directory.mkdir(parents=True)
+        (directory / "symlink").symlink_to("0")
+        for index in range(20):
+            (directory / str(index)).write_bytes(b"content")
+        os.link(directory / "0", remote / f"link-{directory_index}")
+    time.sleep(1.6)
+    with open(remote / "tree/7/1", "rb") as file:
+        run_command("rm", "-r", local / "tree")
+        assert not (remote / "tree").exists()
+        assert [path.stat().st_nlink for path in remote.iterdir()] == [1] * 8
+        cluster.collect_garbage()
+        assert file.read() == b"content"
+    cluster.assert_consistent()

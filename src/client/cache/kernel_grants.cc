@@ -57,20 +57,29 @@ void KernelGrants::InheritName(InodeId directory, const std::string& name, NameG
 Task<> KernelGrants::RevokeGroup(InodeId group) {
   if (cache_ == nullptr) co_return;
   co_await replies_.WithdrawReplies(GetGroupInode(group));
-  if (IsNarrowGroup(group)) co_return InvalidateAttributes(GetGroupInode(group));
+  if (IsNarrowGroup(group)) {
+    for (const auto& [id, grants] : groups_) RevokeAttributes(GetGroupInode(group), id);
+    co_return;
+  }
   co_await RevokeNames(group);
   for (const auto& [inode, expiry] : std::exchange(groups_[group].attribute_expiries, {})) {
-    InvalidateAttributes(inode);
+    if (!IsExpired(expiry, GetTime())) InvalidateAttributes(inode);
   }
 }
 
 Task<> KernelGrants::RevokeInode(InodeId inode, InodeId group) {
   co_await replies_.WithdrawReplies(inode);
   if (inode == group) co_await RevokeNames(inode);
+  RevokeAttributes(inode, group);
+}
+
+// An invalidation also discards the reply to a permission check in progress, which then uses the
+// kernel's old mode. During a grant, that mode is still current.
+void KernelGrants::RevokeAttributes(InodeId inode, InodeId group) {
   const auto found = groups_.find(group);
-  if (found != groups_.end() && found->second.attribute_expiries.erase(inode) > 0) {
-    InvalidateAttributes(inode);
-  }
+  if (found == groups_.end()) return;
+  const auto grant = found->second.attribute_expiries.extract(inode);
+  if (grant && !IsExpired(grant.mapped(), GetTime())) InvalidateAttributes(inode);
 }
 
 Task<> KernelGrants::RevokeNames(InodeId directory) {

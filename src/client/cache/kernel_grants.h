@@ -66,10 +66,11 @@ class KernelGrants {
     TimePoint last_name_grant_time;
   };
 
+  void RevokeAttributes(InodeId inode, InodeId group);
   Task<> RevokeNames(InodeId directory);
 
   KernelCache* cache_ = nullptr;
-  ReplyTracker replies_;
+  ReplyTracker replies_{[this](InodeId directory) { RevokeAttributes(directory, directory); }};
   absl::flat_hash_map<InodeId, Group> groups_;
   TimePoint name_removal_deadline_;  // A removal that is blocked for longer delays no lookup.
   Notifier name_removed_;

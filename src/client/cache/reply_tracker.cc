@@ -106,7 +106,7 @@ Task<> ReplyTracker::WithdrawReply(ReplyPointer reply) {
   std::vector<GuardedEntryPointer> entries;
   for (const EntryReply& entry : reply->entries) {
     // If the kernel has the inode, this also makes it discard the attributes in the reply.
-    InvalidateAttributes(entry.target.inode);
+    InvalidateAttributes(entry.target);
     if (entry.parent) entries.push_back(std::make_shared<GuardedEntry>(GuardedEntry{entry}));
   }
   if (!entries.empty()) {
@@ -127,6 +127,7 @@ void ReplyTracker::RecordMove(InodeId inode, InodeId parent, const std::string& 
     if (old.target.inode != inode || !old.may_revalidate) continue;
     if (old.parent == parent && old.name == name) continue;
     const auto moved = std::make_shared<GuardedEntry>(GuardedEntry{old});
+    moved->is_instantiated = true;
     moved->reply.parent = parent;
     moved->reply.name = name;
     scope_.Spawn(GuardEntries({moved}, StartExpiry(reply, {moved})));
@@ -151,7 +152,7 @@ void ReplyTracker::GuardNames(InodeId directory, const std::map<std::string, Nam
 Task<> ReplyTracker::GuardEntries(std::vector<GuardedEntryPointer> entries, Future<> expired) {
   const InodeId directory = entries.front()->reply.parent;
   std::ranges::copy(entries, std::back_inserter(guarded_entries_[directory]));
-  InvalidateAttributes(directory);
+  revoke_directory_(directory);
   co_await expired;
   std::vector<GuardedEntryPointer>& remaining = guarded_entries_[directory];
   std::erase_if(remaining, [](const GuardedEntryPointer& entry) { return entry->is_withdrawn; });
@@ -176,7 +177,7 @@ Task<> ReplyTracker::ExpireNames(ReplyPointer reply, std::vector<GuardedEntryPoi
   };
   const auto mark_instantiated = [&] {
     for (const GuardedEntryPointer& entry : entries) {
-      InvalidateAttributes(entry->reply.target.inode);
+      if (!entry->is_instantiated) InvalidateAttributes(entry->reply.target);
       entry->is_instantiated = true;
       entry->changed.NotifyAll();
     }
@@ -229,8 +230,9 @@ Task<Status> ReplyTracker::CorrectEntry(GuardedEntryPointer entry, const Inode* 
   co_return Status();
 }
 
-void ReplyTracker::InvalidateAttributes(InodeId inode) {
-  if (cache_ != nullptr && inode) cache_->InvalidateAttributes(inode);
+void ReplyTracker::InvalidateAttributes(const AttributeReply& reply) {
+  if (cache_ != nullptr && reply.valid_until != TimePoint{})
+    cache_->InvalidateAttributes(reply.inode);
 }
 
 }  // namespace hivefs

@@ -48,6 +48,10 @@ class ReplyTracker {
   };
   using GuardedEntryPointer = std::shared_ptr<GuardedEntry>;
 
+  // `revoke_directory` ends the kernel's caching of a directory's attributes.
+  explicit ReplyTracker(std::function<void(InodeId)> revoke_directory)
+      : revoke_directory_(std::move(revoke_directory)) {}
+
   void SetKernelCache(KernelCache* cache) { cache_ = cache; }
   void SetThreadProbe(ThreadProbe probe) { probe_ = std::move(probe); }
 
@@ -92,8 +96,9 @@ class ReplyTracker {
   Task<> GuardEntries(std::vector<GuardedEntryPointer> entries, Future<> expired);
   Future<> StartExpiry(ReplyPointer reply, std::vector<GuardedEntryPointer> entries);
   Task<> ExpireNames(ReplyPointer reply, std::vector<GuardedEntryPointer> entries);
-  void InvalidateAttributes(InodeId inode);
+  void InvalidateAttributes(const AttributeReply& reply);
 
+  const std::function<void(InodeId)> revoke_directory_;
   KernelCache* cache_ = nullptr;
   ThreadProbe probe_;
   absl::btree_map<pid_t, ReplyPointer> unconfirmed_replies_;

@@ -179,6 +179,8 @@ TEST_P(FilesystemTest, DirectoryIsGuardedUntilADescheduledCallerHasAppliedItsLoo
   };
   simulator_.RunFor(10s);
   EXPECT_FALSE(may_cache_root());
+  EXPECT_FALSE(single_entry_kernel_.invalidated_inodes.contains(kRootInode))
+      << "an invalidation without a grant can leave an old mode in a permission check";
   EXPECT_FALSE(single_entry_kernel_.is_detached);
 
   ASSERT_OK(RunOnHost(0, [](SimulatedMount& mount) { return mount.Remove("/file"); }));
@@ -326,6 +328,7 @@ TEST_P(FilesystemTest, PathWalkOutlastsAKernelEntryThatCannotBeRevoked) {
       valid_until = reply.valid_until;
     }
     EXPECT_GT(valid_until, GetTime());
+    HIVEFS_CO_TRY(co_await mount.filesystem().GetAttributes(kRootInode));
     co_return Status();
   }));
   ASSERT_OK(WriteFile(0, "/file", "new"));
