@@ -51,7 +51,10 @@ HostInodePointer OwnershipManager::BeginOwnership(const Inode& state) {
   host_.inodes.UpdateState(*inode, state);
   inode->ownership = OwnershipState::kOwned;
   inode->last_change_time = GetTime();
-  if (inode->directory) inode->directory->entries.MarkComplete();
+  if (inode->directory) {
+    inode->directory->entries.MarkComplete();
+    inode->directory->owned_names.clear();
+  }
   if (state.IsRegularFile()) {
     if (!inode->content) inode->content = host_.contents.OpenContent(inode->state);
     inode->content->BeginOwnership(inode->state);
