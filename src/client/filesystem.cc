@@ -5,6 +5,12 @@
 #include "client/host_components.h"
 
 namespace hivefs {
+namespace {
+
+// After a short replay, the first programs on the mount find the old locks free.
+constexpr Duration kInheritedLockTimeout = 1s;
+
+}  // namespace
 
 Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environment,
                                                             FilesystemOptions options) {
@@ -20,6 +26,7 @@ Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environ
   std::unique_ptr<HostComponents> host(
       new HostComponents{{environment, std::move(options), std::move(endpoint), std::move(router),
                           std::move(pipeline)}});
+  co_await AwaitFor(kInheritedLockTimeout, host->locks.RemoveInheritedLocks());
   co_return std::make_unique<Filesystem>(std::move(host));
 }
 

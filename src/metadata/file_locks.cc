@@ -80,4 +80,29 @@ void RemoveJournalLocks(Tables& tables, JournalId journal) {
   }
 }
 
+void InheritJournalLocks(Tables& tables, JournalId journal) {
+  for (const InodeId inode : tables.ListInodes(MakeKey(kLockHolderTag, journal))) {
+    Locks locks;
+    for (FileLock lock : ReadLocks(tables, inode)) {
+      if (lock.journal == journal && lock.type == LockType::kShared) continue;
+      if (lock.journal == journal) {
+        lock.lock_owner = kInheritedLockOwner;
+        lock.pid = 0;
+      }
+      locks.push_back(lock);
+    }
+    WriteLocks(tables, inode, journal, locks);
+  }
+}
+
+std::vector<InodeId> ListInheritedLockInodes(Tables& tables, JournalId journal) {
+  std::vector<InodeId> inodes = tables.ListInodes(MakeKey(kLockHolderTag, journal));
+  std::erase_if(inodes, [&](InodeId inode) {
+    return std::ranges::none_of(ReadLocks(tables, inode), [&](const FileLock& lock) {
+      return lock.journal == journal && lock.lock_owner == kInheritedLockOwner;
+    });
+  });
+  return inodes;
+}
+
 }  // namespace hivefs::metadata

@@ -12,5 +12,8 @@ Status CheckLock(Tables& tables, InodeId inode, const FileLock& lock);
 // Replaces the holder's locks in the range of `lock`.
 void SetLock(Tables& tables, InodeId inode, const FileLock& lock);
 void RemoveJournalLocks(Tables& tables, JournalId journal);
+// Ends the shared locks of `journal`, and gives its exclusive ones to kInheritedLockOwner.
+void InheritJournalLocks(Tables& tables, JournalId journal);
+std::vector<InodeId> ListInheritedLockInodes(Tables& tables, JournalId journal);
 
 }  // namespace hivefs::metadata

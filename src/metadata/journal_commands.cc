@@ -37,7 +37,6 @@ void EndMount(Tables& tables, JournalId id, JournalState& journal) {
   journal.first_unanswered_id = 0;
   journal.prepare_floor = 0;
   journal.later_prepare_ids.clear();
-  RemoveJournalLocks(tables, id);
 }
 
 // The first step's subject is the inode that the record's generation refers to.
@@ -139,6 +138,7 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
       return reply;
     }
     EndMount(tables, id, journal);
+    InheritJournalLocks(tables, id);
     journal.host_name = command.caller.name;
     journal.is_node = command.caller.role == Role::kNode;
     journal.epoch = reply.epoch = epoch;
@@ -152,6 +152,7 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
         reply.owned_inodes.push_back(
             {{ParseKeyPart<uint64_t>(key, kSecondPartOffset)}, grant.generation});
       });
+  reply.locked_inodes = ListInheritedLockInodes(tables, id);
   reply.has_earlier_prepares = !ListPrepareKeys(tables, id, epoch).empty();
   return reply;
 }
@@ -208,6 +209,7 @@ Result<bool> ApplyCommand(ShardState& state, const EvictCommand& command) {
   JournalState journal = state.tables.GetJournal(command.journal);
   journal.is_evicted = true;
   EndMount(state.tables, command.journal, journal);
+  RemoveJournalLocks(state.tables, command.journal);
   state.tables.PutJournal(command.journal, std::move(journal));
   return ContinueEviction(state.tables, command.journal);
 }

@@ -66,9 +66,11 @@ struct RegisterReply {
   std::vector<OwnedInode> owned_inodes;
   bool has_earlier_prepares = false;
   std::vector<RetainedFile> retained_files;
+  // These have locks of kInheritedLockOwner, which the host ends after its replay.
+  std::vector<InodeId> locked_inodes;
 };
 
-// Fences earlier mounts and ends their file locks. It precedes a mount's first change on a shard.
+// Fences earlier mounts and ends their shared locks. It precedes a mount's first change on a shard.
 // The journal id is bound to the caller's name. A read-only host registers too, so that the shard
 // asks it about open orphans.
 struct RegisterRequest {

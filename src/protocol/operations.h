@@ -127,7 +127,10 @@ struct FileLock {
   bool operator==(const FileLock&) const = default;
 };
 
-// Only a request. A conflict gives EAGAIN. A host's locks end at its next registration.
+// The owner that a registration gives to the exclusive locks of the host's earlier mounts.
+inline constexpr uint64_t kInheritedLockOwner = UINT64_MAX;
+
+// Only a request. A conflict gives EAGAIN.
 struct SetLockOperation {
   InodeId inode;
   FileLock lock;

@@ -221,3 +221,27 @@ def test_restart_frees_locks_and_keeps_unsent_data(start_cluster):
             assert try_lock(fcntl.flock, file, fcntl.LOCK_EX)
             assert try_lock(fcntl.lockf, file, fcntl.LOCK_EX)
             assert file.read() == b"unsent"
+
+
+def test_lock_of_a_restarted_host_ends_after_its_replay(start_cluster):
+    cluster = start_cluster(fault_injection=True)
+    holder, waiter = (cluster.get_mount(index) for index in range(2))
+    descriptor = os.open(holder / "lock", os.O_RDONLY | os.O_CREAT)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        with open(waiter / "lock", "rb") as lock_file:
+            with open(holder / "data", "wb") as file:
+                cluster.partition("host-0")
+                size = file.write(os.urandom(3 << 20))
+            cluster.kill("host-0")
+            cluster.heal("host-0")
+            cluster.partition("host-0", rate="128KiB")
+            cluster.start("host-0")
+            assert not try_lock(fcntl.flock, lock_file, fcntl.LOCK_EX)
+            cluster.heal("host-0")
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    cluster.kill("host-0")
+    assert (waiter / "data").stat().st_size == size

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kLockReleaseDelay = 30ms;
 // Each child process closes its copy of a locked descriptor, also on a host that is cut off.
 constexpr Duration kCloseCommitTimeout = 100ms;
+constexpr Duration kFullPoolCheckInterval = 1s;
 constexpr Duration kSilentOwnerRetryDelay = 100ms;
 
 bool IsReplacedBy(const FileLock& held, const FileLock& lock) {
@@ -103,7 +104,7 @@ Task<Status> LockManager::Unlock(HostInodePointer inode, FileLock lock) {
   const LockType type = GetReplacedType(id, lock);
   if (type == LockType::kUnlock) co_return Status();
   ++locks_.at(id).pending_unlock_count;
-  // These fail only together with the mount, whose locks end at its next registration.
+  // These fail only together with the mount, whose locks the next mount ends.
   Status status;
   if (type == LockType::kExclusive) status = co_await CommitProtectedWrites();
   if (status.ok()) status = (co_await executor_.Execute(id, SetLockOperation{id, lock})).status();
@@ -125,6 +126,33 @@ Task<Status> LockManager::RemoveAllLocks() {
     }
   }
   co_return Status();
+}
+
+Future<Status> LockManager::RemoveInheritedLocks() {
+  return scope_.Submit([this] {
+    const auto map = host_.router->GetShardMap();
+    std::vector<Task<Status>> removals;
+    removals.reserve(map->metadata_shards.size());
+    for (const ShardInfo& shard : map->metadata_shards) {
+      removals.push_back(RemoveInheritedShardLocks(shard.id));
+    }
+    return AwaitAllOk(std::move(removals));
+  });
+}
+
+Task<Status> LockManager::RemoveInheritedShardLocks(ShardId shard) {
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilRegistered(shard));
+  std::vector<Task<Status>> unlocks;
+  for (const InodeId id : host_.pipeline->GetLockedInodes(shard)) {
+    const HostInodePointer inode = host_.inodes.FindOrInsert(id);
+    for (const bool is_flock : {false, true}) {
+      RecordLock(
+          *inode,
+          {.type = LockType::kExclusive, .is_flock = is_flock, .lock_owner = kInheritedLockOwner});
+      unlocks.push_back(RemoveLocks(inode, kInheritedLockOwner, is_flock));
+    }
+  }
+  co_return co_await AwaitAllOk(std::move(unlocks));
 }
 
 Task<Status> LockManager::CloseDescriptor(OpenFilePointer file, uint64_t lock_owner) {
@@ -149,9 +177,14 @@ Task<Status> LockManager::ReleaseHandle(OpenFilePointer file) {
 // A lock may protect any files. If this host failed after the unlock, the next holder would read
 // them without its uncommitted writes.
 Task<Status> LockManager::CommitProtectedWrites() {
-  if (host_.pipeline->IsPoolFull()) co_return Status();
-  const Status status = co_await host_.DrainAll();
-  co_return status.ToErrno() == ENOSPC ? Status() : status;
+  TaskScope scope;
+  const Future<Status> drain = scope.Submit([this] { return host_.DrainAll(); });
+  while (!host_.pipeline->IsPoolFull()) {
+    if (const auto status = co_await AwaitFor(kFullPoolCheckInterval, drain)) {
+      co_return status->ToErrno() == ENOSPC ? Status() : *status;
+    }
+  }
+  co_return Status();
 }
 
 LockType LockManager::GetReplacedType(InodeId inode, const FileLock& lock) const {

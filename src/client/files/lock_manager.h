@@ -22,6 +22,8 @@ class LockManager {
   // Ends the flock and open-file-description locks of `file`, after its last close.
   Task<Status> ReleaseHandle(OpenFilePointer file);
   Task<Status> RemoveAllLocks();
+  // Starts to end the exclusive locks of earlier mounts, which protect the journal's replay.
+  Future<Status> RemoveInheritedLocks();
 
  private:
   struct InodeLocks {
@@ -34,6 +36,7 @@ class LockManager {
   Task<Status> Unlock(HostInodePointer inode, FileLock lock);
   // Ends all locks of one holder.
   Task<Status> RemoveLocks(HostInodePointer inode, uint64_t lock_owner, bool is_flock);
+  Task<Status> RemoveInheritedShardLocks(ShardId shard);
   Task<Status> CommitProtectedWrites();
   // The strongest type among the held locks that `lock` replaces, or kUnlock.
   LockType GetReplacedType(InodeId inode, const FileLock& lock) const;
@@ -44,6 +47,7 @@ class LockManager {
   RequestExecutor& executor_;
   KernelUpdater& kernel_updater_;
   std::map<InodeId, InodeLocks> locks_;
+  TaskScope scope_;
 };
 
 }  // namespace hivefs

@@ -104,6 +104,10 @@ Task<Status> RecordPipeline::WaitUntilRegistered(ShardId shard) {
   return components_->shards.at(shard).WaitUntilRegistered();
 }
 
+std::vector<InodeId> RecordPipeline::GetLockedInodes(ShardId shard) const {
+  return components_->shards.at(shard).GetLockedInodes();
+}
+
 Task<Status> RecordPipeline::WaitUntilReplayed(ShardId shard) {
   return components_->shards.at(shard).WaitUntilReplayed();
 }

@@ -44,6 +44,8 @@ class RecordPipeline {
   bool IsPoolFull() const;
 
   Task<Status> WaitUntilRegistered(ShardId shard);
+  // After the registration: the inodes that earlier mounts have left locked.
+  std::vector<InodeId> GetLockedInodes(ShardId shard) const;
   // The records of earlier mounts are committed, and their ownerships are released.
   Task<Status> WaitUntilReplayed(ShardId shard);
   // Waits until no earlier mount owns `inode`. This precedes any open of it.

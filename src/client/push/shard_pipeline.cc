@@ -65,6 +65,7 @@ void ShardPipeline::StartReplay(RegisterReply registration,
   for (const OwnedInode& owned : owned_inodes) inherited_inodes_.insert(owned.inode);
   PushChunks(chunks);
   scope_.Spawn(RunCommitLoop());
+  locked_inodes_ = std::move(registration.locked_inodes);
   scope_.Spawn(FinishReplay(std::move(registration)));
 }
 

@@ -54,6 +54,7 @@ class ShardPipeline {
   void AddBacklog(HostStatus& status) const;
 
   Task<Status> WaitUntilRegistered();
+  const std::vector<InodeId>& GetLockedInodes() const { return locked_inodes_; }
   Task<Status> WaitUntilReplayed();
   Task<Status> WaitUntilReleasedByReplay(InodeId inode);
   Task<Status> WaitUntilCommitted(Sequence sequence);
@@ -81,6 +82,7 @@ class ShardPipeline {
 
   PushComponents& components_;
   const ShardId id_;
+  std::vector<InodeId> locked_inodes_;  // From the registration.
   bool is_registered_ = false;
   bool is_replayed_ = false;
   bool has_earlier_prepares_ = false;

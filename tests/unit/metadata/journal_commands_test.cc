@@ -93,6 +93,9 @@ TEST_F(JournalCommandTest, RegistrationFencesTheEarlierMountAndKeepsItsData) {
   EXPECT_EQ(reply.owned_inodes[0].inode, file);
   EXPECT_TRUE(reply.has_earlier_prepares);
   EXPECT_EQ(Apply(MakeCommit({})).status().code(), ErrorCode::kFenced);
+  EXPECT_EQ(reply.locked_inodes, std::vector{file});
+  EXPECT_EQ(Execute(kMountB, lock).ToErrno(), EAGAIN);
+  TakeValue(Execute(kSecondMountA, SetLockOperation{file, {.lock_owner = kInheritedLockOwner}}));
   EXPECT_TRUE(Execute(kMountB, lock).ok());
   EXPECT_EQ(Execute(kMountB, AcquireOperation{file}).code(), ErrorCode::kBusy);
 
