@@ -25,15 +25,3 @@ was throttled.
 | After that error, the next mount reads clean pages that never reached the disk. | The journal uses direct I/O. On a filesystem that refuses it, this remains possible. |
 | `RWF_DSYNC` leaves earlier writes unsynced. | It is used only when no other group is unsynced. |
 | A chunk that two records share loses its journal space with the first. | The first commits only after the chunk is stored. |
-
-## Memory of waiting writes
-
-Flow control bounded the accepted bytes, but not the requests that wait for admission with 1 MiB each. Our
-first test, with 1,200 streams, peaked at 220 MiB and misled us: the creates had spread the writers out. 800
-threads that start at a barrier took the mount to 770 MiB.
-
-| Option | Verdict |
-|---|---|
-| Reply with a short write | Many programs treat that as an error. |
-| Stop reading the device until there is space | A full journal would block every request, interrupts included. |
-| **The same, but writes that stall for 500 ms stop counting** | 258 MiB in that test. Threads that are blocked on a full journal still cost 1 MiB each. |

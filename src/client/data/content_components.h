@@ -4,7 +4,6 @@
 
 #include "client/data/chunk_cache.h"
 #include "client/data/file_view.h"
-#include "client/data/flush_predictor.h"
 #include "client/push/push_components.h"
 
 namespace hivefs {
@@ -30,11 +29,6 @@ struct ContentComponents {
   uint64_t tail_bytes = 0;
   // The files with changes that are not journaled yet.
   std::map<InodeId, FileWriter*> dirty_writers;
-  // Spans files, because an archiver sets the same attributes of each just before it closes it.
-  FlushPredictor attribute_flush_predictor;
-  // Until then, a new stream is probably another frame: a file that is flushed before the hive can
-  // confirm its chunks.
-  TimePoint frame_series_end;
   // When each read stream last read ahead. The recent ones share the readahead memory.
   std::map<uint64_t, TimePoint> readahead_times;
   uint64_t last_read_stream_id = 0;

@@ -19,9 +19,6 @@ constexpr Duration kMaxConfirmationWait = 900ms;
 constexpr uint64_t kMinBulkFlushBytes = 32 * kMiB;
 constexpr int kBulkFlushWaitDivisor = 8;
 constexpr Duration kMaxBulkFlushWait = 50ms;
-// In a series of frames, the journal takes the bytes while the writer is still writing.
-constexpr uint64_t kMaxFrameBytes = 12 * kMiB;
-constexpr Duration kMaxFrameInterval = 1s;
 
 }  // namespace
 
@@ -58,11 +55,11 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
   unflushed_bytes_ += write.data.size();
   open_batch_cost_ += cost;
   open_batch_.writes.push_back(std::move(write));
-  if (open_batch_cost_ >= kMinBatchBytes && sealed_.empty()) SealBatch(StreamCut::kNone);
-  if (flush_predictor_.RecordChange()) scope_.Spawn(SyncAhead());
+  if (open_batch_cost_ >= GetMinBatchBytes() && sealed_.empty()) SealBatch(StreamCut::kNone);
+  if (flush_predictor_.RecordWrite()) scope_.Spawn(SyncAhead());
 }
 
-// Overlaps the disk write with the reply to a change and the arrival of its fsync or close.
+// Overlaps the disk write with the reply to a write and the arrival of its fsync.
 Task<> FileWriter::SyncAhead() {
   co_await YieldToLoop();
   if (!(co_await StartFlush()).ok()) co_return;
@@ -77,8 +74,6 @@ void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {
   SealBatch(StreamCut::kForced);
   cut_serial_ = StartChange(kChangeBacklogBytes);
   view_->ApplyChange(cut_serial_, operation, chunks);
-  if (change != nullptr && components_.attribute_flush_predictor.RecordChange())
-    scope_.Spawn(SyncAhead());
   EnqueueSealed(
       StagedRecord{std::move(operation), std::move(chunks), cut_serial_, kChangeBacklogBytes});
 }
@@ -97,11 +92,7 @@ Future<Status> FileWriter::Flush() {
 Future<Status> FileWriter::StartFlush() {
   const uint64_t byte_count = std::exchange(unflushed_bytes_, 0);
   // A rename or another host's open often follows the flush of a large file.
-  if (byte_count >= kMinBatchBytes) {
-    expedited_serial_ = last_serial_;
-    components_.frame_series_end =
-        byte_count <= kMaxFrameBytes ? GetTime() + kMaxFrameInterval : TimePoint{};
-  }
+  if (byte_count >= kMinBatchBytes) expedited_serial_ = last_serial_;
   if (byte_count >= kMinBulkFlushBytes && components_.push.throttle.IsProgressing(GetTime())) {
     scope_.Spawn([this, serial = last_serial_]() -> Task<> {
       co_await SleepFor(
@@ -123,6 +114,15 @@ uint64_t FileWriter::StartChange(uint64_t backlog_bytes) {
   ++last_serial_;
   if (!std::exchange(is_timer_running_, true)) scope_.Spawn(RunTimer());
   return last_serial_;
+}
+
+// A bulk writer wakes workers less often. All open batches stay a small part of the write buffer.
+uint64_t FileWriter::GetMinBatchBytes() const {
+  if (unflushed_bytes_ < kMinBulkFlushBytes) return kMinBatchBytes;
+  const uint64_t total_bytes =
+      std::min(kMaxBatchBytes, components_.push.pusher.GetMaxBatchBytes()) / 4;
+  return std::max(kMinBatchBytes,
+                  total_bytes / std::max<size_t>(components_.dirty_writers.size(), 1));
 }
 
 void FileWriter::SealBatch(StreamCut cut) {
@@ -160,7 +160,7 @@ Task<> FileWriter::ChunkSealedBatches() {
     } else {
       StageRecord(std::get<StagedRecord>(std::move(sealed_.front())));
     }
-    if (open_batch_cost_ >= kMinBatchBytes && sealed_.size() == 1) SealBatch(StreamCut::kNone);
+    if (open_batch_cost_ >= GetMinBatchBytes() && sealed_.size() == 1) SealBatch(StreamCut::kNone);
   }
 }
 
@@ -174,10 +174,6 @@ void FileWriter::LimitTailMemory() {
 
 void FileWriter::StageRecord(StagedRecord record) {
   staged_serial_ = record.serial;
-  if (unflushed_bytes_ >= kMinBatchBytes && unflushed_bytes_ <= kMaxFrameBytes &&
-      GetTime() < components_.frame_series_end) {
-    DemandJournaling(record.serial);
-  }
   const bool was_idle = staged_.empty();
   const uint64_t max_cost = components_.push.journal->GetMaxReservationBytes();
   for (StagedRecord& part : DivideRecord(std::move(record), max_cost)) {

@@ -196,7 +196,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::ResolveName(HostInodePointer par
 // then fails, the file has no visible name, so it must be one whose content no other host has seen.
 Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
                                                    Participants participants) {
-  const HostInodePointer source = participants[2];
+  const HostInodePointer& source = participants[2];
   const ShardId shard = host_.GetShardOf(operation.parent);
   const uint64_t min_bytes =
       kMinEarlyRenameChunkCount * host_.router->GetShardMap()->chunking.mean_size;

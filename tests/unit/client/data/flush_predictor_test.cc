@@ -8,14 +8,14 @@ namespace {
 TEST(FlushPredictorTest, PredictsOnlyWhileTheIntervalRepeats) {
   FlushPredictor predictor;
   for (int round = 0; round < 8; ++round) {
-    EXPECT_FALSE(predictor.RecordChange());
-    EXPECT_EQ(predictor.RecordChange(), round >= 5);
+    EXPECT_FALSE(predictor.RecordWrite());
+    EXPECT_EQ(predictor.RecordWrite(), round >= 5);
     predictor.RecordFlush();
   }
-  EXPECT_FALSE(predictor.RecordChange());
+  EXPECT_FALSE(predictor.RecordWrite());
   predictor.RecordFlush();
-  EXPECT_FALSE(predictor.RecordChange());
-  EXPECT_FALSE(predictor.RecordChange());
+  EXPECT_FALSE(predictor.RecordWrite());
+  EXPECT_FALSE(predictor.RecordWrite());
 }
 
 }  // namespace
