@@ -120,7 +120,7 @@ uint64_t FileWriter::StartChange(uint64_t backlog_bytes) {
 uint64_t FileWriter::GetMinBatchBytes() const {
   if (unflushed_bytes_ < kMinBulkFlushBytes) return kMinBatchBytes;
   const uint64_t total_bytes =
-      std::min(kMaxBatchBytes, components_.push.pusher.GetMaxBatchBytes()) / 4;
+      std::min(kMaxBatchBytes / 4, components_.push.throttle.GetMaxBufferedBytes() / 16);
   return std::max(kMinBatchBytes,
                   total_bytes / std::max<size_t>(components_.dirty_writers.size(), 1));
 }

@@ -35,6 +35,7 @@ class FileWriter {
   Future<Status> StartFlush();
   Task<> SyncAhead();
   uint64_t StartChange(uint64_t backlog_bytes);
+  uint64_t GetMinBatchBytes() const;
   void SealBatch(StreamCut cut);
   void EnqueueSealed(std::variant<FileWriteBatch, StagedRecord> change);
   Task<> ChunkSealedBatches();

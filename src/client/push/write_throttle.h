@@ -31,6 +31,7 @@ class WriteThrottle {
   // Returns a guard that allows `byte_count` journaled bytes to stay in memory, or nullptr.
   std::shared_ptr<void> RetainMemory(uint64_t byte_count);
 
+  uint64_t GetMaxBufferedBytes() const { return max_buffered_bytes_; }
   uint64_t GetBacklogBytes() const { return backlog_bytes_; }
   uint64_t GetBacklogLimit(TimePoint now) const;
   TimePoint GetProgressTime() const { return progress_time_; }
