@@ -1,0 +1,46 @@
+# Thread sharing between loops
+
+## Problem
+
+A request crosses from its connection's loop to its shard's and back, and so does every Raft message. On a
+lightly loaded node each crossing wakes a thread. A saturated metadata shard has the opposite problem: its loop
+also served a share of the sockets, and made a system call to wake a thread for nearly every reply.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A connection for each pair of loops | No crossing, but 16 times the connections, and no batching over shards. |
+| The shard's thread writes to the socket | Helps an idle node and hurts a hot shard. |
+| A work-stealing scheduler | Replaces the event loop, and io_uring ties operations to threads. |
+| Separate loops for connections, and a thread with spare time runs a sleeping loop | Chosen; the only one built. |
+
+Journal 024 tried the last idea and dropped it. Four things differ now:
+
+- Connections have loops of their own, so a saturated shard does no socket work.
+- The rule is the remainder of a 100 µs slice, not an average of earlier run times.
+- A thread with no time left wakes one other thread and passes it all its sleeping loops.
+- An io_uring belongs to the thread and not to the loop. Otherwise a completion wakes both threads.
+
+## Measurements
+
+Node CPU s/GB on an idle 32-core machine, three alternating runs:
+
+| | Without | With |
+|---|---|---|
+| Duplicates, which are all small messages | 0.373, 0.347, 0.300 | 0.289, 0.317, 0.275 |
+| New data | 5.21, 5.42, 4.90 | 5.07, 5.68, 5.02 |
+
+A slice of 300 µs gave 5.10, 5.29 and 4.74 for new data, within the noise. Publishing 4 KiB files on 8 cores was too
+noisy to tell: 6.4 to 9.3 ms of node CPU per file with sharing, and 6.8 to 9.6 without.
+
+## Cost
+
+A node has three times the loop threads, mostly asleep. A callback that blocks now stalls two loops. Mounts do not
+share threads, because encryption would take time from the FUSE loop.
+
+## Small uploads
+
+A batch of up to 16 KiB is uploaded with no Offer, which saves a round trip, at the price of sending a small
+duplicate. Up to 256 KiB are compressed, verified and aligned on the loop instead of a worker. Neither was timed by
+itself.
