@@ -40,14 +40,15 @@ struct AesGcm::State {
   // Calls `update` for pieces of `input`. Between them it prefetches `plaintext`, which is the
   // input or the output and is rarely in the CPU cache.
   void ProcessBytes(aes_gcm_enc_dec_update_t update, std::string_view input, char* output,
-                    const char* plaintext) {
+                    std::string_view plaintext) {
     constexpr size_t kPieceSize = 1536;  // Two iterations of the AVX-512 loop.
     constexpr size_t kPrefetchDistance = 3 * kPieceSize;
     constexpr size_t kCacheLineSize = 64;
     for (size_t offset = 0; offset < input.size(); offset += kPieceSize) {
       const std::string_view piece = input.substr(offset, kPieceSize);
       // The next record usually continues in the same buffer, and a prefetch never faults.
-      const uintptr_t address = reinterpret_cast<uintptr_t>(plaintext) + offset + kPrefetchDistance;
+      const uintptr_t address =
+          reinterpret_cast<uintptr_t>(plaintext.data()) + offset + kPrefetchDistance;
       for (size_t line = 0; line < piece.size(); line += kCacheLineSize) {
         __builtin_prefetch(std::bit_cast<const void*>(address + line));
       }
@@ -70,7 +71,7 @@ void AesGcm::StartEncryption(const Nonce& nonce, std::string_view associated_dat
 }
 
 void AesGcm::EncryptBytes(std::string_view plaintext, char* output) {
-  state_->ProcessBytes(state_->manager->gcm128_enc_update, plaintext, output, plaintext.data());
+  state_->ProcessBytes(state_->manager->gcm128_enc_update, plaintext, output, plaintext);
 }
 
 void AesGcm::FinishEncryption(char* tag) {
@@ -84,7 +85,8 @@ bool AesGcm::DecryptMessage(const Nonce& nonce, std::string_view associated_data
   std::array<uint8_t, kTagSize> tag{};
   IMB_AES128_GCM_INIT(state_->manager, &state_->key, &state_->context, nonce.data(),
                       AsBytes(associated_data), associated_data.size());
-  state_->ProcessBytes(state_->manager->gcm128_dec_update, sealed.substr(0, size), output, output);
+  state_->ProcessBytes(state_->manager->gcm128_dec_update, sealed.substr(0, size), output,
+                       {output, size});
   IMB_AES128_GCM_DEC_FINALIZE(state_->manager, &state_->key, &state_->context, tag.data(),
                               kTagSize);
   return CRYPTO_memcmp(tag.data(), &sealed[size], kTagSize) == 0;
