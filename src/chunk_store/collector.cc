@@ -9,6 +9,9 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kMergeBufferCount = 65536;
+// A new metadata leader first sorts all deltas of the epoch, and a shard that gives up is retried
+// only once all others have finished.
+constexpr Duration kPullTimeout = 10min;
 
 // A page is applied without yielding, so its size bounds the delay of foreground requests. But each
 // page costs a commit, so those of a long epoch grow until they match the largest upload.
@@ -81,7 +84,7 @@ class DeltaMerger {
   }
 
   Task<Result<PullDeltasReply>> FetchPage(const Source& source) {
-    const TimePoint deadline = GetTime() + 30s;
+    const TimePoint deadline = GetTime() + kPullTimeout;
     if (!recount_number_) co_return co_await router_.Call(source.shard, source.request, deadline);
     if (!router_.GetShardMap()->IsChunkShard(source.shard)) {
       // The first request scans the whole shard.

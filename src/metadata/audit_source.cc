@@ -105,7 +105,7 @@ Task<Result<PullDeltasReply>> AuditSource::Handle(PullRecountRequest request) {
     scope_.Spawn(ClearWhenUnused(recount));
   }
   recount.last_read_time = GetTime();
-  co_return recount.sorter.Read(request.page);
+  co_return co_await recount.sorter.Read(request.page);
 }
 
 Task<> AuditSource::ClearWhenUnused(Recount& recount) {

@@ -77,7 +77,7 @@ Task<> DeltaSorter::NetInMemory() {
   });
 }
 
-PullDeltasReply DeltaSorter::Read(const PullDeltasRequest& request) {
+Task<PullDeltasReply> DeltaSorter::Read(PullDeltasRequest request) {
   const size_t max_count = std::clamp(request.max_count, 1U, kMaxReplyDeltaCount);
   const uint32_t begin =
       std::max(request.prefix_begin, request.after_hash.value_or(ChunkHash{}).GetPrefix());
@@ -89,15 +89,16 @@ PullDeltasReply DeltaSorter::Read(const PullDeltasRequest& request) {
       const uint32_t prefix = delta.hash.GetPrefix();
       return prefix < begin || prefix >= end || delta.hash <= request.after_hash;
     });
-    while (!deltas.empty()) {
-      for (const ReferenceDelta& delta : PopFirstSums(deltas, max_count + 1)) {
-        if (reply.deltas.size() == max_count) return reply;
+    for (size_t count = max_count + 1; !deltas.empty(); count *= 4) {
+      co_await budget_.ChargeWork(std::ssize(deltas) * kDeltaCost);
+      for (const ReferenceDelta& delta : PopFirstSums(deltas, count)) {
+        if (reply.deltas.size() == max_count) co_return reply;
         reply.deltas.push_back(delta);
       }
     }
   }
   reply.is_end = true;
-  return reply;
+  co_return reply;
 }
 
 std::vector<ReferenceDelta> DeltaSorter::ReadBucket(uint32_t bucket) {

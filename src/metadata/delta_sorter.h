@@ -22,8 +22,8 @@ class DeltaSorter {
   Task<> Clear();
   Task<> Add(std::vector<ReferenceDelta> deltas);
   Task<> Finish();
-  // Ignores request.epoch.
-  PullDeltasReply Read(const PullDeltasRequest& request);
+  // Ignores request.epoch. If all sums are 0, one page reads the whole range.
+  Task<PullDeltasReply> Read(PullDeltasRequest request);
 
  private:
   Task<> NetInMemory();

@@ -16,7 +16,7 @@ Task<Result<PullDeltasReply>> SealedRun::Handle(PullDeltasRequest request) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   HIVEFS_CO_TRY(CheckSealedEpoch(context_.tables, request.epoch));
   if (built_epoch_ != request.epoch) co_await BuildRun(request.epoch);
-  co_return sorter_.Read(request);
+  co_return co_await sorter_.Read(request);
 }
 
 Task<> SealedRun::BuildRun(uint64_t epoch) {

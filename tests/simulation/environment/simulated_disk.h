@@ -27,6 +27,7 @@ struct SimulatedDiskOptions {
 
 struct SimulatedDiskCounts {
   uint64_t read_bytes = 0;
+  uint64_t blocking_read_count = 0;
   uint64_t written_bytes = 0;
   uint64_t sync_count = 0;
   SimulatedLossCounts losses;

@@ -27,6 +27,7 @@ class SimulatedDisk::FileHandle final : public File {
 
   // Like a read of the key-value store it gets no injected error, which would end the process.
   Result<size_t> ReadBlocking(uint64_t offset, std::span<char> destination) override {
+    ++disk_.counts_.blocking_read_count;
     return image_->Read(offset, destination.size())
         .view()
         .copy(destination.data(), destination.size());

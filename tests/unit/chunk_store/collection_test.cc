@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "control/node_requests.h"
 #include "unit/chunk_store/chunk_pool_fixture.h"
 
 namespace hivefs {
@@ -157,6 +158,32 @@ TEST_F(ChunkCollectionTest, CompactionKeepsRecordsWhoseHeadersAreDamaged) {
   RunEpochs(2);
   ExpectExactReplicas(survivors);
   EXPECT_THAT(nodes_[0]->disk().ListFiles(), Each(testing::Ne(path)));
+}
+
+TEST_F(ChunkPoolTest, RestartDoesNotLookUpTheRecordsOfOpenContainers) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(3000, 64);
+  ReferenceAndStore(chunks);
+  simulator_.RunFor(1s);
+  ASSERT_OK(CallNode(0, {}, CompactNodeRequest{}));
+  const uint64_t read_count = nodes_[0]->disk().counts().blocking_read_count;
+  RestartAllNodesAfterPowerCut();
+  EXPECT_LT(nodes_[0]->disk().counts().blocking_read_count - read_count, 100);
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkPoolTest, EpochReadsOnlyThePagesOfItsGarbage) {
+  StartPool();
+  const uint64_t prepare_id = ReferenceAndStore(MakeChunks(5, 64));
+  for (int batch = 0; batch < 4; ++batch) ReferenceAndStore(MakeChunks(4000, 64));
+  RunEpochs(2);
+  simulator_.RunFor(1s);
+  const uint64_t read_count = nodes_[0]->disk().counts().blocking_read_count;
+  ReleaseReferences(prepare_id);
+  RunEpochs(2);
+  simulator_.RunFor(1s);
+  EXPECT_EQ(GetNodeStatistics(0).counters.deleted_count, 5);
+  EXPECT_LE(nodes_[0]->disk().counts().blocking_read_count - read_count, 5 * 3);
 }
 
 }  // namespace

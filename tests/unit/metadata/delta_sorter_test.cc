@@ -30,12 +30,35 @@ TEST_F(DeltaSorterTest, NetsAcrossSpillsAndForgetsTheEarlierRun) {
     }
     std::vector<ReferenceDelta> actual;
     for (PullDeltasReply reply; !reply.is_end;) {
-      reply = sorter.Read(request);
+      reply = Await(sorter.Read(request));
       std::ranges::copy(reply.deltas, std::back_inserter(actual));
       if (!actual.empty()) request.after_hash = actual.back().hash;
     }
     EXPECT_EQ(actual, expected);
   }
+}
+
+TEST_F(DeltaSorterTest, ReadYieldsWhileItSkipsSumsOfZero) {
+  MemoryShardStore store;
+  DeltaSorter sorter(environment_, store, 't', 1000);
+  for (const int64_t sign : {1, -1}) {
+    std::vector<ReferenceDelta> deltas;
+    for (uint32_t index = 0; index < 30'000; ++index) {
+      deltas.push_back({{{static_cast<uint8_t>(index), static_cast<uint8_t>(index >> 8)}}, sign});
+    }
+    Await(sorter.Add(deltas));
+  }
+  Await(sorter.Finish());
+  int turn_count = 0;
+  Await([&]() -> Task<> {
+    TaskScope scope;
+    scope.Spawn([&]() -> Task<> {
+      for (;; ++turn_count) co_await YieldToLoop();
+    });
+    const PullDeltasReply reply = co_await sorter.Read({.prefix_end = kHashPrefixCount});
+    EXPECT_TRUE(reply.is_end && reply.deltas.empty());
+  });
+  EXPECT_GE(turn_count, 5);
 }
 
 }  // namespace
