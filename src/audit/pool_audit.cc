@@ -12,14 +12,17 @@ constexpr uint32_t kHoldDurationMs = 30'000;
 constexpr Duration kHoldRenewalInterval = 5s;
 constexpr size_t kConcurrentShardsPerNode = 2;
 constexpr int kMaxAttemptCount = 3;
+constexpr Duration kRetryDelay = 1s;
 
 Task<Status> AuditShard(ShardRouter& router, const ShardInfo& shard, AuditShardRequest request,
                         AuditFindings& findings) {
   const auto map = router.GetShardMap();
   Status status = MakeError(ErrorCode::kUnavailable, "shard {} has no node", shard.id);
   request.shard = shard.id;
-  for (const NodeId id : shard.nodes) {
-    const NodeInfo* node = map->FindNode(id);
+  // A large shard takes minutes, and a call fails if its node stalls for a second.
+  for (size_t attempt = 0; attempt < kMaxAttemptCount * shard.nodes.size(); ++attempt) {
+    if (attempt >= shard.nodes.size()) co_await SleepFor(kRetryDelay);
+    const NodeInfo* node = map->FindNode(shard.nodes[attempt % shard.nodes.size()]);
     if (node == nullptr) continue;
     const auto reply = co_await router.GetEndpoint().Call(node->address, {}, request);
     status = reply.status();

@@ -89,6 +89,22 @@ TEST_F(AuditTest, ReportsDamageInAnyWindowOfALargeShard) {
   EXPECT_EQ(audit_.findings.chunk_count, 20001);
 }
 
+TEST_F(AuditTest, OutlastsAShortStallOfAllNodes) {
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> {
+    const SimulatedDiskCounts& counts = nodes_[0]->disk().counts();
+    for (const uint64_t read_bytes = counts.read_bytes; counts.read_bytes == read_bytes;) {
+      co_await SleepFor(10us);
+    }
+    for (SimulatedProcess* node : nodes_) node->Pause();
+    co_await SleepFor(6s);
+    for (SimulatedProcess* node : nodes_) node->Resume();
+  });
+  const TimePoint start_time = GetTime();
+  EXPECT_EQ(CountProblems(), Counts());
+  EXPECT_GT(GetTime() - start_time, 6s);
+}
+
 TEST_F(AuditTest, ReportsAWrongCount) {
   PlantIndexEntry(ChunkIndexEntry{chunk_.descriptor.size, 2});
   EXPECT_EQ(CountProblems(), (Counts{0, 0, 0, 0, 1, 0}));
