@@ -13,6 +13,11 @@ The host now remembers, by thread id, the file that the create found. If the sec
 nothing, it returns that file, uncached. The kernel checks the permissions and opens it. The file had
 the name during the call, so the result equals an open just before the removal.
 
+On an emulated Linux 6.1, about 40 times slower, the test still failed. Reading found two more causes.
+A lookup whose reply invalidates an older entry is followed by another, so the file is now returned
+until the kernel checks its permissions. And an open of a just removed file failed if the host had
+reported any orphan as closed since the lookup; it now tracks that for each inode.
+
 Checking permissions in the host was rejected: it would repeat the kernel's rules for groups, ACLs,
 capabilities and `fs.protected_regular`, and could still not wait for a writer under the directory lock.
 
