@@ -57,5 +57,6 @@ def test_promises_hold_under_all_faults(audit, pytestconfig):
     schedule.run_round()
     while time.monotonic() < start_time + pytestconfig.getoption("fault_seconds"):
         schedule.run_long_outage()
+        schedule.run_quorum_loss()
         schedule.run_round()
     assert assert_promises_hold(audit, start_time).check_counts["visibility"] > 0

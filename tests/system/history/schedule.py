@@ -4,7 +4,9 @@ import contextlib
 import time
 
 from history.checks.availability import MIN_PARTITION_SECONDS, READ_TIMEOUT_SECONDS
-from history.checks.timeline import VISIBILITY_SECONDS
+from history.checks.timeline import RECONNECT_SECONDS, VISIBILITY_SECONDS
+
+QUORUM_LOSS_SECONDS = 25
 
 
 class Schedule:
@@ -28,6 +30,13 @@ class Schedule:
             self._cluster.wait_until_healthy()
             with self._pick_fault(self._pick_node()):
                 time.sleep(READ_TIMEOUT_SECONDS + 2)
+
+    def run_quorum_loss(self):
+        """Some shards stop for long, while the others keep answering and the hosts stay healthy."""
+        first_node, second_node = self._random.sample(self._faults.nodes, 2)
+        time.sleep(RECONNECT_SECONDS + 1)
+        with self._faults.pause(first_node), self._faults.partition(second_node):
+            time.sleep(QUORUM_LOSS_SECONDS)
 
     def cut_host_power(self):
         time.sleep(self._random.uniform(0, 1.5))

@@ -1,4 +1,4 @@
-"""Each host builds trees in new directories, publishes them by rename, and later removes them.
+"""Each host builds trees in new directories, and publishes them by rename. Any host removes them.
 
 A tree is a scope, in which each path is a register. No path is used again after its removal.
 """
@@ -32,7 +32,8 @@ class Tree:
 
     def __init__(self, workload):
         self._workload, self._random = workload, workload.random
-        self._name = f"{time.time():.2f}-{workload.host}-{next(workload.unique_names)}"
+        self._remover = self._random.choice([None, self._random.choice(workload.other_hosts)])
+        self._name = f"{time.time():.2f}-{next(workload.unique_names)}-{self._remover}"
         self._inodes, self._values = {}, {}
         self._root = f"building/{self._name}"
         self._path_count = 0
@@ -44,7 +45,9 @@ class Tree:
         new_path = f"{self._random.choice(directories)}/{self._path_count}"
         kinds = ["create", "create", "mkdir", "symlink"]
         if files:
-            kinds += ["chmod", "truncate", "link", "unlink", "rename", "replace", "move"]
+            kinds += ["chmod", "truncate", "unlink", "rename", "replace", "move"]
+            # Another host has no model from which to predict link counts.
+            kinds += [] if self._remover else ["link"]
             path = self._random.choice(files)
         match self._random.choice(kinds):
             case "create":
@@ -81,7 +84,7 @@ class Tree:
 
     def remove_all(self):
         self.move_root("retired")
-        for path in sorted(self._inodes, reverse=True):
+        for path in [] if self._remover else sorted(self._inodes, reverse=True):
             self._remove_path(path)
 
     def _list_paths(self, has_type):
@@ -156,6 +159,18 @@ class TreeBuilder(Workload):
                 self._finished_trees.append(tree)
         if len(self._finished_trees) > 2:
             self._finished_trees.pop(0).remove_all()
+        for name in os.listdir("retired"):
+            if name.endswith(self.host):
+                self._remove_recursively(name, f"retired/{name}")
+
+    def _remove_recursively(self, name, path):
+        """Removes another host's tree, as `rm -r` does."""
+        is_directory = stat.S_ISDIR(os.lstat(path).st_mode)
+        for child in sorted(os.listdir(path)) if is_directory else ():
+            self._remove_recursively(name, f"{path}/{child}")
+        function = os.rmdir if is_directory else os.unlink
+        with self.record_call(function.__name__, name, writes={get_key(name, path): None}):
+            function(path)
 
 
 def read_path(path):
