@@ -11,7 +11,7 @@ from errno import errorcode
 from pathlib import Path
 
 # A call that fails with one of these may have taken effect. Any other error is a refusal.
-DEAD_MOUNT_ERRORS = ("ENOTCONN", "ECONNABORTED")
+DEAD_MOUNT_ERRORS = ("ENOTCONN", "ECONNABORTED", "EIO")
 # In Operation.reads: any value but None.
 PRESENT = "*"
 
