@@ -5,3 +5,7 @@
 | Renames that precede the upload | An entry counted as complete once the watermark had passed its record. After journal damage, a skip record advances the watermark too, so a partial file appeared under its final name. | Reading. The salvage workload wrote only small files and accepted any prefix; extended, it failed 4 of 600 seeds. | The shard tracks the awaited records, and unlinks a file whose record is skipped or missing. |
 
 Seeds 1,637,500 to 1,667,499 then passed, with the new chunk table and with partitions between nodes alone.
+
+Two mechanisms had no coverage in the simulator. Its lock protected only the locked file, so it missed
+the fault of [103](103-locks-across-a-restart.md); it now also uses a lock file. Its recursive removals
+went in name order, and so never acquired a directory; a new workload removes in listing order.

@@ -120,6 +120,7 @@ class SeedRun {
         {"frame", CreateFrameWorkload, cluster_.options().chunking.mean_size <= 4096 ? 0.15 : 0},
         {"revival", CreateRevivalWorkload, 0.4},
         {"move", CreateMoveWorkload, 0.15},
+        {"removal", CreateRemovalWorkload, 0.15},
         {"lock", CreateLockWorkload, 0.15},
         {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
     if (kind_ == SeedKind::kFullPool) {

@@ -13,7 +13,10 @@ class LockWorkload final : public Workload {
  public:
   using Workload::Workload;
 
-  Task<Status> CreateFiles(SimulatedMount& mount) override { return mount.WriteFile(path_, "0"); }
+  Task<Status> CreateFiles(SimulatedMount& mount) override {
+    HIVEFS_CO_TRY(co_await mount.WriteFile(lock_path_, ""));
+    co_return co_await mount.WriteFile(path_, "0");
+  }
 
   void StartActors() override {
     for (SimulatedHost& host : context_.cluster().hosts()) {
@@ -30,12 +33,13 @@ class LockWorkload final : public Workload {
 
  private:
   Task<Status> RunTransactions(SimulatedMount& mount) {
-    const FileHandleId handle = HIVEFS_CO_TRY(co_await mount.Open(path_, O_RDWR));
+    const FileHandleId handle = HIVEFS_CO_TRY(co_await mount.Open(lock_path_, O_RDWR));
     Status status;
     for (uint64_t count = random_.GenerateBetween(1, 4); count > 0 && status.ok(); --count) {
       status = co_await SetLock(mount, handle, LockType::kExclusive);
       if (!status.ok()) break;
-      status = co_await IncrementCounter(mount, handle);
+      status = co_await (lock_path_ == path_ ? IncrementCounter(mount, handle)
+                                             : OpenAndIncrementCounter(mount));
       HIVEFS_CO_TRY(co_await SetLock(mount, handle, LockType::kUnlock));
       co_await context_.SleepRandomly();
     }
@@ -48,6 +52,15 @@ class LockWorkload final : public Workload {
     lock.type = type;
     lock.is_flock = is_flock_;
     return mount.filesystem().SetLock({}, handle, lock, /*wait=*/true);
+  }
+
+  // The read-only open does not wait for a silent owner, so it relies on the lock alone.
+  Task<Status> OpenAndIncrementCounter(SimulatedMount& mount) {
+    CheckCounter(HIVEFS_CO_TRY(co_await mount.ReadFile(path_)));
+    const FileHandleId handle = HIVEFS_CO_TRY(co_await mount.Open(path_, O_RDWR));
+    const Status status = co_await IncrementCounter(mount, handle);
+    HIVEFS_CO_TRY(co_await mount.Close(handle));
+    co_return status;
   }
 
   Task<Status> IncrementCounter(SimulatedMount& mount, FileHandleId handle) {
@@ -73,6 +86,7 @@ class LockWorkload final : public Workload {
   }
 
   const std::string path_ = directory_ + "/counter";
+  const std::string lock_path_ = random_.GenerateBool() ? path_ : directory_ + "/lock";
   const bool is_flock_ = random_.GenerateBool();
   int holder_count_ = 0;
   uint64_t last_written_value_ = 0;

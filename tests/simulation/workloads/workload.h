@@ -107,6 +107,7 @@ std::unique_ptr<Workload> CreateTreeWorkload(WorkloadContext& context, std::stri
 std::unique_ptr<Workload> CreatePublishWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateFrameWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateMoveWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateRemovalWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateLockWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRevivalWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateSalvageWorkload(WorkloadContext& context, std::string directory);

@@ -162,6 +162,30 @@ TEST_F(RecordPipelineTest, OmittedChunksSurviveAnEvictionUntilTheExport) {
   EXPECT_EQ(ReadPath(1, "/copy"), "");
 }
 
+TEST_F(RecordPipelineTest, LocksOfAnEarlierMountEndOnlyAfterTheReplay) {
+  const auto try_lock = [&](TestFile file) {
+    return Await(cluster_.hosts()[file.host_index].RunApplication([&](SimulatedMount& mount) {
+      return mount.filesystem().SetLock({}, file.handle, {.type = LockType::kExclusive}, false);
+    }));
+  };
+  CommitFile(0, "/lock", "");
+  const TestFile other_lock_file = OpenPath(1, "/lock", O_RDONLY);
+  ASSERT_OK(try_lock(OpenPath(0, "/lock", O_RDONLY)));
+  StopWithUncommittedTree();
+  for (SimulatedNode& node : cluster_.nodes()) {
+    node.process().disk().options().inject_error = [](auto /*operation*/, const std::string& path) {
+      return path.ends_with(".chunks") ? EIO : 0;
+    };
+  }
+  cluster_.hosts()[0].Start();
+  simulator_.RunFor(1s);
+  EXPECT_EQ(try_lock(other_lock_file).ToErrno(), EAGAIN);
+  for (SimulatedNode& node : cluster_.nodes())
+    node.process().disk().options().inject_error = nullptr;
+  simulator_.RunFor(5s);
+  EXPECT_OK(try_lock(other_lock_file));
+}
+
 TEST_F(RecordPipelineTest, ReplayReleasesTheInodesThatItCreates) {
   StopWithUncommittedTree();
   cluster_.hosts()[0].Start();
