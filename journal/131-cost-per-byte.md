@@ -90,7 +90,19 @@ Idle 32-core machine, alternating, before (with the new chunk index) and after, 
 | `write-80`, GB/s | 2.58, 2.86, 3.18 | 1.85, 2.50, 2.36 |
 
 The last row is worse. It writes about 12 GB, where the disk's slow phases begin (026), and with larger groups and
-batches it gave 3.15, 1.85 and 3.06. These runs cannot tell that from a regression.
+batches it gave 3.15, 1.85 and 3.06. These runs cannot tell that from a regression. So the final code was compared with
+commit 9f32370 on an idle 8-core machine, with less data. This includes the new chunk index and the host's changes:
+
+| | Before | After |
+|---|---|---|
+| `write-80`, GB/s | 2.13, 2.11, 1.83 | 3.10, 3.17, 2.51 |
+| `write-80`, s/GB | 1.41, 1.38, 1.48 | 0.90, 0.84, 0.95 |
+| `write-0`, GB/s | 0.78, 0.62, 0.76 | 0.88, 0.63, 0.76 |
+| `write-0`, s/GB | 5.11, 6.20, 5.10 | 3.08, 3.86, 3.40 |
+
+On tmpfs, with 32 cores at a load average of 13 to 24, the same pair gave 1.07, 1.14 and 1.22 GB/s before and 1.45,
+1.69 and 0.65 after. The slow run had normal CPU time and is not explained. fio writes 7.9 to 11.3 GB/s there with 12
+jobs, so three replicas and the journal allow 2.0 to 2.8 GB/s.
 
 The roofline of 1.9 s/GB assumed warm caches. As measured here, the work that no design avoids is already
 2.4 to 2.5: cipher 0.8, sending 0.6, receiving 0.5, hash and checksum 0.3, and disk submission 0.3. The same code costs
