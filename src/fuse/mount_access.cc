@@ -43,7 +43,7 @@ auto MountAccess::RunOnThread(Function function) {
 Future<> MountAccess::LockInode(InodeId inode) {
   return RunOnThread([path = GetInodePath(inode)] {
     // The kernel checks no permission in the "system" namespace.
-    lremovexattr(path.c_str(), kLockXattrName.data());
+    lremovexattr(path.c_str(), std::string(kLockXattrName).c_str());
     return Unit{};
   });
 }
