@@ -26,7 +26,7 @@ file, so it adds nothing to close-to-open latency.
   Reverted. Sending at the flush, which stays, showed no gain above the noise either. On an otherwise
   idle machine an 8 MiB frame takes about 7 ms to write, 6 ms to fsync, and 21 ms to rename, because a
   rename in a shared directory waits for the commit. Only an asynchronous rename, with entries that stay
-  hidden until their content commits, removes that. It is not built.
+  hidden until their content commits, removes that. It came later (143-frames.md).
 - **32 MiB batches, and hashing 4 MiB at a time.** No difference above the noise, which was 2x even on
   a dedicated virtual machine.
 - **A 48 MiB buffer with a 32 MiB initial backlog** gave one new stream 0.68, 1.29, 0.63 GB/s against
