@@ -6,6 +6,7 @@
 
 #include <cstring>
 
+#include "fuse/fuse_dispatcher.h"
 #include "fuse/message_reader.h"
 
 namespace hivefs {
@@ -22,11 +23,11 @@ constexpr uint32_t kAddedFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
 // Non-zero only while this thread processes an INIT message.
 thread_local uint32_t pending_init_flags = 0;
 
-ssize_t WriteReply(int descriptor, iovec* segments, int count, void*) {
+ssize_t WriteReply(int descriptor, iovec* segments, int count, void* dispatcher) {
   if (pending_init_flags != 0 && count == 2) {
     static_cast<fuse_init_out*>(segments[1].iov_base)->flags |= pending_init_flags;
   }
-  return writev(descriptor, segments, count);
+  return static_cast<FuseDispatcher*>(dispatcher)->context().follower.WriteReply(descriptor, {segments, static_cast<size_t>(count)});
 }
 
 ssize_t ReadRequest(int descriptor, void* buffer, size_t size, void*) {

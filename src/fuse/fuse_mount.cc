@@ -62,9 +62,11 @@ Result<std::string> PrepareMountPoint(const std::string& path) {
 FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options)
     : options_(std::move(options)),
       polling_([this] { return options_.allows_polling && HasIdleProcessors(); }),
+ follower_(HasIdleProcessors),
       stale_retries_(filesystem, notifier_, access_),
-      dispatcher_({environment, filesystem, notifier_, stale_retries_}, [this] {
-        LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordReply(GetTime()));
+      dispatcher_({environment, filesystem, notifier_, stale_retries_, follower_}, [this] {
+        const TimePoint deadline = polling_.RecordReply(GetTime());
+LinuxEventLoop::GetCurrent().PollUntil(follower_.IsFollowing() ? TimePoint{} : deadline);
       }) {}
 
 Status FuseMount::CreateSession() {
@@ -131,7 +133,7 @@ Task<> FuseMount::ReceiveRequests() {
 
 bool FuseMount::ProcessMessage() {
   std::optional<FuseMessageReader::Message> message =
-      reader_.ReadMessage(fuse_session_fd(session_.get()));
+      reader_.ReadMessage(fuse_session_fd(session_.get()), !follower_.IsFollowing());
   if (!message) {
     if (errno == EAGAIN) return false;
     if (errno == EINTR || errno == ENOENT) return true;  // ENOENT: the request was interrupted.
@@ -151,6 +153,8 @@ bool FuseMount::ProcessMessage() {
   }
   const bool awaits_disk = message->opcode == FUSE_FSYNC || message->opcode == FUSE_FLUSH;
   LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordRequest(GetTime(), awaits_disk));
+  static const int f = atoi(getenv("XF"));
+ if (f) follower_.RecordRequest(((fuse_in_header*)message->bytes.data())->pid, GetTime());
   dispatcher_.SetExtras(std::move(message->extras));
   const fuse_buf buffer{.size = message->bytes.size(), .mem = message->bytes.data()};
   fuse_session_process_buf(session_.get(), &buffer);

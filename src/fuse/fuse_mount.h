@@ -43,6 +43,7 @@ class FuseMount {
   const FuseMountOptions options_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   PollingPolicy polling_;
+  CallerFollower follower_;
   MountAccess access_{options_.mount_point};
   KernelNotifier notifier_{access_};
   StaleRetryHandler stale_retries_;

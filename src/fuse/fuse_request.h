@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/filesystem.h"
+#include "fuse/caller_follower.h"
 #include "fuse/stale_retry.h"
 
 namespace hivefs {
@@ -16,6 +17,7 @@ struct FuseContext {
   Filesystem& filesystem;
   KernelCache& kernel_cache;
   StaleRetryHandler& stale_retries;
+  CallerFollower& follower;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
 };
 

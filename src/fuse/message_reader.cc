@@ -42,9 +42,9 @@ bool HasKillSetIdFlag(uint32_t opcode, const char* message) {
 FuseMessageReader::FuseMessageReader()
     : message_(kMaxFuseWriteBytes + kPageSize), write_data_(kPageSize) {}
 
-std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int descriptor) {
+std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int descriptor, bool warms) {
   // Takes the cache misses while the writer prepares its next call (journal/075-fuse-polling.md).
-  if (std::exchange(is_write_data_cold_, false)) {
+  if (std::exchange(is_write_data_cold_, false) && warms) {
     std::memset(write_data_.data(), 0, write_data_.size());
   }
   const size_t overflow_offset = kWriteHeaderSize + write_data_.size();

@@ -24,7 +24,7 @@ class FuseMessageReader {
   FuseMessageReader();
 
   // Returns nullopt and sets errno if read(2) fails.
-  std::optional<Message> ReadMessage(int descriptor);
+  std::optional<Message> ReadMessage(int descriptor, bool warms);
 
  private:
   Buffer TakeWriteData(size_t size);

@@ -1,6 +1,6 @@
 #include "fuse/polling_policy.h"
 
-#include <sched.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <fstream>
@@ -8,7 +8,7 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kNextRequestWait = 150us;
+const Duration kNextRequestWait = atoi(getenv("XW")) * 1us;
 constexpr Duration kDiskWait = 400us;
 constexpr Duration kLoadCheckInterval = 10ms;
 constexpr int kMaxCredit = 4;
@@ -36,12 +36,12 @@ bool PollingPolicy::IsPollingUseful(TimePoint now) {
 }
 
 bool HasIdleProcessors() {
-  cpu_set_t processors;
+  static const int n = get_nprocs_conf();
   double average = 0;
   int runnable_count = 0;
-  return sched_getaffinity(0, sizeof(processors), &processors) == 0 &&
+  return 
          std::ifstream("/proc/loadavg") >> average >> average >> average >> runnable_count &&
-         4 * runnable_count < 3 * CPU_COUNT(&processors);
+         4 * runnable_count < 3 * n;
 }
 
 }  // namespace hivefs

@@ -142,7 +142,8 @@ void LinuxEventLoop::ArmTimer() {
 
 void LinuxEventLoop::WaitForEvents() {
   if (!callbacks_.empty() || GetTime() < poll_deadline_) {
-    PollDescriptors(0);
+static const int y = atoi(getenv("XY"));
+    if (PollDescriptors(0) == 0 && y && callbacks_.empty()) sched_yield();
     return;
   }
   ArmTimer();

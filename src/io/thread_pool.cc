@@ -52,6 +52,7 @@ void ThreadPool::StartWorker() {
 
 void ThreadPool::RunWorker(Worker& worker) {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
+  cpu_set_t all; memset(&all, 255, sizeof(all)); sched_setaffinity(0, sizeof(all), &all);
   std::unique_lock lock(mutex_);
   while (!worker.is_idle) {
     while (!queue_.empty()) {

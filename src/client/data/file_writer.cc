@@ -3,6 +3,7 @@
 #include "async/wait.h"
 #include "client/data/record_journaling.h"
 
+#define X(n) ([]{static const int v = atoi(getenv(#n) ? getenv(#n) : "0"); return v;}())
 namespace hivefs {
 namespace {
 
@@ -108,7 +109,7 @@ Task<> FileWriter::ChunkSealedBatches() {
       auto [new_chunks, record] = co_await chunker_.ChunkBatch(std::move(*batch));
       shard_.PushChunks(new_chunks);
       // A rename or another host's open often follows the flush of a large file.
-      if (record && record->serial == demanded_serial_ &&
+      if (!X(XE) && record && record->serial == demanded_serial_ &&
           std::exchange(unflushed_bytes_, 0) >= kMinBatchBytes)
         shard_.ExpediteChunks();
       LimitTailMemory();
@@ -134,7 +135,7 @@ void FileWriter::LimitTailMemory() {
 }
 
 void FileWriter::StageRecord(StagedRecord record) {
-  staged_serial_ = record.serial;
+  staged_serial_ = record.serial; if (X(XJ)) early_ = record.serial;
   const bool was_idle = staged_.empty();
   const uint64_t max_cost = components_.push.journal->GetMaxReservationBytes();
   for (StagedRecord& part : DivideRecord(std::move(record), max_cost)) {
@@ -152,7 +153,7 @@ void FileWriter::DemandJournaling(uint64_t serial) {
 Task<> FileWriter::JournalStagedRecords() {
   for (; !staged_.empty(); staged_.pop_front()) {
     StagedRecord& record = staged_.front();
-    while (record.serial > demanded_serial_) {
+    while (record.serial > std::max(early_, demanded_serial_)) {
       PendingChunk* chunk = FindUnstoredChunk(record.chunks);
       if (chunk == nullptr) break;
       wakeup_ = {};

@@ -52,7 +52,7 @@ class FileWriter {
 
   uint64_t last_serial_ = 0;
   uint64_t cut_serial_ = 0;  // Changes up to this one become records with no further batch.
-  uint64_t staged_serial_ = 0;
+  uint64_t staged_serial_ = 0, early_ = 0;
   uint64_t demanded_serial_ = 0;  // Changes up to this one do not wait for the hive.
   uint64_t journaled_serial_ = 0;
 

@@ -5,6 +5,7 @@
 #include "client/push/registration.h"
 #include "protocol/metadata_admin.h"
 
+#define X(n) ([]{static const int v = atoi(getenv(#n) ? getenv(#n) : "0"); return v;}())
 namespace hivefs {
 namespace {
 
@@ -12,7 +13,7 @@ constexpr size_t kMaxPrepareHashCount = 4096;
 constexpr size_t kMaxCommitRecordCount = 2048;
 constexpr size_t kMaxCommitBytes = 1 * kMiB;
 // The hive's cost is mostly per request, and a batch is divided among all chunk shards.
-constexpr Duration kPrepareDelay = 60ms;
+const Duration kPrepareDelay = atoi(getenv("XP")) * 1ms;
 // A record that nobody awaits is held this long. It then shares its Commit with others, and its
 // journal sync with an application's fsync instead of delaying that.
 constexpr Duration kCommitDelay = 5ms;
@@ -85,7 +86,7 @@ void ShardPipeline::PushChunks(const PendingChunkList& chunks) {
   }
   const uint64_t max_bytes = std::min(components_.pusher.GetMaxBatchBytes(),
                                       components_.throttle.GetBacklogLimit(GetTime()));
-  if (unprepared_bytes_ >= max_bytes / 2) ExpediteChunks();
+  if (unprepared_bytes_ >= (X(XB) ? max_bytes * X(XB) / 16 - 300000 : max_bytes / 2)) ExpediteChunks();
   if (!std::exchange(is_preparing_, true)) scope_.Spawn(SendPrepares());
 }
 
