@@ -17,6 +17,8 @@
 #include "io/descriptor_watcher.h"
 #include "io/linux_event_loop.h"
 
+#define X(n) ([]{static const int v = atoi(getenv(#n) ? getenv(#n) : "0"); return v;}())
+#include <cstdlib>
 namespace hivefs {
 namespace {
 
@@ -141,7 +143,7 @@ bool FuseMount::ProcessMessage() {
   std::optional<FuseMessageReader::Message> message =
       reader_.ReadMessage(fuse_session_fd(session_.get()));
   if (!message) {
-    if (errno == EAGAIN) return reader_.WarmWriteBuffer();
+    if (errno == EAGAIN) return !X(NO_WARM) && reader_.WarmWriteBuffer();
     if (errno == EINTR || errno == ENOENT) return true;  // ENOENT: the request was interrupted.
     if (errno != ENODEV) spdlog::error("{}", Status::FromErrno(errno, "/dev/fuse").message());
     fuse_session_exit(session_.get());

@@ -10,6 +10,8 @@
 
 #include "io/io_ring.h"
 
+#define X(n) ([]{static const int v = atoi(getenv(#n) ? getenv(#n) : "0"); return v;}())
+#include <cstdlib>
 namespace hivefs {
 namespace {
 
@@ -181,7 +183,7 @@ void LinuxEventLoop::WaitForEvents(std::unique_lock<std::mutex>& run_lock) {
   } else if (count == 0 && callbacks_.empty() && !has_remote_callbacks_) {
     // The awaited thread, such as the kernel worker that completes a write, may need this
     // processor.
-    sched_yield();
+    if (!X(NO_YIELD)) sched_yield();
   }
   for (const epoll_event& event : std::span(events).first(count)) {
     // Another thread may have removed the listener since epoll_wait returned.

@@ -3,11 +3,13 @@
 #include "async/wait.h"
 #include "client/data/record_journaling.h"
 
+#define X(n) ([]{static const int v = atoi(getenv(#n) ? getenv(#n) : "0"); return v;}())
+#include <cstdlib>
 namespace hivefs {
 namespace {
 
 // A batch is sealed at the lower size if the chunker is idle, and otherwise grows.
-constexpr uint64_t kMinBatchBytes = 1 * kMiB;
+const uint64_t kMinBatchBytes = std::max(1, X(HASH_MIB)) * kMiB;
 constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
 
 // A change is chunked at the first tick, and cut at the third.
@@ -63,7 +65,7 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
 }
 
 // Overlaps the disk write with the reply to a change and the arrival of its fsync or close.
-Task<> FileWriter::SyncAhead() {
+Task<> FileWriter::SyncAhead() { if (X(NO_AHEAD)) co_return;
   co_await YieldToLoop();
   if (!(co_await StartFlush()).ok()) co_return;
   // The journal's error is permanent, so the fsync reports it.
@@ -98,11 +100,11 @@ Future<Status> FileWriter::StartFlush() {
   const uint64_t byte_count = std::exchange(unflushed_bytes_, 0);
   // A rename or another host's open often follows the flush of a large file.
   if (byte_count >= kMinBatchBytes) {
-    expedited_serial_ = last_serial_;
+    if (!X(NO_EXPEDITE)) expedited_serial_ = last_serial_;
     components_.frame_series_end =
         byte_count <= kMaxFrameBytes ? GetTime() + kMaxFrameInterval : TimePoint{};
   }
-  if (byte_count >= kMinBulkFlushBytes && components_.push.throttle.IsProgressing(GetTime())) {
+  if (!X(NO_WAIT) && byte_count >= kMinBulkFlushBytes && components_.push.throttle.IsProgressing(GetTime())) {
     scope_.Spawn([this, serial = last_serial_]() -> Task<> {
       co_await SleepFor(
           std::min((GetTime() - first_unflushed_time_) / kBulkFlushWaitDivisor, kMaxBulkFlushWait));
@@ -146,9 +148,9 @@ Task<> FileWriter::ChunkSealedBatches() {
   for (; !sealed_.empty(); sealed_.pop_front()) {
     if (auto* batch = std::get_if<FileWriteBatch>(&sealed_.front())) {
       // The write that sealed the batch is answered before a worker is woken.
-      if (batch->cut == StreamCut::kNone) co_await YieldToLoop();
+      if (!X(NO_REPLY_FIRST) && batch->cut == StreamCut::kNone) co_await YieldToLoop();
       auto [new_chunks, record] = co_await chunker_.ChunkBatch(std::move(*batch));
-      shard_.PushChunks(new_chunks, /*are_journaled=*/record && record->serial <= demanded_serial_);
+      shard_.PushChunks(new_chunks, !X(NO_PACING) && record && record->serial <= demanded_serial_);
       if (record && record->serial == expedited_serial_) shard_.ExpediteChunks();
       LimitTailMemory();
       if (record) {
@@ -174,7 +176,7 @@ void FileWriter::LimitTailMemory() {
 
 void FileWriter::StageRecord(StagedRecord record) {
   staged_serial_ = record.serial;
-  if (unflushed_bytes_ >= kMinBatchBytes && unflushed_bytes_ <= kMaxFrameBytes &&
+  if (!X(NO_SERIES) && unflushed_bytes_ >= kMinBatchBytes && unflushed_bytes_ <= kMaxFrameBytes &&
       GetTime() < components_.frame_series_end) {
     DemandJournaling(record.serial);
   }
@@ -195,7 +197,7 @@ void FileWriter::DemandJournaling(uint64_t serial) {
 Task<> FileWriter::JournalStagedRecords() {
   for (; !staged_.empty(); staged_.pop_front()) {
     StagedRecord& record = staged_.front();
-    while (record.serial > demanded_serial_) {
+    while (!X(JOURNAL_ALL) && record.serial > demanded_serial_) {
       PendingChunk* chunk = FindUnstoredChunk(record.chunks);
       if (chunk == nullptr) break;
       wakeup_ = {};

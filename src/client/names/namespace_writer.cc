@@ -6,6 +6,8 @@
 #include "client/names/posix_acl.h"
 #include "protocol/inode_update.h"
 
+#define X(n) ([]{static const int v = atoi(getenv(#n) ? getenv(#n) : "0"); return v;}())
+#include <cstdlib>
 namespace hivefs {
 namespace {
 
@@ -173,7 +175,7 @@ Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
   const ShardId shard = host_.GetShardOf(operation.parent);
   const uint64_t min_bytes =
       kMinEarlyRenameChunkCount * host_.router->GetShardMap()->chunking.mean_size;
-  if (!source || participants[3] || operation.mode == RenameMode::kExchange ||
+  if (X(NO_EARLY) || !source || participants[3] || operation.mode == RenameMode::kExchange ||
       !source->AcceptsRecords() || !source->content || GetTime() >= source->early_rename_deadline ||
       source->content->GetBacklogBytes() < min_bytes || source->state.attributes.link_count != 1 ||
       host_.GetShardOf(operation.new_parent) != shard || host_.GetShardOf(source->id()) != shard ||

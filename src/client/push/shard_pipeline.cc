@@ -5,6 +5,8 @@
 #include "client/push/registration.h"
 #include "protocol/metadata_admin.h"
 
+#define X(n) ([]{static const int v = atoi(getenv(#n) ? getenv(#n) : "0"); return v;}())
+#include <cstdlib>
 namespace hivefs {
 namespace {
 
@@ -94,7 +96,7 @@ void ShardPipeline::PushChunks(const PendingChunkList& chunks, bool are_journale
   if (unprepared_chunks_.empty()) return;
   const uint64_t max_bytes = std::min(components_.pusher.GetMaxBatchBytes(),
                                       components_.throttle.GetBacklogLimit(GetTime()));
-  if (unprepared_bytes_ >= max_bytes / 2) ExpediteChunks();
+  if (unprepared_bytes_ >= (X(BATCH_MIB) ? max_bytes * X(BATCH_MIB) / 16 - 300000 : max_bytes / 2)) ExpediteChunks();
   if (!std::exchange(is_preparing_, true)) scope_.Spawn(SendPrepares());
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#define X(n) ([]{static const int v = atoi(getenv(#n) ? getenv(#n) : "0"); return v;}())
+#include <cstdlib>
 namespace hivefs {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr Duration kCommitWindow = 200ms;
 constexpr uint64_t kSmallFileBacklogBytes = 256 * kKiB;
 // While the backlog moves, bulk writers get only enough buffer to keep the pipeline full. The hive
 // then confirms their chunks before the journal would have to take them.
-constexpr uint64_t kMinPipelineBytes = 32 * kMiB;
+const uint64_t kMinPipelineBytes = (X(WINDOW_MIB) ? X(WINDOW_MIB) : 32) * kMiB;
 constexpr Duration kPipelineWindow = 40ms;
 constexpr uint64_t kBulkFileBacklogBytes = 2 * kMiB;
 constexpr Duration kProgressTimeout = 200ms;
