@@ -5,8 +5,8 @@
 One program waits for each FUSE request, and each reply must wake a halted virtual processor. That bounds
 `fsync`, untar, small write calls and a stream of duplicates (141-write-rooflines.md).
 
-Unless marked, figures are three alternating runs on an idle 32-core virtual machine, with one change switched
-off at a time. Commits 07732cb and dd3a013 have the switches and the script. `fsync` ran for 1.5 s, and the
+Unless marked, figures are three alternating runs on an idle 32-core virtual machine, with one change per row
+switched off. Commits 07732cb and dd3a013 have the switches and the script. `fsync` ran for 1.5 s, and the
 untar has 792 entries. Journals were 96 MiB, and streams wrote 1 to 1.5 GiB from a 32 MiB library.
 
 ## Changes that were kept
@@ -38,6 +38,10 @@ The benchmark changed too: it now generates its data before the clock starts. It
 | `write-100`, GB/s, six runs | 2.06 to 3.80 | 5.28 to 6.61 |
 | `stream-100` | 2.02, 2.02, 1.98 | 2.32, 2.07, 2.17 |
 | Its host CPU s/GB | 1.31, 1.27, 1.29 | 1.04, 0.96, 1.01 |
+
+Four of the six runs that journal everything gave 2.06 to 2.43, and two gave 3.74 and 3.80. The slow four may
+include a stall that also hit five other runs: one create in the shared directory took 1.06 s. We reproduced it in
+5 of 12 runs at commit d9a6d96, and in 0 of 20 at 7a61918, where revocations no longer wait for a directory's lock.
 
 ## What failed
 
