@@ -10,6 +10,7 @@ clocks must agree. They synchronize through files in the pool. Machine 0 require
 import argparse
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bystanders import BASELINE_SECONDS, compare_phases, run_bystanders
@@ -88,6 +89,9 @@ class Machine:
             "machine_gb_per_second": compute_percentiles(
                 [report["committed_gb_per_second"] for report in reports]
             ),
+            "latest_start_seconds": round(
+                max(report["start_unix_seconds"] for report in reports) - start_time, 2
+            ),
             "max_visibility_lag_ms": max(report["visibility_lag_ms"]["max"] for report in reports),
         }
 
@@ -135,12 +139,16 @@ def configure_pool(cluster: LocalCluster, arguments: argparse.Namespace) -> None
         cluster.set_option(name, "http_address", None)
         cluster.set_option(name, "node.listen_address", f"{arguments.listen_host}:{port}")
         cluster.set_option(name, "node.data_directories", [f"../../{name}"])
-    for index in range(arguments.hosts):
+
+    def add_host(index: int) -> None:
         name = f"host-{index}"
         run_command(HIVEFS, "host", "add", name, "--config", cluster.directory / "admin.toml")
         cluster.set_option(name, "http_address", None)
         cluster.set_option(name, "mount.journal", f"../../{name}/journal")
         cluster.set_option(name, "mount.journal_size", arguments.journal_size)
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(add_host, range(arguments.hosts)))
 
 
 def run_scenario(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
