@@ -99,7 +99,8 @@ Task<> KernelGrants::RevokeNames(InodeId directory) {
   // revocations, which therefore cannot wait for that lock.
   const Future<> expired = cache_->InvalidateEntries(directory, std::move(names));
   if (!co_await AwaitFor(ReplyTracker::kGuardDelay, expired)) {
-    replies_.GuardNames(directory, grants, expired);
+    // The grants stay recorded, because the lock holder may be a rename that moves one.
+    co_return replies_.GuardNames(directory, grants, expired);
   }
   Group& group = groups_[directory];
   if (group.last_name_grant_time == grant_time) group.names.clear();

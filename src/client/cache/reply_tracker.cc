@@ -122,16 +122,32 @@ Task<> ReplyTracker::WithdrawReply(ReplyPointer reply) {
 }
 
 void ReplyTracker::RecordMove(InodeId inode, InodeId parent, const std::string& name) {
+  const auto has_old_name = [&](const EntryReply& old) {
+    return old.target.inode == inode && old.valid_until != TimePoint{} &&
+           (old.parent != parent || old.name != name);
+  };
+  // An entry that was applied late keeps its timeout, and the withdrawal would miss it.
+  bool is_late = std::ranges::any_of(late_replies_, [&](const ReplyPointer& reply) {
+    return !reply->is_harmless && std::ranges::any_of(reply->entries, has_old_name);
+  });
+  for (const auto& [directory, entries] : guarded_entries_) {
+    is_late = is_late || std::ranges::any_of(entries, has_old_name, &GuardedEntry::reply);
+  }
   for (const auto& [thread, reply] : unconfirmed_replies_) {
     const EntryReply& old = reply->entries.front();
-    if (old.target.inode != inode || !old.may_revalidate) continue;
-    if (old.parent == parent && old.name == name) continue;
+    if (!std::ranges::any_of(reply->entries, has_old_name)) continue;
+    if (!old.may_revalidate) {
+      is_late = true;
+      continue;
+    }
     const auto moved = std::make_shared<GuardedEntry>(GuardedEntry{old});
     moved->is_instantiated = true;
     moved->reply.parent = parent;
     moved->reply.name = name;
     scope_.Spawn(GuardEntries({moved}, StartExpiry(reply, {moved})));
   }
+  if (is_late && cache_ != nullptr)
+    GuardNames(parent, {{name, {inode}}}, cache_->InvalidateEntries(parent, {name}));
 }
 
 void ReplyTracker::GuardNames(InodeId directory, const std::map<std::string, NameGrant>& grants,

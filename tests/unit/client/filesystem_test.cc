@@ -299,6 +299,23 @@ TEST_P(FilesystemTest, InterruptedTreeRemovalKeepsExactlyTheRemainingFiles) {
   }
 }
 
+TEST_P(FilesystemTest, RenameCarriesABlockedRevocationToTheNewName) {
+  ASSERT_OK(WriteFile(0, "/old", "content"));
+  simulator_.RunFor(kReleaseTime);
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    mount.filesystem().SetKernelCache(&blocked_kernel_);
+    co_return (co_await mount.ResolvePath("/old")).status();
+  }));
+  ASSERT_OK(WriteFile(0, "/other", "content"));
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    HIVEFS_CO_TRY(co_await mount.filesystem().Rename(kRootInode, "old", kRootInode, "new"));
+    const auto entries = mount.filesystem().GetReplyTracker().ListGuardedEntries(kRootInode);
+    EXPECT_TRUE(
+        std::ranges::any_of(entries, [](const auto& entry) { return entry->reply.name == "new"; }));
+    co_return Status();
+  }));
+}
+
 TEST_P(FilesystemTest, NewLeaderWaitsForTheLeasesOfTheOldOne) {
   ASSERT_OK(WriteFile(0, "/file", "old"));
   simulator_.RunFor(kReleaseTime);
