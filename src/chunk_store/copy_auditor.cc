@@ -87,7 +87,8 @@ Task<> CopyAuditor::VerifyWindow(std::vector<Copy> copies, bool is_deep, Window&
   const auto take_nearby_copies = [&] {
     const auto first = next;
     auto [begin, end] = GetVerifiedRange(first->second, is_deep);
-    while (++next != sorted.end() && next->second.container == first->second.container) {
+    while (++next != sorted.end()) {
+      if (next->second.container != first->second.container) break;
       const auto [next_begin, next_end] = GetVerifiedRange(next->second, is_deep);
       if (next_begin < end || next_begin - end > kMaxGapBytes || next_end - begin > kMaxReadBytes)
         break;
