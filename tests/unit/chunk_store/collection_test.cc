@@ -168,7 +168,7 @@ TEST_F(ChunkPoolTest, RestartDoesNotLookUpTheRecordsOfOpenContainers) {
   ASSERT_OK(CallNode(0, {}, CompactNodeRequest{}));
   const uint64_t read_count = nodes_[0]->disk().counts().blocking_read_count;
   RestartAllNodesAfterPowerCut();
-  EXPECT_LT(nodes_[0]->disk().counts().blocking_read_count - read_count, 100);
+  EXPECT_LT(nodes_[0]->disk().counts().blocking_read_count - read_count, 10);
   ExpectExactReplicas(chunks);
 }
 

@@ -66,7 +66,8 @@ class AuditTest : public MountedPoolTest {
 TEST_F(AuditTest, PreparedChunksThatArriveDuringTheAuditAreNoProblem) {
   const TestChunks late_chunks = MakeChunks(1000, 64);
   ReferenceChunks(late_chunks);
-  ReferenceAndStore(MakeChunks(4000, 64));
+  // The index then has several pages, and the copies only one.
+  for (int batch = 0; batch < 4; ++batch) ReferenceChunks(MakeChunks(4000, 64));
   TaskScope uploads;
   uploads.Spawn([&]() -> Task<> {
     for (const EncodedChunk& chunk : late_chunks) {
