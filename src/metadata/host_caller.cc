@@ -3,7 +3,8 @@
 namespace hivefs::metadata {
 namespace {
 
-// An owner that answers but cannot drain, as in a full pool, counts as silent after this time.
+// An owner that answers but cannot drain counts as silent after this time. A host's read waits on,
+// except in a full pool, where a recursive removal must get past the file to free space.
 constexpr Duration kDrainTimeout = 20s;
 constexpr Duration kMinRecallInterval = 2ms;
 
@@ -15,8 +16,9 @@ Task<JournalId> HostCaller::RecallForRead(InodeId inode_id, const ReadHeader& he
   if (!owner || owner == header.mount.journal || context_.tables.GetJournal(owner).is_evicted) {
     co_return JournalId{};
   }
-  const RecallOutcome outcome = co_await Recall(inode, /*for_write=*/false, kOwnerSilenceTimeout,
-                                                IsReportedSilent(owner, header));
+  const RecallOutcome outcome = co_await Recall(
+      inode, /*for_write=*/false, kOwnerSilenceTimeout, IsReportedSilent(owner, header),
+      /*is_host_read=*/static_cast<bool>(header.mount.journal));
   co_return outcome == RecallOutcome::kDraining ? owner : JournalId{};
 }
 
@@ -36,8 +38,8 @@ Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) 
     const Inode inode = context_.tables.FindInode(GetSubject(step)).value_or(Inode{});
     if (!inode.owner.journal || inode.owner.journal == journal) continue;
     const bool for_write = NeedsExclusiveAccess(step);
-    const RecallOutcome outcome =
-        co_await Recall(inode, for_write, kBusyOwnerTimeout, /*is_reported_silent=*/false);
+    const RecallOutcome outcome = co_await Recall(
+        inode, for_write, kBusyOwnerTimeout, /*is_reported_silent=*/false, /*is_host_read=*/false);
     const bool is_silent = outcome == RecallOutcome::kDraining;
     if (is_silent || (for_write && outcome == RecallOutcome::kDeclined)) {
       co_return Status(
@@ -51,9 +53,9 @@ Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) 
 }
 
 Task<RecallOutcome> HostCaller::Recall(const Inode& inode, bool for_write, Duration silence_timeout,
-                                       bool is_reported_silent) {
+                                       bool is_reported_silent, bool is_host_read) {
   const RecallRequest request{{inode.id, inode.owner.generation}, GenerateRandom(), for_write};
-  const TimePoint deadline = GetTime() + kDrainTimeout;
+  TimePoint deadline = GetTime() + kDrainTimeout;
   while (GetTime() < deadline) {
     const TimePoint next_attempt = GetTime() + kMinRecallInterval;
     const auto reply = co_await Call(inode.owner.journal, request, silence_timeout,
@@ -63,6 +65,7 @@ Task<RecallOutcome> HostCaller::Recall(const Inode& inode, bool for_write, Durat
     }
     if (!reply) break;
     if (reply->outcome != RecallOutcome::kDraining) co_return reply->outcome;
+    if (is_host_read && !reply->is_pool_full) deadline = GetTime() + kDrainTimeout;
     co_await SleepUntil(next_attempt);
   }
   co_return RecallOutcome::kDraining;

@@ -17,6 +17,7 @@ enum class RecallOutcome : uint8_t {
 
 struct RecallReply {
   RecallOutcome outcome = RecallOutcome::kDraining;
+  bool is_pool_full = false;
 };
 
 // Asks the owner to commit what it wrote to `inode` before it first saw `recall_id`, and to release

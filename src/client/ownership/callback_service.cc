@@ -34,7 +34,7 @@ Task<Result<RecallReply>> HostCallbackService::Handle(RecallRequest request) {
   if (!recall->outcome) co_await AwaitFor(kRecallReplyTimeout / 2, recall->finished.Wait());
   recall->reported.NotifyAll();
   const RecallOutcome outcome = HIVEFS_CO_TRY(recall->outcome.value_or(RecallOutcome::kDraining));
-  co_return RecallReply{outcome};
+  co_return RecallReply{outcome, host_.pipeline->IsPoolFull()};
 }
 
 Task<> HostCallbackService::RunRecall(RecallRequest request, std::shared_ptr<Recall> recall) {
