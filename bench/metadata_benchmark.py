@@ -161,7 +161,9 @@ def main() -> None:
             archive = Path(archive_file.name)
             contents = create_archive(options.tree, options.file_count, archive)
             reader_directory = options.mounts[1] / writer_directory.name
-            benchmark = Benchmark(writer_directory, reader_directory, archive, contents, options.compile_count)
+            benchmark = Benchmark(
+                writer_directory, reader_directory, archive, contents, options.compile_count
+            )
             report: Report = {"files": len(contents), "bytes": sum(map(len, contents.values()))}
             for name in options.workloads:
                 report |= WORKLOADS[name](benchmark)
