@@ -39,3 +39,26 @@ within 5 ms is withdrawn 300 ms before its grant ends, or at a revocation. The f
 A stopped mount process withdraws nothing. If a caller is delayed *and* the process stays stopped
 past the lease, the kernel's timeout outlasts the lease by the caller's delay. Only timeouts of 0
 avoid that. Callers outside the mount's PID namespace cannot be followed, and get timeouts of 0.
+
+## Faults of the first version
+
+The history audit and the system tests found these within an hour.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `ESTALE` from `listdir`, `open` and `rename`, in 8 of 21 audits on 2 cores | A guard that waits for a kernel lock answers `ESTALE`, in case its caller holds that lock. It did so also for replies that were long applied, twice in one system call, and to `fstat`, which the kernel does not repeat. | The guard of an applied reply ends with its timeout; a thread is refused once; the host repeats an `fstat` itself |
+| `EACCES` from the mode before a completed `chmod` | Inferred from the kernel's source: an invalidation discards the reply to a waiting permission check, which then uses the old mode | Invalidate attributes only during a grant |
+| A replaced file was opened for 0.7 s | A blocked revocation forgot its grants, and the lock holder was a rename that moved one of them | Grants stay recorded, and a move carries its guard along |
+
+A guard that a kernel lock blocks for 2 s refuses a thread once, and lets it pass after 2 s more,
+assuming that the kernel is repeating the walk without cached names.
+
+## Review of the lease and intent tables
+
+Reading them found no fault that we could reproduce. One window is left as it is: a change admitted
+while its inode exists only as an intent revokes nothing. That inode is owned, and so uncacheable,
+unless its creator's mount ended between the two phases.
+
+The review missed a fault beside them, which the audit found. A reader reported an owner as silent for
+10 s, and the leader then gave that owner one attempt, so a 1.3 s node fault caused a stale read. A
+report now carries its age, and is void if the leader has heard the owner since.
