@@ -44,3 +44,9 @@ share threads, because encryption would take time from the FUSE loop.
 A batch of up to 16 KiB is uploaded with no Offer, which saves a round trip, at the price of sending a small
 duplicate. Up to 256 KiB are compressed, verified and aligned on the loop instead of a worker. Neither was timed by
 itself.
+
+## ThreadSanitizer
+
+It found no race in the loops. Two reports are suppressed: blocks that uninstrumented RocksDB decompresses into its
+cache, and idle pool threads that a stopping node does not join. `test_power_cuts_lose_nothing_that_was_confirmed`
+failed in one of three sanitizer runs, at a load average of about 150. Its output was not kept, so the cause is unknown.
