@@ -68,3 +68,14 @@ lookups the host now opens the file with direct I/O, and fails cached reads of i
 We assumed that a failed write leaves nothing behind, since `fuse_send_write_pages` clears the page's
 up-to-date flag. On Linux 7.3 a mapping and a new descriptor both still read the refused bytes. The host
 now drops those pages after an error, and once a write has waited 20 ms for the ownership.
+
+## A host's own truncation
+
+The history test read 5,056 bytes from a file that its own host had just truncated to 730. The host had
+applied the truncation and was syncing it, so a read was short, and the kernel padded it to its old
+size. Such a read now waits until `statx` shows the new size. The kernel sets that before it locks pages.
+
+The same test rarely got an old size from a `stat` that ended just before the host's own truncation
+did. `fuse_do_setattr` makes the attributes valid before it stores the size, and `stat` takes no lock.
+That is an inference: 71,000 contended truncations did not reproduce it. The reply to a `SETATTR` is
+now cacheable only for an owned file.

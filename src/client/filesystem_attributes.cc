@@ -31,6 +31,8 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thre
 
 Task<Result<Attributes>> Filesystem::GetKnownAttributes(InodeId inode) {
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host_->reader.GetKnownInode(inode));
+  // To apply another size, the kernel would wait for the pages of those reads.
+  if (target->kernel.size_probe_count > 0) host_->context.kernel.InvalidateAttributes(inode);
   co_return host_->reader.MakeAttributeReply(*target).attributes;
 }
 
@@ -49,10 +51,18 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
                                          .access_time = change.access_time,
                                          .modify_time = change.modify_time,
                                          .time = now};
+  if (change.size) target->kernel.truncation_size = change.size;
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, operation, caller.interrupt));
   if (change.size) target->RecordTruncation();
-  co_await host.kernel_updater.UpdateSizeBeforeReply(target);
-  co_return host.reader.MakeAttributeReply(*target);
+  const KernelFile& kernel = target->kernel;
+  const bool lacks_only_this_shrink = change.size && kernel.has_shrunk && !kernel.is_updating &&
+                                      kernel.size_generation == kernel.applied_size_generation + 1;
+  if (!lacks_only_this_shrink) co_await host.kernel_updater.UpdateSizeBeforeReply(target);
+  AttributeReply reply = host.reader.MakeAttributeReply(*target);
+  // The kernel has ignored other hosts' sizes during a truncation. It applies this timeout before
+  // the size, and a concurrent stat takes no lock (journal/100-kernel-file-size.md).
+  if (!target->IsOwned()) reply.valid_until = {};
+  co_return reply;
 }
 
 Task<Result<std::string>> Filesystem::ReadSymlink(InodeId inode) {

@@ -17,6 +17,7 @@ Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, 
   const std::shared_ptr<FileContent> content = file->inode->content;
   const auto would_be_padded = [&] {
     return file->inode->kernel.is_size_too_high && !file->is_direct &&
+           file->inode->kernel.truncation_size != content->GetSize() &&
            offset + length > content->GetSize();
   };
   if (would_be_padded()) {
@@ -24,7 +25,11 @@ Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, 
     if (would_be_padded()) co_return Status::FromErrno(ESTALE);
   }
   file->inode->kernel.was_read = true;
-  co_return co_await content->Read(offset, length);
+  BufferList data = HIVEFS_CO_TRY(co_await content->Read(offset, length));
+  if (!file->is_direct && file->inode->kernel.truncation_size && GetTotalSize(data) < length) {
+    co_await host_->kernel_updater.WaitForTruncation(file->inode);
+  }
+  co_return data;
 }
 
 Task<Result<Semaphore::Permit>> Filesystem::LockAppends(FileHandleId handle) {

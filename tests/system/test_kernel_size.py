@@ -197,3 +197,17 @@ def test_refused_write_leaves_no_bytes_in_the_page_cache(start_cluster):
             with pytest.raises(OSError, match=os.strerror(errno.EBUSY)):
                 os.pwrite(local, b"refused", 0)
             assert [mapping[:], (mounts[0] / "log").read_bytes()] == [b"content"] * 2
+
+
+@pytest.mark.parametrize("writer_index", [0, 1])
+def test_read_during_a_local_truncation_sees_no_zeros(mounts, writer_index):
+    for index in range(200):
+        (mounts[writer_index] / str(index)).write_bytes(b"x" * 5000)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        for path in mounts[0].iterdir():
+            with open_descriptor(path, os.O_RDONLY) as descriptor:
+                truncation = pool.submit(os.truncate, path, 700)
+                while not truncation.done():
+                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                    assert os.pread(descriptor, 5000, 0).find(0) == -1
+                truncation.result()

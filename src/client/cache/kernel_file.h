@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "async/event_loop.h"
 
@@ -17,6 +18,9 @@ struct KernelFile {
   TimePoint misplaced_write_time;  // Of the last cached append whose offset the host corrected.
   bool was_read = false;           // Since that append.
   bool has_shrunk = false;
+  // The size that this host's last truncation sets, until the kernel is known to have applied it.
+  std::optional<uint64_t> truncation_size;
+  uint32_t size_probe_count = 0;  // Reads that hold page locks and wait for that.
   bool is_size_too_high = false;  // The kernel refuses a lower size, and pads reads with zeros.
   // False while the kernel's size may be from before the host cached the inode.
   bool is_size_tracked = false;

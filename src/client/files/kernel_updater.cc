@@ -9,6 +9,8 @@ constexpr Duration kInterruptCheckInterval = 1s;
 // A request does not tell whether it holds the inode lock; that of lseek(SEEK_END) does.
 constexpr Duration kInodeLockTimeout = 250ms;
 constexpr Duration kUpdateTimeout = 2s;
+// The kernel never applies the truncation of a killed caller.
+constexpr Duration kTruncationTimeout = 5s;
 constexpr int kMaxReloadCount = 32;
 constexpr uint64_t kPageSize = 4096;
 
@@ -45,6 +47,22 @@ Task<> KernelUpdater::UpdateSizeBeforeReply(HostInodePointer inode) {
   if (!inode->handles.empty() && !inode->kernel.HasCurrentSize()) {
     co_await AwaitFor(kUpdateTimeout, UpdateLockedFile(inode));
   }
+}
+
+Task<> KernelUpdater::WaitForTruncation(HostInodePointer inode) {
+  KernelFile& kernel = inode->kernel;
+  const uint64_t size = inode->state.attributes.size;
+  const TimePoint deadline = GetTime() + kTruncationTimeout;
+  ++kernel.size_probe_count;
+  while (kernel.truncation_size == size) {
+    const auto kernel_size = co_await AwaitUntil(deadline, host_.kernel.ReloadSize(inode->id()));
+    if (kernel_size > size && GetTime() < deadline) {
+      co_await SleepFor(1ms);
+    } else if (kernel.truncation_size == size) {
+      kernel.truncation_size.reset();
+    }
+  }
+  --kernel.size_probe_count;
 }
 
 Task<> KernelUpdater::RunUpdate(HostInodePointer inode) {

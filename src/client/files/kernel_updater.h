@@ -19,6 +19,8 @@ class KernelUpdater {
   Task<> UpdateLockedFile(HostInodePointer inode);
   // The same, bounded, for a request whose reply changes the kernel's size unconditionally.
   Task<> UpdateSizeBeforeReply(HostInodePointer inode);
+  // Until the kernel has applied this host's truncation, it pads a short read to the old size.
+  Task<> WaitForTruncation(HostInodePointer inode);
   void StartUpdate(HostInodePointer inode) { tasks_.Spawn(UpdateFile(std::move(inode))); }
 
   // The kernel has copied an append into the pages at `offset`, but it was written at
