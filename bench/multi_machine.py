@@ -82,7 +82,9 @@ class Machine:
             return {}
         end_time = max(report["start_unix_seconds"] + report["seconds"] for report in reports)
         logical_gb = sum(report["logical_gb"] for report in reports)
+        file_count = sum(report["fsync_ms"]["count"] for report in reports)
         return {
+            "files_per_second": round(file_count / (end_time - start_time)),
             "logical_gb": round(logical_gb, 2),
             "seconds": round(end_time - start_time, 2),
             "committed_gb_per_second": round(logical_gb / (end_time - start_time), 3),

@@ -28,6 +28,10 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
                      "Runs with the same value draw duplicates from the same library");
   program.add_option("--max-seconds", options.max_write_seconds,
                      "After this time a stream starts no further file");
+  program
+      .add_option("--shared-directory", options.shared_directory,
+                  "Use this directory of the mounts, together with runs on other machines")
+      ->needs("--keep");
   program.add_option("--directories", options.directory_count,
                      "Spread the files over this many subdirectories");
   program.add_option("--streams", options.stream_count,
@@ -71,7 +75,7 @@ void AddWorkloadOptions(CLI::App& program, WorkloadOptions& options) {
 
 Status RunBenchmark(Workload workload, const WorkloadOptions& options, bool keep_files) {
   const std::string directory = options.GetPath(0, "");
-  if (mkdir(directory.c_str(), 0700) != 0)
+  if (mkdir(directory.c_str(), 0700) != 0 && (errno != EEXIST || options.shared_directory.empty()))
     return Status::FromErrno(errno, "cannot create " + directory);
   for (size_t index = 0; index < options.mounts.size(); ++index) {
     HIVEFS_TRY(BlockingDisk::ListDirectory(options.GetPath(index, "")));

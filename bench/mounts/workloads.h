@@ -16,6 +16,7 @@ struct WorkloadOptions {
   std::optional<uint64_t> library_seed;
   size_t stream_count = 0;
   size_t directory_count = 0;
+  std::string shared_directory;
   uint64_t bytes_per_stream = kGiB;
   uint64_t file_size = 256 * kMiB;
   WritePattern write_pattern;
@@ -37,7 +38,10 @@ struct WorkloadOptions {
 
   // The path of `name` in this run's directory. `mount_index` wraps around.
   std::string GetPath(size_t mount_index, std::string_view name) const {
-    return fmt::format("{}/benchmark-{}/{}", mounts[mount_index % mounts.size()], seed, name);
+    const std::string& mount = mounts[mount_index % mounts.size()];
+    if (shared_directory.empty()) return fmt::format("{}/benchmark-{}/{}", mount, seed, name);
+    if (name.empty()) return fmt::format("{}/{}/", mount, shared_directory);
+    return fmt::format("{}/{}/{}-{}", mount, shared_directory, seed, name);
   }
 };
 
