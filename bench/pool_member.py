@@ -107,9 +107,13 @@ class PoolMember:
             with self.run_mount("mount"):
                 yield
                 self.run_step("end", dict)
-            time.sleep(40 * self.poll_seconds)  # The other members need the node to unmount.
+            self.wait_until(self.are_all_unmounted)  # The other members need the node until then.
         finally:
             self.kill_process("node")
+
+    def are_all_unmounted(self) -> bool:
+        hosts = self.admin.query_admin("status", check=False)["hosts"] or []
+        return all(host["state"] != "connected" for host in hosts)
 
     def wait_until(self, condition: Callable[[], object]) -> None:
         while not condition():
