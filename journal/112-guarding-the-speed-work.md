@@ -9,3 +9,7 @@ Seeds 1,637,500 to 1,667,499 then passed, with the new chunk table and with part
 Two mechanisms had no coverage in the simulator. Its lock protected only the locked file, so it missed
 the fault of [103](103-locks-across-a-restart.md); it now also uses a lock file. Its recursive removals
 went in name order, and so never acquired a directory; a new workload removes in listing order.
+
+On `be04436`, seeds 300,001 to 400,000 all pass at the first attempt, with 727,865 power cuts. Six real
+clusters on 8 cores each (fault seeds 101 to 106) had 1,022 host power cuts, 128 of them during recovery,
+and 291 node power cuts, with no violation in 317,809 durability checks. All ten mutations are detected.
