@@ -39,7 +39,9 @@ while it is contended. Designs not yet tried, in order of expected gain:
 2. Publishing by rename as one entry together with the file's Commit.
 3. Splitting a directory's entries over shards by hash range. The keys already allow it.
 
-## Not diagnosed
+## Not diagnosed at the time
+
+See [160](160-elections-under-load.md) and [163](163-storm-bystanders.md).
 
 - Bystander read p99 rises 80-fold during a storm on one machine, where 300 starting processes also
   compete for the CPU.

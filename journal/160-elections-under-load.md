@@ -34,10 +34,10 @@ The cost is in a partial partition: a leader that is cut off from both followers
 rest of the pool, is replaced after 2.4 s instead of 1 s.
 
 Handshakes moved to a thread of their own, and `TCP_NOTSENT_LOWAT` limits a socket's unsent bytes to
-512 KiB. 300 full buffers of 4 MiB had exceeded the 1 GB at which those machines' TCP starts to economize.
+512 KiB. 300 full buffers of 4 MiB would exceed those machines' TCP memory pressure threshold of 1 GB.
 
 ## Result
 
 The three changes were measured together: 280 GB of reads in 672 streams, with 2,772 retransmission
 timeouts, and no node declared a peer silent. [163](163-storm-bystanders.md) has what the handshake
-thread gains in a storm.
+thread gains in a storm. Three later storms with 24 nodes and 300 mounts each read 241 GB back with no election.

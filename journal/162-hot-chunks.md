@@ -35,3 +35,5 @@ other work kept at a load of 80. GB/s, and the busiest node's CPU time over the 
 
 The busiest node of the last run used 0.9 s in 3.4 s. On separate machines (6 nodes, 28 mounts, before
 the change) one chunk ran at 31.7 GB/s and one image at 23.7, so no throughput was ever lost.
+
+With `--size 8GiB`, whose runs last 10 to 16 s, the final code gave ratios of 1.11, 1.11 and 1.28.

@@ -74,3 +74,19 @@ Replaying a journal in random order would overlap the lookups of duplicates with
 In the plain writes on 24 nodes the lag reached 13.8 s. The slowest node's queue was 6.5 s long, and a host whose
 backlog stood still for 5 s counted as disconnected, accepted a burst of writes, and so lengthened the queue. A stall
 now counts only if calls also fail, or after 30 s.
+
+That was not the whole cause: on other machines the same run then had a lag of 11.5 s, and hosts still sent in bursts.
+With 96 mounts it was 4.9 s. The remaining explanation, from reading the code and not tested: each byte uploaded to one
+of the 23 fast nodes raises the backlog limit by a byte, although no record can commit without the slow node. The next
+thing to try is to count uploads only when they commit, and to fall back to the initial limit after a late commit.
+
+## All changes together
+
+One run each on an idle machine, with the other work between these commits. Bystander read p99 in ms:
+
+| | Over a minute | At once, separate cores | At once, shared cores |
+|---|---|---|---|
+| 12e49f7 | 12.7 to 13.6 | 19 to 214 | 14 to 914 |
+| 278f04d | 7.2 to 8.3 | 9.5 to 41 | 8.2 to 209 |
+
+Normal reads became faster too, so the ratio still misses 3x when all hosts start at once. On separate machines it is 3.3x.

@@ -23,3 +23,6 @@ of commits, under the same cap as before. Small pools keep 8 MiB, because fsync 
 
 Not built: one Offer for all shards that a node leads. It would make the cost depend on the number of nodes instead
 of shards, which matters for a pool created with many spare shards.
+
+The next run on 24 separate nodes gave 153 and 155 GB/s. That is not this change's gain alone: it had other machines,
+from which the five with the most steal time were not made nodes, and other improvements of the host and the hive.
