@@ -107,10 +107,10 @@ def test_node_leaves_a_newer_format_untouched(stopped_cluster):
     directory = stopped_cluster.directory / "node-0"
     with open(directory / "node.stamp", "r+b") as stamp:
         stamp.seek(8)
-        stamp.write((2).to_bytes(4, "big"))
+        stamp.write((1000).to_bytes(4, "big"))
     files = read_tree(directory)
     error = get_error("cluster", "start", stopped_cluster.directory, "node-0")
-    assert "format version 2" in error
+    assert "format version 1000" in error
     assert read_tree(directory) == files
 
 
