@@ -75,7 +75,9 @@ The history test read 5,056 bytes from a file that its own host had just truncat
 applied the truncation and was syncing it, so a read was short, and the kernel padded it to its old
 size. Such a read now waits until `statx` shows the new size. The kernel sets that before it locks pages.
 
-The same test rarely got an old size from a `stat` that ended just before the host's own truncation
-did. `fuse_do_setattr` makes the attributes valid before it stores the size, and `stat` takes no lock.
-That is an inference: 71,000 contended truncations did not reproduce it. The reply to a `SETATTR` is
-now cacheable only for an owned file.
+The same test rarely got an old size from a `stat` during its own host's truncation. We first blamed
+the lockless `stat` in the instant when `fuse_do_setattr` applies its reply. 71,000 contended truncations
+did not reproduce that, and a case that lasted 330 ms refuted it. A slow link on the other host
+reproduces it every time: the `GETATTR` is sent, and `stat` returns its new modify time with the old
+size. Linux 7.3 does so for a higher size and not for a lower one; we did not find its source for this.
+A `GETATTR` now raises the kernel's size first even if the file is not open.

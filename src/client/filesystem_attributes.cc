@@ -15,7 +15,9 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thre
   MetadataReader& reader = BeginOperation().reader;
   const HostInodePointer target = HIVEFS_CO_TRY(
       co_await (is_permission_check ? reader.GetPermissions(inode) : reader.GetInode(inode)));
-  if (!target->handles.empty() && !target->kernel.HasCurrentSize()) {
+  // If Linux 7.3 discards the reply, stat reports no more than the size that the kernel has.
+  if (target->handles.empty() ? target->kernel.MayHaveLowSize()
+                              : !target->kernel.HasCurrentSize()) {
     co_await host_->kernel_updater.UpdateFile(target);
   }
   ReplyTracker& replies = GetReplyTracker();
@@ -58,11 +60,7 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
   const bool lacks_only_this_shrink = change.size && kernel.has_shrunk && !kernel.is_updating &&
                                       kernel.size_generation == kernel.applied_size_generation + 1;
   if (!lacks_only_this_shrink) co_await host.kernel_updater.UpdateSizeBeforeReply(target);
-  AttributeReply reply = host.reader.MakeAttributeReply(*target);
-  // The kernel has ignored other hosts' sizes during a truncation. It applies this timeout before
-  // the size, and a concurrent stat takes no lock (journal/100-kernel-file-size.md).
-  if (!target->IsOwned()) reply.valid_until = {};
-  co_return reply;
+  co_return host.reader.MakeAttributeReply(*target);
 }
 
 Task<Result<std::string>> Filesystem::ReadSymlink(InodeId inode) {

@@ -6,6 +6,7 @@ import errno
 import fcntl
 import mmap
 import os
+import time
 
 import pytest
 
@@ -211,3 +212,21 @@ def test_read_during_a_local_truncation_sees_no_zeros(mounts, writer_index):
                     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
                     assert os.pread(descriptor, 5000, 0).find(0) == -1
                 truncation.result()
+
+
+def test_stat_sees_a_remote_extension_during_a_local_truncation(start_cluster):
+    cluster = start_cluster(fault_injection=True)
+    remote_path, path = (cluster.get_mount(index) / "file" for index in range(2))
+    os.mknod(path)
+    cluster.partition("host-0", delay_ms=120)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        for local_size in (7, 8):
+            time.sleep(2.5)  # The directory becomes cacheable.
+            assert remote_path.stat().st_size == path.stat().st_size
+            extension = pool.submit(os.truncate, remote_path, 5000)
+            time.sleep(0.08)
+            # This waits for the revocation of host-0, whose own change does not.
+            truncation = pool.submit(os.truncate, path, local_size)
+            extension.result()
+            assert path.stat().st_size in (5000, local_size)
+            truncation.result()

@@ -18,6 +18,7 @@ struct KernelFile {
   TimePoint misplaced_write_time;  // Of the last cached append whose offset the host corrected.
   bool was_read = false;           // Since that append.
   bool has_shrunk = false;
+  uint64_t growth_generation = 0;  // The last size generation that raised the size.
   // The size that this host's last truncation sets, until the kernel is known to have applied it.
   std::optional<uint64_t> truncation_size;
   uint32_t size_probe_count = 0;  // Reads that hold page locks and wait for that.
@@ -28,11 +29,13 @@ struct KernelFile {
 
   void RecordSizeChange(uint64_t old_size, uint64_t new_size) {
     ++size_generation;
+    if (new_size > old_size) growth_generation = size_generation;
     has_shrunk = has_shrunk || new_size < old_size;
   }
   bool Includes(uint64_t pages, uint64_t size) const {
     return applied_page_generation >= pages && applied_size_generation >= size;
   }
+  bool MayHaveLowSize() const { return raised_size_generation < growth_generation; }
   bool HasCurrentSize() const { return applied_size_generation == size_generation; }
   // False if a reply could raise the size over outdated pages.
   bool MayApplyReplies() const { return raised_size_generation == size_generation; }

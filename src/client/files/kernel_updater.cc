@@ -44,7 +44,7 @@ Task<> KernelUpdater::UpdateLockedFile(HostInodePointer inode) {
 
 // A truncation blocks the writeback of mapped pages, for which an invalidation may wait.
 Task<> KernelUpdater::UpdateSizeBeforeReply(HostInodePointer inode) {
-  if (!inode->handles.empty() && !inode->kernel.HasCurrentSize()) {
+  if (inode->kernel.is_updating || (!inode->handles.empty() && !inode->kernel.HasCurrentSize())) {
     co_await AwaitFor(kUpdateTimeout, UpdateLockedFile(inode));
   }
 }
