@@ -81,3 +81,9 @@ did not reproduce that, and a case that lasted 330 ms refuted it. A slow link on
 reproduces it every time: the `GETATTR` is sent, and `stat` returns its new modify time with the old
 size. Linux 7.3 does so for a higher size and not for a lower one; we did not find its source for this.
 A `GETATTR` now raises the kernel's size first even if the file is not open.
+
+## Open
+
+While another host truncated and rewrote a file 4,496 times in 6 s, 1 of 3,141 reads held zeros. The
+cause is not established. `fuse_read_update_size` ignores a short read that overlaps an invalidation,
+and `truncate_pagecache` zeroes a page that a reader may already be copying.
