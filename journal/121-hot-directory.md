@@ -28,6 +28,11 @@ new build also has the same day's work on RPC, uploads and store batches.
 | CPU time per file: nodes | 2.8 to 3.5 ms | 1.7 to 2.0 ms |
 | Mounts | 4.9 to 5.7 ms | 2.9 to 3.3 ms |
 
+With 800 hosts, 24 nodes and 5 files each on such a machine, one run each gave 238 and 315 files/s, and
+2.4 and 1.4 ms per file on the busiest node. With 30 files, neither build finished in 170 s. A file then
+takes longer than a lease, which probably cancels much of the gain. 32 cores at a load above 240 gave
+395 files/s. No run on an idle large machine, or on separate machines, was completed.
+
 ## Roofline and profile
 
 The target leaves 50 µs per file on the shard's thread, and 1.6 ms on all 32 cores of one machine. Seven

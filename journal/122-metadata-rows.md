@@ -13,6 +13,9 @@ Files per second for 800 files, on an 8-vCPU virtual machine with nothing else r
 The run with 472 is unexplained. The roofline of `rm -rf` is now one journal sync per entry, and that of
 `ls -l` one FUSE request per file, for its ACL.
 
+Unchanged, in three runs on that machine: a warm compilation takes 515 to 556 ms against 273 to 306 on
+the local disk, and a cold tree is read at 1,976 to 2,395 files/s.
+
 ## The cost of acquiring
 
 A host that fails during a removal locks what it has acquired, which is why `092-metadata-speed.md`
