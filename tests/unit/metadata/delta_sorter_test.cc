@@ -43,6 +43,7 @@ TEST_F(DeltaSorterTest, ReadYieldsWhileItSkipsSumsOfZero) {
   DeltaSorter sorter(environment_, store, 't', 1000);
   for (const int64_t sign : {1, -1}) {
     std::vector<ReferenceDelta> deltas;
+    deltas.reserve(30'000);
     for (uint32_t index = 0; index < 30'000; ++index) {
       deltas.push_back({{{static_cast<uint8_t>(index), static_cast<uint8_t>(index >> 8)}}, sign});
     }
