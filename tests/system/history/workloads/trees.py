@@ -180,7 +180,8 @@ def read_path(path):
         status, content = os.lstat(path), b""
         if not stat.S_ISDIR(status.st_mode):
             content = (os.readlink if stat.S_ISLNK(status.st_mode) else read_file)(path.encode())
-        value = describe_path(status.st_mode, status.st_nlink, status.st_size, content)
+        # During a local unlink, the kernel drops the last link before it drops the name.
+        value = describe_path(status.st_mode, status.st_nlink or 1, status.st_size, content)
         if previous == (status.st_ino, value):
             return value, stat.S_ISDIR(status.st_mode)
         previous = (status.st_ino, value)
