@@ -31,5 +31,5 @@ Each of these failed on behaviour that is right. A second model checked the firs
 | After a power cut, a file had only the first page of an interrupted write | The kernel sends an uncached partial page as its own request. The docs wrongly said that records hold whole calls. | Exactly that state is valid, and only while no promise covers the write. |
 | A host still saw a directory during its own `rmdir`, after another host had seen it gone | Nothing is promised before the call returns. | Only such a read on the writer's host is exempt. |
 | `EIO` from a write at the instant of its mount's SIGKILL | The kernel reports its failed copy to the dying process. | `EIO` is an unknown outcome, only during a crash of the caller's host. |
-| A link count of 0 during the host's own `unlink` | The kernel drops the link before the name. | It counts as present, so an outdated name still fails. |
+| A link count of 0 during the host's own `unlink` | The kernel drops the link before the name. | It is valid only while no promise covers the removal. |
 | `ENODEV` from `mmap` | It is documented for a descriptor that was opened without the ownership. | The worker opens the file again. |

@@ -27,6 +27,12 @@ def describe_path(mode, link_count, size, content):
     return f"{mode:o} {link_count} {size} {compute_digest(content)}"
 
 
+def describe_unlinking(mode, content):
+    if stat.S_ISDIR(mode):
+        return {}
+    return {"partial_value": describe_path(mode, 0, len(content), content)}
+
+
 class Tree:
     """Applies each change to the filesystem and to a model, and records the model's difference."""
 
@@ -34,7 +40,7 @@ class Tree:
         self._workload, self._random = workload, workload.random
         self._remover = self._random.choice([None, self._random.choice(workload.other_hosts)])
         self._name = f"{time.time():.2f}-{next(workload.unique_names)}-{self._remover}"
-        self._inodes, self._values = {}, {}
+        self._inodes, self._values, self._recorded_inodes = {}, {}, set()
         self._root = f"building/{self._name}"
         self._path_count = 0
         self._create_directory(self._root)
@@ -129,7 +135,13 @@ class Tree:
         }
         keys = {key for key, _ in old_values.items() ^ self._values.items()}
         writes = {key: self._values.get(key) for key in keys}
-        return self._workload.record_call(kind, self._name, unconfirmed_ids, writes=writes)
+        details = {}
+        # The kernel drops a file's last link before it drops the name.
+        for inode in self._recorded_inodes - set(inodes):
+            details = describe_unlinking(inode.mode, inode.content)
+        self._recorded_inodes = set(inodes)
+        fields = {"writes": writes, "details": details}
+        return self._workload.record_call(kind, self._name, unconfirmed_ids, **fields)
 
 
 def get_key(tree_name, path):
@@ -165,23 +177,29 @@ class TreeBuilder(Workload):
 
     def _remove_recursively(self, name, path):
         """Removes another host's tree, as `rm -r` does."""
-        is_directory = stat.S_ISDIR(os.lstat(path).st_mode)
+        is_directory = stat.S_ISDIR(mode := os.lstat(path).st_mode)
         for child in sorted(os.listdir(path)) if is_directory else ():
             self._remove_recursively(name, f"{path}/{child}")
         function = os.rmdir if is_directory else os.unlink
-        with self.record_call(function.__name__, name, writes={get_key(name, path): None}):
+        details = describe_unlinking(mode, read_content(path, mode))
+        writes = {get_key(name, path): None}
+        with self.record_call(function.__name__, name, writes=writes, details=details):
             function(path)
+
+
+def read_content(path, mode):
+    if stat.S_ISDIR(mode):
+        return b""
+    return (os.readlink if stat.S_ISLNK(mode) else read_file)(path.encode())
 
 
 def read_path(path):
     """Repeats its calls until they agree, so that the value belongs to one version of `path`."""
     previous = None
     while True:
-        status, content = os.lstat(path), b""
-        if not stat.S_ISDIR(status.st_mode):
-            content = (os.readlink if stat.S_ISLNK(status.st_mode) else read_file)(path.encode())
-        # During a local unlink, the kernel drops the last link before it drops the name.
-        value = describe_path(status.st_mode, status.st_nlink or 1, status.st_size, content)
+        status = os.lstat(path)
+        content = read_content(path, status.st_mode)
+        value = describe_path(status.st_mode, status.st_nlink, status.st_size, content)
         if previous == (status.st_ino, value):
             return value, stat.S_ISDIR(status.st_mode)
         previous = (status.st_ino, value)
