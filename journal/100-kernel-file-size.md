@@ -87,3 +87,7 @@ A `GETATTR` now raises the kernel's size first even if the file is not open.
 While another host truncated and rewrote a file 4,496 times in 6 s, 1 of 3,141 reads held zeros. The
 cause is not established. `fuse_read_update_size` ignores a short read that overlaps an invalidation,
 and `truncate_pagecache` zeroes a page that a reader may already be copying.
+
+On local ext4, with one process that alternated `ftruncate` and `pwrite`, 22 of 1,309,273 reads held
+zeros. So the page cache alone can cause it. That rate is 20 times lower, from a different program, so it
+does not rule out a second cause in FUSE or the host.
