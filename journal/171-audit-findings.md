@@ -1,6 +1,6 @@
 # What the history audit found
 
-The audit of [170](170-independent-history-audit.md) ran on about 130 seeds while the product was being made
+The audit of [170](170-independent-history-audit.md) ran on about 160 seeds while the product was being made
 faster. No run lost a confirmed write, or ended with a wrong count or replica. Most findings were in the kernel's
 caches, which the simulator leaves out.
 
@@ -15,9 +15,9 @@ caches, which the simulator leaves out.
 | `ESTALE` from a listing, open or rename | A slow rename on the same host | 8 in 21 runs on two cores | Fixed |
 | `EACCES` from a mode that had been changed | A waiting `getattr` | 2 | Fixed |
 | A replaced file was still opened 0.7 s later; a removed name was seen 30 ms later | The reader's host had renamed it; no fault. A new optimization caused this. | 3 | Fixed |
-| `stat` returned the size from before another host's `truncate` | The reader's host was truncating too | 5 runs | Open. Two inferred fixes did not end it. |
+| `stat` returned the size from before another host's `truncate` | The reader's host was truncating too | 5 runs | Fixed at the third attempt, the first with a test that failed before it |
 | A read returned the old length, with wrong bytes | A `truncate` on the same host was in flight | 1 | Fixed |
-| Reads wait for as long as one link is cut | The link joins the owner and one node, or two metadata leaders | 4 runs | Open; a known gap in `docs/semantics.md`. The `progress` check still reports it. |
+| Reads wait for as long as one link is cut | The link joins the owner and one node, or two metadata leaders | 6 runs | Open; a known gap in `docs/semantics.md`. The `progress` check still reports it. |
 
 Two first diagnoses were wrong. The lock seemed to be granted while its holder was dead, until the holder's log showed
 that it was mounting. And the stale `stat` was taken for fixed because a directed test passed; it came back an hour later.
