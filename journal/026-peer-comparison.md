@@ -132,3 +132,20 @@ ext4: fsync=0.21,0.44 M288,320
   1 to 2 s, so the ratio of 4.3 is not evidence of a gain: hivefs itself went from 6.18 to 6.08.
 - Untar fell from 1,130 to 807 files/s, and its ratio to `baseline` from 1.5 to 1.2. A warm compile rose from 468
   to 689 ms. The machines differ, the peers were slower too, and the two commits were not timed alternately.
+
+## Did the speed work slow any of three rows?
+
+`write-80`, untar and the later compiles were all worse in the second comparison than in the first. So
+c9dcae4 and 690f4b2 ran alternately on one idle machine, with one benchmark program and 1920 MiB per stream.
+
+| | c9dcae4 | 690f4b2 |
+|---|---|---|
+| `write-80`, GB/s | 3.52, 3.41, 2.97 | 3.75, 3.37, 3.02 |
+| `write-80` on tmpfs | 5.02, 4.67, 4.50 | 6.49, 5.64, 6.08 |
+| Untar, files/s | 1,209, 1,107, 1,089 | 1,163, 1,100, 902 |
+| Cold tree read, files/s | 2,111, 2,481, 2,125 | 3,595, 3,130, 2,708 |
+| First compile, ms | 931, 1,026, 922 | 605, 744, 762 |
+| Later compiles, ms | 511, 592, 614 | 429, 604, 477 |
+
+No median regressed beyond the old range. The disk bounds `write-80` in both builds. The two were not
+compared at 4608 MiB, where the 1.22 GB/s occurred.

@@ -50,3 +50,10 @@ itself.
 It found no race in the loops. Two reports are suppressed: blocks that uninstrumented RocksDB decompresses into its
 cache, and idle pool threads that a stopping node does not join. `test_power_cuts_lose_nothing_that_was_confirmed`
 failed in one of three sanitizer runs, at a load average of about 150. Its output was not kept, so the cause is unknown.
+
+## An unexplained stall
+
+In one run of the system tests at a load above 200, two clusters failed within the same five seconds: a
+node stopped sending heartbeats without a log line, and a starting host got no answer from any node.
+Twelve repeats of both tests on a quieter machine passed, and reading the loops and the thread pool for
+a lost wakeup found none. The coincidence suggests the machine, but that is not shown.
