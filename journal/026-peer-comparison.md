@@ -149,3 +149,7 @@ c9dcae4 and 690f4b2 ran alternately on one idle machine, with one benchmark prog
 
 No median regressed beyond the old range. The disk bounds `write-80` in both builds. The two were not
 compared at 4608 MiB, where the 1.22 GB/s occurred.
+
+With a node failing at peak load, the fsync p99 is 17.5 to 22.2 ms on 4439f73, against 10.6 to 12.7 on
+70944b9 on another machine. These did not run alternately; more concurrent container writes on the
+journal's disk are the first suspect.
