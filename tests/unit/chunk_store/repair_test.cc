@@ -28,6 +28,13 @@ class ChunkRepairTest : public ChunkPoolTest {
   }
 
   size_t GetPreferredReplica() const { return map_.chunk_shards.front().nodes.front().value - 1; }
+
+  void CutPowerBeforeCommit(const TestChunks& chunks, const std::array<size_t, 2>& followers) {
+    for (const size_t index : followers)
+      FailContainerOperations(index, SimulatedFileOperation::kWrite);
+    ASSERT_FALSE(Await(uploader_->StoreChunks(MakeBatch(chunks), GetTime() + 1s)).ok());
+    for (SimulatedProcess* node : nodes_) node->CutPower();
+  }
 };
 
 TEST_F(ChunkRepairTest, FailedReadUsesAnotherReplicaAndRepairsTheCopy) {
@@ -108,10 +115,7 @@ TEST_F(ChunkRepairTest, DamagedUncommittedEntryIsNotReportedAsStored) {
   const TestChunks chunks = MakeChunks(4);
   const size_t leader = FindLeader();
   const std::array followers = {(leader + 1) % 3, (leader + 2) % 3};
-  for (const size_t index : followers)
-    FailContainerOperations(index, SimulatedFileOperation::kWrite);
-  ASSERT_FALSE(Await(uploader_->StoreChunks(MakeBatch(chunks), GetTime() + 1s)).ok());
-  for (SimulatedProcess* node : nodes_) node->CutPower();
+  ASSERT_NO_FATAL_FAILURE(CutPowerBeforeCommit(chunks, followers));
   StartNode(leader);
   SimulatedDisk& disk = nodes_[leader]->disk();
   for (const std::string& path : disk.ListFiles()) {
@@ -133,10 +137,7 @@ TEST_F(ChunkRepairTest, UnreadableUncommittedChunkStaysMarkedAfterASecondPowerCu
   const TestChunks chunks = MakeChunks(1);
   const size_t leader = FindLeader();
   const std::array followers = {(leader + 1) % 3, (leader + 2) % 3};
-  for (const size_t index : followers)
-    FailContainerOperations(index, SimulatedFileOperation::kWrite);
-  ASSERT_FALSE(Await(uploader_->StoreChunks(MakeBatch(chunks), GetTime() + 1s)).ok());
-  for (SimulatedProcess* node : nodes_) node->CutPower();
+  ASSERT_NO_FATAL_FAILURE(CutPowerBeforeCommit(chunks, followers));
   for (const size_t index : followers) RemoveContainers(index, "/disk-0");
 
   // The entry commits without the bytes after the first restart, and is applied again after the
