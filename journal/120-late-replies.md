@@ -55,9 +55,10 @@ assuming that the kernel is repeating the walk without cached names.
 
 ## Review of the lease and intent tables
 
-Reading them found no fault that we could reproduce. One window is left as it is: a change admitted
-while its inode exists only as an intent revokes nothing. That inode is owned, and so uncacheable,
-unless its creator's mount ended between the two phases.
+A change that was admitted while its inode existed only as an intent recalled and revoked nothing. We
+first left that, because such an inode is owned, and so uncacheable, unless its creator's mount ended
+between the two phases. A test that acts as the coordinator then reproduced it: a reader cached the
+mode from before a completed `chmod`. A change now waits for the intent that creates its inode.
 
 The review missed a fault beside them, which the audit found. A reader reported an owner as silent for
 10 s, and the leader then gave that owner one attempt, so a 1.3 s node fault caused a stale read. A

@@ -172,6 +172,11 @@ Task<Result<InodeId>> Executor::AllocateInode(const CreateOperation& create) {
 
 Task<Result<std::unique_ptr<LeaseTable::Change>>> Executor::AdmitSteps(JournalId journal,
                                                                        const Steps& steps) {
+  // An inode has no owner and no cache group while it is an intent. Its number is known only after
+  // the decision, so this wait cannot deadlock.
+  for (const Step& step : steps) {
+    if (IsVisibleChange(step)) co_await context_.intents.AwaitCreation(GetSubject(step));
+  }
   HIVEFS_CO_TRY(co_await hosts_.RecallForChange(journal, steps));
   auto change = std::make_unique<LeaseTable::Change>(leases_, journal,
                                                      ListCacheGroups(context_.tables, steps));

@@ -92,6 +92,12 @@ Task<> IntentTable::AwaitLinks(InodeId inode) {
   });
 }
 
+Task<> IntentTable::AwaitCreation(InodeId inode) {
+  return AwaitMatching([inode](const Step& step) {
+    return GetSubject(step) == inode && std::holds_alternative<CreateOperation>(step);
+  });
+}
+
 Task<> IntentTable::AwaitAllIntents() {
   return AwaitMatching([](const Step& /*step*/) { return true; });
 }

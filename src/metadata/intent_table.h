@@ -30,6 +30,7 @@ class IntentTable {
   Task<> AwaitInode(InodeId inode);
   Task<> AwaitEntry(EntryName name);
   Task<> AwaitLinks(InodeId inode);
+  Task<> AwaitCreation(InodeId inode);
   Task<> AwaitAllIntents();
 
  private:
