@@ -20,6 +20,7 @@ class ChunkShard final : public StateMachine {
   ~ChunkShard() override;
 
   std::any Apply(uint64_t log_index, const Buffer& command) override;
+  bool IsBacklogged() const override { return context_.table.IsMemtableFull(); }
   Task<Status> PersistAttachment(uint64_t log_index, Buffer command,
                                  BufferList attachment) override;
   Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command) override;

@@ -24,6 +24,7 @@ constexpr uint64_t kMaxUnflushedGroupCount = 32768;
 // Moves those of the shard's chunks that are still in `container`, and returns their size.
 Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<ChunkHash> hashes) {
   ChunkShardContext& context = shard.GetContext();
+  co_await context.table.WaitForMemtableSpace();
   co_await context.copies.PrefetchLocations(hashes);
   std::erase_if(hashes, [&](const ChunkHash& hash) {
     return context.copies.FindLocation(hash).value_or(ChunkLocation()).container != container;

@@ -102,6 +102,7 @@ Task<> ChunkRepairer::Reconcile() {
   shard_.copies.BeginReconciliation();
   for (auto cursor = ReconcilePage(std::nullopt); cursor; cursor = ReconcilePage(cursor)) {
     co_await YieldToLoop();
+    co_await shard_.table.WaitForMemtableSpace();
   }
   shard_.copies.FinishReconciliation();
 }
@@ -148,6 +149,7 @@ Task<> ChunkRepairer::DrainRepairQueue() {
 }
 
 Task<uint64_t> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
+  co_await shard_.table.WaitForMemtableSpace();
   const uint64_t expected_bytes = hashes.size() * EstimateRepairBytes(shard_.index);
   const Result<TransferCredit> credit =
       co_await shard_.node.repair_credits.Acquire({}, expected_bytes, 0);
@@ -224,6 +226,7 @@ Task<> ChunkRepairer::DropSurplusCopies() {
   };
   std::optional<ChunkHash> cursor;
   while (shard_.copies.GetCopyCount() > 0 && is_surplus()) {
+    co_await shard_.table.WaitForMemtableSpace();
     const auto rows = co_await shard_.copies.ListLocations(cursor, kScanPageCount);
     const std::vector<ChunkHash> hashes = GetRowHashes(rows);
     if (hashes.empty()) break;

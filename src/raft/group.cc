@@ -188,6 +188,7 @@ void RaftGroup::RunStep() {
     leader_tasks_.Spawn(LoadAttachment(position));
   }
   ApplyCommittedEntries();
+  writer_.SetPaused(state_machine_->IsBacklogged());
   if (!is_leading_ && led_term_ != 0 && stores_.applied().position.term == led_term_) {
     spdlog::info("node {} leads shard {} in term {}", services_.options.node, shard_, led_term_);
     ++services_.counters.election_count;
@@ -240,6 +241,7 @@ void RaftGroup::ApplyCommittedEntries() {
   if (first_index > last_index) return;
   uint64_t index = first_index;
   for (uint64_t size = 0; index <= last_index && size < kApplyBytesPerStep; ++index) {
+    if (state_machine_->IsBacklogged()) break;
     const RaftEntry& entry = core_.log().GetEntry(index);
     size += sizeof(entry) + entry.command.size();
     std::any result;
@@ -253,7 +255,7 @@ void RaftGroup::ApplyCommittedEntries() {
     }
   }
   services_.counters.applied_entry_count += index - first_index;
-  if (index <= last_index) ScheduleStep();
+  if (index <= last_index && !state_machine_->IsBacklogged()) ScheduleStep();
 }
 
 void RaftGroup::CompleteReadBarriers() {
@@ -291,7 +293,7 @@ void RaftGroup::AnnounceLinks() {
 }
 
 void RaftGroup::ScheduleTick() {
-  if (tick_timer_ || core_.IsQuiescent()) return;
+  if (tick_timer_ || (core_.IsQuiescent() && !state_machine_->IsBacklogged())) return;
   // Aligned deadlines let all groups of a loop share one wakeup.
   const TimePoint now = GetTime();
   const TimePoint deadline = now + kRaftTickInterval - (now.time_since_epoch() % kRaftTickInterval);

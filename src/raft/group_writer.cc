@@ -71,8 +71,12 @@ Task<> RaftGroupWriter::PersistAttachment(StateMachine& state_machine, uint64_t 
   AppendReadyWrites();
 }
 
+void RaftGroupWriter::SetPaused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused)) AppendReadyWrites();
+}
+
 void RaftGroupWriter::AppendReadyWrites() {
-  while (unflushed_checkpoint_count_ == 0 && !queue_.empty() &&
+  while (!is_paused_ && unflushed_checkpoint_count_ == 0 && !queue_.empty() &&
          queue_.front().pending_attachment_count == 0) {
     RaftLogRecord record{
         .shard = shard_, .replica_id = state_.replica_id, .write = std::move(queue_.front().write)};

@@ -18,6 +18,8 @@ class RaftGroupWriter {
                   std::function<void()> on_durable);
 
   void SubmitWrite(RaftWrite write, StateMachine& state_machine);
+  // While paused, no write reaches the shared log.
+  void SetPaused(bool is_paused);
   // Stores the result of RaftCore::InstallSnapshot together with the stores' batch.
   void SubmitSnapshotWrite(RaftWrite write);
   // Adds to the stores' batch the effect of all records that were given to the shared log.
@@ -50,6 +52,7 @@ class RaftGroupWriter {
   std::deque<QueuedWrite> queue_;
   // Recovery ignores a record whose preceding checkpoint was lost, so records wait for these.
   int unflushed_checkpoint_count_ = 0;
+  bool is_paused_ = false;
   TaskScope scope_;
 };
 

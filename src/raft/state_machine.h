@@ -91,6 +91,9 @@ class StateMachine {
   // Applies a committed command. Its effect on GetStore depends only on that store and `command`.
   // After a crash, entries whose writes were lost are applied again.
   virtual std::any Apply(uint64_t log_index, const Buffer& command) = 0;
+  // While true, no entry is applied or written to the log, so the group treats this replica as one
+  // with a stalled disk. It must become false without either.
+  virtual bool IsBacklogged() const { return false; }
 
   // Makes a non-empty attachment durable; its segments are those given to Propose. Calls run
   // concurrently. Only after success is the entry written to the log, acknowledged and applied, so

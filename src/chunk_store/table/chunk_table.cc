@@ -16,6 +16,7 @@ constexpr size_t kRowsPerMergeStep = 16384;  // About a millisecond of a worker.
 constexpr size_t kRowsPerSnapshotStep = 16;
 constexpr size_t kLogDeletionsPerYield = 256;
 constexpr uint64_t kMaxCompactBytesPerRow = 100;  // A row takes about 70.
+constexpr uint64_t kMinMemtableLimitBytes = 256 * kKiB;
 constexpr Duration kFlushRetryDelay = 1s;
 constexpr Duration kMergeRetryDelay = 250ms;
 
@@ -43,7 +44,7 @@ class ChunkTable::NewRun {
   NewRun(const NewRun&) = delete;
   NewRun& operator=(const NewRun&) = delete;
   ~NewRun() {
-    if (!is_taken_) directory_.ReleaseRun(id_, 0);
+    if (!is_taken_) directory_.ReleaseRun(id_, writer_->GetFileSize());
   }
 
   const std::shared_ptr<SortedRunWriter>& GetWriter() const { return writer_; }
@@ -128,6 +129,14 @@ void ChunkTable::EndBatch() {
   store_.Put(MakeKey(kLogTag, log_end_++), std::string(log.substr(saved_log_bytes_)));
   saved_log_bytes_ = log.size();
   if (log.size() >= memory_.flush_bytes) flush_requested_.NotifyAll();
+}
+
+bool ChunkTable::IsMemtableFull() const {
+  return memtable_->GetLog().size() >= std::max(4 * memory_.flush_bytes, kMinMemtableLimitBytes);
+}
+
+Task<> ChunkTable::WaitForMemtableSpace() {
+  while (IsMemtableFull()) co_await memtable_replaced_.Wait();
 }
 
 std::string_view ChunkTable::FindBytes(const ChunkHash& hash, TableColumn column) const {
@@ -235,6 +244,7 @@ Task<Status> ChunkTable::FlushMemtable() {
     flushing_memtable_has_entries_ = true;
     memtable_log_begin_ = log_end_;
     saved_log_bytes_ = 0;
+    memtable_replaced_.NotifyAll();
   }
   TableRowMerger merger(/*keeps_deletions=*/!runs_.empty());
   merger.AddSource(flushing_memtable_->OpenSource({}), flushing_memtable_has_entries_);
@@ -274,9 +284,9 @@ Task<bool> ChunkTable::MergeDueRuns() {
     if (!IsMergeDue(index)) continue;
     if (const std::shared_ptr<void> reservation = directory_.TryReserveMerge(SumRunBytes(index))) {
       const Status status = co_await MergeRuns(index);
-      co_return CheckBackgroundStatus(status) && is_complete;
+      if (CheckBackgroundStatus(status)) co_return is_complete;
     }
-    is_complete = false;
+    is_complete = false;  // Smaller merges still bound the number of runs.
   }
   co_return is_complete;
 }

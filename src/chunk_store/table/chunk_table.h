@@ -51,6 +51,10 @@ class ChunkTable {
     return absl::Cleanup([this] { EndBatch(); });
   }
 
+  // True while flushes fail or lag. Writers then pause between batches, which bounds the memory.
+  bool IsMemtableFull() const;
+  Task<> WaitForMemtableSpace();
+
   // True if lookups may read the disk.
   bool ExceedsMemory() const { return SumRunBytes(0) > memory_.page_cache_bytes; }
   // Both read the pages of `hashes` concurrently, so that lookups do not wait for each in turn.
@@ -145,6 +149,7 @@ class ChunkTable {
   int batch_depth_ = 0;
 
   Notifier flush_requested_;
+  Notifier memtable_replaced_;
   Notifier run_added_;
   Semaphore flush_mutex_{1};
   Semaphore merge_mutex_{1};

@@ -102,6 +102,7 @@ class SortedRunWriter {
   Task<Status> WriteFullPages();
   // Makes the run durable. Returns nullptr if it has no row.
   Task<Result<std::shared_ptr<SortedRun>>> FinishRun();
+  uint64_t GetFileSize() const { return file_size_; }
 
  private:
   void FinishPage();

@@ -139,6 +139,35 @@ TEST_F(ChunkUploadTest, IsNotAcknowledgedWithoutAMajorityOfSyncedCopies) {
   ExpectExactReplicas(chunks);
 }
 
+TEST_F(ChunkUploadTest, ReplicaStopsApplyingWhileItsIndexCannotBeFlushed) {
+  StartPool();
+  const auto fail_run_writes = [&](size_t index) {
+    nodes_[index % 3]->disk().options().inject_error = [](SimulatedFileOperation,
+                                                          const std::string& path) {
+      return path.ends_with(".run") ? EIO : 0;
+    };
+  };
+  const size_t leader = FindLeader();
+  fail_run_writes(leader);
+  TestChunks stored;
+  const auto make_batch = [&] {
+    const TestChunks chunks = MakeChunks(500, 32);
+    stored.insert(stored.end(), chunks.begin(), chunks.end());
+    return MakeBatch(chunks);
+  };
+  while (stored.size() < 6000) ASSERT_OK(Await(uploader_->StoreChunks(make_batch())));
+  EXPECT_LT(GetNodeStatistics(leader).shards.at(0).chunk_count, 5500);
+
+  // With a majority affected, uploads wait.
+  fail_run_writes(leader + 1);
+  while (Await(uploader_->StoreChunks(make_batch(), GetTime() + 10s)).ok()) {
+    ASSERT_LT(stored.size(), 12000);
+  }
+  for (SimulatedProcess* node : nodes_) node->disk().options().inject_error = nullptr;
+  ASSERT_OK(StoreChunks({stored.end() - 500, stored.end()}));
+  ExpectExactReplicas(stored);
+}
+
 TEST_F(ChunkUploadTest, FullPoolAcceptsJournaledDataAndStillDeletes) {
   constexpr uint64_t kCapacityBytes = 32 * kMiB;
   StartPool({.chunk_shard_count = 3, .capacity_bytes = kCapacityBytes});
