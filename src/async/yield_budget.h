@@ -11,13 +11,15 @@ namespace hivefs {
 // waited.
 class YieldBudget {
  public:
-  // `cost` is the estimated duration of the work since the previous call. May yield.
+  // `cost` is the estimated duration of the work since the previous call, for a simulated clock.
   Task<> ChargeWork(Duration cost) {
     remaining_ -= cost;
-    if (remaining_ > 0s) co_return;
     const TimePoint start_time = GetTime();
+    // Underestimated steps would lengthen the waits, and so the steps, of each other.
+    if (remaining_ > 0s && start_time < step_deadline_) co_return;
     co_await YieldToLoop();
     remaining_ = std::clamp((GetTime() - start_time) / 4, kMinStep, kMaxStep);
+    step_deadline_ = GetTime() + remaining_;
   }
 
  private:
@@ -25,6 +27,7 @@ class YieldBudget {
   static constexpr Duration kMaxStep = 100ms;
 
   Duration remaining_ = kMinStep;
+  TimePoint step_deadline_ = GetTime() + kMinStep;
 };
 
 }  // namespace hivefs

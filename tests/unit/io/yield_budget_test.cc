@@ -25,5 +25,16 @@ TEST_F(YieldBudgetTest, StepsGrowOnASaturatedLoop) {
   });
 }
 
+TEST_F(YieldBudgetTest, StepEndsByTheClockIfItsCostIsUnderestimated) {
+  RunOnLinux({}, [](Environment&) -> Task<> {
+    YieldBudget budget;
+    const auto has_yielded = std::make_shared<bool>(false);
+    EventLoop::GetCurrent().Post([has_yielded] { *has_yielded = true; });
+    std::this_thread::sleep_for(1ms);
+    co_await budget.ChargeWork(1us);
+    EXPECT_TRUE(*has_yielded);
+  });
+}
+
 }  // namespace
 }  // namespace hivefs
