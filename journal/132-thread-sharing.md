@@ -57,3 +57,15 @@ In one run of the system tests at a load above 200, two clusters failed within t
 node stopped sending heartbeats without a log line, and a starting host got no answer from any node.
 Twelve repeats of both tests on a quieter machine passed, and reading the loops and the thread pool for
 a lost wakeup found none. The coincidence suggests the machine, but that is not shown.
+
+A second investigation found no fault in the loops, and evidence against the machine:
+
+| Check | Result |
+|---|---|
+| `models/loop_wakeup.pml`: every interleaving of a loop's thread, its timer and three posters | No lost wakeup in 31,018,058 states. Removing any of four rules loses one. CI checks two posters. |
+| A cluster that writes on 2 cores beside 13 busy loops, which is the same load per core | No election and no log line. An unrelated program at the tests' nice level paused for 1.96 s. |
+| The kernel's counters, in the same boot as the failure | 191,709 allocations had waited for direct reclaim, and *all* runnable tasks had waited for memory for 44 s in total (`/proc/pressure/memory`). There was no TCP memory pressure and no OOM kill. |
+
+Mounts do not share threads, and the two clusters shared only the kernel. So the likely cause is that tmpfs data
+had exhausted the memory. The counters have no timestamps, so this remains an inference. One second of silence
+starts an election by design.
