@@ -10,9 +10,7 @@
 #include "async/wait.h"
 #include "base/key.h"
 #include "chunking/hash.h"
-#include "client/filesystem.h"
-#include "config/config.h"
-#include "io/linux_environment.h"
+#include "library_host.h"
 #include "measurement.h"
 #include "protocol/shard_map.h"
 
@@ -191,11 +189,7 @@ class PoolLoad {
   uint64_t file_count_ = 0;
 };
 
-Task<Status> RunHost(Environment& environment, const Config& config, const LoadOptions& options) {
-  FilesystemOptions host{.node_addresses = config.node_addresses, .connect_timeout = 60s};
-  host.journal_path =
-      options.journal_path.empty() ? config.mount.journal_path : options.journal_path;
-  host.journal_size = config.mount.journal_bytes.value_or(host.journal_size);
+Task<Status> RunHost(const LoadOptions& options, Environment& environment, FilesystemOptions host) {
   if (options.has_tiny_chunks) host.chunking = kRecordChunking;
   const auto filesystem = HIVEFS_CO_TRY(co_await Filesystem::Start(environment, host));
   PoolLoad load(environment, *filesystem, options);
@@ -207,10 +201,7 @@ Status RunLoad(const LoadOptions& options) {
     fmt::print("{}", MakeContent(options, 0).view());
     return {};
   }
-  const Config config = HIVEFS_TRY(LoadConfig(options.config_path));
-  const auto environment =
-      HIVEFS_TRY(LinuxEnvironment::Create({.credential_path = config.credential_path}));
-  return environment->Run(RunHost(*environment, config, options));
+  return RunAsHost(options.config_path, options.journal_path, std::bind_front(RunHost, options));
 }
 
 }  // namespace

@@ -113,13 +113,6 @@ def run_density(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
     return report | {"idle_cores": round(idle_seconds / arguments.idle_seconds, 2)}
 
 
-def run_hot_directory(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
-    flags = (f"--size={4 * arguments.files}KiB", "--file-size=4KiB", "--segment-size=4KiB")
-    return measure_node_cpu(
-        cluster, lambda: run_mount_benchmark(cluster.list_mounts(), *flags, "--rename", "--keep")
-    )
-
-
 def run_hot_file(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
     mounts = cluster.list_mounts()
     flags = ("--workload=hot-read", f"--file-size={arguments.size}", "--keep")
@@ -192,7 +185,6 @@ def run_hot_references(cluster: LocalCluster, arguments: argparse.Namespace) -> 
 
 SCENARIOS = {
     "density": run_density,
-    "hot-directory": run_hot_directory,
     "hot-file": run_hot_file,
     "hot-duplicates": run_hot_duplicates,
     "hot-references": run_hot_references,
@@ -208,7 +200,6 @@ def main() -> None:
     parser.add_argument("--journal-size", default="8MiB")
     parser.add_argument("--size", default="16MiB", help="bytes that each host writes or reads")
     parser.add_argument("--image-mib", type=int, default=64, help="in hot-duplicates")
-    parser.add_argument("--files", type=int, default=200, help="per host, in hot-directory")
     parser.add_argument("--references", type=int, default=1 << 32, help="in hot-references")
     parser.add_argument("--idle-seconds", type=int, default=20, help="in density")
     arguments = parser.parse_args()

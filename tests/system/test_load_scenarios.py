@@ -31,11 +31,15 @@ def test_every_host_of_an_overloaded_hive_makes_progress(tmp_path):
     assert run_benchmark("overload.py", tmp_path, *flags)["2x"]["min_over_mean_host_share"] > 0
 
 
-@pytest.mark.parametrize(
-    "scenario", ["density", "hot-directory", "hot-file", "hot-duplicates", "hot-references"]
-)
+def test_every_file_of_a_hot_directory_is_read_and_listed(tmp_path):
+    flags = ["--nodes=3", "--hosts=8", "--mounts=4", "--warmup-seconds=0", "--seconds=0.5"]
+    report = run_benchmark("hot_directory.py", tmp_path, *flags)
+    assert report["chunk_count"] == report["verify"]["file_count"] >= 16
+
+
+@pytest.mark.parametrize("scenario", ["density", "hot-file", "hot-duplicates", "hot-references"])
 def test_a_scale_scenario_verifies_its_data_and_ends_consistent(tmp_path, scenario):
-    flags = ["--nodes=3", "--hosts=8", "--size=2MiB", "--files=10", "--references=80000"]
+    flags = ["--nodes=3", "--hosts=8", "--size=2MiB", "--references=80000"]
     flags += ["--image-mib=1", "--idle-seconds=1"]
     report = run_benchmark("scale.py", tmp_path, scenario, *flags)
     assert (report["chunk_count"] == 0) == (scenario == "hot-references")
