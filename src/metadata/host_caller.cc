@@ -3,22 +3,23 @@
 namespace hivefs::metadata {
 namespace {
 
-// An owner that answers but cannot drain counts as silent after this time. A host's read waits on,
-// except in a full pool, where a recursive removal must get past the file to free space.
+// An owner that answers but cannot drain counts as silent after this time. A host's read waits on.
 constexpr Duration kDrainTimeout = 20s;
+// A stalled owner can still release the inodes that have no uncommitted records.
+constexpr Duration kOutOfSpaceTimeout = 1s;
 constexpr Duration kMinRecallInterval = 2ms;
 
 }  // namespace
 
-Task<JournalId> HostCaller::RecallForRead(InodeId inode_id, const ReadHeader& header) {
+Task<Result<JournalId>> HostCaller::RecallForRead(InodeId inode_id, const ReadHeader& header) {
   const Inode inode = context_.tables.FindInode(inode_id).value_or(Inode{});
   const JournalId owner = inode.owner.journal;
   if (!owner || owner == header.mount.journal || context_.tables.GetJournal(owner).is_evicted) {
     co_return JournalId{};
   }
-  const RecallOutcome outcome = co_await Recall(
+  const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
       inode, /*for_write=*/false, kOwnerSilenceTimeout, IsReportedSilent(owner, header),
-      /*is_host_read=*/static_cast<bool>(header.mount.journal));
+      /*is_host_read=*/static_cast<bool>(header.mount.journal)));
   co_return outcome == RecallOutcome::kDraining ? owner : JournalId{};
 }
 
@@ -38,8 +39,8 @@ Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) 
     const Inode inode = context_.tables.FindInode(GetSubject(step)).value_or(Inode{});
     if (!inode.owner.journal || inode.owner.journal == journal) continue;
     const bool for_write = NeedsExclusiveAccess(step);
-    const RecallOutcome outcome = co_await Recall(
-        inode, for_write, kBusyOwnerTimeout, /*is_reported_silent=*/false, /*is_host_read=*/false);
+    const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
+        inode, for_write, kBusyOwnerTimeout, /*is_reported_silent=*/false, /*is_host_read=*/false));
     const bool is_silent = outcome == RecallOutcome::kDraining;
     if (is_silent || (for_write && outcome == RecallOutcome::kDeclined)) {
       co_return Status(
@@ -52,10 +53,12 @@ Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) 
   co_return Status();
 }
 
-Task<RecallOutcome> HostCaller::Recall(const Inode& inode, bool for_write, Duration silence_timeout,
-                                       bool is_reported_silent, bool is_host_read) {
+Task<Result<RecallOutcome>> HostCaller::Recall(const Inode& inode, bool for_write,
+                                               Duration silence_timeout, bool is_reported_silent,
+                                               bool is_host_read) {
   const RecallRequest request{{inode.id, inode.owner.generation}, GenerateRandom(), for_write};
-  TimePoint deadline = GetTime() + kDrainTimeout;
+  const TimePoint start_time = GetTime();
+  TimePoint deadline = start_time + kDrainTimeout;
   while (GetTime() < deadline) {
     const TimePoint next_attempt = GetTime() + kMinRecallInterval;
     const auto reply = co_await Call(inode.owner.journal, request, silence_timeout,
@@ -64,8 +67,16 @@ Task<RecallOutcome> HostCaller::Recall(const Inode& inode, bool for_write, Durat
       co_return RecallOutcome::kReleased;
     }
     if (!reply) break;
-    if (reply->outcome != RecallOutcome::kDraining) co_return reply->outcome;
-    if (is_host_read && !reply->is_pool_full) deadline = GetTime() + kDrainTimeout;
+    if (reply->outcome == RecallOutcome::kReleased || reply->outcome == RecallOutcome::kDeclined) {
+      co_return reply->outcome;
+    }
+    if (reply->outcome == RecallOutcome::kOutOfSpace &&
+        GetTime() >= start_time + kOutOfSpaceTimeout) {
+      co_return MakeError(ErrorCode::kNoSpace,
+                          "the pool is full, so journal {:x} cannot commit inode {}",
+                          inode.owner.journal, inode.id);
+    }
+    if (is_host_read) deadline = GetTime() + kDrainTimeout;
     co_await SleepUntil(next_attempt);
   }
   co_return RecallOutcome::kDraining;

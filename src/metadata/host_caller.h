@@ -46,8 +46,9 @@ class HostCaller {
   }
 
   // Makes the writes of another host that owns the inode visible. Returns it if it is silent.
-  Task<JournalId> RecallForRead(InodeId inode_id, const ReadHeader& header);
-  // Recalls the subjects of `steps` from other owners, or fails with kBusy.
+  // Fails with kNoSpace if a full pool keeps it from committing.
+  Task<Result<JournalId>> RecallForRead(InodeId inode_id, const ReadHeader& header);
+  // Recalls the subjects of `steps` from other owners, or fails with kBusy or kNoSpace.
   Task<Status> RecallForChange(JournalId journal, const Steps& steps);
 
  private:
@@ -56,8 +57,8 @@ class HostCaller {
 
   bool IsReportedSilent(JournalId owner, const ReadHeader& header) const;
   // Returns kDraining if the owner is silent or does not finish.
-  Task<RecallOutcome> Recall(const Inode& inode, bool for_write, Duration silence_timeout,
-                             bool is_reported_silent, bool is_host_read);
+  Task<Result<RecallOutcome>> Recall(const Inode& inode, bool for_write, Duration silence_timeout,
+                                     bool is_reported_silent, bool is_host_read);
 
   const ShardContext& context_;
   const TimePoint start_time_ = GetTime();

@@ -18,7 +18,8 @@ bool IsEntryHidden(Tables& tables, const StoredEntry& entry, JournalId reader) {
   return journal && journal != reader;
 }
 
-EntryPage ScanVisibleEntries(Tables& tables, const ReadDirectoryRequest& request) {
+EntryPage ScanVisibleEntries(Tables& tables, const ReadDirectoryRequest& request,
+                             const std::set<InodeId>& listed_files) {
   EntryPage page;
   const size_t max_count = std::clamp(request.max_count, 1U, kMaxReplyEntryCount);
   const std::string prefix = MakeKey(kEntryTag, request.directory);
@@ -26,12 +27,14 @@ EntryPage ScanVisibleEntries(Tables& tables, const ReadDirectoryRequest& request
     const auto cookie = ParseKeyPart<uint64_t>(key, kSecondPartOffset);
     if (page.entries.size() == max_count) {
       page.end_cookie = cookie;
-    } else if (IsEntryHidden(tables, entry, request.header.mount.journal)) {
-      page.hidden_files[cookie] = entry.inode;
-    } else {
-      page.entries.push_back({std::move(entry.name), entry.inode, entry.type, cookie});
+      return false;
     }
-    return page.end_cookie != cookie;
+    if (IsEntryHidden(tables, entry, request.header.mount.journal)) {
+      page.incomplete_files[cookie] = entry.inode;
+      if (!listed_files.contains(entry.inode)) return true;
+    }
+    page.entries.push_back({std::move(entry.name), entry.inode, entry.type, cookie});
+    return true;
   };
   tables.Scan<StoredEntry>(MakeKey(prefix, request.after_cookie, '\0'), GetPrefixEnd(prefix),
                            add_entry);

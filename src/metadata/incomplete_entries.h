@@ -4,6 +4,8 @@
 // Until then the entry is incomplete. Other hosts recall the file; if its owner is silent, they see
 // no entry and cannot change it.
 
+#include <set>
+
 #include "metadata/tables.h"
 
 namespace hivefs::metadata {
@@ -13,12 +15,14 @@ JournalId FindAwaitedJournal(Tables& tables, const StoredEntry& entry);
 bool IsEntryHidden(Tables& tables, const StoredEntry& entry, JournalId reader);
 
 struct EntryPage {
-  std::vector<DirectoryEntry> entries;       // Without views.
-  std::map<uint64_t, InodeId> hidden_files;  // By cookie.
-  uint64_t end_cookie = UINT64_MAX;          // Of the next entry, if there is one.
+  std::vector<DirectoryEntry> entries;           // Without views.
+  std::map<uint64_t, InodeId> incomplete_files;  // Of other hosts, by cookie.
+  uint64_t end_cookie = UINT64_MAX;              // Of the next entry, if there is one.
 };
 
-EntryPage ScanVisibleEntries(Tables& tables, const ReadDirectoryRequest& request);
+// The entries omit the incomplete files, except for `listed_files`.
+EntryPage ScanVisibleEntries(Tables& tables, const ReadDirectoryRequest& request,
+                             const std::set<InodeId>& listed_files);
 
 // Unlinks `inode` if its entry is incomplete. Call it before the inode is released.
 void RemoveIncompleteEntry(Tables& tables, const Inode& inode);

@@ -21,7 +21,8 @@ Task<Result<LeaseGrant>> ReadService::Handle(RenewLeaseRequest request) {
 
 Task<Result<GetInodeReply>> ReadService::Handle(GetInodeRequest request) {
   co_await context_.intents.AwaitInode(request.inode);
-  const JournalId silent_owner = co_await hosts_.RecallForRead(request.inode, request.header);
+  const JournalId silent_owner =
+      HIVEFS_CO_TRY(co_await hosts_.RecallForRead(request.inode, request.header));
   HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
   Inode inode = HIVEFS_CO_TRY(GetInode(request.inode));
   co_return GetInodeReply{GrantLease(request.header, silent_owner),
@@ -30,14 +31,15 @@ Task<Result<GetInodeReply>> ReadService::Handle(GetInodeRequest request) {
 
 Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
   co_await context_.intents.AwaitEntry({request.directory, request.name});
-  JournalId silent_owner = co_await hosts_.RecallForRead(request.directory, request.header);
+  JournalId silent_owner =
+      HIVEFS_CO_TRY(co_await hosts_.RecallForRead(request.directory, request.header));
   std::optional<StoredEntry> entry = context_.tables.FindEntry(request.directory, request.name);
   const uint64_t entry_log_index = context_.tables.log_index();
   const InodeId recalled = entry ? entry->inode : InodeId{};
   if (recalled && context_.IsLocal(recalled)) {
     if (silent_owner) request.header.silent_owners.push_back({silent_owner});
     co_await context_.intents.AwaitInode(recalled);
-    const JournalId owner = co_await hosts_.RecallForRead(recalled, request.header);
+    const JournalId owner = HIVEFS_CO_TRY(co_await hosts_.RecallForRead(recalled, request.header));
     if (owner) silent_owner = owner;
   }
   HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
@@ -62,7 +64,8 @@ Task<Result<LookupReply>> ReadService::Handle(LookupRequest request) {
 
 Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest request) {
   co_await context_.intents.AwaitInode(request.directory);
-  const JournalId silent_owner = co_await hosts_.RecallForRead(request.directory, request.header);
+  const JournalId silent_owner =
+      HIVEFS_CO_TRY(co_await hosts_.RecallForRead(request.directory, request.header));
   if (silent_owner) request.header.silent_owners.push_back({silent_owner});
   EntryPage page = HIVEFS_CO_TRY(co_await ReadEntryPage(request));
 
@@ -71,7 +74,7 @@ Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest reques
       .lease = GrantLease(request.header, silent_owner),
       .entries = std::move(page.entries),
       .is_end = page.end_cookie == UINT64_MAX,
-      .is_cacheable = page.hidden_files.empty() && AddInterest(request.header, directory)};
+      .is_cacheable = page.incomplete_files.empty() && AddInterest(request.header, directory)};
   size_t xattr_bytes = 0;
   for (DirectoryEntry& entry : reply.entries) {
     if (!request.with_inodes || xattr_bytes > kMaxListingXattrBytes) break;
@@ -86,14 +89,18 @@ Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest reques
 }
 
 Task<Result<EntryPage>> ReadService::ReadEntryPage(const ReadDirectoryRequest& request) {
+  // A file that waits for space is listed, so that only its own lookup fails.
+  std::set<InodeId> stalled_files;
+  const auto recall = [&](InodeId file) -> Task<> {
+    if (!(co_await hosts_.RecallForRead(file, request.header)).ok()) stalled_files.insert(file);
+  };
   // An entry that appears in a range after its recalls is concurrent with the request.
   for (uint64_t recalled_end_cookie = 0;;) {
     HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
-    EntryPage page = ScanVisibleEntries(context_.tables, request);
-    std::vector<Task<JournalId>> recalls;
-    for (const auto& [cookie, file] : page.hidden_files) {
-      if (cookie >= recalled_end_cookie)
-        recalls.push_back(hosts_.RecallForRead(file, request.header));
+    EntryPage page = ScanVisibleEntries(context_.tables, request, stalled_files);
+    std::vector<Task<>> recalls;
+    for (const auto& [cookie, file] : page.incomplete_files) {
+      if (cookie >= recalled_end_cookie) recalls.push_back(recall(file));
     }
     if (recalls.empty()) co_return page;
     recalled_end_cookie = page.end_cookie;

@@ -84,12 +84,16 @@ bool Reaper::IsAnyHostInGracePeriod(bool is_requested) const {
 Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans, HolderMap holders) {
   // An owner would release a closed orphan only after its idle timeout.
   const ReadHeader header;
-  std::vector<Task<JournalId>> recalls;
+  std::set<InodeId> stalled_orphans;
+  const auto recall = [&](InodeId id) -> Task<> {
+    const Result<JournalId> silent_owner = co_await hosts_.RecallForRead(id, header);
+    if (!silent_owner.ok() || *silent_owner) stalled_orphans.insert(id);
+  };
+  std::vector<Task<>> recalls;
   for (const InodeId id : orphans) {
-    if (!holders.contains(id)) recalls.push_back(hosts_.RecallForRead(id, header));
+    if (!holders.contains(id)) recalls.push_back(recall(id));
   }
-  std::set<JournalId> stalled_owners;
-  for (const JournalId owner : co_await AwaitAll(std::move(recalls))) stalled_owners.insert(owner);
+  co_await AwaitAll(std::move(recalls));
 
   ReapCommand command;
   size_t cost = 0;
@@ -98,7 +102,7 @@ Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans, HolderMap 
     const bool is_removable = !inode.owner.journal && holders[id].empty();
     // In a full pool the owner's uploads may be waiting for the space that this file holds.
     const JournalId owner = inode.owner.journal;
-    const bool is_discarded = owner && stalled_owners.contains(owner) && holders[id].empty() &&
+    const bool is_discarded = owner && stalled_orphans.contains(id) && holders[id].empty() &&
                               inode.IsRegularFile() && !inode.is_discarded &&
                               !silence_start_times_.contains(owner) &&
                               !context_.tables.GetJournal(owner).is_evicted;

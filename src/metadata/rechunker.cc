@@ -67,7 +67,7 @@ Task<Status> Rechunker::RechunkFiles(uint64_t max_content_version) {
 
 Task<Status> Rechunker::RechunkFile(InodeId id) {
   // An owner would release a closed file only after its idle timeout.
-  if (request_count_ > 0) co_await hosts_.RecallForRead(id, {});
+  if (request_count_ > 0) std::ignore = co_await hosts_.RecallForRead(id, {});
   while (true) {
     const Inode inode = context_.tables.FindInode(id).value_or(Inode{});
     if (inode.rechunk_ranges.empty() || inode.owner.journal || uploader_.IsPoolFull()) break;

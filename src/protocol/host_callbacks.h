@@ -10,14 +10,14 @@ namespace hivefs {
 inline constexpr Duration kRecallReplyTimeout = 300ms;
 
 enum class RecallOutcome : uint8_t {
-  kReleased,  // The release has committed.
-  kDeclined,  // All earlier writes have committed, and the host keeps the inode.
-  kDraining,  // In progress; the shard asks again with the same recall_id.
+  kReleased,    // The release has committed.
+  kDeclined,    // All earlier writes have committed, and the host keeps the inode.
+  kDraining,    // In progress; the shard asks again with the same recall_id.
+  kOutOfSpace,  // Like kDraining, but a full pool has stopped the host's commits.
 };
 
 struct RecallReply {
   RecallOutcome outcome = RecallOutcome::kDraining;
-  bool is_pool_full = false;
 };
 
 // Asks the owner to commit what it wrote to `inode` before it first saw `recall_id`, and to release

@@ -6,7 +6,8 @@
 // (host_callbacks.h). A read then sees all that the owner wrote before the request, or the last
 // committed version if the owner is silent for kOwnerSilenceTimeout. A change fails with kBusy if
 // the owner keeps the inode or is silent for kBusyOwnerTimeout; the host decides whether to retry.
-// Renaming an inode only needs its owner to drain.
+// Renaming an inode only needs its owner to drain. Both fail with kNoSpace if a full pool keeps the
+// owner from committing.
 //
 // Caching. A host may reuse a reply that is marked cacheable while (1) its lease on the shard is
 // unexpired, (2) the lease generation is unchanged, and (3) it has received no invalidation of the

@@ -1,5 +1,7 @@
 #include "client/ownership/callback_service.h"
 
+#include <cerrno>
+
 namespace hivefs {
 namespace {
 
@@ -33,8 +35,12 @@ Task<Result<RecallReply>> HostCallbackService::Handle(RecallRequest request) {
   if (is_new) scope_.Spawn(RunRecall(request, recall));
   if (!recall->outcome) co_await AwaitFor(kRecallReplyTimeout / 2, recall->finished.Wait());
   recall->reported.NotifyAll();
+  // The shard takes an error for silence.
+  const bool is_out_of_space = recall->outcome ? recall->outcome->status().ToErrno() == ENOSPC
+                                               : host_.pipeline->IsStalledByFullPool();
+  if (is_out_of_space) co_return RecallReply{RecallOutcome::kOutOfSpace};
   const RecallOutcome outcome = HIVEFS_CO_TRY(recall->outcome.value_or(RecallOutcome::kDraining));
-  co_return RecallReply{outcome, host_.pipeline->IsPoolFull()};
+  co_return RecallReply{outcome};
 }
 
 Task<> HostCallbackService::RunRecall(RecallRequest request, std::shared_ptr<Recall> recall) {

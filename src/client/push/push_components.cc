@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kProgressCheckInterval = 250ms;
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kFailoverTimeout = 5s;
-constexpr Duration kFullPoolStallTimeout = 5s;
 constexpr uint64_t kMinRecordMemoryBytes = 8 * kMiB;
 
 // Includes the record's entries in the overlay of its file.

@@ -11,6 +11,8 @@
 
 namespace hivefs {
 
+inline constexpr Duration kFullPoolStallTimeout = 5s;
+
 // The parts of the push path of one mount, and the resources that its shards share.
 struct PushComponents {
   PushComponents(Environment& environment, ShardRouter& router, std::shared_ptr<Journal> journal,

@@ -100,6 +100,13 @@ void RecordPipeline::FillStatus(HostStatus& status) const {
 
 bool RecordPipeline::IsPoolFull() const { return components_->uploader.IsPoolFull(); }
 
+bool RecordPipeline::IsStalledByFullPool() const {
+  if (!IsPoolFull()) return false;
+  HostStatus status;
+  FillStatus(status);
+  return status.backlog_age_ms * 1ms >= kFullPoolStallTimeout;
+}
+
 Task<Status> RecordPipeline::WaitUntilRegistered(ShardId shard) {
   return components_->shards.at(shard).WaitUntilRegistered();
 }

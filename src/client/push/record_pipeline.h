@@ -42,6 +42,8 @@ class RecordPipeline {
   void FillStatus(HostStatus& status) const;
   // While true, removals must be requests, because records may wait behind uploads.
   bool IsPoolFull() const;
+  // The pool is full, and a record has been waiting for several seconds.
+  bool IsStalledByFullPool() const;
 
   Task<Status> WaitUntilRegistered(ShardId shard);
   // After the registration: the inodes that earlier mounts have left locked.

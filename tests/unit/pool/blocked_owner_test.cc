@@ -30,5 +30,74 @@ TEST_F(BlockedOwnerTest, ReadWaitsWhileTheOwnerAnswersButCannotCommit) {
   EXPECT_EQ(blocked_read_count, 1);
 }
 
+// Host 0 has confirmed writes to "/directory/file" that exceed the pool and its reserve.
+class OutOfSpaceOwnerTest : public OpenFileFixture<SimulationTest> {
+ protected:
+  OutOfSpaceOwnerTest()
+      : OpenFileFixture({.metadata_shard_count = 1,
+                         .node = {.data_directories = {"/data"}, .capacity_bytes = 4 * kMiB},
+                         .host = {.journal_path = "/journal", .journal_size = 32 * kMiB}}) {
+    RunOnHost(1, [](SimulatedMount& mount) { return mount.MakeDirectory("/directory"); });
+  }
+
+  void FillPool() {
+    // A node that has any space left accepts a whole upload.
+    CommitFile(1, "/directory/filler", random_.GenerateBytes(4 * kMiB));
+    simulator_.RunFor(2s);
+  }
+
+  void WriteBeyondCapacity(const std::string& path) {
+    const TestFile file = OpenPath(0, path);
+    simulator_.fabric().Isolate(GetProcess(0).name());
+    WriteRange(file, 0, content_);
+    CloseFile(file);
+    simulator_.fabric().HealAll();
+  }
+
+  int GetReadErrno(const std::string& path) {
+    return RunOnHost(1, [&](SimulatedMount& mount) -> Task<Result<int>> {
+      co_return (co_await mount.ReadFile(path)).status().ToErrno();
+    });
+  }
+
+  void ExpectRecoveryAfterRemoval() {
+    RunOnHost(1, [](SimulatedMount& mount) { return mount.Remove("/directory/filler"); });
+    for (int epoch = 0; epoch < 3; ++epoch) {
+      simulator_.RunFor(10s);
+      CollectGarbage();
+    }
+    DrainHost(0);
+    EXPECT_TRUE(ReadPath(1, "/directory/file") == content_);
+  }
+
+  const std::string content_ = random_.GenerateBytes(2 * kMiB);
+};
+
+TEST_F(OutOfSpaceOwnerTest, ReadFailsInsteadOfReturningTheOldVersion) {
+  CommitFile(0, "/directory/file", "old");
+  FillPool();
+  WriteBeyondCapacity("/directory/file");
+  simulator_.RunFor(3s);
+  EXPECT_EQ(GetReadErrno("/directory/file"), ENOSPC);
+  RestartAfterPowerCut(0);
+  simulator_.RunFor(3s);
+  EXPECT_EQ(GetReadErrno("/directory/file"), ENOSPC);
+  ExpectRecoveryAfterRemoval();
+}
+
+TEST_F(OutOfSpaceOwnerTest, ListingHasAFileThatWasRenamedBeforeItsUpload) {
+  FillPool();
+  const TestFile file = OpenPath(0, "/directory/temporary");
+  WriteRange(file, 0, content_);
+  CloseFile(file);
+  RunOnHost(0, [](auto& mount) { return mount.Rename("/directory/temporary", "/directory/file"); });
+  const InodeId directory =
+      RunOnHost(1, [](auto& mount) { return mount.ResolvePath("/directory"); }).inode;
+  EXPECT_EQ(RunOnHost(1, [&](auto& mount) { return mount.ListDirectory(directory); }),
+            (std::vector<std::string>{"file", "filler"}));
+  EXPECT_EQ(GetReadErrno("/directory/file"), ENOSPC);
+  ExpectRecoveryAfterRemoval();
+}
+
 }  // namespace
 }  // namespace hivefs
