@@ -36,7 +36,8 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile) {
         HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
     co_return request.ReplyAttributes(AttributeReply{request.inode(), attributes});
   }
-  const bool is_permission_check = request.filesystem().HasOnlyPermissions(request.inode()) &&
+  const bool is_permission_check = !request.context().may_be_stacked &&
+                                   request.filesystem().HasOnlyPermissions(request.inode()) &&
                                    co_await IsCheckingPermissions(request.thread_id());
   const auto get_attributes = [&] {
     return request.context().stale_retries.GetAttributes(request.thread_id(), request.inode(),
@@ -130,6 +131,8 @@ Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
 Task<Status> HandleGetSpace(FuseRequest& request) {
   constexpr uint64_t kBlockSize = 4096;
   constexpr uint64_t kFreeInodeCount = uint64_t{1} << 32;  // There is no fixed inode table.
+  // overlayfs sends this request for each layer while it is being mounted.
+  if (!co_await IsInStatfs(request.thread_id())) request.context().may_be_stacked = true;
   const FilesystemSpace space = HIVEFS_CO_TRY(co_await request.filesystem().GetSpace());
   struct statvfs reply{};
   reply.f_bsize = reply.f_frsize = kBlockSize;

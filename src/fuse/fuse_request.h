@@ -21,6 +21,8 @@ struct FuseContext {
   WriteIntake& write_intake;
   PagePrefetcher& page_prefetcher;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
+  // A filesystem on top of this one can read attributes during any system call.
+  bool may_be_stacked = false;
 };
 
 // The parts of a kernel message that libfuse 3.14 does not pass to its callbacks.
@@ -45,7 +47,7 @@ class FuseRequest {
   FuseRequest& operator=(const FuseRequest&) = delete;
   ~FuseRequest() { ReplyErrno(ENOTCONN); }
 
-  const FuseContext& context() const { return context_; }
+  FuseContext& context() const { return context_; }
   Filesystem& filesystem() const { return context_.filesystem; }
   InodeId inode() const { return inode_; }
   pid_t thread_id() const { return thread_id_; }

@@ -8,6 +8,7 @@
 
 #include <csignal>
 
+#include "fuse/thread_state.h"
 #include "io/posix_file.h"
 #include "protocol/metadata.h"
 
@@ -91,6 +92,13 @@ Future<int> MountAccess::ResolvePath(std::vector<std::string> names) {
       directory = FileDescriptor(child);
     }
     return 0;
+  });
+}
+
+Future<int> MountAccess::ResolvePath(PathArgument path) {
+  return RunOnThread([path] {
+    const FileDescriptor file(open(path.ReadPath().c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    return file.IsOpen() ? 0 : errno;
   });
 }
 

@@ -12,6 +12,8 @@
 
 namespace hivefs {
 
+struct PathArgument;
+
 // System calls on this process's own mount, for effects that no FUSE notification has
 // (journal/100-kernel-file-size.md). They have no effect if the mount point no longer leads to the
 // mount. Their requests may wait for the hive, so callers bound their waits.
@@ -32,6 +34,8 @@ class MountAccess {
   Future<uint64_t> ReloadSize(InodeId inode);
   // Makes the kernel look up each of the nested directories `names`. Returns an errno, or 0.
   Future<int> ResolvePath(std::vector<std::string> names);
+  // The same for the path of another process.
+  Future<int> ResolvePath(PathArgument path);
   // These open `inode`. They do nothing, and return false, while many of them are pending.
   // `step_bytes` is at most the kernel's readahead limit.
   bool StartReadahead(InodeId inode, uint64_t begin, uint64_t end, uint64_t step_bytes);

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "async/wait.h"
+#include "fuse/thread_state.h"
 
 namespace hivefs {
 namespace {
@@ -85,6 +86,7 @@ std::optional<StaleRetryHandler::Entry> StaleRetryHandler::TakeEntry(EntryMap& e
 Task<> StaleRetryHandler::WaitForMovedDirectory(pid_t thread_id) {
   if (const std::optional<Entry> moved = TakeEntry(moved_directories_, thread_id)) {
     co_await AwaitFor(kMoveTimeout, MoveKernelEntry(moved->inode));
+    co_await AwaitFor(kMoveTimeout, MoveRenameTarget(thread_id));
   }
 }
 
@@ -93,6 +95,13 @@ Task<Status> StaleRetryHandler::MoveKernelEntry(InodeId directory) {
   const auto names = HIVEFS_CO_TRY(co_await filesystem_.GetDirectoryPath(directory));
   while (co_await access_.ResolvePath(names) == ESTALE) co_await SleepFor(1ms);
   co_return Status();
+}
+
+// The first attempt may have ended before its lookup of the target, which can have moved too.
+Task<> StaleRetryHandler::MoveRenameTarget(pid_t thread_id) {
+  const std::optional<PathArgument> target = co_await GetRenameTarget(thread_id);
+  if (!target) co_return;
+  while (co_await access_.ResolvePath(*target) == ESTALE) co_await SleepFor(1ms);
 }
 
 }  // namespace hivefs

@@ -36,6 +36,7 @@ class StaleRetryHandler {
   static std::optional<Entry> TakeEntry(EntryMap& entries, pid_t thread_id);
   Task<> WaitForMovedDirectory(pid_t thread_id);
   Task<Status> MoveKernelEntry(InodeId directory);
+  Task<> MoveRenameTarget(pid_t thread_id);
 
   Filesystem& filesystem_;
   KernelCache& kernel_cache_;

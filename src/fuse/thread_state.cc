@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <csignal>
 #include <cstdlib>
 
@@ -42,6 +43,13 @@ std::string ReadSystemCall(pid_t thread_id) {
   cached_id = size > 0 ? thread_id : 0;
   return {line.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
 }
+
+constexpr std::array kRenameAtSystemCalls{
+    SYS_renameat2,
+#ifdef SYS_renameat
+    SYS_renameat,
+#endif
+};
 
 constexpr std::array kPathSystemCalls{
     SYS_openat,   SYS_openat2,   SYS_mkdirat,    SYS_mknodat,   SYS_unlinkat,   SYS_renameat2,
@@ -83,6 +91,33 @@ Task<SystemCall> GetSystemCall(pid_t thread_id) {
 }
 
 }  // namespace
+
+Task<bool> IsInStatfs(pid_t thread_id) {
+  const SystemCall call = co_await GetSystemCall(thread_id);
+  co_return call.number == SYS_statfs || call.number == SYS_fstatfs;
+}
+
+std::string PathArgument::ReadPath() const {
+  const auto memory = OpenDescriptor(GetThreadPath(thread_id, "mem"), O_RDONLY);
+  std::array<char, PATH_MAX + 1> path{};
+  if (!memory.ok() ||
+      pread(memory->get(), path.data(), PATH_MAX, static_cast<off_t>(address)) <= 0) {
+    return "";
+  }
+  std::string start =
+      directory_descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", directory_descriptor);
+  if (path.front() == '/') start = "root";
+  return fmt::format("{}/{}", GetThreadPath(thread_id, start), path.data());
+}
+
+Task<std::optional<PathArgument>> GetRenameTarget(pid_t thread_id) {
+  const SystemCall call = co_await GetSystemCall(thread_id);
+#ifdef SYS_rename
+  if (call.number == SYS_rename) co_return PathArgument{thread_id, AT_FDCWD, call.arguments[1]};
+#endif
+  if (std::ranges::count(kRenameAtSystemCalls, call.number) == 0) co_return std::nullopt;
+  co_return PathArgument{thread_id, static_cast<int>(call.arguments[2]), call.arguments[3]};
+}
 
 Task<bool> IsInDescriptorStat(pid_t thread_id) {
   const SystemCall call = co_await GetSystemCall(thread_id);

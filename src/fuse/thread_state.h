@@ -12,6 +12,21 @@ namespace hivefs {
 bool IsThreadKilled(pid_t thread_id);
 bool IsUnmountProgram(pid_t thread_id);
 ThreadProgress GetThreadProgress(pid_t thread_id);
+// False if a STATFS request may come from the kernel itself.
+Task<bool> IsInStatfs(pid_t thread_id);
+
+// A path parameter of a system call in progress.
+struct PathArgument {
+  pid_t thread_id = 0;
+  int directory_descriptor = 0;
+  uint64_t address = 0;
+
+  // Returns the same path for use in this process, or "". It may wait for a page fault.
+  std::string ReadPath() const;
+};
+// Returns the new name if the thread is in a rename call.
+Task<std::optional<PathArgument>> GetRenameTarget(pid_t thread_id);
+
 // True if the thread, which awaits a reply, is in a system call that returns no attributes. The
 // kernel sends the same GETATTR for a permission check as for stat(2).
 Task<bool> IsCheckingPermissions(pid_t thread_id);

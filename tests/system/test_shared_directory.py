@@ -37,6 +37,21 @@ def test_stat_of_the_directory_shows_each_remote_change(directories):
         assert attributes.st_mtime_ns == remote.stat().st_mtime_ns
 
 
+def test_overlay_copies_the_current_time_of_the_directory(directories, tmp_path):
+    local, remote = directories
+    upper, work, merged = (tmp_path / name for name in ("upper", "work", "merged"))
+    for path in (upper, work, merged):
+        path.mkdir()
+    options = f"lowerdir={local.parent},upperdir={upper},workdir={work}"
+    result = run_command("mount", "-t", "overlay", "-o", options, "overlay", merged, check=False)
+    if result.returncode != 0:
+        pytest.skip(f"overlayfs is unavailable: {result.stderr}")
+    publish_file(local / "local")
+    publish_file(remote / "remote")
+    os.close(os.open(merged / "shared/0", os.O_WRONLY))
+    assert (upper / "shared").stat().st_mtime_ns == remote.stat().st_mtime_ns
+
+
 def test_permission_check_follows_each_remote_chmod(directories):
     local, remote = directories
     for index, mode in enumerate([0o777, 0o755, 0o777]):

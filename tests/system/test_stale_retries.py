@@ -1,6 +1,7 @@
 """Calls that the kernel retries only once after ESTALE do not fail with it."""
 
 import concurrent.futures
+import contextlib
 import errno
 import os
 
@@ -28,6 +29,30 @@ def test_rename_of_an_open_directory_that_another_host_has_moved(mounts, destina
     finally:
         for descriptor in descriptors.values():
             os.close(descriptor)
+
+
+@pytest.mark.parametrize("path_kind", ["absolute", "relative", "descriptor"])
+def test_rename_between_two_open_directories_that_another_host_has_moved(
+    mounts, path_kind, monkeypatch
+):
+    local, remote = mounts
+    with contextlib.ExitStack() as stack:
+        descriptors = {}
+        for name in ("old", "left", "right", "old/source", "old/target"):
+            (local / name).mkdir()
+            descriptors[name] = os.open(local / name, os.O_RDONLY)
+            stack.callback(os.close, descriptors[name])
+        (remote / "old/source").rename(remote / "left/source")
+        (remote / "old/target").rename(remote / "right/target")
+        if path_kind == "absolute":
+            os.rename(local / "left/source", local / "right/target")
+        elif path_kind == "relative":
+            stack.enter_context(monkeypatch.context()).chdir(local / "left")
+            os.rename("source", "../right/target")
+        else:
+            left, right = descriptors["left"], descriptors["right"]
+            os.rename("source", "target", src_dir_fd=left, dst_dir_fd=right)
+        assert (remote / "right/target").stat().st_ino == os.fstat(descriptors["old/source"]).st_ino
 
 
 def test_create_succeeds_while_other_hosts_create_and_remove_a_privileged_file(start_cluster):

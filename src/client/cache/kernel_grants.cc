@@ -21,7 +21,8 @@ TimePoint KernelGrants::GrantAttributes(const Inode& inode, TimePoint expiry) {
   if (cache_ == nullptr || expiry < GetTime() + ReplyTracker::kMinGrantDuration ||
       replies_.IsGuarded(inode.id))
     return {};
-  TimePoint& recorded = groups_[inode.cache_group].attribute_expiries[inode.id];
+  groups_[inode.cache_group].inodes.insert(inode.id);
+  TimePoint& recorded = attribute_expiries_[inode.id];
   recorded = std::max(recorded, expiry);
   return expiry;
 }
@@ -57,28 +58,21 @@ void KernelGrants::InheritName(InodeId directory, const std::string& name, NameG
 Task<> KernelGrants::RevokeGroup(InodeId group) {
   if (cache_ == nullptr) co_return;
   co_await replies_.WithdrawReplies(GetGroupInode(group));
-  if (IsNarrowGroup(group)) {
-    for (const auto& [id, grants] : groups_) RevokeAttributes(GetGroupInode(group), id);
-    co_return;
-  }
+  if (IsNarrowGroup(group)) co_return RevokeAttributes(GetGroupInode(group));
   co_await RevokeNames(group);
-  for (const auto& [inode, expiry] : std::exchange(groups_[group].attribute_expiries, {})) {
-    if (!IsExpired(expiry, GetTime())) InvalidateAttributes(inode);
-  }
+  for (const InodeId inode : std::exchange(groups_[group].inodes, {})) RevokeAttributes(inode);
 }
 
-Task<> KernelGrants::RevokeInode(InodeId inode, InodeId group) {
+Task<> KernelGrants::RevokeInode(InodeId inode) {
   co_await replies_.WithdrawReplies(inode);
-  if (inode == group) co_await RevokeNames(inode);
-  RevokeAttributes(inode, group);
+  co_await RevokeNames(inode);
+  RevokeAttributes(inode);
 }
 
 // An invalidation also discards the reply to a permission check in progress, which then uses the
 // kernel's old mode. During a grant, that mode is still current.
-void KernelGrants::RevokeAttributes(InodeId inode, InodeId group) {
-  const auto found = groups_.find(group);
-  if (found == groups_.end()) return;
-  const auto grant = found->second.attribute_expiries.extract(inode);
+void KernelGrants::RevokeAttributes(InodeId inode) {
+  const auto grant = attribute_expiries_.extract(inode);
   if (grant && !IsExpired(grant.mapped(), GetTime())) InvalidateAttributes(inode);
 }
 
@@ -157,13 +151,15 @@ Task<> KernelGrants::WaitForNameRemovals() {
 
 void KernelGrants::RemoveExpiredGrants() {
   const TimePoint now = GetTime();
-  const auto is_expired = [now](const auto& grant) { return IsExpired(grant.second, now); };
+  absl::erase_if(attribute_expiries_,
+                 [now](const auto& grant) { return IsExpired(grant.second, now); });
   absl::erase_if(groups_, [&](auto& item) {
     Group& group = item.second;
-    absl::erase_if(group.attribute_expiries, is_expired);
+    absl::erase_if(group.inodes,
+                   [this](InodeId inode) { return !attribute_expiries_.contains(inode); });
     absl::erase_if(group.names,
                    [now](const auto& name) { return IsExpired(name.second.expiry, now); });
-    return group.attribute_expiries.empty() && group.names.empty();
+    return group.inodes.empty() && group.names.empty();
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -41,7 +41,7 @@ class KernelGrants {
 
   Task<> RevokeGroup(InodeId group);
   // Revokes the attributes of `inode`, and its entries if it is a directory.
-  Task<> RevokeInode(InodeId inode, InodeId group);
+  Task<> RevokeInode(InodeId inode);
   void InvalidateAttributes(InodeId inode);
   Future<> InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
   Future<> RaiseSize(InodeId inode, uint64_t size);
@@ -61,17 +61,18 @@ class KernelGrants {
 
  private:
   struct Group {
-    absl::btree_map<InodeId, TimePoint> attribute_expiries;
+    absl::btree_set<InodeId> inodes;  // Those whose attributes were granted under this group.
     absl::flat_hash_map<std::string, NameGrant> names;
     TimePoint last_name_grant_time;
   };
 
-  void RevokeAttributes(InodeId inode, InodeId group);
+  void RevokeAttributes(InodeId inode);
   Task<> RevokeNames(InodeId directory);
 
   KernelCache* cache_ = nullptr;
-  ReplyTracker replies_{[this](InodeId directory) { RevokeAttributes(directory, directory); }};
+  ReplyTracker replies_{[this](InodeId directory) { RevokeAttributes(directory); }};
   absl::flat_hash_map<InodeId, Group> groups_;
+  absl::flat_hash_map<InodeId, TimePoint> attribute_expiries_;
   TimePoint name_removal_deadline_;  // A removal that is blocked for longer delays no lookup.
   Notifier name_removed_;
   TaskScope name_removals_;

@@ -37,6 +37,9 @@ void ReplyTracker::RecordReply(pid_t thread, const EntryReply& entry) {
     if (expiry != TimePoint{}) reply->first_expiry = std::min(reply->first_expiry, expiry);
   }
   reply->entries.push_back(entry);
+  if (entry.valid_until != TimePoint{} && S_ISDIR(entry.target.attributes.mode)) {
+    naming_replies_[entry.target.inode].push_back(reply);
+  }
   if (!std::exchange(is_timer_running_, true)) scope_.Spawn(WithdrawAgeingReplies());
 }
 
@@ -98,6 +101,9 @@ Task<> ReplyTracker::WithdrawAgeingReplies() {
       return reply.is_harmless && (reply.is_applied || !reply.entries.front().may_revalidate);
     });
     late_replies_.remove_if([](const ReplyPointer& reply) { return reply->is_harmless; });
+    absl::erase_if(naming_replies_, [](const auto& item) {
+      return std::ranges::all_of(item.second, [](const auto& reply) { return reply.expired(); });
+    });
   }
   is_timer_running_ = false;
 }
@@ -126,17 +132,16 @@ void ReplyTracker::RecordMove(InodeId inode, InodeId parent, const std::string& 
     return old.target.inode == inode && old.valid_until != TimePoint{} &&
            (old.parent != parent || old.name != name);
   };
+  const auto found = naming_replies_.find(inode);
+  if (found == naming_replies_.end()) return;
+  std::erase_if(found->second, [](const auto& reply) { return reply.expired(); });
   // An entry that was applied late keeps its timeout, and the withdrawal would miss it.
-  bool is_late = std::ranges::any_of(late_replies_, [&](const ReplyPointer& reply) {
-    return !reply->is_harmless && std::ranges::any_of(reply->entries, has_old_name);
-  });
-  for (const auto& [directory, entries] : guarded_entries_) {
-    is_late = is_late || std::ranges::any_of(entries, has_old_name, &GuardedEntry::reply);
-  }
-  for (const auto& [thread, reply] : unconfirmed_replies_) {
-    const EntryReply& old = reply->entries.front();
+  bool is_late = false;
+  for (const std::weak_ptr<Reply>& naming_reply : found->second) {
+    const ReplyPointer reply = naming_reply.lock();
     if (!std::ranges::any_of(reply->entries, has_old_name)) continue;
-    if (!old.may_revalidate) {
+    const EntryReply& old = reply->entries.front();
+    if (reply->is_applied || !old.may_revalidate) {
       is_late = true;
       continue;
     }
@@ -210,6 +215,7 @@ Task<> ReplyTracker::ExpireNames(ReplyPointer reply, std::vector<GuardedEntryPoi
     }
   }
   mark_instantiated();
+  for (const GuardedEntryPointer& entry : entries) entry->is_applied = true;
   co_await AwaitFor(kMaxKernelTimeout, expire_names());
   MarkWithdrawn(entries);
 }
@@ -237,7 +243,9 @@ Task<Status> ReplyTracker::CorrectEntry(GuardedEntryPointer entry, const Inode* 
   }
   const TimePoint deadline = GetTime() + 2 * kMaxKernelTimeout;
   while (!entry->is_withdrawn && (!has_same_inode || !entry->is_instantiated)) {
-    if (co_await AwaitUntil(deadline, entry->changed.Wait())) continue;
+    if (co_await AwaitUntil(entry->is_applied ? kNoDeadline : deadline, entry->changed.Wait()) ||
+        entry->is_applied)
+      continue;
     // After ESTALE the kernel unlocks the directory, and repeats the walk without cached names.
     if (std::ranges::count(refused_threads_, thread) > 0) break;
     refused_threads_.push_back(thread);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <list>
@@ -43,6 +44,7 @@ class ReplyTracker {
   struct GuardedEntry {
     EntryReply reply;
     bool is_instantiated = false;  // A late reply can now only renew the name.
+    bool is_applied = false;       // Its timeout has started, and bounds the withdrawal.
     bool is_withdrawn = false;
     Notifier changed;
   };
@@ -103,6 +105,8 @@ class ReplyTracker {
   ThreadProbe probe_;
   absl::btree_map<pid_t, ReplyPointer> unconfirmed_replies_;
   std::list<ReplyPointer> late_replies_;
+  // By directory, the replies that grant it a name. One exists until it is confirmed or withdrawn.
+  absl::flat_hash_map<InodeId, std::vector<std::weak_ptr<Reply>>> naming_replies_;
   std::map<InodeId, std::vector<GuardedEntryPointer>> guarded_entries_;
   std::vector<pid_t> refused_threads_;
   bool is_timer_running_ = false;
