@@ -72,6 +72,10 @@ class Filesystem {
   // check, a directory's times and link count may be outdated, as in that of Lookup.
   Task<Result<AttributeReply>> GetAttributes(InodeId inode, pid_t thread = 0,
                                              bool is_permission_check = false);
+  // A permission check whose reply the kernel discards uses the kernel's old mode and owners. So a
+  // GETATTR calls this after GetAttributes while HasNewPermissions. False means that they are old.
+  Task<bool> UpdateKernelPermissions(InodeId inode);
+  bool HasNewPermissions(InodeId inode);
   // True if `is_permission_check` would save a request to the hive.
   bool HasOnlyPermissions(InodeId inode);
   Task<Result<AttributeReply>> SetAttributes(Caller caller, InodeId inode, AttributeChange change);
@@ -117,6 +121,7 @@ class Filesystem {
  private:
   // Counts one operation.
   HostComponents& BeginOperation();
+  Task<> ReloadPermissions(InodeId inode);
 
   std::unique_ptr<HostComponents> host_;
 };

@@ -5,6 +5,38 @@
 #include "client/names/posix_acl.h"
 
 namespace hivefs {
+namespace {
+
+constexpr int kMaxPermissionReloadCount = 8;
+constexpr Duration kPermissionReloadTimeout = 250ms;
+
+}  // namespace
+
+bool Filesystem::HasNewPermissions(InodeId inode) {
+  const HostInodePointer target = host_->context.inodes.Find(inode);
+  return target && target->state.IsRegularFile() && target->new_permission_recipient;
+}
+
+Task<bool> Filesystem::UpdateKernelPermissions(InodeId inode) {
+  const HostInodePointer target = host_->context.inodes.Find(inode);
+  const std::optional<pid_t>& recipient = target->new_permission_recipient;
+  for (int attempt = 0; recipient && attempt < kMaxPermissionReloadCount; ++attempt) {
+    // The inode lock excludes writes, each of which discards a reply.
+    co_await (attempt % 2 == 0 ? AwaitFor(kPermissionReloadTimeout, ReloadPermissions(inode))
+                               : AwaitFor(kPermissionReloadTimeout,
+                                          host_->context.kernel.RequestLockedUpdate(inode)));
+  }
+  co_return !recipient;
+}
+
+Task<> Filesystem::ReloadPermissions(InodeId inode) {
+  const HostInodePointer file = host_->context.inodes.Find(inode);
+  if (!file || !file->new_permission_recipient) co_return;
+  const Attributes expected = file->state.attributes;
+  const bool is_applied = co_await host_->context.kernel.ReloadPermissions(inode, expected);
+  if (is_applied && expected.HasSamePermissions(file->state.attributes))
+    file->new_permission_recipient.reset();
+}
 
 bool Filesystem::HasOnlyPermissions(InodeId inode) {
   return host_->reader.HasOnlyPermissions(inode);
@@ -15,6 +47,8 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thre
   MetadataReader& reader = BeginOperation().reader;
   const HostInodePointer target = HIVEFS_CO_TRY(
       co_await (is_permission_check ? reader.GetPermissions(inode) : reader.GetInode(inode)));
+  // The kernel has kept the inode for longer than the host.
+  if (thread != 0 && target->last_lookup_time == TimePoint{}) target->new_permission_recipient = 0;
   // If Linux 7.3 discards the reply, stat reports no more than the size that the kernel has.
   if (target->handles.empty() ? target->kernel.MayHaveLowSize()
                               : !target->kernel.HasCurrentSize()) {
@@ -27,6 +61,11 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thre
         HIVEFS_CO_TRY(co_await reader.Lookup(target, entry->reply.name));
     HIVEFS_CO_TRY(
         co_await replies.CorrectEntry(entry, current ? &current->state : nullptr, thread));
+  }
+  if (auto& recipient = target->new_permission_recipient;
+      recipient && thread != 0 && !target->state.IsRegularFile()) {
+    // Without a grant, nothing has invalidated the previous reply to this thread.
+    if (std::exchange(recipient, thread) == thread) recipient.reset();
   }
   co_return reader.MakeAttributeReply(*target);
 }
@@ -102,7 +141,10 @@ Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange c
     operation.permissions = attributes.mode & ALLPERMS & ~S_ISGID;
   }
   operation.xattrs.push_back(std::move(change));
-  co_return co_await host.attributes.Apply(target, std::move(operation), caller.interrupt);
+  const uint32_t old_mode = attributes.mode;
+  HIVEFS_CO_TRY(co_await host.attributes.Apply(target, std::move(operation), caller.interrupt));
+  if (attributes.mode != old_mode) target->new_permission_recipient = 0;
+  co_return Status();
 }
 
 }  // namespace hivefs

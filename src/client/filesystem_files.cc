@@ -92,6 +92,7 @@ Task<> Filesystem::UpdateLockedFile(InodeId inode) {
   if (const HostInodePointer file = host_->context.inodes.Find(inode)) {
     co_await host_->kernel_updater.UpdateLockedFile(file);
   }
+  co_await ReloadPermissions(inode);
 }
 
 Task<Result<std::optional<FileLock>>> Filesystem::TestLock(FileHandleId handle, FileLock lock) {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "async/future.h"
-#include "base/ids.h"
+#include "protocol/inode.h"
 
 namespace hivefs {
 
@@ -24,6 +24,11 @@ class KernelCache {
   virtual Future<uint64_t> ReloadSize(InodeId inode) = 0;
   // Causes a call of Filesystem::UpdateLockedFile if it can, and completes after that.
   virtual Future<> RequestLockedUpdate(InodeId inode) = 0;
+  // Causes a call of Filesystem::GetKnownAttributes for a regular file. Returns true if the kernel
+  // then has the mode and the owners of `expected`.
+  virtual Future<bool> ReloadPermissions(InodeId /*inode*/, const Attributes& /*expected*/) {
+    return MakeReadyFuture(true);
+  }
   // Expires positive and negative entries, without detaching them if the kernel can do so.
   // Completion may wait for unanswered requests on `directory`.
   virtual Future<> InvalidateEntries(InodeId directory, std::vector<std::string> names) = 0;

@@ -48,6 +48,13 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile) {
   if (reply.status().ToErrno() == ESTALE && co_await IsInDescriptorStat(request.thread_id())) {
     reply = co_await get_attributes();
   }
+  if (reply.ok() && request.filesystem().HasNewPermissions(request.inode())) {
+    const bool is_updated = co_await request.filesystem().UpdateKernelPermissions(request.inode());
+    if (!is_updated && !co_await IsReadingAttributes(request.thread_id())) {
+      co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");
+    }
+    reply = co_await get_attributes();
+  }
   co_return request.ReplyAttributes(reply);
 }
 

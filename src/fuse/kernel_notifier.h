@@ -35,6 +35,9 @@ class KernelNotifier final : public KernelCache {
   Future<> InvalidateEntries(InodeId directory, std::vector<std::string> names) override {
     return AddJob(directory, {.expired_names = {names.begin(), names.end()}});
   }
+  Future<bool> ReloadPermissions(InodeId inode, const Attributes& expected) override {
+    return access_.ReloadPermissions(inode, expected);
+  }
   Future<> RemoveEntry(InodeId directory, std::string name) override {
     return AddJob(directory, {.removed_names = {std::move(name)}});
   }

@@ -102,4 +102,14 @@ Future<int> MountAccess::ResolvePath(PathArgument path) {
   });
 }
 
+Future<bool> MountAccess::ReloadPermissions(InodeId inode, const Attributes& expected) {
+  return RunOnThread([path = GetInodePath(inode), expected] {
+    struct statx actual{};
+    return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW,
+                 STATX_BASIC_STATS, &actual) != 0 ||
+           expected.HasSamePermissions(
+               {.mode = actual.stx_mode, .uid = actual.stx_uid, .gid = actual.stx_gid});
+  });
+}
+
 }  // namespace hivefs

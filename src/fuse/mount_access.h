@@ -12,6 +12,7 @@
 
 namespace hivefs {
 
+struct Attributes;
 struct PathArgument;
 
 // System calls on this process's own mount, for effects that no FUSE notification has
@@ -36,6 +37,8 @@ class MountAccess {
   Future<int> ResolvePath(std::vector<std::string> names);
   // The same for the path of another process.
   Future<int> ResolvePath(PathArgument path);
+  // Like KernelCache::ReloadPermissions.
+  Future<bool> ReloadPermissions(InodeId inode, const Attributes& expected);
   // These open `inode`. They do nothing, and return false, while many of them are pending.
   // `step_bytes` is at most the kernel's readahead limit.
   bool StartReadahead(InodeId inode, uint64_t begin, uint64_t end, uint64_t step_bytes);

@@ -27,8 +27,6 @@ Task<Result<EntryReply>> StaleRetryHandler::Lookup(pid_t thread_id, InodeId pare
   const EntryReply reply = HIVEFS_CO_TRY(co_await filesystem_.Lookup(parent, name));
   if (reply.has_moved) {
     RecordEntry(moved_directories_, thread_id, {parent, name, reply.target.inode});
-    // The second attempt then sends a request before it takes any lock.
-    kernel_cache_.InvalidateAttributes(parent);
   }
   if (!existing_file) co_return reply;
   // Another create could fail again. The file had this name during the call, so the call opens it.

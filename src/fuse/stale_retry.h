@@ -12,8 +12,8 @@ namespace hivefs {
 // second attempt succeed (journal/101-estale-retries.md).
 class StaleRetryHandler {
  public:
-  StaleRetryHandler(Filesystem& filesystem, KernelCache& kernel_cache, MountAccess& access)
-      : filesystem_(filesystem), kernel_cache_(kernel_cache), access_(access) {}
+  StaleRetryHandler(Filesystem& filesystem, MountAccess& access)
+      : filesystem_(filesystem), access_(access) {}
 
   // Like the methods of Filesystem.
   Task<Result<EntryReply>> Lookup(pid_t thread_id, InodeId parent, std::string name);
@@ -39,7 +39,6 @@ class StaleRetryHandler {
   Task<> MoveRenameTarget(pid_t thread_id);
 
   Filesystem& filesystem_;
-  KernelCache& kernel_cache_;
   MountAccess& access_;
   EntryMap existing_files_;     // What made each thread's create fail.
   EntryMap moved_directories_;  // What each thread's last lookup found under a new parent.

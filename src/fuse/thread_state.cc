@@ -44,6 +44,10 @@ std::string ReadSystemCall(pid_t thread_id) {
   return {line.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
 }
 
+constexpr std::array kAttributeSystemCalls{SYS_fstat,   SYS_newfstatat, SYS_statx,
+                                           SYS_lseek,   SYS_read,       SYS_readv,
+                                           SYS_pread64, SYS_preadv,     SYS_preadv2};
+
 constexpr std::array kRenameAtSystemCalls{
     SYS_renameat2,
 #ifdef SYS_renameat
@@ -91,6 +95,11 @@ Task<SystemCall> GetSystemCall(pid_t thread_id) {
 }
 
 }  // namespace
+
+Task<bool> IsReadingAttributes(pid_t thread_id) {
+  const SystemCall call = co_await GetSystemCall(thread_id);
+  co_return std::ranges::count(kAttributeSystemCalls, call.number) > 0;
+}
 
 Task<bool> IsInStatfs(pid_t thread_id) {
   const SystemCall call = co_await GetSystemCall(thread_id);

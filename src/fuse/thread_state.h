@@ -12,6 +12,8 @@ namespace hivefs {
 bool IsThreadKilled(pid_t thread_id);
 bool IsUnmountProgram(pid_t thread_id);
 ThreadProgress GetThreadProgress(pid_t thread_id);
+// True if the thread is in a system call that checks no permission of a regular file.
+Task<bool> IsReadingAttributes(pid_t thread_id);
 // False if a STATFS request may come from the kernel itself.
 Task<bool> IsInStatfs(pid_t thread_id);
 

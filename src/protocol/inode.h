@@ -40,6 +40,9 @@ struct Attributes {
   Timestamp change_time;
 
   bool operator==(const Attributes&) const = default;
+  bool HasSamePermissions(const Attributes& other) const {
+    return mode == other.mode && uid == other.uid && gid == other.gid;
+  }
 };
 
 // From `offset` to the next segment, a paged file map is stored under `id`. Before the first

@@ -102,6 +102,9 @@ struct HostInode {
   Sequence last_name_sequence;      // Of the last namespace record of this ownership.
 
   KernelFile kernel;
+  // Set while the kernel may have an older mode or owner. The value is the last thread that was
+  // sent the current ones, or 0.
+  std::optional<pid_t> new_permission_recipient;
 
   std::list<InodeId>::iterator lru_position;
   uint64_t charged_bytes = 0;

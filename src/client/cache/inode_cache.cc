@@ -95,6 +95,9 @@ void InodeCache::UpdateState(HostInode& inode, Inode state) {
     inode.kernel.RecordSizeChange(inode.state.attributes.size, state.attributes.size);
   }
   if (state.attributes.size < inode.state.attributes.size) inode.RecordTruncation();
+  if (is_known_to_kernel && !state.attributes.HasSamePermissions(inode.state.attributes)) {
+    inode.new_permission_recipient = 0;
+  }
   inode.state = std::move(state);
   if (inode.state.owner.journal) inode.interest = nullptr;
   if (inode.content) inode.content->Refresh(inode.state);

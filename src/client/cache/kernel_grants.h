@@ -39,6 +39,10 @@ class KernelGrants {
   // A rename moves a kernel entry, with its `grant`, to a name that may be cached until `limit`.
   void InheritName(InodeId directory, const std::string& name, NameGrant grant, TimePoint limit);
 
+  Future<bool> ReloadPermissions(InodeId inode, const Attributes& expected) {
+    return cache_ != nullptr ? cache_->ReloadPermissions(inode, expected) : MakeReadyFuture(true);
+  }
+  void RevokeAttributes(InodeId inode);
   Task<> RevokeGroup(InodeId group);
   // Revokes the attributes of `inode`, and its entries if it is a directory.
   Task<> RevokeInode(InodeId inode);
@@ -66,7 +70,6 @@ class KernelGrants {
     TimePoint last_name_grant_time;
   };
 
-  void RevokeAttributes(InodeId inode);
   Task<> RevokeNames(InodeId directory);
 
   KernelCache* cache_ = nullptr;

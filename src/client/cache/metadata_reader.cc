@@ -255,8 +255,11 @@ AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
   if (inode.IsOwned() && inode.content) {
     inode.state.attributes.mapped_bytes = inode.content->GetMappedBytes();
   }
+  // The revocation of a grant could discard the reply that carries new permissions.
   const TimePoint expiry =
-      host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest));
+      inode.new_permission_recipient
+          ? TimePoint{}
+          : host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest));
   // The kernel then passes this reply to its caller, and does not apply it (KernelUpdater).
   if (!inode.handles.empty() && !inode.kernel.MayApplyReplies()) {
     host_.kernel.InvalidateAttributes(inode.id());

@@ -1,0 +1,48 @@
+# Permission checks on discarded replies, and three smaller cache faults
+
+Sources are `fs/fuse` of Linux 6.12. The tests of the first three faults failed in their first run on the old code.
+
+## An open that a completed `chmod` forbade
+
+`fuse_permission` sends `GETATTR` and then checks the inode's mode, not the reply's. `fuse_change_attributes`
+discards the reply after any overlapping invalidation, write or other reply. The host causes exactly that
+for an open file that another host has resized (100). So after `truncate` and `chmod 600` on one host,
+another user's `open` on a second host succeeded.
+
+The host now notes when a mode or owner changes. Until the kernel is known to have the new ones, it grants
+no attribute caching, so that no revocation can discard a reply either.
+
+- For a regular file, a `GETATTR` waits while a thread of the mount looks the inode up and compares the
+  result of `statx`. Every second attempt holds the inode lock, which excludes writes. After 8 failures a
+  call that may be checking permissions gets `ESTALE`. That needs a resize on this host that waits for another.
+- Such a lookup would move a directory's entry. There, a second `GETATTR` of one thread proves the first.
+
+Checking permissions in `OPEN` was rejected: it misses `access`, and a wrong denial sends no request.
+
+## overlayfs saw old directory times
+
+The host answers a `GETATTR` inside `open` from permissions alone (121), but a copy-up reads times there.
+A mount of overlayfs sends `STATFS` for its layers. After a `STATFS` from anything but a readable
+`statfs` call, the host no longer takes that shortcut. The caller's mount table was no alternative: nearly every
+container has some overlay.
+
+## `rename` of one moved directory over another
+
+The first attempt ends before the kernel names the target (101). The host now reads that path from the
+caller's system call, and resolves it on its own thread before the second attempt.
+
+## What FUSE does not allow
+
+- **A stopped mount and a descheduled caller.** A reply has only relative timeouts, and
+  `fuse_change_entry_timeout` adds them to the time at which the caller resumes. Only a notification
+  ends one early. A second process could send it, which only moves the assumption to that process. The
+  alternative is a timeout of 0, a request for every path component.
+- **A starved caller and a busy directory lock.** `fuse_reverse_inval_entry` takes the directory's lock,
+  and a `GETATTR` does not tell whether its caller holds it. The host can wait forever, let an outdated name
+  be used, or answer `ESTALE`. It now does the last only while the starved caller has not run; before, it
+  also did so in the second after that.
+
+## Scans
+
+`ReplyTracker::RecordMove` scanned all tracked replies at each directory lookup, and the revocation of one
+inode scanned all groups. Both now use an index by inode.
