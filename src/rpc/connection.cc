@@ -5,6 +5,7 @@
 #include "async/wait.h"
 #include "base/codec.h"
 #include "rpc/endpoint.h"
+#include "rpc/stream_splice.h"
 
 namespace hivefs {
 namespace {
@@ -39,6 +40,16 @@ Status DecodeError(const Buffer& payload) {
   return error;
 }
 
+Status CheckNodeRole(const Identity& peer) {
+  if (peer.role == Role::kNode) return {};
+  return {ErrorCode::kPermissionDenied, "the peer has no node credential"};
+}
+
+Task<Status> WriteRelayedPeer(Stream& stream, const Identity& peer) {
+  OutgoingRpcFrame frame{{.type = RpcFrameType::kRelayedPeer}, EncodeToBuffers(peer)};
+  return stream.Write(SerializeRpcFrames({&frame, 1}));
+}
+
 Status ValidateHello(const IncomingRpcFrame& frame) {
   if (frame.header.type == RpcFrameType::kRefusal) return DecodeError(frame.payload);
   if (frame.header.type != RpcFrameType::kHello) {
@@ -63,21 +74,24 @@ Status CheckReplySize(const BufferList& reply, const RpcMemoryAccount& account) 
 }  // namespace
 
 RpcConnection::RpcConnection(uint64_t id, std::string peer_address, EventLoop& loop,
-                             std::shared_ptr<RpcConnectionObserver> observer)
+                             Network& network, std::shared_ptr<RpcConnectionObserver> observer)
     : id_(id),
       peer_address_(std::move(peer_address)),
       loop_(loop),
+      network_(network),
       observer_(std::move(observer)) {}
 
-void RpcConnection::StartOutgoing(Network& network, const std::optional<Closure>& previous) {
+void RpcConnection::StartOutgoing(const std::optional<Closure>& previous,
+                                  const std::string& relay_address) {
   is_outgoing_ = true;
+  requests_relay_ = !relay_address.empty();
   if (previous && previous->was_unresponsive &&
       GetTime() < previous->time + kUnresponsiveRetention) {
     is_unresponsive_ = true;
     send_queue_.SuspendRequests(previous->reason);
   }
-  Start(ConnectAt(previous ? previous->time + kMinReconnectInterval : TimePoint::min(), &network,
-                  peer_address_));
+  Start(ConnectAt(previous ? previous->time + kMinReconnectInterval : TimePoint::min(), &network_,
+                  requests_relay_ ? relay_address : peer_address_));
 }
 
 void RpcConnection::StartIncoming(std::unique_ptr<PendingStream> pending) {
@@ -150,6 +164,7 @@ void RpcConnection::CloseOnLoop(const Status& cause) {
   }
   send_queue_.Close(reason);
   observer_->RemoveConnection(*this);
+  if (is_outgoing_ && !is_established_ && !is_refusal) observer_->ReportFailure(peer_address_);
   // The caller may be one of the tasks.
   loop_.Post([self] {
     self->tasks_.reset();
@@ -160,9 +175,9 @@ void RpcConnection::CloseOnLoop(const Status& cause) {
 Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
   stream_ = HIVEFS_CO_TRY(co_await open_stream);
   peer_ = stream_->GetPeerIdentity();
-  memory_account_ = std::make_shared<RpcMemoryAccount>(observer_->GetMemoryBudget(peer_));
   RpcFrameReader reader(*stream_, [this] { HandleReceivedBytes(); });
   HIVEFS_CO_TRY(co_await ExchangeHellos(reader));
+  memory_account_ = std::make_shared<RpcMemoryAccount>(observer_->GetMemoryBudget(peer_));
   is_established_ = true;
   if (failure_detector_.RecordPong(GetTime())) SendPing();
   if (!is_outgoing_) tasks_->Spawn(RunUntilFailure(RunWriter()));
@@ -193,22 +208,55 @@ Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
 Task<Status> RpcConnection::ExchangeHellos(RpcFrameReader& reader) {
   const OutgoingRpcFrame hello{{.type = RpcFrameType::kHello, .method_id = kWireVersion}};
   if (is_outgoing_) {
-    if (peer_.role != Role::kNode) {
-      co_return Status(ErrorCode::kPermissionDenied, "the peer has no node credential");
+    if (requests_relay_) {
+      HIVEFS_CO_TRY(co_await WriteFrame(
+          {{.type = RpcFrameType::kRelayRequest}, EncodeToBuffers(peer_address_)}));
+      const IncomingRpcFrame answer =
+          HIVEFS_CO_TRY(co_await reader.ReadFrame(kMaxHelloPayloadSize));
+      HIVEFS_CO_TRY(AdoptRelayedPeer(answer));
     }
+    HIVEFS_CO_TRY(CheckNodeRole(peer_));
     HIVEFS_CO_TRY(co_await WriteFrame(hello));
     tasks_->Spawn(RunUntilFailure(RunWriter()));
   }
-  const IncomingRpcFrame peer_hello =
-      HIVEFS_CO_TRY(co_await reader.ReadFrame(kMaxHelloPayloadSize));
+  IncomingRpcFrame frame = HIVEFS_CO_TRY(co_await reader.ReadFrame(kMaxHelloPayloadSize));
+  if (!is_outgoing_ && frame.header.type == RpcFrameType::kRelayedPeer) {
+    HIVEFS_CO_TRY(AdoptRelayedPeer(frame));
+    frame = HIVEFS_CO_TRY(co_await reader.ReadFrame(kMaxHelloPayloadSize));
+  }
   if (is_closed_) co_return Status();
-  Status admission = ValidateHello(peer_hello);
+  if (!is_outgoing_ && !relay_ && frame.header.type == RpcFrameType::kRelayRequest) {
+    std::string target_address = HIVEFS_CO_TRY(Decode<std::string>(frame.payload));
+    co_return co_await ForwardConnection(std::move(target_address));
+  }
+  Status admission = ValidateHello(frame);
   if (admission.ok()) admission = observer_->AdmitPeer(*this);
   if (is_outgoing_) co_return admission;
   if (admission.ok()) co_return co_await WriteFrame(hello);
   const OutgoingRpcFrame refusal{{.type = RpcFrameType::kRefusal}, EncodeToBuffers(admission)};
   std::ignore = co_await WriteFrame(refusal);
   co_return admission;
+}
+
+// A node may call every method anyway, so its statement of an identity is trusted.
+Status RpcConnection::AdoptRelayedPeer(const IncomingRpcFrame& frame) {
+  HIVEFS_TRY(CheckNodeRole(peer_));
+  if (frame.header.type != RpcFrameType::kRelayedPeer) {
+    return {ErrorCode::kCorruption, "malformed message: the relay did not name the peer"};
+  }
+  relay_ = std::exchange(peer_, HIVEFS_TRY(Decode<Identity>(frame.payload)));
+  return {};
+}
+
+Task<Status> RpcConnection::ForwardConnection(std::string target_address) {
+  HIVEFS_CO_TRY(observer_->AdmitPeer(*this));
+  HIVEFS_CO_TRY(observer_->AdmitRelay(*this, target_address));
+  const auto target = HIVEFS_CO_TRY(co_await network_.Connect(std::move(target_address)));
+  HIVEFS_CO_TRY(co_await WriteRelayedPeer(*target, peer_));
+  HIVEFS_CO_TRY(co_await WriteRelayedPeer(*stream_, target->GetPeerIdentity()));
+  // From here on the two ends detect failures.
+  failure_detector_ = {};
+  co_return co_await SpliceStreams(*stream_, *target);
 }
 
 Task<Status> RpcConnection::WriteFrame(OutgoingRpcFrame frame) {
@@ -238,6 +286,8 @@ Status RpcConnection::HandleFrame(IncomingRpcFrame frame) {
       break;
     case RpcFrameType::kHello:
     case RpcFrameType::kRefusal:
+    case RpcFrameType::kRelayRequest:
+    case RpcFrameType::kRelayedPeer:
       return {ErrorCode::kCorruption, "malformed message: a second hello"};
   }
   return {};
@@ -256,7 +306,7 @@ Status RpcConnection::RefuseFrame(const RpcFrameHeader& header, const Status& re
 
 void RpcConnection::HandleReceivedBytes() {
   failure_detector_.RecordReceivedBytes();
-  if (std::exchange(is_unresponsive_, false)) send_queue_.ResumeRequests();
+  if (is_unresponsive_ && is_unresponsive_.exchange(false)) send_queue_.ResumeRequests();
   if (!is_established_) return;
   // On a slow link the peer's ping waits behind its data, so the data itself is acknowledged.
   const TimePoint now = GetTime();
@@ -305,7 +355,8 @@ Task<Status> RpcConnection::MonitorPeer() {
     const std::string message =
         fmt::format("no response for {} ms", failure_detector_.GetSilence() / 1ms);
     if (failure_detector_.IsCloseTimeoutReached()) co_return Status(ErrorCode::kTimeout, message);
-    if (!std::exchange(is_unresponsive_, true)) {
+    if (!is_unresponsive_.exchange(true)) {
+      if (is_outgoing_) observer_->ReportFailure(peer_address_);
       send_queue_.SuspendRequests(
           Status(ErrorCode::kUnavailable, message).WithContext(DescribePeer()));
     }

@@ -18,11 +18,14 @@ class RpcConnectionObserver {
  public:
   virtual ~RpcConnectionObserver() = default;
 
-  // An error from these two closes the connection.
+  // An error from these three closes the connection.
   virtual Status AdmitPeer(RpcConnection& connection) = 0;
+  virtual Status AdmitRelay(RpcConnection& connection, const std::string& target_address) = 0;
   virtual Status RegisterJournal(RpcConnection& connection, JournalId journal) = 0;
   virtual void DispatchRequest(RpcConnection& connection, IncomingRpcFrame request) = 0;
   virtual void RemoveConnection(RpcConnection& connection) = 0;
+  // An outgoing connection could not be established, or has become unresponsive.
+  virtual void ReportFailure(const std::string& address) = 0;
   // Returns null for a peer that shares no budget.
   virtual std::shared_ptr<RpcMemoryBudget> GetMemoryBudget(const Identity& peer) = 0;
   // Limits the rate at which peers can cause warnings.
@@ -42,11 +45,12 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
     bool was_unresponsive = false;
   };
 
-  RpcConnection(uint64_t id, std::string peer_address, EventLoop& loop,
+  RpcConnection(uint64_t id, std::string peer_address, EventLoop& loop, Network& network,
                 std::shared_ptr<RpcConnectionObserver> observer);
 
-  // `previous` is the closure of the last connection to this address.
-  void StartOutgoing(Network& network, const std::optional<Closure>& previous);
+  // `previous` is the closure of the last connection to this address. With a `relay_address`,
+  // the node there forwards the connection.
+  void StartOutgoing(const std::optional<Closure>& previous, const std::string& relay_address);
   void StartIncoming(std::unique_ptr<PendingStream> pending);
   // Takes effect asynchronously.
   void Close(Status reason);
@@ -60,10 +64,12 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   Future<Status> WaitUntilClosed();
 
   bool IsEstablished() const { return is_established_; }
+  bool IsUnresponsive() const { return is_unresponsive_; }
   uint64_t id() const { return id_; }
   RpcSendQueue& send_queue() { return send_queue_; }
   // Valid from RpcConnectionObserver::AdmitPeer on.
   const Identity& peer() const { return peer_; }
+  const std::optional<Identity>& relay() const { return relay_; }
   // Valid once the connection dispatches requests.
   const std::shared_ptr<RpcMemoryAccount>& memory_account() const { return memory_account_; }
 
@@ -76,6 +82,8 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
 
   Task<Status> RunReader(Task<StreamResult> open_stream);
   Task<Status> ExchangeHellos(RpcFrameReader& reader);
+  Status AdoptRelayedPeer(const IncomingRpcFrame& frame);
+  Task<Status> ForwardConnection(std::string target_address);
   Task<Status> WriteFrame(OutgoingRpcFrame frame);
   Status HandleFrame(IncomingRpcFrame frame);
   Status RefuseFrame(const RpcFrameHeader& header, const Status& reason);
@@ -89,11 +97,14 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   const uint64_t id_;
   const std::string peer_address_;
   EventLoop& loop_;
+  Network& network_;
   const std::shared_ptr<RpcConnectionObserver> observer_;
   RpcSendQueue send_queue_;
   std::shared_ptr<RpcMemoryAccount> memory_account_;
   std::atomic<bool> is_established_ = false;
+  std::atomic<bool> is_unresponsive_ = false;
   Identity peer_;
+  std::optional<Identity> relay_;
 
   mutable std::mutex closure_mutex_;
   std::optional<Closure> closure_;
@@ -101,7 +112,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
 
   // Once started, only loop_ accesses these.
   bool is_outgoing_ = false;
-  bool is_unresponsive_ = false;
+  bool requests_relay_ = false;
   bool is_writing_ = false;
   bool is_closed_ = false;
   // When the first bytes since the last write arrived.

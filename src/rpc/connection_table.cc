@@ -8,22 +8,30 @@ Status MakeShutdownError() { return {ErrorCode::kUnavailable, "the process is st
 }  // namespace
 
 Result<std::shared_ptr<RpcConnection>> RpcConnectionTable::GetConnection(
-    const Destination& destination, Channel channel) {
+    const Destination& destination, Channel channel, RpcRoute route) {
   const std::lock_guard lock(mutex_);
   if (is_closed_) return MakeShutdownError();
   if (const auto* journal = std::get_if<JournalId>(&destination)) {
     const auto entry = journal_connections_.find(*journal);
-    if (entry != journal_connections_.end()) return entry->second.rbegin()->second;
+    if (entry != journal_connections_.end()) {
+      for (auto newest = entry->second.rbegin(); newest != entry->second.rend(); ++newest) {
+        if (!newest->second->IsUnresponsive()) return newest->second;
+      }
+      return entry->second.rbegin()->second;
+    }
     return MakeError(ErrorCode::kUnavailable, "the host of journal {:016x} is not connected",
                      *journal);
   }
   const auto& address = std::get<std::string>(destination);
-  ConnectionPointer& connection = outgoing_[channel][address];
+  const auto relay = route == RpcRoute::kCurrent ? relays_.find(address) : relays_.end();
+  const bool is_direct = relay == relays_.end();
+  ConnectionPointer& connection =
+      is_direct ? outgoing_[channel][address] : relay->second.connections[channel];
   const auto closure = connection ? connection->GetClosure() : std::nullopt;
   if (!connection || closure) {
     connection = CreateConnection(address, SelectLoop(channel));
     if (channel == Channel::kControl && own_journal_) SendAnnouncement(*connection);
-    connection->StartOutgoing(environment_.GetNetwork(), closure);
+    connection->StartOutgoing(closure, is_direct ? "" : relay->second.address);
   }
   return connection;
 }
@@ -67,9 +75,44 @@ void RpcConnectionTable::SetRevocationTimes(std::map<std::string, Timestamp> rev
   if (revocation_times == revocation_times_) return;
   revocation_times_ = std::move(revocation_times);
   for (const auto& [id, connection] : admitted_) {
-    const Status status = CheckRevocation(connection->peer());
+    const Status status = CheckRevocation(*connection);
     if (!status.ok()) connection->Close(status);
   }
+}
+
+void RpcConnectionTable::SetNodeAddresses(std::vector<std::string> addresses) {
+  const std::lock_guard lock(mutex_);
+  node_addresses_ = std::move(addresses);
+}
+
+std::vector<std::string> RpcConnectionTable::ListNodeAddresses() {
+  const std::lock_guard lock(mutex_);
+  return node_addresses_;
+}
+
+bool RpcConnectionTable::IsNodeAddress(const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count(node_addresses_, address) > 0;
+}
+
+bool RpcConnectionTable::SetRelay(const std::string& address, const std::string& relay_address) {
+  const std::lock_guard lock(mutex_);
+  return relays_.try_emplace(address, Relay{relay_address}).second;
+}
+
+bool RpcConnectionTable::RemoveRelay(const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  const auto relay = relays_.extract(address);
+  if (relay.empty()) return false;
+  for (const auto& [channel, connection] : relay.mapped().connections) {
+    connection->Close({ErrorCode::kUnavailable, "the route has changed"});
+  }
+  return true;
+}
+
+void RpcConnectionTable::SetFailureCallback(std::function<void(const std::string&)> callback) {
+  const std::lock_guard lock(mutex_);
+  failure_callback_ = std::move(callback);
 }
 
 void RpcConnectionTable::CloseAll() {
@@ -80,6 +123,10 @@ void RpcConnectionTable::CloseAll() {
   for (const auto& [channel, by_address] : std::exchange(outgoing_, {})) {
     for (const auto& [address, connection] : by_address) connections[connection->id()] = connection;
   }
+  for (const auto& [address, relay] : std::exchange(relays_, {})) {
+    for (const auto& [channel, connection] : relay.connections)
+      connections[connection->id()] = connection;
+  }
   journal_connections_.clear();
   lock.unlock();
   for (const auto& [id, connection] : connections) connection->Close(MakeShutdownError());
@@ -88,7 +135,7 @@ void RpcConnectionTable::CloseAll() {
 Status RpcConnectionTable::AdmitPeer(RpcConnection& connection) {
   const std::lock_guard lock(mutex_);
   if (is_closed_) return MakeShutdownError();
-  HIVEFS_TRY(CheckRevocation(connection.peer()));
+  HIVEFS_TRY(CheckRevocation(connection));
   // Nodes and administrators are exempt, so that hosts cannot lock them out.
   if (connection.peer().IsHost() && admitted_.size() >= kMaxConnectionCount) {
     return MakeError(ErrorCode::kUnavailable, "the node has reached its limit of {} connections",
@@ -96,6 +143,21 @@ Status RpcConnectionTable::AdmitPeer(RpcConnection& connection) {
   }
   admitted_.emplace(connection.id(), connection.shared_from_this());
   incoming_handshakes_.erase(connection.id());
+  return {};
+}
+
+Status RpcConnectionTable::AdmitRelay(RpcConnection& connection,
+                                      const std::string& target_address) {
+  if (!IsNodeAddress(target_address)) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "cannot relay to {:?}, which is not a node of the pool", target_address);
+  }
+  const std::lock_guard lock(mutex_);
+  if (connection.peer().IsHost() && forwarded_.size() >= kMaxForwardedCount) {
+    return MakeError(ErrorCode::kUnavailable, "the node already relays {} connections",
+                     kMaxForwardedCount);
+  }
+  forwarded_.insert(connection.id());
   return {};
 }
 
@@ -127,6 +189,13 @@ void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
   UnregisterJournal(connection);
   incoming_handshakes_.erase(connection.id());
   admitted_.erase(connection.id());
+  forwarded_.erase(connection.id());
+}
+
+void RpcConnectionTable::ReportFailure(const std::string& address) {
+  if (!IsNodeAddress(address)) return;
+  const std::lock_guard lock(mutex_);
+  if (failure_callback_) failure_callback_(address);
 }
 
 std::shared_ptr<RpcMemoryBudget> RpcConnectionTable::GetMemoryBudget(const Identity& peer) {
@@ -134,19 +203,14 @@ std::shared_ptr<RpcMemoryBudget> RpcConnectionTable::GetMemoryBudget(const Ident
 }
 
 bool RpcConnectionTable::ConsumeWarningQuota() {
-  constexpr Duration kInterval = 1s;
-  constexpr int kMaxBurstCount = 60;
   const std::lock_guard lock(mutex_);
-  if (GetTime() < next_warning_time_) return false;
-  next_warning_time_ =
-      std::max(next_warning_time_, GetTime() - (kMaxBurstCount * kInterval)) + kInterval;
-  return true;
+  return warning_limiter_.ConsumeToken(GetTime());
 }
 
 RpcConnectionTable::ConnectionPointer RpcConnectionTable::CreateConnection(std::string peer_address,
                                                                            EventLoop& loop) {
   return std::make_shared<RpcConnection>(++last_connection_id_, std::move(peer_address), loop,
-                                         shared_from_this());
+                                         environment_.GetNetwork(), shared_from_this());
 }
 
 EventLoop& RpcConnectionTable::SelectLoop(Channel channel) {
@@ -161,6 +225,11 @@ EventLoop& RpcConnectionTable::SelectLoop(Channel channel) {
 void RpcConnectionTable::SendAnnouncement(RpcConnection& connection) const {
   connection.send_queue().PushReply(
       {{.type = RpcFrameType::kAnnouncement}, EncodeToBuffers(own_journal_)});
+}
+
+Status RpcConnectionTable::CheckRevocation(const RpcConnection& connection) const {
+  if (const auto& relay = connection.relay()) HIVEFS_TRY(CheckRevocation(*relay));
+  return CheckRevocation(connection.peer());
 }
 
 Status RpcConnectionTable::CheckRevocation(const Identity& peer) const {

@@ -4,10 +4,14 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "rpc/handler_table.h"
+#include "rpc/rate_limiter.h"
 
 namespace hivefs {
+
+enum class RpcRoute : uint8_t { kCurrent, kDirect };
 
 // A process's connections, and the rules that admit them. Thread-safe.
 class RpcConnectionTable final : public RpcConnectionObserver,
@@ -16,6 +20,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   // Beyond this count of unfinished handshakes, the oldest is closed.
   static constexpr size_t kMaxHandshakeCount = 2048;
   static constexpr size_t kMaxConnectionCount = 16384;
+  static constexpr size_t kMaxForwardedCount = 1024;
 
   RpcConnectionTable(Environment& environment, std::shared_ptr<RpcHandlerTable> handlers,
                      size_t host_memory_bytes)
@@ -25,7 +30,8 @@ class RpcConnectionTable final : public RpcConnectionObserver,
 
   // Opens a connection to an address that has none.
   Result<std::shared_ptr<RpcConnection>> GetConnection(const Destination& destination,
-                                                       Channel channel);
+                                                       Channel channel,
+                                                       RpcRoute route = RpcRoute::kCurrent);
   void AddIncoming(std::unique_ptr<PendingStream> pending);
   // A server spreads all connections over all loops. A client keeps its control connections on the
   // main loop, with their callers, and its bulk connections on the other loops.
@@ -33,23 +39,38 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   void AnnounceJournal(JournalId journal);
   void PublishToHosts(const OutgoingRpcFrame& request);
   void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times);
+  void SetNodeAddresses(std::vector<std::string> addresses);
+  std::vector<std::string> ListNodeAddresses();
+  bool IsNodeAddress(const std::string& address);
+  // These return whether the current route to `address` has changed. SetRelay replaces no relay.
+  bool SetRelay(const std::string& address, const std::string& relay_address);
+  bool RemoveRelay(const std::string& address);
+  // `callback` gets the nodes of ReportFailure, and must not call the table.
+  void SetFailureCallback(std::function<void(const std::string&)> callback);
   // Releases the connections, which own the table.
   void CloseAll();
 
   Status AdmitPeer(RpcConnection& connection) override;
+  Status AdmitRelay(RpcConnection& connection, const std::string& target_address) override;
   Status RegisterJournal(RpcConnection& connection, JournalId journal) override;
   void DispatchRequest(RpcConnection& connection, IncomingRpcFrame request) override;
   void RemoveConnection(RpcConnection& connection) override;
+  void ReportFailure(const std::string& address) override;
   std::shared_ptr<RpcMemoryBudget> GetMemoryBudget(const Identity& peer) override;
   bool ConsumeWarningQuota() override;
 
  private:
   using ConnectionPointer = std::shared_ptr<RpcConnection>;
+  struct Relay {
+    std::string address;
+    std::map<Channel, ConnectionPointer> connections;
+  };
 
   // These require mutex_.
   ConnectionPointer CreateConnection(std::string peer_address, EventLoop& loop);
   EventLoop& SelectLoop(Channel channel);
   void SendAnnouncement(RpcConnection& connection) const;
+  Status CheckRevocation(const RpcConnection& connection) const;
   Status CheckRevocation(const Identity& peer) const;
   void UnregisterJournal(const RpcConnection& connection);
 
@@ -64,14 +85,18 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   std::optional<OutgoingRpcFrame> published_request_;
   uint64_t last_connection_id_ = 0;
   size_t assigned_loop_count_ = 0;
-  TimePoint next_warning_time_ = TimePoint::min();
-  // The latest connection to each address, which may be closed.
+  RateLimiter warning_limiter_{1s, /*max_burst_count=*/60};
+  std::vector<std::string> node_addresses_;
+  std::function<void(const std::string&)> failure_callback_;
+  // The latest direct connection to each address, which may be closed.
   std::map<Channel, std::map<std::string, ConnectionPointer>> outgoing_;
+  std::map<std::string, Relay> relays_;  // By the address of the unreachable node.
   // By connection id.
+  std::set<uint64_t> forwarded_;
   std::map<uint64_t, ConnectionPointer> incoming_handshakes_;
   std::map<uint64_t, ConnectionPointer> admitted_;
   std::map<uint64_t, JournalId> announced_journals_;
-  // A host that reconnects may briefly have several; calls use the newest.
+  // A host that reconnects or uses a relay has several; calls use the newest responsive one.
   absl::flat_hash_map<JournalId, std::map<uint64_t, ConnectionPointer>> journal_connections_;
   std::map<std::string, Timestamp> revocation_times_;
 };

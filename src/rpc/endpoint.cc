@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
-#include "rpc/connection_table.h"
+#include "rpc/route_monitor.h"
 
 namespace hivefs {
 namespace {
@@ -13,11 +13,6 @@ constexpr Duration kIdleProbeInterval = 15s;
 constexpr Duration kMinReconnectDelay = 120ms;
 constexpr Duration kRefusedReconnectDelay = 2s;
 constexpr Duration kAcceptRetryDelay = 100ms;
-
-OutgoingRpcFrame MakeRequestFrame(ShardId shard, Method method, BufferList request) {
-  return {{.type = RpcFrameType::kRequest, .method_id = method.GetId(), .shard = shard},
-          std::move(request)};
-}
 
 class StreamRpcEndpoint final : public RpcEndpoint {
  public:
@@ -58,6 +53,10 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     connections_->SetRevocationTimes(std::move(revocation_times));
   }
 
+  void SetNodeAddresses(std::vector<std::string> addresses) override {
+    connections_->SetNodeAddresses(std::move(addresses));
+  }
+
   Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                BufferList request) override {
     HIVEFS_CO_TRY(CheckRpcPayloadSize(request).WithContext(method.name));
@@ -65,14 +64,8 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     if (!connection->IsEstablished() && GetTotalSize(request) < method.control_fallback_bytes) {
       connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, Channel::kControl));
     }
-    RpcSendQueue& queue = connection->send_queue();
-    const RpcSendQueue::ReplyPromise promise;
-    const uint64_t call_id =
-        HIVEFS_CO_TRY(queue.PushCall(MakeRequestFrame(shard, method, std::move(request)), promise));
-    absl::Cleanup cancel_call = [&] { queue.CancelCall(call_id); };
-    Result<Buffer> reply = co_await promise.GetFuture();
-    std::move(cancel_call).Cancel();
-    co_return reply;
+    co_return co_await connection->send_queue().Call(
+        MakeRequestFrame(shard, method, std::move(request)));
   }
 
   void SendRaw(Destination destination, ShardId shard, Method method, BufferList request) override {
@@ -139,6 +132,7 @@ class StreamRpcEndpoint final : public RpcEndpoint {
   const std::shared_ptr<RpcConnectionTable> connections_;
 
   // Only the main loop accesses these.
+  RpcRouteMonitor route_monitor_{*this, *connections_};
   TimePoint next_probe_time_ = TimePoint::min();
   std::map<std::string, TaskScope> reconnect_tasks_;
   TaskScope tasks_;

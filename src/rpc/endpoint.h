@@ -43,7 +43,7 @@ class HandlerRegistration {
 // order. A call has no timeout of its own: it fails when the connection breaks or the peer stops
 // answering pings for about a second, with kUnavailable if it was not sent and kOutcomeUnknown
 // otherwise. A call to a shard with no handler fails with kNotLeader. ShardId 0 addresses the
-// process itself.
+// process itself. A node that stays unreachable is called through another that reaches it.
 class RpcEndpoint {
  public:
   // `caller` stays valid until the handler finishes.
@@ -68,6 +68,8 @@ class RpcEndpoint {
   // Replaces the revocation list, and closes the connections that it covers. A credential is
   // refused if its key is listed with a time after its issue time.
   virtual void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) = 0;
+  // The pool's nodes. Connections are relayed only through these, and only to these.
+  virtual void SetNodeAddresses(std::vector<std::string> addresses) = 0;
 
   virtual Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                        BufferList request) = 0;

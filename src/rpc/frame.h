@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "io/network.h"
+#include "protocol/method.h"
 #include "rpc/memory_budget.h"
 
 namespace hivefs {
@@ -26,7 +27,9 @@ enum class RpcFrameType : uint32_t {
   kAnnouncement,  // A JournalId.
   kPing,
   kPong,
-  kProgress,  // The sender is receiving bytes.
+  kProgress,      // The sender is receiving bytes.
+  kRelayRequest,  // The address of the node to which the receiver should forward the connection.
+  kRelayedPeer,   // From a relay: the Identity of the other end.
 };
 
 struct RpcFrameHeader {
@@ -50,6 +53,8 @@ struct IncomingRpcFrame {
   RpcFrameHeader header;
   Buffer payload;
 };
+
+OutgoingRpcFrame MakeRequestFrame(ShardId shard, Method method, BufferList request);
 
 // Sets each payload_size, and moves the payloads into the result.
 BufferList SerializeRpcFrames(std::span<OutgoingRpcFrame> frames);

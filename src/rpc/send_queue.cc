@@ -1,5 +1,7 @@
 #include "rpc/send_queue.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace hivefs {
 namespace {
 
@@ -8,13 +10,22 @@ constexpr size_t kBatchByteCount = kMiB;
 
 }  // namespace
 
+Task<Result<Buffer>> RpcSendQueue::Call(OutgoingRpcFrame frame) {
+  const ReplyPromise promise;
+  const uint64_t call_id = HIVEFS_CO_TRY(PushCall(std::move(frame), promise));
+  absl::Cleanup cancel_call = [&] { CancelCall(call_id); };
+  Result<Buffer> reply = co_await promise.GetFuture();
+  std::move(cancel_call).Cancel();
+  co_return reply;
+}
+
 Result<uint64_t> RpcSendQueue::PushCall(OutgoingRpcFrame frame, const ReplyPromise& reply) {
   std::unique_lock lock(mutex_);
   if (!refusal_.ok()) return refusal_;
   const uint64_t call_id = ++last_call_id_;
   frame.header.call_id = call_id;
   calls_.emplace_hint(calls_.end(), call_id,
-                      Call{reply, requests_.insert(requests_.end(), std::move(frame))});
+                      PendingCall{reply, requests_.insert(requests_.end(), std::move(frame))});
   WakeWriter(lock);
   return call_id;
 }
@@ -117,7 +128,7 @@ std::optional<RpcSendQueue::ReplyPromise> RpcSendQueue::RemoveCall(uint64_t call
   const std::lock_guard lock(mutex_);
   auto entry = calls_.extract(call_id);
   if (entry.empty()) return std::nullopt;
-  Call& call = entry.mapped();
+  PendingCall& call = entry.mapped();
   if (call.unsent_frame) requests_.erase(*call.unsent_frame);
   return std::move(call.reply);
 }

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "async/future.h"
+#include "async/task.h"
 #include "rpc/frame.h"
 
 namespace hivefs {
@@ -17,17 +18,13 @@ namespace hivefs {
 // limit, and the connection limits replies by GetReplyByteCount.
 class RpcSendQueue {
  public:
-  using ReplyPromise = Promise<Result<Buffer>>;
-
-  // Returns the call id.
-  Result<uint64_t> PushCall(OutgoingRpcFrame frame, const ReplyPromise& reply);
+  Task<Result<Buffer>> Call(OutgoingRpcFrame frame);
   void PushOneWayRequest(OutgoingRpcFrame frame);
   // For every frame that is not a request. These overtake requests.
   void PushReply(OutgoingRpcFrame frame);
 
-  // These ignore an unknown `call_id`.
+  // Ignores an unknown `call_id`.
   void CompleteCall(uint64_t call_id, Result<Buffer> reply);
-  void CancelCall(uint64_t call_id);
 
   // Fails all calls, and refuses requests with `reason` until ResumeRequests. Calls that were sent
   // fail with kOutcomeUnknown.
@@ -45,18 +42,22 @@ class RpcSendQueue {
 
  private:
   using FrameList = std::list<OutgoingRpcFrame>;
-  struct Call {
+  using ReplyPromise = Promise<Result<Buffer>>;
+  struct PendingCall {
     ReplyPromise reply;
     std::optional<FrameList::iterator> unsent_frame;
   };
 
+  // Returns the call id.
+  Result<uint64_t> PushCall(OutgoingRpcFrame frame, const ReplyPromise& reply);
+  void CancelCall(uint64_t call_id);
   void WakeWriter(std::unique_lock<std::mutex>& lock);
   std::optional<ReplyPromise> RemoveCall(uint64_t call_id);
 
   mutable std::mutex mutex_;
   FrameList requests_;
   FrameList replies_;
-  absl::btree_map<uint64_t, Call> calls_;
+  absl::btree_map<uint64_t, PendingCall> calls_;
   uint64_t last_call_id_ = 0;
   size_t one_way_byte_count_ = 0;
   size_t reply_byte_count_ = 0;

@@ -31,7 +31,7 @@ ShardMapCache::ShardMapCache(RpcEndpoint& endpoint, ShardMap map,
         }
         co_return EmptyReply{};
       });
-  PublishVersion();
+  UpdateEndpoint();
 }
 
 std::shared_ptr<const ShardMap> ShardMapCache::GetMap() const {
@@ -43,7 +43,7 @@ void ShardMapCache::UpdateMap(ShardMap map) {
   const std::lock_guard lock(mutex_);
   if (map.version <= map_->version) return;
   const auto previous = std::exchange(map_, std::make_shared<const ShardMap>(std::move(map)));
-  PublishVersion();
+  UpdateEndpoint();
   if (!keeps_nodes_connected_) return;
   for (const NodeInfo& node : previous->nodes) {
     if (std::ranges::count(map_->nodes, node.address, &NodeInfo::address) == 0) {
@@ -67,7 +67,10 @@ void ShardMapCache::RequestRefresh(NodeId source, uint64_t min_version) {
     std::ignore = tasks_.Submit([this] { return RefreshMap(); });
 }
 
-void ShardMapCache::PublishVersion() {
+void ShardMapCache::UpdateEndpoint() {
+  std::vector<std::string> addresses;
+  std::ranges::transform(map_->nodes, std::back_inserter(addresses), &NodeInfo::address);
+  endpoint_.SetNodeAddresses(std::move(addresses));
   endpoint_.SetRevocationTimes(map_->revocation_times);
   endpoint_.PublishToHosts(ShardMapVersionRequest::kMethod,
                            EncodeToBuffers(ShardMapVersionRequest{map_->version}));

@@ -27,7 +27,7 @@ class ShardMapCache {
   void RequestRefresh(NodeId source = {}, uint64_t min_version = 0);
 
  private:
-  void PublishVersion();
+  void UpdateEndpoint();
   // Returns nullopt if no fetch is due.
   std::optional<std::string> TakeRefreshAddress();
   Task<> RefreshMap();

@@ -79,6 +79,7 @@ void SimulatedFabric::Partition(const std::vector<std::string>& left,
 }
 
 void SimulatedFabric::HealAll() {
+  blocks_relays_ = false;
   blocked_links_.clear();
   isolated_names_.clear();
   for (const auto& socket : ListSockets()) socket->ScheduleDelivery();

@@ -33,6 +33,8 @@ class SimulatedFabric {
   void Partition(const std::vector<std::string>& left, const std::vector<std::string>& right);
   // Blocks both directions between `name` and all other machines.
   void Isolate(const std::string& name) { isolated_names_.insert(name); }
+  // Resets each new connection that requests a relay, so that no blocked link is bypassed.
+  void BlockRelays() { blocks_relays_ = true; }
   void HealAll();
   bool IsBlocked(const std::string& source, const std::string& destination) const;
   // Breaks the connections of `name` at both ends, each with `probability`.
@@ -52,6 +54,7 @@ class SimulatedFabric {
   SimulatedScheduler& scheduler_;
   LatencyModel latency_{.minimum = 50us, .maximum = 300us};
   uint64_t sent_bytes_ = 0;
+  bool blocks_relays_ = false;
   uint32_t next_port_ = 32768;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> isolated_names_;

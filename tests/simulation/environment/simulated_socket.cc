@@ -1,5 +1,7 @@
 #include "simulation/environment/simulated_socket.h"
 
+#include "rpc/frame.h"
+
 namespace hivefs {
 namespace {
 
@@ -8,6 +10,11 @@ constexpr Duration kRetransmitInterval = 200ms;
 
 Status MakeResetError(const std::string& peer_name) {
   return MakeError(ErrorCode::kUnavailable, "the connection to {} is closed", peer_name);
+}
+
+bool IsRelayRequest(std::string_view bytes) {
+  constexpr RpcFrameType kType = RpcFrameType::kRelayRequest;
+  return bytes.starts_with(std::string_view(reinterpret_cast<const char*>(&kType), sizeof(kType)));
 }
 
 class SocketStream final : public Stream {
@@ -69,6 +76,10 @@ Task<Status> SimulatedSocket::Write(BufferList data) {
   std::string bytes;
   bytes.reserve(GetTotalSize(data));
   for (const Buffer& segment : data) bytes.append(segment.view());
+  if (fabric_.blocks_relays_ && IsRelayRequest(bytes)) {
+    AbortBothEnds();
+    co_return MakeResetError(remote_.name());
+  }
   unread_bytes_ += bytes.size();
   fabric_.sent_bytes_ += bytes.size();
   if (!bytes.empty()) SendSegment(Buffer::FromString(std::move(bytes)));

@@ -54,6 +54,19 @@ Task<> FaultSchedule::WaitUntilFaultsEnd() {
   while (faults_.size() > 0) co_await SleepFor(100ms);
 }
 
+Task<> FaultSchedule::CutLinkPermanently() {
+  if (cluster_.options().node_count < 3) co_return;
+  const Daemons daemons = cluster_.ListDaemons();
+  std::array names{random_.PickElement(daemons)->name(), PickNode().name()};
+  if (random_.GenerateBool()) std::ranges::reverse(names);
+  RecordFault("permanent_link_cut", fmt::format("{} to {}", names[0], names[1]));
+  context_.simulator().fabric().BlockLink(names[0], names[1]);
+  for (const std::string& name : names) context_.BeginDisconnection(name);
+  co_await SleepFor(20s);  // An idle host probes its connections every 15 s.
+  for (const std::string& name : names) context_.EndDisconnection(name);
+  co_await SleepFor(5s);
+}
+
 Task<> FaultSchedule::CrashHost() { return CrashDaemons({&random_.PickElement(cluster_.hosts())}); }
 
 Task<> FaultSchedule::CrashNode() { return CrashDaemons({&PickNode()}); }
@@ -130,6 +143,7 @@ Task<> FaultSchedule::PartitionNetwork() {
                    direction);
     }
   }
+  if (random_.GenerateBool()) fabric.BlockRelays();
   RecordFault(direction <= 1 ? "one_way_partition" : "partition", "");
   for (const SimulatedDaemon* daemon : daemons) context_.BeginDisconnection(daemon->name());
   co_await SleepFor(GenerateOutageDuration());

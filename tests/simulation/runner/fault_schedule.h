@@ -21,6 +21,8 @@ class FaultSchedule {
   // Starts faults for `duration`.
   Task<> Run(Duration duration);
   Task<> WaitUntilFaultsEnd();
+  // Requires that all other faults have ended. Returns once both ends should use a relay.
+  Task<> CutLinkPermanently();
 
  private:
   using Fault = Task<> (FaultSchedule::*)();

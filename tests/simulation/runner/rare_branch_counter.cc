@@ -20,6 +20,7 @@ constexpr std::pair<const char*, std::string_view> kBranches[] = {
     {"branch.damaged_chunk_queued_for_repair", "is queued for repair"},
     {"branch.replica_removed", "removed the replica of shard"},
     {"branch.gc_epoch_delayed", " is delayed"},
+    {"branch.connection_relayed", "relaying through"},
 };
 
 class CountingSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {

@@ -155,7 +155,9 @@ class SeedRun {
     for (const auto& workload : workloads_) workload->StartActors();
     co_await faults_.Run(random_.GenerateDuration(5s, 30s));
     // In a full pool, the removal of a node ends only when the workload has finished.
-    co_await AwaitFor(20s, faults_.WaitUntilFaultsEnd());
+    if (co_await AwaitFor(20s, faults_.WaitUntilFaultsEnd()) && random_.GenerateBool(0.2)) {
+      co_await faults_.CutLinkPermanently();
+    }
     co_return Status();
   }
 

@@ -6,9 +6,17 @@ namespace {
 
 using BlockedOwnerTest = OpenFileFixture<SimulationTest>;
 
-// The owner reaches one node at a time. Only for the file's metadata leader is it not silent.
 TEST_F(BlockedOwnerTest, ReadWaitsWhileTheOwnerAnswersButCannotCommit) {
-  int blocked_read_count = 0;
+  CommitFile(0, "/file", "old");
+  const TestFile file = OpenPath(0, "/file");
+  GetProcess(0).disk().options().sync_latency = {.minimum = 40s, .maximum = 40s};
+  WriteRange(file, 0, "new");
+  const TimePoint start_time = GetTime();
+  EXPECT_EQ(ReadPath(1, "/file"), "new");
+  EXPECT_GT(GetTime() - start_time, 30s);
+}
+
+TEST_F(BlockedOwnerTest, OwnerThatReachesOneNodeCommitsThroughIt) {
   for (const SimulatedNode& reachable_node : cluster_.nodes()) {
     CommitFile(0, "/file", "old");
     const TestFile file = OpenPath(0, "/file");
@@ -19,15 +27,14 @@ TEST_F(BlockedOwnerTest, ReadWaitsWhileTheOwnerAnswersButCannotCommit) {
     const std::string content = random_.GenerateBytes(512 * kKiB);
     WriteRange(file, 0, content);
     SyncFile(file);
-    blocked_read_count += RunOnHost(1, [](SimulatedMount& mount) -> Task<Result<int>> {
-      co_return co_await AwaitFor(60s, mount.ReadFile("/file")) ? 0 : 1;
-    });
+    const TimePoint sync_time = GetTime();
+    simulator_.RunFor(5s);
+    EXPECT_TRUE(ReadPath(1, "/file") == content);
+    EXPECT_LT(GetTime() - sync_time, 10s);
+    CloseFile(file);
     simulator_.fabric().HealAll();
     simulator_.RunFor(10s);
-    EXPECT_TRUE(ReadPath(1, "/file") == content);
-    CloseFile(file);
   }
-  EXPECT_EQ(blocked_read_count, 1);
 }
 
 // Host 0 has confirmed writes to "/directory/file" that exceed the pool and its reserve.

@@ -43,6 +43,7 @@ TEST_F(SurplusCopyTest, SurvivesWhenBothHoldersMissedADeletionAndANewUpload) {
   for (SimulatedNode& node : cluster_.nodes()) node.process().Kill();
   restored_holder.disk().RestoreSnapshot(snapshot);
   // The holders cannot finish their recovery, so they stay behind the third voter.
+  simulator_.fabric().BlockRelays();
   simulator_.fabric().Partition({stopped_holder.name()}, {restored_holder.name()});
   for (SimulatedNode& node : cluster_.nodes()) node.Start();
   simulator_.RunFor(5s);

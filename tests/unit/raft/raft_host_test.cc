@@ -123,6 +123,7 @@ TEST_F(RaftHostTest, StalledConnectionsOfRunningLeaderCauseElectionOnlyIfTheyLas
   StartCluster({.node_count = 4});
   const uint64_t term = cluster_->GetStatus(1).term;
   const auto stall_connections = [this] {
+    simulator_.fabric().BlockRelays();
     for (const uint32_t node : {2, 3}) {
       simulator_.fabric().BlockLink(GetProcess(1).name(), GetProcess(node).name());
     }

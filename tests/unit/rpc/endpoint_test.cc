@@ -225,6 +225,92 @@ TEST_F(RpcEndpointTest, RefusesWrongRoleAndRevokedHost) {
   EXPECT_THAT(CallNode().message(), HasSubstr("revoked"));
 }
 
+class RelayTest : public RpcEndpointTest {
+ protected:
+  RelayTest() {
+    RpcEndpoint& endpoint = StartEndpoint(relay_);
+    TakeValue(relay_.Call([&] { return endpoint.Listen("relay:1"); }));
+    for (const auto& [name, member] : endpoints_) member->SetNodeAddresses({kAddress, "relay:1"});
+    AnnounceJournal(host_);
+  }
+
+  Status CallAfterCut(const std::string& source = "host", const std::string& destination = "node") {
+    simulator_.fabric().BlockLink(source, destination);
+    EXPECT_FALSE(CallNode().ok());
+    simulator_.RunFor(1s);
+    return CallNode({.padding = Buffer::FromString(std::string(10 * kMiB, 'x'))});
+  }
+
+  SimulatedProcess& relay_ = simulator_.AddProcess("relay", {});
+};
+
+TEST_F(RelayTest, CarriesCallsBothWaysUntilTheLinkHeals) {
+  for (const auto& [source, destination] : {std::pair("host", "node"), std::pair("node", "host")}) {
+    for (const Duration outage : {0s, 60s}) {
+      EXPECT_OK(CallAfterCut(source, destination));
+      simulator_.RunFor(outage);
+      EXPECT_OK(CallHost());
+      simulator_.fabric().HealAll();
+      simulator_.RunFor(1s);
+      relay_.Pause();
+      EXPECT_OK(CallHost());
+      EXPECT_OK(CallNode());
+      relay_.Resume();
+    }
+  }
+}
+
+TEST_F(RelayTest, FailedNodeCostsLittleTraffic) {
+  node_.CutPower();
+  EXPECT_FALSE(CallNode().ok());
+  const uint64_t sent_bytes = simulator_.fabric().sent_bytes();
+  simulator_.RunFor(100s);
+  EXPECT_LT(simulator_.fabric().sent_bytes() - sent_bytes, 12 * kKiB);  // One call every 2 s.
+}
+
+TEST_F(RelayTest, NodeRefusesARevokedCallerOrRelay) {
+  ASSERT_OK(CallAfterCut());
+  for (const char* key : {"host", "node/relay"}) {
+    node_endpoint_.SetRevocationTimes({{key, {.seconds = INT64_MAX}}});
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      simulator_.RunFor(300ms);
+      EXPECT_FALSE(CallNode().ok());
+    }
+    node_endpoint_.SetRevocationTimes({});
+    simulator_.RunFor(10s);
+    EXPECT_OK(CallNode());
+  }
+}
+
+TEST_F(RelayTest, ForwardsOnlyToNodesOfThePool) {
+  const auto request_relay = [this] {
+    const auto stream = SendRawHeaders({});
+    OutgoingRpcFrame frame{{.type = RpcFrameType::kRelayRequest},
+                           EncodeToBuffers(std::string("relay:1"))};
+    TakeValue(Await(stream->Write(SerializeRpcFrames({&frame, 1}))));
+    RpcFrameReader reader(*stream, [] {});
+    return Await(reader.ReadFrame(kKiB)).status();
+  };
+  EXPECT_OK(request_relay());
+  node_endpoint_.SetNodeAddresses({kAddress});
+  EXPECT_FALSE(request_relay().ok());
+}
+
+TEST_F(RelayTest, OnlyANodeMayStateAnotherIdentity) {
+  for (SimulatedProcess* process : {&host_, &relay_}) {
+    const Status status = Await(process->Submit([process]() -> Task<Status> {
+      const auto stream = HIVEFS_CO_TRY(co_await process->GetNetwork().Connect(kAddress));
+      std::vector<OutgoingRpcFrame> frames{
+          {{.type = RpcFrameType::kRelayedPeer}, EncodeToBuffers(Identity{Role::kAdmin, "admin"})},
+          {kHello}};
+      HIVEFS_CO_TRY(co_await stream->Write(SerializeRpcFrames(frames)));
+      RpcFrameReader reader(*stream, [] {});
+      co_return (co_await reader.ReadFrame(0)).status();
+    }));
+    EXPECT_EQ(status.ok(), process == &relay_);
+  }
+}
+
 TEST_F(RpcEndpointTest, RemovingAHandlerAnswersItsCallers) {
   const auto call = StartCall(host_, kAddress, {.delay_ms = 5000});
   simulator_.RunFor(1s);
