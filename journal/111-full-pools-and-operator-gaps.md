@@ -44,7 +44,7 @@ It also handles a restored disk, and writing a lost file's content again heals e
 A node exits when its Raft log or key-value store cannot be written. A ballast file would be consumed by
 the same program that filled the disk. Waiting inside the store's synchronous writes would block an event
 loop, which peers cannot tell from an exit. A system test now fills a majority's disks, and checks that
-restarts alone recover everything once there is space.
+restarts alone recover everything once there is space. [114](114-waiting-for-space.md) changed this.
 
 Scenario C1 had hung once on an early build. It passed 186 consecutive runs, 150 of them six at a time on
 8 cores, so the cause was not found.

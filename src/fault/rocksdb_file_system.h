@@ -4,8 +4,7 @@
 
 namespace hivefs {
 
-// Routes RocksDB's writes, directory changes and table reads through `disk`. Its lock file and its
-// diagnostic log, which it never reads, are not covered.
+// Routes RocksDB's table reads through `disk`.
 std::shared_ptr<rocksdb::FileSystem> CreateRocksDbFileSystem(BlockingDisk& disk);
 
 }  // namespace hivefs

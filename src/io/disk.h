@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <memory>
 #include <span>
 #include <string>
@@ -9,12 +10,18 @@
 #include "async/task.h"
 #include "base/buffer.h"
 #include "base/status.h"
+#include "base/units.h"
 
 namespace hivefs {
 
 // The alignment of direct I/O. A power loss may damage any block of this size that has an unsynced
 // write, so a format never rewrites a block that holds synced data.
 inline constexpr size_t kDiskBlockSize = 4096;
+
+inline constexpr Duration kFullDiskRetryInterval = 500ms;
+inline bool IsDiskFull(const Status& status) {
+  return status.ToErrno() == ENOSPC || status.ToErrno() == EDQUOT;
+}
 
 // An open file, usable from any loop. Operations start at once, run concurrently, and keep the file
 // and their buffers alive until they complete. Errors are kErrno and name the path.

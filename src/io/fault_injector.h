@@ -15,7 +15,7 @@ class FaultInjector {
   virtual ~FaultInjector() = default;
 
   virtual BlockingDisk& GetDisk() = 0;
-  // Routes RocksDB's file access through GetDisk.
+  // Routes RocksDB's table reads through GetDisk.
   virtual std::shared_ptr<rocksdb::FileSystem> GetRocksDbFileSystem() = 0;
   virtual std::unique_ptr<Network> WrapNetwork(std::unique_ptr<Network> network) = 0;
 };

@@ -1,16 +1,10 @@
 #include "io/rocksdb_manifest.h"
 
-#include <filesystem>
-
 #include "base/checksum.h"
 #include "base/key.h"
 
 namespace hivefs {
 namespace {
-
-using rocksdb::IODebugContext;
-using rocksdb::IOOptions;
-using rocksdb::IOStatus;
 
 constexpr const char* kRecordFileName = "/SYNCED-MANIFEST";
 constexpr uint32_t kRecordVersion = 1;
@@ -22,6 +16,8 @@ std::string EncodeRecord(uint64_t length, std::string_view name) {
   return MakeKey(ComputeCrc32c(body), body);
 }
 
+}  // namespace
+
 Status RecordManifestLength(BlockingDisk& disk, const std::filesystem::path& manifest,
                             uint64_t length) {
   const std::string path = manifest.parent_path().string() + kRecordFileName;
@@ -32,53 +28,6 @@ Status RecordManifestLength(BlockingDisk& disk, const std::filesystem::path& man
   HIVEFS_TRY(file->Sync());
   HIVEFS_TRY(disk.RenameFile(file->path(), path));
   return disk.SyncDirectory(manifest.parent_path());
-}
-
-class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
- public:
-  ManifestFile(std::unique_ptr<FSWritableFile> file, BlockingDisk& disk, std::string path)
-      : FSWritableFileOwnerWrapper(std::move(file)), disk_(disk), path_(std::move(path)) {}
-
-  IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
-    IOStatus status = target()->Sync(options, debug);
-    if (!status.ok()) return status;
-    return ToRocksDbStatus(RecordManifestLength(disk_, path_, GetFileSize(options, debug)));
-  }
-  IOStatus Fsync(const IOOptions& options, IODebugContext* debug) override {
-    return Sync(options, debug);
-  }
-
- private:
-  BlockingDisk& disk_;
-  const std::string path_;
-};
-
-class ManifestTrackingFileSystem final : public rocksdb::FileSystemWrapper {
- public:
-  ManifestTrackingFileSystem(const std::shared_ptr<FileSystem>& files, BlockingDisk& disk)
-      : FileSystemWrapper(files), disk_(disk) {}
-
-  const char* Name() const override { return "ManifestTracking"; }
-
-  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
-                           std::unique_ptr<rocksdb::FSWritableFile>* result,
-                           IODebugContext* debug) override {
-    IOStatus status = target()->NewWritableFile(path, options, result, debug);
-    if (status.ok() && std::filesystem::path(path).filename().string().starts_with("MANIFEST-")) {
-      *result = std::make_unique<ManifestFile>(std::move(*result), disk_, path);
-    }
-    return status;
-  }
-
- private:
-  BlockingDisk& disk_;
-};
-
-}  // namespace
-
-std::shared_ptr<rocksdb::FileSystem> TrackSyncedManifestLength(
-    std::shared_ptr<rocksdb::FileSystem> files, BlockingDisk& disk) {
-  return std::make_shared<ManifestTrackingFileSystem>(std::move(files), disk);
 }
 
 Status RemoveUnsyncedManifestTail(BlockingDisk& disk, const std::string& directory) {
@@ -105,19 +54,6 @@ Status RemoveUnsyncedManifestTail(BlockingDisk& disk, const std::string& directo
   HIVEFS_TRY(manifest->Sync());
   // After a crash without power loss, the two files that were read may not be durable yet.
   return disk.SyncDirectory(directory);
-}
-
-IOStatus ToRocksDbStatus(const Status& status) {
-  switch (status.ToErrno()) {
-    case 0:
-      return {};
-    case ENOENT:
-      return IOStatus::PathNotFound(status.message());
-    case ENOSPC:
-      return IOStatus::NoSpace(status.message());
-    default:
-      return IOStatus::IOError(status.message());
-  }
 }
 
 }  // namespace hivefs

@@ -5,19 +5,17 @@
 // SYNCED-MANIFEST, and the rest is removed before the store opens. Damage to synced bytes remains
 // an error.
 
-#include <rocksdb/file_system.h>
+#include <filesystem>
 
 #include "io/blocking_disk.h"
 
 namespace hivefs {
 
-// Returns `files` with the recording of the synced length added.
-std::shared_ptr<rocksdb::FileSystem> TrackSyncedManifestLength(
-    std::shared_ptr<rocksdb::FileSystem> files, BlockingDisk& disk);
+// Call it after each sync of `manifest`.
+Status RecordManifestLength(BlockingDisk& disk, const std::filesystem::path& manifest,
+                            uint64_t length);
 
 // The store in `directory` must not be open.
 Status RemoveUnsyncedManifestTail(BlockingDisk& disk, const std::string& directory);
-
-rocksdb::IOStatus ToRocksDbStatus(const Status& status);
 
 }  // namespace hivefs

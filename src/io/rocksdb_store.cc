@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "io/rocksdb_manifest.h"
+#include "io/rocksdb_writes.h"
 #include "io/thread_pool.h"
 
 namespace hivefs {
@@ -184,11 +185,12 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(
   HIVEFS_TRY(RemoveUnsyncedManifestTail(disk, directory));
   rocksdb::Options database_options = MakeOptions(options.memory_bytes);
   if (!files) files = rocksdb::FileSystem::Default();
-  auto database_environment =
-      rocksdb::NewCompositeEnv(TrackSyncedManifestLength(std::move(files), disk));
+  const auto adapter = std::make_shared<RocksDbWriteAdapter>(files, disk);
+  auto database_environment = rocksdb::NewCompositeEnv(adapter);
   database_options.env = database_environment.get();
   rocksdb::DB* database = nullptr;
   HIVEFS_TRY(ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory));
+  adapter->EnableWaitingForSpace();
   return std::make_unique<RocksDbStore>(environment, std::move(lock),
                                         std::move(database_environment),
                                         std::unique_ptr<rocksdb::DB>(database));

@@ -130,7 +130,14 @@ Task<Status> RaftSharedLog::WriteFrame(uint64_t sequence, Buffer frame) {
   segment->last_sequence = sequence;
   written_bytes_ += frame.size();
   lock.unlock();
-  co_return co_await file->WriteAndSync(offset, {frame});
+  // A copy-on-write filesystem needs space for an overwrite. Each attempt writes the whole frame,
+  // so it does not depend on the pages of a failed sync.
+  for (bool is_first = true;; is_first = false) {
+    const Status status = co_await file->WriteAndSync(offset, {frame});
+    if (!IsDiskFull(status)) co_return status;
+    if (is_first) spdlog::error("waiting for disk space: {}", status.message());
+    co_await SleepFor(kFullDiskRetryInterval);
+  }
 }
 
 RaftSharedLog::Segment* RaftSharedLog::SelectSegment(size_t frame_size) {

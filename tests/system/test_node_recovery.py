@@ -137,18 +137,36 @@ def test_nodes_that_are_killed_and_restarted_in_turn_cause_no_error(cluster):
     cluster.assert_consistent()
 
 
-def test_disks_that_another_program_has_filled_lose_nothing(start_cluster):
+@pytest.mark.parametrize("path", ["/", "/store/"])
+def test_nodes_wait_while_another_program_has_filled_their_disks(start_cluster, path):
     cluster = start_cluster(fault_injection=True)
     hashes = write_version(cluster, 1)
     content = generate_bytes(4096 * KIB, "journaled")
     with open(cluster.get_mount(0) / "journaled", "wb") as file:
-        cluster.run_cluster_command("disk-fault", "node-0", "node-1", no_space=1)
+        cluster.run_cluster_command("disk-fault", "node-0", "node-1", no_space=1, path=path)
         file.write(content)
-    wait_until(lambda: "No space left" in cluster.read_log("node-0"))
-    cluster.run_cluster_command("disk-fault", "node-0", "node-1")
-    # A service manager starts the nodes that have exited.
-    wait_until(lambda: cluster.start("node-*") or cluster.get_status()["health"] == "ok")
+    with ThreadPoolExecutor() as executor:
+        collection = executor.submit(cluster.collect_garbage)  # It flushes the key-value stores.
+        try:
+            wait_until(lambda: "waiting for disk space" in cluster.read_log("node-0"))
+        finally:
+            cluster.run_cluster_command("disk-fault", "node-0", "node-1")
+        collection.result()
+    cluster.wait_until_healthy()
     cluster.drain(0)
     assert (cluster.get_mount(1) / "journaled").read_bytes() == content
     assert read_hashes(cluster, hashes) == hashes
     cluster.assert_consistent()
+
+
+def test_one_full_disk_does_not_stop_reads_or_removals(start_cluster):
+    cluster = start_cluster(fault_injection=True)
+    hashes = write_version(cluster, 1)
+    cluster.drain(0)
+    cluster.run_cluster_command("disk-fault", "node-0", no_space=1)
+    for index in range(16):
+        (cluster.get_mount(0) / f"directory-{index}").mkdir()
+        (cluster.get_mount(1) / f"directory-{index}").rmdir()
+    assert read_hashes(cluster, hashes) == hashes
+    cluster.run_cluster_command("disk-fault", "node-0")
+    cluster.wait_until_healthy()

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <rocksdb/file_system.h>
+
+#include <atomic>
+
+#include "io/blocking_disk.h"
+
+namespace hivefs {
+
+// Routes RocksDB's writes and directory changes through a BlockingDisk, and records the synced
+// length of the MANIFEST. Its lock file and its diagnostic log are not covered.
+class RocksDbWriteAdapter final : public rocksdb::FileSystemWrapper {
+ public:
+  RocksDbWriteAdapter(const std::shared_ptr<FileSystem>& files, BlockingDisk& disk)
+      : FileSystemWrapper(files), disk_(disk) {}
+
+  // From now on a write waits while the disk is full, because its failure would make the database
+  // read-only. A failed sync is never repeated: the kernel may have dropped the dirty pages.
+  void EnableWaitingForSpace() { waits_for_space_ = true; }
+
+  const char* Name() const override { return "WriteAdapter"; }
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* result,
+                                    rocksdb::IODebugContext* debug) override;
+  rocksdb::IOStatus NewDirectory(const std::string& path, const rocksdb::IOOptions& options,
+                                 std::unique_ptr<rocksdb::FSDirectory>* result,
+                                 rocksdb::IODebugContext* debug) override;
+  rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* debug) override;
+  rocksdb::IOStatus RenameFile(const std::string& old_path, const std::string& new_path,
+                               const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* debug) override;
+
+ private:
+  class WritableFile;
+
+  // `operation` is idempotent, and returns a Status or a Result.
+  template <typename Operation>
+  auto RetryWhileDiskIsFull(Operation operation) const;
+
+  BlockingDisk& disk_;
+  std::atomic<bool> waits_for_space_ = false;
+};
+
+rocksdb::IOStatus ToRocksDbStatus(const Status& status);
+
+}  // namespace hivefs
