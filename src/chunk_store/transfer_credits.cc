@@ -4,6 +4,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <vector>
 
 namespace hivefs {
@@ -11,13 +12,18 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kTargetUploadLatency = 30ms;
+constexpr int64_t kOverdueBytesPerFairByte = 3;
 
 }  // namespace
 
 struct TransferCredits::State {
+  // Virtual start time, size and serial number. Virtual time counts bytes.
+  using FairOrder = std::tuple<uint64_t, uint64_t, uint64_t>;
+
   struct Waiter {
     uint64_t byte_count = 0;
     uint64_t memory_bytes = 0;
+    TimePoint due_time;
     Promise<Result<TransferCredit>> promise;
   };
 
@@ -28,10 +34,13 @@ struct TransferCredits::State {
   uint64_t granted_bytes = 0;
   uint64_t max_waiting_memory_bytes = 0;
   uint64_t waiting_memory_bytes = 0;
-  // Virtual time counts bytes. Waiters are ordered by their virtual start time, then by size.
+  uint64_t request_count = 0;
+  TimePoint last_request_time;  // A credit may be returned on a thread that has no clock.
+  int64_t overdue_allowance_bytes = 0;
   uint64_t virtual_time = 0;
   absl::flat_hash_map<std::string, uint64_t> host_finish_times;
-  std::multimap<std::pair<uint64_t, uint64_t>, Waiter> waiters;
+  std::map<FairOrder, Waiter> waiters;
+  std::set<std::pair<TimePoint, FairOrder>> due_times;  // One for each waiter.
 };
 
 TransferCredits::TransferCredits(uint64_t capacity_bytes, uint64_t min_window_bytes)
@@ -48,19 +57,23 @@ TransferCredits::~TransferCredits() {
 }
 
 Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_name,
-                                                        uint64_t byte_count,
-                                                        uint64_t memory_bytes) {
-  const State::Waiter waiter{.byte_count = byte_count, .memory_bytes = memory_bytes};
+                                                        uint64_t byte_count, uint64_t memory_bytes,
+                                                        TimePoint due_time) {
+  const State::Waiter waiter{
+      .byte_count = byte_count, .memory_bytes = memory_bytes, .due_time = due_time};
   {
     const std::lock_guard lock(state_->mutex);
     if (state_->waiting_memory_bytes > state_->max_waiting_memory_bytes) {
       return MakeReadyFuture<Result<TransferCredit>>(MakeError(
           ErrorCode::kUnavailable, "{} requests are waiting for credits", state_->waiters.size()));
     }
+    state_->last_request_time = GetTime();
     uint64_t& finish_time = state_->host_finish_times[host_name];
     const uint64_t start_time = std::max(finish_time, state_->virtual_time);
     finish_time = start_time + byte_count;
-    state_->waiters.emplace(std::pair(start_time, byte_count), waiter);
+    const State::FairOrder order(start_time, byte_count, ++state_->request_count);
+    state_->waiters.emplace(order, waiter);
+    state_->due_times.emplace(due_time, order);
     state_->waiting_memory_bytes += memory_bytes;
   }
   GrantCredits(state_, 0);
@@ -74,6 +87,7 @@ void TransferCredits::SetCapacity(uint64_t capacity_bytes) {
 
 void TransferCredits::RecordUpload(uint64_t byte_count, Duration latency) {
   const std::lock_guard lock(state_->mutex);
+  state_->last_request_time = GetTime();
   uint64_t& window_bytes = state_->window_bytes;
   // The window is stable when half of the bytes meet the target.
   const uint64_t step_bytes = byte_count / 2;
@@ -90,16 +104,28 @@ void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t
     const std::lock_guard lock(state->mutex);
     state->granted_bytes -= returned_bytes;
     while (!state->waiters.empty()) {
-      auto& [order, waiter] = *state->waiters.begin();
+      const auto [due_time, oldest_order] = *state->due_times.begin();
+      const bool is_overdue =
+          due_time <= state->last_request_time && state->overdue_allowance_bytes > 0;
+      const auto next = is_overdue ? state->waiters.find(oldest_order) : state->waiters.begin();
+      auto& [order, waiter] = *next;
       if (state->granted_bytes > 0 && state->granted_bytes + waiter.byte_count >
                                           std::min(state->window_bytes, state->capacity_bytes)) {
         break;
       }
-      state->virtual_time = order.first;
+      const auto byte_count = static_cast<int64_t>(waiter.byte_count);
+      if (is_overdue) {
+        state->overdue_allowance_bytes -= byte_count;
+      } else {
+        state->overdue_allowance_bytes = std::min<int64_t>(state->overdue_allowance_bytes, 0) +
+                                         (kOverdueBytesPerFairByte * byte_count);
+        state->virtual_time = std::get<0>(order);
+      }
+      state->due_times.erase({waiter.due_time, order});
       state->granted_bytes += waiter.byte_count;
       state->waiting_memory_bytes -= waiter.memory_bytes;
       granted.push_back(std::move(waiter));
-      state->waiters.erase(state->waiters.begin());
+      state->waiters.erase(next);
     }
     if (state->waiters.empty()) state->host_finish_times.clear();
   }

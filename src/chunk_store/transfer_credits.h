@@ -12,7 +12,8 @@ namespace hivefs {
 using TransferCredit = std::shared_ptr<const void>;
 
 // Bounds the bytes in flight of one kind of transfer on one node. Waiting hosts get equal byte
-// rates, by start-time fair queueing. Thread-safe.
+// rates, by start-time fair queueing. Overdue requests, oldest first, get up to three quarters of
+// the bytes. Thread-safe.
 class TransferCredits {
  public:
   // The window starts at `min_window_bytes`.
@@ -24,7 +25,7 @@ class TransferCredits {
   // The request occupies `memory_bytes` while it waits. Fails with kUnavailable if the waiting
   // requests already occupy too much.
   Future<Result<TransferCredit>> Acquire(const std::string& host_name, uint64_t byte_count,
-                                         uint64_t memory_bytes);
+                                         uint64_t memory_bytes, TimePoint due_time = kNoDeadline);
   void SetCapacity(uint64_t capacity_bytes);
   // Adapts the window, the part of the capacity that is granted, so that uploads wait in the fair
   // queue and not in front of the disks. `latency` runs from an upload's arrival to its commit, so

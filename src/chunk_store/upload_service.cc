@@ -12,6 +12,8 @@ constexpr uint64_t kConcurrentProposalCount = 4;
 constexpr uint64_t kArrivedClaimId = 2;
 // Halves the queues that a replay storm builds in the network (journal/163-storm-bystanders.md).
 constexpr uint64_t kReplayCreditFactor = 2;
+// A host that wrote while it had the hive to itself cannot drain its backlog with an equal share.
+constexpr Duration kOverdueAge = 2s;
 
 bool NeedsUpload(OfferAnswer answer) {
   return answer != OfferAnswer::kStored && answer != OfferAnswer::kInFlight;
@@ -144,8 +146,11 @@ Task<Status> ChunkUploadService::ClaimMissingChunks(const Identity& caller,
   const uint64_t upload_count = finished_upload_count_;
   const uint64_t credit_bytes = std::min<uint64_t>(byte_count, kMaxRequestChunkBytes) *
                                 (request.is_replay ? kReplayCreditFactor : 1);
-  TransferCredit credit = HIVEFS_CO_TRY(
-      co_await shard_.node.upload_credits.Acquire(caller.name, credit_bytes, memory_bytes));
+  // In a replay storm all data is old, and would leave little to the other hosts.
+  const TimePoint due_time =
+      request.is_replay ? kNoDeadline : GetTime() + kOverdueAge - (request.age_ms * 1ms);
+  TransferCredit credit = HIVEFS_CO_TRY(co_await shard_.node.upload_credits.Acquire(
+      caller.name, credit_bytes, memory_bytes, due_time));
   skip_claimed_chunks();
   std::vector<ChunkHash> hashes;
   for (size_t index = 0; index < answers.size(); ++index) {
@@ -262,6 +267,7 @@ Task<> ChunkUploadService::RunProposal(std::shared_ptr<Proposal> proposal) {
   co_await YieldToLoop();
   const Semaphore::Permit slot = co_await proposal_slots_.Acquire();
   if (open_proposal_ == proposal) open_proposal_.reset();
+  co_await pacer_.AdmitEntry(proposal->byte_count, proposal->attachment.size());
   proposal->outcome =
       co_await shard_.ProposeCommand(proposal->command, std::move(proposal->attachment));
   for (const StoredChunkHeader& chunk : proposal->command.chunks)

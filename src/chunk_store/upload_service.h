@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "async/semaphore.h"
+#include "chunk_store/replication_pacer.h"
 #include "chunk_store/shard_context.h"
 #include "chunk_store/upload_claims.h"
 
@@ -44,6 +45,7 @@ class ChunkUploadService {
   ChunkShardContext& shard_;
   UploadClaims claims_;
   Semaphore proposal_slots_;
+  ReplicationPacer pacer_{shard_.replica};
   std::shared_ptr<Proposal> open_proposal_;
   absl::flat_hash_map<ChunkHash, std::shared_ptr<Proposal>> proposals_;
   uint64_t finished_upload_count_ = 0;

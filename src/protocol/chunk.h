@@ -53,6 +53,7 @@ struct OfferRequest {
   uint64_t claim_id = 0;
   bool waits_for_uploads = false;  // First waits briefly for chunks that are in flight.
   bool is_replay = false;          // The caller is replaying its journal.
+  uint32_t age_ms = 0;             // Since the chunks were written.
   // With claim_id: 0, or at least the PrepareReply::gc_epoch of each chunk. It lets the leader
   // answer without confirming its leadership (journal/133-offers-without-a-barrier.md).
   uint64_t prepare_epoch = 0;

@@ -90,6 +90,10 @@ class RaftCore {
 
   // The index that all members, or on the leader optionally only the responsive ones, have reached.
   uint64_t GetReplicatedIndex(bool responsive_only) const;
+  // See Replica::FindLaggingFollower.
+  NodeId FindLaggingFollower() const;
+  // See RaftAppendAccepted::unapplied_count.
+  void SetUnappliedCount(uint64_t count) { unapplied_count_ = count; }
   // Drops applied entries up to `last_index` while the log holds more than `target_bytes`.
   void TrimLog(uint64_t last_index, uint64_t target_bytes);
 
@@ -138,6 +142,9 @@ class RaftCore {
     TimePoint next_probe_time;
     TimePoint contact_deadline;
     LagTimer lag_timer;
+    uint64_t unapplied_count = 0;
+    TimePoint advance_time = TimePoint::min();   // When `match_index` last grew.
+    TimePoint omission_time = TimePoint::min();  // When it last missed an attachment.
   };
 
   // The last recovery of a peer. Responses to rounds before `first_valid_round` may come from its
@@ -267,6 +274,7 @@ class RaftCore {
   TimePoint leader_contact_time_;
   uint64_t leader_round_ = 0;
   uint64_t leader_replicated_index_ = 0;
+  uint64_t unapplied_count_ = 0;
   TimePoint election_time_;
   int election_attempt_count_ = 0;  // Terms since this replica last knew a leader.
   std::set<NodeId> granted_votes_;

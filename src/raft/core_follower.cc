@@ -54,7 +54,9 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendRequest 
   }
   AdvanceCommitIndex(std::min(request.commit_index, index));
   SendWhenDurable(header.sender, header.round,
-                  RaftAppendAccepted{.match_index = index, .commit_index = commit_index_});
+                  RaftAppendAccepted{.match_index = index,
+                                     .commit_index = commit_index_,
+                                     .unapplied_count = unapplied_count_});
 }
 
 void RaftCore::RemoveLogSuffix(uint64_t first_index) {

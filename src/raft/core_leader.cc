@@ -211,7 +211,11 @@ RaftCore::Progress* RaftCore::RecordResponse(const RaftMessageHeader& header) {
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendAccepted response) {
   Progress* progress = RecordResponse(header);
   if (progress == nullptr || response.match_index > written_index_) return;
-  progress->match_index = std::max(progress->match_index, response.match_index);
+  if (response.match_index > progress->match_index) {
+    progress->match_index = response.match_index;
+    progress->advance_time = context_.GetTime();
+  }
+  progress->unapplied_count = response.unapplied_count;
   progress->acknowledged_commit_index = response.commit_index;
   if (progress->mode == ReplicationMode::kProbing && header.round >= progress->probe_round) {
     progress->mode = ReplicationMode::kStreaming;

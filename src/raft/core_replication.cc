@@ -9,6 +9,16 @@ namespace {
 constexpr uint64_t kRequestBytes = kMiB;
 constexpr uint64_t kWindowBytes = 32 * kMiB;
 constexpr size_t kWindowRequestCount = 1024;
+// A follower lags beyond any of these limits. The byte limit is lower after it has missed an
+// attachment, because its node also limits the sum over all groups.
+constexpr uint64_t kLaggingBytes = kWindowBytes * 3 / 4;
+constexpr uint64_t kLaggingBytesAfterOmission = 2 * kMiB;
+constexpr Duration kOmissionRetention = 10s;
+constexpr size_t kLaggingRequestCount = kWindowRequestCount / 2;
+constexpr Duration kLaggingDuration = 1s;
+constexpr uint64_t kLaggingUnappliedCount = 64;
+// A follower that acknowledges no entry for this long has failed, and does not merely lag.
+constexpr Duration kAdvanceTimeout = 3s;
 
 }  // namespace
 
@@ -78,12 +88,33 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
          index <= log_.GetLastIndex() && size < kRequestBytes && PrepareEntry(index); ++index) {
       const RaftEntry& entry = entries.emplace_back(log_.GetEntry(index));
       size += sizeof(entry) + entry.command.size() + GetTotalSize(entry.attachment);
+      if (entry.has_attachment && entry.attachment.empty())
+        progress.omission_time = context_.GetTime();
     }
     if (entries.empty()) return;
     SendAppendRequest(node, progress, std::move(entries));
     progress.in_flight.emplace_back(progress.next_index - 1, size);
     progress.in_flight_bytes += size;
   }
+}
+
+NodeId RaftCore::FindLaggingFollower() const {
+  const TimePoint now = context_.GetTime();
+  for (const auto& [node, progress] : followers_) {
+    const uint64_t max_bytes = now < progress.omission_time + kOmissionRetention
+                                   ? kLaggingBytesAfterOmission
+                                   : kLaggingBytes;
+    const bool is_behind =
+        progress.match_index < commit_index_ &&
+        (progress.in_flight_bytes > max_bytes || progress.in_flight.size() > kLaggingRequestCount ||
+         progress.lag_timer.lag > kLaggingDuration);
+    if ((is_behind || progress.unapplied_count > kLaggingUnappliedCount) &&
+        now < progress.advance_time + kAdvanceTimeout && IsResponsive(node, progress) &&
+        membership().HasVoter(node)) {
+      return node;
+    }
+  }
+  return {};
 }
 
 // An empty request. The response reveals a lost request, and repeats a lost acknowledgement.

@@ -254,6 +254,7 @@ void RaftGroup::ApplyCommittedEntries() {
       proposals_.pop_front();
     }
   }
+  core_.SetUnappliedCount(last_index - GetAppliedIndex());
   services_.counters.applied_entry_count += index - first_index;
   if (index <= last_index && !state_machine_->IsBacklogged()) ScheduleStep();
 }

@@ -32,6 +32,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   uint64_t GetLastIndex() const override { return core_.log().GetLastIndex(); }
   bool IsLeader() const override { return is_leading_; }
   Status CheckLeader() const override;
+  NodeId FindLaggingFollower() const override { return core_.FindLaggingFollower(); }
   Future<Result<std::any>> Propose(Buffer command, BufferList attachment) override;
   Future<Status> AwaitReadBarrier() override;
 

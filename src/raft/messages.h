@@ -19,6 +19,7 @@ struct RaftAppendRequest {
 struct RaftAppendAccepted {
   uint64_t match_index = 0;
   uint64_t commit_index = 0;
+  uint64_t unapplied_count = 0;  // Entries that are committed and durable, and wait to be applied.
 };
 
 struct RaftAppendRejected {

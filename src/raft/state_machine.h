@@ -65,6 +65,9 @@ class Replica {
   virtual bool IsLeader() const = 0;
   // Success on the leader, or else kNotLeader with the leader's NodeId.
   virtual Status CheckLeader() const = 0;
+  // On the leader, a voter that makes progress but is about to miss attachments, or that applies
+  // entries too slowly. Otherwise an empty id.
+  virtual NodeId FindLaggingFollower() const = 0;
 
   // Appends `command` to the log, in call order, and returns what Apply returned for it. Fails with
   // kNotLeader or kUnavailable if it was not appended, and with kOutcomeUnknown if leadership ends

@@ -56,6 +56,7 @@ class ChunkUploader::ShardUpload {
       request.prepare_epoch = uploader_.prepare_epoch_;
       request.waits_for_uploads = wait_count > 0;
       request.is_replay = uploader_.is_replaying_;
+      if (batch_.start_time != kNoDeadline) request.age_ms = (GetTime() - batch_.start_time) / 1ms;
       const std::vector<OfferAnswer> answers =
           HIVEFS_CO_TRY(co_await uploader_.SendOffer(shard_, std::move(request), deadline_));
       const std::vector<GroupedChunk> missing = TakeMissingChunks(answers, wait_count);

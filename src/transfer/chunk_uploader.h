@@ -15,6 +15,8 @@ namespace hivefs {
 // caller's loop, only while StoreChunks runs, and take indexes into `chunks`.
 struct ChunkUploadBatch {
   std::vector<ChunkDescriptor> chunks;
+  // Optional: when the chunks were written. Old chunks overtake others in the nodes' queues.
+  TimePoint start_time = kNoDeadline;
   // Returns the uncompressed bytes of chunks that the hive lacks. Calls run concurrently, one for
   // each shard. If it is empty, as for a clone, StoreChunks waits for chunks that are in flight or
   // repairing, and fails with kNotFound for a missing one.

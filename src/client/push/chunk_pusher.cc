@@ -75,6 +75,7 @@ Task<> ChunkPusher::StoreBatch(PendingChunkList chunks, Semaphore::Permit permit
 
 Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks) {
   return uploader_.StoreChunks({.chunks = ListDescriptors(chunks),
+                                .start_time = chunks.front()->push_time,
                                 .load_chunks =
                                     [this, &chunks](std::vector<size_t> indexes) {
                                       return LoadChunks(chunks, std::move(indexes));

@@ -22,6 +22,7 @@ struct PendingChunk {
   ChunkDescriptor descriptor;
   PendingChunkState state = PendingChunkState::kPushing;
   BufferList data;  // Dropped once it is stored, and possibly once it is journaled.
+  TimePoint push_time = kNoDeadline;  // When it was handed to its ShardPipeline.
   std::optional<JournalChunkLocation> location;
   // The Prepare is released when all of its chunks are destroyed.
   std::shared_ptr<void> prepare_guard;

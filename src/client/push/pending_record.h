@@ -19,6 +19,11 @@ struct PendingRecord {
   uint64_t position = 0;  // The lowest journal position of the record and its chunks.
   size_t payload_size = 0;
   TimePoint append_time;
+
+  // The chunks of a bulk write are pushed before its record is appended.
+  TimePoint GetStartTime() const {
+    return chunks.empty() ? append_time : std::min(append_time, chunks.back()->push_time);
+  }
 };
 
 using RecordsByShard = std::map<ShardId, std::vector<PendingRecord>>;

@@ -133,7 +133,8 @@ void PushComponents::RetainRecord(const PendingRecord& record) {
 void PushComponents::ReleaseRecord(const PendingRecord& record) {
   record_positions_.erase(record_positions_.find(record.position));
   record_memory_bytes_ -= EstimateMemoryBytes(record);
-  throttle.RecordCommitted(record.byte_count, GetTime());
+  const TimePoint now = GetTime();
+  throttle.RecordCommitted(record.byte_count, now - record.GetStartTime(), now);
   capacity_changed.NotifyAll();
 }
 

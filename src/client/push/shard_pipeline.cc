@@ -89,6 +89,7 @@ void ShardPipeline::PushChunks(const PendingChunkList& chunks, bool are_journale
   }
   if (!are_journaled) LimitPrepareDelay();
   for (const auto& chunk : chunks) {
+    chunk->push_time = now;
     if (repeated_chunks_.ConfirmChunk(chunk, now)) continue;
     unprepared_bytes_ += unprepared_chunks_.emplace_back(chunk)->descriptor.size;
   }
@@ -332,7 +333,7 @@ std::optional<std::vector<Operation>> ShardPipeline::ListContentChanges(InodeId 
 void ShardPipeline::AddBacklog(HostStatus& status) const {
   if (records_.empty()) return;
   status.backlog_record_count += records_.size();
-  const auto age_ms = static_cast<uint64_t>((GetTime() - records_.front().append_time) / 1ms);
+  const auto age_ms = static_cast<uint64_t>((GetTime() - records_.front().GetStartTime()) / 1ms);
   status.backlog_age_ms = std::max(status.backlog_age_ms, age_ms);
 }
 

@@ -1,16 +1,23 @@
 #include "client/push/write_throttle.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace hivefs {
 namespace {
 
-// The backlog limit is the sum of a constant, the bytes uploaded in kUploadWindow, and the bytes
-// committed in kCommitWindow. The last term only keeps duplicates pipelined: their rate says
-// nothing about how fast new data would drain.
-constexpr uint64_t kInitialBacklogBytes = 4 * kMiB;
-constexpr Duration kUploadWindow = 1500ms;
+// The backlog limit is the sum of a base and of the recent commits. All hosts may use their base at
+// the same moment, so it is small, and it shrinks while the lag exceeds kOverloadLag.
+constexpr uint64_t kBaseBacklogBytes = 2 * kMiB;
+constexpr Duration kOverloadLag = 1500ms;
+constexpr Duration kLagWindow = 10s;
+// A commit counts once at a lag of kUnitWeightLag, and in inverse proportion otherwise. The lag of
+// a saturating writer then settles at the geometric mean of these two durations.
+constexpr Duration kUnitWeightLag = 250ms;
+constexpr Duration kWeightedCommitWindow = 1s;
+constexpr int kMaxCommitWeight = 3;
+// Commits count only up to the write buffer's size plus the uploads of this window: the rate of
+// duplicates says nothing about how fast new data would drain.
+constexpr Duration kUploadWindow = 200ms;
 constexpr Duration kCommitWindow = 400ms;
 constexpr uint64_t kSmallFileBacklogBytes = 256 * kKiB;
 // While the backlog moves, bulk writers get only enough buffer to keep the pipeline full. The hive
@@ -22,24 +29,20 @@ constexpr Duration kProgressTimeout = 200ms;
 // A host whose backlog does not move for this long counts as disconnected.
 constexpr Duration kStallTimeout = 30s;
 
+uint64_t ScaleBytes(uint64_t byte_count, Duration numerator, Duration denominator) {
+  return static_cast<uint64_t>(static_cast<double>(byte_count) * numerator / denominator);
+}
+
 }  // namespace
-
-void WriteThrottle::DecayingSum::AddTerm(uint64_t term, TimePoint now) {
-  sum_ = GetSum(now) + term;
-  update_time_ = now;
-}
-
-uint64_t WriteThrottle::DecayingSum::GetSum(TimePoint now) const {
-  const double age = std::chrono::duration<double>(now - update_time_) / time_constant_;
-  return static_cast<uint64_t>(static_cast<double>(sum_) * std::exp(-age));
-}
 
 WriteThrottle::WriteThrottle(uint64_t memory_bytes, uint64_t batch_bytes)
     : min_pipeline_bytes_(std::max(32 * kMiB, kPipelineBatchCount * batch_bytes)),
       max_buffered_bytes_(memory_bytes / 5 * 2),
       max_retained_bytes_(memory_bytes / 4),
       uploaded_bytes_(kUploadWindow),
-      committed_bytes_(kCommitWindow) {}
+      committed_bytes_(kCommitWindow),
+      weighted_committed_bytes_(kWeightedCommitWindow),
+      max_lag_ns_(kLagWindow) {}
 
 bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) const {
   const bool is_small = file_backlog_bytes < kSmallFileBacklogBytes;
@@ -53,12 +56,14 @@ bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) cons
     return false;
   }
   const uint64_t limit = GetBacklogLimit(now);
-  return backlog_bytes_ <= limit || (is_small && excess_bytes_ < limit / 4);
+  return backlog_bytes_ <= limit || (is_small && excess_bytes_ < limit / 2);
 }
 
 uint64_t WriteThrottle::GetBacklogLimit(TimePoint now) const {
-  return kInitialBacklogBytes + uploaded_bytes_.GetSum(now) +
-         std::min(committed_bytes_.GetSum(now), max_buffered_bytes_);
+  const uint64_t base_bytes = ScaleBytes(kBaseBacklogBytes, kOverloadLag,
+                                         std::max(kOverloadLag, Duration(max_lag_ns_.GetSum(now))));
+  return base_bytes + std::min(weighted_committed_bytes_.GetSum(now),
+                               max_buffered_bytes_ + uploaded_bytes_.GetSum(now));
 }
 
 bool WriteThrottle::IsDisconnected(TimePoint now) const {
@@ -76,9 +81,13 @@ void WriteThrottle::RecordAccepted(uint64_t byte_count, TimePoint now) {
   backlog_bytes_ += byte_count;
 }
 
-void WriteThrottle::RecordCommitted(uint64_t byte_count, TimePoint now) {
+void WriteThrottle::RecordCommitted(uint64_t byte_count, Duration lag, TimePoint now) {
   backlog_bytes_ -= byte_count;
   committed_bytes_.AddTerm(byte_count, now);
+  weighted_committed_bytes_.AddTerm(
+      ScaleBytes(byte_count, kUnitWeightLag, std::max(lag, kUnitWeightLag / kMaxCommitWeight)),
+      now);
+  max_lag_ns_.RaiseSum(lag.count(), now);
   RecordProgress(now);
 }
 

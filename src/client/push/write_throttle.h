@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "base/units.h"
+#include "base/decaying_sum.h"
 
 namespace hivefs {
 
@@ -11,7 +11,8 @@ namespace hivefs {
 inline constexpr uint64_t kChangeBacklogBytes = 2 * kKiB;
 
 // Decides when writers wait. It bounds the memory of data that is not journaled yet, and keeps a
-// connected host's backlog within a few seconds of its measured drain rate. It does no I/O.
+// connected host's backlog near half a second of its commits (journal/165-lag-control.md). It does
+// no I/O.
 class WriteThrottle {
  public:
   WriteThrottle(uint64_t memory_bytes, uint64_t batch_bytes);
@@ -23,7 +24,7 @@ class WriteThrottle {
   // A change passes these three steps with the same `byte_count`.
   void RecordAccepted(uint64_t byte_count, TimePoint now);
   void RecordJournaled(uint64_t byte_count) { buffered_bytes_ -= byte_count; }
-  void RecordCommitted(uint64_t byte_count, TimePoint now);
+  void RecordCommitted(uint64_t byte_count, Duration lag, TimePoint now);
   void RecordUploaded(uint64_t byte_count, TimePoint now);
   // Lets writers fill the journal, until the next upload or commit completes.
   void RecordDisconnection() { is_disconnected_ = true; }
@@ -39,19 +40,6 @@ class WriteThrottle {
   bool IsProgressing(TimePoint now) const;
 
  private:
-  // A sum whose terms decay exponentially: a rate multiplied by the time constant.
-  class DecayingSum {
-   public:
-    explicit DecayingSum(Duration time_constant) : time_constant_(time_constant) {}
-    void AddTerm(uint64_t term, TimePoint now);
-    uint64_t GetSum(TimePoint now) const;
-
-   private:
-    Duration time_constant_;
-    uint64_t sum_ = 0;
-    TimePoint update_time_;
-  };
-
   bool IsDisconnected(TimePoint now) const;
   void RecordProgress(TimePoint now);
 
@@ -64,6 +52,8 @@ class WriteThrottle {
   const std::shared_ptr<uint64_t> retained_bytes_ = std::make_shared<uint64_t>();
   DecayingSum uploaded_bytes_;
   DecayingSum committed_bytes_;
+  DecayingSum weighted_committed_bytes_;  // Each commit is weighted by the inverse of its lag.
+  DecayingSum max_lag_ns_;
   TimePoint progress_time_;
   bool is_disconnected_ = false;
 };

@@ -78,6 +78,13 @@ void SimulatedFabric::Partition(const std::vector<std::string>& left,
   }
 }
 
+Duration SimulatedFabric::ReserveLink(const std::string& destination, uint64_t byte_count) {
+  auto& [bytes_per_second, idle_time] = limited_links_.at(destination);
+  idle_time = std::max(idle_time, scheduler_.elapsed_time()) +
+              Duration(byte_count * Duration(1s).count() / bytes_per_second);
+  return idle_time;
+}
+
 void SimulatedFabric::HealAll() {
   blocks_relays_ = false;
   blocked_links_.clear();

@@ -25,6 +25,11 @@ class SimulatedFabric {
   LatencyModel& latency() { return latency_; }
   uint64_t sent_bytes() const { return sent_bytes_; }
 
+  // Makes all connections to `name` share one link. May be changed at any time.
+  void LimitReceiveRate(const std::string& name, uint64_t bytes_per_second) {
+    limited_links_[name].bytes_per_second = bytes_per_second;
+  }
+
   // Blocks one direction.
   void BlockLink(const std::string& source, const std::string& destination) {
     blocked_links_.emplace(source, destination);
@@ -47,6 +52,13 @@ class SimulatedFabric {
   friend class SimulatedNetwork;
   friend class SimulatedSocket;
 
+  struct LimitedLink {
+    uint64_t bytes_per_second = 0;
+    Duration idle_time{};  // When the queued packets will have passed.
+  };
+
+  // Returns when a packet will have passed the limited link of `destination`.
+  Duration ReserveLink(const std::string& destination, uint64_t byte_count);
   // Also forgets the sockets that are finished.
   std::vector<std::shared_ptr<SimulatedSocket>> ListSockets();
   Duration SampleLatency() { return latency_.Sample(scheduler_.random()); }
@@ -57,6 +69,7 @@ class SimulatedFabric {
   bool blocks_relays_ = false;
   uint32_t next_port_ = 32768;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::map<std::string, LimitedLink> limited_links_;
   std::set<std::string> isolated_names_;
   std::set<std::string> powered_off_names_;
   std::map<std::string, SimulatedListener*> listeners_;  // By address.

@@ -6,6 +6,7 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kWindowBytes = 4 * kMiB;
+constexpr size_t kPacketBytes = 16 * kKiB;
 constexpr Duration kRetransmitInterval = 200ms;
 
 Status MakeResetError(const std::string& peer_name) {
@@ -103,8 +104,8 @@ void SimulatedSocket::AbortBothEnds() {
 }
 
 void SimulatedSocket::SendSegment(Buffer bytes) {
-  outgoing_.push_back(
-      {fabric_.scheduler_.elapsed_time() + fabric_.SampleLatency(), std::move(bytes)});
+  outgoing_.push_back({.arrival_time = fabric_.scheduler_.elapsed_time() + fabric_.SampleLatency(),
+                       .bytes = std::move(bytes)});
   ScheduleDelivery();
 }
 
@@ -134,10 +135,25 @@ void SimulatedSocket::DeliverSegments() {
   }
   const Duration now = fabric_.scheduler_.elapsed_time();
   while (!outgoing_.empty() && outgoing_.front().arrival_time <= now) {
+    if (!outgoing_.front().has_passed_link && fabric_.limited_links_.contains(remote_.name())) {
+      QueuePacketOnLink();
+      break;
+    }
     peer->ReceiveSegment(std::move(outgoing_.front().bytes));
     outgoing_.pop_front();
   }
   ScheduleDelivery();
+}
+
+// Each connection queues one packet at a time, so they share the link equally.
+void SimulatedSocket::QueuePacketOnLink() {
+  Buffer& bytes = outgoing_.front().bytes;
+  Buffer packet = bytes.Slice(0, std::min(bytes.size(), kPacketBytes));
+  bytes = bytes.Slice(packet.size());
+  if (bytes.empty()) outgoing_.pop_front();
+  outgoing_.push_front({.arrival_time = fabric_.ReserveLink(remote_.name(), packet.size()),
+                        .has_passed_link = true,
+                        .bytes = std::move(packet)});
 }
 
 void SimulatedSocket::ReceiveSegment(Buffer bytes) {

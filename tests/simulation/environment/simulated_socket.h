@@ -38,11 +38,13 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
  private:
   struct Segment {
     Duration arrival_time;
+    bool has_passed_link = false;
     Buffer bytes;  // Empty for the end of the stream.
   };
 
   void SendSegment(Buffer bytes);
   void DeliverSegments();
+  void QueuePacketOnLink();
   void ReceiveSegment(Buffer bytes);
 
   SimulatedFabric& fabric_;

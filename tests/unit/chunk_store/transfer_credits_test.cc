@@ -42,6 +42,27 @@ TEST_F(TransferCreditsTest, SmallRequestOvertakesTheFirstRequestsOfOtherHosts) {
   EXPECT_OK(Await(small_request));
 }
 
+TEST_F(TransferCreditsTest, OverdueRequestsGetThreeQuartersOfTheBytes) {
+  TransferCredits credits(kMiB);
+  std::map<bool, int> grant_counts;
+  const auto upload_repeatedly = [&](std::string host_name, bool is_overdue) -> Task<> {
+    while (true) {
+      const TransferCredit credit =
+          *co_await credits.Acquire(host_name, kMiB, 0, is_overdue ? GetTime() : kNoDeadline);
+      ++grant_counts[is_overdue];
+      co_await SleepFor(1ms);
+    }
+  };
+  TaskScope scope;
+  for (int count = 0; count < 100; ++count) {
+    scope.Spawn(upload_repeatedly("overdue", true));
+    scope.Spawn(upload_repeatedly(std::to_string(count), false));
+  }
+  simulator_.RunFor(1s);
+  EXPECT_GT(grant_counts[false], 200);
+  EXPECT_NEAR(grant_counts[true], 3 * grant_counts[false], 5);
+}
+
 TEST_F(TransferCreditsTest, WindowCoversSlowHostsAndKeepsTheDiskQueueShort) {
   TransferCredits credits(kGiB, 12 * kMiB);
   Semaphore disk(1);

@@ -133,7 +133,7 @@ TEST_F(RecordPipelineTest, OmittedChunksSurviveGarbageCollectionUntilTheReplay) 
 TEST_F(RecordPipelineTest, ARepeatedChunkSharesItsPrepareAndSurvivesGarbageCollection) {
   const std::string block = DrawBytes(generator_, 64 * kKiB) + std::string(8 * kKiB, '\0');
   std::string half;
-  while (half.size() < 2 * kMiB) half += block;
+  while (half.size() < 1536 * kKiB) half += block;  // Below the base backlog limit.
   const TestFile file = OpenPath(0, "/file");
   DrainHost(0);
   WriteRange(file, 0, half);

@@ -25,7 +25,8 @@ class WriteThrottleTest : public testing::Test {
       const uint64_t byte_count =
           std::min(throttle_.GetBacklogBytes(), drained_bytes_per_second / 100);
       if (!is_duplicate) throttle_.RecordUploaded(byte_count, now_);
-      throttle_.RecordCommitted(byte_count, now_);
+      const Duration lag = Duration(1s) * throttle_.GetBacklogBytes() / drained_bytes_per_second;
+      throttle_.RecordCommitted(byte_count, lag, now_);
       committed_bytes += byte_count;
     }
     return committed_bytes;
@@ -62,7 +63,7 @@ TEST_F(WriteThrottleTest, AdmitsABoundedAmountOfSmallWritesDuringAFailover) {
   now_ += 3s;
   EXPECT_FALSE(AdmitsBulkWrite());
   EXPECT_TRUE(throttle_.AdmitsWrite(0, now_));
-  throttle_.RecordAccepted(throttle_.GetBacklogLimit(now_) / 4, now_);
+  throttle_.RecordAccepted(throttle_.GetBacklogLimit(now_) / 2, now_);
   EXPECT_FALSE(throttle_.AdmitsWrite(0, now_));
 }
 
