@@ -14,3 +14,20 @@ A failed flush of the key-value store ended the node, and it could not start aga
 The flush thread waits, checkpoints stop, and the Raft log fills. That is a stalled disk, which consensus already
 handles. [111](111-full-pools-and-operator-gaps.md) had assumed that the wait would be on an event loop; only a write
 stall is, once three write buffers are full. A failed sync still ends the node.
+
+## Removals in an exhausted pool
+
+A removal waited for its directory's records, which were queued behind a write that needed space. So a program
+that had filled the pool from one new directory could not clean up, and its `rm` held the directory's kernel lock.
+
+| Option | Verdict |
+|---|---|
+| Journal the removal | `rm` returns, but the record joins the same queue, and nothing is left to delete. |
+| Fail with `ENOSPC` | Frees nothing if all files are in that directory. Used for every other wait, after 1 to 6 s. |
+| **Send the removal ahead of the records** | Chosen for a file whose own names are committed. |
+
+The older records would then set the directory's time back, so the host journals the new time after them, unless its
+journal is full too. After a remount the host does not know the directory's entries, and this does not apply.
+
+An unlock used to skip its commit whenever the pool was full, although the reserve would have taken the writes. It
+now uses the same test for a stall.

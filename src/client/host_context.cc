@@ -10,13 +10,14 @@ Status HostContext::CheckWritable() const {
 
 Task<Status> HostContext::DrainInode(HostInodePointer inode) const {
   inode->early_rename_deadline = {};
-  if (const auto content = inode->content) HIVEFS_CO_TRY(co_await content->Drain());
+  if (const auto content = inode->content)
+    HIVEFS_CO_TRY(co_await pipeline->AwaitUnlessOutOfSpace(content->Drain()));
   co_return co_await pipeline->WaitUntilCommitted(inode->id());
 }
 
 Task<Status> HostContext::DrainAll() {
   HIVEFS_CO_TRY(co_await contents.FlushAll());
-  co_return co_await pipeline->WaitUntilAllCommitted();
+  co_return co_await pipeline->AwaitUnlessOutOfSpace(pipeline->WaitUntilAllCommitted());
 }
 
 }  // namespace hivefs

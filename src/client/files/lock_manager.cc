@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kLockReleaseDelay = 30ms;
 // Each child process closes its copy of a locked descriptor, also on a host that is cut off.
 constexpr Duration kCloseCommitTimeout = 100ms;
-constexpr Duration kFullPoolCheckInterval = 1s;
 constexpr Duration kSilentOwnerRetryDelay = 100ms;
 
 bool IsReplacedBy(const FileLock& held, const FileLock& lock) {
@@ -177,14 +176,8 @@ Task<Status> LockManager::ReleaseHandle(OpenFilePointer file) {
 // A lock may protect any files. If this host failed after the unlock, the next holder would read
 // them without its uncommitted writes.
 Task<Status> LockManager::CommitProtectedWrites() {
-  TaskScope scope;
-  const Future<Status> drain = scope.Submit([this] { return host_.DrainAll(); });
-  while (!host_.pipeline->IsPoolFull()) {
-    if (const auto status = co_await AwaitFor(kFullPoolCheckInterval, drain)) {
-      co_return status->ToErrno() == ENOSPC ? Status() : *status;
-    }
-  }
-  co_return Status();
+  const Status status = co_await host_.DrainAll();
+  co_return status.ToErrno() == ENOSPC ? Status() : status;
 }
 
 LockType LockManager::GetReplacedType(InodeId inode, const FileLock& lock) const {

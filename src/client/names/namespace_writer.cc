@@ -14,6 +14,7 @@ constexpr uint32_t kGrantedSerialCount = 1U << 16;
 constexpr uint64_t kOwnedDirectoryMemoryDivisor = 4;
 // The writer of an older file gains little from an early rename, and has more to lose.
 constexpr Duration kMaxEarlyRenameAge = 2s;
+constexpr Duration kFullJournalTimeout = 10ms;
 
 // True if the host knows that the rename succeeds and needs no check for a cycle.
 bool IsSimpleRename(const RenameOperation& rename, const HostInode* source,
@@ -109,6 +110,10 @@ Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
   co_await tree_removal_.PrepareRemoval(parent, operation.name);
   const HostInodePointer inode = HIVEFS_CO_TRY(co_await ResolveName(parent, operation.name));
   const Participants participants{parent, inode};
+  if (inode && !inode->directory && parent->IsOwned() && host_.pipeline->IsPoolFull() &&
+      host_.pipeline->HasUncommittedRecords(parent->id())) {
+    co_return co_await UnlinkAheadOfRecords(operation, participants);
+  }
   bool is_record =
       inode && IsKnownRemovable(*inode, operation.is_directory) && !host_.pipeline->IsPoolFull();
   if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
@@ -116,6 +121,18 @@ Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
   SetOwnedEntry(*parent, operation.name, nullptr, operation.time);
   RemoveOwnedLink(*inode, operation.time);
   co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
+}
+
+// The directory's records may be waiting for the space that this removal frees. Once the file's own
+// names are committed, the removal commutes with them, except for the directory's attributes.
+Task<Status> NamespaceWriter::UnlinkAheadOfRecords(UnlinkOperation operation,
+                                                   Participants participants) {
+  const HostInodePointer parent = participants.front();
+  HIVEFS_CO_TRY(co_await SendRequest(operation, participants, {}, /*awaits_directories=*/false));
+  const SetAttributesOperation time_update{
+      .inode = parent->id(), .modify_time = operation.time, .time = operation.time};
+  std::ignore = co_await AwaitFor(kFullJournalTimeout, TryAppendRecord(time_update, {parent}));
+  co_return Status();
 }
 
 Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
@@ -274,7 +291,8 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
 
 Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
                                                         Participants participants,
-                                                        OwnedInode released) {
+                                                        OwnedInode released,
+                                                        bool awaits_directories) {
   std::erase(participants, nullptr);
   for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
     host_.inodes.Find(change.directory)->directory->owned_names.erase(change.name);
@@ -282,7 +300,8 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
   std::map<InodeId, LeaseCache::InterestPointer> interests;
   for (const HostInodePointer& inode : participants) {
     // Writes commute with the request, so a removal does not wait for uploads.
-    if (inode->directory || inode->last_name_sequence != Sequence{}) {
+    if (inode->directory ? awaits_directories
+                         : !host_.pipeline->IsCommitted(inode->id(), inode->last_name_sequence)) {
       HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
     }
     if (inode->directory) interests[inode->id()] = inode->directory->interest;

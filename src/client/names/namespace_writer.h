@@ -36,6 +36,7 @@ class NamespaceWriter {
   Task<Result<HostInodePointer>> ResolveName(HostInodePointer parent, std::string name);
   Task<Result<InodeId>> AllocateInodeId(InodeId parent);
   Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation);
+  Task<Status> UnlinkAheadOfRecords(UnlinkOperation operation, Participants participants);
   Task<Status> RenameInHive(RenameOperation operation, Participants participants);
   Status CheckOperation(const Operation& operation) const;
   // Returns false if the rename must wait for the commit.
@@ -44,7 +45,7 @@ class NamespaceWriter {
   // Returns false if the operation must be a request. Otherwise the caller applies it at once.
   Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants);
   Task<Result<ExecuteReply>> SendRequest(Operation operation, Participants participants,
-                                         OwnedInode released = {});
+                                         OwnedInode released = {}, bool awaits_directories = true);
 
   HostContext& host_;
   MetadataReader& reader_;

@@ -63,7 +63,14 @@ void RequestExecutor::AdoptReply(const Operation& operation, const ExecuteReply&
     } else {
       host_.leases.MarkInodeChanged(state);
     }
+    const HostInodePointer inode = host_.inodes.FindOrInsert(state.id);
+    const uint32_t link_count = inode->state.attributes.link_count;
     host_.inodes.AdoptOwnChange(state, start_tick, is_parent);
+    // The removal of a file may have overtaken the records of new subdirectories.
+    const auto* unlink = std::get_if<UnlinkOperation>(&operation);
+    if (is_parent && inode->IsOwned() && unlink != nullptr && !unlink->is_directory) {
+      inode->state.attributes.link_count = link_count;
+    }
   }
   // The reply omits an inode that the hive has already removed.
   for (const InodeId id : {reply.target, reply.replaced}) {

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kRegistrationTimeout = 1s;
 constexpr Duration kFullPoolCheckInterval = 10s;
-constexpr Duration kReplayCheckInterval = 500ms;
+constexpr Duration kStallCheckInterval = 1s;
 constexpr uint64_t kOperationSlackBytes = 1 * kKiB;
 
 RegisterRequest MakeRegisterRequest(const Journal& journal, const JournalRecovery& recovery) {
@@ -107,6 +107,21 @@ bool RecordPipeline::IsStalledByFullPool() const {
   return status.backlog_age_ms * 1ms >= kFullPoolStallTimeout;
 }
 
+Task<Status> RecordPipeline::AwaitUnlessOutOfSpace(Task<Status> wait) const {
+  std::optional<Status> outcome;
+  Notifier finished;
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> {
+    outcome = co_await wait;
+    finished.NotifyAll();
+  });
+  while (!outcome) {
+    co_await AwaitFor(kStallCheckInterval, finished.Wait());
+    if (!outcome && IsStalledByFullPool()) co_return Status::FromErrno(ENOSPC, "the pool is full");
+  }
+  co_return *outcome;
+}
+
 Task<Status> RecordPipeline::WaitUntilRegistered(ShardId shard) {
   return components_->shards.at(shard).WaitUntilRegistered();
 }
@@ -120,18 +135,20 @@ Task<Status> RecordPipeline::WaitUntilReplayed(ShardId shard) {
 }
 
 Task<Status> RecordPipeline::WaitUntilReleasedByReplay(InodeId inode) {
-  return components_->GetShard(inode).WaitUntilReleasedByReplay(inode);
+  ShardPipeline& shard = components_->GetShard(inode);
+  Task<Status> wait = shard.WaitUntilReleasedByReplay(inode);
+  return shard.IsInherited(inode) ? AwaitUnlessOutOfSpace(std::move(wait)) : std::move(wait);
 }
 
 Task<Result<std::vector<Operation>>> RecordPipeline::ReplayOrListChanges(InodeId inode) {
   ShardPipeline& shard = components_->GetShard(inode);
   if (shard.IsInherited(inode)) HIVEFS_CO_TRY(co_await shard.WaitUntilRegistered());
-  while (shard.IsInherited(inode) && HasUncommittedRecords(inode)) {
+  for (Status status; shard.IsInherited(inode) && HasUncommittedRecords(inode);) {
     if (IsPoolFull()) {
       if (auto changes = shard.ListContentChanges(inode)) co_return *std::move(changes);
     }
-    HIVEFS_CO_TRY(
-        (co_await AwaitFor(kReplayCheckInterval, WaitUntilCommitted(inode))).value_or(Status()));
+    HIVEFS_CO_TRY(status);
+    status = co_await WaitUntilCommitted(inode);
   }
   co_return std::vector<Operation>();
 }
@@ -173,7 +190,12 @@ bool RecordPipeline::HasUncommittedRecords(InodeId inode) const {
 
 Task<Status> RecordPipeline::WaitUntilCommitted(InodeId inode) {
   ShardPipeline& shard = components_->GetShard(inode);
-  return shard.WaitUntilCommitted(shard.GetUncommittedSequence(inode));
+  Task<Status> wait = shard.WaitUntilCommitted(shard.GetUncommittedSequence(inode));
+  return HasUncommittedRecords(inode) ? AwaitUnlessOutOfSpace(std::move(wait)) : std::move(wait);
+}
+
+bool RecordPipeline::IsCommitted(InodeId inode, Sequence sequence) const {
+  return components_->GetShard(inode).IsCommitted(sequence);
 }
 
 Task<Status> RecordPipeline::WaitUntilAllCommitted() {

@@ -44,12 +44,15 @@ class RecordPipeline {
   bool IsPoolFull() const;
   // The pool is full, and a record has been waiting for several seconds.
   bool IsStalledByFullPool() const;
+  // Cancels `wait`, and fails with ENOSPC, once it has lasted a second and the host is stalled.
+  Task<Status> AwaitUnlessOutOfSpace(Task<Status> wait) const;
 
   Task<Status> WaitUntilRegistered(ShardId shard);
   // After the registration: the inodes that earlier mounts have left locked.
   std::vector<InodeId> GetLockedInodes(ShardId shard) const;
   // The records of earlier mounts are committed, and their ownerships are released.
   Task<Status> WaitUntilReplayed(ShardId shard);
+  // The next two fail as AwaitUnlessOutOfSpace does.
   // Waits until no earlier mount owns `inode`. This precedes any open of it.
   Task<Status> WaitUntilReleasedByReplay(InodeId inode);
   // Waits until the changes of earlier mounts to `inode` are committed. If a full pool delays them,
@@ -69,11 +72,13 @@ class RecordPipeline {
   Task<Status> WaitUntilDurable(Sequence sequence);
   Task<Status> WaitUntilAllDurable();
 
+  // Whether the shard of `inode` has committed the record `sequence`.
+  bool IsCommitted(InodeId inode, Sequence sequence) const;
   // These cover the records appended before the call that have `inode` as their subject, parent or
   // target. Buffered changes of a FileContent become records at its Flush.
   bool HasUncommittedRecords(InodeId inode) const;
-  Task<Status> WaitUntilCommitted(InodeId inode);
-  // The same for all records, those of earlier mounts included.
+  Task<Status> WaitUntilCommitted(InodeId inode);  // Fails as AwaitUnlessOutOfSpace does.
+  // Waits for all records, those of earlier mounts included.
   Task<Status> WaitUntilAllCommitted();
   // WaitUntilAllCommitted; then also their Prepares and journal space are durably released.
   Task<Status> Drain();

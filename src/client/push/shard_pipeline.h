@@ -47,6 +47,7 @@ class ShardPipeline {
     return !is_registered_ || inherited_inodes_.contains(inode);
   }
   Sequence GetLastSequence() const { return last_sequence_; }
+  bool IsCommitted(Sequence sequence) const { return sequence <= watermark_; }
   // The last uncommitted record that changes `inode`, or {0, 0}.
   Sequence GetUncommittedSequence(InodeId inode) const;
   // The uncommitted operations on `inode`, or nullopt if one of them changes a name.

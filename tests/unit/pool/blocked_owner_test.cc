@@ -69,12 +69,16 @@ class OutOfSpaceOwnerTest : public OpenFileFixture<SimulationTest> {
 
   void ExpectRecoveryAfterRemoval() {
     RunOnHost(1, [](SimulatedMount& mount) { return mount.Remove("/directory/filler"); });
+    WaitForSpace();
+    EXPECT_TRUE(ReadPath(1, "/directory/file") == content_);
+  }
+
+  void WaitForSpace() {
     for (int epoch = 0; epoch < 3; ++epoch) {
       simulator_.RunFor(10s);
       CollectGarbage();
     }
     DrainHost(0);
-    EXPECT_TRUE(ReadPath(1, "/directory/file") == content_);
   }
 
   const std::string content_ = random_.GenerateBytes(2 * kMiB);
@@ -104,6 +108,32 @@ TEST_F(OutOfSpaceOwnerTest, ListingHasAFileThatWasRenamedBeforeItsUpload) {
             (std::vector<std::string>{"file", "filler"}));
   EXPECT_EQ(GetReadErrno("/directory/file"), ENOSPC);
   ExpectRecoveryAfterRemoval();
+}
+
+TEST_F(OutOfSpaceOwnerTest, OwnerFreesSpaceInADirectoryWithUncommittedChanges) {
+  RunOnHost(0, [](auto& mount) { return mount.MakeDirectory("/owned"); });
+  CommitFile(0, "/owned/filler", random_.GenerateBytes(4 * kMiB));
+  for (int step = 0; step < 4; ++step) {  // The directory must not become idle.
+    CommitFile(0, fmt::format("/owned/empty-{}", step), "");
+    simulator_.RunFor(500ms);
+  }
+  WriteBeyondCapacity("/owned/file");
+  RunOnHost(0, [](auto& mount) { return mount.MakeDirectory("/owned/child"); });
+  simulator_.RunFor(1s);
+  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
+    EXPECT_EQ((co_await mount.Rename("/owned/file", "/file")).ToErrno(), ENOSPC);
+    EXPECT_EQ((co_await mount.Remove("/owned/child")).ToErrno(), ENOSPC);
+    co_return co_await mount.Remove("/owned/filler");
+  });
+  const auto get_attributes = [this](size_t host_index) {
+    return RunOnHost(host_index, [](auto& mount) { return mount.ResolvePath("/owned"); })
+        .attributes;
+  };
+  const Attributes attributes = get_attributes(0);
+  EXPECT_EQ(attributes.link_count, 3);
+  WaitForSpace();
+  EXPECT_EQ(get_attributes(1).modify_time, attributes.modify_time);
+  EXPECT_TRUE(ReadPath(1, "/owned/file") == content_);
 }
 
 }  // namespace
