@@ -37,6 +37,7 @@ class LargePoolScenario:
         self.member = member
         self.arguments = arguments
         self.query_admin = member.admin.query_admin
+        self.ingested_sizes: list[int] = []
         items = arguments.directory_items
         files, chunks = (items, 1) if arguments.unit == "files" else (1, items)
         self.layout = ["--tiny-chunks", f"--files={files}", f"--streams={arguments.streams}"]
@@ -46,9 +47,14 @@ class LargePoolScenario:
         """Returns each member's share, rounded up."""
         return int(-(-item_count // (self.member.count * self.arguments.directory_items)))
 
-    def run_tiny_load(self, action: str, name: str, item_count: int, *flags: str) -> Report:
+    def count_written_directories(self, size: int, index: int) -> int:
+        """A member writes less than its share if the ingest reaches its time limit."""
+        byte_count = self.member.read_report(f"{size} ingest", index)["bytes"]
+        return int(byte_count // (self.arguments.directory_items * TINY_CHUNK_SIZE))
+
+    def run_tiny_load(self, action: str, name: str, directory_count: int, *flags: str) -> Report:
         owner = self.member.neighbor if action == "verify" else self.member.index
-        directories = f"--directories={self.count_directories(item_count)}"
+        directories = f"--directories={directory_count}"
         return self.member.run_load(action, f"{name}-{owner}", directories, *self.layout, *flags)
 
     def get_status(self) -> Report:
@@ -59,11 +65,11 @@ class LargePoolScenario:
         return {"seconds": float(run_command(BUILD_DIRECTORY / "gc_epoch", config))}
 
     @contextlib.contextmanager
-    def run_periodic_epochs(self, pause_seconds: float) -> Iterator[None]:
+    def run_periodic_epochs(self) -> Iterator[None]:
         stopped = threading.Event()
 
         def run_epochs() -> None:
-            while self.member.index == 0 and not stopped.wait(pause_seconds):
+            while self.member.index == 0 and not stopped.wait(self.arguments.gc_seconds):
                 self.run_epoch()
 
         with ThreadPoolExecutor() as executor:
@@ -74,9 +80,10 @@ class LargePoolScenario:
                 stopped.set()
             epochs.result()
 
-    def ingest_items(self, name: str, item_count: int) -> Report:
-        with self.run_periodic_epochs(self.arguments.gc_seconds), ThreadPoolExecutor() as executor:
-            load = executor.submit(self.run_tiny_load, "write", name, item_count)
+    def ingest_items(self, name: str, directory_count: int) -> Report:
+        limit = f"--seconds={self.arguments.ingest_seconds}"
+        with self.run_periodic_epochs(), ThreadPoolExecutor() as executor:
+            load = executor.submit(self.run_tiny_load, "write", name, directory_count, limit)
             path = self.member.mount / f"mounted-{name}-{self.member.index}"
             path.write_bytes(make_mount_content(path))
             return load.result()
@@ -119,7 +126,12 @@ class LargePoolScenario:
             time.sleep(self.member.poll_seconds)
         return {"chunks": repair_count}
 
-    def run_fsck(self, min_chunk_count: int, *flags: str) -> Report:
+    def run_fsck(self, *flags: str) -> Report:
+        min_chunk_count = self.arguments.directory_items * sum(
+            self.count_written_directories(size, index)
+            for size in self.ingested_sizes
+            for index in range(self.member.count)
+        )
         start_time = time.monotonic()
         report = {"chunks": self.query_admin("fsck", *flags)["chunk_count"]}
         report["seconds"] = time.monotonic() - start_time
@@ -131,24 +143,27 @@ class LargePoolScenario:
         step, admin_step = self.member.run_step, self.member.run_admin_step
         load = self.run_tiny_load
         bulk, garbage = f"bulk{size}", f"garbage{size}"
-        sample = min(self.arguments.sample, added_count)
-        interval = self.count_directories(added_count) // self.count_directories(sample)
-        sampling = f"--sample-interval={interval}"
+        sample_count = min(self.arguments.sample, added_count)
+        sample = self.count_directories(sample_count)
         seed = f"--seed={bulk}-{self.member.neighbor}"
         step(f"{size} write garbage", partial(load, "write", garbage, sample))
-        step(f"{size} ingest", partial(self.ingest_items, bulk, added_count))
+        share = self.count_directories(added_count)
+        step(f"{size} ingest", partial(self.ingest_items, bulk, share))
+        self.ingested_sizes.append(size)
+        written = self.count_written_directories(size, self.member.neighbor)
+        sampling = f"--sample-interval={max(written // sample, 1)}"
         admin_step(f"{size} last counting epoch", self.run_epoch)
         admin_step(f"{size} repair of lagging replicas", self.wait_for_repairs)
         step(f"{size} restart", self.restart_node)
-        write_copies = partial(load, "write", f"copy{size}", added_count, sampling, seed)
+        write_copies = partial(load, "write", f"copy{size}", written, sampling, seed)
         step(f"{size} duplicates", write_copies)
-        step(f"{size} read", partial(load, "verify", bulk, added_count, sampling))
+        step(f"{size} read", partial(load, "verify", bulk, written, sampling))
         step(f"{size} read through mounts", partial(self.verify_through_mount, bulk))
         admin_step(f"{size} settle", partial(self.collect_garbage, 0))
         admin_step(f"{size} epoch with no garbage", self.run_epoch)
         step(f"{size} delete garbage", partial(load, "delete", garbage, sample))
-        admin_step(f"{size} collect garbage", partial(self.collect_garbage, sample))
-        admin_step(f"{size} fsck", partial(self.run_fsck, size))
+        admin_step(f"{size} collect garbage", partial(self.collect_garbage, sample_count))
+        admin_step(f"{size} fsck", self.run_fsck)
 
     @contextlib.contextmanager
     def hold_unlinked_file(self) -> Iterator[None]:
@@ -173,9 +188,9 @@ class LargePoolScenario:
     def run_churn(self, name: str, has_gc: bool) -> Report:
         """Writes files with chunks of the usual size at full rate, and deletes them as fast."""
         flags = ["--directories=1000000", "--files=4", "--file-size=8MiB", "--retain=1"]
-        flags.append(f"--seconds={self.arguments.churn_seconds / (1 if has_gc else 4)}")
+        flags.append(f"--seconds={self.arguments.churn_seconds}")
         sizes: list[int] = []
-        with self.run_periodic_epochs(1) if has_gc else contextlib.nullcontext():
+        with self.run_periodic_epochs() if has_gc else contextlib.nullcontext():
             with ThreadPoolExecutor() as executor:
                 name = f"{name}-{self.member.index}"
                 load = executor.submit(self.member.run_load, "write", name, *flags)
@@ -208,11 +223,13 @@ class LargePoolScenario:
             self.measure_size(size, added_count)
         if arguments.churn_rounds:
             self.measure_churn()
-        for size, added_count in added_counts.items():
-            verify = partial(self.run_tiny_load, "verify", f"bulk{size}", added_count)
+        sampling = f"--sample-interval={arguments.verify_interval}"
+        for size in sizes:
+            written = self.count_written_directories(size, self.member.neighbor)
+            verify = partial(self.run_tiny_load, "verify", f"bulk{size}", written, sampling)
             self.member.run_step(f"verify the ingest to {size}", verify)
         self.member.run_admin_step("repair of lagging replicas", self.wait_for_repairs)
-        self.member.run_admin_step("fsck --deep", partial(self.run_fsck, arguments.count, "--deep"))
+        self.member.run_admin_step("fsck --deep", partial(self.run_fsck, "--deep"))
 
 
 def make_mount_content(path: Path) -> bytes:
@@ -265,8 +282,10 @@ def main() -> None:
     add_flag("--directory-items", type=int, default=4096, help="chunks or files in a directory")
     add_flag("--streams", type=int, default=8, help="concurrent directories of each member")
     add_flag("--gc-seconds", type=float, default=60, help="the pause between epochs in an ingest")
+    add_flag("--ingest-seconds", type=float, default=1e9, help="ends each ingest early")
+    add_flag("--verify-interval", type=int, default=1, help="finally read one in N directories")
     add_flag("--churn-rounds", type=int, default=0, help="pairs of runs without and with GC")
-    add_flag("--churn-seconds", type=float, default=60, help="with GC; a quarter of it without")
+    add_flag("--churn-seconds", type=float, default=60, help="the length of each run")
     add_flag("--node-memory", default="2GiB")
     add_flag("--journal-size", default="128MiB")
     add_flag("--members", type=int, default=3, help="on this machine")

@@ -156,6 +156,9 @@ class PoolMember:
         self.wait_until(finished.exists)
         time.sleep(max(0, json.loads(finished.read_text()) - time.time()))
 
+    def read_report(self, step_name: str, index: int) -> Report:
+        return dict(json.loads((self.mount / "steps" / step_name / f"{index}.json").read_text()))
+
     def run_admin_step(self, name: str, action: Callable[[], Report]) -> None:
         self.run_step(name, action if self.index == 0 else dict)
 
