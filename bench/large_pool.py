@@ -203,6 +203,15 @@ class LargePoolScenario:
             if sizes
         }
 
+    def remove_churn_garbage(self) -> Report:
+        """Also waits for the removal of the containers, which would slow the next run."""
+        report = self.collect_garbage(0)
+        sizes = [self.get_status()["container_bytes"]]
+        while len(sizes) < 2 or sizes[-1] < sizes[-2]:
+            time.sleep(min(3, self.arguments.churn_seconds / 4))
+            sizes.append(self.get_status()["container_bytes"])
+        return report
+
     def measure_churn(self) -> None:
         member = self.member
         with self.hold_unlinked_file() if member.index < HOLDER_COUNT else contextlib.nullcontext():
@@ -212,7 +221,7 @@ class LargePoolScenario:
             for index in range(2 * self.arguments.churn_rounds):
                 name = f"churn {index} with{'' if index % 2 else 'out'} GC"
                 member.run_step(name, partial(self.run_churn, f"churn{index}", index % 2 == 1))
-                member.run_admin_step(f"churn {index} settle", partial(self.collect_garbage, 0))
+                member.run_admin_step(f"churn {index} settle", self.remove_churn_garbage)
 
     def run_steps(self) -> None:
         arguments = self.arguments

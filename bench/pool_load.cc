@@ -38,7 +38,8 @@ struct LoadOptions {
 };
 
 // Distinct records, each of which is one chunk. They are grouped by the first byte of their hashes,
-// so that a request to a shard has many chunks however many shards there are.
+// so that a request to a shard has many chunks however many shards there are. Each file starts
+// at another group, or else all hosts would queue at the same shards.
 std::string MakeRecords(uint64_t seed, uint64_t file_index, uint64_t size) {
   std::array<std::string, 256> groups;
   for (uint64_t offset = 0; offset < size; offset += kRecordSize) {
@@ -46,6 +47,7 @@ std::string MakeRecords(uint64_t seed, uint64_t file_index, uint64_t size) {
     const std::string_view record(reinterpret_cast<const char*>(words.data()), kRecordSize);
     groups[ComputeChunkHash(record).bytes[0]] += record;
   }
+  std::ranges::rotate(groups, &groups[seed % groups.size()]);
   return fmt::format("{}", fmt::join(groups, ""));
 }
 
