@@ -16,6 +16,7 @@ struct ChunkStoreOptions {
   std::vector<std::string>
       directories;              // One for each disk, for containers only. Created if absent.
   std::string index_directory;  // For the runs of the chunk tables. Created if absent.
+  std::string spill_directory;  // For SpillFile. It must exist.
   uint64_t index_memory_bytes = 192 * kMiB;  // Memtables and entry caches.
   uint64_t memory_bytes = 384 * kMiB;        // Upload credits, repair buffers and caches.
   uint64_t capacity_bytes = 0;               // Limits the containers; 0 leaves that to the disks.

@@ -31,16 +31,17 @@ Task<> VisitRows(KeyValueIterator& row, absl::FunctionRef<void()> visitor) {
   }
 }
 
-Task<> CountRows(KeyValueIterator& row, DeltaSorter& sorter,
-                 void (*count_row)(const KeyValueIterator&, Deltas&)) {
+Task<Status> CountRows(KeyValueIterator& row, DeltaSorter& sorter,
+                       void (*count_row)(const KeyValueIterator&, Deltas&)) {
   for (YieldBudget budget; row.IsValid();) {
     Deltas deltas;
     for (size_t index = 0; index < kRowsPerBatch && row.IsValid(); ++index, row.Next()) {
       count_row(row, deltas);
     }
-    co_await sorter.Add(std::move(deltas));
+    HIVEFS_CO_TRY(co_await sorter.AddDeltas(std::move(deltas)));
     co_await budget.ChargeWork(kRowsPerBatch * kStoredRowCost);
   }
+  co_return Status();
 }
 
 void CountExtents(const KeyValueIterator& row, Deltas& deltas) {
@@ -74,38 +75,36 @@ void SubtractLinks(const KeyValueIterator& row, Deltas& deltas) {
 
 }  // namespace
 
-AuditSource::AuditSource(const ShardContext& context)
-    : context_(context),
-      recounts_{{{{context.environment, context.replica.GetLocalStore(), kReferenceRecountTag}},
-                 {{context.environment, context.replica.GetLocalStore(), kExtentRecountTag}},
-                 {{context.environment, context.replica.GetLocalStore(), kLinkRecountTag}}}} {}
-
 Task<Result<PullDeltasReply>> AuditSource::Handle(PullRecountRequest request) {
   const auto index = static_cast<size_t>(request.kind);
   if (index >= recounts_.size()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "unknown recount kind {}", index);
   }
   Recount& recount = recounts_[index];
-  const Semaphore::Permit permit = co_await recount.mutex.Acquire();
-  if (!recount.audit_numbers.contains(request.audit_number)) {
+  std::optional permit = co_await recount.mutex.Acquire();
+  if (!recount.sorter || !recount.audit_numbers.contains(request.audit_number)) {
+    recount.sorter.reset();
     std::set<uint64_t> audit_numbers = std::exchange(recount.audit_numbers, {});
     if (std::exchange(recount.epoch, request.page.epoch) != request.page.epoch) {
       audit_numbers.clear();
     }
     HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
-    co_await recount.sorter.Clear();
+    const auto sorter =
+        std::make_shared<DeltaSorter>(context_.environment, context_.spill_directory);
     if (request.kind == RecountKind::kLinks) {
-      co_await CountLinks(recount.sorter);
+      HIVEFS_CO_TRY(co_await CountLinks(*sorter));
     } else {
-      HIVEFS_CO_TRY(co_await CountReferences(recount.sorter, request.kind, recount.epoch));
+      HIVEFS_CO_TRY(co_await CountReferences(*sorter, request.kind, recount.epoch));
     }
-    co_await recount.sorter.Finish();
+    HIVEFS_CO_TRY(co_await sorter->FinishSorting());
+    recount.sorter = sorter;
     audit_numbers.insert(request.audit_number);
     recount.audit_numbers = std::move(audit_numbers);
     scope_.Spawn(ClearWhenUnused(recount));
   }
   recount.last_read_time = GetTime();
-  co_return co_await recount.sorter.Read(request.page);
+  permit.reset();
+  co_return co_await ReadPageOrDiscard(recount.sorter, request.page);
 }
 
 Task<> AuditSource::ClearWhenUnused(Recount& recount) {
@@ -114,7 +113,8 @@ Task<> AuditSource::ClearWhenUnused(Recount& recount) {
     const Semaphore::Permit permit = co_await recount.mutex.Acquire();
     if (GetTime() < recount.last_read_time + kRecountRetention) continue;
     recount.audit_numbers.clear();
-    co_return co_await recount.sorter.Clear();
+    recount.sorter.reset();
+    co_return;
   }
 }
 
@@ -125,20 +125,20 @@ Task<Status> AuditSource::CountReferences(DeltaSorter& sorter, RecountKind kind,
   const auto inodes = tables.OpenIterator(MakeKey(kInodeTag));
   const auto pages = tables.OpenIterator(MakeKey(kExtentTag));
   const auto prepares = tables.OpenIterator(MakeKey(kPrepareTag));
-  const auto outbox = tables.OpenIterator(MakeKey(kDeltaTag, epoch + 1));
-  co_await CountRows(*inodes, sorter, CountExtents);
-  co_await CountRows(*pages, sorter, CountExtents);
+  const auto outbox = tables.OpenOutbox(tables.outbox().unsealed_begin, tables.outbox().end);
+  HIVEFS_CO_TRY(co_await CountRows(*inodes, sorter, CountExtents));
+  HIVEFS_CO_TRY(co_await CountRows(*pages, sorter, CountExtents));
   if (kind == RecountKind::kExtents) co_return Status();
-  co_await CountRows(*prepares, sorter, CountPrepare);
-  co_await CountRows(*outbox, sorter, SubtractUnsealedDeltas);
+  HIVEFS_CO_TRY(co_await CountRows(*prepares, sorter, CountPrepare));
+  HIVEFS_CO_TRY(co_await CountRows(*outbox, sorter, SubtractUnsealedDeltas));
   co_return Status();
 }
 
-Task<> AuditSource::CountLinks(DeltaSorter& sorter) {
+Task<Status> AuditSource::CountLinks(DeltaSorter& sorter) {
   const auto entries = context_.tables.OpenIterator(MakeKey(kEntryTag));
   const auto inodes = context_.tables.OpenIterator(MakeKey(kInodeTag));
-  co_await CountRows(*entries, sorter, CountEntry);
-  co_await CountRows(*inodes, sorter, SubtractLinks);
+  HIVEFS_CO_TRY(co_await CountRows(*entries, sorter, CountEntry));
+  co_return co_await CountRows(*inodes, sorter, SubtractLinks);
 }
 
 Task<Result<std::vector<InodeId>>> AuditSource::Handle(FindChunkUsersRequest request) {

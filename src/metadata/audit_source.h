@@ -14,7 +14,7 @@ namespace hivefs::metadata {
 // statistics, whose results it is there to check.
 class AuditSource {
  public:
-  explicit AuditSource(const ShardContext& context);
+  explicit AuditSource(const ShardContext& context) : context_(context) {}
 
   Task<Result<PullDeltasReply>> Handle(PullRecountRequest request);
   Task<Result<std::vector<InodeId>>> Handle(FindChunkUsersRequest request);
@@ -23,7 +23,7 @@ class AuditSource {
 
  private:
   struct Recount {
-    DeltaSorter sorter;
+    std::shared_ptr<const DeltaSorter> sorter;
     uint64_t epoch = 0;
     std::set<uint64_t> audit_numbers;  // The audits that started before the sorter's scan.
     Semaphore mutex{1};
@@ -33,7 +33,7 @@ class AuditSource {
   Task<Status> CountReferences(DeltaSorter& sorter, RecountKind kind, uint64_t epoch);
   // A sorter takes about as much disk space as the file maps.
   Task<> ClearWhenUnused(Recount& recount);
-  Task<> CountLinks(DeltaSorter& sorter);
+  Task<Status> CountLinks(DeltaSorter& sorter);
 
   const ShardContext& context_;
   std::array<Recount, 3> recounts_;  // By RecountKind.

@@ -2,41 +2,54 @@
 
 #include "async/yield_budget.h"
 #include "io/environment.h"
+#include "io/spill_file.h"
 #include "protocol/references.h"
-#include "raft/state_machine.h"
 
 namespace hivefs::metadata {
 
-inline constexpr Duration kStoredRowCost = 1us;  // To scan or write a row, for YieldBudget.
+inline constexpr Duration kStoredRowCost = 1us;  // To scan a row, for YieldBudget.
 
-// Sorts and nets any number of deltas in bounded memory. What does not fit goes to a replica's
-// local store, in buckets of hash prefixes, and is netted when its bucket is read.
+// Sorts and nets any number of deltas in bounded memory, by an external merge sort. Its use is any
+// number of AddDeltas, then FinishSorting, then any number of ReadPage, which may be concurrent.
 class DeltaSorter {
  public:
-  // The sorter owns the keys of `store` that start with `tag`.
-  DeltaSorter(Environment& environment, ShardStore& store, char tag,
+  DeltaSorter(Environment& environment, std::string spill_directory,
               size_t max_memory_count = size_t{1} << 18)
-      : environment_(environment), store_(store), tag_(tag), max_memory_count_(max_memory_count) {}
+      : environment_(environment),
+        spill_directory_(std::move(spill_directory)),
+        max_memory_count_(max_memory_count) {}
 
-  // A run is Clear, any number of Add, Finish, and any number of Read.
-  Task<> Clear();
-  Task<> Add(std::vector<ReferenceDelta> deltas);
-  Task<> Finish();
-  // Ignores request.epoch. If all sums are 0, one page reads the whole range.
-  Task<PullDeltasReply> Read(PullDeltasRequest request);
+  Task<Status> AddDeltas(std::vector<ReferenceDelta> deltas);
+  Task<Status> FinishSorting();
+  // Ignores request.epoch.
+  Task<Result<PullDeltasReply>> ReadPage(PullDeltasRequest request) const;
 
  private:
-  Task<> NetInMemory();
-  // The result is neither sorted nor netted.
-  std::vector<ReferenceDelta> ReadBucket(uint32_t bucket);
+  using Deltas = std::vector<ReferenceDelta>;
+
+  // Sorted and netted deltas in file_.
+  struct DeltaBlock {
+    ChunkHash first_hash;
+    ChunkHash last_hash;
+    SpillBlock location;
+  };
+
+  Task<Status> SpillMemory();
+  // `make_deltas` runs on a worker.
+  Task<Status> SpillRun(absl::AnyInvocable<Deltas()> make_deltas);
+  Task<Status> MergeRuns();
 
   Environment& environment_;
-  ShardStore& store_;
-  const char tag_;
+  const std::string spill_directory_;
   const size_t max_memory_count_;
   YieldBudget budget_;
-  uint32_t spill_count_ = 0;
-  std::vector<ReferenceDelta> deltas_;
+  Deltas deltas_;
+  std::unique_ptr<SpillFile> file_;
+  std::vector<DeltaBlock> blocks_;
 };
+
+// Reads from `sorter`, which may be replaced meanwhile. An error resets it, so that it is rebuilt.
+Task<Result<PullDeltasReply>> ReadPageOrDiscard(std::shared_ptr<const DeltaSorter>& sorter,
+                                                PullDeltasRequest request);
 
 }  // namespace hivefs::metadata

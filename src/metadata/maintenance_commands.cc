@@ -9,16 +9,11 @@ namespace {
 constexpr size_t kMaxRemovedDeltaKeyCount = 4096;
 constexpr uint32_t kRootMode = S_IFDIR | 0755;
 
-std::vector<std::string> ListObsoleteDeltaKeys(Tables& tables, size_t max_count) {
-  return tables.ListKeys(MakeKey(kDeltaTag), MakeKey(kDeltaTag, tables.statistics().sealed_epoch),
-                         max_count);
-}
-
 }  // namespace
 
 bool HasGarbage(Tables& tables) {
   return !tables.ListInodes(MakeKey(kGarbageTag), {}, 1).empty() ||
-         !ListObsoleteDeltaKeys(tables, 1).empty();
+         tables.outbox().obsolete_begin < tables.outbox().sealed_begin;
 }
 
 Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command) {
@@ -53,9 +48,11 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command) {
 
 Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& /*command*/) {
   RemoveDetachedPages(state.tables);
-  for (const std::string& key : ListObsoleteDeltaKeys(state.tables, kMaxRemovedDeltaKeyCount)) {
-    state.tables.Delete(key);
-  }
+  OutboxBounds& outbox = state.tables.outbox();
+  const uint64_t end =
+      std::min(outbox.sealed_begin, outbox.obsolete_begin + kMaxRemovedDeltaKeyCount);
+  while (outbox.obsolete_begin < end)
+    state.tables.Delete(MakeKey(kDeltaTag, outbox.obsolete_begin++));
   return EmptyReply{};
 }
 
@@ -68,6 +65,8 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command) {
   }
   statistics.sealed_epoch = command.epoch;
   statistics.unsealed_delta_count = 0;
+  OutboxBounds& outbox = state.tables.outbox();
+  outbox.sealed_begin = std::exchange(outbox.unsealed_begin, outbox.end);
   return EmptyReply{};
 }
 

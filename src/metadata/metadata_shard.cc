@@ -8,9 +8,11 @@ namespace {
 
 class MetadataShard final : public StateMachine {
  public:
-  MetadataShard(Environment& environment, ShardRouter& router, Replica& replica)
+  MetadataShard(Environment& environment, ShardRouter& router, Replica& replica,
+                std::string spill_directory)
       : state_(replica.GetStore()),
-        context_{environment, router, replica, state_.tables, state_.intents} {
+        context_{environment,   router,         replica,
+                 state_.tables, state_.intents, std::move(spill_directory)} {
     ServeRequests();
   }
 
@@ -74,8 +76,9 @@ class MetadataShard final : public StateMachine {
 }  // namespace metadata
 
 std::unique_ptr<StateMachine> CreateMetadataShard(Environment& environment, ShardRouter& router,
-                                                  Replica& replica) {
-  return std::make_unique<metadata::MetadataShard>(environment, router, replica);
+                                                  Replica& replica, std::string spill_directory) {
+  return std::make_unique<metadata::MetadataShard>(environment, router, replica,
+                                                   std::move(spill_directory));
 }
 
 }  // namespace hivefs

@@ -11,6 +11,6 @@ namespace hivefs {
 // Creates the service of one metadata shard replica, on the replica's loop. It serves its requests
 // through the router's endpoint. The arguments outlive the result.
 std::unique_ptr<StateMachine> CreateMetadataShard(Environment& environment, ShardRouter& router,
-                                                  Replica& replica);
+                                                  Replica& replica, std::string spill_directory);
 
 }  // namespace hivefs

@@ -10,7 +10,7 @@ namespace hivefs::metadata {
 
 // A key is a tag followed by the listed parts.
 inline constexpr char kRechunkTag = 'C';      // inode -> nothing
-inline constexpr char kDeltaTag = 'D';        // epoch, log index -> vector<ReferenceDelta>
+inline constexpr char kDeltaTag = 'D';        // row number -> vector<ReferenceDelta>
 inline constexpr char kEntryTag = 'E';        // directory, cookie -> StoredEntry
 inline constexpr char kFinishedTag = 'F';     // coordinator -> FinishedTransactions
 inline constexpr char kGarbageTag = 'G';      // inode, segment id, end offset -> begin offset
@@ -28,20 +28,24 @@ inline constexpr char kOrphanTag = 'U';       // inode -> vector<JournalId> that
 inline constexpr char kRetainedTag = 'V';     // journal, inode -> InodeId of the copy
 inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> ExtentPage
 
-// In the local store, for DeltaSorter: bucket, spill number -> vector<ReferenceDelta>
-inline constexpr char kSealedRunTag = 's';
-inline constexpr char kReferenceRecountTag = 'r';
-inline constexpr char kExtentRecountTag = 'x';
-inline constexpr char kLinkRecountTag = 'l';
-
 // The key offsets of parts of 8 bytes.
 inline constexpr size_t kFirstPartOffset = 1;
 inline constexpr size_t kSecondPartOffset = 9;
 inline constexpr size_t kThirdPartOffset = 17;
 
+// Ascending row numbers of kDeltaTag. They spare scans over the rows of earlier epochs, which the
+// store keeps long after their deletion.
+struct OutboxBounds {
+  uint64_t obsolete_begin = 0;
+  uint64_t sealed_begin = 0;
+  uint64_t unsealed_begin = 0;
+  uint64_t end = 0;
+};
+
 struct ShardSummary {
   uint64_t next_serial = 1;
   MetadataStatistics statistics;
+  OutboxBounds outbox;
 };
 
 struct StoredEntry {

@@ -13,21 +13,27 @@ Task<Result<PullDeltasReply>> SealedRun::Handle(PullDeltasRequest request) {
   if (!CheckSealedEpoch(context_.tables, request.epoch).ok()) {
     HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   }
-  const Semaphore::Permit permit = co_await mutex_.Acquire();
-  HIVEFS_CO_TRY(CheckSealedEpoch(context_.tables, request.epoch));
-  if (built_epoch_ != request.epoch) co_await BuildRun(request.epoch);
-  co_return co_await sorter_.Read(request);
+  {
+    const Semaphore::Permit permit = co_await mutex_.Acquire();
+    HIVEFS_CO_TRY(CheckSealedEpoch(context_.tables, request.epoch));
+    if (!sorter_ || built_epoch_ != request.epoch) HIVEFS_CO_TRY(co_await BuildRun(request.epoch));
+  }
+  co_return co_await ReadPageOrDiscard(sorter_, request);
 }
 
-Task<> SealedRun::BuildRun(uint64_t epoch) {
-  const auto outbox = context_.tables.OpenIterator(MakeKey(kDeltaTag, epoch));
-  built_epoch_ = 0;
-  co_await sorter_.Clear();
+Task<Status> SealedRun::BuildRun(uint64_t epoch) {
+  const OutboxBounds bounds = context_.tables.outbox();
+  const auto outbox = context_.tables.OpenOutbox(bounds.sealed_begin, bounds.unsealed_begin);
+  sorter_.reset();
+  const auto sorter = std::make_shared<DeltaSorter>(context_.environment, context_.spill_directory);
   for (; outbox->IsValid(); outbox->Next()) {
-    co_await sorter_.Add(*Decode<std::vector<ReferenceDelta>>(outbox->value()));
+    HIVEFS_CO_TRY(
+        co_await sorter->AddDeltas(*Decode<std::vector<ReferenceDelta>>(outbox->value())));
   }
-  co_await sorter_.Finish();
+  HIVEFS_CO_TRY(co_await sorter->FinishSorting());
+  sorter_ = sorter;
   built_epoch_ = epoch;
+  co_return Status();
 }
 
 }  // namespace hivefs::metadata

@@ -13,17 +13,15 @@ Status CheckSealedEpoch(Tables& tables, uint64_t epoch);
 // leader builds it when it is first pulled.
 class SealedRun {
  public:
-  explicit SealedRun(const ShardContext& context)
-      : context_(context),
-        sorter_(context.environment, context.replica.GetLocalStore(), kSealedRunTag) {}
+  explicit SealedRun(const ShardContext& context) : context_(context) {}
 
   Task<Result<PullDeltasReply>> Handle(PullDeltasRequest request);
 
  private:
-  Task<> BuildRun(uint64_t epoch);
+  Task<Status> BuildRun(uint64_t epoch);
 
   const ShardContext& context_;
-  DeltaSorter sorter_;
+  std::shared_ptr<const DeltaSorter> sorter_;
   uint64_t built_epoch_ = 0;
   Semaphore mutex_{1};
 };

@@ -14,6 +14,7 @@ struct ShardContext {
   Replica& replica;
   Tables& tables;
   IntentTable& intents;
+  std::string spill_directory;
 
   ShardId GetShardOf(InodeId inode) const {
     return router.GetShardMap()->GetMetadataShard(inode).id;

@@ -1,5 +1,7 @@
 #include "metadata/tables.h"
 
+#include "base/hash_sort.h"
+
 namespace hivefs::metadata {
 namespace {
 
@@ -27,7 +29,7 @@ void CountInode(const Inode& inode, uint64_t factor, MetadataStatistics& statist
 }  // namespace
 
 void NetDeltas(std::vector<ReferenceDelta>& deltas) {
-  std::ranges::sort(deltas, {}, &ReferenceDelta::hash);
+  SortByHash(deltas, &ReferenceDelta::hash);
   size_t count = 0;
   for (const ReferenceDelta& delta : deltas) {
     if (count > 0 && deltas[count - 1].hash == delta.hash) {
@@ -50,7 +52,7 @@ void Tables::Reload() {
 void Tables::EndCommand() {
   NetDeltas(deltas_);
   if (!deltas_.empty()) {
-    Put(MakeKey(kDeltaTag, statistics().sealed_epoch + 1, log_index_), deltas_);
+    Put(MakeKey(kDeltaTag, outbox().end++), deltas_);
     statistics().unsealed_delta_count += deltas_.size();
   }
   deltas_ = std::vector<ReferenceDelta>();

@@ -82,6 +82,10 @@ class Tables {
     deltas_.back().delta += delta;
   }
   MetadataStatistics& statistics() { return summary_.statistics; }
+  OutboxBounds& outbox() { return summary_.outbox; }
+  std::unique_ptr<KeyValueIterator> OpenOutbox(uint64_t begin, uint64_t end) {
+    return store_.OpenIterator(MakeKey(kDeltaTag, begin), MakeKey(kDeltaTag, end));
+  }
 
  private:
   void UpdateIndexes(InodeId id, const Inode& before, const Inode& after);

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "io/spill_file.h"
 #include "node/node_service.h"
 #include "rpc/frame.h"
 
@@ -10,6 +11,7 @@ ChunkStoreOptions CreateChunkStoreOptions(const NodeOptions& node) {
   ChunkStoreOptions options{
       .node = node.id,
       .index_directory = node.data_directories.front() + "/index",
+      .spill_directory = node.GetSpillDirectory(),
       .index_memory_bytes = node.index_memory_bytes.value_or(node.memory_bytes / 16 * 3),
       .memory_bytes = node.memory_bytes / 8 * 3,
       .capacity_bytes = node.capacity_bytes};
@@ -67,6 +69,7 @@ class HiveNode final : public Node {
     const NodeOptions& options = components_.options;
     Environment& environment = components_.environment;
     const std::string& first_directory = options.data_directories.front();
+    HIVEFS_CO_TRY(co_await ResetSpillDirectory(environment.GetDisk(), options.GetSpillDirectory()));
     components_.store = HIVEFS_CO_TRY(environment.OpenKeyValueStore(
         first_directory + "/store", {.memory_bytes = options.memory_bytes / 4}));
 

@@ -28,6 +28,8 @@ struct NodeOptions {
   std::optional<Duration> scrub_period;
   std::optional<uint64_t> index_memory_bytes;  // By default a part of memory_bytes.
   ControlOptions control;
+
+  std::string GetSpillDirectory() const { return data_directories.front() + "/spill"; }
 };
 
 // One hive node, used on the main loop. Destroying it equals a crash, and requires that no other

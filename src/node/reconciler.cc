@@ -106,7 +106,8 @@ Task<Status> Reconciler::OpenReplica(const ShardMap& map, const ShardInfo& shard
     if (replica.GetShardId() == kControlShard) {
       return CreateControlShard(*parts.router, replica, parts.options.control);
     }
-    return CreateMetadataShard(parts.environment, *parts.router, replica);
+    return CreateMetadataShard(parts.environment, *parts.router, replica,
+                               parts.options.GetSpillDirectory());
   };
   return components_.raft->OpenGroup(shard.id, GetInitialVoters(shard), create_state_machine);
 }

@@ -24,6 +24,8 @@ struct TableManifest {
   std::vector<std::pair<RunDescriptor, bool>> runs;  // With RunLayer::has_entries.
   uint64_t unflushed_log_begin = 0;
   uint64_t snapshot_log_end = 0;
+  uint64_t stored_log_begin =
+      0;  // A scan from 0 would read every deleted row that the store keeps.
 };
 
 struct SnapshotRows {
@@ -92,7 +94,7 @@ void ChunkTable::LoadState() {
   }
   stored_log_begin_ = unflushed_log_begin_ = log_end_ = manifest.unflushed_log_begin;
   snapshot_log_end_ = manifest.snapshot_log_end;
-  store_.Scan(MakeKey(kLogTag), GetPrefixEnd(MakeKey(kLogTag)),
+  store_.Scan(MakeKey(kLogTag, manifest.stored_log_begin), GetPrefixEnd(MakeKey(kLogTag)),
               [this](std::string_view key, std::string_view rows) {
                 const auto number = ParseKeyPart<uint64_t>(key, 1);
                 stored_log_begin_ = std::min(stored_log_begin_, number);
@@ -108,7 +110,7 @@ void ChunkTable::LoadState() {
 }
 
 void ChunkTable::SaveManifest() {
-  TableManifest manifest{{}, unflushed_log_begin_, snapshot_log_end_};
+  TableManifest manifest{{}, unflushed_log_begin_, snapshot_log_end_, stored_log_begin_};
   for (const auto& [run, has_entries] : runs_) {
     manifest.runs.emplace_back(run->GetDescriptor(), has_entries);
   }

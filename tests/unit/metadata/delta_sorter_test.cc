@@ -8,18 +8,17 @@ namespace {
 
 using DeltaSorterTest = SimulationTest;
 
-TEST_F(DeltaSorterTest, NetsAcrossSpillsAndForgetsTheEarlierRun) {
-  MemoryShardStore store;
-  DeltaSorter sorter(environment_, store, 's', /*max_memory_count=*/64);
-  for (const size_t count : {3000, 500, 10}) {
-    Await(sorter.Clear());
+TEST_F(DeltaSorterTest, NetsAcrossSpills) {
+  for (const auto& [count, max_memory_count] :
+       {std::pair<size_t, size_t>(9000, 1024), {3000, 64}, {500, 64}, {10, 64}}) {
+    DeltaSorter sorter(environment_, "", max_memory_count);
     ReferenceCounts sums;
     for (size_t index = 0; index < count; ++index) {
       const ReferenceDelta delta{MakeHash(random_.GenerateBelow(900)), random_.PickValue({-1, 1})};
       sums[delta.hash] += delta.delta;
-      Await(sorter.Add({delta}));
+      ASSERT_OK(Await(sorter.AddDeltas({delta})));
     }
-    Await(sorter.Finish());
+    ASSERT_OK(Await(sorter.FinishSorting()));
 
     PullDeltasRequest request{.prefix_begin = 257, .prefix_end = 51'202, .max_count = 7};
     std::vector<ReferenceDelta> expected;
@@ -30,7 +29,7 @@ TEST_F(DeltaSorterTest, NetsAcrossSpillsAndForgetsTheEarlierRun) {
     }
     std::vector<ReferenceDelta> actual;
     for (PullDeltasReply reply; !reply.is_end;) {
-      reply = Await(sorter.Read(request));
+      reply = TakeValue(Await(sorter.ReadPage(request)));
       std::ranges::copy(reply.deltas, std::back_inserter(actual));
       if (!actual.empty()) request.after_hash = actual.back().hash;
     }
@@ -38,28 +37,28 @@ TEST_F(DeltaSorterTest, NetsAcrossSpillsAndForgetsTheEarlierRun) {
   }
 }
 
-TEST_F(DeltaSorterTest, ReadYieldsWhileItSkipsSumsOfZero) {
-  MemoryShardStore store;
-  DeltaSorter sorter(environment_, store, 't', 1000);
-  for (const int64_t sign : {1, -1}) {
-    std::vector<ReferenceDelta> deltas;
-    deltas.reserve(30'000);
-    for (uint32_t index = 0; index < 30'000; ++index) {
-      deltas.push_back({{{static_cast<uint8_t>(index), static_cast<uint8_t>(index >> 8)}}, sign});
-    }
-    Await(sorter.Add(deltas));
-  }
-  Await(sorter.Finish());
-  int turn_count = 0;
-  Await([&]() -> Task<> {
-    TaskScope scope;
-    scope.Spawn([&]() -> Task<> {
-      for (;; ++turn_count) co_await YieldToLoop();
-    });
-    const PullDeltasReply reply = co_await sorter.Read({.prefix_end = kHashPrefixCount});
-    EXPECT_TRUE(reply.is_end && reply.deltas.empty());
-  });
-  EXPECT_GE(turn_count, 5);
+TEST_F(DeltaSorterTest, NetsAHashThatEveryRunStartsWith) {
+  DeltaSorter sorter(environment_, "", /*max_memory_count=*/2);
+  for (int index = 0; index < 100; ++index) ASSERT_OK(Await(sorter.AddDeltas({{MakeHash(1), 1}})));
+  ASSERT_OK(Await(sorter.FinishSorting()));
+  const std::vector<ReferenceDelta> expected = {{MakeHash(1), 100}};
+  EXPECT_EQ(Await(sorter.ReadPage({.prefix_end = kHashPrefixCount}))->deltas, expected);
+}
+
+TEST_F(DeltaSorterTest, DamagedSpillFileIsReportedAndRemoved) {
+  auto sorter = std::make_shared<DeltaSorter>(environment_, "", /*max_memory_count=*/2);
+  ASSERT_OK(Await(sorter->AddDeltas({{MakeHash(1), 1}, {MakeHash(2), 1}})));
+  ASSERT_OK(Await(sorter->FinishSorting()));
+  simulator_.RunFor(1s);
+  SimulatedDisk& disk = environment_.disk();
+  ASSERT_EQ(disk.ListFiles().size(), 1);
+  disk.FlipBit(disk.ListFiles().front(), 10);
+
+  std::shared_ptr<const DeltaSorter> finished = std::move(sorter);
+  EXPECT_EQ(Await(ReadPageOrDiscard(finished, {.prefix_end = kHashPrefixCount})).status().code(),
+            ErrorCode::kCorruption);
+  simulator_.RunFor(1s);
+  EXPECT_TRUE(disk.ListFiles().empty());
 }
 
 }  // namespace
