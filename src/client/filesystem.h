@@ -93,9 +93,11 @@ class Filesystem {
   Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags);
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Result<BufferList>> Read(FileHandleId handle, uint64_t offset, size_t length);
-  // The kernel sends the parts of a large direct write concurrently. Those of an append keep their
-  // order if each takes this first-in first-out lock on arrival, and holds it during its Write.
-  Task<Result<Semaphore::Permit>> LockAppends(FileHandleId handle);
+  // The same for the kernel's page cache, which pads the result with zeros up to its own size.
+  Task<Result<BufferList>> ReadPages(FileHandleId handle, uint64_t offset, size_t length);
+  // The kernel sends the parts of a large direct write concurrently. Those of a possible append
+  // keep their order if each calls this on arrival, and holds the result during its Write.
+  Task<Result<Semaphore::Permit>> LockAppends(FileHandleId handle, int open_flags);
   // Writes all of `data`, or fails.
   Task<Status> Write(FileHandleId handle, uint64_t offset, Buffer data, WriteFlags flags = {});
   // close(2): makes the file's changes durable, and ends the fcntl locks of `lock_owner`.
@@ -115,7 +117,7 @@ class Filesystem {
   Task<Status> SetLock(Caller caller, FileHandleId handle, FileLock lock, bool wait);
 
   // The calls that KernelCache causes.
-  Task<Result<Attributes>> GetKnownAttributes(InodeId inode);
+  Task<Result<Attributes>> GetKnownAttributes(InodeId inode, bool is_size_reload = false);
   Task<> UpdateLockedFile(InodeId inode);
 
  private:

@@ -22,9 +22,10 @@ Task<bool> Filesystem::UpdateKernelPermissions(InodeId inode) {
   const std::optional<pid_t>& recipient = target->new_permission_recipient;
   for (int attempt = 0; recipient && attempt < kMaxPermissionReloadCount; ++attempt) {
     // The inode lock excludes writes, each of which discards a reply.
-    co_await (attempt % 2 == 0 ? AwaitFor(kPermissionReloadTimeout, ReloadPermissions(inode))
-                               : AwaitFor(kPermissionReloadTimeout,
-                                          host_->context.kernel.RequestLockedUpdate(inode)));
+    co_await (attempt % 2 == 0
+                  ? AwaitFor(kPermissionReloadTimeout, ReloadPermissions(inode))
+                  : AwaitFor(kPermissionReloadTimeout,
+                             host_->context.kernel.files().RequestLockedUpdate(inode)));
   }
   co_return !recipient;
 }
@@ -33,7 +34,7 @@ Task<> Filesystem::ReloadPermissions(InodeId inode) {
   const HostInodePointer file = host_->context.inodes.Find(inode);
   if (!file || !file->new_permission_recipient) co_return;
   const Attributes expected = file->state.attributes;
-  const bool is_applied = co_await host_->context.kernel.ReloadPermissions(inode, expected);
+  const bool is_applied = co_await host_->context.kernel.files().ReloadPermissions(inode, expected);
   if (is_applied && expected.HasSamePermissions(file->state.attributes))
     file->new_permission_recipient.reset();
 }
@@ -50,8 +51,7 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thre
   // The kernel has kept the inode for longer than the host.
   if (thread != 0 && target->last_lookup_time == TimePoint{}) target->new_permission_recipient = 0;
   // If Linux 7.3 discards the reply, stat reports no more than the size that the kernel has.
-  if (target->handles.empty() ? target->kernel.MayHaveLowSize()
-                              : !target->kernel.HasCurrentSize()) {
+  if (target->kernel.MayHaveLowSize() || target->NeedsKernelSizeUpdate()) {
     co_await host_->kernel_updater.UpdateFile(target);
   }
   ReplyTracker& replies = GetReplyTracker();
@@ -70,10 +70,12 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thre
   co_return reader.MakeAttributeReply(*target);
 }
 
-Task<Result<Attributes>> Filesystem::GetKnownAttributes(InodeId inode) {
+Task<Result<Attributes>> Filesystem::GetKnownAttributes(InodeId inode, bool is_size_reload) {
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host_->reader.GetKnownInode(inode));
-  // To apply another size, the kernel would wait for the pages of those reads.
-  if (target->kernel.size_probe_count > 0) host_->context.kernel.InvalidateAttributes(inode);
+  const Attributes& attributes = target->state.attributes;
+  if (is_size_reload && target->kernel.lowered_size == attributes.size) co_return attributes;
+  // To apply another size, the kernel would wait for the pages of delayed reads.
+  if (!target->kernel.delayed_reads.empty()) host_->context.kernel.InvalidateAttributes(inode);
   co_return host_->reader.MakeAttributeReply(*target).attributes;
 }
 
@@ -96,9 +98,12 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, operation, caller.interrupt));
   if (change.size) target->RecordTruncation();
   const KernelFile& kernel = target->kernel;
-  const bool lacks_only_this_shrink = change.size && kernel.has_shrunk && !kernel.is_updating &&
+  const bool lacks_only_this_shrink = change.size && !kernel.MayHaveLowSize() &&
+                                      !kernel.is_updating &&
                                       kernel.size_generation == kernel.applied_size_generation + 1;
   if (!lacks_only_this_shrink) co_await host.kernel_updater.UpdateSizeBeforeReply(target);
+  // The kernel applies this reply unconditionally, under the inode lock.
+  if (!IsInterrupted(caller.interrupt)) target->ConfirmKernelSize();
   co_return host.reader.MakeAttributeReply(*target);
 }
 

@@ -15,25 +15,39 @@ Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags
 Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
   const std::shared_ptr<FileContent> content = file->inode->content;
-  const auto would_be_padded = [&] {
-    return file->inode->kernel.is_size_too_high && !file->is_direct &&
-           file->inode->kernel.truncation_size != content->GetSize() &&
-           offset + length > content->GetSize();
-  };
-  if (would_be_padded()) {
-    co_await host_->kernel_updater.UpdateSizeBeforeReply(file->inode);
-    if (would_be_padded()) co_return Status::FromErrno(ESTALE);
-  }
-  file->inode->kernel.was_read = true;
-  BufferList data = HIVEFS_CO_TRY(co_await content->Read(offset, length));
-  if (!file->is_direct && file->inode->kernel.truncation_size && GetTotalSize(data) < length) {
-    co_await host_->kernel_updater.WaitForTruncation(file->inode);
-  }
-  co_return data;
+  co_return co_await content->Read(offset, length);
 }
 
-Task<Result<Semaphore::Permit>> Filesystem::LockAppends(FileHandleId handle) {
+Task<Result<BufferList>> Filesystem::ReadPages(FileHandleId handle, uint64_t offset,
+                                               size_t length) {
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  const HostInodePointer& inode = file->inode;
+  const std::shared_ptr<FileContent> content = inode->content;
+  KernelFile& kernel = inode->kernel;
+  kernel.was_read = true;
+  while (kernel.read_resume_time > GetTime()) {
+    co_await AwaitUntil(kernel.read_resume_time, inode->changed.Wait());
+  }
+  while (true) {
+    BufferList data = HIVEFS_CO_TRY(co_await content->Read(offset, length));
+    const uint64_t size = inode->state.attributes.size;
+    const uint64_t visible_end = std::min(offset + length, std::max(kernel.max_old_size, size));
+    if (offset + GetTotalSize(data) >= visible_end && !kernel.lowered_size) co_return data;
+    // A page of the file map can be newer than the inode.
+    if (content->GetSize() < size) {
+      inode->DropInterests();
+      HIVEFS_CO_TRY(co_await host_->reader.RefreshInode(inode));
+    }
+    HIVEFS_CO_TRY(co_await host_->kernel_updater.WaitForLowerSize(inode, offset, offset + length));
+    co_await YieldToLoop();
+  }
+}
+
+Task<Result<Semaphore::Permit>> Filesystem::LockAppends(FileHandleId handle, int open_flags) {
   const OpenFilePointer file = HIVEFS_CO_TRY(host_->handles.GetFile(handle));
+  if ((open_flags & O_APPEND) == 0 && file->holds_ownership && file->outdated_sizes.empty()) {
+    co_return Semaphore::Permit();
+  }
   if (!file->append_mutex) file->append_mutex = std::make_unique<Semaphore>(1);
   co_return co_await file->append_mutex->Acquire();
 }
@@ -90,7 +104,7 @@ Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range) {
 
 Task<> Filesystem::UpdateLockedFile(InodeId inode) {
   if (const HostInodePointer file = host_->context.inodes.Find(inode)) {
-    co_await host_->kernel_updater.UpdateLockedFile(file);
+    co_await host_->kernel_updater.HandleLockedUpdate(file);
   }
   co_await ReloadPermissions(inode);
 }

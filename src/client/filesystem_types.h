@@ -3,11 +3,13 @@
 // The parameters and results of Filesystem.
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "async/task.h"
 #include "chunking/parameters.h"
 #include "protocol/operations.h"
 
@@ -85,10 +87,15 @@ struct AttributeChange {
   bool modify_time_is_now = false;
 };
 
+// Which of RWF_APPEND and RWF_NOAPPEND a write call has. Its request does not say.
+enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
+
 struct WriteFlags {
   int open_flags = 0;         // The current flags of the descriptor: O_APPEND, O_SYNC, O_DSYNC.
   bool is_writeback = false;  // A mapped page; open_flags is ignored.
-  bool has_kernel_offset = false;  // The offset of an append is a size that the file has had.
+  // Set if a kernel chose the offset, which for an append is a size that the file has had.
+  std::function<Task<AppendFlag>()> get_append_flag;
+  Duration queue_time{};  // Counts towards FilesystemOptions::write_wait.
   InterruptFlag interrupt;
 };
 

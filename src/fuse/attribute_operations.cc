@@ -32,8 +32,8 @@ AttributeChange ConvertToChange(const struct stat& values, int fields) {
 
 Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile) {
   if (MountAccess::IsOwnThread(request.thread_id())) {
-    const auto attributes =
-        HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
+    const auto attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(
+        request.inode(), MountAccess::IsReloadingSize(request.thread_id())));
     co_return request.ReplyAttributes(AttributeReply{request.inode(), attributes});
   }
   const bool is_permission_check = !request.context().may_be_stacked &&

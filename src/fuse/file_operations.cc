@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "fuse/fuse_operations.h"
+#include "fuse/thread_state.h"
 
 namespace hivefs {
 namespace {
@@ -82,11 +83,13 @@ Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, F
 Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, FuseFile file) {
   const FileHandleId handle{file.info.fh & ~kBorrowedHandleBit};
   // Only a direct read has a lock owner.
-  if (handle == file.GetHandle() && file.info.lock_owner == 0) {
+  const bool fills_pages = file.info.lock_owner == 0;
+  if (handle == file.GetHandle() && fills_pages) {
     request.context().page_prefetcher.RecordRead(
         handle, {request.inode(), offset, size, (file.info.flags & O_ACCMODE) == O_RDWR});
   }
-  BufferList data = HIVEFS_CO_TRY(co_await request.filesystem().Read(handle, offset, size));
+  const auto read = fills_pages ? &Filesystem::ReadPages : &Filesystem::Read;
+  BufferList data = HIVEFS_CO_TRY(co_await (request.filesystem().*read)(handle, offset, size));
   co_await request.ReplyData(std::move(data));
   co_return Status();
 }
@@ -94,16 +97,19 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
 // The bytes are in the request's extras, not in the buffer that libfuse has seen.
 Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t offset,
                          FuseFile file) {
-  const WriteFlags flags{.open_flags = file.info.flags,
-                         .is_writeback = file.info.writepage != 0,
-                         .has_kernel_offset = true,
-                         .interrupt = request.GetCaller().interrupt};
+  WriteFlags flags{.open_flags = file.info.flags,
+                   .is_writeback = file.info.writepage != 0,
+                   .get_append_flag = [&request] { return GetAppendFlag(request.thread_id()); },
+                   .interrupt = request.GetCaller().interrupt};
   request.DeclareChange(request.inode());
   Semaphore::Permit append_lock;
-  if ((flags.open_flags & O_APPEND) != 0 && !flags.is_writeback) {
-    append_lock = HIVEFS_CO_TRY(co_await request.filesystem().LockAppends(file.GetHandle()));
+  if (!flags.is_writeback) {
+    const TimePoint arrival_time = GetTime();
+    append_lock = HIVEFS_CO_TRY(
+        co_await request.filesystem().LockAppends(file.GetHandle(), flags.open_flags));
+    flags.queue_time = GetTime() - arrival_time;
+    HIVEFS_CO_TRY(co_await RemovePrivileges(request));
   }
-  if (!flags.is_writeback) HIVEFS_CO_TRY(co_await RemovePrivileges(request));
   HIVEFS_CO_TRY(co_await request.filesystem().Write(file.GetHandle(), offset,
                                                     std::move(request.extras().write_data), flags));
   request.SendReply(fuse_reply_write, size);

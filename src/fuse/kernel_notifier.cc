@@ -26,6 +26,15 @@ void KernelNotifier::InvalidateAttributes(InodeId inode) {
   if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, inode.value, -1, 0);
 }
 
+Future<> KernelNotifier::DropPages(InodeId inode, uint64_t offset, uint64_t length) {
+  if (session_ == nullptr) return MakeReadyFuture(Unit{});
+  return page_threads_.Submit([=, session = session_] {
+    fuse_lowlevel_notify_inval_inode(session, inode.value, static_cast<off_t>(offset),
+                                     static_cast<off_t>(length));
+    return Unit{};
+  });
+}
+
 Future<> KernelNotifier::AddJob(InodeId inode, Job addition) {
   if (session_ == nullptr) return MakeReadyFuture(Unit{});
   const std::lock_guard lock(mutex_);
@@ -36,7 +45,7 @@ Future<> KernelNotifier::AddJob(InodeId inode, Job addition) {
   job.min_size = std::max(job.min_size, addition.min_size);
   job.expired_names.merge(addition.expired_names);
   job.removed_names.merge(addition.removed_names);
-  if (is_new) threads_.Submit([this, session = session_, inode] { RunJob(session, inode); });
+  if (is_new) threads_.Post([this, session = session_, inode] { RunJob(session, inode); });
   return job.waiters.emplace_back().GetFuture();
 }
 
@@ -64,7 +73,7 @@ void KernelNotifier::RunJob(fuse_session* session, InodeId inode) {
   if (jobs_.at(inode).waiters.empty()) {
     jobs_.erase(inode);
   } else {
-    threads_.Submit([this, session, inode] { RunJob(session, inode); });
+    threads_.Post([this, session, inode] { RunJob(session, inode); });
   }
 }
 

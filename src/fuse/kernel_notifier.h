@@ -21,16 +21,20 @@ class KernelNotifier final : public KernelCache {
   // With nullptr, later notifications complete at once.
   void SetSession(fuse_session* session) { session_ = session; }
   // True if no thread uses the session or the mount.
-  bool IsIdle() { return threads_.IsIdle() && access_.IsIdle(); }
+  bool IsIdle() {
+    return threads_.GetWorkCount() + page_threads_.GetWorkCount() == 0 && access_.IsIdle();
+  }
 
   void InvalidateAttributes(InodeId inode) override;
   Future<> InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) override {
     return AddJob(inode, {.begin = offset, .end = length == 0 ? INT64_MAX : offset + length});
   }
+  Future<> DropPages(InodeId inode, uint64_t offset, uint64_t length) override;
   Future<> RaiseSize(InodeId inode, uint64_t size) override {
     return AddJob(inode, {.min_size = size});
   }
-  Future<uint64_t> ReloadSize(InodeId inode) override { return access_.ReloadSize(inode); }
+  Future<uint64_t> GetSize(InodeId inode) override { return access_.GetSize(inode); }
+  SizeReload ReloadSize(InodeId inode) override { return access_.ReloadSize(inode); }
   Future<> RequestLockedUpdate(InodeId inode) override { return access_.LockInode(inode); }
   Future<> InvalidateEntries(InodeId directory, std::vector<std::string> names) override {
     return AddJob(directory, {.expired_names = {names.begin(), names.end()}});
@@ -60,7 +64,8 @@ class KernelNotifier final : public KernelCache {
   std::mutex mutex_;
   // Guarded by mutex_. The next job, which may be empty, of each inode that is in threads_.
   std::map<InodeId, Job> jobs_;
-  ElasticThreadPool threads_{"fuse-notifier"};
+  ThreadPool threads_{"fuse-notifier", 2, ThreadPool::StallPolicy::kAddThread};
+  ThreadPool page_threads_{"fuse-pages", 16, ThreadPool::StallPolicy::kAddThread};
 };
 
 }  // namespace hivefs

@@ -6,9 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "async/future.h"
-#include "base/ids.h"
-#include "fuse/elastic_thread_pool.h"
+#include "client/kernel_cache.h"
+#include "io/thread_pool.h"
 
 namespace hivefs {
 
@@ -26,13 +25,16 @@ class MountAccess {
   explicit MountAccess(std::string mount_point) : mount_point_(std::move(mount_point)) {}
 
   static bool IsOwnThread(pid_t thread_id);
+  // True for the GETATTR request of ReloadSize.
+  static bool IsReloadingSize(pid_t thread_id);
   // Returns the inode if a lookup is one of this class for an inode.
   static std::optional<InodeId> ParseInodeName(pid_t thread_id, const std::string& name);
 
   // Makes the kernel send a request while it holds the lock of `inode`.
   Future<> LockInode(InodeId inode);
   // Makes the kernel look `inode` up. Returns the size that it then has, or 0 after an error.
-  Future<uint64_t> ReloadSize(InodeId inode);
+  Future<uint64_t> GetSize(InodeId inode);
+  KernelFileCache::SizeReload ReloadSize(InodeId inode);
   // Makes the kernel look up each of the nested directories `names`. Returns an errno, or 0.
   Future<int> ResolvePath(std::vector<std::string> names);
   // The same for the path of another process.
@@ -43,17 +45,15 @@ class MountAccess {
   // `step_bytes` is at most the kernel's readahead limit.
   bool StartReadahead(InodeId inode, uint64_t begin, uint64_t end, uint64_t step_bytes);
   bool StartWriteback(InodeId inode, uint64_t begin, uint64_t end);
-  bool IsIdle() { return threads_.IsIdle() && readahead_threads_.IsIdle(); }
+  bool IsIdle() { return threads_.GetWorkCount() + readahead_threads_.GetWorkCount() == 0; }
 
  private:
-  template <typename Function>
-  auto RunOnThread(Function function);
   bool StartFileJob(InodeId inode, std::function<void(int descriptor)> job);
   std::string GetInodePath(InodeId inode) const;
 
   const std::string mount_point_;
-  ElasticThreadPool threads_{"fuse-access"};
-  ElasticThreadPool readahead_threads_{"fuse-readahead"};
+  ThreadPool threads_{"fuse-access", 16, ThreadPool::StallPolicy::kAddThread};
+  ThreadPool readahead_threads_{"fuse-readahead", 2, ThreadPool::StallPolicy::kAddThread};
 };
 
 }  // namespace hivefs

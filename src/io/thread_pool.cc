@@ -15,15 +15,26 @@ void ThreadPool::Post(Callback work) {
   std::unique_lock lock(mutex_);
   if (is_stopping_) return;
   queue_.push_back(std::move(work));
-  if (idle_workers_.empty()) {
-    StartWorker();
-    return;
-  }
-  Worker& worker = *idle_workers_.back();
-  idle_workers_.pop_back();
-  worker.is_idle = false;
+  Worker* worker = ActivateWorker();
   lock.unlock();
-  worker.wakeup.notify_one();
+  if (worker != nullptr) worker->wakeup.notify_one();
+}
+
+size_t ThreadPool::GetWorkCount() {
+  const std::lock_guard lock(mutex_);
+  return queue_.size() + running_count_;
+}
+
+ThreadPool::Worker* ThreadPool::ActivateWorker() {
+  if (idle_workers_.empty()) {
+    if (thread_count_ < max_thread_count_ || (adds_threads_ && thread_count_ == running_count_))
+      StartWorker();
+    return nullptr;
+  }
+  Worker* worker = idle_workers_.back();
+  idle_workers_.pop_back();
+  worker->is_idle = false;
+  return worker;
 }
 
 void ThreadPool::Stop() {
@@ -42,11 +53,10 @@ void ThreadPool::StartWorker() {
   if (worker != workers_.end()) {
     worker->thread.join();
     worker->has_exited = false;
-  } else if (workers_.size() < max_thread_count_) {
-    worker = workers_.emplace(workers_.end());
   } else {
-    return;
+    worker = workers_.emplace(workers_.end());
   }
+  ++thread_count_;
   worker->thread = std::thread([this, worker] { RunWorker(*worker); });
 }
 
@@ -55,11 +65,25 @@ void ThreadPool::RunWorker(Worker& worker) {
   std::unique_lock lock(mutex_);
   while (!worker.is_idle) {
     while (!queue_.empty()) {
+      if (const auto deadline = stall_deadline_;
+          running_count_ >= max_thread_count_ && std::chrono::steady_clock::now() < deadline) {
+        worker.wakeup.wait_until(lock, deadline);
+        continue;
+      }
       Callback work = std::move(queue_.front());
       queue_.pop_front();
+      ++running_count_;
+      Worker* next_worker = nullptr;
+      if (adds_threads_) {
+        stall_deadline_ = std::chrono::steady_clock::now() + kStallTimeout;
+        if (!queue_.empty() && !is_stopping_) next_worker = ActivateWorker();
+      }
       lock.unlock();
+      if (next_worker != nullptr) next_worker->wakeup.notify_one();
       std::exchange(work, nullptr)();
       lock.lock();
+      --running_count_;
+      stall_deadline_ = {};  // The next callback replaces this one at once.
     }
     worker.is_idle = true;
     idle_workers_.push_back(&worker);
@@ -68,6 +92,7 @@ void ThreadPool::RunWorker(Worker& worker) {
   std::erase(idle_workers_, &worker);
   worker.is_idle = false;
   worker.has_exited = true;
+  --thread_count_;
 }
 
 }  // namespace hivefs

@@ -16,9 +16,16 @@ namespace hivefs {
 // bound the queue, by waiting for their results.
 class ThreadPool {
  public:
+  // For work that waits for kernel locks: whenever none has started or ended for kStallTimeout, one
+  // more callback starts, beyond `max_thread_count`.
+  enum class StallPolicy : uint8_t { kWait, kAddThread };
+
   // `thread_name` has at most 15 bytes.
-  ThreadPool(std::string thread_name, size_t max_thread_count)
-      : thread_name_(std::move(thread_name)), max_thread_count_(max_thread_count) {}
+  ThreadPool(std::string thread_name, size_t max_thread_count,
+             StallPolicy stall_policy = StallPolicy::kWait)
+      : thread_name_(std::move(thread_name)),
+        max_thread_count_(max_thread_count),
+        adds_threads_(stall_policy == StallPolicy::kAddThread) {}
   ~ThreadPool() { Stop(); }
 
   void Post(Callback work);
@@ -37,6 +44,7 @@ class ThreadPool {
 
   // Waits for the posted work, and discards later work.
   void Stop();
+  size_t GetWorkCount();  // Queued or running.
 
  private:
   struct Worker {
@@ -46,16 +54,24 @@ class ThreadPool {
     bool has_exited = false;
   };
 
+  static constexpr Duration kStallTimeout = 10ms;
+
+  // Returns the idle worker that the caller has to notify, if any.
+  Worker* ActivateWorker();
   void StartWorker();
   void RunWorker(Worker& worker);
 
   const std::string thread_name_;
   const size_t max_thread_count_;
+  const bool adds_threads_;
   std::mutex mutex_;
   std::deque<Callback> queue_;
   std::list<Worker> workers_;
   // A stack, so that a light load stays on few threads and the others end.
   std::vector<Worker*> idle_workers_;
+  size_t thread_count_ = 0;
+  size_t running_count_ = 0;
+  std::chrono::steady_clock::time_point stall_deadline_;
   bool is_stopping_ = false;
 };
 

@@ -2,10 +2,12 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
 import os
+import random
 import time
 
 import pytest
@@ -230,3 +232,77 @@ def test_stat_sees_a_remote_extension_during_a_local_truncation(start_cluster):
             extension.result()
             assert path.stat().st_size in (5000, local_size)
             truncation.result()
+
+
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY, os.O_RDWR | os.O_DIRECT])
+def test_append_flag_of_a_call_overwrites_no_remote_bytes(mounts, flags):
+    """Python repeats a call that fails with EINTR."""
+    expected = b""
+    with open_on_each_host(mounts, flags) as descriptors:
+        for index, length in enumerate([10, 5000, 4096, 3 * MIB, 2 * MIB + 1, 7, 9000] * 3):
+            record = bytes([index + 1]) * length
+            assert os.pwritev(descriptors[index % 2], [record], 0, os.RWF_APPEND) == length
+            expected += record
+            if index % 5 == 4:
+                expected = expected[:index]
+                os.ftruncate(descriptors[index % 2], index)
+    assert [(mount / "log").read_bytes() == expected for mount in mounts] == [True, True]
+
+
+def test_append_flag_overwrites_nothing_after_an_open_without_the_ownership(mounts):
+    with contextlib.ExitStack() as stack:
+        with open(mounts[0] / "log", "wb", buffering=0) as owner:
+            descriptor = stack.enter_context(open_descriptor(mounts[1] / "log", os.O_WRONLY))
+            owner.write(b"first,")
+        os.pwritev(descriptor, [b"second"], 0, os.RWF_APPEND)
+    assert (mounts[0] / "log").read_bytes() == b"first,second"
+
+
+def test_plain_write_at_an_outdated_size_is_not_refused(mounts):
+    if os.geteuid() != 0:
+        pytest.skip("only root can always see a caller's system call")
+    with open_on_each_host(mounts, os.O_RDWR) as (local, remote):
+        os.pwrite(remote, b"remote", 0)
+        assert ctypes.CDLL(None).write(local, b"de", 2) == 2
+    assert (mounts[1] / "log").read_bytes() == b"demote"
+
+
+def test_waiting_write_is_dropped_from_the_page_cache_at_once(start_cluster):
+    """The kernel exposes the bytes before it sends the request, so the time cannot be zero."""
+    cluster = start_cluster(write_wait="100ms")
+    mounts = [cluster.get_mount(index) for index in range(2)]
+    (mounts[0] / "log").write_bytes(b"content")
+    exposure_seconds = []
+    with (
+        open_on_each_host(mounts, os.O_RDWR) as (local, remote),
+        hold_lock(remote),
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        for _ in range(15):
+            assert os.pread(local, 7, 0) == b"content"
+            write = pool.submit(os.pwrite, local, b"refused", 0)
+            times = []
+            while not write.done():
+                if os.pread(local, 7, 0) != b"content":
+                    times.append(time.monotonic())
+            assert write.exception().errno == errno.EBUSY
+            exposure_seconds.append(times[-1] - times[0] if times else 0)
+    assert sorted(exposure_seconds)[2] < 0.005, exposure_seconds
+
+
+@pytest.mark.parametrize("writer_index", [0, 1])
+def test_reads_during_truncations_and_rewrites_see_no_zeros(mounts, writer_index):
+    path, writer_path = mounts[0] / "file", mounts[writer_index] / "file"
+    writer_path.touch()
+    generator = random.Random(1)
+
+    def check_content():
+        with open_descriptor(path, os.O_RDONLY) as descriptor:
+            for _ in range(20):
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                assert os.pread(descriptor, generator.choice([3000, 9000, MIB]), 0).find(0) == -1
+
+    with repeat_in_threads(check_content, 4), repeat_in_threads(path.stat, 1):
+        for _ in range(300):
+            writer_path.write_bytes(b"x" * generator.randrange(10_000, 300_000))
+            os.truncate(writer_path, generator.randrange(10_000))

@@ -45,6 +45,8 @@ struct OpenFile {
   uint64_t page_generation = 0;
   // The kernel's size is at least this, so an O_APPEND write below it has RWF_NOAPPEND set.
   uint64_t min_append_offset = 0;
+  // The kernel may have taken one of these as the offset of an append, instead of the true size.
+  std::set<uint64_t> outdated_sizes;
   bool is_truncating = false;  // The kernel may not have applied the open's O_TRUNC yet.
 
   bool WritesPages() const { return is_writable && !is_direct; }
@@ -118,6 +120,26 @@ struct HostInode {
   bool HasWritableHandle() const { return std::ranges::any_of(handles, &OpenFile::is_writable); }
   void RecordTruncation() {
     for (OpenFile* handle : handles) handle->min_append_offset = 0;
+  }
+  bool NeedsKernelSizeUpdate() const {
+    return (kernel.is_size_tracked || !handles.empty()) && !kernel.HasCurrentSize();
+  }
+  // The caller of a reply that changes the size zeroes the rest of the last page, at any later
+  // time. Returns true if the kernel must therefore discard the next reply (KernelUpdater).
+  bool PrepareAttributeReply() {
+    if (kernel.discard_count > 0 && --kernel.discard_count == 0) ++kernel.size_generation;
+    return kernel.discard_count > 0 || NeedsKernelSizeUpdate();
+  }
+  bool MayHaveHighKernelSize() const { return kernel.max_old_size > state.attributes.size; }
+  void RecordOutdatedSize(uint64_t size) {
+    for (OpenFile* handle : handles) {
+      if (handle->is_writable) handle->outdated_sizes.insert(size);
+    }
+  }
+  // The kernel has the true size, and no write is in progress.
+  void ConfirmKernelSize() {
+    kernel.discard_count = 0;
+    for (OpenFile* handle : handles) handle->outdated_sizes.clear();
   }
   // The kernel has the current size once it has the reply to the current request of `file`.
   void RecordKernelSize(OpenFile& file) const {

@@ -93,6 +93,7 @@ void InodeCache::UpdateState(HostInode& inode, Inode state) {
   const bool is_resized = inode.state.attributes.size != state.attributes.size;
   if (state.IsRegularFile() && (inode.kernel.is_size_tracked ? is_resized : is_known_to_kernel)) {
     inode.kernel.RecordSizeChange(inode.state.attributes.size, state.attributes.size);
+    inode.RecordOutdatedSize(inode.state.attributes.size);
   }
   if (state.attributes.size < inode.state.attributes.size) inode.RecordTruncation();
   if (is_known_to_kernel && !state.attributes.HasSamePermissions(inode.state.attributes)) {

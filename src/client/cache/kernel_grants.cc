@@ -104,23 +104,6 @@ void KernelGrants::InvalidateAttributes(InodeId inode) {
   if (cache_ != nullptr) cache_->InvalidateAttributes(inode);
 }
 
-Future<> KernelGrants::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) {
-  return cache_ != nullptr ? cache_->InvalidatePages(inode, offset, length)
-                           : MakeReadyFuture(Unit{});
-}
-
-Future<> KernelGrants::RaiseSize(InodeId inode, uint64_t size) {
-  return cache_ != nullptr ? cache_->RaiseSize(inode, size) : MakeReadyFuture(Unit{});
-}
-
-Future<uint64_t> KernelGrants::ReloadSize(InodeId inode) {
-  return cache_ != nullptr ? cache_->ReloadSize(inode) : MakeReadyFuture(uint64_t{0});
-}
-
-Future<> KernelGrants::RequestLockedUpdate(InodeId inode) {
-  return cache_ != nullptr ? cache_->RequestLockedUpdate(inode) : MakeReadyFuture(Unit{});
-}
-
 void KernelGrants::RecordDirectoryName(std::vector<KernelName>& names, KernelName name) {
   std::erase(names, name);
   if (names.size() == kMaxDirectoryNameCount) names.erase(names.begin());

@@ -30,6 +30,7 @@ class KernelGrants {
     replies_.SetKernelCache(cache);
   }
   ReplyTracker& replies() { return replies_; }
+  KernelFileCache& files() { return cache_ != nullptr ? *cache_ : absent_cache_; }
 
   // These return the deadline for the reply, which is at most `expiry`.
   TimePoint GrantAttributes(const Inode& inode, TimePoint expiry);
@@ -39,18 +40,11 @@ class KernelGrants {
   // A rename moves a kernel entry, with its `grant`, to a name that may be cached until `limit`.
   void InheritName(InodeId directory, const std::string& name, NameGrant grant, TimePoint limit);
 
-  Future<bool> ReloadPermissions(InodeId inode, const Attributes& expected) {
-    return cache_ != nullptr ? cache_->ReloadPermissions(inode, expected) : MakeReadyFuture(true);
-  }
   void RevokeAttributes(InodeId inode);
   Task<> RevokeGroup(InodeId group);
   // Revokes the attributes of `inode`, and its entries if it is a directory.
   Task<> RevokeInode(InodeId inode);
   void InvalidateAttributes(InodeId inode);
-  Future<> InvalidatePages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
-  Future<> RaiseSize(InodeId inode, uint64_t size);
-  Future<uint64_t> ReloadSize(InodeId inode);
-  Future<> RequestLockedUpdate(InodeId inode);
   void RemoveExpiredGrants();
 
   // The kernel keeps one entry per directory, and cannot move it during a rename: a lookup that
@@ -73,6 +67,7 @@ class KernelGrants {
   Task<> RevokeNames(InodeId directory);
 
   KernelCache* cache_ = nullptr;
+  KernelFileCache absent_cache_;
   ReplyTracker replies_{[this](InodeId directory) { RevokeAttributes(directory); }};
   absl::flat_hash_map<InodeId, Group> groups_;
   absl::flat_hash_map<InodeId, TimePoint> attribute_expiries_;

@@ -261,7 +261,7 @@ AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
           ? TimePoint{}
           : host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest));
   // The kernel then passes this reply to its caller, and does not apply it (KernelUpdater).
-  if (!inode.handles.empty() && !inode.kernel.MayApplyReplies()) {
+  if (inode.PrepareAttributeReply()) {
     host_.kernel.InvalidateAttributes(inode.id());
   }
   return {inode.id(), inode.state.attributes, expiry, inode.state.cache_group, inode.state.version};

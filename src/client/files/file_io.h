@@ -19,9 +19,13 @@ class FileIo {
 
  private:
   // Until the caller next suspends, the file accepts a change of `byte_count` bytes.
-  Task<Status> PrepareChange(OpenFilePointer file, uint64_t byte_count, InterruptFlag interrupt);
-  Task<Status> PrepareCachedWrite(OpenFilePointer file, uint64_t offset, uint64_t length,
-                                  InterruptFlag interrupt);
+  Task<Status> PrepareChange(OpenFilePointer file, uint64_t byte_count, InterruptFlag interrupt,
+                             Duration queue_time = {});
+  // The same for a write. These return true if it belongs at the end of the file.
+  Task<Result<bool>> PrepareWrite(OpenFilePointer file, uint64_t offset, uint64_t length,
+                                  const WriteFlags& flags);
+  Task<Result<bool>> PrepareCachedWrite(OpenFilePointer file, uint64_t offset, uint64_t length,
+                                        const WriteFlags& flags);
   Task<> InvalidatePages(InodeId inode, uint64_t offset, uint64_t length);
 
   HostContext& host_;

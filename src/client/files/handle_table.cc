@@ -29,6 +29,11 @@ Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flag
     co_await AwaitInvalidation(kernel_updater_.UpdateFile(file->inode), caller.interrupt);
   }
   file->inode->RecordKernelSize(*file);
+  if (const KernelFile& kernel = file->inode->kernel; kernel.HasCurrentSize()) {
+    file->outdated_sizes.clear();
+  } else if (kernel.is_size_too_high) {
+    file->inode->RecordOutdatedSize(kernel.max_old_size);
+  }
   co_return ChooseCaching(handle, *file, flags);
 }
 
@@ -129,6 +134,7 @@ void HandleTable::Close(FileHandleId handle) {
   const OpenFile& file = *entry.mapped();
   HostInode& inode = *file.inode;
   std::erase(inode.handles, &file);
+  if (!inode.HasWritableHandle()) inode.kernel.discard_count = 0;
   if (file.is_writable && inode.AcceptsRecords() && !inode.HasWritableHandle()) {
     inode.content->FinishWriting();
     inode.last_change_time = GetTime();

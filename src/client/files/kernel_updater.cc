@@ -9,27 +9,50 @@ constexpr Duration kInterruptCheckInterval = 1s;
 // A request does not tell whether it holds the inode lock; that of lseek(SEEK_END) does.
 constexpr Duration kInodeLockTimeout = 250ms;
 constexpr Duration kUpdateTimeout = 2s;
-// The kernel never applies the truncation of a killed caller.
-constexpr Duration kTruncationTimeout = 5s;
-constexpr int kMaxReloadCount = 32;
-constexpr uint64_t kPageSize = 4096;
+constexpr Duration kDelayedReadTimeout = 5s;
 
 }  // namespace
 
 Task<> KernelUpdater::UpdateFile(HostInodePointer inode) {
   const KernelFile& kernel = inode->kernel;
+  // A write copies into the pages before it sends a request. Under the inode lock, none is between
+  // its choice of an offset and its reply.
+  const bool needs_lock = !kernel.Includes(kernel.page_generation, kernel.size_generation) &&
+                          std::ranges::any_of(inode->handles, &OpenFile::WritesPages);
+  return needs_lock ? LockAndUpdateFile(std::move(inode)) : UpdateLockedFile(std::move(inode));
+}
+
+Task<> KernelUpdater::LockAndUpdateFile(HostInodePointer inode) {
+  const KernelFile& kernel = inode->kernel;
   const uint64_t page_generation = kernel.page_generation;
   const uint64_t size_generation = kernel.size_generation;
-  const auto is_done = [&] { return kernel.Includes(page_generation, size_generation); };
-  if (!is_done() && std::ranges::any_of(inode->handles, &OpenFile::WritesPages)) {
-    // A write copies into the pages before it sends a request. Under the inode lock, none is
-    // between its choice of an offset and its reply.
-    const Future<> update = host_.kernel.RequestLockedUpdate(inode->id());
-    while (!co_await AwaitFor(kInodeLockTimeout, update)) {
-      if (kernel.misplaced_write_time + kInodeLockTimeout < GetTime()) break;
+  const Future<> update = host_.kernel.files().RequestLockedUpdate(inode->id());
+  while (!co_await AwaitFor(kInodeLockTimeout, update)) {
+    if (kernel.misplaced_write_time + kInodeLockTimeout < GetTime()) break;
+  }
+  if (!kernel.Includes(page_generation, size_generation)) co_await UpdateLockedFile(inode);
+}
+
+void KernelUpdater::StartUpdate(HostInodePointer inode) {
+  if (std::exchange(inode->kernel.is_update_queued, true)) return;
+  tasks_.Spawn([this, inode = std::move(inode)]() -> Task<> {
+    co_await LockAndUpdateFile(inode);
+    inode->kernel.is_update_queued = false;
+  });
+}
+
+Task<> KernelUpdater::HandleLockedUpdate(HostInodePointer inode) {
+  KernelFile& kernel = inode->kernel;
+  kernel.is_update_queued = false;
+  // The reply to an append at too high an offset has raised the size again.
+  for (const OpenFile* file : inode->handles) {
+    const uint64_t size = inode->state.attributes.size;
+    if (!file->outdated_sizes.empty() && *file->outdated_sizes.rbegin() > size) {
+      kernel.RecordSizeChange(*file->outdated_sizes.rbegin(), size);
     }
   }
-  if (!is_done()) co_await UpdateLockedFile(inode);
+  co_await UpdateLockedFile(inode);
+  if (kernel.HasCurrentSize()) inode->ConfirmKernelSize();
 }
 
 Task<> KernelUpdater::UpdateLockedFile(HostInodePointer inode) {
@@ -37,7 +60,13 @@ Task<> KernelUpdater::UpdateLockedFile(HostInodePointer inode) {
   const uint64_t page_generation = kernel.page_generation;
   const uint64_t size_generation = kernel.size_generation;
   while (!kernel.Includes(page_generation, size_generation)) {
-    if (!std::exchange(kernel.is_updating, true)) tasks_.Spawn(RunUpdate(inode));
+    if (!std::exchange(kernel.is_updating, true)) {
+      tasks_.Spawn([this, inode]() -> Task<> {
+        co_await RunKernelUpdate(host_.kernel, inode);
+        inode->kernel.is_updating = false;
+        inode->changed.NotifyAll();
+      });
+    }
     if (kernel.is_updating) co_await inode->changed.Wait();
   }
 }
@@ -49,62 +78,30 @@ Task<> KernelUpdater::UpdateSizeBeforeReply(HostInodePointer inode) {
   }
 }
 
-Task<> KernelUpdater::WaitForTruncation(HostInodePointer inode) {
+Task<Status> KernelUpdater::WaitForLowerSize(HostInodePointer inode, uint64_t begin, uint64_t end) {
   KernelFile& kernel = inode->kernel;
-  const uint64_t size = inode->state.attributes.size;
-  const TimePoint deadline = GetTime() + kTruncationTimeout;
-  ++kernel.size_probe_count;
-  while (kernel.truncation_size == size) {
-    const auto kernel_size = co_await AwaitUntil(deadline, host_.kernel.ReloadSize(inode->id()));
-    if (kernel_size > size && GetTime() < deadline) {
-      co_await SleepFor(1ms);
-    } else if (kernel.truncation_size == size) {
-      kernel.truncation_size.reset();
+  const auto range = kernel.delayed_reads.emplace_back(begin, end);
+  const absl::Cleanup remove_range = [&] {
+    kernel.delayed_reads.erase(std::ranges::find(kernel.delayed_reads, range));
+  };
+  const auto is_lowered = [&] { return !kernel.lowered_size && !inode->MayHaveHighKernelSize(); };
+  const TimePoint deadline = GetTime() + kDelayedReadTimeout;
+  TaskScope update;
+  for (bool has_updated = false; !is_lowered();) {
+    // A probe would make the kernel discard the reply that lowers the size.
+    if (!kernel.lowered_size) co_await AwaitUntil(deadline, ProbeKernelSize(host_.kernel, inode));
+    if (is_lowered()) break;
+    const bool is_refused = has_updated && update.size() == 0 && kernel.is_size_too_high &&
+                            kernel.truncation_size != inode->state.attributes.size;
+    if (is_refused || GetTime() >= deadline) co_return Status::FromErrno(ESTALE);
+    if (update.size() == 0) {
+      if (kernel.HasCurrentSize()) ++kernel.size_generation;
+      update.Spawn(UpdateFile(inode));
+      has_updated = true;
     }
+    co_await AwaitFor(1ms, inode->changed.Wait());
   }
-  --kernel.size_probe_count;
-}
-
-Task<> KernelUpdater::RunUpdate(HostInodePointer inode) {
-  KernelFile& kernel = inode->kernel;
-  const uint64_t page_generation = kernel.page_generation;
-  const uint64_t size_generation = kernel.size_generation;
-  const uint64_t size = inode->state.attributes.size;
-  const bool has_shrunk = std::exchange(kernel.has_shrunk, false);
-  if (kernel.applied_page_generation < page_generation) {
-    co_await host_.kernel.InvalidatePages(inode->id());
-    kernel.applied_page_generation = std::max(kernel.applied_page_generation, page_generation);
-  }
-  if (kernel.applied_size_generation < size_generation) {
-    co_await host_.kernel.RaiseSize(inode->id(), std::min(size, inode->state.attributes.size));
-    kernel.raised_size_generation = size_generation;
-    if (has_shrunk) {
-      kernel.is_size_too_high = co_await AwaitFor(kUpdateTimeout, LowerSize(inode)) == false;
-    }
-    if (kernel.is_size_too_high) {  // The next update tries again.
-      ++kernel.size_generation;
-      kernel.has_shrunk = true;
-    }
-    kernel.applied_size_generation = size_generation;
-    kernel.is_size_tracked = true;
-  }
-  kernel.is_updating = false;
-  inode->changed.NotifyAll();
-}
-
-// Only a reply lowers the size. The kernel may discard each one, and discards all while a
-// truncation or an extending write waits for another host. Returns false in that case.
-Task<bool> KernelUpdater::LowerSize(HostInodePointer inode) {
-  KernelFile& kernel = inode->kernel;
-  for (int attempt = 0; attempt < kMaxReloadCount; ++attempt) {
-    const uint64_t kernel_size = co_await host_.kernel.ReloadSize(inode->id());
-    if (kernel_size <= inode->state.attributes.size) co_return true;
-    if (!kernel.MayApplyReplies()) {
-      kernel.has_shrunk = true;  // The next update continues.
-      co_return !kernel.is_size_too_high;
-    }
-  }
-  co_return false;
+  co_return Status();
 }
 
 // Only a partly written last page that was not cached is harmless. The request keeps that one
@@ -119,10 +116,11 @@ Task<> KernelUpdater::DropMisplacedPages(HostInodePointer inode, uint64_t offset
   } else if (true_offset / kPageSize != (offset + length - 1) / kPageSize) {
     // A concurrent read may have cached the old last page, padded with zeros.
     co_await AwaitFor(kLockedPageTimeout,
-                      host_.kernel.InvalidatePages(inode->id(), true_offset, 1));
+                      host_.kernel.files().DropPages(inode->id(), true_offset, 1));
   }
   // A longer range could block on the next request's page.
-  co_await AwaitFor(kLockedPageTimeout, host_.kernel.InvalidatePages(inode->id(), offset, length));
+  co_await AwaitFor(kLockedPageTimeout,
+                    host_.kernel.files().DropPages(inode->id(), offset, length));
 }
 
 Task<> AwaitInvalidation(Task<> invalidation, InterruptFlag interrupt) {

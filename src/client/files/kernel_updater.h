@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/files/kernel_update.h"
 #include "client/host_context.h"
 
 namespace hivefs {
@@ -13,28 +14,28 @@ class KernelUpdater {
  public:
   explicit KernelUpdater(HostContext& host) : host_(host) {}
 
-  // Completion may wait for the inode's unanswered reads and writes. Both can be cancelled.
+  // Completion may wait for the inode's unanswered reads and writes. All can be cancelled.
   Task<> UpdateFile(HostInodePointer inode);
+  // The same, but it always tries to take the kernel's inode lock, which ends outdated appends.
+  Task<> LockAndUpdateFile(HostInodePointer inode);
+  void StartUpdate(HostInodePointer inode);  // LockAndUpdateFile in the background.
   // For a request that holds the kernel's inode lock, which excludes other writes.
   Task<> UpdateLockedFile(HostInodePointer inode);
   // The same, bounded, for a request whose reply changes the kernel's size unconditionally.
   Task<> UpdateSizeBeforeReply(HostInodePointer inode);
-  // Until the kernel has applied this host's truncation, it pads a short read to the old size.
-  Task<> WaitForTruncation(HostInodePointer inode);
-  void StartUpdate(HostInodePointer inode) { tasks_.Spawn(UpdateFile(std::move(inode))); }
+  // For the request of KernelFileCache::RequestLockedUpdate.
+  Task<> HandleLockedUpdate(HostInodePointer inode);
+
+  // For a read that has locked the pages from `begin` to `end`: waits until the kernel's size is at
+  // most the true one. Fails with ESTALE if the kernel refuses that size.
+  Task<Status> WaitForLowerSize(HostInodePointer inode, uint64_t begin, uint64_t end);
 
   // The kernel has copied an append into the pages at `offset`, but it was written at
   // `true_offset`.
   Task<> DropMisplacedPages(HostInodePointer inode, uint64_t offset, uint64_t length,
                             uint64_t true_offset);
 
-  // A cached write keeps a partly written page locked, so it waits no longer for an invalidation.
-  static constexpr Duration kLockedPageTimeout = 100ms;
-
  private:
-  Task<> RunUpdate(HostInodePointer inode);
-  Task<bool> LowerSize(HostInodePointer inode);
-
   HostContext& host_;
   TaskScope tasks_;
 };

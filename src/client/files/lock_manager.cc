@@ -66,7 +66,8 @@ Task<Status> LockManager::SetLock(OpenFilePointer file, FileLock lock, bool wait
     }
     co_await SleepFor(kSilentOwnerRetryDelay);
   }
-  co_await kernel_updater_.UpdateFile(file->inode);
+  co_await (file->outdated_sizes.empty() ? kernel_updater_.UpdateFile(file->inode)
+                                         : kernel_updater_.LockAndUpdateFile(file->inode));
   co_return Status();
 }
 

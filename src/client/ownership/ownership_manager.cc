@@ -77,7 +77,7 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   if (!CanRelease(*inode, reason)) co_return false;
   // Changes continue meanwhile, because these wait for requests that the kernel has in progress.
   co_await host_.kernel.RevokeInode(inode->id());
-  if (inode->HasWritableHandle()) co_await host_.kernel.InvalidatePages(inode->id());
+  if (inode->HasWritableHandle()) co_await host_.kernel.files().InvalidatePages(inode->id(), 0, 0);
   if (!CanRelease(*inode, reason) || (reason == ReleaseReason::kIdle && !IsIdle(*inode))) {
     co_return false;
   }

@@ -14,15 +14,10 @@ class BlockedKernelCache : public KernelCache {
   std::set<InodeId> invalidated_inodes;
 
   void InvalidateAttributes(InodeId inode) override { invalidated_inodes.insert(inode); }
-  Future<> InvalidatePages(InodeId /*inode*/, uint64_t /*offset*/, uint64_t /*length*/) override {
-    return MakeReadyFuture(Unit{});
-  }
   Future<> RaiseSize(InodeId /*inode*/, uint64_t size) override {
     file_size = std::max(file_size, size);
     return MakeReadyFuture(Unit{});
   }
-  Future<uint64_t> ReloadSize(InodeId /*inode*/) override { return MakeReadyFuture(uint64_t{0}); }
-  Future<> RequestLockedUpdate(InodeId /*inode*/) override { return MakeReadyFuture(Unit{}); }
   Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
     return Promise<>().GetFuture();
   }
