@@ -16,47 +16,51 @@ CLUSTER_OPTIONS = (
     {"nodes": 5, "journal_size": "64MiB", "write_wait": "2s"},
     {"nodes": 4, "journal_size": "16MiB", "write_wait": "1s", "replicas": 2},
 )
-# Their checks need a coincidence of a call and a fault, which a short run may lack.
-RARELY_CHECKED_PROMISES = {"drain", "monotonic reads", "offline writes", "visibility"}
+# Their checks need a particular fault, or its coincidence with a call, which a run may lack.
+FAULT_PROMISES = {"drain", "monotonic reads", "offline writes", "visibility"}
+FAULT_PROMISES |= {"salvage", "eviction", "full pool"}
 
 
 @pytest.fixture
-def audit(start_cluster, tmp_path, pytestconfig):
-    seed = pytestconfig.getoption("fault_seed")
-    options = CLUSTER_OPTIONS[seed % len(CLUSTER_OPTIONS)]
-    cluster = start_cluster(hosts=3, fault_injection=True, gc_interval="300ms", **options)
-    audit = Audit(cluster, tmp_path / "history", seed)
-    yield audit
-    audit.workers.kill_all()
+def start_audit(start_cluster, tmp_path, request):
+    """Returns a function that starts the load on a new cluster, with further cluster options."""
+
+    def start(**options):
+        seed = request.config.getoption("fault_seed")
+        options = CLUSTER_OPTIONS[seed % len(CLUSTER_OPTIONS)] | options
+        cluster = start_cluster(hosts=3, fault_injection=True, gc_interval="300ms", **options)
+        audit = Audit(cluster, tmp_path / "history", seed)
+        request.addfinalizer(audit.workers.kill_all)
+        audit.start_load()
+        return audit, Schedule(audit)
+
+    return start
 
 
-def assert_promises_hold(audit, start_time):
-    audit.faults.counts["seconds"] = round(time.monotonic() - start_time)
+def assert_promises_hold(audit, *required_promises):
+    audit.faults.counts["seconds"] = round(audit.get_elapsed_seconds())
     print("faults:", dict(sorted(audit.faults.counts.items())))
     report = audit.check_promises()
     print("checks:", dict(sorted(report.check_counts.items())))
     if report.violations:
         pytest.fail(report.format_violations(), pytrace=False)
-    assert set(report.list_unchecked_promises()) <= RARELY_CHECKED_PROMISES
-    return report
+    assert set(report.list_unchecked_promises()) <= FAULT_PROMISES - set(required_promises)
 
 
-def test_power_cuts_lose_nothing_that_was_confirmed(audit, pytestconfig):
-    audit.start_load()
-    schedule, start_time = Schedule(audit), time.monotonic()
+def test_power_cuts_lose_nothing_that_was_confirmed(start_audit, pytestconfig):
+    audit, schedule = start_audit()
     # The cuts follow each other too closely for a host to count as connected between them.
     time.sleep(2)
     while audit.faults.counts["host_power_cut"] < pytestconfig.getoption("power_cuts"):
         schedule.cut_host_power()
-    assert_promises_hold(audit, start_time)
+    assert_promises_hold(audit)
 
 
-def test_promises_hold_under_all_faults(audit, pytestconfig):
-    audit.start_load()
-    schedule, start_time = Schedule(audit), time.monotonic()
+def test_promises_hold_under_all_faults(start_audit, pytestconfig):
+    audit, schedule = start_audit()
     schedule.run_round()
-    while time.monotonic() < start_time + pytestconfig.getoption("fault_seconds"):
+    while audit.get_elapsed_seconds() < pytestconfig.getoption("fault_seconds"):
         schedule.run_long_outage()
         schedule.run_quorum_loss()
         schedule.run_round()
-    assert assert_promises_hold(audit, start_time).check_counts["visibility"] > 0
+    assert_promises_hold(audit, "visibility")

@@ -7,7 +7,8 @@ import pytest
 from history.checks import check_history
 from history.checks.pool import FSCK_PROMISES
 from history.checks.report import PROMISES
-from history.content import decode_records, encode_record
+from history.content import PAGE_SIZE, compute_digest, decode_log, decode_records
+from history.content import describe_difference, encode_record
 from history.heartbeats import merge_machines
 from history.records import PRESENT, Operation
 
@@ -78,7 +79,7 @@ def build_read_during_node_fault(value):
 @plant_violation("close-to-open", {"directory|name": PRESENT}, {})
 def build_listing(reads):
     yield from make_overwrite("directory|name")
-    yield make_call("read_directory", 1, 2, scope="directory", reads=reads)
+    yield make_call("read_names", 1, 2, scope="directory", reads=reads)
 
 
 @plant_violation("visibility", 11, 11.2)
@@ -113,6 +114,14 @@ def build_dead_holder(grant):
     yield make_call(grant[0], 1, grant[1])
 
 
+@plant_violation("exclusive writes", ("evict", []), ("mount", ["*"]))
+@plant_violation("exclusive writes", ("mount", ["other"]), ("mount", ["file"]))
+def build_owner_without_its_journal(step):
+    yield make_call("hold_ownership", 0, 0, end=2, error="ENOTCONN")
+    yield from (make_fault("kill", 1, 4), make_call("take_ownership", 1, 5))
+    yield make_call(step[0], 0, 3, details={"locked_paths": step[1]})
+
+
 @plant_violation("lock exclusion", True, False)
 def build_shared_lock(is_shared):
     yield make_call("hold_lock", 0, 0, end=2, details={"is_shared": True})
@@ -122,7 +131,7 @@ def build_shared_lock(is_shared):
 @plant_violation("exclusive creation", "EBUSY", None)
 def build_concurrent_creations(error):
     yield make_write(0, 0, "first", "directory|exclusive")
-    yield make_write(1, 0.01, "second", "directory|exclusive", error=error)
+    yield make_write(1, 0.01, "second", "directory|exclusive", end=1, error=error)
 
 
 def make_log(final_ids="a/0 a/1 b/0 c/0", early_ids="a/0 a/1 b/0", remainder=None):
@@ -144,11 +153,109 @@ def build_log(options):
     return make_log(**options)
 
 
-@plant_violation("integrity", [11, 22], [22, 11])
+@plant_violation("integrity", "ENOTCONN", None)
+def build_append_of_one_page(error):
+    yield make_fault("kill", 1, 2)
+    for begin, record_id in enumerate(["a/0~2", "b/0~1", "c/0~2"]):
+        details = {"id": record_id}
+        yield make_call("append", 0, begin, details=details, error=error if begin == 1 else None)
+    size = math.ceil(len(encode_record("a/0~2")) / PAGE_SIZE) * PAGE_SIZE
+    content = (encode_record("a/0~2") + encode_record("b/0~1"))[:size] + encode_record("c/0~2")
+    yield make_call("read_log", 1, 9, promise="durability", details=decode_log(content, True))
+
+
+@plant_violation("open descriptors", ["a/0"], [])
+def build_followed_log(record_ids):
+    yield from make_log()
+    details = {"ids": record_ids, "remainder": None, "was_open": True}
+    yield make_call("read_log", 2, 0.5, details=details)
+
+
+@plant_violation("integrity", [11, 22], [22, 11], [11, 0], [1, 12], [11])
 def build_mixed_read(checksums):
-    yield make_call("pwrite", 0, 0, details={"new_pages": [[0, 11], [1, 12]]})
-    yield make_call("pwrite", 0, 1, details={"new_pages": [[0, 21], [1, 22]]})
-    yield make_call("read_pages", 1, 1, details={"read_pages": checksums})
+    """Checksum 0 stands for zeros, which were right once."""
+    for begin, pages in enumerate([[1, 0], [11, 12], [21, 22]]):
+        yield make_write(0, begin, str(pages), details={"pages": pages, "size": len(pages)})
+    yield make_call("read_pages", 1, 2, details={"pages": checksums, "size": len(checksums)})
+
+
+@plant_violation("integrity", b"da", b"da\0\0", b"data!")
+def build_read_during_truncation(data):
+    details = {"difference": describe_difference(data, b"data", 0)}
+    return [make_call("read_rewritten", 0, 0, details=details)]
+
+
+@plant_violation("integrity", (0, 2), (1, 2), (0, 3))
+def build_link_count_of_zero(read):
+    yield from make_overwrite()
+    yield make_write(0, 2, None, details={"unlinked_value": "no link"}, error="ENOTCONN")
+    yield from (make_fault("kill", 2, 2.5), make_read(*read, "no link"))
+
+
+@plant_violation("close-to-open", (0.5, "partial"), (1.5, "partial"), (1.5, None))
+@plant_violation("close-to-open", (2.5, "partial"), (3.5, "partial"), (3.5, PRESENT))
+def build_extracted_and_removed_tree(read):
+    for host_index, begin, value in ((0, 0, "whole"), (1, 2, None)):
+        details = {"partial_value": "partial"}
+        yield make_write(host_index, begin, value, end=begin + 1, details=details)
+    yield make_read(2, *read)
+
+
+@plant_violation("durability", "ENOTCONN", None)
+def build_removal_of_hot_directory(error):
+    yield from (make_write(0, 0, "frame", "frames/1|a", error=error), make_fault("kill", 0, 9))
+    yield make_call("rmdir", 1, 1, scope="frames/1", promise="durability")
+
+
+@plant_violation("exclusive creation", {}, {"frames/1|a": None})
+def build_concurrent_removals(writes):
+    yield from (make_write(0, 0, "frame", "frames/1|a"), make_write(1, 1, None, "frames/1|a"))
+    yield make_call("unlink", 2, 1, writes=writes)
+
+
+@plant_violation("directory moves", ["a", "b"], [], ["a", "a", "b"])
+def build_moved_directories(names):
+    return [make_call("scan_moves", 0, 0, details={"names": names, "expected_names": ["a", "b"]})]
+
+
+OLD_DIGEST, NEW_DIGEST = compute_digest(b"old"), compute_digest(b"new")
+
+
+@plant_violation("salvage", {}, {"exports": []}, {"exports": [["file", OLD_DIGEST]]}, {"ids": []})
+@plant_violation("salvage", {}, {"exports": [["file", NEW_DIGEST], ["file.inode-7", "other"]]})
+@plant_violation("salvage", {"exports": [], "digests": [NEW_DIGEST]}, {"exports": []})
+@plant_violation(
+    "salvage",
+    {"exports": [["file.incomplete", "other"]], "cause": "damaged"},
+    {"exports": [["file.incomplete", "other"]]},
+    {"exports": [["file", "other"]], "cause": "damaged"},
+)
+@plant_violation("durability", {}, {"final_value": None})
+def build_journal_loss(changes):
+    yield from (make_write(0, 0, OLD_DIGEST), make_call("drain", 0, 1))
+    yield from (make_write(0, 2, NEW_DIGEST), make_call("append", 0, 2, details={"id": "a/0"}))
+    yield make_fault("power_cut", 3, 6)
+    yield make_call("journal_loss", 0, 4, changes.get("cause", "evicted"))
+    details = {"exports": [["file", NEW_DIGEST]], "ids": ["a/0"], "digests": [OLD_DIGEST]}
+    yield make_call("salvage", 0, 5, details=details | changes)
+    yield make_read(1, 30, changes.get("final_value", OLD_DIGEST), promise="durability")
+
+
+@plant_violation("close-to-open", "successor", "evicted")
+def build_replay_after_eviction(value):
+    yield from (make_write(0, 0, "evicted"), make_fault("power_cut", 1, 4))
+    yield from (make_call("journal_loss", 0, 2, "evicted"), make_write(1, 3, "successor"))
+    yield make_read(2, 5, value)
+
+
+@plant_violation("eviction", 1, 11, math.inf)
+def build_successor_of_evicted_host(end):
+    return [make_call("take_over", 1, 0, end=end)]
+
+
+@plant_violation("full pool", ("write", 1), ("write", 9), ("unlink", 1), ("read_name", 1))
+def build_refusal_in_full_pool(call):
+    return [make_call("full_pool", 0, 0, end=2), make_call(call[0], 1, call[1], error="ENOSPC")]
 
 
 BUILDING = {"tree|building": "directory", "tree|building/1": "data"}
@@ -179,6 +286,11 @@ def build_permanent_entries(wrong_counts):
     return [make_call("read_listing", 0, 0, details={"wrong_counts": wrong_counts})]
 
 
+@plant_violation("listings", [], ["frame"])
+def build_repeated_entries(names):
+    return [make_call("read_directory", 0, 0, details={"repeated_names": names})]
+
+
 @plant_violation("inode numbers", 8, 7)
 def build_replaced_inode(inode):
     yield from make_overwrite()
@@ -191,9 +303,20 @@ def build_failed_read(error):
     return [make_fault("kill", 0, 5), make_call("read_name", 1, 1, error=error)]
 
 
+@plant_violation("no spurious errors", ("EBUSY", 1), ("EBUSY", 0.01), ("ESTALE", 1))
+def build_failed_change(result):
+    return [make_fault("pause", 0, 1), make_call("unlink", 0, 0, error=result[0], end=result[1])]
+
+
 @plant_violation("progress", 3, 12, math.inf)
 def build_read_of_dead_owner(end):
     return [make_fault("kill", 0, 50), make_call("read_name", 1, 1, end=end)]
+
+
+@plant_violation("progress", {}, {"peer": "node-0"})
+def build_read_during_partition(details):
+    fault = Operation("fault", "host-0", "partition", 0, 20, details=details)
+    return [fault, make_call("read_name", 0, 1, end=20)]
 
 
 @plant_violation("offline writes", 0.6, 5)

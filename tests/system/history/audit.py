@@ -7,6 +7,7 @@ import random
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 from history.checks import check_history
@@ -71,17 +72,28 @@ class Audit:
         self.random = random.Random(seed)
         self.workers = Workers(cluster, record_directory, seed)
         self._record_directory = record_directory
-        self._recorder = Recorder(record_directory, self.workers.hosts[0])
+        self.recorder = Recorder(record_directory, self.workers.hosts[0])
         # The injector's draws depend on the nodes' files, so it must not share the generator.
-        self.faults = FaultInjector(cluster, self._recorder, self.workers, random.Random(seed))
+        self.faults = FaultInjector(cluster, self.recorder, self.workers, random.Random(seed))
 
     def start_load(self):
         self.workers.run_command("create", self.workers.hosts[:1])
         self.drain_host(self.workers.hosts[0])
         self.workers.start(self.workers.hosts)
+        self._start_time = time.monotonic()
+
+    def get_elapsed_seconds(self):
+        return time.monotonic() - self._start_time
 
     def drain_host(self, host):
-        record_drain(self._recorder, self.workers.mounts[host], host)
+        record_drain(self.recorder, self.workers.mounts[host], host)
+
+    @contextlib.contextmanager
+    def enter_workload(self, workload_class, host):
+        """Yields a workload that runs in this process, in the mount of `host`."""
+        recorder = Recorder(self._record_directory, host)
+        with contextlib.chdir(self.workers.mounts[host]):
+            yield workload_class(recorder, self.workers.hosts, self.random.random())
 
     def check_promises(self):
         """Ends the load, reads everything with warm and with empty caches, and returns a Report."""
@@ -96,6 +108,6 @@ class Audit:
         self.cluster.run_admin("gc", "--wait", "--scrub")
         self.workers.run_command("read", hosts[:1])
         mount = self.cluster.get_mount(0)
-        PoolInspector(self._recorder, mount, self.cluster.admin_config, True).record_states()
+        PoolInspector(self.recorder, mount, self.cluster.admin_config, True).record_states()
         self.faults.assert_all_running()
         return check_history(load_history(self._record_directory))

@@ -1,7 +1,9 @@
 """Self-verifying content. A record is a header with its id, "NAME~SEED", and a body from SEED."""
 
 import functools
+import os
 import random
+import re
 import zlib
 
 HEADER_SIZE = 64
@@ -44,10 +46,9 @@ def encode_record(record_id):
     return b"".join(parts) + generator.randbytes(FRAME_SIZE * (seed >= FIRST_FRAME_SEED))
 
 
-def decode_records(content):
+def decode_records(content, offset=0):
     """Returns the ids of the leading whole records, and None or a description of the remainder."""
     record_ids = []
-    offset = 0
     while offset < len(content):
         header = content[offset : offset + HEADER_SIZE]
         try:
@@ -63,11 +64,39 @@ def decode_records(content):
     return record_ids, None
 
 
+def decode_log(content, is_final):
+    """Like decode_records, but continues after a record that ends at its first page boundary.
+
+    The kernel sends a partial page as a request of its own, so a failed append can end there.
+    """
+    record_ids, cut_ids, offset = [], [], 0
+    while True:
+        whole_ids, remainder = decode_records(content, offset)
+        record_ids += whole_ids
+        if not (match := re.match(r"\w+ record (\S+) at offset (\d+)", remainder or "")):
+            break
+        record_id, begin = match[1], int(match[2])
+        offset = begin + -begin % PAGE_SIZE
+        is_prefix = encode_record(record_id).startswith(content[begin:offset])
+        if not (is_prefix and begin < offset < len(content) + is_final):
+            break
+        record_ids.append(record_id)
+        cut_ids.append(record_id)
+    return {"remainder": remainder, "cut_ids": cut_ids, "ids": record_ids}
+
+
 def compute_digest(content):
     return f"{len(content)}:{zlib.crc32(content):08x}"
 
 
 def compute_page_checksums(content):
-    """The last page is padded with zeros."""
     offsets = range(0, len(content), PAGE_SIZE)
-    return [zlib.crc32(content[at : at + PAGE_SIZE].ljust(PAGE_SIZE, b"\0")) for at in offsets]
+    return [zlib.crc32(content[at : at + PAGE_SIZE]) for at in offsets]
+
+
+def describe_difference(data, expected, offset):
+    """Returns None if `data`, which was read at `offset`, is a prefix of `expected`."""
+    if expected.startswith(data):
+        return None
+    index = len(os.path.commonprefix([data, expected]))
+    return f"{data[index : index + 16].hex()} at offset {offset + index} of {offset + len(data)}"

@@ -13,7 +13,7 @@ from harness.commands import HIVEFS, run_command
 class FaultInjector:
     def __init__(self, cluster, recorder, workers, generator):
         self._cluster, self._recorder = cluster, recorder
-        self._workers, self._random = workers, generator
+        self._workers, self.random = workers, generator
         self.hosts = workers.hosts
         self.nodes = [name for name in cluster.list_targets() if name.startswith("node-")]
         self.counts = Counter()
@@ -22,7 +22,7 @@ class FaultInjector:
     def crash(self, targets, kind="power_cut"):
         """`kind` is "power_cut", "kill" or, for nodes, "stop"."""
         hosts = [target for target in targets if target in self.hosts]
-        with self._record_fault(kind, targets):
+        with self.record_fault(kind, targets):
             if kind == "power_cut":
                 self._cut_power(targets)
             else:
@@ -33,6 +33,20 @@ class FaultInjector:
                 self._cluster.start(*targets)
         self._workers.start(hosts)
 
+    @contextlib.contextmanager
+    def cut_offline(self, host):
+        """Cuts the power while the journal holds the only copy of confirmed writes."""
+        with contextlib.ExitStack() as crash:
+            with self.partition(host):
+                time.sleep(self.random.uniform(0.2, 1))
+                crash.enter_context(self.crash([host]))
+            yield
+
+    def start_mount(self, host, **details):
+        """Mounts the crashed `host` early. Its workers start when the crash ends."""
+        with self._recorder.record_call("mount", host=host, details=details):
+            self._cluster.start(host)
+
     def interrupt_recovery(self, host):
         """Starts the crashed `host`, and cuts its power again within milliseconds."""
         mount = self._cluster.directory / "interrupted-mount"
@@ -40,7 +54,7 @@ class FaultInjector:
         command = [HIVEFS, "mount", mount, "-f", "--config", self._cluster.get_config_path(host)]
         with open(self._cluster.directory / f"logs/{host}.log", "a") as log:
             with self._record_mounts([host]), subprocess.Popen(command, stderr=log) as process:
-                time.sleep(self._random.uniform(0.01, 0.08))
+                time.sleep(self.random.uniform(0.01, 0.08))
                 process.kill()
         run_command("fusermount3", "-uzq", mount, check=False)
         self._cut_power([host])
@@ -48,14 +62,14 @@ class FaultInjector:
 
     @contextlib.contextmanager
     def pause(self, target):
-        with self._record_fault("pause", [target]):
+        with self.record_fault("pause", [target]):
             self._cluster.pause(target)
             yield
             self._cluster.resume(target)
 
     @contextlib.contextmanager
     def partition(self, target, **options):
-        with self._record_fault("partition", [target], details=options):
+        with self.record_fault("partition", [target], details=options):
             self._cluster.partition(target, **options)
             yield
             self._cluster.heal(target)
@@ -64,7 +78,7 @@ class FaultInjector:
     def delay_links(self, target):
         """Widens races. The target stays connected, so the checks make no allowance for it."""
         self.counts["slow_link"] += 1
-        self._cluster.partition(target, delay_ms=self._random.choice([2, 10, 30]))
+        self._cluster.partition(target, delay_ms=self.random.choice([2, 10, 30]))
         yield
         self._cluster.heal(target)
 
@@ -93,9 +107,9 @@ class FaultInjector:
         for path in sorted((self._cluster.directory / node).glob("containers/*.chunks")):
             with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
                 for _ in range(20):
-                    offset = self._random.randint(0, path.stat().st_size)
+                    offset = self.random.randint(0, path.stat().st_size)
                     if byte := os.pread(file.fileno(), 1, offset):
-                        flipped = byte[0] ^ (1 << self._random.randrange(8))
+                        flipped = byte[0] ^ (1 << self.random.randrange(8))
                         os.pwrite(file.fileno(), bytes([flipped]), offset)
                         self.counts["bit_flip"] += 1
 
@@ -119,11 +133,11 @@ class FaultInjector:
         assert [name for name in self.hosts + self.nodes if not states[name]["pid"]] == []
 
     def _cut_power(self, targets):
-        report = self._cluster.cut_power(*targets, seed=self._random.getrandbits(32))
+        report = self._cluster.cut_power(*targets, seed=self.random.getrandbits(32))
         for losses in report["targets"].values():
             self.counts.update(losses)
 
-    def _record_fault(self, kind, targets, **fields):
+    def record_fault(self, kind, targets, **fields):
         self.counts.update(f"{target.partition('-')[0]}_{kind}" for target in targets)
         return self._record_calls("fault", kind, targets, **fields)
 

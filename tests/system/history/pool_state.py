@@ -38,6 +38,9 @@ class PoolInspector:
         """Records the pool with a sequential copy of each image, and again with no file at all."""
         for path in list((self._mount / "images").iterdir()):
             path.with_suffix(".copy").write_bytes(path.read_bytes())
+        # The recount takes one command for each file.
+        for name in ("archives", "frames"):
+            shutil.rmtree(self._mount / name)
         self._record_state()
         for path in self._mount.iterdir():
             shutil.rmtree(path)
@@ -61,7 +64,7 @@ class PoolInspector:
         statuses = {path: path.lstat() for path in self._mount.rglob("*")}
         paths_by_inode = {
             status.st_ino: f"/{path.relative_to(self._mount)}"
-            for path, status in statuses.items()
+            for path, status in sorted(statuses.items(), reverse=True)
             if stat.S_ISREG(status.st_mode) and status.st_size
         }
         self._query_pool("gc", "--wait")

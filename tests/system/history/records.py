@@ -44,7 +44,8 @@ class Operation:
 
     @property
     def is_refused(self):
-        return self.error is not None and self.error not in DEAD_MOUNT_ERRORS
+        """A call with a partial value consists of several requests, of which some may succeed."""
+        return self.error not in (None, *DEAD_MOUNT_ERRORS) and "partial_value" not in self.details
 
     def __repr__(self):
         names = ("error", "writes", "reads", "details")

@@ -5,6 +5,8 @@ import time
 
 from history.checks.availability import MIN_PARTITION_SECONDS, READ_TIMEOUT_SECONDS
 from history.checks.timeline import RECONNECT_SECONDS, VISIBILITY_SECONDS
+from history.journal_faults import JournalFaults
+from history.workloads.streams import PoolFiller
 
 QUORUM_LOSS_SECONDS = 25
 
@@ -23,6 +25,31 @@ class Schedule:
             time.sleep(self._random.uniform(0, 2))
             episode()
             self._faults.assert_all_running()
+
+    def run_journal_faults(self):
+        episodes = JournalFaults(self._audit).list_episodes()
+        for episode in self._random.sample(episodes, len(episodes)):
+            time.sleep(self._random.uniform(1, 3))
+            episode(self._random.choice(self._faults.hosts))
+            self._faults.assert_all_running()
+
+    def run_full_pool(self):
+        """One host fills the pool, faults strike, and another host reads and deletes the file."""
+        writer, remover = self._random.sample(self._faults.hosts, 2)
+        time.sleep(self._random.uniform(1, 3))
+        self._faults.counts["full_pool"] += 1
+        with self._audit.recorder.record_call("full_pool"):
+            with self._audit.enter_workload(PoolFiller, writer) as filler:
+                path = filler.fill_pool()
+            time.sleep(self._random.uniform(1, 3))
+            self._add_other_faults([])
+            self._cluster.wait_until_healthy()
+            for host in self._faults.hosts:
+                self._audit.drain_host(host)
+            with self._audit.enter_workload(PoolFiller, remover) as filler:
+                filler.read_stream(path, "durability")
+                filler.remove_name(path)
+            self._cluster.collect_garbage()
 
     def run_long_outage(self):
         """A host and a node stay away for longer than any read may wait."""
@@ -51,12 +78,12 @@ class Schedule:
         return self._random.choice(self._faults.nodes)
 
     def _pick_fault(self, target):
-        faults = self._faults
+        faults, is_node = self._faults, target in self._faults.nodes
         peer = self._random.choice([node for node in faults.nodes if node != target])
         choices = [
             faults.crash([target]),
             faults.crash([target], "kill"),
-            faults.crash([target], "stop") if target in faults.nodes else self._cut_offline(target),
+            faults.crash([target], "stop") if is_node else faults.cut_offline(target),
             faults.pause(target),
             faults.partition(target),
             faults.partition(target, one_way=self._random.choice(["outgoing", "incoming"])),
@@ -64,15 +91,6 @@ class Schedule:
             faults.delay_links(target),
         ]
         return self._random.choice(choices)
-
-    @contextlib.contextmanager
-    def _cut_offline(self, host):
-        """Cuts the power while the journal holds the only copy of confirmed writes."""
-        with contextlib.ExitStack() as crash:
-            with self._faults.partition(host):
-                time.sleep(self._random.uniform(0.2, 1))
-                crash.enter_context(self._faults.crash([host]))
-            yield
 
     def _add_other_faults(self, excluded_targets):
         """Overlaps one or two faults of other targets with the caller's."""
@@ -130,6 +148,7 @@ class Schedule:
                 pass
             self._cluster.run_admin("node", "confirm-disk", restarted_node)
             self._faults.counts["confirmed_disk"] += 1
+            self._audit.drain_host(self._random.choice(self._faults.hosts))
             time.sleep(self._random.uniform(1, 3))
 
     def _isolate_host(self):

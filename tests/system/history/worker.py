@@ -31,21 +31,20 @@ def run_workloads(mount, record_directory, host, hosts, seed):
     def enter_mount():
         os.fchdir(mount_descriptor)
 
-    def run_steps(workload_class):
-        workload = workload_class(Recorder(record_directory, host), hosts, seed)
+    def run_steps(workload_class, index):
+        workload = workload_class(Recorder(record_directory, host), hosts, f"{seed}.{index}")
         step = enter_mount
         while workload.call_guarded(step):
             step = workload.run_step
-            delay = workload.random.choice([0, workload.random.uniform(0, 4)])
-            if select.select([stop_reader], [], [], delay * workload.mean_delay_seconds)[0]:
+            if select.select([stop_reader], [], [], workload.pick_delay())[0]:
                 break
 
     recorder = Recorder(record_directory, host)
     context = multiprocessing.get_context("fork")
     processes = {}
     print("started", flush=True)
-    for workload_class in WORKLOADS:
-        process = context.Process(target=run_steps, args=[workload_class])
+    for index, workload_class in enumerate(WORKLOADS):
+        process = context.Process(target=run_steps, args=[workload_class, index])
         process.start()
         processes[process.sentinel] = (process, workload_class.__name__)
     while processes:

@@ -1,6 +1,7 @@
 """Compares a history with the promises."""
 
-from history.checks import availability, exclusion, logs, pool, registers, results, trees
+from history.checks import availability, exclusion, logs, pages, pool, registers
+from history.checks import results, salvage, trees
 from history.checks.report import History, Report
 
 CHECKS = (
@@ -9,11 +10,15 @@ CHECKS = (
     trees.check_trees,
     exclusion.check_holders,
     exclusion.check_exclusive_creation,
-    results.check_pages,
+    pages.check_pages,
+    results.check_contents,
     results.check_published_files,
     results.check_listings,
+    results.check_directory_moves,
     results.check_inode_numbers,
+    salvage.check_salvages,
     availability.check_errors,
+    availability.check_evictions,
     availability.check_durations,
     availability.check_offline_syncs,
     pool.check_pool_states,

@@ -1,11 +1,24 @@
 """Faults cost only time, and a bounded amount of it."""
 
+from history.checks.timeline import VISIBILITY_SECONDS, IntervalSet
 from history.records import DEAD_MOUNT_ERRORS
 
 READ_TIMEOUT_SECONDS = 10
 # The default of --write-wait is 30 s.
 CALL_TIMEOUT_SECONDS = 30 + READ_TIMEOUT_SECONDS
-UNLIMITED_KINDS = ("fault", "exit", "hold_ownership", "hold_lock", "read_final_state")
+UNLIMITED_KINDS = (
+    *("fault", "full_pool", "journal_loss"),
+    *("exit", "hold_ownership", "hold_lock", "read_final_state"),
+)
+OWNER_KINDS = ("fsync", "close", "unlock", "hold_ownership", "write", "write_record")
+REMOVABLE_FILE_READS = (
+    *("read_published", "read_retained", "clone_record", "read_frame"),
+    *("scan_tree", "scan_stream", "scan_archive"),
+)
+# A call waits about a second, or for --write-wait, for a file that a connected host has open.
+MIN_BUSY_SECONDS = 0.5
+# Hosts learn within this time that a pool is no longer full.
+SPACE_REPORT_SECONDS = 5
 MIN_PARTITION_SECONDS = 4
 
 
@@ -13,22 +26,47 @@ def is_read(operation):
     return operation.kind.startswith(("read_", "scan_"))
 
 
-def is_error_allowed(operation, timeline):
+def is_other_host_away(call, timeline):
+    """A host keeps its ownerships until it has committed, and a node's fault can cut it off."""
+    begin = call.begin - VISIBILITY_SECONDS
+    others = (outages for name, outages in timeline.outages.items() if name != call.host)
+    return any(outages.overlaps(begin, call.end) for outages in others)
+
+
+def is_error_allowed(call, timeline):
     # A store to a mapping of a dead mount raises SIGBUS.
-    if operation.error in (*DEAD_MOUNT_ERRORS, "SIGBUS"):
-        return timeline.crashes[operation.host].overlaps(operation.end, operation.end)
-    if operation.error == "ESTALE":
-        open_time = operation.details.get("open_time", operation.begin)
-        return not timeline.is_connected(operation.host, open_time, operation.end)
-    needs_ownership = not is_read(operation) and operation.kind not in ("fsync", "close", "unlock")
-    return operation.error == "EBUSY" and needs_ownership and operation.kind != "hold_ownership"
+    if call.error in (*DEAD_MOUNT_ERRORS, "SIGBUS"):
+        return timeline.crashes[call.host].overlaps(call.end, call.end)
+    if call.error == "ESTALE":
+        open_time = call.details.get("open_time", call.begin)
+        is_cut_off = not timeline.is_connected(call.host, open_time, call.end)
+        return is_cut_off and call.kind in REMOVABLE_FILE_READS
+    if call.error == "ENOTEMPTY":
+        # The listing of an absent owner's directory lacks its uncommitted entries.
+        return call.kind == "rm" and is_other_host_away(call, timeline)
+    if call.error != "EBUSY" or is_read(call) or call.kind in OWNER_KINDS:
+        return False
+    return call.end - call.begin >= MIN_BUSY_SECONDS or is_other_host_away(call, timeline)
 
 
 def check_errors(history, report):
-    for operation in history.operations:
-        is_allowed = not operation.error or is_error_allowed(operation, history.timeline)
-        promise = "visibility" if operation.kind == "drain" else "no spurious errors"
-        report.require(is_allowed, promise, "a call fails", operation)
+    fillings = history.by_kind["full_pool"]
+    full_periods = IntervalSet((each.begin, each.end + SPACE_REPORT_SECONDS) for each in fillings)
+    for call in history.operations:
+        if call.error == "ENOSPC":
+            needs_space = not is_read(call) and call.kind not in ("unlink", "rmdir", "rm")
+            is_allowed = needs_space and full_periods.overlaps(call.begin, call.end)
+            report.require(is_allowed, "full pool", "a call fails", call)
+        else:
+            is_allowed = not call.error or is_error_allowed(call, history.timeline)
+            promise = "visibility" if call.kind == "drain" else "no spurious errors"
+            report.require(is_allowed, promise, "a call fails", call)
+
+
+def check_evictions(history, report):
+    for call in history.by_kind["take_over"]:
+        is_prompt = call.has_succeeded and call.end - call.begin < READ_TIMEOUT_SECONDS
+        report.require(is_prompt, "eviction", "an evicted host keeps a file or a lock", call)
 
 
 def check_durations(history, report):

@@ -2,18 +2,29 @@
 
 import math
 from collections import defaultdict
+from fnmatch import fnmatch
 
 from history.checks.report import group_by_path
 
 PROMISES = {"hold_ownership": "exclusive writes", "hold_lock": "lock exclusion"}
 
 
+def is_released_by(mount, hold):
+    """A mount without the intact journal releases only shared locks on its `locked_paths`."""
+    is_locked = any(fnmatch(hold.path, each) for each in mount.details.get("locked_paths", ()))
+    return hold.details.get("is_shared") or not is_locked
+
+
 def find_release_time(hold, history):
     """A hold lies between the grant and the release. A dead host keeps it until it mounts."""
-    if hold.has_succeeded or hold.is_refused:
-        return hold.end
-    mounts = (mount for mount in history.by_kind["mount"] if mount.host == hold.host)
-    return next((mount.begin for mount in mounts if mount.begin > hold.begin), math.inf)
+    if history.timeline.evictions[hold.host].overlaps(hold.begin, hold.begin):
+        return hold.begin
+    times = [
+        step.begin
+        for step in history.by_kind["mount"] + history.by_kind["evict"]
+        if step.host == hold.host and step.begin > hold.begin and is_released_by(step, hold)
+    ]
+    return min([*times, hold.end if hold.has_succeeded or hold.is_refused else math.inf])
 
 
 def check_holders(history, report):
@@ -39,11 +50,11 @@ def check_holders(history, report):
 
 
 def check_exclusive_creation(history, report):
-    """The creations and removals of a name alternate, unless it is also renamed."""
+    """The creations and removals of a name alternate, unless a rename can replace it."""
     changes_by_key = defaultdict(list)
     for operation in history.operations:
-        for key in operation.writes:
-            if key.endswith(("|exclusive", "|directory")) and not operation.is_refused:
+        for key in () if operation.is_refused or operation.kind == "write" else operation.writes:
+            if key.endswith(("|exclusive", "|directory")) or key.startswith("frames"):
                 changes_by_key[key].append(operation)
     for key, changes in changes_by_key.items():
         creations = [change for change in changes if change.writes[key]]

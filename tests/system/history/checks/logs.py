@@ -30,6 +30,8 @@ def check_records(read, appends_by_id, history, report):
     is_intact = not remainder or (remainder.startswith("truncated") and not read.promise)
     report.require(is_intact, "integrity", f"a log has a {remainder}", read)
     report.require(len(set(record_ids)) == len(record_ids), "appends", "a repeated record", read)
+    for append in filter(None, map(appends_by_id.get, read.details.get("cut_ids", ()))):
+        report.require(not append.has_succeeded, "integrity", "a record is cut short", append, read)
     latest_begin = read.end + history.clock_error
     are_known = all(
         record_id in appends_by_id and appends_by_id[record_id].begin < latest_begin
@@ -56,6 +58,8 @@ def check_completeness(read, appends_by_id, observed_times, history, report):
         if not is_present or record_id == read.details["ids"][-1]:
             observed_time = observed_times.get(append, math.inf)
             if promise := history.timeline.find_promise(append, read, observed_time):
+                if promise == "close-to-open" and read.details.get("was_open"):
+                    promise = "open descriptors"
                 report.require(is_present, promise, "a log lacks a record", append, read)
 
 

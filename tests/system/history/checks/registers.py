@@ -29,9 +29,8 @@ def count_begun(operations, time):
     return bisect.bisect(operations, time, key=lambda operation: operation.begin)
 
 
-def is_partial(write, value):
-    """A partial value is valid only as long as no promise covers the whole write."""
-    return value is not None and value == write.details.get("partial_value")
+def is_concurrent_on_host(write, read):
+    return write.host == read.host and write.begin < read.end and read.begin < write.end
 
 
 class Register:
@@ -43,11 +42,14 @@ class Register:
         # A write has taken effect by its time here, or never does.
         self._effect_times = {INITIAL_WRITE: -math.inf}
         self._writes_by_value = defaultdict(list, {None: [INITIAL_WRITE]})
+        self._removals_by_value = defaultdict(list)
         for write in writes:
             deadline = timeline.find_commit_deadline(write.host, write.end)
             self._effect_times[write] = write.end if write.has_succeeded else deadline
             self._writes_by_value[write.writes[key]].append(write)
-            if write.writes[key] is not None:
+            if "unlinked_value" in write.details:
+                self._removals_by_value[write.details["unlinked_value"]].append(write)
+            if write.writes[key] is not None or "partial_value" in write.details:
                 self._writes_by_value[PRESENT].append(write)
             if "partial_value" in write.details:
                 self._writes_by_value[write.details["partial_value"]].append(write)
@@ -58,6 +60,8 @@ class Register:
 
     def check_read(self, read, report):
         value, clock_error = read.reads.get(self._key), self._timeline.clock_error
+        if any(is_concurrent_on_host(each, read) for each in self._removals_by_value[value]):
+            return
         candidates = self._writes_by_value[value]
         candidate_count = count_begun(candidates, read.end + clock_error)
         description = f"{self._key} is {value!r}"
@@ -69,7 +73,8 @@ class Register:
             if len(sources) > 1 or self._latest_effect_times[value][index] < oldest_time:
                 break
             write = candidates[index]
-            if write is not read and not (write is required_write and is_partial(write, value)):
+            is_outdated = write is required_write and self._is_partial(write, value)
+            if write is not read and not is_outdated:
                 sources += [write] * (self._effect_times[write] >= oldest_time)
         if promise:
             evidence = (candidates[candidate_count - 1], required_write, read)
@@ -78,14 +83,21 @@ class Register:
             self._effect_times[sources[0]] = min(self._effect_times[sources[0]], read.end)
             if sources[0].host != read.host:
                 self._observed_times.setdefault(sources[0], read.end)
-                if not is_partial(sources[0], value):
+                if value == sources[0].writes.get(self._key):
                     self._wholly_observed_times.setdefault(sources[0], read.end)
+
+    def _is_partial(self, write, value):
+        """A partial value is valid only as long as no promise covers the whole write."""
+        if "partial_value" not in write.details:
+            return False
+        is_removal = write.writes[self._key] is None
+        return value == write.details["partial_value"] or (is_removal and value == PRESENT)
 
     def _find_required_write(self, read, value):
         """Returns the last write that `read` must reflect, and the promise that says so."""
         for index in reversed(range(count_begun(self._writes, read.begin))):
             write = self._writes[index]
-            is_whole = not is_partial(write, value)
+            is_whole = not self._is_partial(write, value)
             observed_times = self._observed_times if is_whole else self._wholly_observed_times
             observed_time = observed_times.get(write, math.inf)
             if promise := self._timeline.find_promise(write, read, observed_time):

@@ -1,5 +1,6 @@
 """The input and the result of the checks."""
 
+import math
 from collections import Counter, defaultdict, namedtuple
 
 from history.checks.timeline import Timeline
@@ -10,6 +11,7 @@ PROMISES = (
     *("exclusive writes", "exclusive creation", "lock exclusion", "lock visibility"),
     *("inode numbers", "no spurious errors", "progress", "offline writes"),
     *("exact counts", "exact replicas", "space reclamation", "deduplication"),
+    *("open descriptors", "directory moves", "salvage", "eviction", "full pool"),
 )
 
 Violation = namedtuple("Violation", "promise description operations")
@@ -32,6 +34,25 @@ class History:
         for operation in self.operations:
             self.by_kind[operation.kind].append(operation)
         self.timeline = Timeline(self.by_kind["fault"], self.by_kind["drain"], clock_error)
+        self.journal_losses = {
+            loss: self._revoke_confirmations(loss) for loss in self.by_kind["journal_loss"]
+        }
+
+    def _revoke_confirmations(self, loss):
+        """Returns the confirmed calls that may be only in the journal which `loss` affects.
+
+        They now count as unconfirmed, and it is left to check_salvages to find their data.
+        """
+        drains = (each for each in self.list_successes("drain") if each.host == loss.host)
+        drain_time = max((drain.begin for drain in drains if drain.end < loss.begin), default=0)
+        calls = [
+            call
+            for call in self.operations
+            if call.host == loss.host and drain_time < call.confirmed < loss.end
+        ]
+        for call in calls:
+            call.confirmed = math.inf
+        return calls
 
     def list_successes(self, kind):
         return [operation for operation in self.by_kind[kind] if operation.has_succeeded]
@@ -52,10 +73,11 @@ class Report:
     def list_unchecked_promises(self):
         return [promise for promise in PROMISES if not self.check_counts[promise]]
 
-    def format_violations(self, example_count=3):
+    def format_violations(self, example_count=2):
         lines, counts = [], Counter()
         for promise, description, operations in self.violations:
-            counts[promise] += 1
-            if counts[promise] <= example_count:
+            label = f"{promise} ({operations[-1].kind})" if operations else promise
+            counts[label] += 1
+            if counts[label] <= example_count:
                 lines += [f"{promise}: {description}", *(f"    {each}" for each in operations)]
         return "\n".join([*lines, f"violations: {dict(counts)}"])

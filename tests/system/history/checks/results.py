@@ -1,27 +1,11 @@
 """The promises that need no order of operations."""
 
-from collections import defaultdict
 
-from history.content import compute_page_checksums
-
-(ZERO_PAGE_CHECKSUM,) = compute_page_checksums(b"\0")
-
-
-def check_pages(history, report):
-    """A read that mixes versions of a file still takes each page from one of them."""
-    first_write_times = defaultdict(dict)
-    for operation in history.operations:
-        for page in () if operation.is_refused else operation.details.get("new_pages", ()):
-            first_write_times[operation.path].setdefault(tuple(page), operation.begin)
-    for read in history.list_successes("read_pages"):
-        end = read.end + history.clock_error
-        indexes = [
-            index
-            for index, checksum in enumerate(read.details.get("read_pages", ()))
-            if checksum != ZERO_PAGE_CHECKSUM
-            and first_write_times[read.path].get((index, checksum), end) >= end
-        ]
-        report.require(not indexes, "integrity", f"pages {indexes} were never written", read)
+def check_contents(history, report):
+    """Covers the reads of files whose bytes follow from their names and offsets."""
+    for read in history.operations:
+        if "difference" in read.details:
+            report.require(not read.details["difference"], "integrity", "wrong content", read)
 
 
 def check_published_files(history, report):
@@ -38,6 +22,14 @@ def check_listings(history, report):
     for read in history.list_successes("read_listing"):
         description = "a permanent entry is missing or repeated"
         report.require(not read.details["wrong_counts"], "listings", description, read)
+    for read in history.list_successes("read_directory"):
+        report.require(not read.details["repeated_names"], "listings", "a repeated entry", read)
+
+
+def check_directory_moves(history, report):
+    for scan in (scan for scan in history.by_kind["scan_moves"] if scan.details):
+        is_complete = scan.details["names"] == scan.details["expected_names"]
+        report.require(is_complete, "directory moves", "a directory is lost or repeated", scan)
 
 
 def check_inode_numbers(history, report):

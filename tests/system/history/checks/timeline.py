@@ -8,7 +8,7 @@ from collections import defaultdict
 VISIBILITY_SECONDS = 10
 # A host counts as connected, and a node as a voter, this long after the end of its fault.
 RECONNECT_SECONDS = 2
-CRASH_KINDS = ("power_cut", "kill")
+CRASH_KINDS = ("power_cut", "kill", "eviction", "disk_error")
 
 
 class IntervalSet:
@@ -45,8 +45,9 @@ class Timeline:
 
     def __init__(self, faults, drains, clock_error):
         self.clock_error = clock_error
-        self._faults = faults
-        node_faults = [fault for fault in faults if fault.host.startswith("node-")]
+        # A third node relays the traffic of a single cut link.
+        lasting_faults = [fault for fault in faults if "peer" not in fault.details]
+        node_faults = [fault for fault in lasting_faults if fault.host.startswith("node-")]
         quorum_losses = [
             (second.begin - clock_error, max(first.end, second.end) + clock_error)
             for first, second in itertools.combinations(node_faults, 2)
@@ -54,20 +55,23 @@ class Timeline:
         ]
         self.outages = defaultdict(lambda: IntervalSet([]))
         self.crashes = defaultdict(lambda: IntervalSet([]))
+        self.evictions = defaultdict(lambda: IntervalSet([]))
         self.disconnections = defaultdict(lambda: IntervalSet(quorum_losses))
         for host in {fault.host for fault in faults}:
-            self.outages[host] = IntervalSet(self._list_intervals(host))
-            self.crashes[host] = IntervalSet(self._list_intervals(host, CRASH_KINDS))
-            self.disconnections[host] = IntervalSet(self._list_intervals(host) + quorum_losses)
+            self.outages[host] = IntervalSet(self._list_intervals(faults, host))
+            self.crashes[host] = IntervalSet(self._list_intervals(faults, host, CRASH_KINDS))
+            self.evictions[host] = IntervalSet(self._list_intervals(faults, host, ["eviction"]))
+            disconnections = self._list_intervals(lasting_faults, host)
+            self.disconnections[host] = IntervalSet(disconnections + quorum_losses)
         self._drains = defaultdict(list)
         for drain in drains:
             if drain.has_succeeded:
                 self._drains[drain.host].append(drain)
 
-    def _list_intervals(self, host, kinds=None):
+    def _list_intervals(self, faults, host, kinds=None):
         return [
             (fault.begin - self.clock_error, fault.end + self.clock_error)
-            for fault in self._faults
+            for fault in faults
             if fault.host == host and (kinds is None or fault.path in kinds)
         ]
 
@@ -85,6 +89,9 @@ class Timeline:
         begin = read.begin - (0 if read.host == write.host else self.clock_error)
         # The writer's own kernel learns of a change only from the reply to its call.
         if read.host == write.host and begin <= write.end < math.inf:
+            return None
+        # An evicted mount keeps its own version of the files that it had owned.
+        if self.evictions[read.host].overlaps(read.end, read.end):
             return None
         if write.confirmed < begin:
             if read.promise or read.host == write.host:

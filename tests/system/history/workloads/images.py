@@ -54,7 +54,7 @@ class ImageWorkload(Workload):
                 content = self.read_content(path)
                 if content != previous_content:
                     checksums = compute_page_checksums(content)[: len(content) // PAGE_SIZE]
-                    result["details"] = {"read_pages": checksums}
+                    result["details"] = {"size": len(content), "pages": checksums}
             if content == previous_content:
                 fields = {"begin": begin, "reads": {path: compute_digest(content)}}
                 self.recorder.add_operation("observe_image", path, end=time.time(), **fields)
@@ -65,13 +65,14 @@ class ImageWorkload(Workload):
 class ImageWriter(ImageWorkload):
     def create_image(self, path):
         content = MAGIC + self.random.randbytes(MAX_OFFSET)
-        with self._record_change("pwrite", path, None, b"", content), open(path, "wb") as file:
+        with self._record_change("pwrite", path, None, content), open(path, "wb") as file:
             file.write(content)
 
     def change_image(self, path, change_count, delay_seconds):
         sync_flag, unconfirmed_ids = self.pick_sync_flag(), []
         access_mode = self.random.choice([os.O_RDWR, os.O_RDWR, os.O_WRONLY])
-        with self.open_file(path, access_mode | sync_flag, unconfirmed_ids) as descriptor:
+        flags = access_mode | sync_flag | self.pick_direct_flag()
+        with self.open_file(path, flags, unconfirmed_ids) as descriptor:
             with self.record_call("take_ownership", path):
                 os.pwrite(descriptor, MAGIC, 0)
             with self.record_call("hold_ownership", path):
@@ -80,7 +81,7 @@ class ImageWriter(ImageWorkload):
                     if self.random.random() < 0.07:
                         content = self._store_through_mapping(path, content, unconfirmed_ids)
                     kind, call, *versions = self._pick_change(descriptor, access_mode, content)
-                    with self._record_change(kind, path, unconfirmed_ids, content, *versions):
+                    with self._record_change(kind, path, unconfirmed_ids, *versions):
                         call()
                     content = versions[0]
                     write_flag = sync_flag if kind == "pwrite" else 0
@@ -96,16 +97,15 @@ class ImageWriter(ImageWorkload):
         expected = overwrite_range(content, offset, data)
         with self.open_file(path, os.O_RDWR) as descriptor:
             with mmap.mmap(descriptor, PAGE_SIZE, offset=offset) as mapping:
-                with self._record_change("msync", path, unconfirmed_ids, content, expected):
+                with self._record_change("msync", path, unconfirmed_ids, expected):
                     mapping[:] = data
                     mapping.flush()
                 self.sync_randomly(descriptor, path, os.O_SYNC, unconfirmed_ids)
         return expected
 
-    def _record_change(self, kind, path, unconfirmed_ids, old_content, new_content, partial=None):
-        old_pages = set(enumerate(compute_page_checksums(old_content)))
-        pages = sorted(set(enumerate(compute_page_checksums(new_content))) - old_pages)
-        fields = {"writes": {path: compute_digest(new_content)}, "details": {"new_pages": pages}}
+    def _record_change(self, kind, path, unconfirmed_ids, new_content, partial=None):
+        details = {"size": len(new_content), "pages": compute_page_checksums(new_content)}
+        fields = {"writes": {path: compute_digest(new_content)}, "details": details}
         if partial and partial != new_content:
             fields["details"]["partial_value"] = compute_digest(partial)
         return self.record_call(kind, path, unconfirmed_ids, **fields)
@@ -183,14 +183,23 @@ class ImageReader(ImageWorkload):
 
 
 class ImageContender(Workload):
-    """Makes attribute changes that must wait or fail while another host has the image open."""
+    """Makes changes that must wait or fail while another host has the image open for writing."""
 
     mean_delay_seconds = 0.5
 
+    def create_files(self):
+        os.mkdir("links")
+
     def run_step(self):
-        path = f"images/{self.random.choice(self.other_hosts)}"
-        number = self.random.randrange(1, 2**31)
-        changes = [(os.chown, -1, number), (os.utime, (number, number))]
+        owner, number = self.random.choice(self.other_hosts), self.random.randrange(1, 2**31)
+        path, link_path = f"images/{owner}", f"links/{owner}.{self.host}"
+        changes = [
+            (os.chown, path, -1, number),
+            (os.chmod, path, number % 0o1000),
+            (os.utime, path, (number, number)),
+            (os.setxattr, path, "user.audit", b"%d" % number),
+            (os.unlink, link_path) if os.path.exists(link_path) else (os.link, path, link_path),
+        ]
         function, *arguments = self.random.choice(changes)
-        with self.record_call("take_ownership", path):
-            function(path, *arguments)
+        with self.record_call("take_ownership", path, details={"call": function.__name__}):
+            function(*arguments)

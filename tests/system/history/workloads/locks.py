@@ -64,9 +64,11 @@ class LockUser(Workload):
                 else:
                     with self.open_file(protected_path, os.O_WRONLY, unconfirmed_ids) as protected:
                         self._write_value(protected, protected_path, unconfirmed_ids)
-            with self.record_call("unlock", path):
-                LOCK_FUNCTIONS[path](descriptor, fcntl.LOCK_UN)
-            self.recorder.confirm_operations(unconfirmed_ids)
+            # The close ends whatever lock remains.
+            if operation := self.random.choice([fcntl.LOCK_UN, fcntl.LOCK_UN, fcntl.LOCK_SH, None]):
+                with self.record_call("unlock", path):
+                    LOCK_FUNCTIONS[path](descriptor, operation)
+                self.recorder.confirm_operations(unconfirmed_ids)
             # The next holder must not depend on this close.
             time.sleep(self.random.choice([0, 0.02]))
 

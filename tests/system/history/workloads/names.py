@@ -4,12 +4,11 @@ Each name is a register. Its value, the inode's mode or a symlink's size, never 
 """
 
 import contextlib
-import errno
 import os
 import stat
 
 from history.records import PRESENT
-from history.workloads.workload import Workload
+from history.workloads.workload import Workload, get_key
 
 DIRECTORIES = ("names/hot", "names/warm", "names/warm/cold")
 DIRECTORY_WEIGHTS = (6, 2, 1)
@@ -17,10 +16,6 @@ DIRECTORY_WEIGHTS = (6, 2, 1)
 NAMES = ("replaced-0", "replaced-1", "exclusive", "directory")
 # Enough for a listing to need several requests.
 PERMANENT_NAMES = [f"permanent-{index:0200}" for index in range(200)]
-
-
-def get_key(path):
-    return "|".join(os.path.split(path))
 
 
 def describe_inode(status):
@@ -59,10 +54,10 @@ class NameWriter(NameWorkload):
         name = self.random.choice(NAMES)
         path = f"{self.pick_directory()}/{name}"
         if self.random.random() < 0.45:
-            self._change_name(os.rmdir if name == "directory" else os.unlink, [path], path, None)
+            self.remove_name(path, os.rmdir if name == "directory" else os.unlink)
         elif name == "directory":
             mode = self.random.randrange(0o1000)
-            self._change_name(os.mkdir, [path, mode], path, f"{stat.S_IFDIR | mode:o}")
+            self.change_name(os.mkdir, [path, mode], path, f"{stat.S_IFDIR | mode:o}")
         elif self.random.random() < 0.5:
             self._create_file(path)
         else:
@@ -76,8 +71,8 @@ class NameWriter(NameWorkload):
                 with self.record_call("rename", path, writes=writes):
                     os.rename(source, path)
                 return
-            self._change_name(os.link, [source, path], path, value, follow_symlinks=False)
-        self._change_name(os.unlink, [source], source, None)
+            self.change_name(os.link, [source, path], path, value, follow_symlinks=False)
+        self.remove_name(source)
 
     def _create_file(self, path):
         """Returns the new value, or None if `path` exists."""
@@ -85,23 +80,9 @@ class NameWriter(NameWorkload):
         function = self.random.choice([os.symlink, os.mknod, create_exclusively])
         if function is os.symlink:
             target = ("x/" * number)[:number]
-            return self._change_name(function, [target, path], path, f"link {number}")
+            return self.change_name(function, [target, path], path, f"link {number}")
         mode = number | (stat.S_IFIFO if function is os.mknod else stat.S_IFREG)
-        return self._change_name(function, [path, mode], path, f"{mode:o}")
-
-    def _change_name(self, function, arguments, path, value, **options):
-        """Creates or removes `path`. Either outcome also reveals whether it existed."""
-        key, is_removal = get_key(path), value is None
-        with self.record_call(function.__name__, path, writes={key: value}) as result:
-            try:
-                function(*arguments, **options)
-            except OSError as error:
-                if error.errno != (errno.ENOENT if is_removal else errno.EEXIST):
-                    raise
-                result.update(writes={}, reads={key: None if is_removal else PRESENT})
-                return None
-            result["reads"] = {key: PRESENT if is_removal else None}
-        return value
+        return self.change_name(function, [path, mode], path, f"{mode:o}")
 
 
 class NameReader(NameWorkload):

@@ -10,7 +10,7 @@ import stat
 import time
 
 from history.content import compute_digest, encode_record, pick_record_id
-from history.workloads.workload import Workload, read_file
+from history.workloads.workload import Workload, read_file, write_fully
 
 STAGES = ("building", "finished", "retired")
 
@@ -30,7 +30,7 @@ def describe_path(mode, link_count, size, content):
 def describe_unlinking(mode, content):
     if stat.S_ISDIR(mode):
         return {}
-    return {"partial_value": describe_path(mode, 0, len(content), content)}
+    return {"unlinked_value": describe_path(mode, 0, len(content), content)}
 
 
 class Tree:
@@ -108,8 +108,7 @@ class Tree:
         with file:
             data = inode.content = encode_record(pick_record_id(self._random, "tree", 0.15))
             with self._record_change("write", unconfirmed_ids):
-                while data:
-                    data = data[file.write(data) :]
+                write_fully(file.fileno(), data)
         self._workload.recorder.confirm_operations(unconfirmed_ids)
 
     def _remove_path(self, path):
@@ -128,7 +127,7 @@ class Tree:
     def _record_change(self, kind, unconfirmed_ids=None):
         inodes, old_values = list(self._inodes.values()), self._values
         self._values = {
-            get_key(self._name, path): describe_path(
+            get_tree_key(self._name, path): describe_path(
                 inode.mode, inodes.count(inode), len(inode.content), inode.content
             )
             for path, inode in self._inodes.items()
@@ -144,7 +143,7 @@ class Tree:
         return self._workload.record_call(kind, self._name, unconfirmed_ids, **fields)
 
 
-def get_key(tree_name, path):
+def get_tree_key(tree_name, path):
     return f"{tree_name}|{path.replace('/' + tree_name, '')}"
 
 
@@ -182,7 +181,7 @@ class TreeBuilder(Workload):
             self._remove_recursively(name, f"{path}/{child}")
         function = os.rmdir if is_directory else os.unlink
         details = describe_unlinking(mode, read_content(path, mode))
-        writes = {get_key(name, path): None}
+        writes = {get_tree_key(name, path): None}
         with self.record_call(function.__name__, name, writes=writes, details=details):
             function(path)
 
@@ -223,7 +222,7 @@ class TreeScanner(Workload):
             reads, paths = {}, [f"{stage}/{name}" for stage in STAGES]
             for path in paths:
                 with contextlib.suppress(FileNotFoundError):
-                    reads[get_key(name, path)], is_directory = read_path(path)
+                    reads[get_tree_key(name, path)], is_directory = read_path(path)
                     if is_directory:
                         paths += [f"{path}/{child}" for child in os.listdir(path)]
             stayed_finished = f"{name}|finished" in reads and os.path.exists(f"finished/{name}")

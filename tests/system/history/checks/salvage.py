@@ -1,0 +1,79 @@
+"""A confirmed write in an evicted or damaged journal is committed, exported, or reported lost."""
+
+import re
+from collections import defaultdict
+
+DIGEST_PATTERN = re.compile(r"(?:100\d{3} \d+ \d+ )?(\d+:[0-9a-f]{8})")
+SUFFIX_PATTERN = re.compile(r"(\.inode-\d+|\.incomplete)+$")
+
+
+def extract_digest(value):
+    """Returns the digest in a register's value, if that describes a regular file's content."""
+    match = DIGEST_PATTERN.fullmatch(str(value))
+    return match and match[1]
+
+
+def get_path(key):
+    scope, _, item = key.partition("|")
+    if not scope[0].isdigit():
+        return key.replace("|", "/")
+    stage, *names = item.split("/")
+    return "/".join([stage, scope, *names])
+
+
+def check_salvages(history, report):
+    writes, observations = defaultdict(list), defaultdict(list)
+    for call in history.operations if history.journal_losses else ():
+        for key in () if call.is_refused else call.writes:
+            writes[get_path(key)].append((call, call.writes[key]))
+            observations[get_path(key)].append((call, call.details.get("unlinked_value")))
+        for key, value in call.reads.items():
+            observations[get_path(key)].append((call, value))
+    final_reads = (read for read in history.list_successes("read_log") if read.promise)
+    logged_ids = {record_id for read in final_reads for record_id in read.details["ids"]}
+    for (loss, calls), salvage in zip(history.journal_losses.items(), history.by_kind["salvage"]):
+        if not salvage.has_succeeded or loss.path == "outdated":
+            continue
+        incomplete_paths = check_exports(loss, salvage, writes, report)
+        kept_ids = logged_ids.union(salvage.details["ids"])
+        for append in (call for call in calls if call.kind == "append"):
+            is_kept = append.details["id"] in kept_ids or append.path in incomplete_paths
+            report.require(is_kept, "salvage", "an append is lost", append, loss, salvage)
+        last_writes = {get_path(key): (call, key) for call in calls for key in call.writes}
+        for path, (write, key) in last_writes.items():
+            if extract_digest(write.writes[key]) and path not in incomplete_paths:
+                expected = list_latest_digests(write, writes[path], loss)
+                is_kept = expected & list_surviving_digests(observations[path], loss, salvage)
+                report.require(is_kept, "salvage", f"{path} is lost", write, loss, salvage)
+
+
+def list_latest_digests(write, path_writes, loss):
+    """Returns the results of `write` and of what may have replaced it. None is a removal."""
+    return {
+        extract_digest(value)
+        for call, value in path_writes
+        if call.end >= write.end
+        and call.begin < (loss.end if call.host == loss.host else loss.begin)
+    }
+
+
+def list_surviving_digests(path_observations, loss, salvage):
+    digests = {None, *salvage.details["digests"], *dict(salvage.details["exports"]).values()}
+    for call, value in path_observations:
+        if call.host != loss.host or call.begin > loss.end:
+            digests.add(extract_digest(value))
+    return digests
+
+
+def check_exports(loss, salvage, writes, report):
+    """Returns the paths of the files that are marked as incomplete."""
+    incomplete_paths = set()
+    for name, digest in salvage.details["exports"]:
+        path = SUFFIX_PATTERN.sub("", name)
+        if ".incomplete" in name:
+            incomplete_paths.add(path)
+            report.require(loss.path == "damaged", "salvage", f"{name} lacks data", loss, salvage)
+        elif digests := {extract_digest(value) for _, value in writes[path]} - {None}:
+            description = f"the export {name} is {digest}, never written"
+            report.require(digest in digests, "salvage", description, loss, salvage)
+    return incomplete_paths

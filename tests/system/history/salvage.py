@@ -1,0 +1,56 @@
+"""Records what remains of a host's files after the salvage of its journal."""
+
+import contextlib
+import os
+import re
+import shutil
+from pathlib import Path
+
+from history.content import compute_digest, decode_log
+from history.workloads.streams import verify_stream
+from history.workloads.trees import STAGES
+
+EXPORT_DIRECTORY = "lost+found"
+
+
+def list_regular_files(root):
+    paths = (Path(directory, name) for directory, _, names in os.walk(root) for name in names)
+    return [path for path in paths if not path.is_symlink() and path.is_file()]
+
+
+def list_private_files(host):
+    """Returns the files that only `host` writes. Others are read before they are replaced."""
+    pattern = f"*-{host.removeprefix('host-')}.*"
+    trees = (tree for stage in STAGES for tree in Path(stage).glob(pattern))
+    files = (path for tree in trees for path in list_regular_files(tree))
+    return [Path("images", host), *Path("streams").glob(f"{host}.*"), *files]
+
+
+def get_original_path(export_path):
+    """Keeps the suffixes of the export. An image can be exported under any of its hard links."""
+    return re.sub(r"^links/(host-\d+)\.host-\d+", r"images/\1", "/".join(export_path.parts[2:]))
+
+
+def describe_content(path):
+    """Returns the value that the writer of `path` has recorded, if the content is right."""
+    if path.parent.name == "streams":
+        value, difference = verify_stream(path)
+        return difference or value
+    return compute_digest(path.read_bytes())
+
+
+def record_salvage(recorder, host):
+    """Runs in the root of the mount. Removes the exports, and returns their original paths."""
+    with recorder.record_call("salvage", host=host) as result:
+        exports, record_ids, committed_digests = [], [], []
+        for path in list_regular_files(EXPORT_DIRECTORY):
+            exports.append([get_original_path(path), describe_content(path)])
+            if path.parent.name == "logs":
+                record_ids += decode_log(path.read_bytes(), is_final=True)["ids"]
+        for path in list_private_files(host):
+            with contextlib.suppress(FileNotFoundError):
+                committed_digests.append(describe_content(path))
+        result["details"] = {"exports": exports, "ids": record_ids, "digests": committed_digests}
+        if os.path.exists(EXPORT_DIRECTORY):
+            shutil.rmtree(EXPORT_DIRECTORY)
+    return [path.removesuffix(".incomplete") for path, _ in exports]
