@@ -131,6 +131,9 @@ struct HostInode {
     return kernel.discard_count > 0 || NeedsKernelSizeUpdate();
   }
   bool MayHaveHighKernelSize() const { return kernel.max_old_size > state.attributes.size; }
+  bool IsSizeRefusedByKernel() const {
+    return kernel.is_size_too_high && kernel.truncation_size != state.attributes.size;
+  }
   void RecordOutdatedSize(uint64_t size) {
     for (OpenFile* handle : handles) {
       if (handle->is_writable) handle->outdated_sizes.insert(size);

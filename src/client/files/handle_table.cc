@@ -121,7 +121,7 @@ OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int fl
   // The page cache only adds a copy for a write-only handle, which cannot be mapped at all.
   const bool is_bulk_writer =
       (flags & O_ACCMODE) == O_WRONLY && (inode.handles.size() == 1 || (flags & O_APPEND) != 0);
-  file.is_direct = lacks_ownership || is_bulk_writer || inode.kernel.is_size_too_high;
+  file.is_direct = lacks_ownership || is_bulk_writer || inode.IsSizeRefusedByKernel();
   file.page_generation = inode.kernel.page_generation;
   return {.handle = handle,
           .keep_cache = inode.kernel.applied_page_generation == file.page_generation,

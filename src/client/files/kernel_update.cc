@@ -29,8 +29,8 @@ class KernelUpdate {
       co_await RaiseSize();
     }
     co_await WaitForReloads();
-    if (!is_resized) co_return;
     if (kernel_.is_size_too_high) ++kernel_.size_generation;  // The next update tries again.
+    if (!is_resized) co_return;
     kernel_.applied_size_generation = size_generation;
     kernel_.is_size_tracked = true;
   }

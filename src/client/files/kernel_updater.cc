@@ -73,8 +73,15 @@ Task<> KernelUpdater::UpdateLockedFile(HostInodePointer inode) {
 
 // A truncation blocks the writeback of mapped pages, for which an invalidation may wait.
 Task<> KernelUpdater::UpdateSizeBeforeReply(HostInodePointer inode) {
-  if (inode->kernel.is_updating || (!inode->handles.empty() && !inode->kernel.HasCurrentSize())) {
-    co_await AwaitFor(kUpdateTimeout, UpdateLockedFile(inode));
+  const KernelFile& kernel = inode->kernel;
+  if (!kernel.is_updating && (inode->handles.empty() || kernel.HasCurrentSize())) co_return;
+  const TimePoint deadline = GetTime() + kUpdateTimeout;
+  TaskScope update;
+  update.Spawn(UpdateLockedFile(inode));
+  // The update may wait for delayed reads, which only the reply can resume.
+  while (update.size() > 0 && GetTime() < deadline &&
+         !(kernel.is_size_too_high && !kernel.delayed_reads.empty())) {
+    co_await AwaitUntil(deadline, inode->changed.Wait());
   }
 }
 
@@ -85,16 +92,19 @@ Task<Status> KernelUpdater::WaitForLowerSize(HostInodePointer inode, uint64_t be
     kernel.delayed_reads.erase(std::ranges::find(kernel.delayed_reads, range));
   };
   const auto is_lowered = [&] { return !kernel.lowered_size && !inode->MayHaveHighKernelSize(); };
-  const TimePoint deadline = GetTime() + kDelayedReadTimeout;
+  const TimePoint start_time = GetTime();
+  const TimePoint deadline = start_time + kDelayedReadTimeout;
   TaskScope update;
   for (bool has_updated = false; !is_lowered();) {
     // A probe would make the kernel discard the reply that lowers the size.
     if (!kernel.lowered_size) co_await AwaitUntil(deadline, ProbeKernelSize(host_.kernel, inode));
     if (is_lowered()) break;
-    const bool is_refused = has_updated && update.size() == 0 && kernel.is_size_too_high &&
-                            kernel.truncation_size != inode->state.attributes.size;
+    const bool is_refused = has_updated && update.size() == 0 && inode->IsSizeRefusedByKernel();
     if (is_refused || GetTime() >= deadline) co_return Status::FromErrno(ESTALE);
-    if (update.size() == 0) {
+    // The reply to this host's truncation lowers the size, unless its caller was killed.
+    const bool awaits_truncation = kernel.truncation_size == inode->state.attributes.size &&
+                                   GetTime() < start_time + kInodeLockTimeout;
+    if (update.size() == 0 && !awaits_truncation) {
       if (kernel.HasCurrentSize()) ++kernel.size_generation;
       update.Spawn(UpdateFile(inode));
       has_updated = true;
