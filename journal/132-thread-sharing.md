@@ -1,5 +1,7 @@
 # Thread sharing between loops
 
+134-loop-scheduler.md has replaced this design.
+
 ## Problem
 
 A request crosses from its connection's loop to its shard's and back, and so does every Raft message. On a
@@ -62,7 +64,7 @@ A second investigation found no fault in the loops, and evidence against the mac
 
 | Check | Result |
 |---|---|
-| `models/loop_wakeup.pml`: every interleaving of a loop's thread, its timer and three posters | No lost wakeup in 31,018,058 states. Removing any of four rules loses one. CI checks two posters. |
+| `models/loop_wakeup.pml` of commit b0f29c5: every interleaving of a loop's thread, its timer and three posters | No lost wakeup in 31,018,058 states. Removing any of four rules loses one. |
 | A cluster that writes on 2 cores beside 13 busy loops, which is the same load per core | No election and no log line. An unrelated program at the tests' nice level paused for 1.96 s. |
 | The kernel's counters, in the same boot as the failure | 191,709 allocations had waited for direct reclaim, and *all* runnable tasks had waited for memory for 44 s in total (`/proc/pressure/memory`). There was no TCP memory pressure and no OOM kill. |
 

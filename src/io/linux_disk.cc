@@ -143,7 +143,7 @@ class LinuxFile final : public File {
   }
 
   IoRing* GetIoRing() const {
-    IoRing* ring = use_io_ring_ ? LinuxEventLoop::GetIoRing() : nullptr;
+    IoRing* ring = use_io_ring_ ? LinuxEventLoop::GetCurrent().GetIoRing() : nullptr;
     return ring != nullptr && ring->HasCapacity() ? ring : nullptr;
   }
 

@@ -8,6 +8,7 @@
 #include "io/fault_injector.h"
 #include "io/linux_disk.h"
 #include "io/linux_event_loop.h"
+#include "io/loop_scheduler.h"
 #include "io/rocksdb_store.h"
 #include "io/stop_signal.h"
 #include "io/tls/network.h"
@@ -43,11 +44,13 @@ class ThreadedEnvironment final : public LinuxEnvironment {
                               /*use_io_ring=*/!faults_)),
         network_(faults_ ? faults_->WrapNetwork(std::move(network)) : std::move(network)),
         previous_loop_(LinuxEventLoop::SetCurrent(&loops_.front())) {
-    for (LinuxEventLoop& loop : loops_) {
-      loop_pointers_.push_back(&loop);
-      if (options.network_loop_count > 0) loop.EnableThreadSharing();
-    }
+    for (LinuxEventLoop& loop : loops_) loop_pointers_.push_back(&loop);
+    if (options.network_loop_count > 0) scheduler_ = std::make_unique<LoopScheduler>(loops_);
     for (size_t index = 1; index < loops_.size(); ++index) {
+      if (scheduler_) {
+        scheduler_->StartLoop(index);
+        continue;
+      }
       loop_threads_.emplace_back([this, index] {
         pthread_setname_np(pthread_self(), fmt::format("loop-{}", index).c_str());
         LinuxEventLoop::SetCurrent(&loops_[index]);
@@ -61,7 +64,9 @@ class ThreadedEnvironment final : public LinuxEnvironment {
     // Each loop first runs its queued callbacks, which release connections.
     for (LinuxEventLoop& loop : loops_) loop.Post([&loop] { loop.RequestExit(); });
     LinuxEventLoop::SetCurrent(&loops_.front());
-    loops_.front().Run();
+    RunMainLoop();
+    for (size_t index = 1; scheduler_ && index < loops_.size(); ++index)
+      scheduler_->WaitForExit(index);
     for (std::thread& thread : loop_threads_) thread.join();
     worker_threads_.Stop();
     disk_threads_.Stop();
@@ -76,7 +81,7 @@ class ThreadedEnvironment final : public LinuxEnvironment {
       status = co_await task;
       loops_.front().RequestExit();
     });
-    loops_.front().Run();
+    RunMainLoop();
     return status;
   }
 
@@ -116,13 +121,23 @@ class ThreadedEnvironment final : public LinuxEnvironment {
   }
 
  private:
+  void RunMainLoop() {
+    if (scheduler_) {
+      scheduler_->StartLoop(0);
+      scheduler_->WaitForExit(0);
+    } else {
+      loops_.front().Run();
+    }
+  }
+
   BlockingDisk& GetBlockingDisk() { return faults_ ? faults_->GetDisk() : plain_disk_; }
 
   const std::shared_ptr<FaultInjector> faults_;
   const size_t loop_count_;  // The network loops follow.
   std::vector<LinuxEventLoop> loops_;
   std::vector<EventLoop*> loop_pointers_;
-  std::vector<std::thread> loop_threads_;
+  std::unique_ptr<LoopScheduler> scheduler_;
+  std::vector<std::thread> loop_threads_;  // Without a scheduler.
   ThreadPool worker_threads_;
   ThreadPool disk_threads_;
   BlockingDisk plain_disk_;

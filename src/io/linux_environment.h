@@ -14,7 +14,7 @@ struct LinuxEnvironmentOptions {
   // The main loop runs on the creating thread; each other loop has a thread.
   size_t loop_count = 1;
   // Further loops, which serve only connections. With any, all loops share their threads
-  // (io/linux_event_loop.h).
+  // (io/loop_scheduler.h).
   size_t network_loop_count = 0;
   // The limit of threads for PostWork. They start on demand and end when idle.
   size_t worker_count = 2;

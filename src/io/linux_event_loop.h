@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "async/event_loop.h"
-#include "io/posix_file.h"
+#include "io/epoll.h"
 
 namespace hivefs {
 
@@ -23,12 +23,9 @@ class EpollListener {
   virtual void HandleEvents(uint32_t events) = 0;
 };
 
-// An event loop on epoll.
-//
-// Waking a thread costs more than a short callback. So with EnableThreadSharing, a thread that has
-// posted to a sleeping loop runs that loop itself, if its own work leaves part of the time slice. A
-// busy thread instead wakes one thread for all such loops (journal/132-thread-sharing.md). A loop
-// still runs on one thread at a time.
+enum class SliceOutcome : uint8_t { kIdle, kBusy, kExited };
+
+// An event loop on epoll. Either it has a thread of its own, or a LoopScheduler runs it.
 class LinuxEventLoop final : public EventLoop {
  public:
   LinuxEventLoop();
@@ -41,11 +38,16 @@ class LinuxEventLoop final : public EventLoop {
 
   // Runs on the calling thread, whose current loop this is, until a callback calls RequestExit.
   void Run();
-  // Call before Run. No callback of such a loop may block until another loop has made progress.
-  void EnableThreadSharing() { shares_threads_ = true; }
   void RequestExit() { is_exit_requested_ = true; }
   // Discards all callbacks and timers, now and later. The loop must not be running.
   void Stop();
+
+  // For a scheduler, in place of Run. After kIdle, the loop needs no slice until it calls
+  // `handler`, on any thread, or its descriptor has an edge, which the next slice is told with
+  // `has_events`.
+  void SetWakeupHandler(Callback handler) { wakeup_handler_ = std::move(handler); }
+  int GetDescriptor() const { return epoll_.descriptor(); }
+  SliceOutcome RunSlice(bool has_events);
 
   void Post(Callback callback) override;
   TimePoint GetTime() override;
@@ -58,45 +60,23 @@ class LinuxEventLoop final : public EventLoop {
 
   void AddListener(int descriptor, uint32_t events, EpollListener* listener);
   void RemoveListener(int descriptor);
-  // Returns the calling thread's ring, because the kernel completes an operation on the thread that
-  // submitted it; or nullptr where the kernel refuses io_uring.
-  static IoRing* GetIoRing();
+  // Returns nullptr where the kernel refuses io_uring.
+  IoRing* GetIoRing();
 
  private:
-  struct ListenerEntry {
-    EpollListener* listener = nullptr;
-    uint32_t serial = 0;  // Tells the events of a reused descriptor apart.
-  };
-
-  // Returns false if `end_time` has passed.
-  bool RunCallbacks(TimePoint end_time);
-  void PushRemoteCallback(Callback callback);
+  void RunCallbacks();
   void TakeRemoteCallbacks();
   void RunExpiredTimers();
   void ArmTimer();
-  bool CanSleep();
-  void WaitForEvents(std::unique_lock<std::mutex>& run_lock);
+  // Returns false if the loop has work or is polling. Otherwise the next Post wakes it.
+  bool PrepareToSleep();
+  // Returns the number of events.
+  size_t HandleEvents(int timeout_ms);
 
-  void WakeThread();
-  void DeferLoop(LinuxEventLoop* loop);
-  void RunDeferredLoop(TimePoint end_time);
-  void DelegateDeferredLoops();
+  Epoll epoll_;
+  TimerDescriptor timer_;
+  Callback wakeup_handler_ = [this] { epoll_.InterruptWait(); };
 
-  // The loop whose Run executes on the calling thread.
-  static inline thread_local LinuxEventLoop* thread_owner_ = nullptr;
-
-  const FileDescriptor epoll_;
-  const FileDescriptor wakeup_event_;
-  const FileDescriptor timer_;
-
-  bool shares_threads_ = false;
-  // The sleeping loops that this loop's thread has posted to. Only that thread accesses it.
-  std::vector<LinuxEventLoop*> deferred_loops_;
-
-  std::mutex run_mutex_;  // Held by the thread that runs the loop; guards this block.
-  bool is_in_blocking_wait_ = false;
-  absl::flat_hash_map<int, ListenerEntry> listeners_;
-  uint32_t last_listener_serial_ = 0;
   std::vector<Callback> callbacks_;
   std::vector<Callback> running_callbacks_;
   absl::btree_map<TimerId, Callback> timers_;
@@ -110,7 +90,7 @@ class LinuxEventLoop final : public EventLoop {
   std::mutex remote_mutex_;
   std::vector<Callback> remote_callbacks_;
   std::atomic<bool> has_remote_callbacks_ = false;
-  std::atomic<bool> is_sleeping_ = false;  // The thread that clears it makes the loop run.
+  std::atomic<bool> is_sleeping_ = false;  // Another thread that clears it wakes the loop.
   std::atomic<bool> is_stopped_ = false;
 };
 

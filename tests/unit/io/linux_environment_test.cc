@@ -1,4 +1,5 @@
 #include <csignal>
+#include <latch>
 
 #include "unit/io/linux_test.h"
 
@@ -126,6 +127,24 @@ TEST_F(LinuxTest, LoopsThatShareThreadsLoseNoWakeupAndNeverOverlap) {
           for (const Promise<>& chain : chains) co_await chain.GetFuture();
         }
       });
+}
+
+TEST_F(LinuxTest, BlockedLoopsDoNotStallTheTimersOfAnotherLoop) {
+  constexpr size_t kLoopCount = 3;
+  std::latch all_running(kLoopCount);
+  RunOnLinux({.network_loop_count = kLoopCount}, [&](Environment& environment) -> Task<> {
+    const auto loops = environment.GetNetworkLoops();
+    const std::vector<Promise<>> results(kLoopCount);
+    for (size_t index = 0; index < kLoopCount; ++index) {
+      loops[index]->Post([&, index] {
+        loops[index]->AddTimer(GetTime() + Duration(20ms * index), [&, result = results[index]] {
+          all_running.arrive_and_wait();
+          result.SetValue();
+        });
+      });
+    }
+    for (const Promise<>& result : results) co_await result.GetFuture();
+  });
 }
 
 }  // namespace

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "io/linux_event_loop.h"
+
+namespace hivefs {
+
+// Runs many loops on as few threads as their load needs, because waking a thread costs more than
+// most callbacks (journal/134-loop-scheduler.md). A loop runs on one thread at a time. Thread-safe.
+//
+// A thread is running loops, waiting for their events as the only poller, or parked. While there is
+// no poller, the running threads poll between time slices, and a watchdog adds a thread if they all
+// stall. models/loop_scheduler.pml is the model of the wakeups.
+class LoopScheduler {
+ public:
+  explicit LoopScheduler(std::span<LinuxEventLoop> loops);
+  // All loops have exited.
+  ~LoopScheduler();
+
+  // The loop runs until one of its callbacks calls RequestExit. It may then be started again.
+  void StartLoop(size_t index);
+  void WaitForExit(size_t index);
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  enum class LoopState : uint8_t { kExited, kIdle, kReady, kRunning };
+
+  struct ScheduledLoop {
+    LinuxEventLoop* loop = nullptr;
+    LoopState state = LoopState::kExited;
+    // Both refer to the time since its last slice began.
+    bool is_notified = false;
+    bool has_events = false;
+    TimePoint ready_time;
+  };
+
+  struct Thread {
+    std::thread thread;
+    std::condition_variable wakeup;
+    bool is_parked = false;
+  };
+
+  void HandlePost(ScheduledLoop& entry);
+  void NotifyLoop(ScheduledLoop& entry);
+  void RunThread(Thread& thread);
+  void RunReadyLoop(Lock& lock);
+  void PollLoops(Lock& lock, int timeout_ms);
+  // Returns false if no further thread may run. Releases `lock` briefly.
+  bool WakeThread(Lock& lock);
+  Duration GetQueueDelay() const;
+  void SetRunningCount(size_t running_count);
+  void DelayWatchdog();
+  void RunWatchdog();
+
+  static inline thread_local bool is_scheduler_thread_ = false;
+
+  Epoll epoll_;
+  TimerDescriptor watchdog_timer_;
+  std::vector<ScheduledLoop> loops_;
+  std::vector<Thread> threads_;
+  std::thread watchdog_;
+
+  std::mutex mutex_;
+  std::condition_variable loop_exited_;
+  std::deque<ScheduledLoop*> ready_loops_;
+  std::vector<Thread*> parked_threads_;  // A stack, so that the same few threads run.
+  size_t running_count_ = 0;
+  size_t running_limit_ = 1;
+  bool has_poller_ = false;
+  bool is_wakeup_pending_ = false;
+  bool is_stopping_ = false;
+  TimePoint poll_time_;
+  TimePoint watchdog_deadline_;
+  // The integral of running_count_ from the first time to the second.
+  Duration busy_time_{};
+  TimePoint busy_start_time_;
+  TimePoint busy_end_time_;
+};
+
+}  // namespace hivefs
