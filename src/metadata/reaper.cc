@@ -124,7 +124,10 @@ Task<Reaper::HolderMap> Reaper::FindHolders(const std::vector<InodeId>& orphans,
   std::vector<JournalId> journals;
   std::vector<Task<std::optional<QueryOpenInodesReply>>> calls;
   for (const auto& [id, journal] : context_.tables.ListHostJournals()) {
-    if (journal.is_evicted) continue;
+    if (journal.is_evicted) {
+      silence_start_times_.erase(id);
+      continue;
+    }
     journals.push_back(id);
     const bool has_timed_out = !is_first_page && silence_start_times_.contains(id);
     calls.push_back(hosts_.Call(id, QueryOpenInodesRequest{orphans},

@@ -4,6 +4,7 @@
 namespace hivefs {
 namespace {
 
+// A second host has "file" open.
 class ReaperTest : public MountedPoolTest {
  protected:
   ReaperTest() {
@@ -11,6 +12,10 @@ class ReaperTest : public MountedPoolTest {
     reader_ = &reader_process_.Own(TakeValue(Await(reader_process_.Submit([&] {
       return Filesystem::Start(reader_process_, {{map_.nodes[0].address}, "/journal", 16 * kMiB});
     }))));
+    const CreateReply created = CreateFile("file");
+    CloseAndDrain(created.file.handle);
+    EXPECT_OK(Await(reader_process_.Submit(
+        [&] { return reader_->Open({}, created.entry.target.inode, O_RDONLY); })));
   }
 
   uint64_t CountOrphans() {
@@ -23,15 +28,26 @@ class ReaperTest : public MountedPoolTest {
 };
 
 TEST_F(ReaperTest, PeriodicPassWaitsAMinuteForASilentHost) {
-  const CreateReply created = CreateFile("file");
-  CloseAndDrain(created.file.handle);
-  ASSERT_OK(Await(reader_process_.Submit(
-      [&] { return reader_->Open({}, created.entry.target.inode, O_RDONLY); })));
   reader_process_.Pause();
   RunOnHost([&] { return host_->Unlink(kRootInode, "file"); });
   simulator_.RunFor(45s);
   EXPECT_EQ(CountOrphans(), 1);
   simulator_.RunFor(45s);
+  EXPECT_EQ(CountOrphans(), 0);
+}
+
+TEST_F(ReaperTest, EvictionEndsTheHoldOfASilentHost) {
+  const ShardId shard = map_.GetMetadataShard(kRootInode).id;
+  const auto journals = Await(router_->Call(shard, ListJournalsRequest{}))->journals;
+  const JournalId journal =
+      std::ranges::find(journals, "reader", &JournalSummary::host_name)->mount.journal;
+  RunOnHost([&] { return host_->Unlink(kRootInode, "file"); });
+  simulator_.RunFor(20s);
+  reader_process_.Pause();
+  simulator_.RunFor(2min);
+  EXPECT_EQ(CountOrphans(), 1);
+  ASSERT_OK(Await(router_->Call(shard, EvictJournalRequest{journal})));
+  simulator_.RunFor(10s);
   EXPECT_EQ(CountOrphans(), 0);
 }
 
