@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <cerrno>
 #include <csignal>
 #include <vector>
 
@@ -36,7 +37,10 @@ CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::strin
 
 void SetAction(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    const Status status = action();
+    Status status = action();
+    if (status.ok() && std::fflush(stdout) != 0 && errno != EPIPE) {
+      status = Status::FromErrno(errno, "cannot write the output");
+    }
     if (status.ok()) return;
     fmt::print(stderr, "hivefs: {}\n", status.message());
     throw CLI::RuntimeError(1);
