@@ -34,6 +34,14 @@ void CheckAvailability(const PoolStatus& status, Warnings& warnings) {
         {"node_down", PoolHealth::kDegraded, fmt::format("{} is down: {}", name, error),
          fmt::format("Start it, or if it is lost, run `hivefs node remove {}`.", name)});
   }
+  for (const auto& [node, report] : status.reports) {
+    if (report.relayed_peers.empty()) continue;
+    warnings.push_back(
+        {"link_down", PoolHealth::kOk,
+         fmt::format("{} relays connections that cannot be made directly: {}",
+                     status.map.GetNodeName(node), SummarizeNames(report.relayed_peers)),
+         "Check the network of these machines. Their logs name the unreachable node."});
+  }
 }
 
 void CheckLostMajorities(const PoolStatus& status, Warnings& warnings) {

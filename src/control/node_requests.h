@@ -23,6 +23,7 @@ struct NodeReport {
   RaftHostStatistics raft;
   ChunkNodeStatistics chunks;
   uint64_t repair_bytes_per_second = 0;  // Over the last few seconds.
+  std::vector<std::string> relayed_peers;
 
   // These return nullptr if the node has no such replica.
   const RaftReplicaStatus* FindReplica(ShardId shard) const;

@@ -47,7 +47,8 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
                     .uptime_ms = static_cast<uint64_t>((GetTime() - start_time_) / 1ms),
                     .map_version = reconciler_.applied_map_version(),
                     .changing_shards = {changing_shards.begin(), changing_shards.end()},
-                    .raft = components_.raft->GetStatistics()};
+                    .raft = components_.raft->GetStatistics(),
+                    .relayed_peers = components_.endpoint->ListRelayedPeers()};
   report.replicas = co_await components_.raft->GetReplicaStatuses();
   report.chunks = co_await components_.chunk_store->GetStatistics();
   report.repair_bytes_per_second = UpdateRepairRate(report.chunks.counters.repaired_bytes);

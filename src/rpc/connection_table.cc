@@ -1,5 +1,7 @@
 #include "rpc/connection_table.h"
 
+#include <set>
+
 namespace hivefs {
 namespace {
 
@@ -90,6 +92,13 @@ std::vector<std::string> RpcConnectionTable::ListNodeAddresses() {
   return node_addresses_;
 }
 
+std::vector<std::string> RpcConnectionTable::ListRelayedPeers() {
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> names;
+  for (const auto& [id, name] : forwarded_peers_) names.insert(name);
+  return {names.begin(), names.end()};
+}
+
 bool RpcConnectionTable::IsNodeAddress(const std::string& address) {
   const std::lock_guard lock(mutex_);
   return std::ranges::count(node_addresses_, address) > 0;
@@ -153,11 +162,11 @@ Status RpcConnectionTable::AdmitRelay(RpcConnection& connection,
                      "cannot relay to {:?}, which is not a node of the pool", target_address);
   }
   const std::lock_guard lock(mutex_);
-  if (connection.peer().IsHost() && forwarded_.size() >= kMaxForwardedCount) {
+  if (connection.peer().IsHost() && forwarded_peers_.size() >= kMaxForwardedCount) {
     return MakeError(ErrorCode::kUnavailable, "the node already relays {} connections",
                      kMaxForwardedCount);
   }
-  forwarded_.insert(connection.id());
+  forwarded_peers_.emplace(connection.id(), connection.peer().name);
   return {};
 }
 
@@ -189,7 +198,7 @@ void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
   UnregisterJournal(connection);
   incoming_handshakes_.erase(connection.id());
   admitted_.erase(connection.id());
-  forwarded_.erase(connection.id());
+  forwarded_peers_.erase(connection.id());
 }
 
 void RpcConnectionTable::ReportFailure(const std::string& address) {

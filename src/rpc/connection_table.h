@@ -4,7 +4,6 @@
 
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "rpc/handler_table.h"
 #include "rpc/rate_limiter.h"
@@ -41,6 +40,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times);
   void SetNodeAddresses(std::vector<std::string> addresses);
   std::vector<std::string> ListNodeAddresses();
+  std::vector<std::string> ListRelayedPeers();
   bool IsNodeAddress(const std::string& address);
   // These return whether the current route to `address` has changed. SetRelay replaces no relay.
   bool SetRelay(const std::string& address, const std::string& relay_address);
@@ -92,7 +92,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   std::map<Channel, std::map<std::string, ConnectionPointer>> outgoing_;
   std::map<std::string, Relay> relays_;  // By the address of the unreachable node.
   // By connection id.
-  std::set<uint64_t> forwarded_;
+  std::map<uint64_t, std::string> forwarded_peers_;
   std::map<uint64_t, ConnectionPointer> incoming_handshakes_;
   std::map<uint64_t, ConnectionPointer> admitted_;
   std::map<uint64_t, JournalId> announced_journals_;

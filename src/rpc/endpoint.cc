@@ -57,6 +57,8 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     connections_->SetNodeAddresses(std::move(addresses));
   }
 
+  std::vector<std::string> ListRelayedPeers() override { return connections_->ListRelayedPeers(); }
+
   Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                BufferList request) override {
     HIVEFS_CO_TRY(CheckRpcPayloadSize(request).WithContext(method.name));

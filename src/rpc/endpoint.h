@@ -70,6 +70,8 @@ class RpcEndpoint {
   virtual void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) = 0;
   // The pool's nodes. Connections are relayed only through these, and only to these.
   virtual void SetNodeAddresses(std::vector<std::string> addresses) = 0;
+  // The credential names of the processes whose connections this node relays.
+  virtual std::vector<std::string> ListRelayedPeers() = 0;
 
   virtual Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                        BufferList request) = 0;
