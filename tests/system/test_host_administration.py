@@ -128,3 +128,9 @@ def test_all_credentials_are_renewed_while_mounts_keep_working(cluster, mounts):
     cluster.wait_until_healthy()
     (mounts[0] / "file").write_text("content")
     assert (mounts[1] / "file").read_text() == "content"
+
+
+def test_command_fails_if_its_output_cannot_be_written(cluster):
+    command = [HIVEFS, "credential", "show", cluster.admin_config.with_suffix(".pem")]
+    with open("/dev/full", "wb") as output:
+        assert subprocess.run(command, stdout=output, timeout=30).returncode == 1
