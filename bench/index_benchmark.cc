@@ -173,7 +173,8 @@ class IndexShard {
     }
     while (index_.GetSummary().swept_epoch < epoch) {
       ApplyEntry([&] {
-        const std::vector<ChunkHash> deleted = index_.SweepChunks({epoch, kPageCount});
+        const std::vector<ChunkHash> deleted =
+            index_.SweepChunks(index_.PlanSweep({epoch, kPageCount}));
         table_.StartPrefetch(deleted, kLocationColumn);
         for (const ChunkHash& hash : deleted) copies_.EraseChunk(hash);
       });

@@ -38,6 +38,10 @@ struct DeliverDeltasCommand {
 struct SweepChunksCommand {
   uint64_t epoch = 0;
   uint32_t max_count = 0;
+  // New chunks from this batch on wait for the next epoch, which probably counts their Prepares.
+  uint64_t upload_end = UINT64_MAX;
+  // Sorted. Every chunk of these batches has had a delta, so they are dropped without lookups.
+  std::vector<uint64_t> counted_batches;
 };
 
 // For a shard that has lost earlier epochs with its only disk: makes `epoch` the next to deliver.

@@ -4,18 +4,22 @@
 
 #include <algorithm>
 
+#include "base/hash_sort.h"
 #include "chunk_store/stored_rows.h"
 
 namespace hivefs {
 namespace {
 
-constexpr char kCandidateTag = 'c';
+constexpr char kReleasedTag = 'c';
+constexpr char kUploadedTag = 'n';
+constexpr size_t kMaxTrackedBatchCount = 100'000;
 constexpr std::string_view kSummaryKey = "s";
 
 }  // namespace
 
 void ChunkIndex::Reload() {
   cache_.Clear();
+  uncounted_chunk_counts_.clear();
   summary_ = FindStoredValue<ChunkIndexSummary>(store_, kSummaryKey).value_or(ChunkIndexSummary());
   HIVEFS_CHECK(summary_.format_version == ChunkIndexSummary().format_version,
                "the chunk index has the unsupported format version {}", summary_.format_version);
@@ -53,12 +57,18 @@ std::vector<bool> ChunkIndex::StoreChunks(const StoreChunksCommand& command) {
       entry.size = size;
       ++summary_.chunk_count;
       summary_.distinct_bytes += size;
-      if (entry.reference_count == 0) candidates.push_back(hash);
+      if (entry.reference_count == 0) {
+        entry.upload_batch = summary_.uploaded.end;
+        candidates.push_back(hash);
+      }
     }
     SetCondemnedEpoch(entry, 0);
     PutEntry(hash, entry);
   }
-  PushCandidates(candidates);
+  if (!candidates.empty() && uncounted_chunk_counts_.size() < kMaxTrackedBatchCount) {
+    uncounted_chunk_counts_[summary_.uploaded.end] = candidates.size();
+  }
+  PushCandidates(summary_.uploaded, candidates);
   SaveSummary();
   return is_new;
 }
@@ -94,6 +104,8 @@ void ChunkIndex::DeliverDeltas(const DeliverDeltasCommand& command) {
   for (const auto& [hash, delta] : command.deltas) {
     ChunkIndexEntry entry = ReadEntry(hash);
     entry.reference_count += delta;
+    const auto batch = uncounted_chunk_counts_.find(std::exchange(entry.upload_batch, 0));
+    if (batch != uncounted_chunk_counts_.end()) --batch->second;
     if (entry.reference_count < 0) {  // The chunk is kept, and fsck reports it.
       spdlog::error("chunk {} has reference count {}", hash.ToHex(), entry.reference_count);
     }
@@ -104,13 +116,24 @@ void ChunkIndex::DeliverDeltas(const DeliverDeltasCommand& command) {
     }
     PutEntry(hash, entry);
   }
-  PushCandidates(candidates);
+  PushCandidates(summary_.released, candidates);
   summary_.delivery_watermark = command.last_hash;
   if (!command.last_hash) {
     summary_.delivered_epoch = command.epoch;
-    summary_.sweep_end = summary_.queue_end;
+    summary_.sweep_end = summary_.released.end;
   }
   SaveSummary();
+}
+
+SweepChunksCommand ChunkIndex::PlanSweep(SweepChunksCommand command) const {
+  const uint64_t end = std::min(summary_.uploaded.end, summary_.uploaded.begin + command.max_count);
+  for (uint64_t number = summary_.uploaded.begin; number < end; ++number) {
+    const auto batch = uncounted_chunk_counts_.find(number);
+    if (batch != uncounted_chunk_counts_.end() && batch->second == 0) {
+      command.counted_batches.push_back(number);
+    }
+  }
+  return command;
 }
 
 std::vector<ChunkHash> ChunkIndex::SweepChunks(const SweepChunksCommand& command) {
@@ -118,14 +141,28 @@ std::vector<ChunkHash> ChunkIndex::SweepChunks(const SweepChunksCommand& command
   if (command.epoch != summary_.delivered_epoch || command.epoch != summary_.swept_epoch + 1) {
     return deleted;
   }
-  const std::vector<ChunkHash> candidates = PopCandidates(command.max_count);
+  std::vector<ChunkHash> candidates;
+  CandidateQueue& uploaded = summary_.uploaded;
+  const uint64_t upload_end = std::min(command.upload_end, uploaded.end);
+  const uint64_t page_end = std::min(upload_end, uploaded.begin + command.max_count);
+  while (candidates.size() < command.max_count && uploaded.begin < page_end) {
+    uncounted_chunk_counts_.erase(uploaded.begin);
+    const bool is_counted = std::ranges::binary_search(command.counted_batches, uploaded.begin);
+    PopBatch(uploaded, is_counted ? nullptr : &candidates);
+  }
+  while (candidates.size() < command.max_count && summary_.released.begin < summary_.sweep_end) {
+    PopBatch(summary_.released, &candidates);
+  }
+  SortByHash(candidates, std::identity());  // Lookups in key order share pages.
   table_.StartPrefetch(candidates, kEntryColumn);
   std::vector<ChunkHash> condemned;
   for (const ChunkHash& hash : candidates) {
     SweepCandidate(hash, command.epoch, condemned, deleted);
   }
-  PushCandidates(condemned);
-  if (summary_.queue_begin == summary_.sweep_end) summary_.swept_epoch = command.epoch;
+  PushCandidates(summary_.released, condemned);
+  if (summary_.released.begin == summary_.sweep_end && uploaded.begin >= upload_end) {
+    summary_.swept_epoch = command.epoch;
+  }
   SaveSummary();
   return deleted;
 }
@@ -137,6 +174,7 @@ void ChunkIndex::SweepCandidate(const ChunkHash& hash, uint64_t epoch,
   if (entry.size == 0 || entry.reference_count != 0 || entry.condemned_epoch == epoch) return;
   if (entry.condemned_epoch == 0) {
     SetCondemnedEpoch(entry, epoch);
+    entry.upload_batch = 0;
     condemned.push_back(hash);
   } else {
     SetCondemnedEpoch(entry, 0);
@@ -165,29 +203,21 @@ void ChunkIndex::SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch) {
   }
 }
 
-void ChunkIndex::PushCandidates(const std::vector<ChunkHash>& hashes) {
-  if (hashes.empty()) return;
-  store_.Put(MakeKey(kCandidateTag, summary_.queue_end++), EncodeToString(hashes));
-  summary_.candidate_count += hashes.size();
+std::string ChunkIndex::MakeBatchKey(const CandidateQueue& queue, uint64_t number) const {
+  return MakeKey(&queue == &summary_.uploaded ? kUploadedTag : kReleasedTag, number);
 }
 
-std::vector<ChunkHash> ChunkIndex::PopCandidates(size_t max_count) {
-  std::vector<ChunkHash> hashes;
-  if (summary_.queue_begin == summary_.sweep_end) return hashes;
-  uint64_t batch_count = 0;
-  store_.Scan(MakeKey(kCandidateTag, summary_.queue_begin),
-              MakeKey(kCandidateTag, summary_.sweep_end),
-              [&](std::string_view /*key*/, std::string_view value) {
-                const auto batch = *Decode<std::vector<ChunkHash>>(value);
-                hashes.insert(hashes.end(), batch.begin(), batch.end());
-                ++batch_count;
-                return hashes.size() < max_count;
-              });
-  for (; batch_count > 0; --batch_count)
-    store_.Delete(MakeKey(kCandidateTag, summary_.queue_begin++));
-  summary_.candidate_count -= hashes.size();
-  std::ranges::sort(hashes);  // Lookups in key order share blocks.
-  return hashes;
+void ChunkIndex::PushCandidates(CandidateQueue& queue, const std::vector<ChunkHash>& hashes) {
+  if (!hashes.empty()) store_.Put(MakeBatchKey(queue, queue.end++), EncodeToString(hashes));
+}
+
+void ChunkIndex::PopBatch(CandidateQueue& queue, std::vector<ChunkHash>* hashes) {
+  const std::string key = MakeBatchKey(queue, queue.begin++);
+  if (hashes != nullptr) {
+    const auto batch = *Decode<std::vector<ChunkHash>>(store_.Get(key).value_or(""));
+    hashes->insert(hashes->end(), batch.begin(), batch.end());
+  }
+  store_.Delete(key);
 }
 
 void ChunkIndex::SaveSummary() { store_.Put(kSummaryKey, EncodeToString(summary_)); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <vector>
 
@@ -9,8 +11,16 @@
 
 namespace hivefs {
 
+// Holds the numbered batches of hashes [begin, end).
+struct CandidateQueue {
+  uint64_t begin = 1;
+  uint64_t end = 1;
+
+  uint64_t GetBatchCount() const { return end - begin; }
+};
+
 struct ChunkIndexSummary {
-  uint32_t format_version = 2;
+  uint32_t format_version = 3;
   uint64_t chunk_count = 0;
   uint64_t distinct_bytes = 0;
   uint64_t condemned_count = 0;
@@ -21,16 +31,13 @@ struct ChunkIndexSummary {
   uint64_t swept_epoch = 0;
   uint64_t recount_epoch = 0;  // See StartRecountCommand.
 
-  // The candidate queue holds the batches [queue_begin, queue_end). The running sweep takes those
-  // before sweep_end.
-  uint64_t candidate_count = 0;
-  uint64_t queue_begin = 0;
-  uint64_t queue_end = 0;
-  uint64_t sweep_end = 0;
+  CandidateQueue released;  // Chunks whose count has reached 0, and condemned ones.
+  CandidateQueue uploaded;  // Chunks that were stored with count 0.
+  uint64_t sweep_end = 1;   // The running sweep takes the batches of `released` before this one.
 };
 
 // The replicated state of a chunk shard: which chunks are stored, their reference counts and the
-// candidates for deletion. Every stored chunk with count 0 is in the candidate queue.
+// candidates for deletion. Every stored chunk with count 0 is in a candidate queue.
 class ChunkIndex {
  public:
   ChunkIndex(ShardStore& store, ChunkTable& table, uint64_t cache_bytes)
@@ -54,6 +61,8 @@ class ChunkIndex {
   void ReviveChunks(const ReviveChunksCommand& command);
   void StartRecount(const StartRecountCommand& command);
   void DeliverDeltas(const DeliverDeltasCommand& command);
+  // Returns the next page of a sweep, with its `counted_batches`.
+  SweepChunksCommand PlanSweep(SweepChunksCommand command) const;
   // Returns the deleted chunks.
   std::vector<ChunkHash> SweepChunks(const SweepChunksCommand& command);
 
@@ -64,13 +73,17 @@ class ChunkIndex {
   void SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch);
   void SweepCandidate(const ChunkHash& hash, uint64_t epoch, std::vector<ChunkHash>& condemned,
                       std::vector<ChunkHash>& deleted);
-  void PushCandidates(const std::vector<ChunkHash>& hashes);
-  std::vector<ChunkHash> PopCandidates(size_t max_count);
+  std::string MakeBatchKey(const CandidateQueue& queue, uint64_t number) const;
+  void PushCandidates(CandidateQueue& queue, const std::vector<ChunkHash>& hashes);
+  // Removes the first batch, and appends it to `hashes` unless that is nullptr.
+  void PopBatch(CandidateQueue& queue, std::vector<ChunkHash>* hashes);
   void SaveSummary();
 
   ShardStore& store_;
   ChunkTable& table_;
   ChunkIndexSummary summary_;
+  // For batches of summary_.uploaded: how many chunks have had no delta. Any batch may be absent.
+  absl::flat_hash_map<uint64_t, uint32_t> uncounted_chunk_counts_;
   mutable ChunkEntryCache cache_;
 };
 

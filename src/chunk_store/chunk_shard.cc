@@ -87,20 +87,21 @@ void ChunkShard::ReloadState() {
 
 ChunkShardStatistics ChunkShard::GetStatistics() {
   const ChunkIndexSummary& summary = context_.index.GetSummary();
-  return {.shard = context_.id,
-          .is_leader = context_.replica.IsLeader(),
-          .chunk_count = summary.chunk_count,
-          .distinct_bytes = summary.distinct_bytes,
-          .condemned_count = summary.condemned_count,
-          .condemned_bytes = summary.condemned_bytes,
-          .candidate_count = summary.candidate_count,
-          .swept_epoch = summary.swept_epoch,
-          .held_count = context_.copies.GetCopyCount(),
-          .stored_bytes = context_.copies.GetStoredBytes(),
-          .repair_count = context_.copies.GetRepairCount(),
-          .unrepairable_count = repairer_.GetUnrepairableCount(),
-          .is_complete = repairer_.IsComplete(),
-          .applied_index = context_.replica.GetAppliedIndex()};
+  return {
+      .shard = context_.id,
+      .is_leader = context_.replica.IsLeader(),
+      .chunk_count = summary.chunk_count,
+      .distinct_bytes = summary.distinct_bytes,
+      .condemned_count = summary.condemned_count,
+      .condemned_bytes = summary.condemned_bytes,
+      .candidate_batch_count = summary.released.GetBatchCount() + summary.uploaded.GetBatchCount(),
+      .swept_epoch = summary.swept_epoch,
+      .held_count = context_.copies.GetCopyCount(),
+      .stored_bytes = context_.copies.GetStoredBytes(),
+      .repair_count = context_.copies.GetRepairCount(),
+      .unrepairable_count = repairer_.GetUnrepairableCount(),
+      .is_complete = repairer_.IsComplete(),
+      .applied_index = context_.replica.GetAppliedIndex()};
 }
 
 Task<> ChunkShard::Settle(bool scrubs) {

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <spdlog/spdlog.h>
 
+#include <deque>
+
 #include "protocol/audit.h"
 
 namespace hivefs {
@@ -17,6 +19,11 @@ constexpr Duration kPullTimeout = 10min;
 // page costs a commit, so those of a long epoch grow until they match the largest upload.
 uint32_t GetPageChunkCount(uint64_t page_index) {
   return std::clamp<uint64_t>(64 * page_index, 512, kMaxRequestChunkCount);
+}
+
+// Uploads have several entries in flight, so a long epoch needs as many to keep up with them.
+size_t GetConcurrentPageCount(uint64_t page_index) {
+  return std::min<uint64_t>(1 + (page_index / 8), 8);
 }
 
 // Merges the sorted runs of all metadata shards in bounded memory.
@@ -129,10 +136,11 @@ Task<Status> ChunkCollector::CollectEpoch(uint64_t epoch) {
                  shard_.id, summary.swept_epoch, epoch);
     HIVEFS_CO_TRY(co_await shard_.ProposeCommand(StartRecountCommand{epoch}));
   }
+  const uint64_t upload_end = summary.uploaded.end;
   while (summary.delivered_epoch < epoch) HIVEFS_CO_TRY(co_await DeliverDeltas(epoch));
   for (uint64_t page_index = 0; summary.swept_epoch < epoch; ++page_index) {
     HIVEFS_CO_TRY(co_await shard_.ProposeCommand(
-        SweepChunksCommand{.epoch = epoch, .max_count = GetPageChunkCount(page_index)}));
+        shard_.index.PlanSweep({epoch, GetPageChunkCount(page_index), upload_end})));
   }
   co_return Status();
 }
@@ -145,13 +153,20 @@ Task<Status> ChunkCollector::DeliverDeltas(uint64_t epoch) {
                                           .prefix_end = shard_.GetShardInfo().range_end,
                                           .after_hash = watermark});
   if (summary.recount_epoch == epoch) merger.UseRecount(shard_.id);
-  // The watermarks differ if another leader has delivered pages meanwhile.
-  for (uint64_t page_index = 0;
-       summary.delivered_epoch < epoch && summary.delivery_watermark == watermark; ++page_index) {
+  // Each proposal, with the watermark that it must reach.
+  std::deque<std::pair<Future<Result<std::any>>, std::optional<ChunkHash>>> proposals;
+  for (uint64_t page_index = 0; page_index == 0 || watermark; ++page_index) {
     DeliverDeltasCommand page{.epoch = epoch, .after_hash = watermark};
     HIVEFS_CO_TRY(co_await merger.FillPage(page, GetPageChunkCount(page_index)));
     watermark = page.last_hash;
-    HIVEFS_CO_TRY(co_await shard_.ProposeCommand(std::move(page)));
+    proposals.emplace_back(
+        shard_.replica.Propose(EncodeToBuffer(ChunkCommand(std::move(page))), {}), watermark);
+    for (; proposals.size() >= (watermark ? GetConcurrentPageCount(page_index) : 1);
+         proposals.pop_front()) {
+      HIVEFS_CO_TRY(co_await proposals.front().first);
+      // The page has no effect if another leader has delivered pages meanwhile.
+      if (summary.delivery_watermark < proposals.front().second) co_return Status();
+    }
   }
   co_return Status();
 }

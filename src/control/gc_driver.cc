@@ -76,7 +76,7 @@ Task<Result<bool>> GcDriver::HasPendingWork() {
   const auto chunk_statistics = HIVEFS_CO_TRY(CollectValues(
       co_await CallShards(router_, map->chunk_shards, GetChunkShardStatisticsRequest{})));
   co_return std::ranges::any_of(chunk_statistics, [](const ChunkShardStatistics& statistics) {
-    return statistics.candidate_count != 0;
+    return statistics.candidate_batch_count != 0;
   });
 }
 

@@ -93,6 +93,8 @@ struct ChunkIndexEntry {
   uint32_t size = 0;             // 0 if the chunk is not stored; a Prepare may still reference it.
   int64_t reference_count = 0;   // As of the last delivered epoch.
   uint64_t condemned_epoch = 0;  // 0 if not condemned.
+  // The chunk's batch in the queue of new chunks. 0 after its first delta or sweep.
+  uint64_t upload_batch = 0;
 };
 
 struct LookupChunksReply {

@@ -24,7 +24,7 @@ struct ChunkShardStatistics {
   uint64_t distinct_bytes = 0;  // One copy, before compression.
   uint64_t condemned_count = 0;
   uint64_t condemned_bytes = 0;
-  uint64_t candidate_count = 0;  // Queued for the next sweep. While not 0, an epoch has work.
+  uint64_t candidate_batch_count = 0;  // Queued for the next sweep. While not 0, an epoch has work.
   uint64_t swept_epoch = 0;
 
   // Of this replica.

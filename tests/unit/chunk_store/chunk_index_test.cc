@@ -21,7 +21,7 @@ class ChunkIndexTest : public SimulationTest {
   void StoreChunk(const ChunkHash& hash) { index_.StoreChunks({{{.descriptor = {hash, 100}}}}); }
   std::vector<ChunkHash> RunEpoch(uint64_t epoch, std::vector<ReferenceDelta> deltas = {}) {
     index_.DeliverDeltas({.epoch = epoch, .deltas = std::move(deltas)});
-    return index_.SweepChunks({.epoch = epoch, .max_count = 1000});
+    return index_.SweepChunks(index_.PlanSweep({.epoch = epoch, .max_count = 1000}));
   }
 
   std::unique_ptr<KeyValueStore> store_ = TakeValue(environment_.OpenKeyValueStore("/store", {}));
@@ -65,6 +65,22 @@ TEST_F(ChunkIndexTest, CandidateThatIsQueuedTwiceIsNotDeletedInItsFirstSweep) {
   StoreChunk(kFirstHash);
   EXPECT_THAT(RunEpoch(1, {{kFirstHash, 0}}), IsEmpty());
   EXPECT_THAT(RunEpoch(2), ElementsAre(kFirstHash));
+}
+
+TEST_F(ChunkIndexTest, SweepSkipsOnlyBatchesWhoseChunksAllHadADelta) {
+  constexpr ChunkHash kThirdHash{{3}};
+  index_.StoreChunks({{{.descriptor = {kFirstHash, 100}}, {.descriptor = {kSecondHash, 100}}}});
+  StoreChunk(kThirdHash);
+  index_.DeliverDeltas({.epoch = 1, .deltas = {{kFirstHash, 1}, {kThirdHash, 1}}});
+  index_.SweepChunks({.epoch = 1, .max_count = 1000, .upload_end = 1});
+  EXPECT_EQ(index_.GetSummary().condemned_count, 0);
+
+  index_.DeliverDeltas({.epoch = 2, .deltas = {{kFirstHash, 1}, {kThirdHash, -1}}});
+  const SweepChunksCommand sweep = index_.PlanSweep({.epoch = 2, .max_count = 1000});
+  EXPECT_THAT(sweep.counted_batches, ElementsAre(2));
+  EXPECT_THAT(index_.SweepChunks(sweep), IsEmpty());
+  EXPECT_THAT(RunEpoch(3), ElementsAre(kSecondHash, kThirdHash));
+  EXPECT_EQ(index_.GetSummary().uploaded.GetBatchCount(), 0);
 }
 
 TEST_F(ChunkIndexTest, CountsPast32BitsAndBackToZero) {

@@ -39,7 +39,7 @@ TEST_F(ChunkCollectionTest, MergesPagedDeltasOfAllMetadataShards) {
   RunEpochs(2);
   ExpectExactReplicas(shared);
   EXPECT_EQ(GetReadError(chunks.back()), ErrorCode::kNotFound);
-  EXPECT_EQ(GetNodeStatistics(0).shards.at(0).candidate_count, 0);
+  EXPECT_EQ(GetNodeStatistics(0).shards.at(0).candidate_batch_count, 0);
 }
 
 TEST_F(ChunkCollectionTest, OfferBeforePrepareIsOnlyAHint) {
