@@ -9,8 +9,8 @@
 namespace hivefs::audit {
 namespace {
 
-constexpr uint32_t kPageCount = kMaxRequestChunkCount;
-constexpr uint32_t kRecountPageCount = 1024;  // Smaller, since each metadata shard is a source.
+constexpr uint32_t kPageCount = kMaxListedChunkCount;
+constexpr uint32_t kMinRecountPageCount = 1024;
 // Long enough to replace a connection that a power loss has left half-open.
 constexpr Duration kHolderTimeout = 7s;
 constexpr Duration kRetryDelay = 200ms;
@@ -128,8 +128,10 @@ Task<Status> CheckUnindexedCopies(ShardRouter& router, ShardId shard, std::vecto
 Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard,
                                             AuditShardRequest request) {
   const auto map = router.GetShardMap();
-  const PullDeltasRequest range{request.audit.epoch, shard.range_begin, shard.range_end,
-                                std::nullopt, kRecountPageCount};
+  const PullDeltasRequest range{
+      request.audit.epoch, shard.range_begin, shard.range_end, std::nullopt,
+      std::max<uint32_t>(kMinRecountPageCount,
+                         2 * kPageCount / static_cast<uint32_t>(map->metadata_shards.size()))};
   std::vector<TallySource> sources =
       MakeRecountSources(router, {request.audit.number, RecountKind::kReferences, range});
   std::ranges::move(

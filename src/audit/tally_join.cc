@@ -1,6 +1,7 @@
 #include "audit/tally_join.h"
 
 #include "async/wait.h"
+#include "base/hash_sort.h"
 
 namespace hivefs::audit {
 namespace {
@@ -47,8 +48,8 @@ TallyJoin::TallyJoin(const std::vector<TallySource>& sources, std::optional<Chun
 Task<Status> TallyJoin::RefillCursor(Cursor& cursor) {
   const TallyPage page = HIVEFS_CO_TRY(co_await cursor.source(cursor.last_hash));
   if (!page.tallies.empty()) cursor.last_hash = page.tallies.back().first;
-  cursor.page.tallies.insert(cursor.page.tallies.end(), page.tallies.begin(), page.tallies.end());
-  cursor.page.is_end = page.is_end;
+  cursor.tallies.insert(cursor.tallies.end(), page.tallies.begin(), page.tallies.end());
+  cursor.is_end = page.is_end;
   cursor.refill_size = page.tallies.size() / 2;
   co_return Status();
 }
@@ -56,7 +57,7 @@ Task<Status> TallyJoin::RefillCursor(Cursor& cursor) {
 Task<Result<TallyPage>> TallyJoin::ReadPage() {
   std::vector<Task<Status>> refills;
   for (Cursor& cursor : cursors_) {
-    if (cursor.page.is_end || cursor.page.tallies.size() > cursor.refill_size) continue;
+    if (cursor.is_end || cursor.tallies.size() > cursor.refill_size) continue;
     refills.push_back(RefillCursor(cursor));
   }
   HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(refills)));
@@ -64,7 +65,7 @@ Task<Result<TallyPage>> TallyJoin::ReadPage() {
   TallyPage joined{.is_end = true};
   std::optional<ChunkHash> last_complete_hash;
   for (const Cursor& cursor : cursors_) {
-    if (cursor.page.is_end) continue;
+    if (cursor.is_end) continue;
     if (joined.is_end || cursor.last_hash < last_complete_hash) {
       last_complete_hash = cursor.last_hash;
     }
@@ -72,14 +73,14 @@ Task<Result<TallyPage>> TallyJoin::ReadPage() {
   }
   std::vector<std::pair<ChunkHash, Tally>> parts;
   for (Cursor& cursor : cursors_) {
-    auto& tallies = cursor.page.tallies;
+    auto& tallies = cursor.tallies;
     const auto end = std::ranges::partition_point(tallies, [&](const auto& tally) {
       return joined.is_end || tally.first <= last_complete_hash;
     });
     parts.insert(parts.end(), tallies.begin(), end);
     tallies.erase(tallies.begin(), end);
   }
-  std::ranges::sort(parts, {}, &std::pair<ChunkHash, Tally>::first);
+  SortByHash(parts, &std::pair<ChunkHash, Tally>::first);
   for (const auto& [hash, tally] : parts) {
     if (joined.tallies.empty() || joined.tallies.back().first != hash)
       joined.tallies.emplace_back(hash, Tally());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <vector>
 
@@ -42,7 +43,8 @@ class TallyJoin {
   struct Cursor {
     TallySource source;
     std::optional<ChunkHash> last_hash;
-    TallyPage page;
+    std::deque<std::pair<ChunkHash, Tally>> tallies;
+    bool is_end = false;
     size_t refill_size = 0;  // Refilling early lets many sources share one round trip.
   };
 

@@ -125,7 +125,7 @@ Task<Result<LookupChunksReply>> ChunkShard::HandleLookup(LookupChunksRequest req
 
 Task<Result<ListChunkIndexReply>> ChunkShard::HandleListIndex(ListChunkIndexRequest request) {
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
-  const size_t max_count = std::clamp<size_t>(request.max_count, 1, kMaxRequestChunkCount);
+  const size_t max_count = std::clamp<size_t>(request.max_count, 1, kMaxListedChunkCount);
   auto entries = co_await context_.index.ListEntries(request.after_hash, max_count);
   const ChunkIndexSummary& summary = context_.index.GetSummary();
   ListChunkIndexReply reply{.entries = std::move(entries),

@@ -1,5 +1,7 @@
 #include "chunk_store/copy_auditor.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/checksum.h"
 #include "transfer/chunk_verification.h"
 
@@ -8,6 +10,7 @@ namespace {
 
 constexpr size_t kConcurrentReadCount = 8;
 constexpr size_t kMaxWindowCount = 4;
+constexpr uint64_t kMaxPartitionCount = 16;  // Bounds the disk space of a window.
 constexpr uint64_t kMaxDeepWindowBytes = kGiB;
 constexpr uint32_t kMaxReadBytes = kMiB;
 constexpr uint32_t kMaxGapBytes = 16 * kKiB;
@@ -23,7 +26,7 @@ std::pair<uint32_t, uint32_t> GetVerifiedRange(const ChunkLocation& location, bo
 
 Task<Result<ListReplicaRecordsReply>> CopyAuditor::HandleListRecords(
     ListReplicaRecordsRequest request) {
-  request.max_count = std::clamp<uint32_t>(request.max_count, 1, kMaxRequestChunkCount);
+  request.max_count = std::clamp<uint32_t>(request.max_count, 1, kMaxListedChunkCount);
   ListReplicaRecordsReply reply;
   while (reply.records.empty() && !reply.is_end) {
     const std::shared_ptr<const Window> window = co_await GetWindow(request);
@@ -56,24 +59,49 @@ Task<std::shared_ptr<const CopyAuditor::Window>> CopyAuditor::GetWindow(
   }
   // A caller may need only the first page.
   const uint64_t max_copy_count =
-      previous == windows_.end() ? 0 : shard_.node.options.memory_bytes / 32 / sizeof(Copy);
+      previous == windows_.end() ? 1 : kMaxPartitionCount * GetPartitionCopyCount();
+  auto window = co_await VerifyWindow(request, max_copy_count);
+  if (!window.ok()) {
+    spdlog::warn("fsck continues with a smaller window: {}", window.status().message());
+    window = co_await VerifyWindow(request, GetPartitionCopyCount());
+  }
+  if (windows_.size() > kMaxWindowCount) windows_.clear();  // Listings have been abandoned.
+  co_return windows_[request.listing_id] = *window;
+}
+
+uint64_t CopyAuditor::GetPartitionCopyCount() const {
+  return shard_.node.options.memory_bytes / 32 / sizeof(Copy);
+}
+
+Task<Result<std::shared_ptr<CopyAuditor::Window>>> CopyAuditor::VerifyWindow(
+    const ListReplicaRecordsRequest& request, uint64_t max_copy_count) {
+  const uint64_t mean_size = shard_.copies.GetStoredBytes() / (shard_.copies.GetCopyCount() + 1);
+  // Spilling saves reads only if it brings the records of a window close to each other.
+  if (mean_size > kMaxGapBytes) max_copy_count = std::min(max_copy_count, GetPartitionCopyCount());
+  const uint64_t expected_count =
+      std::clamp<uint64_t>(shard_.copies.GetCopyCount(), 1, max_copy_count);
+  CopyPartitions partitions(shard_.node.environment.GetDisk(), shard_.node.options.spill_directory,
+                            ((expected_count - 1) / GetPartitionCopyCount()) + 1);
   const auto window = std::make_shared<Window>(request.after_hash, request.after_hash);
-  std::vector<Copy> copies;
+  uint64_t copy_count = 0;
   uint64_t deep_bytes = 0;
   do {
     const auto page = co_await shard_.copies.ListLocations(window->last_hash, request.max_count);
     window->last_hash.reset();
     if (page.size() == request.max_count) window->last_hash = page.back().first;
     for (const Copy& copy : page) deep_bytes += request.is_deep ? copy.second.stored_size : 0;
-    copies.insert(copies.end(), page.begin(), page.end());
+    copy_count += page.size();
+    HIVEFS_CO_TRY(co_await partitions.AddCopies(page));
     co_await YieldToLoop();
-  } while (window->last_hash && copies.size() < max_copy_count && deep_bytes < kMaxDeepWindowBytes);
-  co_await VerifyWindow(std::move(copies), request.is_deep, *window);
-  if (windows_.size() > kMaxWindowCount) windows_.clear();  // Listings have been abandoned.
-  co_return windows_[request.listing_id] = window;
+  } while (window->last_hash && copy_count < max_copy_count && deep_bytes < kMaxDeepWindowBytes);
+  while (!partitions.IsEmpty()) {
+    std::vector<Copy> copies = HIVEFS_CO_TRY(co_await partitions.TakePartition());
+    co_await VerifyPartition(std::move(copies), request.is_deep, *window);
+  }
+  co_return window;
 }
 
-Task<> CopyAuditor::VerifyWindow(std::vector<Copy> copies, bool is_deep, Window& window) {
+Task<> CopyAuditor::VerifyPartition(std::vector<Copy> copies, bool is_deep, Window& window) {
   shard_.node.containers.CloseFiles();
   auto sort_copies = [copies = std::move(copies)]() mutable {
     std::ranges::sort(copies, {}, [](const Copy& copy) {

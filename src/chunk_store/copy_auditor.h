@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "chunk_store/copy_partitions.h"
 #include "chunk_store/copy_reader.h"
 
 namespace hivefs {
@@ -17,7 +18,7 @@ class CopyAuditor {
   Task<Result<ListReplicaRecordsReply>> HandleListRecords(ListReplicaRecordsRequest request);
 
  private:
-  using Copy = std::pair<ChunkHash, ChunkLocation>;
+  using Copy = CopyPartitions::Copy;
 
   // The hashes (after_hash, last_hash]; nullopt is unbounded.
   struct Window {
@@ -27,7 +28,11 @@ class CopyAuditor {
   };
 
   Task<std::shared_ptr<const Window>> GetWindow(const ListReplicaRecordsRequest& request);
-  Task<> VerifyWindow(std::vector<Copy> copies, bool is_deep, Window& window);
+  uint64_t GetPartitionCopyCount() const;
+  // Fails only if `max_copy_count` exceeds GetPartitionCopyCount, and the spill file fails.
+  Task<Result<std::shared_ptr<Window>>> VerifyWindow(const ListReplicaRecordsRequest& request,
+                                                     uint64_t max_copy_count);
+  Task<> VerifyPartition(std::vector<Copy> copies, bool is_deep, Window& window);
   // `copies` are near each other in one container. Returns the suspects.
   Task<Result<std::vector<ChunkHash>>> VerifyCopies(std::vector<Copy> copies, bool is_deep);
 

@@ -138,6 +138,8 @@ struct LocateChunksRequest {
   std::vector<ChunkHash> hashes;
 };
 
+inline constexpr uint32_t kMaxListedChunkCount = 16384;  // In one page of a listing.
+
 struct ListChunkIndexReply {
   std::vector<std::pair<ChunkHash, ChunkIndexEntry>> entries;  // Sorted.
   bool is_end = false;
