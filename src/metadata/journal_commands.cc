@@ -183,13 +183,17 @@ Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command
   const auto [id, epoch] = command.mount;
   HIVEFS_TRY(CheckMount(tables, command.mount));
   JournalState journal = tables.GetJournal(id);
+  const uint64_t previous_row = std::exchange(journal.outbox_row, tables.outbox().end);
   const Status status = ApplyRecords(tables, command, journal);
   if (!command.records.empty()) tables.PutJournal(id, journal);
   HIVEFS_TRY(status);
 
-  for (const uint64_t prepare_id : command.released_prepare_ids) {
-    ReleasePrepare(tables, MakeKey(kPrepareTag, id, epoch, prepare_id));
-  }
+  // A host releases a Prepare in the commit after the one that maps its chunks.
+  tables.NetWithOutboxRow(previous_row, [&] {
+    for (const uint64_t prepare_id : command.released_prepare_ids) {
+      ReleasePrepare(tables, MakeKey(kPrepareTag, id, epoch, prepare_id));
+    }
+  });
   if (command.release_earlier_prepares) ReleasePrepares(tables, id, epoch);
   for (const OwnedInode& released : command.released_inodes) {
     std::optional<Inode> inode = tables.FindInode(released.inode);

@@ -75,6 +75,7 @@ struct JournalState {
   uint64_t first_unanswered_id = 0;
   std::vector<uint64_t> outcome_ids;
   std::map<Sequence, InodeId> incomplete_files;  // By awaited record; see incomplete_entries.h.
+  uint64_t outbox_row = 0;                       // Of the last commit with records.
 };
 
 struct OwnershipGrant {

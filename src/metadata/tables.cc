@@ -6,6 +6,7 @@ namespace hivefs::metadata {
 namespace {
 
 constexpr size_t kMaxCachedInodeCount = 800;
+constexpr ptrdiff_t kMinNettedDeltaCount = 16;
 constexpr size_t kMaxCachedJournalCount = 4096;
 
 // An Inode with id 0 stands for an absent one.
@@ -60,6 +61,24 @@ void Tables::EndCommand() {
   if (summary == stored_summary_) return;
   store_.Put(MakeKey(kSummaryTag), summary);
   stored_summary_ = std::move(summary);
+}
+
+void Tables::NetWithOutboxRow(uint64_t row_number, absl::FunctionRef<void()> change) {
+  const ptrdiff_t earlier_count = std::ssize(deltas_);
+  change();
+  if (std::ssize(deltas_) - earlier_count < kMinNettedDeltaCount ||
+      row_number < outbox().unsealed_begin) {
+    return;
+  }
+  const std::string key = MakeKey(kDeltaTag, row_number);
+  auto row = Find<std::vector<ReferenceDelta>>(key);
+  if (!row) return;
+  statistics().unsealed_delta_count -= row->size();
+  row->insert(row->end(), deltas_.begin() + earlier_count, deltas_.end());
+  deltas_.resize(earlier_count);
+  NetDeltas(*row);
+  statistics().unsealed_delta_count += row->size();
+  Put(key, *row);
 }
 
 std::vector<std::string> Tables::ListKeys(std::string_view begin, std::string_view end,

@@ -82,6 +82,9 @@ class Tables {
     deltas_.back().delta += delta;
   }
   MetadataStatistics& statistics() { return summary_.statistics; }
+  // Runs `change`, and nets the references that it adds with an earlier row of the outbox, if they
+  // are many and the row is unsealed.
+  void NetWithOutboxRow(uint64_t row_number, absl::FunctionRef<void()> change);
   OutboxBounds& outbox() { return summary_.outbox; }
   std::unique_ptr<KeyValueIterator> OpenOutbox(uint64_t begin, uint64_t end) {
     return store_.OpenIterator(MakeKey(kDeltaTag, begin), MakeKey(kDeltaTag, end));

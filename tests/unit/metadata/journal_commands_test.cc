@@ -78,6 +78,20 @@ TEST_F(JournalCommandTest, LateDuplicatePrepareDoesNotLeak) {
   EXPECT_EQ(GetReferenceCounts(), (ReferenceCounts{{MakeHash(1), 1}}));
 }
 
+TEST_F(JournalCommandTest, ReleaseIsNettedOnlyWithAnUnsealedOutboxRow) {
+  PrepareRequest prepare{kMountA};
+  while (prepare.hashes.size() < 20) prepare.hashes.push_back(MakeHash(prepare.hashes.size()));
+  for (prepare.prepare_id = 1; prepare.prepare_id <= 2; ++prepare.prepare_id)
+    TakeValue(Apply(prepare));
+  TakeValue(Apply(CommitRequest{.mount = kMountA, .released_prepare_ids = {1}}));
+  EXPECT_EQ(tables_.statistics().unsealed_delta_count, 20);
+  EXPECT_EQ(GetReferenceCounts().at(MakeHash(1)), 1);
+  TakeValue(Apply(SealRequest{1}));
+  TakeValue(Apply(CommitRequest{.mount = kMountA, .released_prepare_ids = {2}}));
+  EXPECT_EQ(tables_.outbox().end, tables_.outbox().unsealed_begin + 1);
+  EXPECT_TRUE(GetReferenceCounts().empty());
+}
+
 TEST_F(JournalCommandTest, RegistrationFencesTheEarlierMountAndKeepsItsData) {
   const InodeId file = CreateInode("file");
   const SetLockOperation lock{file, {.type = LockType::kExclusive}};
