@@ -24,6 +24,8 @@ rocksdb::Options MakeOptions(uint64_t memory_bytes) {
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = std::max(256 * kMiB, 4 * options.write_buffer_size);
+  // Each shard appends to a few key ranges, and a compaction rewrites a whole file at each.
+  options.target_file_size_base = 16 * kMiB;
   // A write stall blocks an event loop, so compaction may fall far behind before one starts.
   options.level0_slowdown_writes_trigger = 48;
   options.level0_stop_writes_trigger = 96;
