@@ -12,6 +12,7 @@ namespace {
 
 constexpr char kReleasedTag = 'c';
 constexpr char kUploadedTag = 'n';
+constexpr size_t kPrefetchDistance = 4;
 constexpr size_t kMaxTrackedBatchCount = 100'000;
 constexpr std::string_view kSummaryKey = "s";
 
@@ -50,6 +51,9 @@ std::vector<bool> ChunkIndex::StoreChunks(const StoreChunksCommand& command) {
   std::vector<bool> is_new;
   std::vector<ChunkHash> candidates;
   for (const StoredChunkHeader& chunk : command.chunks) {
+    if (const size_t index = is_new.size() + kPrefetchDistance; index < command.chunks.size()) {
+      table_.PrefetchFilters(command.chunks[index].descriptor.hash);
+    }
     const auto& [hash, size] = chunk.descriptor;
     ChunkIndexEntry entry = ReadEntry(hash);
     is_new.push_back(entry.size == 0);
@@ -101,7 +105,8 @@ void ChunkIndex::DeliverDeltas(const DeliverDeltasCommand& command) {
   std::ranges::transform(command.deltas, hashes.begin(), &ReferenceDelta::hash);
   table_.StartPrefetch(hashes, kEntryColumn);
   std::vector<ChunkHash> candidates;
-  for (const auto& [hash, delta] : command.deltas) {
+  for (size_t index = kPrefetchDistance; const auto& [hash, delta] : command.deltas) {
+    if (index < hashes.size()) table_.PrefetchFilters(hashes[index++]);
     ChunkIndexEntry entry = ReadEntry(hash);
     entry.reference_count += delta;
     const auto batch = uncounted_chunk_counts_.find(std::exchange(entry.upload_batch, 0));

@@ -53,7 +53,7 @@ ChunkShard::~ChunkShard() { registry_.DetachShard(context_.id); }
 
 std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
   ChunkIndex& index = context_.index;
-  const auto batch = context_.table.BeginBatch();
+  const auto batch = context_.copies.BeginBatch();
   std::visit(
       Overloaded{
           [&](const StoreChunksCommand& store) { attachments_.ApplyCommand(log_index, store); },

@@ -42,7 +42,7 @@ Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<
       co_await context.node.background_writers.AppendRecords(records);
   if (!appended.ok()) co_return 0;
   uint64_t moved_bytes = 0;
-  const auto batch = context.table.BeginBatch();
+  const auto batch = context.copies.BeginBatch();
   for (size_t index = 0; index < records.size(); ++index) {
     const ChunkHash& hash = records[index].chunk.descriptor.hash;
     if (context.copies.FindLocation(hash) != old_locations[index]) continue;

@@ -160,15 +160,24 @@ void CopyTable::CountLocation(const ChunkLocation& location, int sign) {
   containers_.AddLiveBytes(location.container, sign * copy.GetLiveBytes());
   copy_count_ += sign;
   stored_bytes_ += sign * int64_t{location.stored_size};
+  if (unsaved_container_ != location.container) SaveUsage();
+  unsaved_container_ = location.container;
   ContainerUsage& usage = usage_[location.container];
   usage.copy_count += sign;
   usage.stored_bytes += sign * location.stored_size;
-  if (usage.copy_count > 0) {
-    store_.Put(MakeKey(kUsageTag, location.container), EncodeToString(usage));
+  if (usage.copy_count == 0) usage_.erase(location.container);
+  if (!is_batching_) SaveUsage();
+}
+
+void CopyTable::SaveUsage() {
+  if (!unsaved_container_) return;
+  const std::string key = MakeKey(kUsageTag, *unsaved_container_);
+  if (const auto usage = usage_.find(*unsaved_container_); usage != usage_.end()) {
+    store_.Put(key, EncodeToString(usage->second));
   } else {
-    store_.Delete(MakeKey(kUsageTag, location.container));
-    usage_.erase(location.container);
+    store_.Delete(key);
   }
+  unsaved_container_.reset();
 }
 
 void CopyTable::SetFlags(Flags flags) {

@@ -40,6 +40,14 @@ class CopyTable {
   // For an indexed chunk: it has a copy that is not known to be damaged.
   bool HoldsIndexedChunk(const ChunkHash& hash) const;
   bool HoldsAllIndexedChunks() const { return repair_count_ == 0 && flags_ == Flags(); }
+  // As ChunkTable::BeginBatch. Changes in one container also share the write of its usage.
+  [[nodiscard]] auto BeginBatch() {
+    is_batching_ = true;
+    return absl::Cleanup([this, table_batch = table_.BeginBatch()] {
+      is_batching_ = false;
+      SaveUsage();
+    });
+  }
   // Replaces any earlier copy, and ends the repair.
   void PutLocation(const ChunkHash& hash, const ChunkLocation& location);
   // The same, usually with no lookup, for a chunk that has just entered the index.
@@ -82,12 +90,15 @@ class CopyTable {
   void InsertLocation(const ChunkHash& hash, const ChunkLocation& location);
   // `sign` is 1 or -1.
   void CountLocation(const ChunkLocation& location, int sign);
+  void SaveUsage();
   void SetFlags(Flags flags);
 
   ShardStore& store_;
   ChunkTable& table_;
   ContainerTable& containers_;
   ContainerUsageMap& usage_;
+  std::optional<ContainerId> unsaved_container_;
+  bool is_batching_ = false;
   Flags flags_;
   Flags flags_since_reconciliation_began_;
   // Chunks whose copies were added while sparse. If they are all, a listing needs no table scan.

@@ -120,7 +120,7 @@ std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkH
           absent_hashes.push_back(row.hash);
         }
       });
-  const auto batch = shard_.table.BeginBatch();
+  const auto batch = shard_.copies.BeginBatch();
   for (const ChunkHash& hash : unindexed_hashes) shard_.copies.EraseChunk(hash);
   for (const ChunkHash& hash : absent_hashes) shard_.HandleAbsentChunk(hash);
   return last_hash;
@@ -203,7 +203,7 @@ Task<> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> records) {
     const Result<AppendedRecords> appended =
         co_await shard_.node.background_writers.AppendRecords(records);
     if (!appended.ok()) co_return;
-    const auto batch = shard_.table.BeginBatch();
+    const auto batch = shard_.copies.BeginBatch();
     for (size_t index = 0; index < records.size(); ++index) {
       const ChunkHash& hash = records[index].chunk.descriptor.hash;
       if (!shard_.copies.NeedsRepair(hash)) continue;  // Deleted or uploaded meanwhile.
@@ -236,7 +236,7 @@ Task<> ChunkRepairer::DropSurplusCopies() {
     is_waiting_for_peer_ |= confirmed_count < std::ssize(hashes);
     if (confirmed_count == 0 || !is_surplus()) break;
     shard_.copies.MarkSparse();
-    const auto batch = shard_.table.BeginBatch();
+    const auto batch = shard_.copies.BeginBatch();
     for (size_t index = 0; index < hashes.size(); ++index) {
       // A chunk that was deleted and stored again meanwhile is not confirmed.
       if (is_confirmed[index] && shard_.copies.FindLocation(hashes[index]) == rows[index].second) {

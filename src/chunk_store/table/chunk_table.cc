@@ -141,9 +141,14 @@ Task<> ChunkTable::WaitForMemtableSpace() {
   while (IsMemtableFull()) co_await memtable_replaced_.Wait();
 }
 
-std::string_view ChunkTable::FindBytes(const ChunkHash& hash, TableColumn column) const {
-  if (const TableValue value = FindInMemtables(hash, column)) return *value;
+void ChunkTable::PrefetchFilters(const ChunkHash& hash) const {
+  memtable_->PrefetchSlot(hash);
   for (const RunLayer& layer : runs_) layer.run->GetFilter().PrefetchBlock(hash);
+}
+
+std::string_view ChunkTable::FindBytes(const ChunkHash& hash, TableColumn column) const {
+  PrefetchFilters(hash);
+  if (const TableValue value = FindInMemtables(hash, column)) return *value;
   for (const auto& [run, has_entries] : std::views::reverse(runs_)) {
     if (column == kEntryColumn && !has_entries) continue;
     const std::optional<uint64_t> page_index = run->FindPage(hash);

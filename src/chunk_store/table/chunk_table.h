@@ -55,6 +55,8 @@ class ChunkTable {
   bool IsMemtableFull() const;
   Task<> WaitForMemtableSpace();
 
+  // Starts to load what a lookup of `hash` first reads into the processor's cache.
+  void PrefetchFilters(const ChunkHash& hash) const;
   // True if lookups may read the disk.
   bool ExceedsMemory() const { return SumRunBytes(0) > memory_.page_cache_bytes; }
   // Both read the pages of `hashes` concurrently, so that lookups do not wait for each in turn.

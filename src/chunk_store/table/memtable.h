@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <mutex>
 #include <span>
@@ -21,6 +19,7 @@ class Memtable : public std::enable_shared_from_this<Memtable> {
 
   // The result is valid until the next AddRow.
   TableValue FindValue(const ChunkHash& hash, TableColumn column) const;
+  void PrefetchSlot(const ChunkHash& hash) const;
   // The source is valid until the next change, and may run on another thread.
   TableRowSource OpenSource(std::optional<ChunkHash> after_hash) const;
   std::shared_ptr<Memtable> CopyRows() const;
@@ -35,14 +34,29 @@ class Memtable : public std::enable_shared_from_this<Memtable> {
     uint64_t size : 8 = 0;
   };
 
+  struct Row {
+    ChunkHash hash;
+    std::array<LogRange, kTableColumns.size()> ranges;
+  };
+
+  // Small, so that the table stays in the processor's cache.
+  struct Slot {
+    uint32_t fingerprint = 0;
+    uint32_t row_number = 0;  // From 1; 0 for an empty slot.
+  };
+
+  // Returns the slot of `hash`, or the empty one where it belongs.
+  size_t FindSlot(const ChunkHash& hash) const;
+  void ResizeSlots(size_t slot_count);
   TableValue GetValue(LogRange range) const;
-  std::span<const ChunkHash> SortHashes() const;
+  std::span<const uint32_t> SortRows() const;
 
   std::string log_;
-  absl::flat_hash_map<ChunkHash, std::array<LogRange, kTableColumns.size()>> rows_;
+  std::vector<Row> rows_;
+  // Linear probing. The size is a power of 2, and at most 3/4 of the slots are used.
+  std::vector<Slot> slots_ = std::vector<Slot>(4);
   mutable std::mutex sort_mutex_;
-  mutable std::vector<ChunkHash> hashes_;  // The first sorted_count_ are sorted.
-  mutable ptrdiff_t sorted_count_ = 0;
+  mutable std::vector<uint32_t> sorted_indexes_;  // Of a prefix of rows_, in hash order.
 };
 
 }  // namespace hivefs
