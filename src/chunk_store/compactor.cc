@@ -116,6 +116,7 @@ Task<> ContainerCompactor::RunPass(bool is_urgent) {
   std::erase_if(due, [&](const ContainerSummary& container) {
     return container.is_pinned || !IsDue(container, max_live_fraction);
   });
+  if (!is_urgent && !is_nearly_full) co_await DeferUntilNextSweep(due);
   std::ranges::sort(due, {}, [](const ContainerSummary& container) {
     return static_cast<double>(container.live_bytes) / static_cast<double>(container.size + 1);
   });
@@ -143,6 +144,26 @@ bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_liv
   const auto retry = retry_times_.find(container.id);
   return (retry == retry_times_.end() || retry->second <= GetTime()) &&
          node_.containers.IsAvailable(container.id);
+}
+
+// Chunks that were written together tend to be deleted together, so the rest of a container that
+// has just become due is often condemned already.
+Task<> ContainerCompactor::DeferUntilNextSweep(std::vector<ContainerSummary>& due) {
+  std::map<ContainerId, uint64_t> earlier_epochs = std::exchange(due_epochs_, {});
+  if (due.empty()) co_return;
+  const auto shards = co_await registry_.RunOnAllShards(
+      [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
+  uint64_t swept_epoch = UINT64_MAX;
+  for (const std::optional<ChunkShardStatistics>& shard : shards) {
+    if (shard && shard->condemned_count > 0)
+      swept_epoch = std::min(swept_epoch, shard->swept_epoch);
+  }
+  if (swept_epoch == UINT64_MAX) co_return;
+  std::erase_if(due, [&](const ContainerSummary& container) {
+    const uint64_t due_epoch = earlier_epochs.try_emplace(container.id, swept_epoch).first->second;
+    due_epochs_[container.id] = due_epoch;
+    return container.live_bytes != 0 && due_epoch == swept_epoch;
+  });
 }
 
 Task<> ContainerCompactor::EvacuateContainer(ContainerId container) {

@@ -29,6 +29,7 @@ class ContainerCompactor {
 
  private:
   bool IsDue(const ContainerSummary& container, double max_live_fraction) const;
+  Task<> DeferUntilNextSweep(std::vector<ContainerSummary>& due);
   Task<> EvacuateContainer(ContainerId container);
   Task<> MoveRecords(ContainerId container, std::span<const ScannedRecord> records);
   Task<> RemoveEmptyContainers();
@@ -44,6 +45,7 @@ class ContainerCompactor {
   uint64_t flushed_group_count_ = 0;
   // A container with a damaged record stays until that is repaired or deleted.
   std::map<ContainerId, TimePoint> retry_times_;
+  std::map<ContainerId, uint64_t> due_epochs_;  // The swept epoch when each became due.
 };
 
 }  // namespace hivefs
