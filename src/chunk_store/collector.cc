@@ -136,6 +136,10 @@ Task<Status> ChunkCollector::CollectEpoch(uint64_t epoch) {
                  shard_.id, summary.swept_epoch, epoch);
     HIVEFS_CO_TRY(co_await shard_.ProposeCommand(StartRecountCommand{epoch}));
   }
+  if (shard_.replica.GetAppliedIndex() < shard_.replica.GetLastIndex()) {
+    // An empty command, so that upload_end covers every upload that preceded the epoch.
+    HIVEFS_CO_TRY(co_await shard_.ProposeCommand(ReviveChunksCommand{}));
+  }
   const uint64_t upload_end = summary.uploaded.end;
   while (summary.delivered_epoch < epoch) HIVEFS_CO_TRY(co_await DeliverDeltas(epoch));
   for (uint64_t page_index = 0; summary.swept_epoch < epoch; ++page_index) {
