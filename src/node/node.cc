@@ -76,10 +76,12 @@ class HiveNode final : public Node {
     components_.chunk_store = HIVEFS_CO_TRY(co_await ChunkStore::Open(
         environment, *components_.store, *components_.router, CreateChunkStoreOptions(options)));
 
-    const RaftHostOptions raft_options{.node = options.id,
-                                       .log_directory = first_directory + "/log",
-                                       .retained_entry_bytes = options.memory_bytes / 16,
-                                       .received_attachment_bytes = options.memory_bytes / 4};
+    const RaftHostOptions raft_options{
+        .node = options.id,
+        .log_directory = first_directory + "/log",
+        .checkpoint_bytes = std::clamp(options.memory_bytes / 32, 32 * kMiB, 128 * kMiB),
+        .retained_entry_bytes = options.memory_bytes / 16,
+        .received_attachment_bytes = options.memory_bytes / 4};
     components_.raft = HIVEFS_CO_TRY(co_await RaftHost::Open(environment, *components_.store,
                                                              *components_.router, raft_options));
     co_return Status();
