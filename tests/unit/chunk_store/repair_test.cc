@@ -72,6 +72,37 @@ TEST_F(ChunkRepairTest, UploadHealsAChunkWhoseCopiesAreAllDamaged) {
   ExpectExactReplicas(chunks);
 }
 
+TEST_F(ChunkRepairTest, ListingFindsDamageAmongMoreCopiesThanFitInMemory) {
+  StartPool({.node_count = 1, .replica_count = 1, .memory_bytes = 16 * kMiB});
+  TestChunks damaged;
+  while (damaged.size() < 10) {
+    const TestChunks chunks = MakeChunks(1000, 32);
+    ASSERT_OK(StoreChunks(chunks));
+    damaged.push_back(chunks.front());
+  }
+  // The second listing cannot write its spill file.
+  for (size_t damaged_count = 0; const int spill_error : {0, ENOSPC}) {
+    int spill_operation_count = 0;
+    auto& inject_error = nodes_[0]->disk().options().inject_error;
+    inject_error = [&](SimulatedFileOperation, const std::string& path) {
+      if (!path.ends_with(".spill")) return 0;
+      ++spill_operation_count;
+      return spill_error;
+    };
+    for (int count = 0; count < 5; ++count) DamageCopy(0, damaged[damaged_count++]);
+    std::vector<ReplicaRecord> records;
+    ListReplicaRecordsRequest request{.max_count = 500, .is_deep = true};
+    for (ListReplicaRecordsReply reply; !reply.is_end; request.after_hash = records.back().hash) {
+      reply = TakeValue(CallNode(0, GetShard(), request));
+      records.insert(records.end(), reply.records.begin(), reply.records.end());
+    }
+    inject_error = nullptr;
+    EXPECT_GT(spill_operation_count, 0);
+    EXPECT_EQ(records.size(), 10'000);
+    EXPECT_EQ(std::ranges::count(records, true, &ReplicaRecord::is_corrupt), damaged_count);
+  }
+}
+
 TEST_F(ChunkRepairTest, TransientReadErrorKeepsTheOnlyCopy) {
   StartPool({.node_count = 1, .replica_count = 1});
   const TestChunks chunks = MakeChunks(2);
