@@ -127,7 +127,7 @@ Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
 // names are committed, the removal commutes with them, except for the directory's attributes.
 Task<Status> NamespaceWriter::UnlinkAheadOfRecords(UnlinkOperation operation,
                                                    Participants participants) {
-  const HostInodePointer parent = participants.front();
+  const HostInodePointer& parent = participants.front();
   HIVEFS_CO_TRY(co_await SendRequest(operation, participants, {}, /*awaits_directories=*/false));
   const SetAttributesOperation time_update{
       .inode = parent->id(), .modify_time = operation.time, .time = operation.time};
