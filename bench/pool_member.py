@@ -160,6 +160,7 @@ class PoolMember:
         return dict(json.loads((self.mount / "steps" / step_name / f"{index}.json").read_text()))
 
     def run_admin_step(self, name: str, action: Callable[[], Report]) -> None:
+        """Only member 0 acts, so `node_cpu_seconds` covers its node alone."""
         self.run_step(name, action if self.index == 0 else dict)
 
 

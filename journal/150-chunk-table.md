@@ -71,6 +71,6 @@ now 1.6% of the nodes' time.
 
 ## Weaknesses
 
-Nothing slows `Apply` when flushes fail or lag, so the memtable then grows. A lookup that misses the page
+The memtable was unbounded until [153](153-index-backpressure.md). A lookup that misses the page
 cache blocks its loop unless it was prefetched, and `Apply` can only start the reads. The simulator
 injects no errors into those blocking reads, as it does not for the key-value store.

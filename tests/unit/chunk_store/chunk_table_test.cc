@@ -3,6 +3,7 @@
 #include "chunking/hash.h"
 #include "raft/replica_stores.h"
 #include "simulation/simulation_test.h"
+#include "unit/metadata/shard_state_fixture.h"
 
 namespace hivefs {
 namespace {
@@ -165,6 +166,17 @@ TEST_P(ChunkTableTest, WriteErrorsOnlyDelayFlushesAndMerges) {
   Await(FlushStore());
   RestartAfterPowerCut();
   CheckLookups();
+}
+
+TEST_P(ChunkTableTest, OpeningSkipsTheLogRowsOfEarlierFlushes) {
+  metadata::MemoryShardStore store;
+  for (int round = 0; round < 2; ++round) {
+    table_ = std::make_unique<ChunkTable>(environment_, *runs_, store, ShardId{1},
+                                          IndexMemory{.flush_bytes = 2 * kKiB});
+    RunWorkload(200);
+  }
+  table_.reset();
+  EXPECT_LT(store.scanned_tombstone_count, 50);
 }
 
 TEST_P(ChunkTableTest, CompactionOfAnEmptiedTableRemovesAllFiles) {

@@ -148,6 +148,21 @@ TEST_F(ChunkCollectionTest, CompactionReturnsSpaceAndSurvivesAPowerCut) {
   }
 }
 
+TEST_F(ChunkCollectionTest, BackgroundCompactionDoesNotCopyCondemnedChunks) {
+  StartPool({.capacity_bytes = 64 * kMiB});
+  const TestChunks chunks = MakeChunks(100, 16 * kKiB);
+  ReferenceChunks({chunks.begin(), chunks.begin() + 10});
+  const uint64_t prepare_id = ReferenceChunks({chunks.begin() + 10, chunks.begin() + 40});
+  ASSERT_OK(StoreChunks(chunks));
+  RunEpochs(1);
+  ReleaseReferences(prepare_id);
+  for (const bool is_compacted : {false, true}) {
+    RunEpochs(1);
+    simulator_.RunFor(5s);
+    EXPECT_EQ(GetNodeStatistics(0).counters.compacted_bytes > 0, is_compacted);
+  }
+}
+
 TEST_F(ChunkCollectionTest, CompactionKeepsRecordsWhoseHeadersAreDamaged) {
   StartPool({.node_count = 1, .replica_count = 1});
   const TestChunks survivors = MakeChunks(5);

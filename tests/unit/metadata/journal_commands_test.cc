@@ -92,6 +92,16 @@ TEST_F(JournalCommandTest, ReleaseIsNettedOnlyWithAnUnsealedOutboxRow) {
   EXPECT_TRUE(GetReferenceCounts().empty());
 }
 
+TEST_F(JournalCommandTest, OutboxIsEmptiedWithoutScanningDeletedRows) {
+  for (uint64_t epoch = 1; epoch <= 4; ++epoch) {
+    TakeValue(Apply(PrepareRequest{kMountA, epoch, {MakeHash(epoch)}}));
+    TakeValue(Apply(SealRequest{epoch}));
+    RemoveGarbage();
+  }
+  EXPECT_EQ(store_.scanned_tombstone_count, 0);
+  EXPECT_EQ(GetReferenceCounts(), (ReferenceCounts{{MakeHash(4), 1}}));
+}
+
 TEST_F(JournalCommandTest, RegistrationFencesTheEarlierMountAndKeepsItsData) {
   const InodeId file = CreateInode("file");
   const SetLockOperation lock{file, {.type = LockType::kExclusive}};

@@ -16,6 +16,9 @@ class MemoryShardStore final : public ShardStore {
     return found != values_.end() ? std::optional(found->second) : std::nullopt;
   }
   void Scan(std::string_view begin, std::string_view end, Visitor visitor) override {
+    scanned_tombstone_count += std::distance(
+        deleted_keys_.lower_bound(begin),
+        end.empty() ? deleted_keys_.end() : deleted_keys_.lower_bound(std::max(begin, end)));
     for (auto row = values_.lower_bound(begin); row != values_.end(); ++row) {
       if ((!end.empty() && row->first >= end) || !visitor(row->first, row->second)) return;
     }
@@ -28,9 +31,15 @@ class MemoryShardStore final : public ShardStore {
   void Put(std::string_view key, std::string value) override {
     values_[std::string(key)] = std::move(value);
   }
-  void Delete(std::string_view key) override { values_.erase(std::string(key)); }
+  void Delete(std::string_view key) override {
+    values_.erase(std::string(key));
+    deleted_keys_.emplace(key);
+  }
+
+  ptrdiff_t scanned_tombstone_count = 0;
 
  private:
+  std::set<std::string, std::less<>> deleted_keys_;
   std::map<std::string, std::string, std::less<>> values_;
 };
 
