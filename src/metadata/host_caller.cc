@@ -12,13 +12,13 @@ constexpr Duration kMinRecallInterval = 2ms;
 }  // namespace
 
 Task<Result<JournalId>> HostCaller::RecallForRead(InodeId inode_id, const ReadHeader& header) {
-  const Inode inode = context_.tables.FindInode(inode_id).value_or(Inode{});
-  const JournalId owner = inode.owner.journal;
+  const std::shared_ptr<const Inode> inode = context_.tables.ShareInode(inode_id);
+  const JournalId owner = inode->owner.journal;
   if (!owner || owner == header.mount.journal || context_.tables.GetJournal(owner).is_evicted) {
     co_return JournalId{};
   }
   const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
-      inode, /*for_write=*/false, kOwnerSilenceTimeout, IsReportedSilent(owner, header),
+      *inode, /*for_write=*/false, kOwnerSilenceTimeout, IsReportedSilent(owner, header),
       /*is_host_read=*/static_cast<bool>(header.mount.journal)));
   co_return outcome == RecallOutcome::kDraining ? owner : JournalId{};
 }
@@ -36,7 +36,8 @@ bool HostCaller::IsReportedSilent(JournalId owner, const ReadHeader& header) con
 Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) {
   for (const Step& step : steps) {
     if (!IsVisibleChange(step)) continue;
-    const Inode inode = context_.tables.FindInode(GetSubject(step)).value_or(Inode{});
+    const std::shared_ptr<const Inode> subject = context_.tables.ShareInode(GetSubject(step));
+    const Inode& inode = *subject;
     if (!inode.owner.journal || inode.owner.journal == journal) continue;
     const bool for_write = NeedsExclusiveAccess(step);
     const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
@@ -63,7 +64,7 @@ Task<Result<RecallOutcome>> HostCaller::Recall(const Inode& inode, bool for_writ
     const TimePoint next_attempt = GetTime() + kMinRecallInterval;
     const auto reply = co_await Call(inode.owner.journal, request, silence_timeout,
                                      std::exchange(is_reported_silent, false));
-    if (context_.tables.FindInode(inode.id).value_or(Inode{}).owner != inode.owner) {
+    if (context_.tables.ShareInode(inode.id)->owner != inode.owner) {
       co_return RecallOutcome::kReleased;
     }
     if (!reply) break;

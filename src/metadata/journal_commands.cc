@@ -44,7 +44,7 @@ Status CheckRecordOwnership(Tables& tables, JournalId journal, const Record& rec
                             const Steps& steps) {
   for (const Step& step : steps) {
     if (std::holds_alternative<CreateOperation>(step)) continue;
-    const Ownership owner = tables.FindInode(GetSubject(step)).value_or(Inode{}).owner;
+    const Ownership owner = tables.ShareInode(GetSubject(step))->owner;
     const bool is_first = &step == steps.data();
     if (owner.journal != journal || (is_first && owner.generation != record.generation)) {
       return MakeError(ErrorCode::kFailedPrecondition,
@@ -158,7 +158,7 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
 }
 
 Result<PrepareReply> ApplyCommand(ShardState& state, const PrepareRequest& command) {
-  const PrepareReply reply{.gc_epoch = state.tables.statistics().sealed_epoch + 1};
+  const PrepareReply reply{.gc_epoch = state.tables.GetOpenEpoch()};
   Tables& tables = state.tables;
   HIVEFS_TRY(CheckMount(tables, command.mount));
   JournalState journal = tables.GetJournal(command.mount.journal);
@@ -171,8 +171,9 @@ Result<PrepareReply> ApplyCommand(ShardState& state, const PrepareRequest& comma
   while (std::erase(later_ids, journal.prepare_floor + 1) > 0) ++journal.prepare_floor;
   tables.PutJournal(command.mount.journal, std::move(journal));
 
-  tables.Put(MakeKey(kPrepareTag, command.mount.journal, command.mount.epoch, command.prepare_id),
-             command.hashes);
+  tables.Insert(
+      MakeKey(kPrepareTag, command.mount.journal, command.mount.epoch, command.prepare_id),
+      command.hashes);
   for (const ChunkHash& hash : command.hashes) tables.AddReference(hash, 1);
   tables.statistics().prepared_reference_count += command.hashes.size();
   return reply;

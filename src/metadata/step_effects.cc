@@ -30,7 +30,7 @@ Status CheckEntryStep(Tables& tables, const Inode& directory, const EntryStep& s
 Status CheckLinkStep(Tables& tables, const Inode& inode, const LinkStep& step) {
   if (inode.attributes.link_count == 0) {
     return step.delta > 0 ? Status::FromErrno(ENOENT)
-                          : MakeError(ErrorCode::kConflict, "inode {} was unlinked", inode.id);
+                          : MakeError(ErrorCode::kConflict, "inode {} was unlinked", step.inode);
   }
   if (step.delta > 0 && inode.attributes.link_count >= kMaxLinkCount) {
     return Status::FromErrno(EMLINK);
@@ -49,28 +49,30 @@ Status CheckStep(Tables& tables, JournalId journal, const Step& step) {
     return CheckLock(tables, change->inode, AssignHolder(change->lock, journal));
   }
   const InodeId id = GetSubject(step);
-  std::optional<Inode> found = tables.FindInode(id);
-  if (std::holds_alternative<CreateOperation>(step) && (found || !id)) {
+  const std::shared_ptr<const Inode> found = tables.ShareInode(id);
+  const Inode& inode = *found;
+  if (std::holds_alternative<CreateOperation>(step) && (inode.id || !id)) {
     return MakeError(ErrorCode::kInvalidArgument, "inode number {} is not available", id);
   }
   if (!IsVisibleChange(step)) return {};
-  if (!found && !std::holds_alternative<LinkStep>(step)) {
+  if (!inode.id && !std::holds_alternative<LinkStep>(step)) {
     return Status::FromErrno(ESTALE, fmt::format("inode {}", id));
   }
-  Inode inode = std::move(found).value_or(Inode{.id = id});
   if (NeedsExclusiveAccess(step) && inode.owner.journal && inode.owner.journal != journal) {
     return {ErrorCode::kBusy, fmt::format("journal {:x} owns inode {}", inode.owner.journal, id),
             static_cast<uint64_t>(BusyReason::kOwnerDeclined)};
   }
   return std::visit(
-      Overloaded{
-          [&](const EntryStep& entry) { return CheckEntryStep(tables, inode, entry); },
-          [&](const LinkStep& link) { return CheckLinkStep(tables, inode, link); },
-          [&](const SetAttributesOperation& change) { return ApplySetAttributes(change, inode); },
-          [](const AcquireOperation& /*acquire*/) { return Status(); },
-          [&](const auto& /*write*/) {
-            return inode.IsRegularFile() ? Status() : Status::FromErrno(EINVAL, "file type");
-          }},
+      Overloaded{[&](const EntryStep& entry) { return CheckEntryStep(tables, inode, entry); },
+                 [&](const LinkStep& link) { return CheckLinkStep(tables, inode, link); },
+                 [&](const SetAttributesOperation& change) {
+                   Inode changed = inode;
+                   return ApplySetAttributes(change, changed);
+                 },
+                 [](const AcquireOperation& /*acquire*/) { return Status(); },
+                 [&](const auto& /*write*/) {
+                   return inode.IsRegularFile() ? Status() : Status::FromErrno(EINVAL, "file type");
+                 }},
       step);
 }
 
@@ -200,8 +202,8 @@ std::vector<InodeId> ListCacheGroups(Tables& tables, const Steps& steps) {
   };
   for (const Step& step : steps) {
     if (!IsVisibleChange(step)) continue;
-    const std::optional<Inode> inode = tables.FindInode(GetSubject(step));
-    if (!inode) continue;
+    const std::shared_ptr<const Inode> inode = tables.ShareInode(GetSubject(step));
+    if (!inode->id) continue;
     add_group(inode->cache_group);
     if (!std::holds_alternative<EntryStep>(step)) add_group(GetNarrowGroup(inode->id));
   }

@@ -1,12 +1,16 @@
 #include "metadata/tables.h"
 
 #include "base/hash_sort.h"
+#include "protocol/inode_update.h"
 
 namespace hivefs::metadata {
 namespace {
 
-constexpr size_t kMaxCachedInodeCount = 800;
 constexpr ptrdiff_t kMinNettedDeltaCount = 16;
+// Of each generation. It exceeds the number of files that all hosts are writing in one directory.
+constexpr size_t kMaxCachedInodeCount = 2048;
+// The cache is bounded by count, and extended attributes can be large.
+constexpr size_t kMaxCachedXattrBytes = 512;
 constexpr size_t kMaxCachedJournalCount = 4096;
 
 // An Inode with id 0 stands for an absent one.
@@ -47,6 +51,7 @@ void Tables::Reload() {
   summary_ = Find<ShardSummary>(MakeKey(kSummaryTag)).value_or(ShardSummary{});
   stored_summary_ = EncodeToString(summary_);
   inode_cache_.clear();
+  old_inode_cache_.clear();
   journal_cache_.clear();
 }
 
@@ -101,37 +106,49 @@ std::vector<InodeId> Tables::ListInodes(const std::string& prefix, InodeId after
   return inodes;
 }
 
-std::optional<Inode> Tables::FindInode(InodeId id) {
+std::shared_ptr<const Inode> Tables::ShareInode(InodeId id) {
+  static const auto kAbsentInode = std::make_shared<const Inode>();
   if (const auto cached = inode_cache_.find(id); cached != inode_cache_.end()) {
     return cached->second;
   }
+  if (auto old = old_inode_cache_.extract(id)) return CacheInode(std::move(old.mapped()));
   std::optional<Inode> inode = Find<Inode>(MakeKey(kInodeTag, id));
-  if (inode) CacheInode(*inode);
-  return inode;
+  return inode ? CacheInode(std::make_shared<const Inode>(*std::move(inode))) : kAbsentInode;
+}
+
+std::optional<Inode> Tables::FindInode(InodeId id) {
+  const std::shared_ptr<const Inode> inode = ShareInode(id);
+  return inode->id ? std::optional(*inode) : std::nullopt;
 }
 
 void Tables::PutInode(Inode inode) {
   inode.version = log_index_;
-  UpdateIndexes(inode.id, FindInode(inode.id).value_or(Inode{}), inode);
+  UpdateIndexes(inode.id, *ShareInode(inode.id), inode);
   Put(MakeKey(kInodeTag, inode.id), inode);
-  CacheInode(std::move(inode));
+  CacheInode(std::make_shared<const Inode>(std::move(inode)));
 }
 
 void Tables::DeleteInode(const Inode& inode) {
   UpdateIndexes(inode.id, inode, Inode{});
   Delete(MakeKey(kInodeTag, inode.id));
-  inode_cache_.erase(inode.id);
+  UncacheInode(inode.id);
 }
 
-void Tables::CacheInode(Inode inode) {
-  const InodeId id = inode.id;
-  if (inode_cache_.size() >= kMaxCachedInodeCount) inode_cache_.clear();
-  // Extended attributes can be large, and the cache is bounded by count.
-  if (inode.xattrs.empty()) {
-    inode_cache_.insert_or_assign(id, std::move(inode));
-  } else {
-    inode_cache_.erase(id);
+std::shared_ptr<const Inode> Tables::CacheInode(std::shared_ptr<const Inode> inode) {
+  if (inode_cache_.size() >= kMaxCachedInodeCount) {
+    old_inode_cache_ = std::exchange(inode_cache_, {});
   }
+  if (CountXattrBytes(inode->xattrs) <= kMaxCachedXattrBytes) {
+    inode_cache_[inode->id] = inode;
+  } else {
+    UncacheInode(inode->id);
+  }
+  return inode;
+}
+
+void Tables::UncacheInode(InodeId id) {
+  inode_cache_.erase(id);
+  old_inode_cache_.erase(id);
 }
 
 void Tables::UpdateIndexes(InodeId id, const Inode& before, const Inode& after) {
@@ -140,8 +157,8 @@ void Tables::UpdateIndexes(InodeId id, const Inode& before, const Inode& after) 
   if (before.owner != after.owner) {
     if (before.owner.journal) Delete(MakeKey(kOwnerTag, before.owner.journal, id));
     if (after.owner.journal) {
-      Put(MakeKey(kOwnerTag, after.owner.journal, id),
-          OwnershipGrant{after.owner.generation, GetJournal(after.owner.journal).epoch});
+      Insert(MakeKey(kOwnerTag, after.owner.journal, id),
+             OwnershipGrant{after.owner.generation, GetJournal(after.owner.journal).epoch});
     }
   }
   if (!IsOrphan(before) && IsOrphan(after)) Put(MakeKey(kOrphanTag, id), std::vector<JournalId>());

@@ -33,6 +33,12 @@ class Tables {
   void Put(std::string_view key, const Value& value) {
     store_.Put(key, EncodeToString(value));
   }
+  // For a short-lived row. `key` must be absent.
+  template <typename Value>
+  void Insert(std::string_view key, const Value& value) {
+    store_.MarkAbsent(key);
+    Put(key, value);
+  }
   void Delete(std::string_view key) { store_.Delete(key); }
 
   // Calls `visitor(key, value)` for [begin, end) until it returns false.
@@ -61,6 +67,8 @@ class Tables {
                                   size_t max_count = SIZE_MAX);
 
   std::optional<Inode> FindInode(InodeId id);
+  // The same without a copy. The result has id 0 if the inode is absent.
+  std::shared_ptr<const Inode> ShareInode(InodeId id);
   // Sets the inode's version.
   void PutInode(Inode inode);
   void DeleteInode(const Inode& inode);
@@ -81,6 +89,7 @@ class Tables {
     if (deltas_.empty() || deltas_.back().hash != hash) deltas_.push_back({hash});
     deltas_.back().delta += delta;
   }
+  uint64_t GetOpenEpoch() const { return summary_.statistics.sealed_epoch + 1; }
   MetadataStatistics& statistics() { return summary_.statistics; }
   // Runs `change`, and nets the references that it adds with an earlier row of the outbox, if they
   // are many and the row is unsealed.
@@ -92,14 +101,17 @@ class Tables {
 
  private:
   void UpdateIndexes(InodeId id, const Inode& before, const Inode& after);
-  void CacheInode(Inode inode);
+  std::shared_ptr<const Inode> CacheInode(std::shared_ptr<const Inode> inode);
+  void UncacheInode(InodeId id);
 
   ShardStore& store_;
   uint64_t log_index_ = 0;
   ShardSummary summary_;
   std::string stored_summary_;
   std::vector<ReferenceDelta> deltas_;
-  absl::flat_hash_map<InodeId, Inode> inode_cache_;
+  // Two generations; the first takes precedence.
+  absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> inode_cache_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> old_inode_cache_;
   absl::flat_hash_map<JournalId, JournalState> journal_cache_;
 };
 

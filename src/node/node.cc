@@ -81,7 +81,8 @@ class HiveNode final : public Node {
         .log_directory = first_directory + "/log",
         .checkpoint_bytes = std::clamp(options.memory_bytes / 32, 32 * kMiB, 128 * kMiB),
         .retained_entry_bytes = options.memory_bytes / 16,
-        .received_attachment_bytes = options.memory_bytes / 4};
+        .received_attachment_bytes = options.memory_bytes / 4,
+        .write_buffer_bytes = options.memory_bytes / 16};
     components_.raft = HIVEFS_CO_TRY(co_await RaftHost::Open(environment, *components_.store,
                                                              *components_.router, raft_options));
     co_return Status();

@@ -36,9 +36,8 @@ Status ValidateRange(const RangeUpdate& range, uint64_t min_size) {
 }
 
 Status ValidateXattrs(const std::map<std::string, std::string>& xattrs) {
-  size_t byte_count = 0;
-  for (const auto& [name, value] : xattrs) byte_count += name.size() + value.size();
-  return byte_count > kMaxXattrBytes ? Status::FromErrno(ENOSPC, "extended attributes") : Status();
+  if (CountXattrBytes(xattrs) <= kMaxXattrBytes) return {};
+  return Status::FromErrno(ENOSPC, "extended attributes");
 }
 
 Status ApplyXattrChanges(const std::vector<XattrChange>& changes, Inode& inode) {
@@ -60,6 +59,12 @@ Status ApplyXattrChanges(const std::vector<XattrChange>& changes, Inode& inode) 
 }
 
 }  // namespace
+
+size_t CountXattrBytes(const std::map<std::string, std::string>& xattrs) {
+  size_t byte_count = 0;
+  for (const auto& [name, value] : xattrs) byte_count += name.size() + value.size();
+  return byte_count;
+}
 
 Status ValidateOperation(const Operation& operation) {
   return std::visit(

@@ -9,6 +9,8 @@
 
 namespace hivefs {
 
+size_t CountXattrBytes(const std::map<std::string, std::string>& xattrs);
+
 // Checks names, sizes and extents against their limits, with the usual errno.
 Status ValidateOperation(const Operation& operation);
 

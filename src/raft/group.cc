@@ -11,6 +11,8 @@ constexpr uint64_t kMaxEntryBytes = 16 * kMiB;
 constexpr uint64_t kMaxProposalBytes = 256 * kMiB;
 // Limits how long one step keeps the loop from other work.
 constexpr uint64_t kApplyBytesPerStep = 128 * kKiB;
+// Limits how long a write on the loop, which an iterator needs, can take.
+constexpr uint64_t kMaxWriteBufferBytes = 4 * kMiB;
 // Even a responsive follower receives a snapshot once it needs more entries than this.
 constexpr uint64_t kMaxGroupEntryBytes = 128 * kMiB;
 
@@ -27,7 +29,8 @@ RaftGroup::RaftGroup(const RaftServices& services, ShardId shard, RaftStoredRepl
                      const StateMachineFactory& factory)
     : services_(services),
       shard_(shard),
-      stores_(services.store, shard, std::move(stored.applied), [this] { ScheduleStep(); }),
+      stores_(services.environment, services.store, shard, std::move(stored.applied),
+              [this] { ScheduleStep(); }),
       core_(*this, services.options.node, stored.state, stores_.applied()),
       writer_(services, shard, core_, stores_, std::move(stored.state),
               [this] { ScheduleStep(); }) {
@@ -160,7 +163,6 @@ void RaftGroup::InstallSnapshot(const RaftAppliedState& state) {
     stores_.ClearStagedSnapshot();
     return;
   }
-  stores_.WriteBatch();
   stores_.ActivateSnapshot(state);
   writer_.SubmitSnapshotWrite(std::move(*write));
   ++services_.counters.installed_snapshot_count;
@@ -196,7 +198,10 @@ void RaftGroup::RunStep() {
     state_machine_->StartLeading();
   }
   CompleteReadBarriers();
-  stores_.WriteBatchIfLarge();
+  // A group has two buffers.
+  stores_.StartWriteIfLarge(
+      std::min(kMaxWriteBufferBytes,
+               services_.options.write_buffer_bytes / (2 * services_.counters.group_count)));
   TrimLog();
   AnnounceLinks();
   ScheduleTick();

@@ -39,9 +39,9 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   // Schedules a step for whatever the caller does to the core.
   RaftCore& GetMutableCore();
   RaftReplicaStatus GetStatus() const;
-  void WriteCheckpoint() {
+  std::shared_ptr<RaftWriteBuffer> SealCheckpoint() {
     writer_.PutCheckpoint();
-    stores_.WriteBatch();
+    return stores_.SealBatch();
   }
   void CheckPeerLinks();
 

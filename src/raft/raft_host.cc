@@ -36,7 +36,8 @@ class RaftHostImpl final : public RaftHost {
   RaftHostImpl(Environment& environment, KeyValueStore& store, ShardRouter& router,
                RaftHostOptions options, std::set<ShardId> stored_groups,
                std::unique_ptr<RaftSharedLog> log, std::vector<std::unique_ptr<LoopGroups>> loops)
-      : store_(store),
+      : environment_(environment),
+        store_(store),
         options_(std::move(options)),
         stored_groups_(std::move(stored_groups)),
         log_(std::move(log)),
@@ -45,8 +46,8 @@ class RaftHostImpl final : public RaftHost {
         loops_(std::move(loops)) {
     for (const auto& loop : loops_) {
       loop->services =
-          std::make_unique<RaftServices>(options_, store, router, *log_, flusher_, monitor_,
-                                         counters_, loop->snapshot_slots, loop->scope);
+          std::make_unique<RaftServices>(options_, environment, store, router, *log_, flusher_,
+                                         monitor_, counters_, loop->snapshot_slots, loop->scope);
     }
     scope_.Spawn(WriteCheckpoints());
     scope_.Spawn(ForwardLinkChanges());
@@ -96,7 +97,8 @@ class RaftHostImpl final : public RaftHost {
     LoopGroups& loop = IsGroupOpen(shard) ? *open_groups_[shard].loop : *loops_.front();
     open_groups_.erase(shard);
     co_return co_await loop.scope.Submit([this, &loop, shard]() -> Task<Status> {
-      if (const auto group = loop.groups.extract(shard)) group.mapped()->WriteCheckpoint();
+      if (const auto group = loop.groups.extract(shard))
+        group.mapped()->SealCheckpoint()->WriteOnce();
       HIVEFS_CO_TRY(DeleteRaftReplica(store_, shard));
       co_await flusher_.Flush();
       co_return Status();
@@ -272,8 +274,9 @@ class RaftHostImpl final : public RaftHost {
   Task<> WriteCheckpoint() {
     const Semaphore::Permit permit = co_await checkpoint_mutex_.Acquire();
     const RaftLogAnchor anchor = log_->GetEndAnchor();
-    co_await CallAllGroups([](RaftGroup& group) {
-      group.WriteCheckpoint();
+    auto buffers = co_await CallAllGroups([](RaftGroup& group) { return group.SealCheckpoint(); });
+    co_await environment_.RunOnWorker([sealed = std::move(buffers)] {
+      for (const auto& buffer : sealed) buffer->WriteOnce();
       return Unit{};
     });
     KeyValueBatch batch;
@@ -284,6 +287,7 @@ class RaftHostImpl final : public RaftHost {
     ++checkpoint_count_;
   }
 
+  Environment& environment_;
   KeyValueStore& store_;
   const RaftHostOptions options_;
   std::set<ShardId> stored_groups_;

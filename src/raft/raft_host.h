@@ -23,6 +23,8 @@ struct RaftHostOptions {
   uint64_t retained_entry_bytes = 64 * kMiB;
   // Memory, over all groups, for received attachments that are not yet durable.
   uint64_t received_attachment_bytes = 256 * kMiB;
+  // Memory, over all groups, for applied changes that the key-value store does not have yet.
+  uint64_t write_buffer_bytes = 64 * kMiB;
   uint64_t snapshot_page_bytes = kMiB;
 };
 

@@ -6,9 +6,6 @@
 namespace hivefs {
 namespace {
 
-constexpr uint64_t kLargeBatchBytes = 128 * kKiB;
-constexpr uint64_t kBatchRowOverheadBytes = 128;
-
 class PrefixRemovingIterator final : public KeyValueIterator {
  public:
   PrefixRemovingIterator(std::unique_ptr<KeyValueIterator> inner, size_t prefix_size)
@@ -31,74 +28,75 @@ RaftReplicaStores::PrefixedStore::PrefixedStore(RaftReplicaStores& owner, RaftKe
   SetSpace(space);
 }
 
-std::string RaftReplicaStores::PrefixedStore::AddPrefix(std::string_view key) const {
-  std::string full_key;
-  full_key.reserve(prefix_.size() + key.size());
-  full_key.append(prefix_).append(key);
-  return full_key;
+std::string_view RaftReplicaStores::PrefixedStore::AddPrefix(std::string_view key) {
+  return full_key_.assign(prefix_).append(key);
 }
 
 std::string RaftReplicaStores::PrefixedStore::GetRangeEnd(std::string_view end) const {
-  return end.empty() ? GetPrefixEnd(prefix_) : AddPrefix(end);
+  return end.empty() ? GetPrefixEnd(prefix_) : MakeKey(prefix_, end);
 }
 
 std::optional<std::string> RaftReplicaStores::PrefixedStore::Get(std::string_view key) {
-  const std::string full_key = AddPrefix(key);
-  const auto change = owner_.batch_.values.find(full_key);
-  return change != owner_.batch_.values.end() ? change->second : owner_.store_.Get(full_key);
+  const std::string_view full_key = AddPrefix(key);
+  using Value = std::optional<std::string>;
+  if (const auto buffered = owner_.buffer_->FindValue(full_key)) return Value(*buffered);
+  const auto previous = owner_.previous_buffer_->FindValue(full_key);
+  Value value = previous ? Value(*previous) : owner_.store_.Get(full_key);
+  // An absent name is usually read again, and then created.
+  if (!value) owner_.GetMutableBuffer().MarkAbsent(full_key);
+  return value;
 }
 
 void RaftReplicaStores::PrefixedStore::Scan(std::string_view begin, std::string_view end,
                                             Visitor visitor) {
-  const std::string full_begin = AddPrefix(begin);
+  const std::string full_begin = MakeKey(prefix_, begin);
   const std::string full_end = GetRangeEnd(end);
   if (full_begin >= full_end) return;
-  const std::unique_ptr<KeyValueIterator> stored = owner_.store_.Scan(full_begin, full_end);
-  const auto visit_row = [&](std::string_view key, std::string_view value) {
-    return visitor(key.substr(prefix_.size()), value);
-  };
-  const auto& changes = owner_.batch_.values;
-  for (auto change = changes.lower_bound(full_begin);
-       change != changes.end() && change->first < full_end; ++change) {
-    const auto& [key, value] = *change;
-    for (; stored->IsValid() && stored->key() <= key; stored->Next()) {
-      if (stored->key() != key && !visit_row(stored->key(), stored->value())) return;
-    }
-    if (value && !visit_row(key, *value)) return;
-  }
-  while (stored->IsValid() && visit_row(stored->key(), stored->value())) stored->Next();
+  std::unique_ptr<KeyValueIterator> row = owner_.store_.Scan(full_begin, full_end);
+  row = owner_.previous_buffer_->MergeInto(std::move(row), full_begin, full_end);
+  row = owner_.buffer_->MergeInto(std::move(row), full_begin, full_end);
+  while (row->IsValid() && visitor(row->key().substr(prefix_.size()), row->value())) row->Next();
 }
 
 std::unique_ptr<KeyValueIterator> RaftReplicaStores::PrefixedStore::OpenIterator(
     std::string_view begin, std::string_view end) {
   owner_.WriteBatch();
   return std::make_unique<PrefixRemovingIterator>(
-      owner_.store_.Scan(AddPrefix(begin), GetRangeEnd(end)), prefix_.size());
+      owner_.store_.Scan(MakeKey(prefix_, begin), GetRangeEnd(end)), prefix_.size());
 }
 
 void RaftReplicaStores::PrefixedStore::Put(std::string_view key, std::string value) {
-  SetValue(key, std::move(value));
+  SetValue(key, value);
 }
 
 void RaftReplicaStores::PrefixedStore::Delete(std::string_view key) { SetValue(key, std::nullopt); }
 
-void RaftReplicaStores::PrefixedStore::SetValue(std::string_view key,
-                                                std::optional<std::string> value) {
-  HIVEFS_CHECK(owner_.is_applying_ || this == &owner_.local_,
-               "the replicated store is written outside Apply");
-  owner_.batch_bytes_ += kBatchRowOverheadBytes + key.size() + (value ? value->size() : 0);
-  if (owner_.batch_bytes_ >= kLargeBatchBytes && !owner_.is_applying_) owner_.on_large_batch_();
-  owner_.batch_.values.insert_or_assign(AddPrefix(key), std::move(value));
+void RaftReplicaStores::PrefixedStore::MarkAbsent(std::string_view key) {
+  owner_.GetMutableBuffer().MarkAbsent(AddPrefix(key));
 }
 
-RaftReplicaStores::RaftReplicaStores(KeyValueStore& store, ShardId shard, RaftAppliedRecord applied,
+void RaftReplicaStores::PrefixedStore::SetValue(std::string_view key,
+                                                RaftWriteBuffer::Value value) {
+  HIVEFS_CHECK(owner_.is_applying_ || this == &owner_.local_,
+               "the replicated store is written outside Apply");
+  owner_.GetMutableBuffer().SetValue(AddPrefix(key), value);
+}
+
+RaftReplicaStores::RaftReplicaStores(Environment& environment, KeyValueStore& store, ShardId shard,
+                                     RaftAppliedRecord applied,
                                      std::function<void()> on_large_batch)
-    : store_(store),
+    : environment_(environment),
+      store_(store),
       shard_(shard),
       applied_(std::move(applied)),
       on_large_batch_(std::move(on_large_batch)),
       replicated_(*this, applied_.replicated_space),
       local_(*this, RaftKeySpace::kLocal) {}
+
+RaftWriteBuffer& RaftReplicaStores::GetMutableBuffer() {
+  if (!is_applying_ && buffer_->memory_bytes() > max_buffer_bytes_) on_large_batch_();
+  return *buffer_;
+}
 
 void RaftReplicaStores::EndApply(uint64_t index, const RaftEntry& entry) {
   is_applying_ = false;
@@ -109,24 +107,25 @@ void RaftReplicaStores::EndApply(uint64_t index, const RaftEntry& entry) {
   }
 }
 
-void RaftReplicaStores::PutCheckpoint(std::string checkpoint) {
+void RaftReplicaStores::PutCheckpoint(std::string_view checkpoint) {
   must_write_applied_ = true;
-  batch_.values[MakeRaftKey(RaftKeyType::kCheckpoint, shard_)] = std::move(checkpoint);
+  buffer_->SetValue(MakeRaftKey(RaftKeyType::kCheckpoint, shard_), checkpoint);
 }
 
-void RaftReplicaStores::WriteBatch() {
+std::shared_ptr<RaftWriteBuffer> RaftReplicaStores::SealBatch() {
   HIVEFS_CHECK(!is_applying_, "the stores of shard {} are written inside Apply", shard_);
   if (std::exchange(must_write_applied_, false)) {
-    batch_.values[MakeRaftKey(RaftKeyType::kApplied, shard_)] = EncodeToString(applied_);
+    buffer_->SetValue(MakeRaftKey(RaftKeyType::kApplied, shard_), EncodeToString(applied_));
   }
-  if (batch_.values.empty()) return;
-  store_.Write(batch_);
-  batch_ = {};
-  batch_bytes_ = 0;
+  previous_buffer_->WriteOnce();
+  previous_buffer_ = std::exchange(buffer_, std::make_shared<RaftWriteBuffer>(store_));
+  return previous_buffer_;
 }
 
-void RaftReplicaStores::WriteBatchIfLarge() {
-  if (batch_bytes_ >= kLargeBatchBytes) WriteBatch();
+void RaftReplicaStores::StartWriteIfLarge(uint64_t max_buffer_bytes) {
+  max_buffer_bytes_ = max_buffer_bytes;
+  if (buffer_->memory_bytes() <= max_buffer_bytes) return;
+  environment_.PostWork([buffer = SealBatch()] { buffer->WriteOnce(); });
 }
 
 RaftKeySpace RaftReplicaStores::GetStagingSpace() const {
@@ -134,17 +133,17 @@ RaftKeySpace RaftReplicaStores::GetStagingSpace() const {
                                                                     : RaftKeySpace::kReplicatedEven;
 }
 
-void RaftReplicaStores::DeleteSpace(RaftKeySpace space, KeyValueBatch& batch) {
+void RaftReplicaStores::DeleteSpace(RaftKeySpace space, RaftWriteBuffer& buffer) {
   const std::string begin = MakeRaftDataPrefix(shard_, space);
   const std::string end = GetPrefixEnd(begin);
   // A range deletion slows all reads until it is compacted, so an empty range gets none.
-  if (store_.Scan(begin, end)->IsValid()) batch.deleted_ranges.emplace_back(begin, end);
+  if (store_.Scan(begin, end)->IsValid()) buffer.DeleteRange(begin, end);
 }
 
 void RaftReplicaStores::ClearStagedSnapshot() {
-  KeyValueBatch batch;
-  DeleteSpace(GetStagingSpace(), batch);
-  store_.Write(batch);
+  RaftWriteBuffer buffer(store_);
+  DeleteSpace(GetStagingSpace(), buffer);
+  buffer.WriteOnce();
 }
 
 void RaftReplicaStores::StageSnapshotRows(RaftSnapshotRows rows) {
@@ -157,8 +156,8 @@ void RaftReplicaStores::StageSnapshotRows(RaftSnapshotRows rows) {
 }
 
 void RaftReplicaStores::ActivateSnapshot(RaftAppliedState state) {
-  HIVEFS_CHECK(batch_.values.empty());
-  DeleteSpace(applied_.replicated_space, batch_);
+  WriteBatch();
+  DeleteSpace(applied_.replicated_space, *buffer_);
   applied_ = {.state = std::move(state), .replicated_space = GetStagingSpace()};
   must_write_applied_ = true;
   replicated_.SetSpace(applied_.replicated_space);

@@ -4,20 +4,24 @@
 #include <string>
 #include <vector>
 
-#include "io/key_value_store.h"
+#include "io/environment.h"
 #include "raft/rpc.h"
 #include "raft/state_machine.h"
 #include "raft/store_keys.h"
+#include "raft/write_buffer.h"
 
 namespace hivefs {
 
 // A replica's part of the key-value store. Changes collect in one batch, which reads see, until
-// WriteBatch stores it atomically with the applied position.
+// it is stored atomically with the applied position.
 class RaftReplicaStores {
  public:
-  // `on_large_batch` runs when a write outside Apply leaves the batch large.
-  RaftReplicaStores(KeyValueStore& store, ShardId shard, RaftAppliedRecord applied,
-                    std::function<void()> on_large_batch);
+  // `on_large_batch` runs when an access outside Apply finds the batch large.
+  RaftReplicaStores(Environment& environment, KeyValueStore& store, ShardId shard,
+                    RaftAppliedRecord applied, std::function<void()> on_large_batch);
+  RaftReplicaStores(const RaftReplicaStores&) = delete;
+  RaftReplicaStores& operator=(const RaftReplicaStores&) = delete;
+  ~RaftReplicaStores() { previous_buffer_->CancelWrite(); }
 
   ShardStore& replicated() { return replicated_; }
   ShardStore& local() { return local_; }
@@ -26,16 +30,18 @@ class RaftReplicaStores {
   // The batch cannot be written between these two calls.
   void BeginApply() { is_applying_ = true; }
   void EndApply(uint64_t index, const RaftEntry& entry);
-  void PutCheckpoint(std::string checkpoint);
-  void WriteBatch();
-  // Only a flush makes a write durable, and each is preceded by WriteBatch. So small changes wait,
-  // and a key that they all set is written once.
-  void WriteBatchIfLarge();
+  void PutCheckpoint(std::string_view checkpoint);
+  // Ends the batch. The caller writes it, on any thread.
+  std::shared_ptr<RaftWriteBuffer> SealBatch();
+  void WriteBatch() { SealBatch()->WriteOnce(); }
+  // Only a flush makes a write durable, and each is preceded by SealBatch. So changes wait until
+  // they exceed `max_buffer_bytes`, and then a worker writes them.
+  void StartWriteIfLarge(uint64_t max_buffer_bytes);
 
   // A snapshot is staged beside the replicated state, which stays intact until the activation.
   void ClearStagedSnapshot();
   void StageSnapshotRows(RaftSnapshotRows rows);
-  // Adds to the batch, which must be empty.
+  // Starts a new batch.
   void ActivateSnapshot(RaftAppliedState state);
 
  private:
@@ -49,27 +55,34 @@ class RaftReplicaStores {
                                                    std::string_view end) override;
     void Put(std::string_view key, std::string value) override;
     void Delete(std::string_view key) override;
+    void MarkAbsent(std::string_view key) override;
 
     void SetSpace(RaftKeySpace space) { prefix_ = MakeRaftDataPrefix(owner_.shard_, space); }
 
    private:
-    std::string AddPrefix(std::string_view key) const;
+    // The result is valid until the next call.
+    std::string_view AddPrefix(std::string_view key);
     std::string GetRangeEnd(std::string_view end) const;
-    void SetValue(std::string_view key, std::optional<std::string> value);
+    void SetValue(std::string_view key, RaftWriteBuffer::Value value);
 
     RaftReplicaStores& owner_;
     std::string prefix_;
+    std::string full_key_;
   };
 
   RaftKeySpace GetStagingSpace() const;
-  void DeleteSpace(RaftKeySpace space, KeyValueBatch& batch);
+  void DeleteSpace(RaftKeySpace space, RaftWriteBuffer& buffer);
+  RaftWriteBuffer& GetMutableBuffer();
 
+  Environment& environment_;
   KeyValueStore& store_;
   const ShardId shard_;
   RaftAppliedRecord applied_;
   const std::function<void()> on_large_batch_;
-  KeyValueBatch batch_;
-  uint64_t batch_bytes_ = 0;  // Overwritten values included.
+  std::shared_ptr<RaftWriteBuffer> buffer_ = std::make_shared<RaftWriteBuffer>(store_);
+  // The store has all earlier batches, and perhaps this one.
+  std::shared_ptr<RaftWriteBuffer> previous_buffer_ = std::make_shared<RaftWriteBuffer>(store_);
+  uint64_t max_buffer_bytes_ = 0;
   bool must_write_applied_ = false;
   bool is_applying_ = false;
   PrefixedStore replicated_;

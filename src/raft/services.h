@@ -23,6 +23,7 @@ struct RaftCounters {
 // What a host provides to the groups of one loop.
 struct RaftServices {
   const RaftHostOptions& options;
+  Environment& environment;
   KeyValueStore& store;
   ShardRouter& router;
   RaftSharedLog& log;

@@ -39,6 +39,8 @@ class ShardStore {
                                                          std::string_view end) = 0;
   virtual void Put(std::string_view key, std::string value) = 0;
   virtual void Delete(std::string_view key) = 0;
+  // The caller knows that `key` is absent. If it then exists only briefly, it is never stored.
+  virtual void MarkAbsent(std::string_view /*key*/) {}
 };
 
 // A group's local replica, as its service sees it.

@@ -16,6 +16,7 @@ struct RaftTestClusterOptions {
   RaftHostOptions host{.segment_bytes = 64 * kKiB,
                        .checkpoint_bytes = 256 * kKiB,
                        .retained_entry_bytes = 4 * kKiB,
+                       .write_buffer_bytes = 4 * kKiB,
                        .snapshot_page_bytes = kKiB};
 };
 
