@@ -66,7 +66,10 @@ struct UploadReply {
 // On success every chunk is kStored. Fails with kInvalidArgument if bytes do not match their hash,
 // and with kNoSpace once the reserve is used up.
 struct UploadRequest {
-  static constexpr Method kMethod{"chunk.Upload", kWriterRoles, Channel::kBulk};
+  static constexpr Method kMethod{.name = "chunk.Upload",
+                                  .allowed_roles = kWriterRoles,
+                                  .channel = Channel::kBulk,
+                                  .min_bulk_bytes = 20 * kKiB};
   using Reply = UploadReply;
 
   std::vector<EncodedChunk> chunks;

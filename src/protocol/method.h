@@ -27,6 +27,8 @@ struct Method {
   Channel channel = Channel::kControl;
   // A smaller bulk call uses the control connection rather than wait for a handshake.
   size_t control_fallback_bytes = 0;
+  // A smaller one always does, and opens no bulk connection.
+  size_t min_bulk_bytes = 0;
 
   // The wire identifier: the 32-bit FNV-1a hash of the name.
   constexpr uint32_t GetId() const {

@@ -62,6 +62,7 @@ class StreamRpcEndpoint final : public RpcEndpoint {
   Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                BufferList request) override {
     HIVEFS_CO_TRY(CheckRpcPayloadSize(request).WithContext(method.name));
+    if (GetTotalSize(request) < method.min_bulk_bytes) method.channel = Channel::kControl;
     auto connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, method.channel));
     if (!connection->IsEstablished() && GetTotalSize(request) < method.control_fallback_bytes) {
       connection = HIVEFS_CO_TRY(connections_->GetConnection(destination, Channel::kControl));
