@@ -42,6 +42,7 @@ struct ExecuteCommand {
   RequestKey request;
   Steps steps;
   Outcome outcome;
+  UnpreparedRecords unprepared;
 };
 
 // On the coordinator: records a transaction and the intent of its local steps. Returns its number.

@@ -49,6 +49,7 @@ Task<Result<ExecuteReply>> Executor::Handle(ExecuteRequest request) {
       [this, request = std::move(request)]() mutable { return ExecuteOnce(std::move(request)); }));
   HIVEFS_CO_TRY(outcome.status);
   outcome.reply.inodes = HIVEFS_CO_TRY(co_await ReadInodes(outcome.changed_inodes));
+  outcome.reply.gc_epoch = context_.tables.GetOpenEpoch();
   co_return std::move(outcome.reply);
 }
 
@@ -77,7 +78,7 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
     if (auto outcome = HIVEFS_CO_TRY(FindOutcome(context_.tables, key))) {
       co_return *std::move(outcome);
     }
-    Status status = co_await TryOperation(key, request.operation, request.released);
+    Status status = co_await TryOperation(key, request.operation, request.release);
     if (!status.ok() && !IsRetryable(status)) {
       // The log makes a failure final, so that a late duplicate cannot succeed. It also confirms
       // that this replica led when it read the state.
@@ -88,7 +89,7 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
 }
 
 Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
-                                    OwnedInode released) {
+                                    const FileRelease& release) {
   const auto* lock = std::get_if<SetLockOperation>(&operation);
   if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
 
@@ -97,8 +98,8 @@ Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
   std::map<ShardId, Steps> remote_steps;
   for (Step step : plan.steps) {
     if (auto* link = std::get_if<LinkStep>(&step);
-        link != nullptr && link->inode == released.inode) {
-      link->released_generation = released.generation;
+        link != nullptr && link->inode == release.owned.inode) {
+      link->released_generation = release.owned.generation;
     }
     const ShardId shard = context_.GetShardOf(GetSubject(step));
     (shard == context_.replica.GetShardId() ? local_steps : remote_steps[shard])
@@ -106,12 +107,15 @@ Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
   }
   const auto change = HIVEFS_CO_TRY(co_await AdmitSteps(key.mount.journal, local_steps));
   if (!remote_steps.empty() || plan.moves_directory) {
+    if (!release.unprepared.records.empty()) {
+      co_return MakeError(ErrorCode::kFailedPrecondition, "a transaction cannot commit records");
+    }
     co_return co_await coordinator_.RunTransaction(
         {context_.replica.GetShardId(), {key, MakeOutcome(plan)}, std::move(local_steps)},
         remote_steps, plan.moves_directory ? std::get_if<RenameOperation>(&operation) : nullptr);
   }
-  HIVEFS_CO_TRY(
-      co_await context_.Propose(ExecuteCommand{key, std::move(local_steps), MakeOutcome(plan)}));
+  HIVEFS_CO_TRY(co_await context_.Propose(
+      ExecuteCommand{key, std::move(local_steps), MakeOutcome(plan), release.unprepared}));
   if (lock != nullptr) lock_changed_.NotifyAll();
   co_return Status();
 }

@@ -29,7 +29,7 @@ class Executor {
 
   Task<Result<Outcome>> ExecuteOnce(ExecuteRequest request);
   // On success the request has a stored outcome.
-  Task<Status> TryOperation(const RequestKey& key, Operation operation, OwnedInode released);
+  Task<Status> TryOperation(const RequestKey& key, Operation operation, const FileRelease& release);
   Task<Result<Plan>> MakePlan(JournalId journal, Operation& operation);
   Task<Status> AdmitIncompleteEntry(JournalId journal, const Operation& operation,
                                     const StoredEntry& entry);

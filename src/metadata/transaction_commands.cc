@@ -22,8 +22,17 @@ void StoreOutcome(Tables& tables, const RequestKey& request, const Outcome& outc
     return true;
   });
   journal.outcome_ids.push_back(request.request_id);
-  tables.Put(MakeKey(kOutcomeTag, id, request.request_id), outcome);
+  tables.Insert(MakeKey(kOutcomeTag, id, request.request_id), outcome);
   tables.PutJournal(id, std::move(journal));
+}
+
+Status CommitUnprepared(ShardState& state, const MountId& mount,
+                        const UnpreparedRecords& unprepared) {
+  if (unprepared.records.empty()) return {};
+  if (unprepared.gc_epoch != state.tables.GetOpenEpoch()) {
+    return MakeError(ErrorCode::kFailedPrecondition, "GC epoch {} is sealed", unprepared.gc_epoch);
+  }
+  return ApplyCommand(state, CommitRequest{mount, unprepared.records}).status();
 }
 
 FinishedTransactions ReadFinished(Tables& tables, ShardId coordinator) {
@@ -52,6 +61,7 @@ Result<std::optional<Outcome>> FindOutcome(Tables& tables, const RequestKey& req
 Result<EmptyReply> ApplyCommand(ShardState& state, const ExecuteCommand& command) {
   const JournalId journal = command.request.mount.journal;
   HIVEFS_TRY(CheckUnanswered(state.tables, command.request));
+  HIVEFS_TRY(CommitUnprepared(state, command.request.mount, command.unprepared));
   HIVEFS_TRY(state.intents.Check(journal, command.steps));
   Outcome outcome = command.outcome;
   outcome.reply.first_serial = ApplySteps(state.tables, journal, command.steps);

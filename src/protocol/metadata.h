@@ -127,6 +127,21 @@ struct ExecuteReply {
   InodeId replaced;           // The inode that had a rename's new name.
   std::vector<Inode> inodes;  // The new state of each changed inode, parents included.
   uint64_t first_serial = 0;  // For GrantSerialsOperation.
+  uint64_t gc_epoch = 0;      // The epoch that is not sealed yet.
+};
+
+// Records whose chunks have no Prepare, and were stored after the shard had reported `gc_epoch`.
+// References leave the shard only at a seal, so until then the records protect their chunks as an
+// earlier Prepare would have. After the seal they are refused with kFailedPrecondition.
+struct UnpreparedRecords {
+  uint64_t gc_epoch = 0;
+  std::vector<Record> records;
+};
+
+// Accompanies a rename.
+struct FileRelease {
+  OwnedInode owned;              // Released if the rename moves it.
+  UnpreparedRecords unprepared;  // Committed first. A rename that spans shards refuses them.
 };
 
 // Runs an operation exactly once, across shards if necessary; a retry gets the stored outcome, and
@@ -141,7 +156,7 @@ struct ExecuteRequest {
   uint64_t request_id = 0;           // Increases within a mount.
   uint64_t first_unanswered_id = 0;  // The shard forgets and refuses lower ids.
   Operation operation;
-  OwnedInode released;  // Released by a rename, if that moves it.
+  FileRelease release;
 };
 
 struct SilentOwner {

@@ -93,7 +93,8 @@ struct RangeUpdate {
   std::vector<Extent> extents;
 };
 
-// Only a record. Every chunk is named by a Prepare on this shard, and was stored after that.
+// Only a record. Every chunk is named by a Prepare on this shard, and was stored after that;
+// UnpreparedRecords are the exception.
 struct WriteOperation {
   InodeId inode;
   std::vector<RangeUpdate> ranges;  // Applied in order.

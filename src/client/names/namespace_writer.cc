@@ -1,5 +1,7 @@
 #include "client/names/namespace_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cerrno>
 
 #include "client/names/entry_changes.h"
@@ -180,18 +182,41 @@ Task<Status> NamespaceWriter::RenameInHive(RenameOperation operation, Participan
   if (source && source->state.IsRegularFile() && source->handles.empty() && !replaced &&
       new_parent->permission_interest && !host_.leases.CheckInterest(new_parent->interest)) {
     std::optional<Status> status;
-    const auto send_rename = [&](OwnedInode owned) -> Task<bool> {
-      const Result<ExecuteReply> reply = co_await SendRequest(operation, participants, owned);
+    const auto send_rename = [&](FileRelease release) -> Task<bool> {
+      const Result<ExecuteReply> reply =
+          co_await SendReleasingRename(operation, participants, std::move(release));
       status = reply.status();
-      co_return reply.ok() && reply->target == owned.inode && reply->replaced != owned.inode;
+      co_return reply.ok() && reply->target == source->id() && reply->replaced != source->id();
     };
+    const OwnershipManager::ReleaseCarrier carrier{send_rename, IsOnOneShard(participants)};
     const Result<bool> released =
-        co_await ownership_.Release(source, ReleaseReason::kRemoteRead, send_rename);
+        co_await ownership_.Release(source, ReleaseReason::kRemoteRead, carrier);
     if (status) co_return *status;
     HIVEFS_CO_TRY(released.status());
   }
   if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
   co_return (co_await SendRequest(operation, participants)).status();
+}
+
+Task<Result<ExecuteReply>> NamespaceWriter::SendReleasingRename(RenameOperation operation,
+                                                                Participants participants,
+                                                                FileRelease release) {
+  if (!release.unprepared.records.empty()) {
+    Result<ExecuteReply> reply = co_await SendRequest(operation, participants, release);
+    spdlog::debug("rename of inode {} with unprepared records: {}", release.owned.inode,
+                  reply.ok() ? "committed" : reply.status().message());
+    if (reply.status().code() != ErrorCode::kFailedPrecondition) co_return reply;
+    HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(release.owned.inode));
+    release.unprepared = {};
+  }
+  co_return co_await SendRequest(operation, participants, release);
+}
+
+bool NamespaceWriter::IsOnOneShard(const Participants& participants) const {
+  const ShardId shard = host_.GetShardOf(participants.front()->id());
+  return std::ranges::all_of(participants, [&](const HostInodePointer& inode) {
+    return !inode || host_.GetShardOf(inode->id()) == shard;
+  });
 }
 
 // The result is exact in an owned directory. Elsewhere it only selects the records to drain.
@@ -214,14 +239,12 @@ Task<Result<HostInodePointer>> NamespaceWriter::ResolveName(HostInodePointer par
 Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
                                                    Participants participants) {
   const HostInodePointer& source = participants[2];
-  const ShardId shard = host_.GetShardOf(operation.parent);
   const uint64_t min_bytes =
       kMinEarlyRenameChunkCount * host_.router->GetShardMap()->chunking.mean_size;
   if (!source || participants[3] || operation.mode == RenameMode::kExchange ||
       !source->AcceptsRecords() || !source->content || GetTime() >= source->early_rename_deadline ||
       source->content->GetBacklogBytes() < min_bytes || source->state.attributes.link_count != 1 ||
-      host_.GetShardOf(operation.new_parent) != shard || host_.GetShardOf(source->id()) != shard ||
-      host_.pipeline->IsPoolFull()) {
+      !IsOnOneShard(participants) || host_.pipeline->IsPoolFull()) {
     co_return false;
   }
   const std::shared_ptr<FileContent> content = source->content;
@@ -251,14 +274,13 @@ Status NamespaceWriter::CheckOperation(const Operation& operation) const {
 }
 
 bool NamespaceWriter::CanJournal(const Participants& participants) const {
-  const ShardId shard = host_.GetShardOf(participants.front()->id());
   const uint64_t max_entry_bytes = host_.options.memory_bytes / kOwnedDirectoryMemoryDivisor;
-  return std::ranges::all_of(participants, [&](const HostInodePointer& inode) {
-    return !inode ||
-           (inode->AcceptsRecords() && inode->state.attributes.link_count > 0 &&
-            host_.GetShardOf(inode->id()) == shard &&
-            (!inode->directory || inode->directory->entries.memory_bytes() < max_entry_bytes));
-  });
+  return IsOnOneShard(participants) &&
+         std::ranges::all_of(participants, [&](const HostInodePointer& inode) {
+           return !inode || (inode->AcceptsRecords() && inode->state.attributes.link_count > 0 &&
+                             (!inode->directory ||
+                              inode->directory->entries.memory_bytes() < max_entry_bytes));
+         });
 }
 
 Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
@@ -291,7 +313,7 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
 
 Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
                                                         Participants participants,
-                                                        OwnedInode released,
+                                                        FileRelease release,
                                                         bool awaits_directories) {
   std::erase(participants, nullptr);
   for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
@@ -309,10 +331,10 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
   // The kernel holds the directory's lock meanwhile, so the wait for another owner is short.
   BusyRetry retry(std::min(kBusyOwnerTimeout, host_.options.write_wait));
   Result<ExecuteReply> reply =
-      co_await executor_.Execute(participants.front()->id(), operation, released);
+      co_await executor_.Execute(participants.front()->id(), operation, release);
   while (!reply.ok()) {
     HIVEFS_CO_TRY(co_await retry.WaitAfter(reply.status()));
-    reply = co_await executor_.Execute(participants.front()->id(), operation, released);
+    reply = co_await executor_.Execute(participants.front()->id(), operation, release);
   }
 
   for (const EntryChange& change : ListEntryChanges(operation, reply->target, reply->replaced)) {

@@ -38,6 +38,9 @@ class NamespaceWriter {
   Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation);
   Task<Status> UnlinkAheadOfRecords(UnlinkOperation operation, Participants participants);
   Task<Status> RenameInHive(RenameOperation operation, Participants participants);
+  Task<Result<ExecuteReply>> SendReleasingRename(RenameOperation operation,
+                                                 Participants participants, FileRelease release);
+  bool IsOnOneShard(const Participants& participants) const;
   Status CheckOperation(const Operation& operation) const;
   // Returns false if the rename must wait for the commit.
   Task<Result<bool>> TryRenameEarly(RenameOperation operation, Participants participants);
@@ -45,7 +48,7 @@ class NamespaceWriter {
   // Returns false if the operation must be a request. Otherwise the caller applies it at once.
   Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants);
   Task<Result<ExecuteReply>> SendRequest(Operation operation, Participants participants,
-                                         OwnedInode released = {}, bool awaits_directories = true);
+                                         FileRelease release = {}, bool awaits_directories = true);
 
   HostContext& host_;
   MetadataReader& reader_;

@@ -6,6 +6,13 @@ namespace {
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kMaintenanceInterval = 250ms;
 
+// Has no effect until the records that accompany a release have committed.
+void EndContentOwnership(HostInode& inode) {
+  if (!inode.content || inode.content->GetBacklogBytes() > 0) return;
+  inode.content->EndOwnership();
+  if (inode.handles.empty()) inode.content = nullptr;
+}
+
 }  // namespace
 
 Task<OwnershipManager::Transition> OwnershipManager::Transition::Begin(HostInodePointer inode) {
@@ -84,15 +91,19 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
 
   for (OpenFile* handle : inode->handles) handle->holds_ownership = false;
   inode->ownership = OwnershipState::kDraining;
-  if (const Status status = co_await host_.DrainInode(inode); !status.ok()) {
+  Result<UnpreparedRecords> unprepared = co_await DrainForRelease(inode, carrier.accepts_records);
+  if (!unprepared.ok()) {
     inode->ownership = OwnershipState::kOwned;
-    co_return status;
+    co_return unprepared.status();
   }
   const OwnedInode owned{inode->id(), inode->state.owner.generation};
   EndOwnership(*inode);
-  const bool is_released = carrier && co_await carrier(owned);
+  FileRelease release{owned, *std::move(unprepared)};
+  bool is_released = false;
+  if (carrier.send_request) is_released = co_await carrier.send_request(std::move(release));
   Status status;
   if (!is_released) status = co_await host_.pipeline->ReleaseOwnership(owned);
+  EndContentOwnership(*inode);
   inode->ownership = OwnershipState::kUnowned;
   inode->release_tick = host_.leases.TakeTick();
   host_.leases.MarkInodeChanged(inode->state);
@@ -101,13 +112,24 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   co_return true;
 }
 
+Task<Result<UnpreparedRecords>> OwnershipManager::DrainForRelease(HostInodePointer inode,
+                                                                  bool may_return_records) {
+  if (const auto content = inode->content; content && may_return_records) {
+    inode->early_rename_deadline = {};
+    HIVEFS_CO_TRY(co_await content->Flush());
+    UnpreparedRecords unprepared = co_await host_.pipeline->UploadUnprepared(inode->id());
+    if (!unprepared.records.empty()) co_return unprepared;
+  }
+  HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
+  co_return UnpreparedRecords{};
+}
+
 void OwnershipManager::EndOwnership(HostInode& inode) {
   inode.ownership = OwnershipState::kReleasing;
   host_.inodes.ForgetOwnedName(inode);
   inode.state.owner.journal = {};
   inode.last_name_sequence = {};
-  if (inode.content) inode.content->EndOwnership();
-  if (inode.handles.empty()) inode.content = nullptr;
+  EndContentOwnership(inode);
   if (inode.directory) inode.directory->entries = {};
   host_.inodes.UpdateCharge(inode);
 }

@@ -15,7 +15,7 @@ class RequestExecutor {
   // Sends `operation` to the shard of `subject`. The caller has drained the records that it depends
   // on, and updates the cached entries.
   Task<Result<ExecuteReply>> Execute(InodeId subject, Operation operation,
-                                     OwnedInode released = {});
+                                     FileRelease release = {});
 
   uint64_t last_request_id() const { return last_request_id_; }
   // True if a request up to `request_id` is unanswered and may have granted an ownership.

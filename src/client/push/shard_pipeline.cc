@@ -113,8 +113,10 @@ void ShardPipeline::ExpediteChunks() {
 
 Task<> ShardPipeline::SendPrepares() {
   while (!unprepared_chunks_.empty()) {
-    while (GetTime() < prepare_deadline_)
+    if (GetTime() < prepare_deadline_) {
       co_await AwaitUntil(prepare_deadline_, prepare_deadline_changed_.Wait());
+      continue;
+    }
     next_journaled_prepare_time_ = GetTime() + kJournaledPrepareInterval;
     PendingChunkList chunks;
     while (!unprepared_chunks_.empty() && chunks.size() < kMaxPrepareHashCount) {

@@ -1,5 +1,5 @@
-// Every host publishes large files under new names, so that the renames do not wait for the
-// uploads. A frame is whole or absent, and absent only until it is seen or its visibility is
+// Every host publishes files under new names. The rename of a large one does not wait for its
+// upload. A frame is whole or absent, and absent only until it is seen or its visibility is
 // promised.
 
 #include <algorithm>
@@ -50,7 +50,8 @@ class FrameWorkload final : public Workload {
 
   Task<Status> PublishFrame(const SimulatedHost& host, SimulatedMount& mount) {
     if (frames_.size() == kMaxFrameCount) co_return Status();
-    const size_t size = kMinEarlyRenameChunkCount * context_.cluster().options().chunking.mean_size;
+    const size_t size = random_.PickValue({uint64_t{1}, kMinEarlyRenameChunkCount}) *
+                        context_.cluster().options().chunking.mean_size;
     Frame& frame = frames_.emplace_back(&host, std::to_string(frames_.size()),
                                         random_.GenerateBytes(size), context_.GetElapsedTime());
     const std::string path = directory_ + "/" + frame.name;
