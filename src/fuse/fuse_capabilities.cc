@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "fuse/message_reader.h"
+#include "fuse/reply_relay.h"
 
 namespace hivefs {
 namespace {
@@ -21,10 +22,16 @@ constexpr uint32_t kAddedFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
 
 // Non-zero only while this thread processes an INIT message.
 thread_local uint32_t pending_init_flags = 0;
+thread_local ReplyRelay* reply_relay = nullptr;
 
 ssize_t WriteReply(int descriptor, iovec* segments, int count, void*) {
   if (pending_init_flags != 0 && count == 2) {
     static_cast<fuse_init_out*>(segments[1].iov_base)->flags |= pending_init_flags;
+  }
+  const auto& header = *static_cast<const fuse_out_header*>(segments[0].iov_base);
+  if (reply_relay != nullptr &&
+      reply_relay->RelayReply(descriptor, header.unique, {segments, static_cast<size_t>(count)})) {
+    return header.len;
   }
   return writev(descriptor, segments, count);
 }
@@ -40,6 +47,8 @@ void NegotiateFuseCapabilities(void*, fuse_conn_info* connection) {
   connection->max_write = kMaxFuseWriteBytes;
   connection->max_background = 64;
 }
+
+void SetReplyRelay(ReplyRelay* relay) { reply_relay = relay; }
 
 void ProcessFuseInit(fuse_session* session, std::span<char> message) {
   const fuse_custom_io io{.writev = WriteReply, .read = ReadRequest};

@@ -8,11 +8,16 @@
 
 namespace hivefs {
 
+class ReplyRelay;
+
 // The `init` callback of libfuse.
 void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection);
 
 // Processes the INIT `message`, and adds the offered flags that libfuse 3.14 cannot set to the
 // reply.
 void ProcessFuseInit(fuse_session* session, std::span<char> message);
+
+// Offers this thread's later replies to `relay`, which may be nullptr.
+void SetReplyRelay(ReplyRelay* relay);
 
 }  // namespace hivefs

@@ -42,6 +42,11 @@ void RaiseReadahead(const std::string& mount_point) {
   }
 }
 
+bool HasWaitingCaller(uint32_t opcode) {
+  return opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR && opcode != FUSE_FORGET &&
+         opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT;
+}
+
 // False for a request that the kernel can send in the background, or while it applies a reply.
 bool FollowsAppliedReply(uint32_t opcode) {
   return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_RELEASE &&
@@ -131,6 +136,11 @@ Task<> FuseMount::ReceiveRequests() {
   const int descriptor = fuse_session_fd(session_.get());
   HIVEFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   DescriptorWatcher watcher(descriptor);
+  SetReplyRelay(&relay_);
+  const absl::Cleanup stop_relay = [this] {
+    SetReplyRelay(nullptr);
+    relay_.Stop();
+  };
   while (!is_disconnected_) {
     if (write_intake_.IsFull()) co_await write_intake_.WaitForSpace();
     co_await (ProcessMessage() ? YieldToLoop() : watcher.WaitUntilReadable());
@@ -153,13 +163,23 @@ bool FuseMount::ProcessMessage() {
     ProcessFuseInit(session_.get(), message->bytes);
     notifier_.SetSession(session_.get());
     dispatcher_.context().filesystem.SetKernelCache(&notifier_);
-    dispatcher_.context().filesystem.GetReplyTracker().SetThreadProbe(GetThreadProgress);
+    dispatcher_.context().filesystem.GetReplyTracker().SetThreadProbe([this](pid_t thread_id) {
+      return relay_.IsDelivering(thread_id)
+                 ? ThreadProgress{.cpu_time = GetThreadProgress(thread_id).cpu_time}
+                 : GetThreadProgress(thread_id);
+    });
     is_initialized_ = true;
     state_changed_.NotifyAll();
     return true;
   }
-  const bool awaits_disk = message->opcode == FUSE_FSYNC || message->opcode == FUSE_FLUSH;
-  LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordRequest(GetTime(), awaits_disk));
+  if (HasWaitingCaller(message->opcode)) {
+    const TimePoint now = GetTime();
+    const TimePoint deadline = polling_.RecordRequest(now);
+    LinuxEventLoop::GetCurrent().PollUntil(deadline);
+    relay_.RecordRequest(message->request_id, message->thread_id,
+                         deadline > now && message->thread_id != 0 &&
+                             message->bytes.size() <= ReplyRelay::kMaxMessageBytes);
+  }
   if (FollowsAppliedReply(message->opcode)) {
     dispatcher_.context().filesystem.GetReplyTracker().ConfirmReply(message->thread_id);
   }

@@ -8,6 +8,7 @@
 #include "fuse/kernel_notifier.h"
 #include "fuse/message_reader.h"
 #include "fuse/polling_policy.h"
+#include "fuse/reply_relay.h"
 
 namespace hivefs {
 
@@ -45,6 +46,7 @@ class FuseMount {
   const FuseMountOptions options_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   PollingPolicy polling_;
+  ReplyRelay relay_;
   MountAccess access_{options_.mount_point};
   KernelNotifier notifier_{access_};
   StaleRetryHandler stale_retries_;

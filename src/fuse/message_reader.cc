@@ -61,6 +61,7 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int des
   fuse_in_header header{};
   std::memcpy(&header, message_.data(), sizeof(header));
   Message message{.opcode = header.opcode,
+                  .request_id = header.unique,
                   .thread_id = static_cast<pid_t>(header.pid),
                   .bytes = {message_.data(), header.len}};
   if (header.opcode == FUSE_WRITE) {

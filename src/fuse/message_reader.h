@@ -17,6 +17,7 @@ class FuseMessageReader {
  public:
   struct Message {
     uint32_t opcode = 0;
+    uint64_t request_id = 0;
     pid_t thread_id = 0;
     std::span<char> bytes;  // Valid until the next read. A WRITE's data is in `extras` instead.
     FuseRequestExtras extras;

@@ -9,16 +9,18 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kNextRequestWait = 150us;
-constexpr Duration kDiskWait = 400us;
+// From a request on. It covers a journal sync, a read from the hive, or a computation of the
+// caller.
+constexpr Duration kLongWait = 700us;
 constexpr Duration kLoadCheckInterval = 10ms;
 constexpr int kMaxCredit = 4;
 
 }  // namespace
 
-TimePoint PollingPolicy::RecordRequest(TimePoint now, bool awaits_disk) {
+TimePoint PollingPolicy::RecordRequest(TimePoint now) {
   const bool is_prompt = now < last_reply_time_ + kNextRequestWait;
   credit_ = std::clamp(credit_ + (is_prompt ? 2 : -1), 0, kMaxCredit);
-  return awaits_disk && IsPollingUseful(now) ? now + kDiskWait : now;
+  return IsPollingUseful(now) ? now + kLongWait : now;
 }
 
 TimePoint PollingPolicy::RecordReply(TimePoint now) {

@@ -14,9 +14,8 @@ class PollingPolicy {
   explicit PollingPolicy(std::function<bool()> has_idle_processors)
       : has_idle_processors_(std::move(has_idle_processors)) {}
 
-  // Each returns the time until which to poll. `awaits_disk` marks a request that syncs the
-  // journal.
-  TimePoint RecordRequest(TimePoint now, bool awaits_disk);
+  // Each returns the time until which to poll.
+  TimePoint RecordRequest(TimePoint now);
   TimePoint RecordReply(TimePoint now);
 
  private:

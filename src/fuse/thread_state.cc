@@ -12,6 +12,7 @@
 #include <climits>
 #include <csignal>
 #include <cstdlib>
+#include <cstring>
 
 #include "async/wait.h"
 #include "io/posix_file.h"
@@ -109,6 +110,20 @@ Task<bool> IsReadingAttributes(pid_t thread_id) {
 Task<bool> IsInStatfs(pid_t thread_id) {
   const SystemCall call = co_await GetSystemCall(thread_id);
   co_return call.number == SYS_statfs || call.number == SYS_fstatfs;
+}
+
+int ProcessorProbe::GetProcessor(pid_t thread_id) {
+  constexpr int kProcessorIndex = 37;  // Field 39 of proc_pid_stat(5), counted from field 2.
+  std::array<char, 1024> text{};
+  if (std::exchange(thread_id_, thread_id) != thread_id) {
+    fmt::format_to(text.data(), "/proc/{0}/task/{0}/stat", thread_id);
+    file_ = FileDescriptor(open(text.data(), O_RDONLY | O_CLOEXEC));
+  }
+  if (pread(file_.get(), text.data(), text.size() - 1, 0) <= 0) return -1;
+  const char* field = std::strrchr(text.data(), ')');
+  for (int index = 0; field != nullptr && index < kProcessorIndex; ++index)
+    field = std::strchr(field + 1, ' ');
+  return field != nullptr ? static_cast<int>(std::strtol(field, nullptr, 10)) : -1;
 }
 
 std::string PathArgument::ReadPath() const {

@@ -6,6 +6,7 @@
 
 #include "client/cache/reply_tracker.h"
 #include "client/filesystem_types.h"
+#include "io/posix_file.h"
 
 namespace hivefs {
 
@@ -17,6 +18,17 @@ ThreadProgress GetThreadProgress(pid_t thread_id);
 Task<bool> IsReadingAttributes(pid_t thread_id);
 // False if a STATFS request may come from the kernel itself.
 Task<bool> IsInStatfs(pid_t thread_id);
+
+// Tells on which processor a thread has last run, without allocating memory. It can wait for a
+// thread in execve, so the main loop must not use it.
+class ProcessorProbe {
+ public:
+  int GetProcessor(pid_t thread_id);  // -1 if it is unknown.
+
+ private:
+  pid_t thread_id_ = 0;
+  FileDescriptor file_;
+};
 
 // A path parameter of a system call in progress.
 struct PathArgument {

@@ -10,7 +10,7 @@ bool IsPollingAfterRequests(PollingPolicy& policy, TimePoint& now, Duration gap)
   bool is_polling = false;
   for (int count = 0; count < 1000; ++count) {
     now += gap;
-    policy.RecordRequest(now, false);
+    policy.RecordRequest(now);
     is_polling = policy.RecordReply(now) > now;
   }
   return is_polling;
