@@ -7,7 +7,10 @@
 namespace hivefs {
 
 Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags) {
-  if ((flags & O_ACCMODE) == O_RDONLY) PrefetchSiblingFiles(host_->context, inode);
+  if ((flags & O_ACCMODE) == O_RDONLY) {
+    PrefetchSiblingFiles(host_->context, inode);
+    host_->tree_prefetcher.RecordOpen(inode);
+  }
   return BeginOperation().handles.Open(std::move(caller), inode, flags,
                                        host_->context.options.write_wait);
 }

@@ -165,6 +165,7 @@ Task<Result<std::vector<ListedEntry>>> Filesystem::ReadDirectory(InodeId directo
   }
   std::vector<DirectoryEntry> entries = HIVEFS_CO_TRY(co_await reader.ListEntries(
       parent, cookie <= kDotDotCookie ? 0 : cookie, max_count - listed.size()));
+  if (cookie <= kDotDotCookie) host_->tree_prefetcher.RecordListing(parent);
   for (DirectoryEntry& entry : entries) {
     listed.push_back({std::move(entry.name), entry.inode, entry.type, entry.cookie});
     if (!with_attributes) continue;

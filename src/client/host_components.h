@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/cache/tree_prefetcher.h"
 #include "client/files/file_io.h"
 #include "client/files/lock_manager.h"
 #include "client/names/namespace_writer.h"
@@ -12,6 +13,7 @@ namespace hivefs {
 struct HostComponents {
   HostContext context;
   MetadataReader reader{context};
+  TreePrefetcher tree_prefetcher{context, reader};
   RequestExecutor executor{context};
   OwnershipManager ownership{context, executor};
   NamespaceWriter names{context, reader, executor, ownership};

@@ -71,6 +71,9 @@ struct HostDirectory {
   bool is_prefetching = false;
   uint32_t first_open_count = 0;  // Of its files.
   uint64_t content_prefetch_cookie = 0;
+  uint64_t subdirectory_prefetch_cookie = 0;
+  TimePoint listing_time;  // When an application last began to list it.
+  bool was_file_opened = false;
 
   std::optional<EntryTarget> FindRecentLookup(const std::string& name) const {
     const auto found = std::ranges::find(recent_lookups, name, &RecentLookup::name);

@@ -170,17 +170,30 @@ Task<> MetadataReader::PrefetchAfterMiss(HostInodePointer parent, std::string na
     co_return;
   }
   directory.miss_count = 0;
-  directory.is_prefetching = true;
-  // After a failure, the lookup's own request reports the error.
-  std::ignore = co_await FetchPage(parent, std::min(known_cookie, GetEntryCookie(name) - 1),
-                                   kMaxReplyEntryCount);
-  directory.is_prefetching = false;
+  co_await PrefetchPage(parent, std::min(known_cookie, GetEntryCookie(name) - 1),
+                        kMaxReplyEntryCount);
+}
+
+Task<> MetadataReader::PrefetchFirstPage(HostInodePointer parent, size_t max_count) {
+  const HostDirectory& directory = *parent->directory;
+  const bool is_cached = HasCurrentEntries(*parent) && directory.entries.complete_cookie() > 0;
+  if (!is_cached && !directory.is_prefetching && IsCurrent(*parent))
+    co_await PrefetchPage(parent, 0, max_count);
+}
+
+Task<> MetadataReader::PrefetchPage(HostInodePointer parent, uint64_t after_cookie,
+                                    size_t max_count) {
+  parent->directory->is_prefetching = true;
+  // After a failure, the request of a lookup or listing reports the error.
+  std::ignore = co_await FetchPage(parent, after_cookie, max_count);
+  parent->directory->is_prefetching = false;
   parent->changed.NotifyAll();
 }
 
 Task<Result<std::vector<DirectoryEntry>>> MetadataReader::ListEntries(HostInodePointer parent,
                                                                       uint64_t after_cookie,
                                                                       size_t max_count) {
+  while (parent->directory->is_prefetching) co_await parent->changed.Wait();
   if (!HasCurrentEntries(*parent)) HIVEFS_CO_TRY(co_await PrepareEntryRead(parent));
   uint64_t known_cookie = 0;
   if (HasCurrentEntries(*parent)) {

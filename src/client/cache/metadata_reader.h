@@ -33,6 +33,8 @@ class MetadataReader {
   // The entries have no views: the inodes go to the cache. An empty result is the end.
   Task<Result<std::vector<DirectoryEntry>>> ListEntries(HostInodePointer parent,
                                                         uint64_t after_cookie, size_t max_count);
+  // Caches the start of a listing, unless it is cached or being read.
+  Task<> PrefetchFirstPage(HostInodePointer parent, size_t max_count);
 
   // These also record what the kernel may cache. `target` is nullptr for an absent name.
   AttributeReply MakeAttributeReply(HostInode& inode);
@@ -49,6 +51,7 @@ class MetadataReader {
   Task<Result<ReadDirectoryReply>> FetchPage(HostInodePointer parent, uint64_t after_cookie,
                                              size_t max_count);
   Task<> PrefetchAfterMiss(HostInodePointer parent, std::string name);
+  Task<> PrefetchPage(HostInodePointer parent, uint64_t after_cookie, size_t max_count);
   DirectoryCache* GetFillableEntries(HostInode& parent, LeaseCache::Read& read, bool is_cacheable);
   HostInodePointer AdoptEntryView(LeaseCache::Read& read, DirectoryEntry& entry);
 

@@ -19,14 +19,18 @@ void PrefetchSiblingFiles(HostContext& host, InodeId opened) {
   const HostInodePointer parent = host.inodes.Find(inode->state.parent);
   if (!parent || !parent->directory) return;
   HostDirectory& directory = *parent->directory;
-  if (++directory.first_open_count < kMinOpenCount) return;
+  if (++directory.first_open_count >= kMinOpenCount)
+    PrefetchSmallFiles(host, directory, kMaxBytesPerOpen);
+}
+
+void PrefetchSmallFiles(HostContext& host, HostDirectory& directory, uint64_t max_bytes) {
   const auto entries = directory.entries.List(directory.content_prefetch_cookie, kMaxFilesPerOpen);
   if (!entries) return;
 
   std::vector<Extent> extents;
   uint64_t byte_count = 0;
   for (const DirectoryEntry& entry : *entries) {
-    if (byte_count >= kMaxBytesPerOpen) break;
+    if (byte_count >= max_bytes) break;
     directory.content_prefetch_cookie = entry.cookie;
     const HostInodePointer sibling = host.inodes.Find(entry.inode);
     if (!sibling || WasOpened(*sibling) ||
