@@ -103,13 +103,14 @@ class LeaseCache {
     TimePoint expiry;
     absl::flat_hash_map<InodeId, std::weak_ptr<Interest>> interests;
     std::list<Read*> reads;
+    uint64_t use_count = 0;  // Since the last renewal.
     bool is_renewing = false;
     Notifier renewed;
   };
 
   Shard& GetShard(InodeId inode);
   ReadHeader MakeHeader();
-  void RenewIfAgeing(const Shard& shard, InodeId inode);
+  void RenewIfAgeing(Shard& shard, InodeId inode);
   Task<> RenewLease(InodeId group);
 
   ShardRouter& router_;
