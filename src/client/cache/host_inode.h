@@ -100,6 +100,7 @@ struct HostInode {
   std::unique_ptr<KernelName> owned_name;  // Its key in HostDirectory::owned_names.
   TimePoint last_change_time;
   TimePoint last_lookup_time;
+  TimePoint last_open_time;
   TimePoint early_rename_deadline;  // Set by its creation, and cleared by a drain or rename.
   uint64_t release_tick = 0;        // The reply to an earlier request may lack local changes.
   uint64_t linked_tick = 0;         // The inode still had a name after this tick.

@@ -54,6 +54,7 @@ FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
                                                   .expects_flush = is_writable,
                                                   .is_direct = true});
   inode->handles.push_back(file.get());
+  inode->last_open_time = GetTime();
   ++last_handle_.value;
   files_.emplace(last_handle_, std::move(file));
   return last_handle_;

@@ -23,6 +23,8 @@ class TreeRemovalDetector {
   OwnershipManager& ownership_;
   // The current run of removals, each of the first entry of its directory's listing.
   size_t run_length_ = 0;
+  size_t unread_file_count_ = 0;  // At its end, the files that the program has not opened.
+  TimePoint run_start_time_;
   bool has_removed_directory_ = false;
   TimePoint last_removal_time_;
 };

@@ -18,6 +18,8 @@ constexpr Duration kJournaledPrepareInterval = 1s;
 // A record that nobody awaits is held this long. It then shares its Commit with others, and its
 // journal sync with an application's fsync instead of delaying that.
 constexpr Duration kCommitDelay = 5ms;
+// Further records prolong the delay of one that has no chunks, and so has not waited for a batch.
+constexpr Duration kMaxCommitDelay = 50ms;
 constexpr Duration kPrepareReleaseDelay = 200ms;
 constexpr Duration kDiscardCheckInterval = 1s;
 
@@ -221,7 +223,9 @@ TimePoint ShardPipeline::ScheduleCommit() {
     return release_deadline_;
   }
   if (record.payload.record.sequence <= awaited_sequence_) return GetTime();
-  return std::min(release_deadline_, record.append_time + kCommitDelay);
+  const TimePoint start_time = (record.chunks.empty() ? records_.back() : record).append_time;
+  return std::min(
+      {release_deadline_, start_time + kCommitDelay, record.append_time + kMaxCommitDelay});
 }
 
 // Frees the space of deleted files whose records a full pool keeps from committing. After a restart
