@@ -235,8 +235,11 @@ class SeedRun {
   }
 
   Task<Status> RemoveAllFiles() {
-    HIVEFS_CO_TRY(co_await cluster_.hosts().back().RunApplication(
-        [](SimulatedMount& mount) { return mount.RemoveChildren("/"); }));
+    HIVEFS_CO_TRY(co_await cluster_.hosts().back().RunApplication([](SimulatedMount& mount)
+                                                                      -> Task<Status> {
+      HIVEFS_CO_TRY(co_await mount.RemoveChildren("/"));
+      co_return co_await mount.filesystem().Drain();  // The last removals may be journal records.
+    }));
     HIVEFS_CO_TRY(co_await AuditSettledPool());
     const PoolTotals totals = (co_await CollectPoolStatus(cluster_.router())).totals;
     if (totals.chunk_count + totals.stored_bytes == 0) co_return Status();
