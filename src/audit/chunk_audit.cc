@@ -33,9 +33,9 @@ Task<Result<TallyPage>> ListIndex(ShardRouter& router, AuditShardRequest request
 
 // A node that stays unreachable, or has no replica of the shard, holds nothing for a reader.
 Task<Result<TallyPage>> ListCopies(ShardRouter& router, AuditShardRequest request, NodeInfo node,
-                                   bool is_holder, uint64_t listing_id,
+                                   bool is_holder, ListReplicaRecordsRequest listing,
                                    std::optional<ChunkHash> after_hash) {
-  const ListReplicaRecordsRequest listing{after_hash, kPageCount, request.is_deep, listing_id};
+  listing.after_hash = after_hash;
   auto reply = co_await router.GetEndpoint().Call(node.address, request.shard, listing);
   for (const TimePoint deadline = GetTime() + kHolderTimeout;
        is_holder && !reply.ok() && GetTime() < deadline;) {
@@ -56,13 +56,14 @@ Task<Result<TallyPage>> ListCopies(ShardRouter& router, AuditShardRequest reques
 }
 
 std::vector<TallySource> MakeCopySources(ShardRouter& router, const ShardInfo& shard,
-                                         const AuditShardRequest& request) {
+                                         const AuditShardRequest& request, uint32_t page_count) {
   const auto map = router.GetShardMap();
   std::vector<TallySource> sources;
   for (const NodeInfo& node : map->nodes) {
     const bool is_holder = std::ranges::count(GetHolderNodes(*map, shard), node.id) > 0;
+    const ListReplicaRecordsRequest listing{{}, page_count, request.is_deep, GenerateRandom()};
     sources.emplace_back(
-        std::bind_front(ListCopies, std::ref(router), request, node, is_holder, GenerateRandom()));
+        std::bind_front(ListCopies, std::ref(router), request, node, is_holder, listing));
   }
   return sources;
 }
@@ -140,7 +141,8 @@ Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard
   // The scans must precede the index pages: a chunk is stored before an extent names it.
   HIVEFS_CO_TRY(co_await TallyJoin(sources).ReadPage());
   sources.emplace_back(std::bind_front(ListIndex, std::ref(router), request));
-  std::ranges::move(MakeCopySources(router, shard, request), std::back_inserter(sources));
+  std::ranges::move(MakeCopySources(router, shard, request, kPageCount),
+                    std::back_inserter(sources));
 
   AuditFindings findings;
   TallyJoin join(sources);
@@ -151,7 +153,7 @@ Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard
       if (tally.is_stored && tally.recount > 0 && tally.extent_count == 0 &&
           tally.intact_count < map->replica_count && findings.IsClean()) {
         HIVEFS_CO_TRY(
-            co_await ListCopiesAgain(MakeCopySources(router, shard, request), hash, tally));
+            co_await ListCopiesAgain(MakeCopySources(router, shard, request, 1), hash, tally));
       }
       CheckChunk(hash, tally, map->replica_count, findings);
       if (tally.is_stored) continue;
