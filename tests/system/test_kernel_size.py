@@ -12,7 +12,7 @@ import time
 
 import pytest
 
-from harness.files import MIB
+from harness.files import MIB, generate_blocks, write_file
 from harness.threads import repeat_in_threads
 
 RWF_NOAPPEND = 0x20
@@ -306,3 +306,15 @@ def test_reads_during_truncations_and_rewrites_see_no_zeros(mounts, writer_index
         for _ in range(300):
             writer_path.write_bytes(b"x" * generator.randrange(10_000, 300_000))
             os.truncate(writer_path, generator.randrange(10_000))
+
+
+def test_refused_writeback_leaves_no_bytes_in_the_page_cache(start_cluster):
+    mount = start_cluster(node_capacity="128MiB", journal_size="8MiB").get_mount(0)
+    (mount / "file").write_bytes(b"content")
+    with open(mount / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            write_file(mount / "filler", generate_blocks(512 * MIB))
+        mapping[:] = b"refused"
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            mapping.flush()
+        assert (mount / "file").read_bytes() == mapping[:] == b"content"

@@ -73,6 +73,11 @@ Task<Result<bool>> FileIo::PrepareWrite(OpenFilePointer file, uint64_t offset, u
     status = is_append.status();
     co_await AwaitFor(kLockedPageTimeout, kernel_updater_.UpdateLockedFile(inode));
     if (inode->kernel.HasCurrentSize()) file->outdated_sizes.erase(offset);
+  } else if (flags.is_writeback) {
+    // The kernel keeps the refused pages as clean. It can drop them only after the reply.
+    ++inode->kernel.page_generation;
+    std::ignore = host_.kernel.files().InvalidatePages(inode->id(), offset, length);
+    co_return status;
   } else if (!acquires_ownership && !file->outdated_sizes.contains(offset)) {
     co_return status;
   }
