@@ -52,7 +52,9 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thre
   if (thread != 0 && target->last_lookup_time == TimePoint{}) target->new_permission_recipient = 0;
   // If Linux 7.3 discards the reply, stat reports no more than the size that the kernel has.
   if (target->kernel.MayHaveLowSize() || target->NeedsKernelSizeUpdate()) {
-    co_await host_->kernel_updater.UpdateFile(target);
+    do {
+      co_await host_->kernel_updater.UpdateFile(target);
+    } while (target->kernel.is_size_too_high && target->kernel.MayHaveLowSize());
   }
   ReplyTracker& replies = GetReplyTracker();
   for (const auto& entry : replies.ListGuardedEntries(inode)) {

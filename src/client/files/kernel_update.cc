@@ -30,7 +30,10 @@ class KernelUpdate {
     }
     co_await WaitForReloads();
     if (kernel_.is_size_too_high) ++kernel_.size_generation;  // The next update tries again.
-    if (!is_resized) co_return;
+    // After a shrink and a growth, the kernel may have kept a size from before both.
+    const bool may_have_old_size =
+        kernel_.min_recent_size < kernel_.max_old_size && kernel_.max_old_size < GetSize();
+    if (!is_resized || may_have_old_size) co_return;
     kernel_.applied_size_generation = size_generation;
     kernel_.is_size_tracked = true;
   }

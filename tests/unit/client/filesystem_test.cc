@@ -18,6 +18,10 @@ class BlockedKernelCache : public KernelCache {
     file_size = std::max(file_size, size);
     return MakeReadyFuture(Unit{});
   }
+  Future<uint64_t> GetSize(InodeId /*inode*/) override { return MakeReadyFuture(file_size); }
+  SizeReload ReloadSize(InodeId /*inode*/) override {
+    return {Promise<>().GetFuture(), MakeReadyFuture(Unit{})};
+  }
   Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
     return Promise<>().GetFuture();
   }
@@ -362,6 +366,25 @@ TEST_P(FilesystemTest, OpenRaisesTheSizeOfAKernelThatDiscardsEveryReply) {
   ASSERT_OK(WriteFile(0, "/file", "longer"));
   OpenPath(1, "/file", O_RDONLY);
   EXPECT_EQ(blocked_kernel_.file_size, 6);
+}
+
+TEST_P(FilesystemTest, StatLeavesNoKernelSizeFromBeforeAShrinkAndAGrowth) {
+  ASSERT_OK(WriteFile(1, "/file", "old"));
+  ASSERT_OK(WriteFile(0, "/file", "x"));
+  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
+    Filesystem& filesystem = mount.filesystem();
+    const InodeId inode =
+        HIVEFS_CO_TRY(co_await filesystem.Lookup(kRootInode, "file")).target.inode;
+    blocked_kernel_.file_size = 3;
+    filesystem.SetKernelCache(&blocked_kernel_);
+    TaskScope scope;
+    const auto growth =
+        scope.Submit([&] { return filesystem.SetAttributes({}, inode, {.size = 9}); });
+    const AttributeReply reply = HIVEFS_CO_TRY(co_await filesystem.GetAttributes(inode));
+    EXPECT_EQ(reply.attributes.size, 9);
+    EXPECT_EQ(blocked_kernel_.file_size, 9);
+    co_return (co_await growth).status();
+  }));
 }
 
 TEST_P(FilesystemTest, ReapingOfAnotherFileDoesNotFailTheOpenOfARemovedFile) {
