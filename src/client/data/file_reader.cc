@@ -12,6 +12,9 @@ namespace {
 using Kind = FilePart::Kind;
 
 constexpr uint32_t kPageExtentCount = 2048;
+// A small read of a file whose map exceeds the cache would use one extent of each page.
+constexpr uint32_t kSmallPageExtentCount = 16;
+constexpr uint64_t kMaxSmallReadBytes = 128 * kKiB;
 // A chunk is lost if it is absent although this many fresh file maps in a row name it.
 constexpr int kMaxMissingCount = 3;
 
@@ -87,11 +90,13 @@ Task<Result<std::vector<FilePart>>> FileReader::ResolveParts(uint64_t begin, uin
       parts.pop_back();
       co_return parts;
     }
-    HIVEFS_CO_TRY(co_await FetchPage(parts.back().begin));
+    const bool is_small = view_.ExceedsMapBudget() && end - begin <= kMaxSmallReadBytes;
+    HIVEFS_CO_TRY(co_await FetchPage(parts.back().begin,
+                                     is_small ? kSmallPageExtentCount : kPageExtentCount));
   }
 }
 
-Task<Status> FileReader::FetchPage(uint64_t offset) {
+Task<Status> FileReader::FetchPage(uint64_t offset, uint32_t extent_count) {
   if (FileView::PageFetch* other_fetch = view_.FindFetch(offset)) {
     co_await other_fetch->finished.Wait();
     co_return Status();
@@ -100,7 +105,7 @@ Task<Status> FileReader::FetchPage(uint64_t offset) {
   const absl::Cleanup finish_fetch = [&] { view_.FinishFetch(fetch); };
   ShardRouter& router = components_.push.router;
   const ShardId shard = router.GetShardMap()->GetMetadataShard(view_.GetInode()).id;
-  const GetExtentsRequest request{view_.GetInode(), offset, kPageExtentCount};
+  const GetExtentsRequest request{view_.GetInode(), offset, extent_count};
   const GetExtentsReply page = HIVEFS_CO_TRY(co_await router.Call(shard, request));
   view_.InstallPage(fetch, page);
   co_return Status();

@@ -203,6 +203,7 @@ void FileView::AssignCommitted(uint64_t begin, uint64_t end, const std::vector<E
 
 void FileView::TrimCommittedMap(uint64_t offset) {
   if (budget_.count <= budget_.max_count || committed_.size() < kMinTrimmedExtentCount) return;
+  exceeds_map_budget_ = true;
   committed_.EraseRange(0, offset - std::min(offset, kRetainedMapBytes));
   committed_.EraseRange(offset, size_);
 }

@@ -54,6 +54,7 @@ class FileView {
   InodeId GetInode() const { return inode_; }
   uint64_t GetSize() const { return size_; }
   uint64_t GetMappedBytes() const { return mapped_bytes_; }
+  bool ExceedsMapBudget() const { return exceeds_map_budget_; }
   bool NeedsRechunk() const { return needs_rechunk_; }
 
   // Visits consecutive parts of [begin, end) until `visitor` returns false.
@@ -105,6 +106,7 @@ class FileView {
   const InodeId inode_;
   ExtentBudget& budget_;
   size_t budgeted_count_ = 0;
+  bool exceeds_map_budget_ = false;
   // While the file is owned, only this host's commits change it, and the version is not tracked.
   bool is_owned_ = false;
   uint64_t content_version_ = 0;
