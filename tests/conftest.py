@@ -10,6 +10,7 @@ def pytest_addoption(parser):
     group.addoption("--fault-seed", type=int, default=1, help="seed of the fault schedules")
     group.addoption("--fault-seconds", type=int, default=20, help="least duration of fault tests")
     group.addoption("--power-cuts", type=int, default=60, help="number of host power cuts")
+    group.addoption("--full-size", action="store_true", help="do not scale scenarios down")
     group.addoption("--keep-files", action="store_true", help="keep each test's directory")
 
 

@@ -86,3 +86,9 @@ def cluster(start_cluster):
 def mounts(cluster):
     """The two mount points of `cluster`."""
     return cluster.get_mount(0), cluster.get_mount(1)
+
+
+@pytest.fixture
+def choose_size(pytestconfig):
+    """Returns a function that selects the second of two sizes with --full-size."""
+    return lambda small, full: full if pytestconfig.getoption("full_size") else small

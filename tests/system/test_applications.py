@@ -11,10 +11,10 @@ from harness.files import KIB, MIB, assert_trees_equal, generate_bytes
 HEADER_TREE = "/usr/include/linux/netfilter"
 
 
-def test_git_clone_and_fsck(mounts, tmp_path):
+def test_git_clone_and_fsck(mounts, tmp_path, choose_size):
     origin = tmp_path / "origin"
     shutil.copytree(HEADER_TREE, origin)
-    (origin / "blob").write_bytes(generate_bytes(20 * MIB))
+    (origin / "blob").write_bytes(generate_bytes(choose_size(20, 520) * MIB))
     git = "git", "-c", "user.name=test", "-c", "user.email=test@example.invalid", "-C"
     for arguments in (["init"], ["add", "."], ["commit", "-m", "first"]):
         run_command(*git, origin, *arguments)
@@ -84,18 +84,20 @@ def test_fio_verifies_from_another_host(mounts, tmp_path):
     run_command("fio", *job.split(), f"--directory={mounts[1]}", "--verify_only", cwd=tmp_path)
 
 
-def test_linker_pattern_of_small_writes_and_reads(mounts):
-    expected = bytearray(generate_bytes(16 * MIB))
+def test_linker_pattern_of_small_writes_and_reads(cluster, mounts, choose_size):
+    expected = bytearray(generate_bytes(choose_size(16, 256) * MIB))
     generator = random.Random(0)
     with open(mounts[0] / "output", "w+b", buffering=0) as file:
         file.write(expected)
-        for _ in range(5000):
+        for _ in range(choose_size(5000, 100_000)):
             offset = generator.randrange(len(expected) - 10)
             expected[offset : offset + 10] = patch = generator.randbytes(10)
             os.pwrite(file.fileno(), patch, offset)
             offset = generator.randrange(len(expected))
             assert os.pread(file.fileno(), 8 * KIB, offset) == expected[offset : offset + 8 * KIB]
     assert (mounts[1] / "output").read_bytes() == expected
+    nodes = cluster.query_admin("node", "list")["nodes"]
+    print("uploaded bytes:", sum(node["uploaded_bytes"] for node in nodes))
 
 
 def test_tree_published_by_rename_is_whole_after_its_writer_dies(cluster, mounts):

@@ -179,8 +179,8 @@ def test_listing_has_each_stable_entry_once_under_concurrent_change(mounts):
 
 
 @pytest.mark.parametrize("mode", ["ab", "a+b"])
-def test_alternating_appends_keep_every_line(mounts, mode):
-    lines = [b"%d\n" % index for index in range(500)]
+def test_alternating_appends_keep_every_line(mounts, mode, choose_size):
+    lines = [b"%d\n" % index for index in range(choose_size(500, 1000))]
     for index, line in enumerate(lines):
         write_at(mounts[index % 2] / "log", mode, line)
         if index % 7 == 0:
@@ -243,13 +243,13 @@ def test_create_succeeds_while_another_host_creates_and_removes_the_name(mounts)
         list(pool.map(create_and_remove, mounts * 2))
 
 
-def test_concurrent_directory_moves_form_no_cycle(mounts):
+def test_concurrent_directory_moves_form_no_cycle(mounts, choose_size):
     first, second = mounts
     (first / "p/q").mkdir(parents=True)
     (first / "r/s").mkdir(parents=True)
     moves = [(first / "p", first / "r/s/p"), (second / "r", second / "p/q/r")]
     with concurrent.futures.ThreadPoolExecutor(2) as pool:
-        for _ in range(150):
+        for _ in range(choose_size(150, 1000)):
             futures = [pool.submit(try_operation, os.rename, *move) for move in moves]
             results = [future.result() for future in futures]
             assert sum(results) == 1
@@ -309,7 +309,7 @@ def test_unlinked_file_stays_writable(cluster, mounts):
     wait_until(lambda: cluster.assert_consistent()["chunk_count"] == 0)
 
 
-def test_handle_of_a_removed_directory_never_names_a_new_one(cluster, mounts):
+def test_handle_of_a_removed_directory_never_names_a_new_one(cluster, mounts, choose_size):
     writer, holder = mounts
     (writer / "old").mkdir()
     descriptor = os.open(holder / "old", os.O_RDONLY)
@@ -317,7 +317,7 @@ def test_handle_of_a_removed_directory_never_names_a_new_one(cluster, mounts):
         old_inode = os.fstat(descriptor).st_ino
         (writer / "old").rmdir()
         cluster.collect_garbage()
-        for index in range(300):
+        for index in range(choose_size(300, 100_000)):
             (writer / "old" / str(index)).mkdir(parents=True)
         assert old_inode not in {path.stat().st_ino for path in holder.rglob("*")}
         assert not try_operation(lambda: os.stat("0", dir_fd=descriptor))

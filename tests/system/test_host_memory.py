@@ -22,13 +22,13 @@ def create_directory(directory):
         os.mknod(directory / name)
 
 
-def test_repeated_walks_of_a_changing_tree_do_not_accumulate_memory(cluster, mounts):
+def test_repeated_walks_of_a_changing_tree_do_not_accumulate_memory(cluster, mounts, choose_size):
     cluster.kill("host-1")
     with cluster.get_config_path("host-1").open("a") as config:
         config.write('memory = "16MiB"\n')  # Its inode cache holds about half of the tree.
     cluster.start("host-1")
     pid = cluster.list_targets()["host-1"]["pid"]
-    sizes = {str(index): 0 for index in range(DIRECTORY_COUNT)}
+    sizes = {str(index): 0 for index in range(choose_size(DIRECTORY_COUNT, 5000))}
     directory_cycle = itertools.cycle(list(sizes))
 
     def extend_file():
@@ -46,8 +46,9 @@ def test_repeated_walks_of_a_changing_tree_do_not_accumulate_memory(cluster, mou
     with ThreadPoolExecutor(DIRECTORY_COUNT) as pool:
         list(pool.map(create_directory, [mounts[0] / directory for directory in sizes]))
         with repeat_in_threads(extend_file, 1):
-            for _ in range(8):
+            for _ in range(choose_size(8, 4)):
                 list(pool.map(check_directory, sizes))
                 memory_kib.append(get_anonymous_kib(pid))
+    print("memory after each walk, in KiB:", memory_kib)
     # Retaining the inodes of every walk would more than double the memory.
     assert memory_kib[-1] < 1.5 * max(memory_kib[:2]), memory_kib

@@ -13,19 +13,10 @@ import time
 import pytest
 
 from harness.files import MIB, generate_blocks, write_file
+from harness.posix import open_descriptor, requires_root
 from harness.threads import repeat_in_threads
 
 RWF_NOAPPEND = 0x20
-
-
-@contextlib.contextmanager
-def open_descriptor(path, flags):
-    """Unlike open(), it calls no fstat or lseek, which would refresh the kernel's size."""
-    descriptor = os.open(path, flags)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
 
 
 @contextlib.contextmanager
@@ -100,6 +91,15 @@ def test_read_during_an_unlocked_append_sees_no_misplaced_bytes(mounts):
         for index, record in enumerate(records):
             size += os.write(descriptors[index % 2], record)
     assert (mounts[0] / "log").read_bytes() == expected
+
+
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR])
+def test_alternating_appends_through_held_descriptors_keep_every_line(mounts, flags, choose_size):
+    lines = [b"%d\n" % index for index in range(choose_size(100, 1000))]
+    with open_on_each_host(mounts, flags | os.O_APPEND) as descriptors:
+        for index, line in enumerate(lines):
+            os.write(descriptors[index % 2], line)
+    assert [(mount / "log").read_bytes() for mount in mounts] == [b"".join(lines)] * 2
 
 
 def test_append_descriptor_can_be_mapped_after_a_remote_append(mounts):
@@ -258,9 +258,9 @@ def test_append_flag_overwrites_nothing_after_an_open_without_the_ownership(moun
     assert (mounts[0] / "log").read_bytes() == b"first,second"
 
 
+@requires_root
 def test_plain_write_at_an_outdated_size_is_not_refused(mounts):
-    if os.geteuid() != 0:
-        pytest.skip("only root can always see a caller's system call")
+    """Only root can always see a caller's system call."""
     with open_on_each_host(mounts, os.O_RDWR) as (local, remote):
         os.pwrite(remote, b"remote", 0)
         assert ctypes.CDLL(None).write(local, b"de", 2) == 2

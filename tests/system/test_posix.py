@@ -1,33 +1,17 @@
 """POSIX features and limits, changed on one host and checked on another."""
 
-import contextlib
 import errno
 import mmap
 import os
 import stat
 import sys
 
-import pytest
-
 from harness.commands import run_command
 from harness.files import KIB, MIB, generate_bytes, hash_file, write_file
+from harness.posix import USER_ID, expect_errno, requires_root, run_as_user
 
 TIB = 1 << 40
-USER_ID = 12345
 OTHER_ID = 23456
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes user ids")
-
-
-@contextlib.contextmanager
-def expect_errno(error_number):
-    with pytest.raises(OSError, match=os.strerror(error_number)):
-        yield
-
-
-def run_as_user(directory, script):
-    """Returns whether `script` succeeds. It cannot reach `directory` by its absolute path."""
-    command = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
-    return run_command(*command, "sh", "-ec", script, cwd=directory, check=False).returncode == 0
 
 
 def get_permissions(path):

@@ -131,7 +131,8 @@ struct HostInode {
   // The caller of a reply that changes the size zeroes the rest of the last page, at any later
   // time. Returns true if the kernel must therefore discard the next reply (KernelUpdater).
   bool PrepareAttributeReply() {
-    if (kernel.discard_count > 0 && --kernel.discard_count == 0) ++kernel.size_generation;
+    if (kernel.discard_count == 1) ++kernel.size_generation;
+    if (kernel.discard_count > 0) --kernel.discard_count;
     return kernel.discard_count > 0 || NeedsKernelSizeUpdate();
   }
   bool MayHaveHighKernelSize() const { return kernel.max_old_size > state.attributes.size; }

@@ -1,0 +1,33 @@
+"""Descriptors, errno values and other users."""
+
+import contextlib
+import os
+
+import pytest
+
+from harness.commands import run_command
+
+USER_ID = 12345
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+@contextlib.contextmanager
+def expect_errno(error_number):
+    with pytest.raises(OSError, match=os.strerror(error_number)):
+        yield
+
+
+def run_as_user(directory, script):
+    """Returns whether `script` succeeds. It cannot reach `directory` by its absolute path."""
+    command = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+    return run_command(*command, "sh", "-ec", script, cwd=directory, check=False).returncode == 0
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags):
+    """Unlike open(), it calls no fstat or lseek, which would refresh the kernel's size."""
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
