@@ -31,6 +31,11 @@ container has some overlay.
 The first attempt ends before the kernel names the target (101). The host now reads that path from the
 caller's system call, and resolves it on its own thread before the second attempt.
 
+The audit then got `ESTALE` from a `stat` of a moved directory. The move had a timeout of 1 s, in case the
+waiting request holds a lock that it needs, and another process's slow rename held the kernel's rename mutex
+for longer. The timeout now runs only while no such rename, and no lookup of the move, awaits the hive. A second
+thread that looked the directory up meanwhile got no help at all; it does now.
+
 ## What FUSE does not allow
 
 - **A stopped mount and a descheduled caller.** A reply has only relative timeouts, and

@@ -104,10 +104,9 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
   request.DeclareChange(request.inode());
   Semaphore::Permit append_lock;
   if (!flags.is_writeback) {
-    const TimePoint arrival_time = GetTime();
     append_lock = HIVEFS_CO_TRY(
         co_await request.filesystem().LockAppends(file.GetHandle(), flags.open_flags));
-    flags.queue_time = GetTime() - arrival_time;
+    flags.queue_time = GetTime() - request.arrival_time();
     HIVEFS_CO_TRY(co_await RemovePrivileges(request));
   }
   HIVEFS_CO_TRY(co_await request.filesystem().Write(file.GetHandle(), offset,

@@ -12,6 +12,7 @@ namespace {
 
 // The kernel sends one interrupt for the first signal, and none for a later SIGKILL.
 constexpr Duration kKillCheckInterval = 200ms;
+constexpr Duration kSlowRequestAge = 200ms;
 
 // umount(8) examines its target first, and continues after an error.
 bool MayKeepWaiting(FuseRequest& request) {
@@ -35,6 +36,16 @@ std::unique_ptr<FuseRequest> FuseDispatcher::CreateRequest(fuse_req_t request, I
 
 void FuseDispatcher::StartHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler) {
   if (!is_refusing_) tasks_.Spawn(RunHandler(std::move(request), std::move(handler)));
+}
+
+std::vector<pid_t> FuseDispatcher::ListDelayedCallers() const {
+  std::vector<pid_t> callers;
+  for (const auto& [request, is_started] : running_) {
+    if (!request->IsAnswered() && request->arrival_time() + kSlowRequestAge < GetTime()) {
+      callers.push_back(request->thread_id());
+    }
+  }
+  return callers;
 }
 
 void FuseDispatcher::RefuseRequests() {

@@ -28,6 +28,7 @@ class FuseDispatcher {
   // Replies with the errno of `handler`, 0 included, unless that has replied.
   void StartHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler);
 
+  std::vector<pid_t> ListDelayedCallers() const;
   // Answers all running and later requests with ENOTCONN. Running handlers continue.
   void RefuseRequests();
 

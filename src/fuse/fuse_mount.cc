@@ -74,7 +74,7 @@ Result<std::string> PrepareMountPoint(const std::string& path) {
 FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options)
     : options_(std::move(options)),
       polling_([this] { return options_.allows_polling && HasIdleProcessors(); }),
-      stale_retries_(filesystem, access_),
+      stale_retries_(filesystem, access_, [this] { return dispatcher_.ListDelayedCallers(); }),
       dispatcher_(
           {environment, filesystem, notifier_, stale_retries_, write_intake_, page_prefetcher_},
           [this] { LinuxEventLoop::GetCurrent().PollUntil(polling_.RecordReply(GetTime())); }) {}

@@ -51,6 +51,7 @@ class FuseRequest {
   Filesystem& filesystem() const { return context_.filesystem; }
   InodeId inode() const { return inode_; }
   pid_t thread_id() const { return thread_id_; }
+  TimePoint arrival_time() const { return arrival_time_; }
   FuseRequestExtras& extras() { return extras_; }
   Caller GetCaller();
 
@@ -84,6 +85,7 @@ class FuseRequest {
   FuseRequestExtras extras_;
   Caller caller_;
   pid_t thread_id_;
+  const TimePoint arrival_time_ = GetTime();
   std::vector<FuseChange> changes_;
 };
 

@@ -1,5 +1,6 @@
 #include "fuse/stale_retry.h"
 
+#include <algorithm>
 #include <cerrno>
 
 #include "async/wait.h"
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kEntryLifetime = 10s;
 // The waiting request may hold a directory lock that the move needs.
 constexpr Duration kMoveTimeout = 1s;
+constexpr Duration kMoveCheckInterval = 100ms;
 constexpr int kMaxCreateAttemptCount = 16;
 
 }  // namespace
@@ -24,8 +26,16 @@ Task<Result<EntryReply>> StaleRetryHandler::Lookup(pid_t thread_id, InodeId pare
   const std::optional<Entry> existing_file =
       is_create_retry ? TakeEntry(existing_files_, thread_id) : std::nullopt;
 
+  const int own_count = !moving_directories_.empty() && MountAccess::IsOwnThread(thread_id) ? 1 : 0;
+  own_lookup_count_ += own_count;
+  const absl::Cleanup end_lookup = [&] { own_lookup_count_ -= own_count; };
   const EntryReply reply = HIVEFS_CO_TRY(co_await filesystem_.Lookup(parent, name));
-  if (reply.has_moved) {
+  // Only the first lookup reports a move, but all fail until the kernel has moved its entry.
+  const auto is_target = [&](const auto& item) {
+    return item.second.inode == reply.target.inode && !item.second.was_moved;
+  };
+  if (reply.has_moved || std::ranges::any_of(moved_directories_, is_target) ||
+      std::ranges::any_of(moving_directories_, is_target)) {
     RecordEntry(moved_directories_, thread_id, {parent, name, reply.target.inode});
   }
   if (!existing_file) co_return reply;
@@ -82,24 +92,41 @@ std::optional<StaleRetryHandler::Entry> StaleRetryHandler::TakeEntry(EntryMap& e
 }
 
 Task<> StaleRetryHandler::WaitForMovedDirectory(pid_t thread_id) {
-  if (const std::optional<Entry> moved = TakeEntry(moved_directories_, thread_id)) {
-    co_await AwaitFor(kMoveTimeout, MoveKernelEntry(moved->inode));
-    co_await AwaitFor(kMoveTimeout, MoveRenameTarget(thread_id));
+  const std::optional<Entry> moved = TakeEntry(moved_directories_, thread_id);
+  if (!moved) co_return;
+  moving_directories_[thread_id] = *moved;
+  const absl::Cleanup end_move = [&] { moving_directories_.erase(thread_id); };
+  const auto path = co_await filesystem_.GetDirectoryPath(moved->inode);
+  if (!path.ok()) co_return;
+  TaskScope scope;
+  const Future<> move =
+      scope.Submit([&] { return MoveKernelEntries(thread_id, moved->inode, *path); });
+  for (TimePoint deadline = GetTime() + kMoveTimeout; GetTime() < deadline;) {
+    if (co_await AwaitFor(kMoveCheckInterval, move)) break;
+    if (co_await IsMoveAwaitingReply()) deadline = GetTime() + kMoveTimeout;
   }
 }
 
 // A lookup moves the kernel's only entry of `directory`, but not while any rename is in progress.
-Task<Status> StaleRetryHandler::MoveKernelEntry(InodeId directory) {
-  const auto names = HIVEFS_CO_TRY(co_await filesystem_.GetDirectoryPath(directory));
-  while (co_await access_.ResolvePath(names) == ESTALE) co_await SleepFor(1ms);
-  co_return Status();
+Task<> StaleRetryHandler::MoveKernelEntries(pid_t thread_id, InodeId directory,
+                                            std::vector<std::string> path) {
+  while (co_await access_.ResolvePath(path) == ESTALE) co_await SleepFor(1ms);
+  // A rename's first attempt may have ended before its lookup of the target, which can have moved.
+  if (const std::optional<PathArgument> target = co_await GetRenameTarget(thread_id)) {
+    while (co_await access_.ResolvePath(*target) == ESTALE) co_await SleepFor(1ms);
+  }
+  for (auto& [other_thread_id, entry] : moved_directories_) {
+    if (entry.inode == directory) entry.was_moved = true;
+  }
 }
 
-// The first attempt may have ended before its lookup of the target, which can have moved too.
-Task<> StaleRetryHandler::MoveRenameTarget(pid_t thread_id) {
-  const std::optional<PathArgument> target = co_await GetRenameTarget(thread_id);
-  if (!target) co_return;
-  while (co_await access_.ResolvePath(*target) == ESTALE) co_await SleepFor(1ms);
+// True if the move's own lookup, or a rename, waits for the hive instead of for a kernel lock.
+Task<bool> StaleRetryHandler::IsMoveAwaitingReply() {
+  if (own_lookup_count_ > 0) co_return true;
+  for (const pid_t caller : list_delayed_callers_()) {
+    if (!moving_directories_.contains(caller) && co_await GetRenameTarget(caller)) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace hivefs

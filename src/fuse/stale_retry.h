@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -12,8 +13,12 @@ namespace hivefs {
 // second attempt succeed (journal/101-estale-retries.md).
 class StaleRetryHandler {
  public:
-  StaleRetryHandler(Filesystem& filesystem, MountAccess& access)
-      : filesystem_(filesystem), access_(access) {}
+  // `list_delayed_callers` returns the threads of the requests that have long been unanswered.
+  StaleRetryHandler(Filesystem& filesystem, MountAccess& access,
+                    std::function<std::vector<pid_t>()> list_delayed_callers)
+      : filesystem_(filesystem),
+        access_(access),
+        list_delayed_callers_(std::move(list_delayed_callers)) {}
 
   // Like the methods of Filesystem.
   Task<Result<EntryReply>> Lookup(pid_t thread_id, InodeId parent, std::string name);
@@ -28,6 +33,7 @@ class StaleRetryHandler {
     std::string name;
     InodeId inode;
     bool was_returned = false;
+    bool was_moved = false;
     TimePoint time = GetTime();
   };
   using EntryMap = std::map<pid_t, Entry>;
@@ -35,13 +41,16 @@ class StaleRetryHandler {
   static void RecordEntry(EntryMap& entries, pid_t thread_id, Entry entry);
   static std::optional<Entry> TakeEntry(EntryMap& entries, pid_t thread_id);
   Task<> WaitForMovedDirectory(pid_t thread_id);
-  Task<Status> MoveKernelEntry(InodeId directory);
-  Task<> MoveRenameTarget(pid_t thread_id);
+  Task<> MoveKernelEntries(pid_t thread_id, InodeId directory, std::vector<std::string> path);
+  Task<bool> IsMoveAwaitingReply();
 
   Filesystem& filesystem_;
   MountAccess& access_;
-  EntryMap existing_files_;     // What made each thread's create fail.
-  EntryMap moved_directories_;  // What each thread's last lookup found under a new parent.
+  const std::function<std::vector<pid_t>()> list_delayed_callers_;
+  EntryMap existing_files_;      // What made each thread's create fail.
+  EntryMap moved_directories_;   // What each thread's last lookup found under a new parent.
+  EntryMap moving_directories_;  // Those for whose move a request of the thread waits.
+  int own_lookup_count_ = 0;
 };
 
 }  // namespace hivefs

@@ -4,6 +4,8 @@ import concurrent.futures
 import contextlib
 import errno
 import os
+import signal
+import time
 
 import pytest
 
@@ -53,6 +55,24 @@ def test_rename_between_two_open_directories_that_another_host_has_moved(
             left, right = descriptors["left"], descriptors["right"]
             os.rename("source", "target", src_dir_fd=left, dst_dir_fd=right)
         assert (remote / "right/target").stat().st_ino == os.fstat(descriptors["old/source"]).st_ino
+
+
+def test_lookups_of_a_moved_directory_wait_for_a_slow_rename(cluster, mounts):
+    local, remote = mounts
+    for name in ("old", "new", "source", "target", "old/directory"):
+        (local / name).mkdir()
+    (local / "source/file").touch()
+    with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor(3) as pool:
+        stack.callback(os.close, os.open(local / "old/directory", os.O_RDONLY))
+        (remote / "old/directory").rename(remote / "new/directory")
+        stack.enter_context(open(remote / "target/file", "wb"))
+        owner_pid = cluster.list_targets()["host-1"]["pid"]
+        os.kill(owner_pid, signal.SIGSTOP)
+        stack.callback(os.kill, owner_pid, signal.SIGCONT)
+        rename = pool.submit(os.rename, local / "source/file", local / "target/file")
+        time.sleep(0.1)
+        list(pool.map(os.stat, [local / "new/directory"] * 2))
+        assert rename.exception().errno == errno.EBUSY
 
 
 def test_create_succeeds_while_other_hosts_create_and_remove_a_privileged_file(start_cluster):
