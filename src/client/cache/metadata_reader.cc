@@ -11,10 +11,13 @@ constexpr size_t kMaxRecentLookupCount = 4;
 constexpr Duration kRecentLookupLifetime = 20ms;
 // A name whose inode vanishes between the two reads of a lookup is read again.
 constexpr int kMaxLookupAttemptCount = 4;
-// The misses that cause a directory's first page to be prefetched, and then each further page.
-constexpr uint32_t kFirstPageMissCount = 2;
-constexpr uint32_t kNextPageMissCount = 8;
 constexpr uint64_t kInodeToEntryMemoryRatio = 16;
+
+// The number of misses that cause the page after `known_cookie` to be prefetched. Cookies are
+// uniform, so a low one shows a large directory, in which a page prevents few misses.
+uint64_t GetPrefetchMissCount(uint64_t known_cookie) {
+  return known_cookie == 0 ? 2 : std::max<uint64_t>(8, 4 * (INT64_MAX / known_cookie));
+}
 
 TimePoint GetKernelExpiry(const HostInode& inode, const LeaseCache::InterestPointer& interest) {
   if (inode.IsOwned()) return inode.is_in_transition ? TimePoint{} : GetTime() + kLeaseDuration;
@@ -166,9 +169,7 @@ Task<> MetadataReader::PrefetchAfterMiss(HostInodePointer parent, std::string na
   const HostInodePointer target =
       host_.inodes.Find(directory.entries.Find(name).value_or(EntryTarget{}).inode);
   if (target && target->state.owner.journal) co_return;
-  if (++directory.miss_count < (known_cookie == 0 ? kFirstPageMissCount : kNextPageMissCount)) {
-    co_return;
-  }
+  if (++directory.miss_count < GetPrefetchMissCount(known_cookie)) co_return;
   directory.miss_count = 0;
   co_await PrefetchPage(parent, std::min(known_cookie, GetEntryCookie(name) - 1),
                         kMaxReplyEntryCount);
