@@ -67,30 +67,18 @@ def start_hosts(cluster: LocalCluster, arguments: argparse.Namespace) -> Iterato
             host.kill()
 
 
-def get_thread_cpu_seconds(pids: Sequence[int]) -> dict[Path, float]:
-    seconds = {}
-    for pid in pids:
-        for path in Path(f"/proc/{pid}/task").iterdir():
-            with contextlib.suppress(OSError):  # The thread has ended.
-                seconds[path] = int((path / "schedstat").read_text().split()[0]) / 1e9
-    return seconds
-
-
 def publish_files(cluster: LocalCluster, hosts: Hosts, seconds: float, counts: list[int]) -> Report:
     """Adds each host's new files to `counts`."""
     pids = {
         "nodes": cluster.list_pids("node"),
         "hosts": cluster.list_pids("host") + [host.pid for host in hosts],
     }
-    start_cpu = {role: sum(map(get_cpu_seconds, pids[role])) for role in pids}
-    start_thread_cpu = get_thread_cpu_seconds(pids["nodes"])
+    start_cpu = {pid: get_cpu_seconds(pid) for role in pids for pid in pids[role]}
     command = f"publish {time.time() + START_DELAY_SECONDS} {seconds}"
     reports = run_commands(hosts, [command] * len(hosts))
-    cpu = {role: sum(map(get_cpu_seconds, pids[role])) - start_cpu[role] for role in pids}
-    cpu["busiest_node_thread"] = max(
-        end - start_thread_cpu.get(thread, 0)
-        for thread, end in get_thread_cpu_seconds(pids["nodes"]).items()
-    )
+    cpu_by_pid = {pid: get_cpu_seconds(pid) - start for pid, start in start_cpu.items()}
+    cpu = {role: sum(cpu_by_pid[pid] for pid in pids[role]) for role in pids}
+    cpu["busiest_node"] = max(cpu_by_pid[pid] for pid in pids["nodes"])
     new_counts = [report["count"] for report in reports]
     counts[:] = map(sum, zip(counts, new_counts))
     return {

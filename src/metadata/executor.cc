@@ -62,7 +62,7 @@ Task<Result<EmptyReply>> Executor::Handle(VoteRequest request) {
 }
 
 Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
-  const std::pair running_key(request.mount, request.request_id);
+  const std::tuple running_key(request.mount.journal, request.mount.epoch, request.request_id);
   while (!running_requests_.insert(running_key).second) co_await request_finished_.Wait();
   const absl::Cleanup end_request = [&] {
     running_requests_.erase(running_key);
@@ -93,10 +93,12 @@ Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
   const auto* lock = std::get_if<SetLockOperation>(&operation);
   if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
 
-  const Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
+  Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
+  Outcome outcome = MakeOutcome(plan);
   Steps local_steps;
+  local_steps.reserve(plan.steps.size());
   std::map<ShardId, Steps> remote_steps;
-  for (Step step : plan.steps) {
+  for (Step& step : plan.steps) {
     if (auto* link = std::get_if<LinkStep>(&step);
         link != nullptr && link->inode == release.owned.inode) {
       link->released_generation = release.owned.generation;
@@ -111,11 +113,11 @@ Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
       co_return MakeError(ErrorCode::kFailedPrecondition, "a transaction cannot commit records");
     }
     co_return co_await coordinator_.RunTransaction(
-        {context_.replica.GetShardId(), {key, MakeOutcome(plan)}, std::move(local_steps)},
+        {context_.replica.GetShardId(), {key, std::move(outcome)}, std::move(local_steps)},
         remote_steps, plan.moves_directory ? std::get_if<RenameOperation>(&operation) : nullptr);
   }
   HIVEFS_CO_TRY(co_await context_.Propose(
-      ExecuteCommand{key, std::move(local_steps), MakeOutcome(plan), release.unprepared}));
+      ExecuteCommand{key, std::move(local_steps), std::move(outcome), release.unprepared}));
   if (lock != nullptr) lock_changed_.NotifyAll();
   co_return Status();
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <absl/container/flat_hash_set.h>
 
 #include "async/semaphore.h"
 #include "metadata/coordinator.h"
@@ -45,7 +45,8 @@ class Executor {
   HostCaller& hosts_;
   Coordinator coordinator_;
   std::map<ShardId, SerialRange> serial_ranges_;
-  std::set<std::pair<MountId, uint64_t>> running_requests_;
+  // Journal, mount epoch and request id.
+  absl::flat_hash_set<std::tuple<JournalId, uint64_t, uint64_t>> running_requests_;
   Notifier request_finished_;
   Notifier lock_changed_;
   // Proposals run here and not in their handlers, which a closed connection may cancel.

@@ -83,7 +83,7 @@ class LeaseTable {
   TimePoint next_idle_check_;
   uint64_t last_generation_ = 0;
   uint64_t last_invalidation_serial_ = 0;
-  std::map<JournalId, Host> hosts_;
+  absl::node_hash_map<JournalId, Host> hosts_;
   absl::node_hash_map<InodeId, Group> groups_;
   std::deque<NarrowInterest> narrow_interests_;  // In the order of their grants.
   TaskScope scope_;

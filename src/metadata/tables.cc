@@ -52,6 +52,9 @@ void Tables::Reload() {
   stored_summary_ = EncodeToString(summary_);
   inode_cache_.clear();
   old_inode_cache_.clear();
+  max_inode_ = MakeInodeId(summary_.next_serial, 0);
+  // Only a damaged store has an unallocated inode, which fsck must be able to read.
+  if (!ListInodes(MakeKey(kInodeTag), max_inode_, 1).empty()) max_inode_ = {UINT64_MAX};
   journal_cache_.clear();
 }
 
@@ -112,6 +115,7 @@ std::shared_ptr<const Inode> Tables::ShareInode(InodeId id) {
     return cached->second;
   }
   if (auto old = old_inode_cache_.extract(id)) return CacheInode(std::move(old.mapped()));
+  if (id > max_inode_) return kAbsentInode;
   std::optional<Inode> inode = Find<Inode>(MakeKey(kInodeTag, id));
   return inode ? CacheInode(std::make_shared<const Inode>(*std::move(inode))) : kAbsentInode;
 }
@@ -125,6 +129,7 @@ void Tables::PutInode(Inode inode) {
   inode.version = log_index_;
   UpdateIndexes(inode.id, *ShareInode(inode.id), inode);
   Put(MakeKey(kInodeTag, inode.id), inode);
+  max_inode_ = std::max(max_inode_, inode.id);
   CacheInode(std::make_shared<const Inode>(std::move(inode)));
 }
 

@@ -109,6 +109,7 @@ class Tables {
   ShardSummary summary_;
   std::string stored_summary_;
   std::vector<ReferenceDelta> deltas_;
+  InodeId max_inode_;  // No higher inode exists, so most creates need no read of the store.
   // Two generations; the first takes precedence.
   absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> inode_cache_;
   absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> old_inode_cache_;
