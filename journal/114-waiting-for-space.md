@@ -15,6 +15,9 @@ The flush thread waits, checkpoints stop, and the Raft log fills. That is a stal
 handles. [111](111-full-pools-and-operator-gaps.md) had assumed that the wait would be on an event loop; only a write
 stall is, once three write buffers are full. A failed sync still ends the node.
 
+With three real 300 MiB tmpfs disks filled by `cat /dev/zero`, reads and removals went on, writers got `ENOSPC`, and GC
+waited. After the files were removed, `drain`, `gc --wait` and `fsck --deep` finished with no restart.
+
 ## Removals in an exhausted pool
 
 A removal waited for its directory's records, which were queued behind a write that needed space. So a program
