@@ -39,6 +39,8 @@ of the pool and the moves. A sample of 57 million chunks then read back correctl
 
 ## Open
 
+[154](154-counting-and-fsck-at-scale.md) continues from here.
+
 - A large epoch is slow to survive leader changes, since only the leader holds the sorted deltas. Sealing
   in bounded parts would fix that, and would also bound the outbox, which took about 100 bytes per copy.
 - Repair fetches in hash order, which costs its source one random read per chunk. That suits 64 KiB.
