@@ -9,6 +9,8 @@ import json
 import os
 import shutil
 import statistics
+import sys
+import sysconfig
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -29,6 +31,7 @@ from stamped_files import compute_percentiles
 HOT_CHUNK_SIZE = 4096
 MAX_CLONE_SIZE = 1 << 30
 TOOLCHAIN_HEADERS = Path("/usr/include/asm-generic")
+TOOLCHAIN_SCRIPT = "import argparse, asyncio, email.parser, json, unittest; print(json.__file__)"
 
 
 def summarize_node_cpu(seconds: list[float]) -> Report:
@@ -67,7 +70,29 @@ HOST_MEMORY_MEASURES: dict[str, Callable[[int], int]] = {
 }
 
 
-def start_toolchain(mounts: list[Path]) -> Report:
+def run_on_all_hosts(mounts: list[Path], run_program: Callable[[Path], None]) -> Report:
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(128) as executor:
+        list(executor.map(run_program, mounts))
+    return {"hosts": len(mounts), "seconds": round(time.monotonic() - start_time, 2)}
+
+
+def install_python(directory: Path) -> None:
+    """Copies this interpreter and its standard library."""
+    library = Path(sysconfig.get_path("stdlib"))
+    ignore = shutil.ignore_patterns("config-*", "site-packages", "test")
+    shutil.copytree(library, directory / sys.platlibdir / library.name, ignore=ignore)
+    (directory / "bin").mkdir()
+    shutil.copy(sys.executable, directory / "bin/python")
+
+
+def start_python(mount: Path) -> None:
+    output = run_command(mount / "python/bin/python", "-IBS", "-c", TOOLCHAIN_SCRIPT)
+    if not output.startswith(bytes(mount)):
+        raise ValueError(f"the interpreter on {mount} imported {output!r}")
+
+
+def read_headers(mounts: list[Path]) -> Report:
     """Installs a program and headers on one host. Every host runs it, and it reads the headers."""
     shutil.copytree(TOOLCHAIN_HEADERS, mounts[0] / "toolchain")
     shutil.copy("/usr/bin/cat", mounts[0] / "toolchain")
@@ -79,10 +104,7 @@ def start_toolchain(mounts: list[Path]) -> Report:
         if run_command(mount / "toolchain/cat", *paths) != expected:
             raise ValueError(f"the headers differ on {mount}")
 
-    start_time = time.monotonic()
-    with ThreadPoolExecutor(128) as executor:
-        list(executor.map(run_program, mounts))
-    return {"hosts": len(mounts), "seconds": round(time.monotonic() - start_time, 2)}
+    return run_on_all_hosts(mounts, run_program)
 
 
 def run_density(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
@@ -97,7 +119,7 @@ def run_density(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
             "frames": executor.submit(run_mount_benchmark, mounts[0::4], *frame_flags),
             "images": executor.submit(run_mount_benchmark, mounts[1::4], *image_flags),
             "reads": executor.submit(run_mount_benchmark, mounts[2::4], *read_flags),
-            "toolchain": executor.submit(start_toolchain, mounts[3::4]),
+            "toolchain": executor.submit(read_headers, mounts[3::4]),
         }
         report: Report = {name: load.result() for name, load in loads.items()}
     for role, role_pids in pids.items():
@@ -116,9 +138,12 @@ def run_density(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
 def run_hot_file(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
     mounts = cluster.list_mounts()
     flags = ("--workload=hot-read", f"--file-size={arguments.size}", "--keep")
+    install_python(mounts[0] / "python")
+    run_command(HIVEFS, "drain", mounts[0])
     return {
         "image": measure_node_cpu(cluster, lambda: run_mount_benchmark(mounts, *flags)),
-        "toolchain": measure_node_cpu(cluster, lambda: start_toolchain(mounts)),
+        "headers": measure_node_cpu(cluster, lambda: read_headers(mounts)),
+        "python": measure_node_cpu(cluster, lambda: run_on_all_hosts(mounts, start_python)),
     }
 
 

@@ -35,6 +35,13 @@ Task<> Leader::StartTerm() {
   started_.NotifyAll();
 }
 
+Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
+  const bool is_mount_storm = !ordinary_mounts_.ConsumeToken(GetTime());
+  RegisterReply reply = HIVEFS_CO_TRY(co_await context_.Propose(std::move(command)));
+  reply.is_mount_storm = is_mount_storm;
+  co_return reply;
+}
+
 Task<Result<EmptyReply>> Leader::EvictJournal(JournalId journal) {
   for (bool is_complete = false; !is_complete;) {
     is_complete = HIVEFS_CO_TRY(co_await context_.Propose(EvictCommand{journal}));

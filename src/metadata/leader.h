@@ -6,6 +6,7 @@
 #include "metadata/reaper.h"
 #include "metadata/rechunker.h"
 #include "metadata/sealed_run.h"
+#include "rpc/rate_limiter.h"
 
 namespace hivefs::metadata {
 
@@ -32,7 +33,7 @@ class Leader {
     } else if constexpr (requires { audit_source_.Handle(request); }) {
       co_return co_await audit_source_.Handle(std::move(request));
     } else if constexpr (std::is_same_v<Request, RegisterRequest>) {
-      co_return co_await context_.Propose(RegisterCommand{request, caller});
+      co_return co_await RegisterMount({request, caller});
     } else if constexpr (std::is_same_v<Request, EvictJournalRequest>) {
       co_return co_await EvictJournal(request.journal);
     } else {
@@ -50,6 +51,7 @@ class Leader {
   }
 
   Task<> StartTerm();
+  Task<Result<RegisterReply>> RegisterMount(RegisterCommand command);
   Task<Result<EmptyReply>> EvictJournal(JournalId journal);
   // A host acts only under the journal ids that it registered.
   Status AdmitCaller(const Identity& caller, JournalId journal);
@@ -57,6 +59,7 @@ class Leader {
   const ShardContext& context_;
   bool is_started_ = false;
   Notifier started_;
+  RateLimiter ordinary_mounts_{100ms, 10};
   LeaseTable leases_;
   HostCaller hosts_;
   ReadService reads_;

@@ -67,6 +67,11 @@ Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest reques
   const JournalId silent_owner =
       HIVEFS_CO_TRY(co_await hosts_.RecallForRead(request.directory, request.header));
   if (silent_owner) request.header.silent_owners.push_back({silent_owner});
+  const bool uses_cache = request.accepts_encoded_entries && request.with_inodes && !silent_owner;
+  if (uses_cache && listings_.FindPage(request) != nullptr) {
+    HIVEFS_CO_TRY(co_await window_.ConfirmLeadership());
+    if (auto reply = FindCachedListing(request)) co_return *std::move(reply);
+  }
   EntryPage page = HIVEFS_CO_TRY(co_await ReadEntryPage(request));
 
   const Inode directory = HIVEFS_CO_TRY(GetDirectory(request.directory));
@@ -85,7 +90,26 @@ Task<Result<ReadDirectoryReply>> ReadService::Handle(ReadDirectoryRequest reques
     for (const auto& [name, value] : inode->xattrs) xattr_bytes += name.size() + value.size();
     entry.view = MakeView(request.header, *std::move(inode));
   }
+  const auto is_cacheable = [this](const DirectoryEntry& entry) {
+    return entry.view ? entry.view->is_cacheable : !context_.IsLocal(entry.inode);
+  };
+  if (uses_cache && reply.is_cacheable && std::ranges::all_of(reply.entries, is_cacheable))
+    listings_.AddPage(request, reply);
   co_return reply;
+}
+
+std::optional<ReadDirectoryReply> ReadService::FindCachedListing(
+    const ReadDirectoryRequest& request) {
+  const ListingCache::Page* page = listings_.FindPage(request);
+  if (page == nullptr) return std::nullopt;
+  ReadDirectoryReply reply{.lease = GrantLease(request.header, {}),
+                           .is_end = page->is_end,
+                           .is_cacheable = true,
+                           .encoded_entries = page->encoded_entries};
+  for (const auto& [group, version] : page->group_versions) {
+    if (!AddGroupInterest(request.header, group)) return std::nullopt;
+  }
+  return reply;
 }
 
 Task<Result<EntryPage>> ReadService::ReadEntryPage(const ReadDirectoryRequest& request) {
@@ -193,8 +217,12 @@ LeaseGrant ReadService::GrantLease(const ReadHeader& header, JournalId silent_ow
 }
 
 bool ReadService::AddInterest(const ReadHeader& header, const Inode& inode) {
-  return !inode.owner.journal && !context_.intents.HasIntentInGroup(inode.cache_group) &&
-         leases_.AddInterest(header.mount.journal, inode.cache_group);
+  return !inode.owner.journal && AddGroupInterest(header, inode.cache_group);
+}
+
+bool ReadService::AddGroupInterest(const ReadHeader& header, InodeId group) {
+  return !context_.intents.HasIntentInGroup(group) &&
+         leases_.AddInterest(header.mount.journal, group);
 }
 
 InodeView ReadService::MakeView(const ReadHeader& header, Inode inode) {
@@ -205,9 +233,8 @@ InodeView ReadService::MakeView(const ReadHeader& header, Inode inode) {
 InodeView ReadService::MakeSingleView(const ReadHeader& header, Inode inode) {
   InodeView view = MakeView(header, std::move(inode));
   const InodeId group = GetNarrowGroup(view.inode.id);
-  view.has_narrow_interest = !view.is_cacheable && !view.inode.owner.journal &&
-                             !context_.intents.HasIntentInGroup(group) &&
-                             leases_.AddInterest(header.mount.journal, group);
+  view.has_narrow_interest =
+      !view.is_cacheable && !view.inode.owner.journal && AddGroupInterest(header, group);
   return view;
 }
 

@@ -4,6 +4,7 @@
 #include "metadata/incomplete_entries.h"
 #include "metadata/leadership_window.h"
 #include "metadata/lease_table.h"
+#include "metadata/listing_cache.h"
 #include "metadata/shard_context.h"
 
 namespace hivefs::metadata {
@@ -43,12 +44,14 @@ class ReadService {
   Task<Result<ListJournalsReply>> Handle(ListJournalsRequest request);
 
  private:
+  std::optional<ReadDirectoryReply> FindCachedListing(const ReadDirectoryRequest& request);
   Task<Result<EntryPage>> ReadEntryPage(const ReadDirectoryRequest& request);
   Result<Inode> GetInode(InodeId id);
   Result<Inode> GetDirectory(InodeId id);
   LeaseGrant GrantLease(const ReadHeader& header, JournalId silent_owner);
   // Returns whether the host may cache `inode`, or the entries if it is a directory.
   bool AddInterest(const ReadHeader& header, const Inode& inode);
+  bool AddGroupInterest(const ReadHeader& header, InodeId group);
   InodeView MakeView(const ReadHeader& header, Inode inode);
   // Falls back to the narrow group.
   InodeView MakeSingleView(const ReadHeader& header, Inode inode);
@@ -57,6 +60,7 @@ class ReadService {
   LeaseTable& leases_;
   HostCaller& hosts_;
   LeadershipWindow window_{context_.replica};
+  ListingCache listings_{context_.tables};
 };
 
 }  // namespace hivefs::metadata

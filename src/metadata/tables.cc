@@ -128,12 +128,14 @@ std::optional<Inode> Tables::FindInode(InodeId id) {
 void Tables::PutInode(Inode inode) {
   inode.version = log_index_;
   UpdateIndexes(inode.id, *ShareInode(inode.id), inode);
+  ++group_versions_[GetVersionIndex(inode.cache_group)];
   Put(MakeKey(kInodeTag, inode.id), inode);
   max_inode_ = std::max(max_inode_, inode.id);
   CacheInode(std::make_shared<const Inode>(std::move(inode)));
 }
 
 void Tables::DeleteInode(const Inode& inode) {
+  ++group_versions_[GetVersionIndex(inode.cache_group)];
   UpdateIndexes(inode.id, inode, Inode{});
   Delete(MakeKey(kInodeTag, inode.id));
   UncacheInode(inode.id);

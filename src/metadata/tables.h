@@ -22,6 +22,8 @@ class Tables {
   void BeginCommand(uint64_t log_index) { log_index_ = log_index; }
   void EndCommand();
   uint64_t log_index() const { return log_index_; }
+  // Changes with each inode of the cache group, and so with a directory's entries.
+  uint64_t GetGroupVersion(InodeId group) const { return group_versions_[GetVersionIndex(group)]; }
 
   template <typename Value>
   std::optional<Value> Find(std::string_view key) {
@@ -100,12 +102,16 @@ class Tables {
   }
 
  private:
+  static constexpr size_t kGroupVersionCount = 4093;  // A prime. Groups share the counters.
+
+  static size_t GetVersionIndex(InodeId group) { return group.value % kGroupVersionCount; }
   void UpdateIndexes(InodeId id, const Inode& before, const Inode& after);
   std::shared_ptr<const Inode> CacheInode(std::shared_ptr<const Inode> inode);
   void UncacheInode(InodeId id);
 
   ShardStore& store_;
   uint64_t log_index_ = 0;
+  std::array<uint64_t, kGroupVersionCount> group_versions_{};
   ShardSummary summary_;
   std::string stored_summary_;
   std::vector<ReferenceDelta> deltas_;

@@ -69,6 +69,7 @@ struct RegisterReply {
   std::vector<RetainedFile> retained_files;
   // These have locks of kInheritedLockOwner, which the host ends after its replay.
   std::vector<InodeId> locked_inodes;
+  bool is_mount_storm = false;  // Many hosts are registering at once.
 };
 
 // Fences earlier mounts and ends their shared locks. It precedes a mount's first change on a shard.
@@ -243,6 +244,7 @@ struct ReadDirectoryReply {
   std::vector<DirectoryEntry> entries;  // In cookie order, without the dot names.
   bool is_end = false;
   bool is_cacheable = false;
+  Buffer encoded_entries;  // Unless empty, it replaces `entries`.
 };
 
 struct ReadDirectoryRequest {
@@ -254,6 +256,7 @@ struct ReadDirectoryRequest {
   uint64_t after_cookie = 0;
   uint32_t max_count = kMaxReplyEntryCount;
   bool with_inodes = true;
+  bool accepts_encoded_entries = false;
 };
 
 struct GetExtentsReply {

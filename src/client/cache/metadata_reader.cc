@@ -214,8 +214,13 @@ Task<Result<ReadDirectoryReply>> MetadataReader::FetchPage(HostInodePointer pare
                                                            size_t max_count) {
   LeaseCache::Read read(host_.leases, parent->id());
   const auto count = static_cast<uint32_t>(std::min<size_t>(max_count, kMaxReplyEntryCount));
-  ReadDirectoryReply page = HIVEFS_CO_TRY(
-      co_await read.Call(ReadDirectoryRequest{{}, parent->id(), after_cookie, count}));
+  ReadDirectoryReply page =
+      HIVEFS_CO_TRY(co_await read.Call(ReadDirectoryRequest{.directory = parent->id(),
+                                                            .after_cookie = after_cookie,
+                                                            .max_count = count,
+                                                            .accepts_encoded_entries = true}));
+  if (!page.encoded_entries.empty())
+    page.entries = HIVEFS_CO_TRY(Decode<std::vector<DirectoryEntry>>(page.encoded_entries));
   if (DirectoryCache* entries = GetFillableEntries(*parent, read, page.is_cacheable)) {
     entries->PutPage(after_cookie, page);
     host_.inodes.UpdateCharge(*parent);

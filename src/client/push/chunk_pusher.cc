@@ -45,7 +45,17 @@ void ChunkPusher::EnqueueChunks(const PendingChunkList& chunks) {
   if (!std::exchange(is_dispatching_, true)) scope_.Spawn(DispatchBatches());
 }
 
+void ChunkPusher::Resume() {
+  resume_time_ = TimePoint::min();
+  resumed_.NotifyAll();
+}
+
+Task<> ChunkPusher::WaitUntilResumed() {
+  if (GetTime() < resume_time_) co_await AwaitUntil(resume_time_, resumed_.Wait());
+}
+
 Task<> ChunkPusher::DispatchBatches() {
+  co_await WaitUntilResumed();
   while (!queue_.empty()) {
     PendingChunkList chunks;
     uint64_t byte_count = 0;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "async/notifier.h"
 #include "async/semaphore.h"
 #include "client/journal/journal.h"
 #include "client/push/pending_chunk.h"
@@ -20,6 +21,11 @@ class ChunkPusher {
   // The Prepare of `chunks` has committed.
   void EnqueueChunks(const PendingChunkList& chunks);
 
+  // Starts no upload until `resume_time` or the next call of Resume.
+  void PauseUntil(TimePoint resume_time) { resume_time_ = resume_time; }
+  void Resume();
+  Task<> WaitUntilResumed();
+
  private:
   Task<> DispatchBatches();
   Task<> StoreBatch(PendingChunkList chunks, Semaphore::Permit permit);
@@ -37,6 +43,8 @@ class ChunkPusher {
   Semaphore in_flight_bytes_;
   std::deque<std::shared_ptr<PendingChunk>> queue_;
   bool is_dispatching_ = false;
+  TimePoint resume_time_ = TimePoint::min();
+  Notifier resumed_;
   TaskScope scope_;
 };
 

@@ -85,6 +85,7 @@ Task<Status> PushComponents::WaitForWriteCapacity(const uint64_t& file_backlog_b
 
 // A writer that waits for the backlog to shrink cannot enlarge any batch.
 void PushComponents::LimitPrepareDelays() {
+  pusher.Resume();
   for (auto& [id, shard] : shards) shard.LimitPrepareDelay();
 }
 

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kRegistrationTimeout = 1s;
 constexpr Duration kFullPoolCheckInterval = 10s;
 constexpr Duration kStallCheckInterval = 1s;
+constexpr Duration kMaxReplayDelay = 5s;
+constexpr Duration kReplayTimePerMiB = 10ms;  // On a link of 1 Gbit/s.
 constexpr uint64_t kOperationSlackBytes = 1 * kKiB;
 
 RegisterRequest MakeRegisterRequest(const Journal& journal, const JournalRecovery& recovery) {
@@ -27,6 +29,16 @@ Task<Result<ShardRegistrations>> RegisterMount(ShardRouter& router, RegisterRequ
   router.GetEndpoint().AnnounceJournal(request.mount.journal);
   router.KeepNodesConnected();
   return RegisterWithShards(router, request, GetTime() + kRegistrationTimeout);
+}
+
+// Spreads the replays of a storm over the time that they can spare
+// (journal/167-replay-spreading.md).
+Duration ChooseReplayDelay(const ShardRegistrations& registrations, uint64_t backlog_bytes) {
+  const auto reports_storm = [](const auto& entry) { return entry.second.is_mount_storm; };
+  const Duration spare_time =
+      kMaxReplayDelay - (static_cast<int64_t>(backlog_bytes / kMiB) * kReplayTimePerMiB);
+  if (spare_time <= 0s || std::ranges::none_of(registrations, reports_storm)) return {};
+  return Duration(GenerateRandom() % spare_time.count());
 }
 
 }  // namespace
@@ -59,6 +71,10 @@ Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& 
   RecordsByShard records = HIVEFS_CO_TRY(DecodeRecoveredRecords(recovery, *router.GetShardMap()));
   // All shards hold their journal space before any releases some.
   for (auto& [id, shard] : components->shards) shard.LoadRecoveredRecords(std::move(records[id]));
+  if (!recovery.records.empty()) {
+    components->pusher.PauseUntil(
+        start_time + ChooseReplayDelay(registrations, components->throttle.GetBacklogBytes()));
+  }
   for (auto& [id, shard] : components->shards) {
     if (registrations.contains(id)) {
       shard.StartReplay(std::move(registrations[id]));
@@ -74,6 +90,7 @@ Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& 
 
 Task<> RecordPipeline::ReportReplay(size_t record_count, TimePoint start_time) {
   components_->uploader.SetReplaying(true);
+  co_await components_->pusher.WaitUntilResumed();
   if (!(co_await WaitUntilAllCommitted()).ok()) co_return;
   components_->uploader.SetReplaying(false);
   spdlog::info("replayed {} records in {} ms", record_count, (GetTime() - start_time) / 1ms);

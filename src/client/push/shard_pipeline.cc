@@ -72,6 +72,7 @@ void ShardPipeline::StartReplay(RegisterReply registration,
 }
 
 Task<> ShardPipeline::FinishReplay(RegisterReply registration) {
+  co_await components_.pusher.WaitUntilResumed();
   if (!(co_await WaitUntilCommitted(last_sequence_)).ok()) co_return;
   if (registration.has_earlier_prepares || !registration.owned_inodes.empty()) {
     next_commit_.release_earlier_prepares = registration.has_earlier_prepares;
@@ -346,6 +347,7 @@ void ShardPipeline::AddBacklog(HostStatus& status) const {
 Task<Status> ShardPipeline::WaitUntil(std::function<bool()> condition) {
   while (!condition()) {
     HIVEFS_CO_TRY(components_.failure);
+    components_.pusher.Resume();
     co_await progress_.Wait();
   }
   co_return Status();
