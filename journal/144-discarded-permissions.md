@@ -36,6 +36,11 @@ waiting request holds a lock that it needs, and another process's slow rename he
 for longer. The timeout now runs only while no such rename, and no lookup of the move, awaits the hive. A second
 thread that looked the directory up meanwhile got no help at all; it does now.
 
+## Two hosts remove one tree
+
+The slower `rm -rf` failed with `ESTALE`, because the hive had already reaped a directory that it had open. The
+host now answers for such a directory as it does before the reaping: no links, and no entries.
+
 ## What FUSE does not allow
 
 - **A stopped mount and a descheduled caller.** A reply has only relative timeouts, and

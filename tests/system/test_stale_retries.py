@@ -75,6 +75,22 @@ def test_lookups_of_a_moved_directory_wait_for_a_slow_rename(cluster, mounts):
         assert rename.exception().errno == errno.EBUSY
 
 
+def test_open_directory_that_another_host_has_removed_is_empty(cluster, mounts):
+    local, remote = mounts
+    (remote / "directory").mkdir()
+    descriptor = os.open(local / "directory", os.O_RDONLY)
+    try:
+        (remote / "directory").rmdir()
+        cluster.collect_garbage()
+        assert os.fstat(descriptor).st_nlink == 0
+        assert os.listdir(descriptor) == []
+        for call in (os.stat, os.unlink, os.rmdir, os.mkdir):
+            with pytest.raises(FileNotFoundError):
+                call("entry", dir_fd=descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def test_create_succeeds_while_other_hosts_create_and_remove_a_privileged_file(start_cluster):
     """Only the kernel may decide to open a set-user-ID file, or one of another user."""
     cluster = start_cluster(hosts=3)

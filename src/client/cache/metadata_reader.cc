@@ -24,6 +24,17 @@ TimePoint GetKernelExpiry(const HostInode& inode, const LeaseCache::InterestPoin
   return interest ? interest->GetExpiry() : TimePoint{};
 }
 
+bool IsMissingInode(const Status& status) {
+  return status.code() == ErrorCode::kErrno && status.ToErrno() == ESTALE;
+}
+
+// A removed directory has no entries.
+template <typename Reply>
+Result<Reply> ConvertMissingDirectory(Result<Reply> reply) {
+  if (IsMissingInode(reply.status())) return Status::FromErrno(ENOENT);
+  return reply;
+}
+
 Result<HostInodePointer> RequireDirectory(Result<HostInodePointer> inode) {
   if (inode.ok() && !(*inode)->directory) return Status::FromErrno(ENOTDIR);
   return inode;
@@ -70,7 +81,13 @@ Task<Result<bool>> MetadataReader::RefreshInode(HostInodePointer inode) {
     const std::vector<Operation> changes =
         HIVEFS_CO_TRY(co_await host_.pipeline->ReplayOrListChanges(id));
     LeaseCache::Read read(host_.leases, id);
-    GetInodeReply reply = HIVEFS_CO_TRY(co_await read.Call(GetInodeRequest{.inode = id}));
+    Result<GetInodeReply> result = co_await read.Call(GetInodeRequest{.inode = id});
+    // The hive does not keep a removed directory for the processes that have it open.
+    if (inode->directory && IsMissingInode(result.status())) {
+      inode->state.attributes.link_count = 0;
+      co_return true;
+    }
+    GetInodeReply reply = HIVEFS_CO_TRY(std::move(result));
     if (!changes.empty() && reply.view.inode.owner.journal == host_.mount.journal) {
       // After its replay, the inode may have later changes.
       if (!host_.pipeline->HasUncommittedRecords(id)) continue;
@@ -136,7 +153,8 @@ Task<Result<HostInodePointer>> MetadataReader::LookupOnce(HostInodePointer paren
 Task<Result<HostInodePointer>> MetadataReader::FetchEntry(HostInodePointer parent,
                                                           std::string name) {
   LeaseCache::Read read(host_.leases, parent->id());
-  LookupReply reply = HIVEFS_CO_TRY(co_await read.Call(LookupRequest{{}, parent->id(), name}));
+  LookupReply reply = HIVEFS_CO_TRY(
+      ConvertMissingDirectory(co_await read.Call(LookupRequest{{}, parent->id(), name})));
   DirectoryEntry entry = std::move(reply.entry).value_or(DirectoryEntry{});
   if (DirectoryCache* entries = GetFillableEntries(*parent, read, reply.is_cacheable)) {
     entries->Put(name, {entry.inode, entry.type});
@@ -214,11 +232,11 @@ Task<Result<ReadDirectoryReply>> MetadataReader::FetchPage(HostInodePointer pare
                                                            size_t max_count) {
   LeaseCache::Read read(host_.leases, parent->id());
   const auto count = static_cast<uint32_t>(std::min<size_t>(max_count, kMaxReplyEntryCount));
-  ReadDirectoryReply page =
-      HIVEFS_CO_TRY(co_await read.Call(ReadDirectoryRequest{.directory = parent->id(),
-                                                            .after_cookie = after_cookie,
-                                                            .max_count = count,
-                                                            .accepts_encoded_entries = true}));
+  const ReadDirectoryRequest request{.directory = parent->id(),
+                                     .after_cookie = after_cookie,
+                                     .max_count = count,
+                                     .accepts_encoded_entries = true};
+  ReadDirectoryReply page = HIVEFS_CO_TRY(ConvertMissingDirectory(co_await read.Call(request)));
   if (!page.encoded_entries.empty())
     page.entries = HIVEFS_CO_TRY(Decode<std::vector<DirectoryEntry>>(page.encoded_entries));
   if (DirectoryCache* entries = GetFillableEntries(*parent, read, page.is_cacheable)) {

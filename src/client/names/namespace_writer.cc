@@ -317,7 +317,9 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
                                                         bool awaits_directories) {
   std::erase(participants, nullptr);
   for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
-    host_.inodes.Find(change.directory)->directory->owned_names.erase(change.name);
+    const HostInodePointer parent = host_.inodes.Find(change.directory);
+    if (parent->state.attributes.link_count == 0) co_return Status::FromErrno(ENOENT);
+    parent->directory->owned_names.erase(change.name);
   }
   std::map<InodeId, LeaseCache::InterestPointer> interests;
   for (const HostInodePointer& inode : participants) {
