@@ -64,3 +64,17 @@ def test_promises_hold_under_all_faults(start_audit, pytestconfig):
         schedule.run_quorum_loss()
         schedule.run_round()
     assert_promises_hold(audit, "visibility")
+
+
+def test_promises_hold_under_journal_faults(start_audit, pytestconfig):
+    audit, schedule = start_audit()
+    while audit.get_elapsed_seconds() < pytestconfig.getoption("fault_seconds"):
+        schedule.run_journal_faults()
+    assert_promises_hold(audit, "salvage", "eviction")
+
+
+def test_promises_hold_in_a_full_pool(start_audit, pytestconfig):
+    audit, schedule = start_audit(node_capacity="512MiB", journal_size="8MiB")
+    while audit.get_elapsed_seconds() < pytestconfig.getoption("fault_seconds"):
+        schedule.run_full_pool()
+    assert_promises_hold(audit, "full pool")

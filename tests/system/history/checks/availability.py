@@ -11,9 +11,10 @@ UNLIMITED_KINDS = (
     *("exit", "hold_ownership", "hold_lock", "read_final_state"),
 )
 OWNER_KINDS = ("fsync", "close", "unlock", "hold_ownership", "write", "write_record")
-REMOVABLE_FILE_READS = (
+# These keep a file or directory open that another host may remove.
+STALE_HANDLE_KINDS = (
     *("read_published", "read_retained", "clone_record", "read_frame"),
-    *("scan_tree", "scan_stream", "scan_archive"),
+    *("scan_tree", "scan_stream", "scan_archive", "rm"),
 )
 # A call waits about a second, or for --write-wait, for a file that a connected host has open.
 MIN_BUSY_SECONDS = 0.5
@@ -40,7 +41,7 @@ def is_error_allowed(call, timeline):
     if call.error == "ESTALE":
         open_time = call.details.get("open_time", call.begin)
         is_cut_off = not timeline.is_connected(call.host, open_time, call.end)
-        return is_cut_off and call.kind in REMOVABLE_FILE_READS
+        return is_cut_off and call.kind in STALE_HANDLE_KINDS
     if call.error == "ENOTEMPTY":
         # The listing of an absent owner's directory lacks its uncommitted entries.
         return call.kind == "rm" and is_other_host_away(call, timeline)

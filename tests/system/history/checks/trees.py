@@ -20,6 +20,7 @@ def select_finished(values):
 def check_trees(history, report):
     scans = group_by_path(history.list_successes("scan_tree"))
     writes = (each for each in history.operations if each.writes and not each.is_refused)
+    revoked_calls = {call for calls in history.journal_losses.values() for call in calls}
     for name, changes in group_by_path(writes).items():
         if f"{name}|building" not in changes[0].writes:
             continue
@@ -28,6 +29,9 @@ def check_trees(history, report):
                 difference = select_finished(publication.writes) ^ select_finished(scan.reads)
                 description = f"a published tree differs in {sorted(difference)}"
                 report.require(not difference, "atomic publication", description, publication, scan)
+        # Each file of an evicted or damaged journal stops at a change of its own.
+        if not revoked_calls.isdisjoint(changes):
+            continue
         # The final reads scan only the trees that exist.
         final_scans = [scan for scan in scans[name] if scan.promise][-1:]
         final_state = final_scans[0].reads if final_scans else {}

@@ -79,8 +79,12 @@ class ArchiveWorkload(Workload):
 
     def change_tree(self, root, value, *command, **options):
         fields = {"writes": {get_key(root): value}, "details": {"partial_value": PARTIAL}}
-        with self.record_call(command[0], root, **fields):
-            run_program(*command, **options)
+        with self.record_call(command[0], root, **fields) as result:
+            try:
+                run_program(*command, **options)
+            except OSError as error:
+                result["details"] = {**fields["details"], "message": error.strerror}
+                raise
 
     def remove_tree(self, root):
         self.change_tree(root, None, "rm", "-rf", root)
