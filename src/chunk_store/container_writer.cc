@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint64_t kTargetGroupBytes = 8 * kMiB;
 // A smaller backlog waits for the first stream, and so shares its next sync.
-constexpr uint64_t kMinConcurrentGroupBytes = 2 * kMiB;
+constexpr uint64_t kMinConcurrentGroupBytes = 4 * kMiB;
 constexpr Duration kPauseAfterFailure = 150ms;
 
 }  // namespace
@@ -68,7 +68,8 @@ Task<> ContainerWriter::RunStream(AppendStream& stream) {
 Task<std::vector<ContainerWriter::PendingAppend>> ContainerWriter::WaitForAppends(
     AppendStream& stream) {
   std::unique_lock lock(mutex_);
-  while (queue_.empty()) {
+  const uint64_t min_bytes = &stream == streams_.data() ? 0 : kMinConcurrentGroupBytes;
+  while (queue_.empty() || queued_bytes_ < min_bytes) {
     const Future<> wakeup = stream.wakeup.emplace().GetFuture();
     lock.unlock();
     co_await wakeup;

@@ -1,12 +1,18 @@
 #include "io/linux_disk.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <climits>
+#include <map>
 
+#include "base/buffer_slices.h"
 #include "io/block_alignment.h"
 #include "io/io_ring.h"
+#include "io/queue_depth_limiter.h"
 
 namespace hivefs {
 namespace {
@@ -20,14 +26,37 @@ bool IsIncomplete(int result) {
 
 enum class WriteMode : uint8_t { kUnsynced, kSynced, kSyncedAppend };
 
+// `limiter` is null unless the write is direct, and so consists of whole blocks.
+Status WriteWithinLimit(BlockingFile& file, QueueDepthLimiter* limiter, uint64_t offset,
+                        const BufferList& data) {
+  const uint64_t size = GetTotalSize(data);
+  if (limiter == nullptr || size < QueueDepthLimiter::kMinWriteSize)
+    return file.Write(offset, data);
+  limiter->AcquireSlot();
+  const absl::Cleanup release_slot = [limiter] { limiter->ReleaseSlot(); };
+  const uint64_t part_count = 1 + ((size - 1) / QueueDepthLimiter::kMaxWriteSize);
+  for (uint64_t index = 1, begin = 0; index <= part_count; ++index) {
+    const uint64_t end = size / kDiskBlockSize * index / part_count * kDiskBlockSize;
+    BufferList part;
+    AppendSlices(data, begin, end - begin, part);
+    const TimePoint start_time = GetBootTime();
+    HIVEFS_TRY(file.Write(offset + begin, part));
+    limiter->RecordWrite(end - begin, GetBootTime() - start_time);
+    begin = end;
+  }
+  return {};
+}
+
 class LinuxFile final : public File {
  public:
-  LinuxFile(std::shared_ptr<BlockingFile> file, bool direct, ThreadPool& threads, bool use_io_ring)
+  LinuxFile(std::shared_ptr<BlockingFile> file, bool direct, ThreadPool& threads, bool use_io_ring,
+            QueueDepthLimiter* limiter)
       : file_(std::move(file)),
         threads_(threads),
         use_io_ring_(use_io_ring),
         requires_alignment_(direct),
-        is_direct_(direct && file_->EnableDirectIo()) {}
+        is_direct_(direct && file_->EnableDirectIo()),
+        limiter_(is_direct_ ? limiter : nullptr) {}
 
   Future<Result<Buffer>> Read(uint64_t offset, size_t length) override {
     const Promise<Result<Buffer>> promise;
@@ -113,9 +142,10 @@ class LinuxFile final : public File {
     if (data.size() > IOV_MAX) data = {CopyToAlignedBuffer(data).Share()};
     const Promise<Status> promise;
     std::vector<iovec> vectors = MakeIoVectors(data);
-    auto write_on_thread = [file = file_, offset, data = std::move(data), mode, promise]() mutable {
-      Status status =
-          mode == WriteMode::kSynced ? file->WriteAndSync(offset, data) : file->Write(offset, data);
+    auto write_on_thread = [file = file_, limiter = limiter_, offset, data = std::move(data), mode,
+                            promise]() mutable {
+      Status status = mode == WriteMode::kSynced ? file->WriteAndSync(offset, data)
+                                                 : WriteWithinLimit(*file, limiter, offset, data);
       if (status.ok() && mode == WriteMode::kSyncedAppend) status = file->Sync();
       file.reset();
       promise.SetValue(std::move(status));
@@ -152,6 +182,7 @@ class LinuxFile final : public File {
   const bool use_io_ring_;
   const bool requires_alignment_;
   const bool is_direct_;
+  QueueDepthLimiter* const limiter_;
 };
 
 class LinuxDisk final : public Disk {
@@ -164,7 +195,9 @@ class LinuxDisk final : public Disk {
   }
   Result<std::shared_ptr<File>> OpenFileBlocking(std::string path, OpenOptions options) override {
     auto file = HIVEFS_TRY(disk_.OpenFile(path, options));
-    return std::make_shared<LinuxFile>(std::move(file), options.direct, threads_, use_io_ring_);
+    QueueDepthLimiter* const limiter = FindLimiter(*file);
+    return std::make_shared<LinuxFile>(std::move(file), options.direct, threads_, use_io_ring_,
+                                       limiter);
   }
   Future<Status> RemoveFile(std::string path) override {
     return threads_.Submit([this, path] { return disk_.RemoveFile(path); });
@@ -186,9 +219,19 @@ class LinuxDisk final : public Disk {
   }
 
  private:
+  // Returns nullptr if the filesystem has no block device of its own.
+  QueueDepthLimiter* FindLimiter(const BlockingFile& file) {
+    struct stat attributes{};
+    if (fstat(file.descriptor(), &attributes) != 0 || major(attributes.st_dev) == 0) return nullptr;
+    const std::lock_guard lock(limiters_mutex_);
+    return &limiters_[attributes.st_dev];
+  }
+
   BlockingDisk& disk_;
   ThreadPool& threads_;
   const bool use_io_ring_;
+  std::mutex limiters_mutex_;
+  std::map<dev_t, QueueDepthLimiter> limiters_;
 };
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "async/wait.h"
-#include "client/data/buffer_slices.h"
+#include "base/buffer_slices.h"
 
 namespace hivefs {
 namespace {

@@ -1,7 +1,7 @@
 #include "client/data/write_chunker.h"
 
 #include "async/wait.h"
-#include "client/data/buffer_slices.h"
+#include "base/buffer_slices.h"
 #include "client/data/range_map.h"
 
 namespace hivefs {

@@ -53,6 +53,14 @@ TEST_P(LinuxDiskTest, RunsMoreOperationsThanTheRingHolds) {
   });
 }
 
+TEST_P(LinuxDiskTest, AppendsMoreThanOneWriteMayHold) {
+  RunWithFile([](Disk&, File& file) -> Task<> {
+    const Buffer data = Buffer::FromString(GenerateBytes((5 * kMiB) + (3 * kDiskBlockSize), 3));
+    TakeValue(co_await file.WriteAndSync(kDiskBlockSize, {data}));
+    EXPECT_EQ(TakeValue(co_await file.Read(kDiskBlockSize, 6 * kMiB)), data);
+  });
+}
+
 // Models ext4 before Linux 6.7, where a synchronous write does not make the new size durable.
 class SizeTrackingDisk final : public BlockingDisk {
  public:
