@@ -18,11 +18,6 @@ uint64_t EstimateMemoryBytes(const PendingRecord& record) {
   return 768 + (320 * record.chunks.size());
 }
 
-// A batch costs an Offer to nearly every chunk shard (journal/164-large-pool-batches.md).
-uint64_t ComputeBatchBytes(const ShardMap& map, uint64_t memory_bytes) {
-  return std::min(16 * kMiB, memory_bytes / 12) / (map.chunk_shards.size() < 24 ? 2 : 1);
-}
-
 // True if any of a few nodes answers, so that one failed node does not end flow control.
 Task<bool> IsHiveReachable(ShardRouter& router) {
   const auto map = router.GetShardMap();
@@ -48,8 +43,7 @@ PushComponents::PushComponents(Environment& environment, ShardRouter& router,
       router(router),
       journal(std::move(journal)),
       mount(mount),
-      batch_bytes(ComputeBatchBytes(*router.GetShardMap(), memory_bytes)),
-      throttle(memory_bytes, batch_bytes),
+      throttle(memory_bytes, router.GetShardMap()->chunk_shards.size()),
       uploader(environment, router),
       pusher(environment, *this->journal, uploader, memory_bytes / 3,
              [this](uint64_t byte_count) { throttle.RecordUploaded(byte_count, GetTime()); }),

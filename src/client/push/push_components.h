@@ -53,7 +53,6 @@ struct PushComponents {
   const std::shared_ptr<Journal> journal;
   const MountId mount;
   Status failure;
-  const uint64_t batch_bytes;  // A Prepare for this many bytes is sent without delay.
   WriteThrottle throttle;
   Notifier capacity_changed;
   ChunkUploader uploader;

@@ -97,9 +97,7 @@ void ShardPipeline::PushChunks(const PendingChunkList& chunks, bool are_journale
     unprepared_bytes_ += unprepared_chunks_.emplace_back(chunk)->descriptor.size;
   }
   if (unprepared_chunks_.empty()) return;
-  const uint64_t max_bytes =
-      std::min(components_.batch_bytes, components_.throttle.GetBacklogLimit(now) / 2);
-  if (unprepared_bytes_ >= max_bytes) ExpediteChunks();
+  if (unprepared_bytes_ >= components_.throttle.GetBatchBytes(now)) ExpediteChunks();
   if (!std::exchange(is_preparing_, true)) scope_.Spawn(SendPrepares());
 }
 

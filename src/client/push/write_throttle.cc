@@ -24,6 +24,9 @@ constexpr uint64_t kSmallFileBacklogBytes = 256 * kKiB;
 // then confirms their chunks before the journal would have to take them.
 constexpr uint64_t kPipelineBatchCount = 4;
 constexpr Duration kPipelineWindow = 40ms;
+// A batch costs an Offer to nearly every chunk shard (journal/164-large-pool-batches.md).
+constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
+constexpr size_t kLargePoolShardCount = 24;
 constexpr uint64_t kBulkFileBacklogBytes = 2 * kMiB;
 constexpr Duration kProgressTimeout = 200ms;
 // A host whose backlog does not move for this long counts as disconnected.
@@ -35,8 +38,10 @@ uint64_t ScaleBytes(uint64_t byte_count, Duration numerator, Duration denominato
 
 }  // namespace
 
-WriteThrottle::WriteThrottle(uint64_t memory_bytes, uint64_t batch_bytes)
-    : min_pipeline_bytes_(std::max(32 * kMiB, kPipelineBatchCount * batch_bytes)),
+WriteThrottle::WriteThrottle(uint64_t memory_bytes, size_t chunk_shard_count)
+    : max_batch_bytes_(std::min(kMaxBatchBytes, memory_bytes / 12)),
+      min_batch_bytes_(max_batch_bytes_ / (chunk_shard_count < kLargePoolShardCount ? 2 : 1)),
+      min_pipeline_bytes_(std::max(32 * kMiB, kPipelineBatchCount * min_batch_bytes_)),
       max_buffered_bytes_(memory_bytes / 5 * 2),
       max_retained_bytes_(memory_bytes / 4),
       uploaded_bytes_(kUploadWindow),
@@ -49,10 +54,8 @@ bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) cons
   if (buffered_bytes_ > max_buffered_bytes_ + (is_small ? max_buffered_bytes_ / 4 : 0))
     return false;
   if (IsDisconnected(now)) return true;
-  const uint64_t committed_bytes = committed_bytes_.GetSum(now);
   if (IsProgressing(now) && file_backlog_bytes > kBulkFileBacklogBytes &&
-      buffered_bytes_ >
-          min_pipeline_bytes_ + (committed_bytes / (kCommitWindow / kPipelineWindow))) {
+      buffered_bytes_ > min_pipeline_bytes_ + GetPipelineWindowBytes(now)) {
     return false;
   }
   const uint64_t limit = GetBacklogLimit(now);
@@ -64,6 +67,15 @@ uint64_t WriteThrottle::GetBacklogLimit(TimePoint now) const {
                                          std::max(kOverloadLag, Duration(max_lag_ns_.GetSum(now))));
   return base_bytes + std::min(weighted_committed_bytes_.GetSum(now),
                                max_buffered_bytes_ + uploaded_bytes_.GetSum(now));
+}
+
+uint64_t WriteThrottle::GetBatchBytes(TimePoint now) const {
+  return std::min({min_batch_bytes_ + (GetPipelineWindowBytes(now) / kPipelineBatchCount),
+                   max_batch_bytes_, GetBacklogLimit(now) / 2});
+}
+
+uint64_t WriteThrottle::GetPipelineWindowBytes(TimePoint now) const {
+  return committed_bytes_.GetSum(now) / (kCommitWindow / kPipelineWindow);
 }
 
 bool WriteThrottle::IsDisconnected(TimePoint now) const {

@@ -15,7 +15,7 @@ inline constexpr uint64_t kChangeBacklogBytes = 2 * kKiB;
 // no I/O.
 class WriteThrottle {
  public:
-  WriteThrottle(uint64_t memory_bytes, uint64_t batch_bytes);
+  WriteThrottle(uint64_t memory_bytes, size_t chunk_shard_count);
 
   // `file_backlog_bytes` is the writer's own share of the backlog. A file with a small share has
   // higher limits, so that it does not wait behind bulk writers.
@@ -35,14 +35,19 @@ class WriteThrottle {
   uint64_t GetMaxBufferedBytes() const { return max_buffered_bytes_; }
   uint64_t GetBacklogBytes() const { return backlog_bytes_; }
   uint64_t GetBacklogLimit(TimePoint now) const;
+  // A Prepare for this many bytes is sent without delay.
+  uint64_t GetBatchBytes(TimePoint now) const;
   TimePoint GetProgressTime() const { return progress_time_; }
   // True if the backlog is new, or an upload or commit has just completed.
   bool IsProgressing(TimePoint now) const;
 
  private:
+  uint64_t GetPipelineWindowBytes(TimePoint now) const;
   bool IsDisconnected(TimePoint now) const;
   void RecordProgress(TimePoint now);
 
+  const uint64_t max_batch_bytes_;
+  const uint64_t min_batch_bytes_;
   const uint64_t min_pipeline_bytes_;
   const uint64_t max_buffered_bytes_;
   const uint64_t max_retained_bytes_;

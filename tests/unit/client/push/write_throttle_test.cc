@@ -32,7 +32,7 @@ class WriteThrottleTest : public testing::Test {
     return committed_bytes;
   }
 
-  WriteThrottle throttle_{kMemoryBytes, 8 * kMiB};
+  WriteThrottle throttle_{kMemoryBytes, /*chunk_shard_count=*/6};
   TimePoint now_{1h};
 };
 
@@ -51,6 +51,13 @@ TEST_F(WriteThrottleTest, BoundsTheBacklogOfASlowLink) {
 TEST_F(WriteThrottleTest, DoesNotTakeTheRateOfDuplicatesForTheUploadRate) {
   EXPECT_EQ(RunWriter(4'000'000'000, /*is_duplicate=*/true), 4'000'000'000U);
   EXPECT_LT(throttle_.GetBacklogBytes(), kMemoryBytes);
+}
+
+TEST_F(WriteThrottleTest, BatchesGrowWithTheCommitRate) {
+  RunWriter(100'000'000, /*is_duplicate=*/false);
+  EXPECT_LT(throttle_.GetBatchBytes(now_), 10 * kMiB);
+  RunWriter(2'000'000'000, /*is_duplicate=*/true);
+  EXPECT_EQ(throttle_.GetBatchBytes(now_), 16 * kMiB);
 }
 
 TEST_F(WriteThrottleTest, AdmitsASmallWriterBesideABulkWriter) {
