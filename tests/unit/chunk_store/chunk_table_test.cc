@@ -29,7 +29,8 @@ class ChunkTableTest : public SeededSimulationTest {
 
   void OpenTable() {
     store_ = TakeValue(environment_.OpenKeyValueStore("/store", {}));
-    stores_ = std::make_unique<RaftReplicaStores>(*store_, ShardId{1}, RaftAppliedRecord(), [] {});
+    stores_ = std::make_unique<RaftReplicaStores>(environment_, *store_, ShardId{1},
+                                                  RaftAppliedRecord(), [] {});
     runs_ = std::make_unique<RunDirectory>(disk_, "/index");
     table_ = std::make_unique<ChunkTable>(environment_, *runs_, stores_->local(), ShardId{1},
                                           IndexMemory{.flush_bytes = 2 * kKiB});
