@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #pragma once
 
 #include <algorithm>
@@ -58,8 +57,7 @@ class ChunkNodeContext {
   RunDirectory runs{environment.GetDisk(), options.index_directory};
   ContainerWriterSet ingest_writers{environment, containers};
   ContainerWriterSet background_writers{environment, containers};  // Repair and compaction.
-  TransferCredits upload_credits{options.memory_bytes / 3,
-                                 /*min_window_bytes=*/KNOB(WINDOW, 12) * kMiB};
+  TransferCredits upload_credits{options.memory_bytes / 3, /*min_window_bytes=*/12 * kMiB};
   TransferCredits read_credits{options.memory_bytes / 6};
   TransferCredits repair_credits{options.memory_bytes / 8};
   NodeReadCache cache{options.memory_bytes / 4};

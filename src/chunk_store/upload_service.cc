@@ -1,7 +1,6 @@
 #include "chunk_store/upload_service.h"
 
 #include "base/checksum.h"
-#include "base/knob.h"
 #include "transfer/chunk_verification.h"
 
 namespace hivefs {
@@ -261,17 +260,11 @@ std::shared_ptr<ChunkUploadService::Proposal> ChunkUploadService::AddToProposal(
   open_proposal_->attachment.push_back(record.chunk.bytes);
   open_proposal_->byte_count += record.chunk.bytes.size();
   proposals_[record.chunk.descriptor.hash] = open_proposal_;
-  proposals_changed_.NotifyAll();
   return open_proposal_;
 }
 
 Task<> ChunkUploadService::RunProposal(std::shared_ptr<Proposal> proposal) {
   co_await YieldToLoop();
-  // A large entry waits for the shard's previous one, unless it is full.
-  while (KNOB(NAGLE, 0) && proposal->byte_count >= 64 * kKiB && proposal->byte_count < 3 * kMiB &&
-         open_proposal_ == proposal && proposals_.size() > proposal->attachment.size()) {
-    co_await proposals_changed_.Wait();
-  }
   const Semaphore::Permit slot = co_await proposal_slots_.Acquire();
   if (open_proposal_ == proposal) open_proposal_.reset();
   co_await pacer_.AdmitEntry(proposal->byte_count, proposal->attachment.size());
@@ -281,7 +274,6 @@ Task<> ChunkUploadService::RunProposal(std::shared_ptr<Proposal> proposal) {
     proposals_.erase(chunk.descriptor.hash);
   ++finished_upload_count_;
   proposal->finished.NotifyAll();
-  proposals_changed_.NotifyAll();
 }
 
 }  // namespace hivefs

@@ -44,7 +44,6 @@ class ChunkUploadService {
 
   ChunkShardContext& shard_;
   UploadClaims claims_;
-  Notifier proposals_changed_;
   Semaphore proposal_slots_;
   ReplicationPacer pacer_{shard_.replica};
   std::shared_ptr<Proposal> open_proposal_;

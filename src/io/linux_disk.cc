@@ -10,7 +10,6 @@
 #include <map>
 
 #include "base/buffer_slices.h"
-#include "base/knob.h"
 #include "io/block_alignment.h"
 #include "io/io_ring.h"
 #include "io/queue_depth_limiter.h"
@@ -31,7 +30,7 @@ enum class WriteMode : uint8_t { kUnsynced, kSynced, kSyncedAppend };
 Status WriteWithinLimit(BlockingFile& file, QueueDepthLimiter* limiter, uint64_t offset,
                         const BufferList& data) {
   const uint64_t size = GetTotalSize(data);
-  if (KNOB(NOLIM, 0) || limiter == nullptr || size < QueueDepthLimiter::kMinWriteSize)
+  if (limiter == nullptr || size < QueueDepthLimiter::kMinWriteSize)
     return file.Write(offset, data);
   limiter->AcquireSlot();
   const absl::Cleanup release_slot = [limiter] { limiter->ReleaseSlot(); };

@@ -2,20 +2,18 @@
 
 #include <pthread.h>
 
-#include "base/knob.h"
-
 namespace hivefs {
 namespace {
 
 constexpr Duration kPollInterval = 50us;
 // About the latency of a wakeup. A loop that has waited less than this wakes no thread.
-const Duration kWakeupDelay = int(KNOB(WDELAY, 50)) * 1us;
+constexpr Duration kWakeupDelay = 50us;
 // A busy loop keeps its thread, and so its CPU cache, while another loop waits at most this long.
 constexpr Duration kMaxHandoffDelay = 200us;
 constexpr Duration kStallTimeout = 2ms;
 // The limit is the least number of threads that would have stayed below this utilization.
-const int kMaxUtilizationPercent = KNOB(UTIL, 85);
-const Duration kUtilizationInterval = int(KNOB(UINT, 8)) * 1ms;
+constexpr int kMaxUtilizationPercent = 85;
+constexpr Duration kUtilizationInterval = 8ms;
 
 }  // namespace
 

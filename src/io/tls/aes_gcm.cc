@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "base/knob.h"
-#include "io/tls/aes_gcm_avx512.h"
 #include "io/tls/openssl.h"
 
 #ifdef HIVEFS_HAS_IPSEC_MB
@@ -43,8 +41,8 @@ struct AesGcm::State {
   // input or the output and is rarely in the CPU cache.
   void ProcessBytes(aes_gcm_enc_dec_update_t update, std::string_view input, char* output,
                     std::string_view plaintext) {
-    const size_t kPieceSize = KNOB(PIECE, 1536);  // Two iterations of the AVX-512 loop.
-    const size_t kPrefetchDistance = KNOB(DIST, 4608);
+    constexpr size_t kPieceSize = 1536;  // Two iterations of the AVX-512 loop.
+    constexpr size_t kPrefetchDistance = 3 * kPieceSize;
     constexpr size_t kCacheLineSize = 64;
     for (size_t offset = 0; offset < input.size(); offset += kPieceSize) {
       const std::string_view piece = input.substr(offset, kPieceSize);
@@ -60,35 +58,29 @@ struct AesGcm::State {
 
   alignas(64) gcm_key_data key{};
   gcm_context_data context{};
-  std::unique_ptr<AesGcmBase> own;
   IMB_MGR* manager = GetManager();
 };
 
 AesGcm::AesGcm(const Key& key) : state_(std::make_unique<State>()) {
-  if (KNOB(OWN, 0)) state_->own = CreateAvx512AesGcm(key);
   IMB_AES128_GCM_PRE(state_->manager, key.data(), &state_->key);
 }
 
 void AesGcm::StartEncryption(const Nonce& nonce, std::string_view associated_data) {
-  if (state_->own) return state_->own->StartEncryption(nonce, associated_data);
   IMB_AES128_GCM_INIT(state_->manager, &state_->key, &state_->context, nonce.data(),
                       AsBytes(associated_data), associated_data.size());
 }
 
 void AesGcm::EncryptBytes(std::string_view plaintext, char* output) {
-  if (state_->own) return state_->own->EncryptBytes(plaintext, output);
   state_->ProcessBytes(state_->manager->gcm128_enc_update, plaintext, output, plaintext);
 }
 
 void AesGcm::FinishEncryption(char* tag) {
-  if (state_->own) return state_->own->FinishEncryption(tag);
   IMB_AES128_GCM_ENC_FINALIZE(state_->manager, &state_->key, &state_->context, AsBytes(tag),
                               kTagSize);
 }
 
 bool AesGcm::DecryptMessage(const Nonce& nonce, std::string_view associated_data,
                             std::string_view sealed, char* output) {
-  if (state_->own) return state_->own->DecryptMessage(nonce, associated_data, sealed, output);
   const size_t size = sealed.size() - kTagSize;
   std::array<uint8_t, kTagSize> tag{};
   IMB_AES128_GCM_INIT(state_->manager, &state_->key, &state_->context, nonce.data(),

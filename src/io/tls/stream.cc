@@ -3,13 +3,12 @@
 #include <sys/socket.h>
 
 #include "async/wait.h"
-#include "base/knob.h"
 
 namespace hivefs {
 namespace {
 
 // Within a large message, the reader is woken only when this much has arrived, or at the timeout.
-const size_t kMaxLowWatermark = KNOB(LOWAT, 512) * kKiB;
+constexpr size_t kMaxLowWatermark = 512 * kKiB;
 constexpr size_t kMinLowWatermark = 32 * kKiB;
 constexpr Duration kLowWatermarkTimeout = 50ms;
 
