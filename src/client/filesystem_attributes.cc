@@ -99,6 +99,7 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
   if (change.size) target->kernel.truncation_size = change.size;
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, operation, caller.interrupt));
   if (change.size) target->RecordTruncation();
+  if (change.size) co_await host.kernel_updater.ProtectReaders(target);
   const KernelFile& kernel = target->kernel;
   const bool lacks_only_this_shrink = change.size && !kernel.MayHaveLowSize() &&
                                       !kernel.is_updating &&

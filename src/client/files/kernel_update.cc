@@ -83,27 +83,13 @@ class KernelUpdate {
       // A reload must not raise the size over a padded page.
       if (shrink_count != kernel_.shrink_count || !inode_->MayHaveHighKernelSize()) continue;
       if (attempt >= kMaxReloadCount) co_return false;
-      if (std::exchange(kernel_.lowered_size, GetSize()) != GetSize()) co_await DropLastPage();
+      if (std::exchange(kernel_.lowered_size, GetSize()) != GetSize())
+        co_await DropLastPage(grants_, inode_);
       const KernelFileCache::SizeReload reload = grants_.files().ReloadSize(inode_->id());
       reloads_.push_back(reload.finished);
       co_await reload.applied;
     }
     co_return true;
-  }
-
-  // The kernel would zero the rest of the page while a reader copies it. A locked page has no
-  // reader.
-  Task<> DropLastPage() {
-    const uint64_t size = GetSize();
-    const auto locks_page = [&](const auto& read) {
-      return read.first <= size && size < read.second;
-    };
-    if (size % kPageSize == 0) co_return;
-    const Future<> drop = grants_.files().DropPages(inode_->id(), size, 1);
-    const TimePoint deadline = GetTime() + kLockedPageTimeout;
-    while (std::ranges::none_of(kernel_.delayed_reads, locks_page) && GetTime() < deadline) {
-      if (co_await AwaitFor(kPollInterval, drop)) break;
-    }
   }
 
   KernelGrants& grants_;
@@ -117,6 +103,20 @@ class KernelUpdate {
 Task<> RunKernelUpdate(KernelGrants& grants, HostInodePointer inode) {
   KernelUpdate update(grants, std::move(inode));
   co_await update.Run();
+}
+
+// A locked page has no reader.
+Task<> DropLastPage(KernelGrants& grants, HostInodePointer inode) {
+  const uint64_t size = inode->state.attributes.size;
+  const auto locks_page = [&](const auto& read) {
+    return read.first <= size && size < read.second;
+  };
+  if (size % kPageSize == 0) co_return;
+  const Future<> drop = grants.files().DropPages(inode->id(), size, 1);
+  const TimePoint deadline = GetTime() + kLockedPageTimeout;
+  while (std::ranges::none_of(inode->kernel.delayed_reads, locks_page) && GetTime() < deadline) {
+    if (co_await AwaitFor(kPollInterval, drop)) break;
+  }
 }
 
 Task<> ProbeKernelSize(KernelGrants& grants, HostInodePointer inode) {

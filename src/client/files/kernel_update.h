@@ -14,6 +14,10 @@ inline constexpr Duration kLockedPageTimeout = 100ms;
 // Applies the page and size generations that `inode` has at the call. Only one may run at a time.
 Task<> RunKernelUpdate(KernelGrants& grants, HostInodePointer inode);
 
+// When the kernel lowers its size, it zeroes the rest of the last page, which a reader may be
+// copying.
+Task<> DropLastPage(KernelGrants& grants, HostInodePointer inode);
+
 // Replaces KernelFile::max_old_size by the kernel's size, unless that may already be outdated.
 Task<> ProbeKernelSize(KernelGrants& grants, HostInodePointer inode);
 

@@ -85,6 +85,15 @@ Task<> KernelUpdater::UpdateSizeBeforeReply(HostInodePointer inode) {
   }
 }
 
+// A sole handle is the caller's, and the drop of its dirty mapped page would wait for the reply.
+Task<> KernelUpdater::ProtectReaders(HostInodePointer inode) {
+  const auto& handles = inode->handles;
+  if (inode->MayHaveHighKernelSize() && !std::ranges::all_of(handles, &OpenFile::is_direct) &&
+      (handles.size() > 1 || !inode->HasWritableHandle())) {
+    co_await DropLastPage(host_.kernel, inode);
+  }
+}
+
 Task<Status> KernelUpdater::WaitForLowerSize(HostInodePointer inode, uint64_t begin, uint64_t end) {
   KernelFile& kernel = inode->kernel;
   const auto range = kernel.delayed_reads.emplace_back(begin, end);

@@ -23,6 +23,8 @@ class KernelUpdater {
   Task<> UpdateLockedFile(HostInodePointer inode);
   // The same, bounded, for a request whose reply changes the kernel's size unconditionally.
   Task<> UpdateSizeBeforeReply(HostInodePointer inode);
+  // Before the reply to a truncation.
+  Task<> ProtectReaders(HostInodePointer inode);
   // For the request of KernelFileCache::RequestLockedUpdate.
   Task<> HandleLockedUpdate(HostInodePointer inode);
 
