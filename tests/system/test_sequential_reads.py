@@ -17,3 +17,14 @@ def test_prefetched_pages_follow_a_rewrite_and_leave_the_mount_idle(mounts):
                 is_equal &= mapping[:] == content
         assert is_equal
     run_command("fusermount3", "-u", mounts[1])
+
+
+def test_mapping_keeps_stores_to_pages_that_were_written_back_early(mounts):
+    content = bytearray(generate_bytes(40 * MIB))
+    with open(mounts[0] / "file", "w+b") as file:
+        file.truncate(len(content))
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            for offset in range(0, len(content), MIB):
+                mapping[offset : offset + MIB] = content[offset : offset + MIB]
+                content[offset // 2] = mapping[offset // 2] = mapping[offset // 2] ^ 1
+    assert (mounts[1] / "file").read_bytes() == content
