@@ -28,6 +28,8 @@ class KernelFileCache {
   virtual Future<> DropPages(InodeId /*inode*/, uint64_t /*offset*/, uint64_t /*length*/) {
     return MakeReadyFuture(Unit{});
   }
+  // Waits until no read can combine a page that InvalidatePages has dropped with a later size.
+  virtual Future<> WaitForReaders(InodeId /*inode*/) { return MakeReadyFuture(Unit{}); }
   // Raises the size to at least `size`, after the earlier calls of InvalidatePages.
   virtual Future<> RaiseSize(InodeId /*inode*/, uint64_t /*size*/) {
     return MakeReadyFuture(Unit{});

@@ -30,7 +30,7 @@ AttributeChange ConvertToChange(const struct stat& values, int fields) {
   return change;
 }
 
-Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile) {
+Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   if (MountAccess::IsOwnThread(request.thread_id())) {
     const auto attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(
         request.inode(), MountAccess::IsReloadingSize(request.thread_id())));
@@ -54,6 +54,9 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile) {
       co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");
     }
     reply = co_await get_attributes();
+  }
+  if (file.info.fh != 0) {
+    request.context().kernel_cache.readers().AddReader(request.thread_id(), request.inode());
   }
   co_return request.ReplyAttributes(reply);
 }

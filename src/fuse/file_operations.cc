@@ -90,6 +90,9 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
   }
   const auto read = fills_pages ? &Filesystem::ReadPages : &Filesystem::Read;
   BufferList data = HIVEFS_CO_TRY(co_await (request.filesystem().*read)(handle, offset, size));
+  if (fills_pages && GetTotalSize(data) < size) {
+    request.context().kernel_cache.readers().AddReader(request.thread_id(), request.inode());
+  }
   co_await request.ReplyData(std::move(data));
   co_return Status();
 }

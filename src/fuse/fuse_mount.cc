@@ -182,6 +182,7 @@ bool FuseMount::ProcessMessage() {
   }
   if (FollowsAppliedReply(message->opcode)) {
     dispatcher_.context().filesystem.GetReplyTracker().ConfirmReply(message->thread_id);
+    notifier_.readers().RemoveReader(message->thread_id);
   }
   dispatcher_.SetExtras(std::move(message->extras));
   const fuse_buf buffer{.size = message->bytes.size(), .mem = message->bytes.data()};

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/filesystem.h"
+#include "fuse/kernel_notifier.h"
 #include "fuse/page_prefetcher.h"
 #include "fuse/stale_retry.h"
 #include "fuse/write_intake.h"
@@ -16,7 +17,7 @@ namespace hivefs {
 struct FuseContext {
   Environment& environment;
   Filesystem& filesystem;
-  KernelCache& kernel_cache;
+  KernelNotifier& kernel_cache;
   StaleRetryHandler& stale_retries;
   WriteIntake& write_intake;
   PagePrefetcher& page_prefetcher;

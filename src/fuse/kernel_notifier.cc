@@ -42,6 +42,7 @@ Future<> KernelNotifier::AddJob(InodeId inode, Job addition) {
   Job& job = entry->second;
   job.begin = std::min(job.begin, addition.begin);
   job.end = std::max(job.end, addition.end);
+  job.waits_for_readers |= addition.waits_for_readers;
   job.min_size = std::max(job.min_size, addition.min_size);
   job.expired_names.merge(addition.expired_names);
   job.removed_names.merge(addition.removed_names);
@@ -59,6 +60,7 @@ void KernelNotifier::RunJob(fuse_session* session, InodeId inode) {
     fuse_lowlevel_notify_inval_inode(session, inode.value, static_cast<off_t>(job.begin),
                                      static_cast<off_t>(job.end - job.begin));
   }
+  if (job.waits_for_readers) readers_.WaitForReaders(inode);
   if (job.min_size > 0) StoreSize(session, inode, job.min_size);
   for (const std::string& name : job.removed_names) {
     fuse_lowlevel_notify_inval_entry(session, inode.value, name.c_str(), name.size());

@@ -8,6 +8,7 @@
 
 #include "client/kernel_cache.h"
 #include "fuse/mount_access.h"
+#include "fuse/reader_tracker.h"
 
 namespace hivefs {
 
@@ -17,6 +18,8 @@ namespace hivefs {
 class KernelNotifier final : public KernelCache {
  public:
   explicit KernelNotifier(MountAccess& access) : access_(access) {}
+
+  ReaderTracker& readers() { return readers_; }
 
   // With nullptr, later notifications complete at once.
   void SetSession(fuse_session* session) { session_ = session; }
@@ -30,6 +33,9 @@ class KernelNotifier final : public KernelCache {
     return AddJob(inode, {.begin = offset, .end = length == 0 ? INT64_MAX : offset + length});
   }
   Future<> DropPages(InodeId inode, uint64_t offset, uint64_t length) override;
+  Future<> WaitForReaders(InodeId inode) override {
+    return AddJob(inode, {.waits_for_readers = true});
+  }
   Future<> RaiseSize(InodeId inode, uint64_t size) override {
     return AddJob(inode, {.min_size = size});
   }
@@ -50,6 +56,7 @@ class KernelNotifier final : public KernelCache {
   struct Job {
     uint64_t begin = INT64_MAX;  // The byte range of the pages to drop.
     uint64_t end = 0;
+    bool waits_for_readers = false;
     uint64_t min_size = 0;
     std::set<std::string> expired_names;
     std::set<std::string> removed_names;
@@ -60,6 +67,7 @@ class KernelNotifier final : public KernelCache {
   void RunJob(fuse_session* session, InodeId inode);
 
   MountAccess& access_;
+  ReaderTracker readers_;
   fuse_session* session_ = nullptr;
   std::mutex mutex_;
   // Guarded by mutex_. The next job, which may be empty, of each inode that is in threads_.

@@ -201,7 +201,8 @@ ThreadProgress GetThreadProgress(pid_t thread_id) {
   const char state = status[offset + kStateField.size()];
   if (state != 'R' && state != 'D') return {.is_idle = true};
   const std::string times = ReadThreadFile(thread_id, "schedstat");
-  return {.cpu_time = std::chrono::nanoseconds(std::strtoll(times.c_str(), nullptr, 10))};
+  return {.is_runnable = state == 'R',
+          .cpu_time = std::chrono::nanoseconds(std::strtoll(times.c_str(), nullptr, 10))};
 }
 
 }  // namespace hivefs

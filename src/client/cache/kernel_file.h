@@ -20,7 +20,9 @@ struct KernelFile {
   uint64_t max_old_size = 0;       // The kernel's size is at most this or the true size.
   uint64_t min_recent_size = 0;    // Since the start of the last update.
   TimePoint misplaced_write_time;  // Of the last cached append whose offset the host corrected.
-  TimePoint read_resume_time;      // Reads of pages wait until then for a write's ownership.
+  // Until then, the kernel may not cache attributes, so that each read of the end sends a request.
+  TimePoint reader_tracking_deadline;
+  TimePoint read_resume_time;  // Reads of pages wait until then for a write's ownership.
   std::optional<uint64_t> truncation_size;  // Of this host's last truncation.
   std::optional<uint64_t> lowered_size;     // Set while an update lowers the size to this value.
   // The begin and end of each read that keeps its pages locked until the size is lowered.

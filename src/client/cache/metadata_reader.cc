@@ -294,7 +294,7 @@ AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
   }
   // The revocation of a grant could discard the reply that carries new permissions.
   const TimePoint expiry =
-      inode.new_permission_recipient
+      inode.new_permission_recipient || GetTime() < inode.kernel.reader_tracking_deadline
           ? TimePoint{}
           : host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest));
   // The kernel then passes this reply to its caller, and does not apply it (KernelUpdater).

@@ -18,6 +18,7 @@ namespace hivefs {
 
 struct ThreadProgress {
   bool is_idle = false;  // It sleeps interruptibly, is stopped, or has exited.
+  bool is_runnable = false;
   Duration cpu_time{};
 };
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kLoweringTimeout = 2s;
+constexpr Duration kReaderTrackingDuration = 60s;
 constexpr int kMaxReloadCount = 32;
 
 class KernelUpdate {
@@ -25,6 +26,10 @@ class KernelUpdate {
     const bool is_resized = kernel_.applied_size_generation < size_generation;
     if (is_resized) {
       co_await LowerSize();
+      if (!std::ranges::all_of(inode_->handles, &OpenFile::is_direct)) {
+        kernel_.reader_tracking_deadline = GetTime() + kReaderTrackingDuration;
+        co_await AwaitPageLocks(grants_.files().WaitForReaders(inode_->id()));
+      }
       co_await WaitForReloads();
       co_await RaiseSize();
     }
