@@ -36,6 +36,9 @@ waiting request holds a lock that it needs, and another process's slow rename he
 for longer. The timeout now runs only while no such rename, and no lookup of the move, awaits the hive. A second
 thread that looked the directory up meanwhile got no help at all; it does now.
 
+If another host inverts the nesting of two directories, `d_splice_alias` fails with `ELOOP`, which the kernel
+does not retry. The host now answers that lookup with `ESTALE`, and moves both entries before the retry.
+
 ## Two hosts remove one tree
 
 The slower `rm -rf` failed with `ESTALE`, because the hive had already reaped a directory that it had open. The

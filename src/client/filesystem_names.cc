@@ -45,6 +45,18 @@ bool MayOpenUnchecked(const Caller& caller, const Inode& inode, int flags) {
          !inode.xattrs.contains("security.capability");
 }
 
+bool IsKernelAncestor(InodeCache& inodes, InodeId ancestor, InodeId directory) {
+  for (std::set<InodeId> visited; directory != ancestor;) {
+    const HostInodePointer inode = inodes.Find(directory);
+    if (!inode || !inode->directory || inode->directory->kernel_names.empty() ||
+        !visited.insert(directory).second) {
+      return false;
+    }
+    directory = inode->directory->kernel_names.back().parent;
+  }
+  return true;
+}
+
 }  // namespace
 
 Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
@@ -58,6 +70,8 @@ Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
   co_await kernel.WaitForNameRemovals();
   EntryReply reply = reader.MakeEntryReply(*directory, name, target.get());
   reply.has_moved = has_moved;
+  reply.is_former_ancestor =
+      has_moved && IsKernelAncestor(host_->context.inodes, target->id(), parent);
   // If the kernel cannot move its entry, its second attempt then sends a request before any lock.
   if (has_moved) kernel.RevokeAttributes(parent);
   reply.may_revalidate = target != nullptr;

@@ -61,7 +61,8 @@ struct EntryReply {
   bool has_moved = false;  // The kernel may know the directory under another parent.
   InodeId parent;
   std::string name;
-  bool may_revalidate = false;  // The kernel may apply the reply without the lock of `parent`.
+  bool is_former_ancestor = false;  // The kernel may know `parent` below the moved directory.
+  bool may_revalidate = false;      // The kernel may apply the reply without the lock of `parent`.
   bool may_drop_pages = false;  // The kernel may first have to drop the target's outdated pages.
 };
 

@@ -38,6 +38,8 @@ Task<Result<EntryReply>> StaleRetryHandler::Lookup(pid_t thread_id, InodeId pare
       std::ranges::any_of(moving_directories_, is_target)) {
     RecordEntry(moved_directories_, thread_id, {parent, name, reply.target.inode});
   }
+  // The kernel would fail with ELOOP, after which it makes no second attempt.
+  if (reply.is_former_ancestor) co_return Status::FromErrno(ESTALE);
   if (!existing_file) co_return reply;
   // Another create could fail again. The file had this name during the call, so the call opens it.
   Result<AttributeReply> file = reply.target;

@@ -91,6 +91,18 @@ def test_open_directory_that_another_host_has_removed_is_empty(cluster, mounts):
         os.close(descriptor)
 
 
+def test_lookup_of_a_former_ancestor_of_an_open_directory(mounts):
+    local, remote = mounts
+    (local / "outer/middle/inner").mkdir(parents=True)
+    descriptor = os.open(local / "outer/middle/inner", os.O_RDONLY)
+    try:
+        (remote / "outer/middle/inner").rename(remote / "inner")
+        (remote / "outer").rename(remote / "inner/outer")
+        assert os.stat("outer", dir_fd=descriptor).st_ino == (remote / "inner/outer").stat().st_ino
+    finally:
+        os.close(descriptor)
+
+
 def test_create_succeeds_while_other_hosts_create_and_remove_a_privileged_file(start_cluster):
     """Only the kernel may decide to open a set-user-ID file, or one of another user."""
     cluster = start_cluster(hosts=3)
