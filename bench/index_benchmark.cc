@@ -95,7 +95,7 @@ class IndexShard {
       : id_(id),
         shard_count_(node.options.shard_count),
         memory_(DivideIndexMemory(node.options.memory_mebibytes * kMiB / 16 * 3 / shard_count_)),
-        stores_(*node.store, id, {}, [] {}),
+        stores_(node.environment, *node.store, id, {}, [] {}),
         table_(node.environment, node.runs, stores_.local(), id, memory_),
         index_(stores_.replicated(), table_, memory_.entry_cache_bytes),
         copies_(stores_.local(), table_, node.containers, usage_) {}
@@ -201,7 +201,7 @@ class IndexShard {
       apply();
     }
     stores_.EndApply(stores_.applied().position.index + 1, {});
-    stores_.WriteBatchIfLarge();
+    stores_.StartWriteIfLarge(kMiB);
   }
 
   const ShardId id_;
