@@ -14,6 +14,7 @@ def extract_digest(value):
 
 
 def get_path(key):
+    """Only the scope of a tree starts with a digit."""
     scope, _, item = key.partition("|")
     if not scope[0].isdigit():
         return key.replace("|", "/")
@@ -22,13 +23,10 @@ def get_path(key):
 
 
 def check_salvages(history, report):
-    writes, observations = defaultdict(list), defaultdict(list)
+    writes = defaultdict(list)
     for call in history.operations if history.journal_losses else ():
         for key in () if call.is_refused else call.writes:
             writes[get_path(key)].append((call, call.writes[key]))
-            observations[get_path(key)].append((call, call.details.get("unlinked_value")))
-        for key, value in call.reads.items():
-            observations[get_path(key)].append((call, value))
     final_reads = (read for read in history.list_successes("read_log") if read.promise)
     logged_ids = {record_id for read in final_reads for record_id in read.details["ids"]}
     for (loss, calls), salvage in zip(history.journal_losses.items(), history.by_kind["salvage"]):
@@ -39,30 +37,36 @@ def check_salvages(history, report):
         for append in (call for call in calls if call.kind == "append"):
             is_kept = append.details["id"] in kept_ids or append.path in incomplete_paths
             report.require(is_kept, "salvage", "an append is lost", append, loss, salvage)
+        kept_digests = list_surviving_digests(history, loss, salvage)
         last_writes = {get_path(key): (call, key) for call in calls for key in call.writes}
         for path, (write, key) in last_writes.items():
-            if extract_digest(write.writes[key]) and path not in incomplete_paths:
-                expected = list_latest_digests(write, writes[path], loss)
-                is_kept = expected & list_surviving_digests(observations[path], loss, salvage)
+            if extract_digest(write.writes[key]):
+                paths, digests = list_possible_outcomes(write, path, writes[path], loss)
+                is_kept = None in digests or digests & kept_digests or paths & incomplete_paths
                 report.require(is_kept, "salvage", f"{path} is lost", write, loss, salvage)
 
 
-def list_latest_digests(write, path_writes, loss):
-    """Returns the results of `write` and of what may have replaced it. None is a removal."""
-    return {
-        extract_digest(value)
-        for call, value in path_writes
-        if call.end >= write.end
-        and call.begin < (loss.end if call.host == loss.host else loss.begin)
-    }
-
-
-def list_surviving_digests(path_observations, loss, salvage):
-    digests = {None, *salvage.details["digests"], *dict(salvage.details["exports"]).values()}
-    for call, value in path_observations:
-        if call.host != loss.host or call.begin > loss.end:
+def list_possible_outcomes(write, path, path_writes, loss):
+    """Returns the paths and the digests that the file may have had last. None is a removal."""
+    paths, digests = {path}, set()
+    for call, value in path_writes:
+        deadline = loss.end if call.host == loss.host else loss.begin
+        if call.end < write.end or call.begin > deadline:
+            continue
+        if value is None and call.kind in ("rename", "publish_tree"):
+            paths.update(map(get_path, call.writes))
+        else:
             digests.add(extract_digest(value))
-    return digests
+    return paths, digests
+
+
+def list_surviving_digests(history, loss, salvage):
+    """Returns the contents that were exported, or that a read has shown to be committed."""
+    values = {*salvage.details["digests"], *(digest for _, digest in salvage.details["exports"])}
+    for call in history.operations:
+        if call.host != loss.host or call.begin > loss.end:
+            values.update(call.reads.values(), [call.details.get("unlinked_value")])
+    return set(map(extract_digest, values))
 
 
 def check_exports(loss, salvage, writes, report):
