@@ -1,4 +1,4 @@
-"""Each host truncates a file and writes it again, while the other hosts read it without a lock.
+"""Each host truncates a file and writes it again, while all hosts read it without a lock.
 
 Every version is a prefix of CONTENT, so even a mix of versions has only one right byte per offset.
 """
@@ -38,7 +38,7 @@ class RewriteReader(Workload):
     mean_delay_seconds = 0.001
 
     def run_step(self):
-        path, difference = f"rewritten/{self.random.choice(self.other_hosts)}", None
+        path, difference = f"rewritten/{self.random.choice(self.hosts)}", None
         with self.record_call("read_rewritten", path) as result, open(path, "rb", 0) as file:
             for _ in range(self.random.choice([1, READS_PER_OPEN])):
                 offset = self.random.choice([0, self.random.randrange(len(CONTENT))])
