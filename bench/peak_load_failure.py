@@ -48,6 +48,8 @@ def measure_fault(cluster: LocalCluster, fault: str, size: str) -> Report:
         raise SystemExit(f"the writes may have ended before the fault: raise --size above {size}")
     return {
         "fsync_p99_ms": fsyncs.result()["write_and_fsync_ms"]["p99"],
+        "longest_fsync_ms": fsyncs.result()["write_and_fsync_ms"]["max"],
+        "committed_gb_per_second": writes.result()["committed_gb_per_second"],
         "longest_read_ms": round(1000 * reads.result()),
         "longest_lag_ms": round(writes.result()["visibility_lag_ms"]["max"]),
     }

@@ -5,7 +5,7 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kTargetQueueDelay = 1ms;
+constexpr Duration kTargetQueueDelay = 500us;
 // The limit is stable when one write in five misses the target.
 constexpr double kIncrement = 1.0 / 16;
 constexpr double kDecrement = 4 * kIncrement;

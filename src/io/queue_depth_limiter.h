@@ -15,7 +15,7 @@ class QueueDepthLimiter {
  public:
   // A write needs a slot from the first size on, and is divided above the second.
   static constexpr uint64_t kMinWriteSize = 256 * kKiB;
-  static constexpr uint64_t kMaxWriteSize = 2 * kMiB;
+  static constexpr uint64_t kMaxWriteSize = 1536 * kKiB;
 
   // Blocks the calling thread. Callers are served in order.
   void AcquireSlot();
