@@ -122,6 +122,13 @@ def build_owner_without_its_journal(step):
     yield make_call(step[0], 0, 3, details={"locked_paths": step[1]})
 
 
+@plant_violation("exclusive writes", "disk_error", "kill")
+def build_owner_whose_write_fails(fault_kind):
+    """A mount that still runs gets the close, and may then release the file."""
+    yield make_call("hold_ownership", 0, 0, end=2, error="EIO")
+    yield from (make_fault(fault_kind, 1, 4), make_call("take_ownership", 1, 3))
+
+
 @plant_violation("lock exclusion", True, False)
 def build_shared_lock(is_shared):
     yield make_call("hold_lock", 0, 0, end=2, details={"is_shared": True})

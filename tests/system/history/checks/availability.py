@@ -37,7 +37,7 @@ def is_other_host_away(call, timeline):
 def is_error_allowed(call, timeline):
     # A store to a mapping of a dead mount raises SIGBUS.
     if call.error in (*DEAD_MOUNT_ERRORS, "SIGBUS"):
-        return timeline.crashes[call.host].overlaps(call.end, call.end)
+        return timeline.failures[call.host].overlaps(call.end, call.end)
     if call.error == "ESTALE":
         open_time = call.details.get("open_time", call.begin)
         is_cut_off = not timeline.is_connected(call.host, open_time, call.end)
@@ -77,7 +77,7 @@ def check_durations(history, report):
             continue
         timeout = READ_TIMEOUT_SECONDS if call.kind.startswith("read_") else CALL_TIMEOUT_SECONDS
         deadline = history.timeline.disconnections[call.host].find_gap_end(call.begin, timeout)
-        has_crashed = history.timeline.crashes[call.host].overlaps(call.begin, deadline)
+        has_crashed = history.timeline.failures[call.host].overlaps(call.begin, deadline)
         report.require(call.end <= deadline or has_crashed, "progress", "a call stalls", call)
 
 

@@ -24,7 +24,9 @@ def find_release_time(hold, history):
         for step in history.by_kind["mount"] + history.by_kind["evict"]
         if step.host == hold.host and step.begin > hold.begin and is_released_by(step, hold)
     ]
-    return min([*times, hold.end if hold.has_succeeded or hold.is_refused else math.inf])
+    is_interrupted = not hold.has_succeeded and not hold.is_refused
+    has_died = is_interrupted and history.timeline.crashes[hold.host].overlaps(hold.end, hold.end)
+    return min([*times, math.inf if has_died else hold.end])
 
 
 def check_holders(history, report):

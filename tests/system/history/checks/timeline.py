@@ -8,7 +8,9 @@ from collections import defaultdict
 VISIBILITY_SECONDS = 10
 # A host counts as connected, and a node as a voter, this long after the end of its fault.
 RECONNECT_SECONDS = 2
-CRASH_KINDS = ("power_cut", "kill", "eviction", "disk_error")
+CRASH_KINDS = ("power_cut", "kill")
+# After one of these, a mount fails its calls.
+FAILURE_KINDS = (*CRASH_KINDS, "eviction", "disk_error")
 
 
 class IntervalSet:
@@ -53,27 +55,24 @@ class Timeline:
             for first, second in itertools.combinations(node_faults, 2)
             if first.host != second.host and second.begin < first.end + RECONNECT_SECONDS
         ]
-        self.outages = defaultdict(lambda: IntervalSet([]))
-        self.crashes = defaultdict(lambda: IntervalSet([]))
-        self.evictions = defaultdict(lambda: IntervalSet([]))
-        self.disconnections = defaultdict(lambda: IntervalSet(quorum_losses))
-        for host in {fault.host for fault in faults}:
-            self.outages[host] = IntervalSet(self._list_intervals(faults, host))
-            self.crashes[host] = IntervalSet(self._list_intervals(faults, host, CRASH_KINDS))
-            self.evictions[host] = IntervalSet(self._list_intervals(faults, host, ["eviction"]))
-            disconnections = self._list_intervals(lasting_faults, host)
-            self.disconnections[host] = IntervalSet(disconnections + quorum_losses)
+        self.outages = self._group_intervals(faults)
+        self.crashes = self._group_intervals(faults, CRASH_KINDS)
+        self.failures = self._group_intervals(faults, FAILURE_KINDS)
+        self.evictions = self._group_intervals(faults, ["eviction"])
+        self.disconnections = self._group_intervals(lasting_faults, common_intervals=quorum_losses)
         self._drains = defaultdict(list)
         for drain in drains:
             if drain.has_succeeded:
                 self._drains[drain.host].append(drain)
 
-    def _list_intervals(self, faults, host, kinds=None):
-        return [
-            (fault.begin - self.clock_error, fault.end + self.clock_error)
-            for fault in faults
-            if fault.host == host and (kinds is None or fault.path in kinds)
-        ]
+    def _group_intervals(self, faults, kinds=None, common_intervals=()):
+        """Returns the IntervalSet of each host or node."""
+        groups = defaultdict(lambda: list(common_intervals))
+        for fault in (fault for fault in faults if kinds is None or fault.path in kinds):
+            interval = (fault.begin - self.clock_error, fault.end + self.clock_error)
+            groups[fault.host].append(interval)
+        interval_sets = {name: IntervalSet(intervals) for name, intervals in groups.items()}
+        return defaultdict(lambda: IntervalSet(common_intervals), interval_sets)
 
     def is_connected(self, host, begin, end):
         return not self.outages[host].overlaps(begin - RECONNECT_SECONDS, end)
@@ -101,7 +100,7 @@ class Timeline:
         if write.has_succeeded and write.end < begin:
             if self.is_connected(write.host, write.end, read.end):
                 return "close-to-open"
-            if read.host == write.host and not self.crashes[read.host].overlaps(write.end, begin):
+            if read.host == write.host and not self.failures[read.host].overlaps(write.end, begin):
                 return "close-to-open"
         drains = self._drains[write.host]
         index = bisect.bisect(drains, write.confirmed, key=lambda drain: drain.begin)
