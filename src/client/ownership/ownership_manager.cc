@@ -8,7 +8,7 @@ constexpr Duration kMaintenanceInterval = 250ms;
 
 // Has no effect until the records that accompany a release have committed.
 void EndContentOwnership(HostInode& inode) {
-  if (!inode.content || inode.content->GetBacklogBytes() > 0) return;
+  if (!inode.content || inode.content->HasUncommittedChanges()) return;
   inode.content->EndOwnership();
   if (inode.handles.empty()) inode.content = nullptr;
 }
