@@ -101,15 +101,16 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
 NodeId RaftCore::FindLaggingFollower() const {
   const TimePoint now = context_.GetTime();
   for (const auto& [node, progress] : followers_) {
-    const uint64_t max_bytes = now < progress.omission_time + kOmissionRetention
-                                   ? kLaggingBytesAfterOmission
-                                   : kLaggingBytes;
+    const bool has_omissions = now < progress.omission_time + kOmissionRetention;
+    const uint64_t max_bytes = has_omissions ? kLaggingBytesAfterOmission : kLaggingBytes;
     const bool is_behind =
         progress.match_index < commit_index_ &&
         (progress.in_flight_bytes > max_bytes || progress.in_flight.size() > kLaggingRequestCount ||
          progress.lag_timer.lag > kLaggingDuration);
-    if ((is_behind || progress.unapplied_count > kLaggingUnappliedCount) &&
-        now < progress.advance_time + kAdvanceTimeout && IsResponsive(node, progress) &&
+    // An overloaded node may stall for long enough to become silent.
+    const bool is_working = now < progress.advance_time + kAdvanceTimeout &&
+                            (has_omissions || IsResponsive(node, progress));
+    if ((is_behind || progress.unapplied_count > kLaggingUnappliedCount) && is_working &&
         membership().HasVoter(node)) {
       return node;
     }

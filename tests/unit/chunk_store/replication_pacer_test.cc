@@ -42,6 +42,19 @@ TEST_F(ReplicationPacerTest, UploadsSlowToTheRateOfASlowFollower) {
             GetNodeStatistics(kFollower).stored_bytes + (48 * kMiB));
 }
 
+// The event loop of a saturated node stalls for long enough to make the node silent.
+TEST_F(ReplicationPacerTest, UploadsSlowForAFollowerThatStallsRepeatedly) {
+  uint64_t stalled_rate = 0;
+  for (int count = 0; count < 5; ++count) {
+    nodes_[kFollower]->Pause();
+    stalled_rate = MeasureUploadRate(2s);
+    nodes_[kFollower]->Resume();
+    simulator_.RunFor(1500ms);
+  }
+  EXPECT_LT(stalled_rate, kLinkRate / 2);
+  EXPECT_GT(stalled_rate, kLinkRate / 16);
+}
+
 TEST_F(ReplicationPacerTest, APausedFollowerDoesNotStallUploads) {
   nodes_[kFollower]->Pause();
   for (int count = 0; count < 6; ++count) EXPECT_GT(MeasureUploadRate(250ms), kLinkRate / 4);
