@@ -42,3 +42,11 @@ within 34 s, the rate averaged 0.45 GB/s against 0.48 without faults, and the lo
 Two attempts before that run failed through mistakes in their set-up. Wiping and restarting all nodes under the same
 pool identity, a fraction of a second apart, let at least one install a snapshot from the old pool, and `status` then
 said `unavailable`. And a node's configuration had been unpacked without a sync, so the power loss emptied it.
+
+## It did not hold for nodes that stall
+
+In an ingest on 108 saturated nodes, two still fell behind, one by 21 million copies. Their single event loop stalled
+for over a second at a time, so they counted as silent and the leaders returned to full rate. The design had taken
+silence for failure. A follower that missed an attachment in the last 10 s now counts as working until it has
+acknowledged nothing for 3 s. That is tested in the simulator only. A node that stalls for longer, or that is receiving
+a snapshot, still slows nobody.
