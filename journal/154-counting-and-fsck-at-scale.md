@@ -8,11 +8,11 @@ machines with 2 vCPUs reproduced all of them for 1.5 core-hours a run.
 
 | Symptom | Cause | Change |
 |---|---|---|
-| A restart blocked the loop for 25 s. Empty epochs grew, and leaders were deposed in an idle pool. | RocksDB keeps a deleted value until a compaction reaches it, and a scan reads it. The index log, the outbox and the sorter's rows were each scanned from their first key: gigabytes, the outbox every 5 s. | A. The outbox has numbered rows and stored bounds, and the manifest names the first log row. |
+| A restart blocked the loop for 25 s. Empty epochs grew, and leaders were deposed with no fault injected. | RocksDB keeps a deleted value until a compaction reaches it, and a scan reads it. The index log, the outbox and the sorter's rows were each scanned from their first key: gigabytes, the outbox every 5 s. | A. The outbox has numbered rows and stored bounds, and the manifest names the first log row. |
 | The same, and slow pulls | The sorter spilled into RocksDB, read and sorted a whole bucket for each page, and served one pull at a time. | A. An external merge sort into a temporary file, with a block index. Pulls are concurrent. |
 | Counting fell ever further behind | One page was in flight against four uploads. And the sweep took all chunks stored *during* the delivery, whose Prepares belong to the next epoch: it looked each up at random, condemned it, and the next epoch revived it. So a long epoch made the next longer. | B. Up to 8 pages in flight. New chunks have their own queue, which is swept only up to the epoch's start. A batch whose chunks all had a delta needs no lookup. |
 | `fsck` was quadratic | A window of 393,000 hashes touches every container of its shard, so a shard of 9 million was read 24 times. | C. A window is divided by container into up to 16 partitions in a temporary file. Pages have 16,384 rows. |
-| The outbox was larger than the file maps: 957 MB against 387 | A new chunk had three deltas, since a host releases its Prepare one commit late. | D. The release is netted into the previous commit's row. Afterwards 782 MB against 778, both with deleted rows. |
+| The outbox was larger than the file maps: 957 MB against 387 | A new chunk had three deltas, since a host releases its Prepare one commit late. | D. The release is netted into the previous commit's row. Afterwards, at twice the size, 782 MB against 778, both with deleted rows. |
 | 8.5% of all CPU time in the memtable's hash table | 48-byte slots, probed again for each row of a flush | E. 8-byte slots over a dense array, a bucket sort and prefetching. |
 | Compaction was 18% of all CPU time | See below | F. Files of 16 MiB. G. Raft checkpoints scale with `node.memory`. |
 
