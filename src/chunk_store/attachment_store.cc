@@ -144,13 +144,19 @@ std::map<ChunkHash, ChunkLocation> ChunkAttachmentStore::FindStagedCopies(
 }
 
 void ChunkAttachmentStore::ApplyCommand(uint64_t log_index, const StoreChunksCommand& command) {
+  const bool is_holder = shard_.IsHolder();
   const std::vector<bool> is_new = shard_.index.StoreChunks(command);
   const auto staged_copies = MapStagedCopies(staged_, log_index);
   for (size_t index = 0; index < command.chunks.size(); ++index) {
     const ChunkHash& hash = command.chunks[index].descriptor.hash;
     const auto copy = staged_copies.find(hash);
     if (copy == staged_copies.end()) {
-      if (!shard_.copies.FindLocation(hash)) shard_.HandleAbsentChunk(hash);
+      // Only a snapshot leaves locations and repairs of chunks that are not indexed.
+      if (is_new[index] && is_holder && !shard_.copies.NeedsReconciliation()) {
+        shard_.copies.EnqueueNewRepair(hash);
+      } else if (!shard_.copies.FindLocation(hash)) {
+        shard_.HandleAbsentChunk(hash);
+      }
     } else if (copy->second->is_unreadable) {
       InstallIfAbsent(*copy->second);
     } else if (is_new[index]) {

@@ -53,6 +53,8 @@ class ChunkIndex {
   Task<> PrefetchEntries(std::vector<ChunkHash> hashes) const;
   // All fields are 0 for an unknown hash.
   ChunkIndexEntry GetEntry(const ChunkHash& hash) const;
+  // The same, but it bypasses the cache.
+  ChunkIndexEntry ReadEntry(const ChunkHash& hash) const;
   Task<std::vector<std::pair<ChunkHash, ChunkIndexEntry>>> ListEntries(
       const std::optional<ChunkHash>& after_hash, size_t max_count) const;
 
@@ -67,8 +69,6 @@ class ChunkIndex {
   std::vector<ChunkHash> SweepChunks(const SweepChunksCommand& command);
 
  private:
-  // Bypasses the cache.
-  ChunkIndexEntry ReadEntry(const ChunkHash& hash) const;
   void PutEntry(const ChunkHash& hash, const ChunkIndexEntry& entry);
   void SetCondemnedEpoch(ChunkIndexEntry& entry, uint64_t epoch);
   void SweepCandidate(const ChunkHash& hash, uint64_t epoch, std::vector<ChunkHash>& condemned,

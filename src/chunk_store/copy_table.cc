@@ -101,7 +101,10 @@ void CopyTable::EraseChunk(const ChunkHash& hash) {
 }
 
 void CopyTable::EnqueueRepair(const ChunkHash& hash) {
-  if (NeedsRepair(hash)) return;
+  if (!NeedsRepair(hash)) EnqueueNewRepair(hash);
+}
+
+void CopyTable::EnqueueNewRepair(const ChunkHash& hash) {
   store_.Put(MakeKey(kRepairTag, hash), "");
   ++repair_count_;
   ++enqueued_count_;

@@ -56,6 +56,8 @@ class CopyTable {
   void EraseChunk(const ChunkHash& hash);
 
   void EnqueueRepair(const ChunkHash& hash);
+  // The same with no lookup, for a chunk that is not in the queue.
+  void EnqueueNewRepair(const ChunkHash& hash);
   void DequeueRepair(const ChunkHash& hash);
   bool NeedsRepair(const ChunkHash& hash) const;
   std::vector<ChunkHash> ListRepairs(const std::optional<ChunkHash>& after_hash,

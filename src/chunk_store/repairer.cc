@@ -173,8 +173,15 @@ Task<uint64_t> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
 Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(
     std::vector<ChunkHash> hashes, std::vector<ContainerRecord>& records) {
   co_await shard_.copies.PrefetchLocations(hashes);
-  const std::vector<Result<LocatedChunk>> copies = co_await reader_.ReadCopies(hashes, true);
   std::vector<ChunkHash> selected;
+  if (shard_.IsHolder()) {  // The usual case needs no local read.
+    std::erase_if(hashes, [&](const ChunkHash& hash) {
+      if (shard_.copies.FindLocation(hash) || shard_.index.ReadEntry(hash).size == 0) return false;
+      selected.push_back(hash);
+      return true;
+    });
+  }
+  const std::vector<Result<LocatedChunk>> copies = co_await reader_.ReadCopies(hashes, true);
   for (size_t index = 0; index < hashes.size(); ++index) {
     const ChunkHash& hash = hashes[index];
     const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);

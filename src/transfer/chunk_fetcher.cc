@@ -228,6 +228,10 @@ std::vector<NodeInfo> ChunkFetcher::RankReplicas(ShardId shard) const {
   const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
   const ShardInfo& info = *map->FindShard(shard);
   std::vector<NodeId> ids = GetHolderNodes(*map, info);
+  // A repair reads each chunk once, so no holder's cache is worth preferring.
+  if (std::erase(ids, local_node_) > 0 && !ids.empty()) {
+    std::swap(ids.front(), ids[GenerateRandom() % ids.size()]);
+  }
   for (const NodeId id : info.nodes) {
     if (std::ranges::find(ids, id) == ids.end()) ids.push_back(id);
   }
