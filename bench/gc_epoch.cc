@@ -1,5 +1,8 @@
 // Reaps a pool's orphans, runs one GC epoch, and prints the seconds of the epoch alone.
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 
 #include "config/config.h"
@@ -37,6 +40,7 @@ Status RunEpoch(const std::string& config_path) {
 }  // namespace hivefs
 
 int main(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("gc_epoch"));
   std::string config_path;
   CLI::App app("Times one GC epoch.");
   app.add_option("config", config_path, "An administrator's configuration")->required();

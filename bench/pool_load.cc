@@ -3,6 +3,8 @@
 // data. bench/large_pool.py runs it.
 
 #include <fcntl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <deque>
@@ -210,6 +212,7 @@ Status RunLoad(const LoadOptions& options) {
 }  // namespace hivefs
 
 int main(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("pool_load"));
   hivefs::LoadOptions options;
   CLI::App app("Loads a pool through the client library.");
   app.option_defaults()->always_capture_default();
