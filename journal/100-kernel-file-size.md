@@ -82,7 +82,7 @@ reproduces it every time: the `GETATTR` is sent, and `stat` returns its new modi
 size. Linux 7.3 does so for a higher size and not for a lower one; we did not find its source for this.
 A `GETATTR` now raises the kernel's size first even if the file is not open.
 
-## Open
+## Open at the time (closed in journals 104 and 105)
 
 While another host truncated and rewrote a file 4,496 times in 6 s, 1 of 3,141 reads held zeros. The
 cause is not established. `fuse_read_update_size` ignores a short read that overlaps an invalidation,
