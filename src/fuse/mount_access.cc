@@ -19,9 +19,7 @@ namespace {
 
 // No directory entry has such a name, and the kernel passes up to 1,024 bytes.
 constexpr size_t kInodeNameLength = kMaxNameLength + 1;
-constexpr size_t kMaxReadaheadJobCount = 8;
-constexpr uint64_t kWritebackStepBytes = kMiB;
-constexpr int kMaxIdlePollCount = 8;
+constexpr size_t kMaxFileJobCount = 8;
 
 struct {
   std::mutex mutex;
@@ -37,36 +35,6 @@ uint64_t ReadKernelSize(const FileDescriptor& file, int sync_flag) {
 
 FileDescriptor OpenPath(const std::string& path) {
   return FileDescriptor(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-}
-
-FileDescriptor OpenForReading(const std::string& path) {
-  return FileDescriptor(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-}
-
-// Always false before Linux 6.5, which added cachestat(2).
-bool HasDirtyPages(const FileDescriptor& file, uint64_t offset, uint64_t length) {
-  constexpr int kCachestatNumber = 451;
-  const std::array<uint64_t, 2> range{offset, length};
-  struct {
-    uint64_t cached, dirty, writeback, evicted, recently_evicted;
-  } page_counts{};
-  return syscall(kCachestatNumber, file.get(), &range, &page_counts, 0) == 0 &&
-         page_counts.dirty > 0;
-}
-
-// A step that the writer has not left would be sent twice, which divides the stream of chunks.
-void FollowWriter(const FileDescriptor& file, MountAccess::Writeback& writeback) {
-  for (int idle_count = 0; idle_count < kMaxIdlePollCount;) {
-    const uint64_t end = writeback.offset + kWritebackStepBytes;
-    if (end > writeback.stored_end && !HasDirtyPages(file, end, kWritebackStepBytes)) {
-      std::this_thread::sleep_for(1ms);
-      ++idle_count;
-      continue;
-    }
-    sync_file_range(file.get(), static_cast<off_t>(std::exchange(writeback.offset, end)),
-                    kWritebackStepBytes, SYNC_FILE_RANGE_WRITE);
-    idle_count = 0;
-  }
 }
 
 void RequestSize(const FileDescriptor& file) {
@@ -132,22 +100,27 @@ KernelFileCache::SizeReload MountAccess::ReloadSize(InodeId inode) {
   return {applied, finished.GetFuture()};
 }
 
-bool MountAccess::StartReadahead(InodeId inode, uint64_t begin, uint64_t end, uint64_t step_bytes) {
-  if (readahead_threads_.GetWorkCount() >= kMaxReadaheadJobCount) return false;
-  readahead_threads_.Post([=, path = GetInodePath(inode)] {
-    const FileDescriptor file = OpenForReading(path);
-    for (uint64_t offset = begin; offset < end; offset += step_bytes) {
-      readahead(file.get(), static_cast<off_t>(offset), std::min(step_bytes, end - offset));
-    }
+bool MountAccess::StartFileJob(InodeId inode, std::function<void(int descriptor)> job) {
+  if (readahead_threads_.GetWorkCount() >= kMaxFileJobCount) return false;
+  readahead_threads_.Post([path = GetInodePath(inode), job = std::move(job)] {
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+    if (file.IsOpen()) job(file.get());
   });
   return true;
 }
 
-void MountAccess::StartWriteback(InodeId inode, std::shared_ptr<Writeback> writeback) {
-  if (writeback->is_running.exchange(true)) return;
-  threads_.Post([path = GetInodePath(inode), writeback = std::move(writeback)] {
-    FollowWriter(OpenForReading(path), *writeback);
-    writeback->is_running = false;
+bool MountAccess::StartReadahead(InodeId inode, uint64_t begin, uint64_t end, uint64_t step_bytes) {
+  return StartFileJob(inode, [=](int descriptor) {
+    for (uint64_t offset = begin; offset < end; offset += step_bytes) {
+      readahead(descriptor, static_cast<off_t>(offset), std::min(step_bytes, end - offset));
+    }
+  });
+}
+
+bool MountAccess::StartWriteback(InodeId inode, uint64_t begin, uint64_t end) {
+  return StartFileJob(inode, [=](int descriptor) {
+    sync_file_range(descriptor, static_cast<off_t>(begin), static_cast<off_t>(end - begin),
+                    SYNC_FILE_RANGE_WRITE);
   });
 }
 

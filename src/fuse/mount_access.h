@@ -22,15 +22,6 @@ class MountAccess {
   // The REMOVEXATTR request of LockInode has this name.
   static constexpr std::string_view kLockXattrName = "system.hivefs.inode_lock";
 
-  // The progress of the writeback behind a sequential writer of a mapping.
-  struct Writeback {
-    explicit Writeback(uint64_t begin) : offset(begin) {}
-
-    uint64_t offset;                       // Only the running job uses it.
-    std::atomic<uint64_t> stored_end = 0;  // The writer has certainly passed it.
-    std::atomic<bool> is_running = false;
-  };
-
   explicit MountAccess(std::string mount_point) : mount_point_(std::move(mount_point)) {}
 
   static bool IsOwnThread(pid_t thread_id);
@@ -50,14 +41,14 @@ class MountAccess {
   Future<int> ResolvePath(PathArgument path);
   // Like KernelCache::ReloadPermissions.
   Future<bool> ReloadPermissions(InodeId inode, const Attributes& expected);
-  // Opens `inode`. It does nothing, and returns false, while many such jobs are pending.
+  // These open `inode`. They do nothing, and return false, while many of them are pending.
   // `step_bytes` is at most the kernel's readahead limit.
   bool StartReadahead(InodeId inode, uint64_t begin, uint64_t end, uint64_t step_bytes);
-  // Opens `inode`, and follows the writer until it pauses.
-  void StartWriteback(InodeId inode, std::shared_ptr<Writeback> writeback);
+  bool StartWriteback(InodeId inode, uint64_t begin, uint64_t end);
   bool IsIdle() { return threads_.GetWorkCount() + readahead_threads_.GetWorkCount() == 0; }
 
  private:
+  bool StartFileJob(InodeId inode, std::function<void(int descriptor)> job);
   std::string GetInodePath(InodeId inode) const;
 
   const std::string mount_point_;

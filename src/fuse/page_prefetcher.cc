@@ -9,8 +9,16 @@ namespace {
 
 constexpr uint64_t kSegmentBytes = 8 * kMiB;
 constexpr uint64_t kJobBytes = 4 * kMiB;
-constexpr uint64_t kWindowBytes = 2 * kSegmentBytes;
-constexpr uint64_t kMinStreamBytes = 10 * kMiB;
+
+struct StreamPolicy {
+  uint64_t min_stream_bytes;
+  uint64_t step_bytes;
+  uint64_t window_bytes;
+};
+constexpr StreamPolicy kReadPolicy{10 * kMiB, kSegmentBytes, 2 * kSegmentBytes};
+// The final msync waits for the last step.
+constexpr StreamPolicy kWritePolicy{5 * kMiB, 2 * kMiB, kSegmentBytes};
+
 // This many random reads take about as long as one read of the whole segment.
 constexpr uint32_t kDenseSeekCount = 12;
 // The counts then restart, so that uniform reads of a much larger file prefetch nothing.
@@ -27,9 +35,7 @@ void PagePrefetcher::RecordRead(FileHandleId handle, const Read& read) {
   const uint64_t max_gap_bytes = reader.prefetch_end == 0 ? 0 : kSegmentBytes;
   const bool is_sequential =
       read.offset + max_gap_bytes >= reader.end && read.offset <= reader.end + max_gap_bytes;
-  const bool has_prefetched =
-      is_sequential ? ContinueStream(reader, read) : RecordSeek(reader, read);
-  if (StartWriteback(reader, read) || has_prefetched) {
+  if (is_sequential ? ContinueStream(reader, read) : RecordSeek(reader, read)) {
     prefetch_handles_[read.inode] = handle;
   }
 }
@@ -38,7 +44,6 @@ bool PagePrefetcher::RecordSeek(Reader& reader, const Read& read) {
   reader.begin = reader.writeback_end = read.offset;
   reader.end = read.offset + read.length;
   reader.prefetch_end = 0;
-  reader.writeback = nullptr;
   if (reader.seek_counts.size() > kMaxCountedSegmentCount) reader.seek_counts.clear();
   const uint64_t segment = GetSegmentStart(read.offset);
   if (++reader.seek_counts[segment] < kDenseSeekCount ||
@@ -52,28 +57,26 @@ bool PagePrefetcher::RecordSeek(Reader& reader, const Read& read) {
 
 bool PagePrefetcher::ContinueStream(Reader& reader, const Read& read) {
   reader.end = std::max(reader.end, read.offset + read.length);
-  const uint64_t segment = GetSegmentStart(read.offset);
-  const uint64_t end = segment + kSegmentBytes + kWindowBytes;
-  if (reader.end - reader.begin < kMinStreamBytes || end <= reader.prefetch_end) return false;
+  const StreamPolicy& policy = read.is_writable ? kWritePolicy : kReadPolicy;
+  const uint64_t step = read.offset - (read.offset % policy.step_bytes);
+  const uint64_t end = step + policy.step_bytes + policy.window_bytes;
+  if (reader.end - reader.begin < policy.min_stream_bytes || end <= reader.prefetch_end)
+    return false;
 
-  uint64_t begin = std::max(segment + kSegmentBytes, std::exchange(reader.prefetch_end, end));
-  for (; begin < end; begin += kJobBytes) {
-    // The reader's own request for a segment's first page reports its progress.
-    const uint64_t skipped_bytes = begin % kSegmentBytes == 0 ? getpagesize() : 0;
-    access_.StartReadahead(read.inode, begin + skipped_bytes, begin + kJobBytes,
+  const uint64_t job_bytes = std::min(kJobBytes, policy.step_bytes);
+  uint64_t begin = std::max(step + policy.step_bytes, std::exchange(reader.prefetch_end, end));
+  for (; begin < end; begin += job_bytes) {
+    // The reader's own request for a step's first page reports its progress.
+    const uint64_t skipped_bytes = begin % policy.step_bytes == 0 ? getpagesize() : 0;
+    access_.StartReadahead(read.inode, begin + skipped_bytes, begin + job_bytes,
                            reader.max_read_bytes);
   }
-  return true;
-}
-
-// The kernel would send a sequentially written mapping only at its msync or munmap.
-bool PagePrefetcher::StartWriteback(Reader& reader, const Read& read) {
-  if (!read.is_writable || reader.end < reader.writeback_end + kJobBytes) return false;
-  reader.writeback_end = reader.end;
-  if (!reader.writeback) reader.writeback = std::make_shared<MountAccess::Writeback>(reader.begin);
-  // The kernel's readahead is less than a segment ahead of the stores.
-  reader.writeback->stored_end = read.offset - std::min(read.offset, kSegmentBytes);
-  access_.StartWriteback(read.inode, reader.writeback);
+  // The kernel would send a sequentially written mapping only at its msync or munmap.
+  if (read.is_writable && reader.writeback_end < step &&
+      access_.StartWriteback(read.inode, reader.writeback_end, step)) {
+    // The kernel's own readahead is ahead of the stores.
+    reader.writeback_end = std::max(reader.begin, step - std::min(step, kSegmentBytes));
+  }
   return true;
 }
 

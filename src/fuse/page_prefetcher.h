@@ -32,16 +32,14 @@ class PagePrefetcher {
     uint64_t begin = 0;  // The last range that it read sequentially.
     uint64_t end = 0;
     uint64_t prefetch_end = 0;
-    uint64_t writeback_end = 0;  // The value of `end` when `writeback` was last started.
-    std::shared_ptr<MountAccess::Writeback> writeback;
+    uint64_t writeback_end = 0;
     uint64_t max_read_bytes = 128 * kKiB;                 // The kernel's default readahead.
     absl::flat_hash_map<uint64_t, uint32_t> seek_counts;  // By the offset of the segment.
   };
 
-  // These return true if they have started a job.
+  // These return true if they have started a prefetch.
   bool RecordSeek(Reader& reader, const Read& read);
   bool ContinueStream(Reader& reader, const Read& read);
-  bool StartWriteback(Reader& reader, const Read& read);
 
   MountAccess& access_;
   const bool is_enabled_;
