@@ -59,7 +59,15 @@ Filling the page in place was rejected: `fuse_notify_store` raises the size befo
 
 ## Result
 
-RESULT
+| Reads with zeros | Before | After |
+|---|---|---|
+| Another host truncates and rewrites | 162 of 7,282 | 0 of 929,376, during 462,683 truncations; 364,904 reads overlapped one |
+| The same host does | 5 of 575,691 | 0 of 2,636,254, during 44,457 |
+| The same host appends (`ReaderTracker` alone) | 13 during 309,405 appends | 0 during 689,244 |
+
+Nine tenths of the first row's later reads come from runs with pauses of up to 30 ms between changes. Without pauses,
+commits slowed over minutes, until a read waited 1.5 s, and once 5 s. The nodes were then busy in RocksDB's iterator,
+probably over deleted keys. That is not diagnosed.
 
 ## What remains
 

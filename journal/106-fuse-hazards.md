@@ -68,3 +68,6 @@ shared 32-core machine at a load of 60 to 80.
 | C29 | `locks`: `restart_frees_locks` | As in CI |
 | C30 | `host_memory` | 2 million files; 26.0, 27.0, 27.4 and 26.5 MiB after each walk, with `memory = "16MiB"`; 645 s |
 | C31 | `consistency`: `parallel_files_keep_their_bytes` | As in CI |
+
+Separately, one host created a directory of a million entries (534 s at a load above 100), and another listed
+it completely in 16 s. Their peak memory was 190 and 105 MiB.
