@@ -13,3 +13,13 @@ went in name order, and so never acquired a directory; a new workload removes in
 On `be04436`, seeds 300,001 to 400,000 all pass at the first attempt, with 727,865 power cuts. Six real
 clusters on 8 cores each (fault seeds 101 to 106) had 1,022 host power cuts, 128 of them during recovery,
 and 291 node power cuts, with no violation in 317,809 durability checks. All ten mutations are detected.
+
+## Two faults that the audit of journal faults found
+
+| Fault | Cause | Why the simulator missed it |
+|---|---|---|
+| Files that an evicted host had open kept their space for an hour | The reaper skipped evicted journals, and so never ended their silence | Its salvage workload keeps no unlinked file open |
+| The mount after an eviction hung, in 2 of about 20 runs | A rename between two owned directories listed the new parent as the moved inode. The export then followed a directory that was its own parent. | That workload renames within one directory |
+
+The first guesses for the hang were a clone whose chunks had been collected, and something that the evicted mount did
+after it reconnected. `hivefs journal inspect` on the kept journal showed the endless path.

@@ -295,8 +295,9 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
   JournalReservation reservation = HIVEFS_CO_TRY(co_await host_.pipeline->Reserve(operation));
   if (!CanJournal(participants)) co_return false;
   std::vector<InodeId> targets;
-  for (const HostInodePointer& inode : participants) {
-    if (inode != participants.front()) targets.push_back(inode->id());
+  const size_t parent_count = std::holds_alternative<RenameOperation>(operation) ? 2 : 1;
+  for (const HostInodePointer& inode : std::span(participants).subspan(parent_count)) {
+    targets.push_back(inode->id());
   }
   const Sequence sequence =
       host_.pipeline->Append(std::move(reservation), std::move(operation),
