@@ -223,8 +223,10 @@ void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update) {
 
 void TruncateExtents(Tables& tables, Inode& inode, uint64_t size) {
   ReplaceExtents(tables, inode, {size, kMaxFileSize - size, {}});
-  // An inline map must be able to grow into a single segment.
-  if (size == 0 && ListSegments(inode).back().begin == 0) inode.has_extent_pages = false;
+  if (size > 0 || !inode.has_extent_pages) return;
+  // The map grows into one new segment, whose scans meet no tombstones of the removed pages.
+  inode.has_extent_pages = false;
+  inode.map_segments = {{0, tables.AllocateSerials(1)}};
 }
 
 void RemoveDetachedPages(Tables& tables) {
