@@ -1,0 +1,45 @@
+# What the stricter audit found
+
+The audit of [172](172-audit-review.md) ran on fresh seeds while the product changed. No run lost a confirmed write,
+other than by the known `RWF_APPEND` fault. Each finding below came from a new workload, a new fault or a removed
+allowance, except the stale size, which needed ThreadSanitizer's slowness.
+
+## In the product
+
+| Finding | Conditions | Frequency | State |
+|---|---|---|---|
+| Removed files kept their chunks after `evict`, `forget` and `gc --wait` | An outdated or damaged journal. The reaper kept its old id as a holder for an hour. | Every run; never on an idle pool | Fixed |
+| A page whose `msync` had failed stayed readable on its host, also after a new `open` | A full pool | 3 of about 10 runs | Fixed |
+| `stat` returned the size from before another host's `truncate` | A remote shrink, then a local growth in flight | 1 | Fixed |
+| Zeros in a read beside a truncation on the reader's own host | No fault | 1 of about 1,600 opens | Fixed, unless both use one descriptor |
+| `ESTALE` for a directory that another host had moved | A slow rename on the reader's host | 3 of 8 long runs | Fixed |
+| `ESTALE` from the slower of two `rm -rf` of one tree | No fault | 2 | Fixed |
+| `ELOOP` from a `rename` | Another host inverted the nesting of its directories meanwhile | 1 | Fixed |
+| A mount never finished its export | A journaled rename between owned directories made a path loop | 2 of about 20 runs | Fixed |
+
+Our guesses for the last one were both wrong: a clone whose chunks had been collected, and then something that only
+an evicted mount that still runs does. Both runs did have these in common, by chance.
+
+## In the audit
+
+| Failure | Why the audit was wrong | Correction |
+|---|---|---|
+| A log ended inside a record | In a full pool, a write was short and the next one failed. | A record may end at its first page boundary only if its append failed. |
+| After an eviction, a tree was no prefix of its changes: two files were empty, and both were exported | Only each file is promised to be a prefix. | Trees with changes in the lost journal are checked file by file. |
+| Another host got a file whose writer had seen `EIO` | The mount still ran, and the worker had closed the file. | Only a killed host keeps what it held. A second model checked this. |
+| `ESTALE` from `rm` on a cut-off host | It is documented; the narrowed allowance had left out `rm`. | Added |
+
+The salvage check was also tested on real records, by deleting each export in turn. That showed a hole which its
+planted violations had not: a rename in flight counted as a removal, and excused the loss of its file. Exports of
+archives, published files and lock files are still not compared with what was written.
+
+## Cost
+
+| Short run | Before, 32 busy cores | Now, 32 busy cores | 2 cores | ThreadSanitizer, 32 busy cores |
+|---|---|---|---|---|
+| Power cuts | 67 s | 91 s | 110 and 149 s | |
+| All faults | 76 s | 85 s | 112 and 125 s | 159 s |
+| Journal faults | | 69 s | 88 s | 151 s |
+| Full pool | | 44 s | 82 s | 133 s |
+
+These are single runs, at load averages of 30 to 140. The timeout is 300 s.
