@@ -33,13 +33,13 @@ which `backlog_age_ms` now includes.
 
 | Scenario | Old, FIFO link | New limit alone | And overdue first | Old, shared link | Both, shared link |
 |---|---|---|---|---|---|
-| 32 hosts, 24 nodes, 3 of them 4.6x slower | 26.2 | 3.0 | 3.4 | 8.3 | No result |
+| 32 hosts, 24 nodes, 3 of them 4.6x slower | 26.2 | 3.0 | 3.4 | 8.3 | 2.2 |
 | 64 hosts at once, 0.86 MB/s each | 16.0 | 4.7 | 4.1 | 19.4 | 5.5 |
 | 4 hosts; all nodes become 10x slower | 13.3 | 3.7 | 4.6 | 12.2 | 3.9 |
-| 63 hosts join one that is writing | 12.6 | 7.9 | 3.4 | 11.7 | No result |
+| 63 hosts join one that is writing | 12.6 | 7.9 | 3.4 | 11.7 | 4.0 |
 
-The second column still has the old measure. Two runs printed nothing within a timeout of 60 s, at a load average
-above 100.
+"New limit alone" still has the old measure. With the shared link, the first scenario's throughput fell from 86 to
+81 MB/s, and that of the second and fourth by 2 to 3%.
 
 The first link model was a FIFO of whole messages. That was a mistake: at 2 MB/s a connection received nothing for
 seconds, and one test never ended. Connections now share a link packet by packet, as TCP does. The three tests in
@@ -59,7 +59,8 @@ seconds, and one test never ended. Connections now share a link packet by packet
 ## Costs and remaining limits
 
 - An idle host's third MiB waits for its first commit, where the fifth did. In a failover, a steady writer blocks
-  after about 1 s.
+  after about 1 s. The slowest 4 KiB fsync beside a peak load took 100 to 260 ms afterwards and 31 to 41 before, with
+  an unchanged p99; that this limit is the cause was not verified.
 - The hive must store 2 MiB per simultaneously starting host within 10 s: 0.21 GB/s for 1,000 hosts.
 - A saturated hive that becomes over 20 times slower at once exceeds 10 s.
 - A host that writes duplicates at full speed has up to 77 MiB in its pipeline. If all such hosts change to new
