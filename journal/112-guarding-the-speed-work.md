@@ -19,7 +19,7 @@ and 291 node power cuts, with no violation in 317,809 durability checks. All ten
 | Fault | Cause | Why the simulator missed it |
 |---|---|---|
 | Files that an evicted host had open kept their space for an hour | The reaper skipped evicted journals, and so never ended their silence | Its salvage workload keeps no unlinked file open |
-| The mount after an eviction hung, in 2 of about 20 runs | A rename between two owned directories listed the new parent as the moved inode. The export then followed a directory that was its own parent. | That workload renames within one directory |
+| The mount after an eviction hung, in 2 of about 20 runs | A rename between two owned directories listed the new parent as the moved inode. The export then followed a directory that was its own parent. | That workload renamed only within one directory; it now also renames into a new one |
 
 The first guesses for the hang were a clone whose chunks had been collected, and something that the evicted mount did
 after it reconnected. `hivefs journal inspect` on the kept journal showed the endless path.

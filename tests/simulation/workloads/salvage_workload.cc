@@ -76,13 +76,14 @@ class SalvageWorkload final : public Workload {
           context_.GenerateSize() + (is_large ? kMinEarlyRenameChunkCount * chunk_size : 0);
       WrittenFile& file = files_[name] = {&host, context_.GenerateContent(size),
                                           context_.GetJournalLossCount(host)};
+      const std::string temporary_path = fmt::format("{}/{}.tmp", directory, name);
       if (random_.GenerateBool(0.4)) {
         directory += fmt::format("/for-{}", name);
         HIVEFS_CO_TRY(co_await mount.MakeDirectory(directory));
       }
       const std::string path = fmt::format("{}/{}", directory, name);
       file.is_published_by_rename = is_large || random_.GenerateBool(0.3);
-      const std::string first_path = file.is_published_by_rename ? path + ".tmp" : path;
+      const std::string first_path = file.is_published_by_rename ? temporary_path : path;
       HIVEFS_CO_TRY(co_await mount.WriteFile(first_path, file.content));
       if (first_path != path) HIVEFS_CO_TRY(co_await mount.Rename(first_path, path));
       spdlog::debug("closed {}", first_path);
