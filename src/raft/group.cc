@@ -11,6 +11,7 @@ constexpr uint64_t kMaxEntryBytes = 16 * kMiB;
 constexpr uint64_t kMaxProposalBytes = 256 * kMiB;
 // Limits how long one step keeps the loop from other work.
 constexpr uint64_t kApplyBytesPerStep = 128 * kKiB;
+constexpr Duration kApplyTimePerStep = 20ms;  // A short command, such as a sweep, may cost much.
 // Limits how long a write on the loop, which an iterator needs, can take.
 constexpr uint64_t kMaxWriteBufferBytes = 4 * kMiB;
 // Even a responsive follower receives a snapshot once it needs more entries than this.
@@ -245,8 +246,9 @@ void RaftGroup::ApplyCommittedEntries() {
   const uint64_t last_index = std::min(core_.commit_index(), core_.durable_index());
   if (first_index > last_index) return;
   uint64_t index = first_index;
+  const TimePoint deadline = GetTime() + kApplyTimePerStep;
   for (uint64_t size = 0; index <= last_index && size < kApplyBytesPerStep; ++index) {
-    if (state_machine_->IsBacklogged()) break;
+    if (state_machine_->IsBacklogged() || GetTime() > deadline) break;
     const RaftEntry& entry = core_.log().GetEntry(index);
     size += sizeof(entry) + entry.command.size();
     std::any result;
