@@ -220,6 +220,14 @@ def build_concurrent_removals(writes):
     yield make_call("unlink", 2, 1, writes=writes)
 
 
+@plant_violation("close-to-open", 0, 1)
+def build_write_after_unlink(host_index):
+    for begin, kind, value in ((0, "create", "empty"), (1, "unlink", None), (2, "write", "frame")):
+        host = host_index if kind == "unlink" else 0
+        yield make_call(kind, host, begin, "frames/1/a", writes={"frames/1|a": value})
+    yield make_read(2, 3, None, "frames/1|a")
+
+
 @plant_violation("directory moves", ["a", "b"], [], ["a", "a", "b"])
 def build_moved_directories(names):
     return [make_call("scan_moves", 0, 0, details={"names": names, "expected_names": ["a", "b"]})]

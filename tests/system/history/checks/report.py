@@ -34,9 +34,24 @@ class History:
         for operation in self.operations:
             self.by_kind[operation.kind].append(operation)
         self.timeline = Timeline(self.by_kind["fault"], self.by_kind["drain"], clock_error)
+        self._mark_unlinked_writes()
         self.journal_losses = {
             loss: self._revoke_confirmations(loss) for loss in self.by_kind["journal_loss"]
         }
+
+    def _mark_unlinked_writes(self):
+        """A host may unlink a file that it has open. No name then has to show the file's write."""
+        calls = (each for each in self.operations if each.kind in ("create", "unlink"))
+        changes = group_by_path(call for call in calls if call.writes and not call.is_refused)
+        for write in (each for each in self.by_kind["write"] if each.path.startswith("frames/")):
+            earlier = [
+                call
+                for call in changes[write.path]
+                if call.host == write.host and call.begin < write.end
+            ]
+            open_time = max(call.begin for call in earlier if call.kind == "create")
+            if any(call.kind == "unlink" and call.end > open_time for call in earlier):
+                write.confirmed, write.details["is_unlinked"] = math.inf, True
 
     def _revoke_confirmations(self, loss):
         """Returns the confirmed calls that may be only in the journal which `loss` affects.

@@ -92,6 +92,8 @@ class Timeline:
         # An evicted mount keeps its own version of the files that it had owned.
         if self.evictions[read.host].overlaps(read.end, read.end):
             return None
+        if write.details.get("is_unlinked"):
+            return None
         if write.confirmed < begin:
             if read.promise or read.host == write.host:
                 return read.promise or "durability"
