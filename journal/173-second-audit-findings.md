@@ -27,6 +27,8 @@ an evicted mount that still runs does. Both runs did have these in common, by ch
 | A log ended inside a record | In a full pool, a write was short and the next one failed. | A record may end at its first page boundary only if its append failed. |
 | After an eviction, a tree was no prefix of its changes: two files were empty, and both were exported | Only each file is promised to be a prefix. | Trees with changes in the lost journal are checked file by file. |
 | Another host got a file whose writer had seen `EIO` | The mount still ran, and the worker had closed the file. | Only a killed host keeps what it held. A second model checked this. |
+| A written frame was in no listing | Its own host may unlink it while it is open. This cause is inferred; the records were gone. | Such a write need not appear. A second model checked this. |
+| A file whose only uncommitted record was damaged had no export | The manual promised one, but it would equal the committed version. | The manual is corrected. The log must name the file, and it must stay locked. A second model agreed. |
 | `ESTALE` from `rm` on a cut-off host | It is documented; the narrowed allowance had left out `rm`. | Added |
 
 The salvage check was also tested on real records, by deleting each export in turn. That showed a hole which its

@@ -245,6 +245,11 @@ OLD_DIGEST, NEW_DIGEST = compute_digest(b"old"), compute_digest(b"new")
     {"exports": [["file.incomplete", "other"]]},
     {"exports": [["file", "other"]], "cause": "damaged"},
 )
+@plant_violation(
+    "salvage",
+    {"exports": [], "cause": "damaged", "damaged_paths": ["file"]},
+    {"exports": [], "cause": "damaged"},
+)
 @plant_violation("durability", {}, {"final_value": None})
 def build_journal_loss(changes):
     yield from (make_write(0, 0, OLD_DIGEST), make_call("drain", 0, 1))
@@ -252,7 +257,7 @@ def build_journal_loss(changes):
     yield make_fault("power_cut", 3, 6)
     yield make_call("journal_loss", 0, 4, changes.get("cause", "evicted"))
     details = {"exports": [["file", NEW_DIGEST]], "ids": ["a/0"], "digests": [OLD_DIGEST]}
-    yield make_call("salvage", 0, 5, details=details | changes)
+    yield make_call("salvage", 0, 5, details={"damaged_paths": []} | details | changes)
     yield make_read(1, 30, changes.get("final_value", OLD_DIGEST), promise="durability")
 
 

@@ -113,7 +113,7 @@ class JournalFaults:
     def _record_salvage(self, host):
         self._audit.drain_host(host)
         with contextlib.chdir(self._audit.workers.mounts[host]):
-            return record_salvage(self._recorder, host)
+            return record_salvage(self._recorder, host, self._cluster.read_log(host))
 
     def _evict_host(self, host, *flags):
         """Another host must then get the ownership and the locks that `host` may have held."""

@@ -26,9 +26,9 @@ def list_private_files(host):
     return [Path("images", host), *Path("streams").glob(f"{host}.*"), *files]
 
 
-def get_original_path(export_path):
-    """Keeps the suffixes of the export. An image can be exported under any of its hard links."""
-    return re.sub(r"^links/(host-\d+)\.host-\d+", r"images/\1", "/".join(export_path.parts[2:]))
+def resolve_image_link(path):
+    """An image can be named by any of its hard links. Keeps the suffixes of an export."""
+    return re.sub(r"^links/(host-\d+)\.host-\d+", r"images/\1", path)
 
 
 def describe_content(path):
@@ -39,18 +39,22 @@ def describe_content(path):
     return compute_digest(path.read_bytes())
 
 
-def record_salvage(recorder, host):
-    """Runs in the root of the mount. Removes the exports, and returns their original paths."""
+def record_salvage(recorder, host, log):
+    """Runs in the root of the mount. Removes the exports, and returns the affected paths."""
+    last_salvage_log = log.rpartition("this mount continues as journal")[2]
+    reported_paths = re.findall(r"journal damage affects /(\S+):", last_salvage_log)
+    damaged_paths = list(map(resolve_image_link, reported_paths))
     with recorder.record_call("salvage", host=host) as result:
         exports, record_ids, committed_digests = [], [], []
         for path in list_regular_files(EXPORT_DIRECTORY):
-            exports.append([get_original_path(path), describe_content(path)])
+            exports.append([resolve_image_link("/".join(path.parts[2:])), describe_content(path)])
             if path.parent.name == "logs":
                 record_ids += decode_log(path.read_bytes(), is_final=True)["ids"]
         for path in list_private_files(host):
             with contextlib.suppress(FileNotFoundError):
                 committed_digests.append(describe_content(path))
         result["details"] = {"exports": exports, "ids": record_ids, "digests": committed_digests}
+        result["details"]["damaged_paths"] = damaged_paths
         if os.path.exists(EXPORT_DIRECTORY):
             shutil.rmtree(EXPORT_DIRECTORY)
-    return [path.removesuffix(".incomplete") for path, _ in exports]
+    return damaged_paths + [path.removesuffix(".incomplete") for path, _ in exports]

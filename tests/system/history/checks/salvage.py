@@ -70,8 +70,8 @@ def list_surviving_digests(history, loss, salvage):
 
 
 def check_exports(loss, salvage, writes, report):
-    """Returns the paths of the files that are marked as incomplete."""
-    incomplete_paths = set()
+    """Returns the paths of the files that are logged as damaged, or marked as incomplete."""
+    incomplete_paths = set(salvage.details["damaged_paths"] if loss.path == "damaged" else ())
     for name, digest in salvage.details["exports"]:
         path = SUFFIX_PATTERN.sub("", name)
         if ".incomplete" in name:
