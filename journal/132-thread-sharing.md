@@ -66,6 +66,7 @@ A second investigation found no fault in the loops, and evidence against the mac
 |---|---|
 | `models/loop_wakeup.pml` of commit b0f29c5: every interleaving of a loop's thread, its timer and three posters | No lost wakeup in 31,018,058 states. Removing any of four rules loses one. |
 | A cluster that writes on 2 cores beside 13 busy loops, which is the same load per core | No election and no log line. An unrelated program at the tests' nice level paused for 1.96 s. |
+| An idle cluster, and a program that only sleeps on each core, for 90 minutes at loads of 30 to 170 | The cluster logged nothing. The program paused eight times for 0.6 to 1.1 s, its 0.2 s sleep included. |
 | The kernel's counters, in the same boot as the failure | 191,709 allocations had waited for direct reclaim, and *all* runnable tasks had waited for memory for 44 s in total (`/proc/pressure/memory`). There was no TCP memory pressure and no OOM kill. |
 
 Mounts do not share threads, and the two clusters shared only the kernel. So the likely cause is that tmpfs data
