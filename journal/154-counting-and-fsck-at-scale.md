@@ -14,7 +14,7 @@ machines with 2 vCPUs reproduced all of them for 1.5 core-hours a run.
 | `fsck` was quadratic | A window of 393,000 hashes touches every container of its shard, so a shard of 9 million was read 24 times. | C. A window is divided by container into up to 16 partitions in a temporary file. Pages have 16,384 rows. |
 | The outbox was larger than the file maps: 957 MB against 387 | A new chunk had three deltas, since a host releases its Prepare one commit late. | D. The release is netted into the previous commit's row. Afterwards, at twice the size, 782 MB against 778, both with deleted rows. |
 | 8.5% of all CPU time in the memtable's hash table | 48-byte slots, probed again for each row of a flush | E. 8-byte slots over a dense array, a bucket sort and prefetching. |
-| Compaction was 18% of all CPU time | See below | F. Files of 16 MiB. G. Raft checkpoints scale with `node.memory`. |
+| RocksDB's compaction was 18% of all CPU time | See below | F. Files of 16 MiB. G. Raft checkpoints scale with `node.memory`. |
 
 ## Results on six machines
 
@@ -73,7 +73,24 @@ container that becomes due while chunks are condemned now waits for one more swe
 ## Repair
 
 A wiped node took 18 µs of CPU time for each tiny copy, and its sources 8. The profile is flat, with RocksDB's
-repair queue at a quarter. It was left alone: writers now wait for a lagging replica, so no backlog forms.
+repair queue at a quarter. It was left alone, because writers now wait for a lagging replica. That was wrong.
+
+## The run on 108 machines
+
+The figures are in `docs/scale.md`. It ended with a clean `fsck --deep`, but not unattended.
+
+| Event | Cause | Response |
+|---|---|---|
+| From about 750 million chunks, one node stored no more bytes. | A chunk without its bytes cost a RocksDB lookup and an insert, more than one with them. So a node that missed some stalled for over a second, counted as silent, and was no longer waited for. | New chunks join the repair queue with no lookup. Whether that ends the cycle has not been run at this size. |
+| With the writers paused, it still repaired under 2,000 copies a second. | It was applying its backlog of entries, and compacting. | Its 10.6 GB were copied to a machine with 8 vCPUs, under the same address, in 3 minutes. Removing it would have meant copying its shards whole, which had failed in 151. |
+| There it took in about 150,000 copies a second, a third of them new. | It had 6 loops, and repair now reads from both other holders and skips the local read of an absent copy. | The three were not measured apart. |
+| Three members ended, with their nodes. | The generator logged a warning into its JSON report. | It logs to standard error. The members resumed, with their ingest reports rebuilt from directory listings, so the ingest's CPU totals omit four members. |
+| The last epoch took over 3 minutes. | It held about 500 million chunks. And a restarted leader has no batch counters, so it sweeps by lookups. | Open: the counters are only in memory. |
+| One node answered nothing for about 25 s in that sweep. | Inferred: a step applied up to 128 KiB of commands, and a sweep of 4,096 chunks has about 20 bytes. | A step also ends after 20 ms. It has no directed test, as the simulator's clock stands still within a callback. |
+| Seven nodes took 11 to 36 s to restart. | Not established. Most had been busy in that sweep, so they probably applied it again: checkpoints follow the log's bytes, not its cost. A copy of one node's directory later opened in under 2 s. | Open. |
+
+At 108 machines an idle pool already uses about a fifth of each, and during the ingest most were 20 to 45% idle,
+waiting for the slowest.
 
 ## Wrong guesses
 
