@@ -228,6 +228,12 @@ def build_write_after_unlink(host_index):
     yield make_read(2, 3, None, "frames/1|a")
 
 
+@plant_violation("monotonic reads", PRESENT, "frame")
+def build_listing_of_uncommitted_file(value):
+    yield from (make_write(0, 0, "empty"), make_call("write", 0, 1, writes={"file": "frame"}))
+    yield from (make_read(1, 2, value), make_fault("kill", 3, 9), make_read(1, 5, "empty"))
+
+
 @plant_violation("directory moves", ["a", "b"], [], ["a", "a", "b"])
 def build_moved_directories(names):
     return [make_call("scan_moves", 0, 0, details={"names": names, "expected_names": ["a", "b"]})]
@@ -337,6 +343,11 @@ def build_read_of_dead_owner(end):
 def build_read_during_partition(details):
     fault = Operation("fault", "host-0", "partition", 0, 20, details=details)
     return [fault, make_call("read_name", 0, 1, end=20)]
+
+
+@plant_violation("progress", 1, 11)
+def build_long_stream(seconds):
+    return [make_call("scan_stream", 0, 0, end=70, details={"longest_read_seconds": seconds})]
 
 
 @plant_violation("offline writes", 0.6, 5)

@@ -34,8 +34,8 @@ def resolve_image_link(path):
 def describe_content(path):
     """Returns the value that the writer of `path` has recorded, if the content is right."""
     if path.parent.name == "streams":
-        value, difference = verify_stream(path)
-        return difference or value
+        value, details = verify_stream(path)
+        return details["difference"] or value
     return compute_digest(path.read_bytes())
 
 

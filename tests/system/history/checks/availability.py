@@ -1,5 +1,7 @@
 """Faults cost only time, and a bounded amount of it."""
 
+import math
+
 from history.checks.timeline import VISIBILITY_SECONDS, IntervalSet
 from history.records import DEAD_MOUNT_ERRORS
 
@@ -35,8 +37,8 @@ def is_other_host_away(call, timeline):
 
 
 def is_error_allowed(call, timeline):
-    # A store to a mapping of a dead mount raises SIGBUS.
-    if call.error in (*DEAD_MOUNT_ERRORS, "SIGBUS"):
+    # A store to a mapping of a dead mount raises SIGBUS, and rm unlinks what it cannot examine.
+    if call.error in (*DEAD_MOUNT_ERRORS, "SIGBUS") or (call.kind, call.error) == ("rm", "EISDIR"):
         return timeline.failures[call.host].overlaps(call.end, call.end)
     if call.error == "ESTALE":
         open_time = call.details.get("open_time", call.begin)
@@ -76,6 +78,8 @@ def check_durations(history, report):
         if call.kind in UNLIMITED_KINDS:
             continue
         timeout = READ_TIMEOUT_SECONDS if call.kind.startswith("read_") else CALL_TIMEOUT_SECONDS
+        if call.details.get("longest_read_seconds", math.inf) <= READ_TIMEOUT_SECONDS:
+            continue
         deadline = history.timeline.disconnections[call.host].find_gap_end(call.begin, timeout)
         has_crashed = history.timeline.failures[call.host].overlaps(call.begin, deadline)
         report.require(call.end <= deadline or has_crashed, "progress", "a call stalls", call)

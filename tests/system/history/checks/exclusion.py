@@ -17,7 +17,7 @@ def is_released_by(mount, hold):
 
 def find_release_time(hold, history):
     """A hold lies between the grant and the release. A dead host keeps it until it mounts."""
-    if history.timeline.evictions[hold.host].overlaps(hold.begin, hold.begin):
+    if history.timeline.is_evicted(hold.host, hold.begin):
         return hold.begin
     times = [
         step.begin

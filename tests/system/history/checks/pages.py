@@ -15,9 +15,9 @@ def list_readable_versions(read, writes, history):
 
 
 def check_pages(history, report):
-    changes = (each for each in history.operations if each.writes and "pages" in each.details)
-    writes = group_by_path(change for change in changes if not change.is_refused)
-    for read in (each for each in history.list_successes("read_pages") if each.details):
+    calls = [each for each in history.operations if "pages" in each.details]
+    writes = group_by_path(call for call in calls if call.writes and not call.is_refused)
+    for read in (each for each in calls if not each.writes):
         versions = list_readable_versions(read, writes[read.path], history)
         wrong_pages = set(enumerate(read.details["pages"]))
         for version in versions:

@@ -62,6 +62,9 @@ class Register:
         value, clock_error = read.reads.get(self._key), self._timeline.clock_error
         if any(is_concurrent_on_host(each, read) for each in self._removals_by_value[value]):
             return
+        # The read of an evicted owner can overlap its successor's writes. check_pages covers it.
+        if read.kind == "read_image" and self._timeline.is_evicted(read.host, read.end):
+            return
         candidates = self._writes_by_value[value]
         candidate_count = count_begun(candidates, read.end + clock_error)
         description = f"{self._key} is {value!r}"
@@ -81,7 +84,8 @@ class Register:
             report.require(sources, promise, f"{description}, which is outdated", *evidence)
         if len(sources) == 1:
             self._effect_times[sources[0]] = min(self._effect_times[sources[0]], read.end)
-            if sources[0].host != read.host:
+            # The presence of a name does not show that the file's data is committed.
+            if sources[0].host != read.host and (value, sources[0].kind) != (PRESENT, "write"):
                 self._observed_times.setdefault(sources[0], read.end)
                 if value == sources[0].writes.get(self._key):
                     self._wholly_observed_times.setdefault(sources[0], read.end)

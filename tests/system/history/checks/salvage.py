@@ -50,7 +50,8 @@ def list_possible_outcomes(write, path, path_writes, loss):
     """Returns the paths and the digests that the file may have had last. None is a removal."""
     paths, digests = {path}, set()
     for call, value in path_writes:
-        deadline = loss.end if call.host == loss.host else loss.begin
+        # An eviction keeps the version for the export, whatever other hosts do afterwards.
+        deadline = loss.begin if call.host != loss.host and loss.path == "evicted" else loss.end
         if call.end < write.end or call.begin > deadline:
             continue
         if value is None and call.kind in ("rename", "publish_tree"):

@@ -58,7 +58,7 @@ class Timeline:
         self.outages = self._group_intervals(faults)
         self.crashes = self._group_intervals(faults, CRASH_KINDS)
         self.failures = self._group_intervals(faults, FAILURE_KINDS)
-        self.evictions = self._group_intervals(faults, ["eviction"])
+        self._evictions = self._group_intervals(faults, ["eviction"])
         self.disconnections = self._group_intervals(lasting_faults, common_intervals=quorum_losses)
         self._drains = defaultdict(list)
         for drain in drains:
@@ -77,6 +77,9 @@ class Timeline:
     def is_connected(self, host, begin, end):
         return not self.outages[host].overlaps(begin - RECONNECT_SECONDS, end)
 
+    def is_evicted(self, host, time):
+        return self._evictions[host].overlaps(time, time)
+
     def find_commit_deadline(self, host, time):
         return self.disconnections[host].find_gap_end(time, VISIBILITY_SECONDS)
 
@@ -90,7 +93,7 @@ class Timeline:
         if read.host == write.host and begin <= write.end < math.inf:
             return None
         # An evicted mount keeps its own version of the files that it had owned.
-        if self.evictions[read.host].overlaps(read.end, read.end):
+        if self.is_evicted(read.host, read.end):
             return None
         if write.details.get("is_unlinked"):
             return None

@@ -31,6 +31,11 @@ def overwrite_range(content, offset, data):
     return content[:offset].ljust(offset, b"\0") + data + content[offset + len(data) :]
 
 
+def describe_pages(content):
+    checksums = compute_page_checksums(content)[: len(content) // PAGE_SIZE]
+    return {"size": len(content), "pages": checksums}
+
+
 class ImageWorkload(Workload):
     def read_content(self, path):
         descriptor = os.open(path, os.O_RDONLY)
@@ -43,7 +48,7 @@ class ImageWorkload(Workload):
         """Reads a file that no other process can be changing."""
         with self.record_call("read_image", path, promise=promise) as result:
             content = self.read_content(path)
-            result["reads"] = {path: compute_digest(content)}
+            result.update(reads={path: compute_digest(content)}, details=describe_pages(content))
         return content
 
     def read_concurrently(self, path):
@@ -53,8 +58,7 @@ class ImageWorkload(Workload):
             with self.record_call("read_pages", path) as result:
                 content = self.read_content(path)
                 if content != previous_content:
-                    checksums = compute_page_checksums(content)[: len(content) // PAGE_SIZE]
-                    result["details"] = {"size": len(content), "pages": checksums}
+                    result["details"] = describe_pages(content)
             if content == previous_content:
                 fields = {"begin": begin, "reads": {path: compute_digest(content)}}
                 self.recorder.add_operation("observe_image", path, end=time.time(), **fields)
@@ -104,7 +108,7 @@ class ImageWriter(ImageWorkload):
         return expected
 
     def _record_change(self, kind, path, unconfirmed_ids, new_content, partial=None):
-        details = {"size": len(new_content), "pages": compute_page_checksums(new_content)}
+        details = describe_pages(new_content)
         fields = {"writes": {path: compute_digest(new_content)}, "details": details}
         if partial and partial != new_content:
             fields["details"]["partial_value"] = compute_digest(partial)

@@ -9,6 +9,7 @@ import errno
 import itertools
 import os
 import random
+import time
 
 from history.content import SEGMENT_SIZE, describe_difference, pick_segment
 from history.workloads.workload import Workload, get_key, write_fully
@@ -40,15 +41,17 @@ def describe_stream(path, size):
 
 
 def verify_stream(path):
-    """Returns the register's value, and None or a description of the first wrong byte."""
-    size = 0
+    """Returns the register's value, and the details of the reads."""
+    size, longest_seconds, begin = 0, 0, time.monotonic()
     with open(path, "rb") as file:
         for expected in generate_writes(path):
             data = file.read(len(expected))
+            longest_seconds = max(longest_seconds, time.monotonic() - begin)
             difference = describe_difference(data, expected, size)
-            size += len(data)
+            size, begin = size + len(data), time.monotonic()
             if data != expected:
-                return describe_stream(path, size), difference
+                details = {"difference": difference, "longest_read_seconds": longest_seconds}
+                return describe_stream(path, size), details
 
 
 class StreamWriter(Workload):
@@ -91,11 +94,11 @@ class StreamReader(Workload):
             self.read_stream(f"streams/{name}", "durability")
 
     def read_stream(self, path, promise=None):
-        value = difference = None
+        value, details = None, {}
         with self.record_call("scan_stream", path, promise=promise) as result:
             with contextlib.suppress(FileNotFoundError):
-                value, difference = verify_stream(path)
-            result.update(reads={get_key(path): value}, details={"difference": difference})
+                value, details = verify_stream(path)
+            result.update(reads={get_key(path): value}, details=details)
 
 
 class PoolFiller(StreamWriter, StreamReader):
