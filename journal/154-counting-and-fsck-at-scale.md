@@ -70,6 +70,10 @@ The second row ran 55 minutes later, beside other machines, with the new throttl
 pauses for the removal of containers, so the rows do not compare. `vmstat` showed compaction copying chunks that the next epoch deleted. A
 container that becomes due while chunks are condemned now waits for one more sweep; its own gain is within the noise.
 
+Runs of 25 s are too short for the containers to stop growing. Runs of 80 s on 10 machines cost 3 to 5%
+(`docs/scale.md`). That pool had 5 million chunks and the old one 304 million, where the scans of deleted rows may
+have added to the cost; churn was not repeated in a large pool.
+
 ## Repair
 
 A wiped node took 18 µs of CPU time for each tiny copy, and its sources 8. The profile is flat, with RocksDB's
@@ -86,7 +90,7 @@ The figures are in `docs/scale.md`. It ended with a clean `fsck --deep`, but not
 | There it took in about 150,000 copies a second, a third of them new. | It had 6 loops, and repair now reads from both other holders and skips the local read of an absent copy. | The three were not measured apart. |
 | Three members ended, with their nodes. | The generator logged a warning into its JSON report. | It logs to standard error. The members resumed, with their ingest reports rebuilt from directory listings, so the ingest's CPU totals omit four members. |
 | The last epoch took over 3 minutes. | It held about 500 million chunks. And a restarted leader has no batch counters, so it sweeps by lookups. | Open: the counters are only in memory. |
-| One node answered nothing for about 25 s in that sweep. | Inferred: a step applied up to 128 KiB of commands, and a sweep of 4,096 chunks has about 20 bytes. | A step also ends after 20 ms. It has no directed test, as the simulator's clock stands still within a callback. |
+| For 25 s of that sweep, one node stalled for about 5 s at a time. | Inferred: a step applied up to 128 KiB of commands, and a sweep of 4,096 chunks has about 20 bytes. | A step also ends after 20 ms. It has no directed test, as the simulator's clock stands still within a callback. |
 | Seven nodes took 11 to 36 s to restart. | Not established. Most had been busy in that sweep, so they probably applied it again: checkpoints follow the log's bytes, not its cost. A copy of one node's directory later opened in under 2 s. | Open. |
 
 At 108 machines an idle pool already uses about a fifth of each, and during the ingest most were 20 to 45% idle,
