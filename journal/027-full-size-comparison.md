@@ -40,3 +40,41 @@ The same rounds ran the two peers that need `chattr +S` for a durable fsync, onc
 moosefs, durable: fsync=2.43,3.16 frames=10.3 s-0=0.146,0.751 w-0=0.115,22.57 M158,1017,2313
 seaweedfs, durable: fsync=11.22,15.59 frames=20.15 s-0=0.324,0.485 w-0=0.462,14.82 M100,427,673
 ```
+
+## The other bulk rows
+
+Three rounds with hivefs at f886d76. Values are committed GB/s, server CPU s/GB, read GB/s and, for hivefs, GB/s until
+all replicas have the data. Rows marked `*` wrote 1024 MiB per mount. "Wait" is the total time for which the virtual
+processors waited for the hypervisor.
+
+```
+Round 1: wait 102 s for the peers, 10 s for hivefs
+baseline: w-80=0.869,2.15,2.42 s-0=0.231,7.71,1.56 w-100=5.9,0.575,3.75 s-100=1.85,1.24,2.06
+baseline, tmpfs: w-0=0.759,11.04,3.33 w-50=1.87,5.12,5.87
+cephfs: w-0*=0.776,6.35,1.29
+seaweedfs: s-0=0.576,11.87,0.533 w-80=0.445,14.4,1.16
+glusterfs, tmpfs: w-0=1,9.05,1.04
+hivefs: w-80=2.49,1.14,5.04,2.48 s-0=0.337,4,2.04,0.335 w-100=8.4,0.181,6.63,8.21 s-100=2.8,0.221,3.07,2.75 w-0*=0.398,4.22,2.75
+hivefs, tmpfs: w-0=2.44,7.58,4.92,2.42 w-50=4.14,3.85,5.96,4.08 w-80=6.28,1.55,7.06,6.16
+
+Round 2: wait 58 s and 882 s
+baseline: w-80=1.1,2.13,3.38 s-0=0.222,8.43,1.7 w-100=5.08,0.474,4.35 s-100=2.38,0.823,2.15
+baseline, tmpfs: w-0=0.788,10.68,3.55 w-50=1.87,5.02,5.87
+cephfs: w-0*=0.836,6.1,1.46
+seaweedfs: s-0=0.597,11.43,0.492 w-80=0.391,14.46,1.21
+glusterfs, tmpfs: w-0=1.04,8.87,1.33
+hivefs: w-80=0.921,1.43,1.8,0.917 s-0=0.195,4.92,2.26,0.194 w-100=4.78,0.242,2.35,4.72 s-100=2.45,0.266,2.7,2.38 w-0*=0.437,5.02,1.89
+hivefs, tmpfs: w-0=1.84,7.73,3.32,1.83 w-50=1.4,4.24,2.63,1.39 w-80=2.97,1.75,2.67,2.95
+
+Round 3: wait 375 s and 15 s
+baseline: w-80=1.21,2.28,2.13 s-0=0.182,8.59,1.7 w-100=4.58,0.611,5.82 s-100=1.94,1.1,1.85
+baseline, tmpfs: w-0=0.683,11.3,4.04 w-50=1.43,6.06,2.85
+cephfs: w-0*=0.447,7.07,1.04
+seaweedfs: s-0=0.467,14.75,0.348 w-80=0.666,14.79,1.36
+glusterfs, tmpfs: w-0=0.843,11.05,1.26
+hivefs: w-80=1.67,0.976,5.44,1.66 s-0=0.334,4.2,1.86,0.333 w-100=7.4,0.205,6.12,7.29 s-100=2.66,0.239,2.58,2.62 w-0*=0.375,4.79,2.47
+hivefs, tmpfs: w-0=2.48,7.49,5.34,2.46 w-50=3.76,4.09,5.56,3.7 w-80=5.77,1.67,6.22,5.72
+```
+
+At 1024 MiB, hivefs wrote new data at half of CephFS's rate. It ran last in its round, so the disk's phase may explain
+that, but the disk was not sampled. The other suspect was the queue limit of 135-disk-queue-depth.md.

@@ -59,3 +59,13 @@ host now answers for such a directory as it does before the reaping: no links, a
 
 `ReplyTracker::RecordMove` scanned all tracked replies at each directory lookup, and the revocation of one
 inode scanned all groups. Both now use an index by inode.
+
+## Open: bursts of ESTALE for a moved directory
+
+In 2 of 38 audit runs, 15 to 29 calls on a moved directory failed within 2 to 15 ms each, for as long as a slow rename
+held the kernel's rename mutex. They did not wait, so the host had no record of the move. Two stress programs did not
+reproduce it in 160 s of cluster time: three hosts moved four directories into each other, with and without pauses
+longer than a lease, while one of them kept renaming over another host's open file.
+
+From reading, the record is lost if a move times out, if the mount's own thread makes the first lookup, or if the inode
+cache evicts the directory. None of these is shown to be the cause.
