@@ -142,7 +142,7 @@ TEST_F(RecordPipelineTest, ARepeatedChunkSharesItsPrepareAndSurvivesGarbageColle
   const uint64_t used_bytes = GetHostStatus(0).journal_used_bytes;
   WriteRange(file, half.size(), half);
   SyncFile(file);
-  EXPECT_LT(GetHostStatus(0).journal_used_bytes - used_bytes, 32 * kKiB);
+  EXPECT_LT(GetHostStatus(0).journal_used_bytes - used_bytes, 24 * kKiB);
   CutPowerAndHeal();
   CollectGarbage();
   cluster_.hosts()[0].Start();

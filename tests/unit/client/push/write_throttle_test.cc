@@ -70,6 +70,7 @@ TEST_F(WriteThrottleTest, AdmitsABoundedAmountOfSmallWritesDuringAFailover) {
   now_ += 3s;
   EXPECT_FALSE(AdmitsBulkWrite());
   EXPECT_TRUE(throttle_.AdmitsWrite(0, now_));
+  EXPECT_LT(throttle_.GetBacklogLimit(now_) / 2, 50'000'000U);
   throttle_.RecordAccepted(throttle_.GetBacklogLimit(now_) / 2, now_);
   EXPECT_FALSE(throttle_.AdmitsWrite(0, now_));
 }
