@@ -71,3 +71,9 @@ shared 32-core machine at a load of 60 to 80.
 
 Separately, one host created a directory of a million entries (534 s at a load above 100), and another listed
 it completely in 16 s. Their peak memory was 190 and 105 MiB.
+
+## A hash that differed after fsstress
+
+After 150,000 operations, a hash of all data ranges and their offsets differed between two hosts, and that cluster was
+already deleted. Three more runs compared each file: of 9,023, none differed in content, and 20 in the ranges of
+`SEEK_DATA`. The hosts were read one after the other, so re-chunking had probably turned zeros into holes meanwhile.
