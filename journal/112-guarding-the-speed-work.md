@@ -23,3 +23,6 @@ and 291 node power cuts, with no violation in 317,809 durability checks. All ten
 
 The first guesses for the hang were a clone whose chunks had been collected, and something that the evicted mount did
 after it reconnected. `hivefs journal inspect` on the kept journal showed the endless path.
+
+During the later speed work, 13,500 fresh seeds on five intermediate commits all passed. On `9262524`, seeds 2,060,000
+to 2,061,999 and 2,070,000 to 2,074,999 pass.
