@@ -60,12 +60,16 @@ host now answers for such a directory as it does before the reaping: no links, a
 `ReplyTracker::RecordMove` scanned all tracked replies at each directory lookup, and the revocation of one
 inode scanned all groups. Both now use an index by inode.
 
-## Open: bursts of ESTALE for a moved directory
+## Bursts of ESTALE for a moved directory
 
 In 2 of 38 audit runs, 15 to 29 calls on a moved directory failed within 2 to 15 ms each, for as long as a slow rename
-held the kernel's rename mutex. They did not wait, so the host had no record of the move. Two stress programs did not
-reproduce it in 160 s of cluster time: three hosts moved four directories into each other, with and without pauses
-longer than a lease, while one of them kept renaming over another host's open file.
+held the kernel's rename mutex. They did not wait, so the host had no record of the move.
 
-From reading, the record is lost if a move times out, if the mount's own thread makes the first lookup, or if the inode
-cache evicts the directory. None of these is shown to be the cause.
+Two stress programs did not reproduce it, because the kernel simply frees an old entry that nothing uses. In both audit
+records a stalled call had just held the directory. With open descriptors on the moved directories, 19 of 32 workers
+failed within 12 s. A trace showed two ways to lose the record, which belonged to a thread: the directory moved again
+during the wait, or a lookup with no record, presumably by the mount's own thread, was the first to see the move.
+
+The record now belongs to the directory, and ends only when the mount has resolved its path. The same program then had
+no failure in 12 s and in 20 s. That these were also the audit's causes is inferred. From reading, a move is still
+missed if the inode cache has evicted the directory, and a path through two moved directories can fail twice.

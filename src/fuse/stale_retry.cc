@@ -1,6 +1,5 @@
 #include "fuse/stale_retry.h"
 
-#include <algorithm>
 #include <cerrno>
 
 #include "async/wait.h"
@@ -13,6 +12,7 @@ constexpr Duration kEntryLifetime = 10s;
 // The waiting request may hold a directory lock that the move needs.
 constexpr Duration kMoveTimeout = 1s;
 constexpr Duration kMoveCheckInterval = 100ms;
+constexpr size_t kMaxPendingMoveCount = 4096;
 constexpr int kMaxCreateAttemptCount = 16;
 
 }  // namespace
@@ -26,16 +26,16 @@ Task<Result<EntryReply>> StaleRetryHandler::Lookup(pid_t thread_id, InodeId pare
   const std::optional<Entry> existing_file =
       is_create_retry ? TakeEntry(existing_files_, thread_id) : std::nullopt;
 
-  const int own_count = !moving_directories_.empty() && MountAccess::IsOwnThread(thread_id) ? 1 : 0;
+  const int own_count = !waiting_threads_.empty() && MountAccess::IsOwnThread(thread_id) ? 1 : 0;
   own_lookup_count_ += own_count;
   const absl::Cleanup end_lookup = [&] { own_lookup_count_ -= own_count; };
   const EntryReply reply = HIVEFS_CO_TRY(co_await filesystem_.Lookup(parent, name));
   // Only the first lookup reports a move, but all fail until the kernel has moved its entry.
-  const auto is_target = [&](const auto& item) {
-    return item.second.inode == reply.target.inode && !item.second.was_moved;
-  };
-  if (reply.has_moved || std::ranges::any_of(moved_directories_, is_target) ||
-      std::ranges::any_of(moving_directories_, is_target)) {
+  if (reply.has_moved) {
+    if (pending_moves_.size() == kMaxPendingMoveCount) pending_moves_.erase(pending_moves_.begin());
+    pending_moves_[reply.target.inode] = GetTime();
+  }
+  if (pending_moves_.contains(reply.target.inode)) {
     RecordEntry(moved_directories_, thread_id, {parent, name, reply.target.inode});
   }
   // The kernel would fail with ELOOP, after which it makes no second attempt.
@@ -96,8 +96,8 @@ std::optional<StaleRetryHandler::Entry> StaleRetryHandler::TakeEntry(EntryMap& e
 Task<> StaleRetryHandler::WaitForMovedDirectory(pid_t thread_id) {
   const std::optional<Entry> moved = TakeEntry(moved_directories_, thread_id);
   if (!moved) co_return;
-  moving_directories_[thread_id] = *moved;
-  const absl::Cleanup end_move = [&] { moving_directories_.erase(thread_id); };
+  waiting_threads_.insert(thread_id);
+  const absl::Cleanup end_move = [&] { waiting_threads_.erase(thread_id); };
   const auto path = co_await filesystem_.GetDirectoryPath(moved->inode);
   if (!path.ok()) co_return;
   TaskScope scope;
@@ -112,13 +112,17 @@ Task<> StaleRetryHandler::WaitForMovedDirectory(pid_t thread_id) {
 // A lookup moves the kernel's only entry of `directory`, but not while any rename is in progress.
 Task<> StaleRetryHandler::MoveKernelEntries(pid_t thread_id, InodeId directory,
                                             std::vector<std::string> path) {
-  while (co_await access_.ResolvePath(path) == ESTALE) co_await SleepFor(1ms);
+  const TimePoint start_time = GetTime();
+  int error = co_await access_.ResolvePath(path);
+  for (; error == ESTALE; error = co_await access_.ResolvePath(path)) co_await SleepFor(1ms);
+  // After ENOENT, `path` was outdated and the entry has not moved.
+  if (const auto pending = pending_moves_.find(directory);
+      error != ENOENT && pending != pending_moves_.end() && pending->second <= start_time) {
+    pending_moves_.erase(pending);
+  }
   // A rename's first attempt may have ended before its lookup of the target, which can have moved.
   if (const std::optional<PathArgument> target = co_await GetRenameTarget(thread_id)) {
     while (co_await access_.ResolvePath(*target) == ESTALE) co_await SleepFor(1ms);
-  }
-  for (auto& [other_thread_id, entry] : moved_directories_) {
-    if (entry.inode == directory) entry.was_moved = true;
   }
 }
 
@@ -126,7 +130,7 @@ Task<> StaleRetryHandler::MoveKernelEntries(pid_t thread_id, InodeId directory,
 Task<bool> StaleRetryHandler::IsMoveAwaitingReply() {
   if (own_lookup_count_ > 0) co_return true;
   for (const pid_t caller : list_delayed_callers_()) {
-    if (!moving_directories_.contains(caller) && co_await GetRenameTarget(caller)) co_return true;
+    if (!waiting_threads_.contains(caller) && co_await GetRenameTarget(caller)) co_return true;
   }
   co_return false;
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "client/filesystem.h"
@@ -33,7 +34,6 @@ class StaleRetryHandler {
     std::string name;
     InodeId inode;
     bool was_returned = false;
-    bool was_moved = false;
     TimePoint time = GetTime();
   };
   using EntryMap = std::map<pid_t, Entry>;
@@ -47,9 +47,11 @@ class StaleRetryHandler {
   Filesystem& filesystem_;
   MountAccess& access_;
   const std::function<std::vector<pid_t>()> list_delayed_callers_;
-  EntryMap existing_files_;      // What made each thread's create fail.
-  EntryMap moved_directories_;   // What each thread's last lookup found under a new parent.
-  EntryMap moving_directories_;  // Those for whose move a request of the thread waits.
+  EntryMap existing_files_;          // What made each thread's create fail.
+  EntryMap moved_directories_;       // What each thread's last lookup found under a new parent.
+  std::set<pid_t> waiting_threads_;  // Those with a request that waits for a move.
+  // Directories whose kernel entry may be under an old parent, and when a lookup last found that.
+  std::map<InodeId, TimePoint> pending_moves_;
   int own_lookup_count_ = 0;
 };
 

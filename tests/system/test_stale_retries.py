@@ -57,20 +57,28 @@ def test_rename_between_two_open_directories_that_another_host_has_moved(
         assert (remote / "right/target").stat().st_ino == os.fstat(descriptors["old/source"]).st_ino
 
 
-def test_lookups_of_a_moved_directory_wait_for_a_slow_rename(cluster, mounts):
-    local, remote = mounts
+@pytest.mark.parametrize("moves_again", [False, True])
+def test_lookups_of_a_moved_directory_wait_for_a_slow_rename(start_cluster, moves_again):
+    cluster = start_cluster(hosts=3)
+    local, owner, remote = map(cluster.get_mount, range(3))
     for name in ("old", "new", "source", "target", "old/directory"):
         (local / name).mkdir()
     (local / "source/file").touch()
     with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor(3) as pool:
         stack.callback(os.close, os.open(local / "old/directory", os.O_RDONLY))
         (remote / "old/directory").rename(remote / "new/directory")
-        stack.enter_context(open(remote / "target/file", "wb"))
+        stack.enter_context(open(owner / "target/file", "wb"))
         owner_pid = cluster.list_targets()["host-1"]["pid"]
         os.kill(owner_pid, signal.SIGSTOP)
         stack.callback(os.kill, owner_pid, signal.SIGCONT)
         rename = pool.submit(os.rename, local / "source/file", local / "target/file")
         time.sleep(0.1)
+        if moves_again:
+            lookup = pool.submit(os.path.exists, local / "new/directory")
+            time.sleep(0.1)
+            (remote / "new/directory").rename(remote / "directory")
+            lookup.result()
+            (remote / "directory").rename(remote / "new/directory")
         list(pool.map(os.stat, [local / "new/directory"] * 2))
         assert rename.exception().errno == errno.EBUSY
 
