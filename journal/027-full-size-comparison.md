@@ -78,3 +78,42 @@ hivefs, tmpfs: w-0=2.48,7.49,5.34,2.46 w-50=3.76,4.09,5.56,3.7 w-80=5.77,1.67,6.
 
 At 1024 MiB, hivefs wrote new data at half of CephFS's rate. It ran last in its round, so the disk's phase may explain
 that, but the disk was not sampled. The other suspect was the queue limit of 135-disk-queue-depth.md.
+The runs below do not support that: at 384 MiB, a build without the limit was no faster.
+
+## The small rows
+
+Three rounds with hivefs at fbbf2d8, in the notation of 026. No round waited more than 5 s for the hypervisor. `rss` is
+a mount's peak memory in MiB. `baseline`'s `M` has untar, the two reads and the two compiles, with one warm compile.
+A failure gives the fsync p99, the longest fsync, the longest read and the longest lag, in ms.
+
+```
+glusterfs: fsync=1.5,2.05 M4035,989
+seaweedfs: frames=27.81 s-0=0.408,0.502 w-4k=0.057 w-odd=0.313 w-rdwr=0.571 w-header=0.477 mmap=0.223,0.301 clone=0.693
+cephfs: hot-read=1.27 mmap=0.148,0.281 M275,295,955
+moosefs: s-0=0.368,0.646 hot-read=1.57 r-w=5616 r-read=2827 M200,1048,2354,3303,3974,18271,22547,1338,2109,1718
+baseline: fsync=0.641,1.38 frames=25.31 s-0=0.356,1.33 hot-read=2.49 M644,1028,10309,1219,570 rss=294
+hivefs: fsync=0.234,0.856 frames=42.9 s-0=0.578,1.58 hot-read=4 w-4k=0.128 w-odd=0.556 w-rdwr=0.714 w-header=0.747 r-w=21794 r-read=96112 mmap=0.255,0.842 clone=10.92 M1335,4294,12595,17942,28122,30428,98804,2364,590,442 w-100=7.25 rss=215
+ext4: fsync=0.177,0.311 M404,281
+hivefs: w-0=0.859,4.64, without the limit 0.818,4.52; kill=8.75,262,16,434 pause=5.78,1049,11,1880
+
+glusterfs: fsync=1.56,2.62 M4293,1073
+seaweedfs: frames=28.91 s-0=0.412,0.497 w-4k=0.06 w-odd=0.331 w-rdwr=0.552 w-header=0.52 mmap=0.231,0.325 clone=0.75
+cephfs: hot-read=1.37 mmap=0.178,0.29 M289,284,1063
+moosefs: s-0=0.343,0.722 hot-read=1.4 r-w=4587 r-read=2920 M183,1093,2687,3724,4150,19876,19051,1386,2243,1860
+baseline: fsync=0.656,1.3 frames=23.63 s-0=0.335,1.29 hot-read=1.85 M671,987,9493,1303,645 rss=297
+hivefs: fsync=0.224,0.639 frames=44.83 s-0=0.617,1.61 hot-read=4.01 w-4k=0.114 w-odd=0.47 w-rdwr=0.618 w-header=0.656 r-w=22871 r-read=96550 mmap=0.25,0.928 clone=13.48 M1292,4089,11220,15685,24192,25753,67471,2242,609,434 w-100=7.54 rss=216
+ext4: fsync=0.147,0.265 M280,260
+hivefs: w-0=0.818,4.76, without the limit 0.85,4.27; kill=6.83,191,15,722 pause=12.35,1159,15,1053
+
+glusterfs: fsync=1.46,1.93 M4184,957
+seaweedfs: frames=26.24 s-0=0.385,0.499 w-4k=0.059 w-odd=0.308 w-rdwr=0.536 w-header=0.528 mmap=0.246,0.329 clone=0.69
+cephfs: hot-read=1.44 mmap=0.149,0.296 M270,296,990
+moosefs: s-0=0.395,0.666 hot-read=1.52 r-w=4090 r-read=2609 M152,949,2187,2933,3218,16533,18199,1318,2173,1817
+baseline: fsync=0.687,1.41 frames=25 s-0=0.371,1.27 hot-read=1.83 M669,1021,7566,1275,481 rss=298
+hivefs: fsync=0.227,0.807 frames=47.29 s-0=0.699,1.75 hot-read=4.41 w-4k=0.128 w-odd=0.543 w-rdwr=0.648 w-header=0.674 r-w=24847 r-read=114122 mmap=0.281,0.963 clone=7.89 M1324,4656,12419,15764,26352,31813,80195,2242,474,421 w-100=7.67 rss=207
+ext4: fsync=0.162,0.291 M275,261
+hivefs: w-0=0.747,4.69, without the limit 0.736,4.56; kill=7.17,151,13,1158 pause=5.42,1162,15,1219
+```
+
+Untar had reached 1,900 to 2,100 files/s with another driver on a shared machine, with polling forced on. The benchmark
+did not confirm that.
