@@ -12,7 +12,7 @@ allowance, except the stale size, which needed ThreadSanitizer's slowness.
 | A page whose `msync` had failed stayed readable on its host, also after a new `open` | A full pool | 3 of about 10 runs | Fixed |
 | `stat` returned the size from before another host's `truncate` | A remote shrink, then a local growth in flight | 1 | Fixed |
 | Zeros in a read beside a truncation on the reader's own host | No fault | 1 of about 1,600 opens | Fixed, unless both use one descriptor |
-| `ESTALE` for a directory that another host had moved | A slow rename on the reader's host | 3 of 8 long runs | Reduced to 2 of 60 runs. Open; a known gap. |
+| `ESTALE` for a directory that another host had moved | A slow rename on the reader's host | 3 of 8 long runs | A first fix left it in 2 of 64 runs; not seen after a second. A narrower case is a known gap. |
 | `ESTALE` from the slower of two `rm -rf` of one tree | No fault | 2 | Fixed |
 | `ELOOP` from a `rename` | Another host inverted the nesting of its directories meanwhile | 1 | Fixed |
 | A mount never finished its export | A journaled rename between owned directories made a path loop | 2 of about 20 runs | Fixed |
@@ -21,6 +21,7 @@ allowance, except the stale size, which needed ThreadSanitizer's slowness.
 In both remaining `ESTALE` runs, the host's own move of a directory into its subtree had waited for seconds shortly
 before. In the one that was examined further, the errors ended when two slow renames on that host did. Two directed
 searches found no reproducer: 320 random sequences of moves, and 160 with a local move queued behind a slow rename.
+The cause was then found in the source: the mount forgot a move if the kernel abandoned its first attempt.
 
 Our guesses for the export's hang were both wrong: a clone whose chunks had been collected, and then something that only
 an evicted mount that still runs does. Both runs did have these in common, by chance.
@@ -39,6 +40,7 @@ an evicted mount that still runs does. Both runs did have these in common, by ch
 | An evicted host read a digest that never existed | Its read overlapped its successor's write, and may mix versions. The pages were not recorded, so the mix is inferred. | Such a read is checked page by page. |
 | A frame in a damaged journal was neither committed nor exported | It was replayed, and a waiting `unlink` of another host then removed it. | Such a removal counts, except after an eviction. |
 | `EISDIR` from `rm` | Its mount had just died. | Valid only then |
+| An `fsync` waited for the hive, 0.96 s into a partition | A stream had put 6 MB or more into an 8 MiB journal, beside the other writers. Nine earlier syncs were prompt. | The check ends where a stream begins. No second model checked this. |
 | `ESTALE` from `rm` on a cut-off host | It is documented; the narrowed allowance had left out `rm`. | Added |
 
 The salvage check was also tested on real records, by deleting each export in turn. That showed a hole which its

@@ -86,11 +86,15 @@ def check_durations(history, report):
 
 
 def check_offline_syncs(history, report):
-    """Covers the first second of a partition, in which the journal cannot yet be full."""
+    """Covers the first second of a partition, in which only a stream can fill the journal."""
+    stream_writes = [each for each in history.by_kind["write"] if each.path.startswith("streams/")]
     for fault in history.by_kind["fault"]:
         if fault.path == "partition" and fault.end - fault.begin >= MIN_PARTITION_SECONDS:
+            writes = (each for each in stream_writes if each.host == fault.host)
+            begins = (write.begin for write in writes if write.end > fault.begin - 1)
+            deadline = min([fault.begin + 1, *begins])
             for sync in history.list_successes("fsync"):
-                if sync.host == fault.host and fault.begin < sync.begin < fault.begin + 1:
+                if sync.host == fault.host and fault.begin < sync.begin < deadline:
                     is_prompt = sync.end < fault.begin + MIN_PARTITION_SECONDS - 0.5
                     description = "fsync waits for the hive"
                     report.require(is_prompt, "offline writes", description, fault, sync)
