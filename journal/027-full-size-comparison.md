@@ -117,3 +117,12 @@ hivefs: w-0=0.747,4.69, without the limit 0.736,4.56; kill=7.17,151,13,1158 paus
 
 Untar had reached 1,900 to 2,100 files/s with another driver on a shared machine, with polling forced on. The benchmark
 did not confirm that.
+
+## Two more ratios to `baseline`
+
+Committed GB/s in alternating runs at 4608 MiB, on an idle machine:
+
+| | `baseline` | 3f01b80 |
+|---|---|---|
+| `write-50` on the disk | 0.442, 0.421, 0.489 | 0.573, 0.560, 0.913 |
+| `write-80` on tmpfs | 3.90, 4.10, 4.04 | 6.03, 6.17, 5.77 |
