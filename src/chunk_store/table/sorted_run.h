@@ -31,7 +31,6 @@ class HashFilter {
     __builtin_prefetch(&blocks_[SelectBlock(hash)]);
   }
 
-  uint64_t GetBlockCount() const { return blocks_.size(); }
   std::span<char> GetBytes();
 
  private:
