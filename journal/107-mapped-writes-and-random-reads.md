@@ -18,7 +18,8 @@ what lies behind the last 8 MiB boundary that the mount saw.
 | A thread follows the writer by 1 MiB, with `cachestat` (`3592ef3`): 32 MiB, nine runs | Shared, tmpfs | 0.10 to 0.29, median 0.26 | 0.20 to 0.24, median 0.22 |
 | The same: 256 MiB | | 0.36, 0.39, 0.38 | 0.31, 0.31, 0.31 |
 
-Both are reverted. The first took the kernel's reads as the writer's position, but they run megabytes ahead. The
+Only the second is reverted: despite its title, `d6374f8` kept the steps of 2 MiB, and the published row has them.
+The first took the kernel's reads as the writer's position, but they run megabytes ahead. The
 second raised the writer's CPU time by a third, probably because each cleaned page flushes its TLB, and did not
 shorten the `msync`. Its two builds also differed in other changes. Clearing `strict_limit` again did nothing.
 
