@@ -5,8 +5,8 @@
 #include "cli/command.h"
 #include "cli/options.h"
 #include "cli/process.h"
-#include "client/inspect/journal_files.h"
 #include "client/journal/journal_recovery.h"
+#include "client/recovery/journal_files.h"
 #include "config/quantity.h"
 #include "io/posix_file.h"
 

@@ -7,9 +7,9 @@
 #include "async/semaphore.h"
 #include "async/task.h"
 #include "base/buffer.h"
-#include "client/cache/reply_tracker.h"
 #include "client/filesystem_types.h"
-#include "client/kernel_cache.h"
+#include "client/kernel/kernel_cache.h"
+#include "client/kernel/reply_tracker.h"
 #include "io/environment.h"
 #include "protocol/control_host_status.h"
 

@@ -2,7 +2,7 @@
 
 #include "client/filesystem.h"
 #include "client/host_components.h"
-#include "client/names/posix_acl.h"
+#include "client/operations/posix_acl.h"
 
 namespace hivefs {
 namespace {

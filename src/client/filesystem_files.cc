@@ -1,8 +1,8 @@
 #include <fcntl.h>
 
-#include "client/files/sibling_prefetch.h"
 #include "client/filesystem.h"
 #include "client/host_components.h"
+#include "client/operations/sibling_prefetch.h"
 
 namespace hivefs {
 

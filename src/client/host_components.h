@@ -1,10 +1,10 @@
 #pragma once
 
-#include "client/cache/tree_prefetcher.h"
-#include "client/files/file_io.h"
-#include "client/files/lock_manager.h"
-#include "client/names/namespace_writer.h"
-#include "client/ownership/callback_service.h"
+#include "client/inodes/callback_service.h"
+#include "client/operations/file_io.h"
+#include "client/operations/lock_manager.h"
+#include "client/operations/namespace_writer.h"
+#include "client/operations/tree_prefetcher.h"
 #include "client/space_reporter.h"
 
 namespace hivefs {

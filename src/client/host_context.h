@@ -2,11 +2,11 @@
 
 #include <memory>
 
-#include "client/cache/inode_cache.h"
-#include "client/cache/kernel_grants.h"
-#include "client/cache/lease_cache.h"
-#include "client/data/content_store.h"
+#include "client/content/content_store.h"
 #include "client/filesystem_types.h"
+#include "client/inodes/inode_cache.h"
+#include "client/inodes/lease_cache.h"
+#include "client/kernel/kernel_grants.h"
 #include "client/push/record_pipeline.h"
 
 namespace hivefs {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "fuse/coherence/kernel_notifier.h"
 #include "fuse/fuse_dispatcher.h"
-#include "fuse/kernel_notifier.h"
 #include "fuse/message_reader.h"
 #include "fuse/polling_policy.h"
 #include "fuse/reply_relay.h"

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "client/filesystem.h"
-#include "fuse/kernel_notifier.h"
-#include "fuse/page_prefetcher.h"
-#include "fuse/stale_retry.h"
+#include "fuse/coherence/kernel_notifier.h"
+#include "fuse/coherence/page_prefetcher.h"
+#include "fuse/coherence/stale_retry.h"
 #include "fuse/write_intake.h"
 
 namespace hivefs {

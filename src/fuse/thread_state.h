@@ -4,8 +4,8 @@
 
 #include <sys/types.h>
 
-#include "client/cache/reply_tracker.h"
 #include "client/filesystem_types.h"
+#include "client/kernel/reply_tracker.h"
 #include "io/posix_file.h"
 
 namespace hivefs {

@@ -1,6 +1,6 @@
 #include "metadata/metadata_shard.h"
 
-#include "metadata/leader.h"
+#include "metadata/leader/leader.h"
 
 namespace hivefs {
 namespace metadata {

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
-#include "client/push/export_session.h"
-#include "client/push/journal_salvage.h"
 #include "client/push/push_components.h"
 #include "client/push/registration.h"
+#include "client/recovery/export_session.h"
+#include "client/recovery/journal_salvage.h"
 
 namespace hivefs {
 namespace {

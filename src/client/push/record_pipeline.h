@@ -91,7 +91,7 @@ class RecordPipeline {
   Task<UnpreparedRecords> UploadUnprepared(InodeId file);
   void AdoptExecuteReply(ShardId shard, const ExecuteRequest& request, const ExecuteReply& reply);
 
-  // For client/data.
+  // For client/content.
   PushComponents& GetComponents() { return *components_; }
 
  private:

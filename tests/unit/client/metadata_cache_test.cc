@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "client/cache/inode_cache.h"
+#include "client/inodes/inode_cache.h"
 
 namespace hivefs {
 namespace {

@@ -1,4 +1,4 @@
-#include "metadata/delta_sorter.h"
+#include "metadata/leader/delta_sorter.h"
 
 #include "simulation/simulation_test.h"
 #include "unit/metadata/shard_state_fixture.h"

@@ -1,4 +1,4 @@
-#include "metadata/file_locks.h"
+#include "metadata/state/file_locks.h"
 #include "unit/metadata/shard_state_fixture.h"
 
 namespace hivefs::metadata {

@@ -1,4 +1,4 @@
-#include "metadata/lease_table.h"
+#include "metadata/leader/lease_table.h"
 
 #include "protocol/host_callbacks.h"
 #include "simulation/simulation_test.h"

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "metadata/commands.h"
-#include "metadata/file_map.h"
+#include "metadata/state/commands.h"
+#include "metadata/state/file_map.h"
 
 namespace hivefs::metadata {
 

@@ -1,5 +1,5 @@
 #include "chunk_store/table/table_row.h"
-#include "metadata/schema.h"
+#include "metadata/state/schema.h"
 #include "raft/store_keys.h"
 #include "unit/pool/pool_fixture.h"
 

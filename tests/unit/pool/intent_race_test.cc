@@ -1,6 +1,6 @@
 // A change arrives while its inode exists only as an intent. The test acts as the coordinator.
 
-#include "metadata/commands.h"
+#include "metadata/state/commands.h"
 #include "unit/pool/pool_fixture.h"
 
 namespace hivefs::metadata {

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "client/content/file_content.h"
+#include "client/push/record_pipeline.h"
+
+namespace hivefs {
+
+// The state that a host's FileContents share. It belongs to the main loop. It outlives them, and
+// `pipeline` outlives it.
+class ContentStore {
+ public:
+  // `cache_bytes` bounds cached chunks, readahead and file maps.
+  ContentStore(RecordPipeline& pipeline, uint64_t cache_bytes,
+               std::optional<ChunkingParameters> chunking = {});
+  ~ContentStore();
+
+  // `inode` comes from the hive or from MakeInode, and this host has not changed its content since.
+  std::unique_ptr<FileContent> OpenContent(const Inode& inode);
+  // Starts to download the chunks of `extents`, unless many downloads are running.
+  void PrefetchExtents(const std::vector<Extent>& extents);
+
+  // FileContent::Flush for all files. Call it before RecordPipeline::WaitUntilAllCommitted.
+  Task<Status> FlushAll();
+  // Sets written_bytes, read_bytes and downloaded_bytes.
+  void FillStatus(HostStatus& status) const;
+
+ private:
+  std::unique_ptr<ContentComponents> components_;
+};
+
+}  // namespace hivefs

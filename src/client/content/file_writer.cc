@@ -1,0 +1,270 @@
+#include "client/content/file_writer.h"
+
+#include "async/wait.h"
+#include "client/content/record_journaling.h"
+
+namespace hivefs {
+namespace {
+
+// A batch is sealed at the lower size if the chunker is idle, and otherwise grows.
+constexpr uint64_t kMinBatchBytes = 1 * kMiB;
+constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
+
+// A change is chunked at the first tick, and cut at the third.
+constexpr Duration kTimerInterval = 25ms;
+// How long a staged record waits for a hive that is making progress.
+constexpr Duration kMaxConfirmationWait = 900ms;
+// The flush of a bulk write first waits for the hive, for a fraction of the time that the writing
+// took. The hive is about to confirm the buffered chunks, which the journal then omits.
+constexpr uint64_t kMinBulkFlushBytes = 32 * kMiB;
+constexpr int kBulkFlushWaitDivisor = 8;
+constexpr Duration kMaxBulkFlushWait = 50ms;
+
+}  // namespace
+
+FileWriter::FileWriter(ContentComponents& components, std::shared_ptr<FileView> view,
+                       uint64_t generation)
+    : components_(components),
+      view_(std::move(view)),
+      shard_(components.push.GetShard(view_->GetInode())),
+      generation_(generation),
+      chunker_(components.push.environment, view_->GetInode(), components.chunking) {}
+
+FileWriter::~FileWriter() {
+  components_.tail_bytes -= tail_bytes_;
+  components_.dirty_writers.erase(view_->GetInode());
+}
+
+void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
+  BufferedWrite write{.offset = offset, .data = std::move(data), .time = time};
+  const uint64_t cost =
+      write.GetBacklogBytes() + (stream_end_ == offset ? 0 : Journal::GetAppendCost(0));
+  // A record also holds the chunk overheads and the end of the preceding batch.
+  const uint64_t max_cost =
+      std::min(kMaxBatchBytes, components_.push.journal->GetMaxReservationBytes() / 3);
+  if (open_batch_cost_ + cost > max_cost) SealBatch(StreamCut::kNone);
+  if (stream_end_ != offset) {
+    if (!open_batch_.starts_stream) FinishStream();
+    open_batch_.starts_stream = true;
+    open_batch_.is_scattered = !open_batch_.writes.empty();
+  }
+  write.serial = StartChange(write.GetBacklogBytes());
+  view_->WriteBytes(write.serial, offset, write.data);
+  stream_end_ = write.GetEnd();
+  if (unflushed_bytes_ == 0) first_unflushed_time_ = GetTime();
+  unflushed_bytes_ += write.data.size();
+  open_batch_cost_ += cost;
+  open_batch_.writes.push_back(std::move(write));
+  if (open_batch_cost_ >= GetMinBatchBytes() && sealed_.empty()) SealBatch(StreamCut::kNone);
+  if (flush_predictor_.RecordWrite()) scope_.Spawn(SyncAhead());
+}
+
+// Overlaps the disk write with the reply to a write and the arrival of its fsync.
+Task<> FileWriter::SyncAhead() {
+  co_await YieldToLoop();
+  if (!(co_await StartFlush()).ok()) co_return;
+  // The journal's error is permanent, so the fsync reports it.
+  std::ignore = co_await components_.push.journal->SyncThrough(
+      shard_.GetUncommittedSequence(view_->GetInode()));
+}
+
+void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {
+  const auto* change = std::get_if<SetAttributesOperation>(&operation);
+  if (change == nullptr || (change->size && change->size < stream_end_)) FinishStream();
+  SealBatch(StreamCut::kForced);
+  cut_serial_ = StartChange(kChangeBacklogBytes);
+  view_->ApplyChange(cut_serial_, operation, chunks);
+  EnqueueSealed(
+      StagedRecord{std::move(operation), std::move(chunks), cut_serial_, kChangeBacklogBytes});
+}
+
+void FileWriter::FinishStream() {
+  if (!stream_end_) return;
+  StartChange(0);
+  SealBatch(StreamCut::kFinal);
+}
+
+Future<Status> FileWriter::Flush() {
+  flush_predictor_.RecordFlush();
+  return StartFlush();
+}
+
+Future<Status> FileWriter::StartFlush() {
+  const uint64_t byte_count = std::exchange(unflushed_bytes_, 0);
+  // A rename or another host's open often follows the flush of a large file.
+  if (byte_count >= kMinBatchBytes) expedited_serial_ = last_serial_;
+  if (byte_count >= kMinBulkFlushBytes && components_.push.throttle.IsProgressing(GetTime())) {
+    scope_.Spawn([this, serial = last_serial_]() -> Task<> {
+      co_await SleepFor(
+          std::min((GetTime() - first_unflushed_time_) / kBulkFlushWaitDivisor, kMaxBulkFlushWait));
+      DemandJournaling(serial);
+    });
+  } else {
+    DemandJournaling(last_serial_);
+  }
+  SealBatch(StreamCut::kForced);
+  if (!IsDirty() || !journal_error_.ok()) return MakeReadyFuture(journal_error_);
+  return flushes_.emplace(last_serial_, Promise<Status>())->second.GetFuture();
+}
+
+uint64_t FileWriter::StartChange(uint64_t backlog_bytes) {
+  if (!IsDirty()) components_.dirty_writers[view_->GetInode()] = this;
+  components_.push.throttle.RecordAccepted(backlog_bytes, GetTime());
+  view_->backlog_bytes += backlog_bytes;
+  ++last_serial_;
+  if (!std::exchange(is_timer_running_, true)) scope_.Spawn(RunTimer());
+  return last_serial_;
+}
+
+// A bulk writer wakes workers less often. All open batches stay a small part of the write buffer.
+uint64_t FileWriter::GetMinBatchBytes() const {
+  if (unflushed_bytes_ < kMinBulkFlushBytes) return kMinBatchBytes;
+  const uint64_t total_bytes =
+      std::min(kMaxBatchBytes / 4, components_.push.throttle.GetMaxBufferedBytes() / 16);
+  return std::max(kMinBatchBytes,
+                  total_bytes / std::max<size_t>(components_.dirty_writers.size(), 1));
+}
+
+void FileWriter::SealBatch(StreamCut cut) {
+  if (cut == StreamCut::kNone ? open_batch_.writes.empty() : cut_serial_ == last_serial_) return;
+  if (open_batch_.is_scattered) cut = StreamCut::kFinal;
+  if (cut != StreamCut::kNone) cut_serial_ = last_serial_;
+  if (cut == StreamCut::kFinal) stream_end_.reset();
+  open_batch_.cut = cut;
+  open_batch_.serial = last_serial_;
+  open_batch_.file_size = view_->GetSize();
+  open_batch_cost_ = 0;
+  EnqueueSealed(std::exchange(open_batch_, {}));
+}
+
+void FileWriter::EnqueueSealed(std::variant<FileWriteBatch, StagedRecord> change) {
+  sealed_.push_back(std::move(change));
+  if (sealed_.size() == 1) scope_.Spawn(ChunkSealedBatches());
+}
+
+Task<> FileWriter::ChunkSealedBatches() {
+  for (; !sealed_.empty(); sealed_.pop_front()) {
+    if (auto* batch = std::get_if<FileWriteBatch>(&sealed_.front())) {
+      // The write that sealed the batch is answered before a worker is woken.
+      if (batch->cut == StreamCut::kNone) co_await YieldToLoop();
+      auto [new_chunks, record] = co_await chunker_.ChunkBatch(std::move(*batch));
+      shard_.PushChunks(new_chunks, /*are_journaled=*/record && record->serial <= demanded_serial_);
+      if (record && record->serial == expedited_serial_) shard_.ExpediteChunks();
+      LimitTailMemory();
+      if (record) {
+        if (const auto* write = std::get_if<WriteOperation>(&record->operation)) {
+          view_->ReplaceBytes(record->serial, *write, record->chunks);
+        }
+        StageRecord(*std::move(record));
+      }
+    } else {
+      StageRecord(std::get<StagedRecord>(std::move(sealed_.front())));
+    }
+    if (open_batch_cost_ >= GetMinBatchBytes() && sealed_.size() == 1) SealBatch(StreamCut::kNone);
+  }
+}
+
+// With very many open files, an idle stream ends. The hive re-chunks its continuation.
+void FileWriter::LimitTailMemory() {
+  components_.tail_bytes -= std::exchange(tail_bytes_, chunker_.GetTailBytes());
+  components_.tail_bytes += tail_bytes_;
+  if (components_.tail_bytes > components_.max_tail_bytes && cut_serial_ == last_serial_)
+    FinishStream();
+}
+
+void FileWriter::StageRecord(StagedRecord record) {
+  staged_serial_ = record.serial;
+  const bool was_idle = staged_.empty();
+  const uint64_t max_cost = components_.push.journal->GetMaxReservationBytes();
+  for (StagedRecord& part : DivideRecord(std::move(record), max_cost)) {
+    staged_.emplace_back(std::move(part)).stage_time = GetTime();
+  }
+  if (was_idle) scope_.Spawn(JournalStagedRecords());
+}
+
+void FileWriter::DemandJournaling(uint64_t serial) {
+  if (serial <= demanded_serial_) return;
+  demanded_serial_ = serial;
+  if (!staged_.empty()) wakeup_.SetValue();
+}
+
+Task<> FileWriter::JournalStagedRecords() {
+  for (; !staged_.empty(); staged_.pop_front()) {
+    StagedRecord& record = staged_.front();
+    while (record.serial > demanded_serial_) {
+      PendingChunk* chunk = FindUnstoredChunk(record.chunks);
+      if (chunk == nullptr) break;
+      wakeup_ = {};
+      chunk->AddWaiter(wakeup_);
+      co_await wakeup_.GetFuture();
+    }
+    if (!std::holds_alternative<std::monostate>(record.operation)) {
+      journal_error_ = co_await JournalRecord(record);
+    }
+    if (journal_error_.ok() && !record.is_partial) journaled_serial_ = record.serial;
+    CompleteFlushes();
+    if (!journal_error_.ok()) {
+      // The record stays first, so that no later one is journaled.
+      components_.push.SetFailure(journal_error_);
+      co_return;
+    }
+  }
+}
+
+Task<Status> FileWriter::JournalRecord(StagedRecord& record) {
+  is_awaiting_space_ = true;
+  JournalReservation reservation =
+      HIVEFS_CO_TRY(co_await components_.push.ReserveJournalSpace(GetJournalCost(record)));
+  is_awaiting_space_ = false;
+  AppendUnconfirmedChunks(components_.push, reservation, record);
+  const auto on_committed = [weak_view = std::weak_ptr(view_), serial = record.serial,
+                             backlog_bytes = record.backlog_bytes](const Operation& operation) {
+    if (const auto view = weak_view.lock()) {
+      view->CommitRecord(serial, operation);
+      view->backlog_bytes -= backlog_bytes;
+    }
+  };
+  shard_.AppendRecord(
+      reservation,
+      {.payload = {{.operation = std::move(record.operation), .generation = generation_}},
+       .chunks = std::move(record.chunks),
+       .byte_count = record.backlog_bytes,
+       .on_committed = on_committed});
+  co_return Status();
+}
+
+void FileWriter::CompleteFlushes() {
+  if (!IsDirty()) components_.dirty_writers.erase(view_->GetInode());
+  while (!flushes_.empty() &&
+         (flushes_.begin()->first <= journaled_serial_ || !journal_error_.ok())) {
+    flushes_.extract(flushes_.begin()).mapped().SetValue(journal_error_);
+  }
+}
+
+// The changes stay queued, and a later flush can still succeed.
+void FileWriter::FailFlushesInFullPool() {
+  const Status status = components_.push.CheckJournalCanDrain();
+  if (status.ok()) return;
+  for (const auto& [serial, flush] : std::exchange(flushes_, {})) flush.SetValue(status);
+}
+
+Task<> FileWriter::RunTimer() {
+  std::array<uint64_t, 2> tick_serials{};  // The last serial at the preceding ticks, oldest first.
+  while (IsDirty() && journal_error_.ok()) {
+    co_await SleepFor(kTimerInterval);
+    if (is_awaiting_space_) FailFlushesInFullPool();
+    if (sealed_.empty()) {
+      SealBatch(staged_serial_ < tick_serials[0] ? StreamCut::kForced : StreamCut::kNone);
+    }
+    tick_serials = {tick_serials[1], last_serial_};
+    const TimePoint now = GetTime();
+    const bool is_progressing = components_.push.throttle.IsProgressing(now);
+    for (const StagedRecord& record : staged_) {
+      if (is_progressing && now < record.stage_time + kMaxConfirmationWait) break;
+      DemandJournaling(record.serial);
+    }
+  }
+  is_timer_running_ = false;
+}
+
+}  // namespace hivefs

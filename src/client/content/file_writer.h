@@ -1,0 +1,81 @@
+#pragma once
+
+#include <list>
+#include <variant>
+
+#include "client/content/content_components.h"
+#include "client/content/flush_predictor.h"
+#include "client/content/write_chunker.h"
+
+namespace hivefs {
+
+// Carries the changes of one ownership of a file to the journal, in call order:
+//
+//   open batch -> sealed batches -> chunking -> staged records -> journal
+//
+// Chunks are pushed as soon as they exist. A staged record is journaled once the hive has confirmed
+// all its chunks, or with the bytes of the unconfirmed ones when Flush or the timer demands it.
+class FileWriter {
+ public:
+  FileWriter(ContentComponents& components, std::shared_ptr<FileView> view, uint64_t generation);
+  FileWriter(const FileWriter&) = delete;
+  FileWriter& operator=(const FileWriter&) = delete;
+  ~FileWriter();
+
+  void Write(uint64_t offset, Buffer data, Timestamp time);
+  // Queues a change that needs no chunking. `chunks` are stored, and there is one for each extent.
+  void ApplyChange(Operation operation, PendingChunkList chunks = {});
+  void FinishStream();
+
+  bool IsDirty() const { return journaled_serial_ < last_serial_; }
+  // Starts to journal all earlier changes. Fails with ENOSPC while a full pool prevents that.
+  Future<Status> Flush();
+
+ private:
+  Future<Status> StartFlush();
+  Task<> SyncAhead();
+  uint64_t StartChange(uint64_t backlog_bytes);
+  uint64_t GetMinBatchBytes() const;
+  void SealBatch(StreamCut cut);
+  void EnqueueSealed(std::variant<FileWriteBatch, StagedRecord> change);
+  Task<> ChunkSealedBatches();
+  void LimitTailMemory();
+  void StageRecord(StagedRecord record);
+  void DemandJournaling(uint64_t serial);
+  Task<> JournalStagedRecords();
+  Task<Status> JournalRecord(StagedRecord& record);
+  void CompleteFlushes();
+  void FailFlushesInFullPool();
+  Task<> RunTimer();
+
+  ContentComponents& components_;
+  const std::shared_ptr<FileView> view_;
+  ShardPipeline& shard_;
+  const uint64_t generation_;
+  WriteChunker chunker_;
+  FlushPredictor flush_predictor_;
+
+  uint64_t last_serial_ = 0;
+  uint64_t cut_serial_ = 0;  // Changes up to this one become records with no further batch.
+  uint64_t staged_serial_ = 0;
+  uint64_t demanded_serial_ = 0;   // Changes up to this one do not wait for the hive.
+  uint64_t expedited_serial_ = 0;  // The chunks of its record do not wait for a larger batch.
+  uint64_t journaled_serial_ = 0;
+
+  FileWriteBatch open_batch_;
+  uint64_t open_batch_cost_ = 0;        // An estimate of its journal space.
+  std::optional<uint64_t> stream_end_;  // Where a write continues the stream.
+  std::list<std::variant<FileWriteBatch, StagedRecord>> sealed_;  // The first is being chunked.
+  std::list<StagedRecord> staged_;                                // The first is being journaled.
+  std::multimap<uint64_t, Promise<Status>> flushes_;              // By serial.
+  uint64_t tail_bytes_ = 0;  // Its share of ContentComponents::tail_bytes.
+  uint64_t unflushed_bytes_ = 0;
+  TimePoint first_unflushed_time_;
+  Status journal_error_;
+  bool is_awaiting_space_ = false;
+  bool is_timer_running_ = false;
+  Promise<> wakeup_;
+  TaskScope scope_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,135 @@
+#include "client/inodes/callback_service.h"
+
+#include <cerrno>
+
+namespace hivefs {
+namespace {
+
+// The kernel reports the end of a handle after close(2) has returned.
+constexpr Duration kHandleReleaseDelay = 50ms;
+// An open follows the lookup of its name within this time.
+constexpr Duration kOpenDelay = 200ms;
+constexpr Duration kUnreportedOutcomeRetention = 5s;
+
+}  // namespace
+
+template <typename Request>
+void HostCallbackService::Serve() {
+  registrations_.push_back(host_.endpoint->Serve<Request>(
+      {},
+      [this](const Identity& /*caller*/, Request request) { return Handle(std::move(request)); }));
+}
+
+HostCallbackService::HostCallbackService(HostContext& host, RequestExecutor& executor,
+                                         OwnershipManager& ownership)
+    : host_(host), executor_(executor), ownership_(ownership) {
+  Serve<RecallRequest>();
+  Serve<InvalidateRequest>();
+  Serve<QueryOpenInodesRequest>();
+}
+
+Task<Result<RecallReply>> HostCallbackService::Handle(RecallRequest request) {
+  const auto [position, is_new] =
+      recalls_.try_emplace(request.recall_id, std::make_shared<Recall>());
+  const std::shared_ptr<Recall> recall = position->second;
+  if (is_new) scope_.Spawn(RunRecall(request, recall));
+  if (!recall->outcome) co_await AwaitFor(kRecallReplyTimeout / 2, recall->finished.Wait());
+  recall->reported.NotifyAll();
+  // The shard takes an error for silence.
+  const bool is_out_of_space = recall->outcome ? recall->outcome->status().ToErrno() == ENOSPC
+                                               : host_.pipeline->IsStalledByFullPool();
+  if (is_out_of_space) co_return RecallReply{RecallOutcome::kOutOfSpace};
+  const RecallOutcome outcome = HIVEFS_CO_TRY(recall->outcome.value_or(RecallOutcome::kDraining));
+  co_return RecallReply{outcome};
+}
+
+Task<> HostCallbackService::RunRecall(RecallRequest request, std::shared_ptr<Recall> recall) {
+  recall->outcome = co_await DrainOrRelease(request);
+  recall->finished.NotifyAll();
+  co_await AwaitFor(kUnreportedOutcomeRetention, recall->reported.Wait());
+  recalls_.erase(request.recall_id);
+}
+
+Task<Result<RecallOutcome>> HostCallbackService::DrainOrRelease(RecallRequest request) {
+  const HostInodePointer inode = host_.inodes.FindOrInsert(request.inode.inode);
+  // A recall can overtake the reply that grants the ownership.
+  const uint64_t request_id = executor_.last_request_id();
+  const auto is_released = [&] {
+    return !inode->state.owner.journal && inode->state.owner.generation >= request.inode.generation;
+  };
+  while (!inode->IsOwned() && !is_released() && executor_.HasPendingGrant(request_id)) {
+    co_await executor_.WaitForReply();
+  }
+  while (inode->ownership == OwnershipState::kReleasing) co_await inode->changed.Wait();
+  HIVEFS_CO_TRY(host_.pipeline->GetFailure());
+  if (is_released() || inode->state.owner.generation > request.inode.generation) {
+    co_return RecallOutcome::kReleased;
+  }
+  if (!inode->IsOwned())
+    co_return co_await ReleaseUnknownOwnership(inode, request.inode.generation);
+
+  host_.inodes.ForgetOwnedName(*inode);
+  const auto reason = request.for_write ? ReleaseReason::kRemoteWrite : ReleaseReason::kRemoteRead;
+  const TimePoint deadline = GetTime() + kHandleReleaseDelay;
+  while (request.for_write && !OwnershipManager::CanRelease(*inode, reason) &&
+         GetTime() < deadline) {
+    co_await AwaitUntil(deadline, inode->changed.Wait());
+  }
+  if (OwnershipManager::CanRelease(*inode, reason) &&
+      HIVEFS_CO_TRY(co_await ownership_.Release(inode, reason))) {
+    co_return RecallOutcome::kReleased;
+  }
+  HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
+  co_return RecallOutcome::kDeclined;
+}
+
+// The ownership is an earlier mount's. Registration has reported it, unless a transaction of that
+// mount committed later.
+Task<Result<RecallOutcome>> HostCallbackService::ReleaseUnknownOwnership(HostInodePointer inode,
+                                                                         uint64_t generation) {
+  RecordPipeline& pipeline = *host_.pipeline;
+  HIVEFS_CO_TRY(co_await pipeline.WaitUntilReplayed(host_.GetShardOf(inode->id())));
+  const auto transition = co_await OwnershipManager::Transition::Begin(inode);
+  if (inode->IsOwned()) {
+    HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
+    co_return RecallOutcome::kDeclined;
+  }
+  HIVEFS_CO_TRY(co_await pipeline.ReleaseOwnership({inode->id(), generation}));
+  co_return RecallOutcome::kReleased;
+}
+
+Task<Result<EmptyReply>> HostCallbackService::Handle(InvalidateRequest request) {
+  std::vector<Task<>> revocations;
+  for (const InodeId group : request.groups) {
+    host_.leases.RevokeInterest(group);
+    revocations.push_back(host_.kernel.RevokeGroup(group));
+  }
+  co_await AwaitAll(std::move(revocations));
+  co_return EmptyReply{};
+}
+
+Task<Result<QueryOpenInodesReply>> HostCallbackService::Handle(QueryOpenInodesRequest request) {
+  TimePoint last_lookup_time;
+  for (const InodeId id : request.inodes) {
+    const HostInodePointer inode = host_.inodes.Find(id);
+    if (inode && inode->handles.empty()) {
+      last_lookup_time = std::max(last_lookup_time, inode->last_lookup_time);
+    }
+  }
+  co_await SleepUntil(last_lookup_time + kOpenDelay);
+  host_.open_report_tick = host_.leases.TakeTick();
+  QueryOpenInodesReply reply;
+  for (const InodeId id : request.inodes) {
+    const HostInodePointer inode = host_.inodes.Find(id);
+    if (inode) inode->is_unreported = false;
+    if (!inode) continue;
+    if (inode->handles.empty()) {
+      inode->interest = nullptr;
+    } else {
+      reply.open_inodes.push_back(id);
+    }
+  }
+  co_return reply;
+}
+
+}  // namespace hivefs

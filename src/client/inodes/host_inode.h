@@ -1,0 +1,172 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "async/notifier.h"
+#include "async/semaphore.h"
+#include "client/content/file_content.h"
+#include "client/inodes/directory_cache.h"
+#include "client/inodes/lease_cache.h"
+#include "client/kernel/kernel_file.h"
+#include "client/kernel/kernel_grants.h"
+
+namespace hivefs {
+
+struct HostInode;
+// A copy of this pointer keeps the inode in the cache.
+using HostInodePointer = std::shared_ptr<HostInode>;
+
+enum class OwnershipState : uint8_t {
+  kUnowned,
+  kOwned,
+  kDraining,   // Still owned, but no new change may start.
+  kReleasing,  // The release was sent, so another host may already own the inode.
+};
+
+// One open file description.
+struct OpenFile {
+  HostInodePointer inode;
+  bool is_writable = false;
+  bool is_synchronous = false;   // It has O_SYNC or O_DSYNC.
+  bool expects_flush = false;    // It is writable, and none of its descriptors was closed yet.
+  bool is_direct = false;        // It bypasses the kernel's page cache.
+  bool holds_ownership = false;  // It keeps the host from releasing the inode.
+  bool uses_locks = false;
+  bool has_had_lock_conflict = false;
+  std::unique_ptr<Semaphore> append_mutex;  // Created by the first append.
+  std::optional<uint64_t> flock_owner;
+  // The owners that have set an fcntl lock through it, and closed none of its descriptors since.
+  std::set<uint64_t> fcntl_owners;
+  // The value of KernelFile::page_generation that the kernel's pages had when the open returned.
+  uint64_t page_generation = 0;
+  // The kernel's size is at least this, so an O_APPEND write below it has RWF_NOAPPEND set.
+  uint64_t min_append_offset = 0;
+  // The kernel may have taken one of these as the offset of an append, instead of the true size.
+  std::set<uint64_t> outdated_sizes;
+  bool is_truncating = false;  // The kernel may not have applied the open's O_TRUNC yet.
+
+  bool WritesPages() const { return is_writable && !is_direct; }
+};
+
+struct HostDirectory {
+  struct RecentLookup {
+    std::string name;
+    EntryTarget target;
+    TimePoint expiry;
+  };
+
+  // Current while the directory is owned, or under `interest`.
+  DirectoryCache entries;
+  LeaseCache::InterestPointer interest;
+  // Files that this host has created and still owns. Their names change only after a recall.
+  absl::flat_hash_map<std::string, InodeId> owned_names;
+  // The latest uncacheable lookups. The kernel looks up each name just before it changes it.
+  std::vector<RecentLookup> recent_lookups;
+  std::vector<KernelName> kernel_names;
+  uint32_t miss_count = 0;
+  bool is_prefetching = false;
+  uint32_t first_open_count = 0;  // Of its files.
+  uint64_t content_prefetch_cookie = 0;
+  uint64_t subdirectory_prefetch_cookie = 0;
+  TimePoint listing_time;  // When an application last began to list it.
+  bool was_file_opened = false;
+
+  std::optional<EntryTarget> FindRecentLookup(const std::string& name) const {
+    const auto found = std::ranges::find(recent_lookups, name, &RecentLookup::name);
+    if (found == recent_lookups.end() || found->expiry < GetTime()) return std::nullopt;
+    return found->target;
+  }
+};
+
+// What a host knows about one inode.
+struct HostInode {
+  // The newest known state; of an owned inode, with all local changes except the file map.
+  Inode state;
+  LeaseCache::InterestPointer interest;
+  LeaseCache::InterestPointer permission_interest;  // The narrow interest of a directory.
+  std::unique_ptr<HostDirectory> directory;         // Set if it is a directory.
+  std::shared_ptr<FileContent> content;             // Set while a regular file is open or owned.
+  std::vector<OpenFile*> handles;
+  Notifier changed;  // The ownership, handles, locks or prefetch.
+
+  OwnershipState ownership = OwnershipState::kUnowned;
+  bool is_in_transition = false;  // See OwnershipManager::Transition.
+  uint32_t pin_count = 0;         // Changes in progress that need the ownership to stay.
+  bool has_locks = false;
+  std::unique_ptr<KernelName> owned_name;  // Its key in HostDirectory::owned_names.
+  TimePoint last_change_time;
+  TimePoint last_lookup_time;
+  TimePoint last_open_time;
+  TimePoint early_rename_deadline;  // Set by its creation, and cleared by a drain or rename.
+  uint64_t release_tick = 0;        // The reply to an earlier request may lack local changes.
+  uint64_t linked_tick = 0;         // The inode still had a name after this tick.
+  bool is_unreported = false;       // The host has certainly not reported it as a closed orphan.
+  Sequence last_name_sequence;      // Of the last namespace record of this ownership.
+
+  KernelFile kernel;
+  // Set while the kernel may have an older mode or owner. The value is the last thread that was
+  // sent the current ones, or 0.
+  std::optional<pid_t> new_permission_recipient;
+
+  std::list<InodeId>::iterator lru_position;
+  uint64_t charged_bytes = 0;
+
+  InodeId id() const { return state.id; }
+  bool IsOwned() const {
+    return ownership == OwnershipState::kOwned || ownership == OwnershipState::kDraining;
+  }
+  void DropInterests() { interest = permission_interest = nullptr; }
+  bool AcceptsRecords() const { return ownership == OwnershipState::kOwned; }
+  bool HasWritableHandle() const { return std::ranges::any_of(handles, &OpenFile::is_writable); }
+  void RecordTruncation() {
+    for (OpenFile* handle : handles) handle->min_append_offset = 0;
+  }
+  bool NeedsKernelSizeUpdate() const {
+    return (kernel.is_size_tracked || !handles.empty()) && !kernel.HasCurrentSize();
+  }
+  // The caller of a reply that changes the size zeroes the rest of the last page, at any later
+  // time. Returns true if the kernel must therefore discard the next reply (KernelUpdater).
+  bool PrepareAttributeReply() {
+    if (kernel.discard_count == 1) ++kernel.size_generation;
+    if (kernel.discard_count > 0) --kernel.discard_count;
+    return kernel.discard_count > 0 || NeedsKernelSizeUpdate();
+  }
+  bool MayHaveHighKernelSize() const { return kernel.max_old_size > state.attributes.size; }
+  bool IsSizeRefusedByKernel() const {
+    return kernel.is_size_too_high && kernel.truncation_size != state.attributes.size;
+  }
+  void RecordOutdatedSize(uint64_t size) {
+    for (OpenFile* handle : handles) {
+      if (handle->is_writable) handle->outdated_sizes.insert(size);
+    }
+  }
+  // The kernel has the true size, and no write is in progress.
+  void ConfirmKernelSize() {
+    kernel.discard_count = 0;
+    for (OpenFile* handle : handles) handle->outdated_sizes.clear();
+  }
+  // The kernel has the current size once it has the reply to the current request of `file`.
+  void RecordKernelSize(OpenFile& file) const {
+    if (kernel.HasCurrentSize() && std::ranges::none_of(handles, &OpenFile::is_truncating)) {
+      file.min_append_offset = state.attributes.size;
+    }
+  }
+};
+
+// Keeps the host from starting to release an owned inode while it exists.
+class OwnershipPin {
+ public:
+  explicit OwnershipPin(HostInode& inode) : inode_(inode) { ++inode_.pin_count; }
+  OwnershipPin(const OwnershipPin&) = delete;
+  OwnershipPin& operator=(const OwnershipPin&) = delete;
+  ~OwnershipPin() { --inode_.pin_count; }
+
+ private:
+  HostInode& inode_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,147 @@
+#include "client/inodes/inode_cache.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kInodeOverheadBytes = sizeof(HostInode) + 128;
+constexpr uint64_t kXattrOverheadBytes = 128;
+// Bounds the work of one eviction pass while most inodes are in use.
+constexpr int kMaxSkippedInodeCount = 8;
+
+// Re-chunking and this host's own commits change the content version, but not the known bytes.
+bool HaveEqualBytes(const Inode& known, const Inode& newer) {
+  return known.content_version == newer.content_version ||
+         (!known.owner.journal && known.owner.generation == newer.owner.generation &&
+          known.attributes.change_time == newer.attributes.change_time &&
+          known.attributes.size == newer.attributes.size);
+}
+
+bool OverlapsRelease(const HostInode& inode, uint64_t start_tick) {
+  return inode.ownership == OwnershipState::kReleasing || start_tick < inode.release_tick;
+}
+
+// The owner's state is ahead of the hive's, except in what the namespace request has changed.
+void MergeNamespaceChange(const Inode& result, bool is_parent, Inode& state) {
+  Attributes& attributes = state.attributes;
+  attributes.change_time = std::max(attributes.change_time, result.attributes.change_time);
+  if (is_parent || !state.IsDirectory() || result.attributes.link_count == 0) {
+    attributes.link_count = result.attributes.link_count;
+  }
+  if (is_parent) {
+    attributes.modify_time = result.attributes.modify_time;
+  } else {
+    state.parent = result.parent;
+    state.name = result.name;
+  }
+}
+
+}  // namespace
+
+HostInodePointer InodeCache::Find(InodeId id) {
+  const auto found = inodes_.find(id);
+  if (found == inodes_.end()) return nullptr;
+  lru_order_.splice(lru_order_.end(), lru_order_, found->second->lru_position);
+  return found->second;
+}
+
+HostInodePointer InodeCache::FindOrInsert(InodeId id) {
+  HostInodePointer inode = Find(id);
+  if (inode) return inode;
+  inode = std::make_shared<HostInode>();
+  inode->state.id = id;
+  inode->lru_position = lru_order_.insert(lru_order_.end(), id);
+  inodes_.emplace(id, inode);
+  UpdateCharge(*inode);
+  return inode;
+}
+
+HostInodePointer InodeCache::AdoptView(LeaseCache::Read& read, InodeView view) {
+  HostInodePointer inode = FindOrInsert(view.inode.id);
+  if (view.inode.attributes.link_count > 0) {
+    inode->linked_tick = std::max(inode->linked_tick, read.start_tick());
+  }
+  if (inode->IsOwned()) return inode;
+  if (OverlapsRelease(*inode, read.start_tick())) return nullptr;
+  if (view.inode.version < inode->state.version) return inode;
+  auto interest = read.GetInterest(view.inode.cache_group, view.is_cacheable);
+  if (auto narrow = read.GetInterest(GetNarrowGroup(view.inode.id), view.has_narrow_interest)) {
+    (view.inode.IsDirectory() ? inode->permission_interest : interest) = std::move(narrow);
+  }
+  if (interest || view.inode.version > inode->state.version) inode->interest = std::move(interest);
+  UpdateState(*inode, std::move(view.inode));
+  return inode;
+}
+
+HostInodePointer InodeCache::AdoptOwnChange(const Inode& state, uint64_t start_tick,
+                                            bool is_parent) {
+  HostInodePointer inode = FindOrInsert(state.id);
+  if (state.version < inode->state.version) return inode;
+  if (inode->IsOwned()) {
+    MergeNamespaceChange(state, is_parent, inode->state);
+  } else if (OverlapsRelease(*inode, start_tick)) {
+    inode->DropInterests();
+  } else {
+    UpdateState(*inode, state);
+  }
+  return inode;
+}
+
+void InodeCache::UpdateState(HostInode& inode, Inode state) {
+  if (state.version < inode.state.version) return;
+  if (!HaveEqualBytes(inode.state, state)) ++inode.kernel.page_generation;
+  const bool is_known_to_kernel = inode.last_lookup_time != TimePoint{} || !inode.handles.empty();
+  const bool is_resized = inode.state.attributes.size != state.attributes.size;
+  if (state.IsRegularFile() && (inode.kernel.is_size_tracked ? is_resized : is_known_to_kernel)) {
+    inode.kernel.RecordSizeChange(inode.state.attributes.size, state.attributes.size);
+    inode.RecordOutdatedSize(inode.state.attributes.size);
+  }
+  if (state.attributes.size < inode.state.attributes.size) inode.RecordTruncation();
+  if (is_known_to_kernel && !state.attributes.HasSamePermissions(inode.state.attributes)) {
+    inode.new_permission_recipient = 0;
+  }
+  inode.state = std::move(state);
+  if (inode.state.owner.journal) inode.interest = nullptr;
+  if (inode.content) inode.content->Refresh(inode.state);
+  if (inode.state.IsDirectory() && !inode.directory) {
+    inode.directory = std::make_unique<HostDirectory>();
+  }
+  UpdateCharge(inode);
+}
+
+void InodeCache::ForgetOwnedName(HostInode& file) {
+  const std::unique_ptr<KernelName> owned = std::move(file.owned_name);
+  const HostInodePointer parent = owned ? Find(owned->parent) : nullptr;
+  if (parent && parent->directory) parent->directory->owned_names.erase(owned->name);
+}
+
+void InodeCache::UpdateCharge(HostInode& inode) {
+  const Inode& state = inode.state;
+  uint64_t byte_count = kInodeOverheadBytes + state.name.size() + state.symlink_target.size() +
+                        (state.inline_extents.size() * sizeof(Extent));
+  for (const auto& [name, value] : state.xattrs) {
+    byte_count += kXattrOverheadBytes + name.size() + value.size();
+  }
+  // An owned directory cannot be evicted, and has its own limit.
+  if (inode.directory && !inode.IsOwned()) {
+    byte_count += sizeof(HostDirectory) + inode.directory->entries.memory_bytes();
+  }
+  used_bytes_ += byte_count - std::exchange(inode.charged_bytes, byte_count);
+  EvictInodes();
+}
+
+void InodeCache::EvictInodes() {
+  for (int skipped_count = 0;
+       used_bytes_ > capacity_bytes_ && skipped_count < kMaxSkippedInodeCount;) {
+    const auto oldest = inodes_.find(lru_order_.front());
+    if (oldest->second.use_count() > 1) {
+      lru_order_.splice(lru_order_.end(), lru_order_, lru_order_.begin());
+      ++skipped_count;
+    } else {
+      used_bytes_ -= oldest->second->charged_bytes;
+      inodes_.erase(oldest);
+      lru_order_.pop_front();
+    }
+  }
+}
+
+}  // namespace hivefs

@@ -1,0 +1,120 @@
+#include "client/inodes/lease_cache.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kSilentOwnerRetention = 10s;
+// The kernel caches a name for the rest of the lease, so a much used lease is renewed early.
+constexpr uint64_t kBusyUseCount = 2000;
+
+}  // namespace
+
+LeaseCache::Interest::~Interest() {
+  if (shard_ != nullptr) shard_->interests.erase(group_);
+}
+
+TimePoint LeaseCache::Interest::GetExpiry() const {
+  return IsRevoked() ? TimePoint{} : std::min(shard_->expiry, limit_);
+}
+
+LeaseCache::Read::Read(LeaseCache& cache, InodeId inode)
+    : cache_(cache),
+      shard_(cache.GetShard(inode)),
+      position_(shard_.reads.insert(shard_.reads.end(), this)),
+      start_tick_(cache.TakeTick()) {}
+
+LeaseCache::Read::~Read() { shard_.reads.erase(position_); }
+
+void LeaseCache::Read::ApplyGrant(const LeaseGrant& grant) {
+  if (grant.silent_owner) {
+    cache_.silent_owner_expiries_[grant.silent_owner] = GetTime() + kSilentOwnerRetention;
+  }
+  if (grant.generation == 0 || grant.generation < shard_.generation) return;
+  if (grant.generation > shard_.generation) {
+    for (const auto& [group, interest] : shard_.interests) interest.lock()->shard_ = nullptr;
+    shard_.interests.clear();
+    shard_.generation = grant.generation;
+    shard_.expiry = {};
+  }
+  for (const InodeId group : grant.invalidated_groups) cache_.RevokeInterest(group);
+  generation_ = grant.generation;
+  shard_.expiry = std::max(shard_.expiry, start_time_ + kLeaseDuration);
+}
+
+LeaseCache::InterestPointer LeaseCache::Read::GetInterest(InodeId group, bool is_cacheable) {
+  if (!is_cacheable || generation_ == 0 || generation_ != shard_.generation ||
+      changed_groups_.contains(group)) {
+    return nullptr;
+  }
+  std::weak_ptr<Interest>& known = shard_.interests[group];
+  InterestPointer interest = known.lock();
+  if (!interest) known = interest = std::make_shared<Interest>(shard_, group);
+  const TimePoint limit = IsNarrowGroup(group) ? start_time_ + kLeaseDuration : kNoDeadline;
+  interest->limit_ = std::max(interest->limit_, limit);
+  return interest;
+}
+
+bool LeaseCache::CheckInterest(const InterestPointer& interest) {
+  if (!interest || interest->IsRevoked()) return false;
+  if (!IsNarrowGroup(interest->group_)) RenewIfAgeing(*interest->shard_, interest->group_);
+  return GetTime() < interest->GetExpiry();
+}
+
+void LeaseCache::RenewAgeingLease(InodeId inode) { RenewIfAgeing(GetShard(inode), inode); }
+
+void LeaseCache::RenewIfAgeing(Shard& shard, InodeId inode) {
+  const Duration max_age = kLeaseDuration / (++shard.use_count < kBusyUseCount ? 2 : 16);
+  if (!shard.is_renewing && shard.expiry + max_age < GetTime() + kLeaseDuration) {
+    shard.use_count = 0;
+    scope_.Spawn(RenewLease(inode));
+  }
+}
+
+Task<> LeaseCache::RenewExpiredLease(InterestPointer interest) {
+  if (!interest || CheckInterest(interest) || interest->IsRevoked()) co_return;
+  if (interest->shard_->is_renewing) co_await interest->shard_->renewed.Wait();
+}
+
+void LeaseCache::RevokeInterest(InodeId group) {
+  MarkChanged(group);
+  if (const auto known = GetShard(group).interests.extract(group)) {
+    known.mapped().lock()->shard_ = nullptr;
+  }
+}
+
+void LeaseCache::MarkChanged(InodeId group) {
+  for (Read* read : GetShard(group).reads) read->changed_groups_.insert(group);
+}
+
+void LeaseCache::MarkInodeChanged(const Inode& inode) {
+  MarkChanged(inode.cache_group);
+  MarkChanged(GetNarrowGroup(inode.id));
+}
+
+LeaseCache::Shard& LeaseCache::GetShard(InodeId inode) {
+  const ShardId id = router_.GetShardMap()->GetMetadataShard(inode).id;
+  Shard& shard = shards_[id];
+  shard.id = id;
+  return shard;
+}
+
+ReadHeader LeaseCache::MakeHeader() {
+  std::erase_if(silent_owner_expiries_, [](const auto& item) { return item.second < GetTime(); });
+  ReadHeader header{mount_};
+  for (const auto& [owner, expiry] : silent_owner_expiries_) {
+    const Duration age = GetTime() + kSilentOwnerRetention - expiry;
+    header.silent_owners.push_back({owner, static_cast<uint32_t>(age / 1ms)});
+  }
+  return header;
+}
+
+// After a failure the lease stays expired, and the next read reports the error.
+Task<> LeaseCache::RenewLease(InodeId group) {
+  Read read(*this, group);
+  read.shard_.is_renewing = true;
+  std::ignore = co_await read.Call(RenewLeaseRequest{});
+  read.shard_.is_renewing = false;
+  read.shard_.renewed.NotifyAll();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,176 @@
+#include "client/inodes/ownership_manager.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kIdleTimeout = 1s;
+constexpr Duration kMaintenanceInterval = 250ms;
+
+// Has no effect until the records that accompany a release have committed.
+void EndContentOwnership(HostInode& inode) {
+  if (!inode.content || inode.content->HasUncommittedChanges()) return;
+  inode.content->EndOwnership();
+  if (inode.handles.empty()) inode.content = nullptr;
+}
+
+}  // namespace
+
+Task<OwnershipManager::Transition> OwnershipManager::Transition::Begin(HostInodePointer inode) {
+  while (inode->is_in_transition) co_await inode->changed.Wait();
+  inode->is_in_transition = true;
+  co_return Transition(std::move(inode));
+}
+
+OwnershipManager::Transition::~Transition() {
+  if (!inode_) return;
+  inode_->is_in_transition = false;
+  inode_->changed.NotifyAll();
+}
+
+OwnershipManager::OwnershipManager(HostContext& host, RequestExecutor& executor)
+    : host_(host), executor_(executor) {
+  scope_.Spawn(RunMaintenance());
+}
+
+Task<Status> OwnershipManager::Acquire(HostInodePointer inode) {
+  if (inode->AcceptsRecords()) co_return Status();
+  const Transition transition = co_await Transition::Begin(inode);
+  if (inode->AcceptsRecords()) co_return Status();
+  const auto entry_interest = inode->directory ? inode->directory->interest : nullptr;
+  const ExecuteReply reply =
+      HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), AcquireOperation{inode->id()}));
+  if (reply.inodes.empty() || reply.inodes.front().owner.journal != host_.mount.journal) {
+    co_return MakeError(ErrorCode::kFenced, "the ownership of inode {} was broken", inode->id());
+  }
+  if (inode->directory &&
+      !(host_.leases.CheckInterest(entry_interest) && inode->directory->entries.IsComplete())) {
+    HIVEFS_CO_TRY(co_await host_.pipeline->ReleaseOwnership(
+        {inode->id(), reply.inodes.front().owner.generation}));
+    co_return MakeError(ErrorCode::kConflict, "the entries of directory {} are not cached",
+                        inode->id());
+  }
+  BeginOwnership(reply.inodes.front());
+  co_return Status();
+}
+
+HostInodePointer OwnershipManager::BeginOwnership(const Inode& state) {
+  HostInodePointer inode = host_.inodes.FindOrInsert(state.id);
+  host_.inodes.UpdateState(*inode, state);
+  inode->ownership = OwnershipState::kOwned;
+  inode->last_change_time = GetTime();
+  if (inode->directory) {
+    inode->directory->entries.MarkComplete();
+    inode->directory->owned_names.clear();
+  }
+  if (state.IsRegularFile()) {
+    if (!inode->content) inode->content = host_.contents.OpenContent(inode->state);
+    inode->content->BeginOwnership(inode->state);
+  }
+  owned_inodes_.emplace(state.id, inode);
+  return inode;
+}
+
+bool OwnershipManager::CanRelease(const HostInode& inode, ReleaseReason reason) {
+  const bool may_yield = reason == ReleaseReason::kRemoteWrite && !inode.has_locks;
+  return inode.pin_count == 0 && std::ranges::all_of(inode.handles, [&](const OpenFile* handle) {
+           return !handle->holds_ownership || (may_yield && handle->uses_locks);
+         });
+}
+
+Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReason reason,
+                                             ReleaseCarrier carrier) {
+  const Transition transition = co_await Transition::Begin(inode);
+  if (!inode->IsOwned()) co_return true;
+  if (!CanRelease(*inode, reason)) co_return false;
+  // Changes continue meanwhile, because these wait for requests that the kernel has in progress.
+  co_await host_.kernel.RevokeInode(inode->id());
+  if (inode->HasWritableHandle()) co_await host_.kernel.files().InvalidatePages(inode->id(), 0, 0);
+  if (!CanRelease(*inode, reason) || (reason == ReleaseReason::kIdle && !IsIdle(*inode))) {
+    co_return false;
+  }
+
+  for (OpenFile* handle : inode->handles) handle->holds_ownership = false;
+  inode->ownership = OwnershipState::kDraining;
+  Result<UnpreparedRecords> unprepared = co_await DrainForRelease(inode, carrier.accepts_records);
+  if (!unprepared.ok()) {
+    inode->ownership = OwnershipState::kOwned;
+    co_return unprepared.status();
+  }
+  const OwnedInode owned{inode->id(), inode->state.owner.generation};
+  EndOwnership(*inode);
+  FileRelease release{owned, *std::move(unprepared)};
+  bool is_released = false;
+  if (carrier.send_request) is_released = co_await carrier.send_request(std::move(release));
+  Status status;
+  if (!is_released) status = co_await host_.pipeline->ReleaseOwnership(owned);
+  EndContentOwnership(*inode);
+  inode->ownership = OwnershipState::kUnowned;
+  inode->release_tick = host_.leases.TakeTick();
+  host_.leases.MarkInodeChanged(inode->state);
+  owned_inodes_.erase(inode->id());
+  HIVEFS_CO_TRY(status);
+  co_return true;
+}
+
+Task<Result<UnpreparedRecords>> OwnershipManager::DrainForRelease(HostInodePointer inode,
+                                                                  bool may_return_records) {
+  if (const auto content = inode->content; content && may_return_records) {
+    inode->early_rename_deadline = {};
+    HIVEFS_CO_TRY(co_await content->Flush());
+    UnpreparedRecords unprepared = co_await host_.pipeline->UploadUnprepared(inode->id());
+    if (!unprepared.records.empty()) co_return unprepared;
+  }
+  HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
+  co_return UnpreparedRecords{};
+}
+
+void OwnershipManager::EndOwnership(HostInode& inode) {
+  inode.ownership = OwnershipState::kReleasing;
+  host_.inodes.ForgetOwnedName(inode);
+  inode.state.owner.journal = {};
+  inode.last_name_sequence = {};
+  EndContentOwnership(inode);
+  if (inode.directory) inode.directory->entries = {};
+  host_.inodes.UpdateCharge(inode);
+}
+
+Task<Status> OwnershipManager::ReleaseAll() {
+  std::vector<Task<Result<bool>>> releases;
+  releases.reserve(owned_inodes_.size());
+  for (const auto& [id, inode] : owned_inodes_) {
+    releases.push_back(Release(inode, ReleaseReason::kRemoteRead));
+  }
+  for (const Result<bool>& result : co_await AwaitAll(std::move(releases))) {
+    HIVEFS_CO_TRY(result.status());
+  }
+  co_return Status();
+}
+
+bool OwnershipManager::IsIdle(const HostInode& inode) const {
+  return inode.last_change_time + kIdleTimeout <= GetTime() &&
+         CanRelease(inode, ReleaseReason::kIdle) &&
+         !host_.pipeline->HasUncommittedRecords(inode.id()) &&
+         !(inode.content && inode.content->HasUncommittedChanges());
+}
+
+Task<> OwnershipManager::RunMaintenance() {
+  while (true) {
+    co_await SleepFor(owned_inodes_.empty() ? kIdleTimeout : kMaintenanceInterval);
+    host_.kernel.RemoveExpiredGrants();
+    if (!host_.pipeline->GetFailure().ok()) continue;
+    std::vector<HostInodePointer> idle_inodes;
+    for (const auto& [id, inode] : owned_inodes_) {
+      if (!inode->is_in_transition && IsIdle(*inode)) idle_inodes.push_back(inode);
+      // The traffic replaces a half-open connection, over which no recall would arrive.
+      host_.leases.RenewAgeingLease(id);
+    }
+    for (const HostInodePointer& inode : idle_inodes) {
+      // The only failure is the pipeline's, which reports it.
+      scope_.Spawn([this, inode]() -> Task<> {
+        std::ignore = co_await Release(inode, ReleaseReason::kIdle);
+      });
+    }
+  }
+}
+
+}  // namespace hivefs

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "client/inodes/busy_retry.h"
+#include "client/inodes/request_executor.h"
+
+namespace hivefs {
+
+enum class ReleaseReason : uint8_t {
+  kIdle,
+  kRemoteRead,   // Needs that no handle holds the ownership.
+  kRemoteWrite,  // Handles that use file locks also yield, while the host holds no lock.
+};
+
+// Acquires and releases this host's ownerships (models/ownership.pml).
+class OwnershipManager {
+ public:
+  // Excludes other acquisitions and releases of one inode while it exists.
+  class Transition {
+   public:
+    static Task<Transition> Begin(HostInodePointer inode);
+    Transition(Transition&&) noexcept = default;
+    ~Transition();
+
+   private:
+    explicit Transition(HostInodePointer inode) : inode_(std::move(inode)) {}
+
+    HostInodePointer inode_;
+  };
+
+  OwnershipManager(HostContext& host, RequestExecutor& executor);
+
+  // Makes one attempt. On success, the inode accepts records. For a directory, the caller excludes
+  // local changes, and all entries must stay cached meanwhile.
+  Task<Status> Acquire(HostInodePointer inode);
+  // `state` is owned by this host: the reply to a create or an acquire, or a journaled create.
+  HostInodePointer BeginOwnership(const Inode& state);
+
+  static bool CanRelease(const HostInode& inode, ReleaseReason reason);
+  struct ReleaseCarrier {
+    // Sends a request that may also release the inode, and returns whether it did.
+    std::function<Task<bool>(FileRelease)> send_request;
+    bool accepts_records;
+  };
+  // Returns false if the host keeps the inode.
+  Task<Result<bool>> Release(HostInodePointer inode, ReleaseReason reason,
+                             ReleaseCarrier carrier = {});
+  // Releases every inode that no handle holds.
+  Task<Status> ReleaseAll();
+
+ private:
+  bool IsIdle(const HostInode& inode) const;
+  Task<Result<UnpreparedRecords>> DrainForRelease(HostInodePointer inode, bool may_return_records);
+  void EndOwnership(HostInode& inode);
+  Task<> RunMaintenance();
+
+  HostContext& host_;
+  RequestExecutor& executor_;
+  std::map<InodeId, HostInodePointer> owned_inodes_;
+  TaskScope scope_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,83 @@
+#include "client/inodes/request_executor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/overloaded.h"
+
+namespace hivefs {
+namespace {
+
+bool MayGrantOwnership(const Operation& operation) {
+  const auto* create = std::get_if<CreateOperation>(&operation);
+  return create != nullptr ? create->acquire : std::holds_alternative<AcquireOperation>(operation);
+}
+
+bool ChangesEntriesOf(const Operation& operation, InodeId directory) {
+  return std::visit(Overloaded{[&](const RenameOperation& rename) {
+                                 return rename.parent == directory ||
+                                        rename.new_parent == directory;
+                               },
+                               [&](const auto& other) {
+                                 if constexpr (requires { other.parent; }) {
+                                   return other.parent == directory;
+                                 }
+                                 return false;
+                               }},
+                    operation);
+}
+
+}  // namespace
+
+Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation operation,
+                                                    FileRelease release) {
+  const ShardId shard = host_.GetShardOf(subject);
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilRegistered(shard));
+  const uint64_t start_tick = host_.leases.TakeTick();
+  const uint64_t id = ++last_request_id_;
+  std::set<uint64_t>& unanswered = unanswered_ids_[shard];
+  unanswered.insert(id);
+  if (MayGrantOwnership(operation)) granting_ids_.insert(id);
+
+  spdlog::trace("metadata.Execute {} on shard {}", operation.index(), shard);
+  const ExecuteRequest request{host_.mount, id, *unanswered.begin(), std::move(operation),
+                               std::move(release)};
+  Result<ExecuteReply> reply = co_await host_.router->Call(shard, request);
+  unanswered.erase(id);
+  if (reply.ok()) host_.pipeline->AdoptExecuteReply(shard, request, *reply);
+  if (granting_ids_.erase(id) > 0) answered_.NotifyAll();
+  if (reply.ok() && !std::holds_alternative<SetLockOperation>(request.operation)) {
+    AdoptReply(request.operation, *reply, start_tick);
+  }
+  co_return reply;
+}
+
+bool RequestExecutor::HasPendingGrant(uint64_t request_id) const {
+  return !granting_ids_.empty() && *granting_ids_.begin() <= request_id;
+}
+
+void RequestExecutor::AdoptReply(const Operation& operation, const ExecuteReply& reply,
+                                 uint64_t start_tick) {
+  for (const Inode& state : reply.inodes) {
+    const bool is_parent = ChangesEntriesOf(operation, state.id);
+    if (is_parent) {
+      host_.leases.MarkChanged(state.cache_group);
+    } else {
+      host_.leases.MarkInodeChanged(state);
+    }
+    const HostInodePointer inode = host_.inodes.FindOrInsert(state.id);
+    const uint32_t link_count = inode->state.attributes.link_count;
+    host_.inodes.AdoptOwnChange(state, start_tick, is_parent);
+    // The removal of a file may have overtaken the records of new subdirectories.
+    const auto* unlink = std::get_if<UnlinkOperation>(&operation);
+    if (is_parent && inode->IsOwned() && unlink != nullptr && !unlink->is_directory) {
+      inode->state.attributes.link_count = link_count;
+    }
+  }
+  // The reply omits an inode that the hive has already removed.
+  for (const InodeId id : {reply.target, reply.replaced}) {
+    const HostInodePointer inode = host_.inodes.Find(id);
+    if (inode && std::ranges::count(reply.inodes, id, &Inode::id) == 0) inode->DropInterests();
+  }
+}
+
+}  // namespace hivefs

@@ -1,0 +1,65 @@
+#include "client/operations/attribute_writer.h"
+
+#include "client/operations/posix_acl.h"
+#include "protocol/inode_update.h"
+
+namespace hivefs {
+
+Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperation operation,
+                                    InterruptFlag interrupt) {
+  HIVEFS_CO_TRY(host_.CheckWritable());
+  HIVEFS_CO_TRY(ValidateOperation(operation));
+  HIVEFS_CO_TRY(ReconcileAclAndMode(inode->state, operation));
+  const auto start_attempt = [&] {
+    if (!inode->AcceptsRecords()) return TrySendRequest(inode, operation);
+    return inode->content ? TryChangeContent(inode, operation) : TryAppendRecord(inode, operation);
+  };
+  BusyRetry retry(host_.options.write_wait, std::move(interrupt));
+  while (true) {
+    const Result<bool> is_applied = co_await start_attempt();
+    if (!is_applied.ok()) {
+      HIVEFS_CO_TRY(co_await retry.WaitAfter(is_applied.status()));
+    } else if (*is_applied) {
+      co_return Status();
+    }
+  }
+}
+
+Task<Result<bool>> AttributeWriter::TryChangeContent(HostInodePointer inode,
+                                                     SetAttributesOperation operation) {
+  const std::shared_ptr<FileContent> content = inode->content;
+  HIVEFS_CO_TRY(co_await content->WaitForCapacity(0));
+  if (!inode->AcceptsRecords() || inode->content != content) co_return false;
+  if (operation.size) inode->kernel.RecordShrink(content->GetSize());
+  HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
+  content->SetAttributes(std::move(operation));
+  inode->last_change_time = GetTime();
+  if (std::ranges::none_of(inode->handles, &OpenFile::expects_flush)) {
+    HIVEFS_CO_TRY(co_await content->Sync());
+  }
+  co_return true;
+}
+
+Task<Result<bool>> AttributeWriter::TryAppendRecord(HostInodePointer inode,
+                                                    SetAttributesOperation operation) {
+  RecordPipeline& pipeline = *host_.pipeline;
+  JournalReservation reservation = HIVEFS_CO_TRY(co_await pipeline.Reserve(operation));
+  if (!inode->AcceptsRecords()) co_return false;
+  HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
+  inode->last_change_time = GetTime();
+  HIVEFS_CO_TRY(co_await pipeline.WaitUntilDurable(pipeline.Append(
+      std::move(reservation), std::move(operation), inode->state.owner.generation)));
+  co_return true;
+}
+
+Task<Result<bool>> AttributeWriter::TrySendRequest(HostInodePointer inode,
+                                                   SetAttributesOperation operation) {
+  const auto transition = co_await OwnershipManager::Transition::Begin(inode);
+  if (inode->AcceptsRecords()) co_return false;
+  // An earlier mount may have left changes.
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
+  HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), std::move(operation)));
+  co_return true;
+}
+
+}  // namespace hivefs

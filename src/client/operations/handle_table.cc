@@ -1,0 +1,164 @@
+#include "client/operations/handle_table.h"
+
+#include <fcntl.h>
+
+#include <cerrno>
+
+namespace hivefs {
+namespace {
+
+// The kernel chooses an append's offset, and so the file position, before the write can wait for
+// the ownership. So the open waits, unless one owner keeps the file for longer than this.
+constexpr Duration kAppendOwnerTimeout = 1s;
+
+}  // namespace
+
+Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flags,
+                                          Duration write_wait) {
+  // The handle exists from the start, so that neither a recall nor the reaper takes the inode.
+  const FileHandleId handle = AddHandle(host_.inodes.FindOrInsert(inode), flags);
+  const OpenFilePointer file = files_.at(handle);
+  file->is_truncating = (flags & O_TRUNC) != 0;
+  if (file->is_truncating) file->inode->RecordTruncation();
+  if (const Status status = co_await PrepareFile(caller, file, flags, write_wait); !status.ok()) {
+    Close(handle);
+    co_return status;
+  }
+  // The kernel keeps its size across an open.
+  if (!file->inode->kernel.HasCurrentSize()) {
+    co_await AwaitInvalidation(kernel_updater_.UpdateFile(file->inode), caller.interrupt);
+  }
+  file->inode->RecordKernelSize(*file);
+  if (const KernelFile& kernel = file->inode->kernel; kernel.HasCurrentSize()) {
+    file->outdated_sizes.clear();
+  } else if (kernel.is_size_too_high) {
+    file->inode->RecordOutdatedSize(kernel.max_old_size);
+  }
+  co_return ChooseCaching(handle, *file, flags);
+}
+
+OpenReply HandleTable::OpenNewFile(const HostInodePointer& inode, int flags) {
+  const FileHandleId handle = AddHandle(inode, flags);
+  OpenFile& file = *files_.at(handle);
+  file.holds_ownership = file.is_writable;
+  inode->kernel.is_size_tracked = true;
+  return ChooseCaching(handle, file, flags);
+}
+
+FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
+  const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
+  // It uses no page before ChooseCaching.
+  auto file = std::make_shared<OpenFile>(OpenFile{.inode = inode,
+                                                  .is_writable = is_writable,
+                                                  .is_synchronous = (flags & O_DSYNC) != 0,
+                                                  .expects_flush = is_writable,
+                                                  .is_direct = true});
+  inode->handles.push_back(file.get());
+  inode->last_open_time = GetTime();
+  ++last_handle_.value;
+  files_.emplace(last_handle_, std::move(file));
+  return last_handle_;
+}
+
+Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int flags,
+                                      Duration write_wait) {
+  const HostInodePointer inode = file->inode;
+  const bool may_be_reported_closed =
+      inode->linked_tick < host_.open_report_tick && !inode->is_unreported && !inode->content;
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilReleasedByReplay(inode->id()));
+  HIVEFS_CO_TRY(co_await (file->is_writable ? reader_.GetKnownInode(inode->id())
+                                            : reader_.GetInode(inode->id())));
+  if (!inode->state.IsRegularFile()) {
+    co_return Status::FromErrno(inode->directory ? EISDIR : EINVAL);
+  }
+  if (file->is_writable) HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags, write_wait));
+  if (may_be_reported_closed && !inode->IsOwned() && inode->state.attributes.link_count == 0) {
+    co_return Status::FromErrno(ESTALE, "the hive may be removing the unlinked inode");
+  }
+  if ((flags & O_TRUNC) == 0 || (file->is_writable && !file->holds_ownership)) co_return Status();
+
+  const Timestamp now = host_.GetWallTime();
+  SetAttributesOperation truncation{
+      .inode = inode->id(), .size = 0, .modify_time = now, .time = now};
+  co_return co_await attributes_.Apply(inode, std::move(truncation), caller.interrupt);
+}
+
+// An open that changes nothing succeeds without the ownership if a live owner keeps it.
+Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int flags,
+                                        Duration write_wait) {
+  const HostInodePointer inode = file->inode;
+  HIVEFS_CO_TRY(host_.CheckWritable());
+  BusyRetry retry(write_wait, caller.interrupt);
+  uint64_t owner_generation = 0;
+  TimePoint owner_deadline;
+  while (true) {
+    const Status status = co_await ownership_.Acquire(inode);
+    if (status.ok()) break;
+    if (IsDeclinedByOwner(status)) {
+      HIVEFS_CO_TRY(co_await reader_.GetInode(inode->id()));
+      if (inode->IsOwned() || !inode->state.owner.journal) continue;
+      if ((flags & O_TRUNC) == 0 || inode->state.attributes.size == 0) {
+        if ((flags & O_APPEND) != 0 && owner_generation != inode->state.owner.generation) {
+          owner_generation = inode->state.owner.generation;
+          owner_deadline = GetTime() + kAppendOwnerTimeout;
+        }
+        if (GetTime() >= owner_deadline) co_return Status();
+        if (!(co_await retry.WaitAfter(status)).ok()) co_return Status();
+        continue;
+      }
+    }
+    HIVEFS_CO_TRY(co_await retry.WaitAfter(status));
+  }
+  file->holds_ownership = true;
+  co_return Status();
+}
+
+OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int flags) {
+  HostInode& inode = *file.inode;
+  if (!inode.content) inode.content = host_.contents.OpenContent(inode.state);
+  // A store to a mapping cannot wait for the ownership, and a direct handle cannot be mapped
+  // shared.
+  const bool lacks_ownership = file.is_writable && !file.holds_ownership;
+  // The page cache only adds a copy for a write-only handle, which cannot be mapped at all.
+  const bool is_bulk_writer =
+      (flags & O_ACCMODE) == O_WRONLY && (inode.handles.size() == 1 || (flags & O_APPEND) != 0);
+  file.is_direct = lacks_ownership || is_bulk_writer || inode.IsSizeRefusedByKernel();
+  file.page_generation = inode.kernel.page_generation;
+  return {.handle = handle,
+          .keep_cache = inode.kernel.applied_page_generation == file.page_generation,
+          .direct_io = file.is_direct};
+}
+
+void HandleTable::Close(FileHandleId handle) {
+  const auto entry = files_.extract(handle);
+  if (!entry) return;
+  const OpenFile& file = *entry.mapped();
+  HostInode& inode = *file.inode;
+  std::erase(inode.handles, &file);
+  if (!inode.HasWritableHandle()) inode.kernel.discard_count = 0;
+  if (file.is_writable && inode.AcceptsRecords() && !inode.HasWritableHandle()) {
+    inode.content->FinishWriting();
+    inode.last_change_time = GetTime();
+  }
+  if (inode.handles.empty() && !inode.IsOwned()) inode.content = nullptr;
+  inode.changed.NotifyAll();
+}
+
+Result<OpenFilePointer> HandleTable::GetFile(FileHandleId handle) {
+  const auto found = files_.find(handle);
+  if (found == files_.end()) return Status::FromErrno(EBADF);
+  // The kernel drops outdated pages after the reply to an open. A use of the handle proves that.
+  uint64_t& applied_generation = found->second->inode->kernel.applied_page_generation;
+  applied_generation = std::max(applied_generation, found->second->page_generation);
+  found->second->is_truncating = false;
+  return found->second;
+}
+
+std::vector<FileHandleId> HandleTable::ListHandles() const {
+  std::vector<FileHandleId> handles;
+  handles.reserve(files_.size());
+  for (const auto& [handle, file] : files_) handles.push_back(handle);
+  return handles;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/operations/attribute_writer.h"
+#include "client/operations/kernel_updater.h"
+
+namespace hivefs {
+
+using OpenFilePointer = std::shared_ptr<OpenFile>;
+
+// Opens and closes regular files, and decides how each handle may use the kernel's page cache.
+class HandleTable {
+ public:
+  HandleTable(HostContext& host, MetadataReader& reader, OwnershipManager& ownership,
+              AttributeWriter& attributes, KernelUpdater& kernel_updater)
+      : host_(host),
+        reader_(reader),
+        ownership_(ownership),
+        attributes_(attributes),
+        kernel_updater_(kernel_updater) {}
+
+  Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags, Duration write_wait);
+  // For a file that this host has just created.
+  OpenReply OpenNewFile(const HostInodePointer& inode, int flags);
+  void Close(FileHandleId handle);
+
+  // Fails with EBADF for a closed handle.
+  Result<OpenFilePointer> GetFile(FileHandleId handle);
+  std::vector<FileHandleId> ListHandles() const;
+
+ private:
+  FileHandleId AddHandle(const HostInodePointer& inode, int flags);
+  Task<Status> PrepareFile(Caller caller, OpenFilePointer file, int flags, Duration write_wait);
+  Task<Status> AcquireAtOpen(Caller caller, OpenFilePointer file, int flags, Duration write_wait);
+  OpenReply ChooseCaching(FileHandleId handle, OpenFile& file, int flags);
+
+  HostContext& host_;
+  MetadataReader& reader_;
+  OwnershipManager& ownership_;
+  AttributeWriter& attributes_;
+  KernelUpdater& kernel_updater_;
+  std::map<FileHandleId, OpenFilePointer> files_;
+  FileHandleId last_handle_;
+};
+
+}  // namespace hivefs

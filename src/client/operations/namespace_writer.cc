@@ -1,0 +1,361 @@
+#include "client/operations/namespace_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+
+#include "client/operations/entry_changes.h"
+#include "client/operations/posix_acl.h"
+#include "protocol/inode_update.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint32_t kGrantedSerialCount = 1U << 16;
+// An owned directory keeps all entries in memory, up to this part of the host's limit.
+constexpr uint64_t kOwnedDirectoryMemoryDivisor = 4;
+// The writer of an older file gains little from an early rename, and has more to lose.
+constexpr Duration kMaxEarlyRenameAge = 2s;
+constexpr Duration kFullJournalTimeout = 10ms;
+
+// True if the host knows that the rename succeeds and needs no check for a cycle.
+bool IsSimpleRename(const RenameOperation& rename, const HostInode* source,
+                    const HostInode* replaced) {
+  if (source == nullptr || source == replaced) return false;
+  const bool is_exchange = rename.mode == RenameMode::kExchange;
+  if (rename.parent != rename.new_parent &&
+      (source->directory || (replaced != nullptr && replaced->directory))) {
+    return false;
+  }
+  if (replaced == nullptr) return !is_exchange;
+  return is_exchange || (rename.mode == RenameMode::kReplace &&
+                         IsKnownRemovable(*replaced, source->state.IsDirectory()));
+}
+
+}  // namespace
+
+Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation, uint32_t umask,
+                                                       bool is_opening) {
+  // The kernel has just revalidated the parent's attributes, to check the permission.
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
+  HIVEFS_CO_TRY(InheritPermissions(parent->state, umask, operation));
+  const Participants participants{parent};
+  HIVEFS_CO_TRY(CheckOperation(operation));
+  const std::optional<EntryTarget> entry = parent->directory->entries.Find(operation.name);
+  bool is_record = entry && !entry->inode && CanJournal(participants);
+  if (is_record) {
+    operation.inode = HIVEFS_CO_TRY(co_await AllocateInodeId(parent->id()));
+    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  }
+  if (!is_record) {
+    operation.inode = {};
+    operation.acquire = is_opening || S_ISDIR(operation.mode);
+    co_return co_await CreateInHive(parent, std::move(operation));
+  }
+  const HostInodePointer inode =
+      ownership_.BeginOwnership(MakeInode(operation, operation.inode, host_.mount.journal));
+  SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
+  inode->last_name_sequence = parent->last_name_sequence;
+  if (!is_opening) {
+    HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(inode->last_name_sequence));
+  }
+  co_return inode;
+}
+
+Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer parent,
+                                                             CreateOperation operation) {
+  const Participants participants{std::move(parent)};
+  const ExecuteReply reply = HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
+  const auto state = std::ranges::find(reply.inodes, reply.target, &Inode::id);
+  if (state == reply.inodes.end()) co_return Status::FromErrno(ESTALE, "the new inode is removed");
+  if (!operation.acquire) co_return host_.inodes.FindOrInsert(reply.target);
+  if (state->owner.journal != host_.mount.journal) {
+    co_return MakeError(ErrorCode::kFenced, "the ownership of inode {} was broken", reply.target);
+  }
+  const HostInodePointer inode = ownership_.BeginOwnership(*state);
+  inode->early_rename_deadline = GetTime() + kMaxEarlyRenameAge;
+  const KernelName name{operation.parent, operation.name};
+  if (!inode->directory && !participants.front()->IsOwned()) {
+    participants.front()->directory->owned_names[name.name] = inode->id();
+    inode->owned_name = std::make_unique<KernelName>(name);
+  }
+  co_return inode;
+}
+
+Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation) {
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
+  const HostInodePointer inode = HIVEFS_CO_TRY(co_await reader_.GetKnownInode(operation.inode));
+  const Participants participants{parent, inode};
+  HIVEFS_CO_TRY(CheckOperation(operation));
+  uint32_t& link_count = inode->state.attributes.link_count;
+  const std::optional<EntryTarget> entry = parent->directory->entries.Find(operation.name);
+  bool is_record =
+      entry && !entry->inode && !inode->directory && link_count > 0 && link_count < kMaxLinkCount;
+  if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  if (!is_record) {
+    HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
+    HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
+    co_return inode;
+  }
+  SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
+  ++link_count;
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence));
+  co_return inode;
+}
+
+Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
+  HIVEFS_CO_TRY(CheckOperation(operation));
+  co_await tree_removal_.PrepareRemoval(parent, operation.name);
+  const HostInodePointer inode = HIVEFS_CO_TRY(co_await ResolveName(parent, operation.name));
+  const Participants participants{parent, inode};
+  if (inode && !inode->directory && parent->IsOwned() && host_.pipeline->IsPoolFull() &&
+      host_.pipeline->HasUncommittedRecords(parent->id())) {
+    co_return co_await UnlinkAheadOfRecords(operation, participants);
+  }
+  bool is_record =
+      inode && IsKnownRemovable(*inode, operation.is_directory) && !host_.pipeline->IsPoolFull();
+  if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  if (!is_record) co_return (co_await SendRequest(operation, participants)).status();
+  SetOwnedEntry(*parent, operation.name, nullptr, operation.time);
+  RemoveOwnedLink(*inode, operation.time);
+  co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
+}
+
+// The directory's records may be waiting for the space that this removal frees. Once the file's own
+// names are committed, the removal commutes with them, except for the directory's attributes.
+Task<Status> NamespaceWriter::UnlinkAheadOfRecords(UnlinkOperation operation,
+                                                   Participants participants) {
+  const HostInodePointer& parent = participants.front();
+  HIVEFS_CO_TRY(co_await SendRequest(operation, participants, {}, /*awaits_directories=*/false));
+  const SetAttributesOperation time_update{
+      .inode = parent->id(), .modify_time = operation.time, .time = operation.time};
+  std::ignore = co_await AwaitFor(kFullJournalTimeout, TryAppendRecord(time_update, {parent}));
+  co_return Status();
+}
+
+Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
+  const HostInodePointer new_parent =
+      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.new_parent));
+  const HostInodePointer source = HIVEFS_CO_TRY(co_await ResolveName(parent, operation.name));
+  const HostInodePointer replaced =
+      HIVEFS_CO_TRY(co_await ResolveName(new_parent, operation.new_name));
+  const Participants participants{parent, new_parent, source, replaced};
+  HIVEFS_CO_TRY(CheckOperation(operation));
+  const HostInodePointer swapped = operation.mode == RenameMode::kExchange ? replaced : nullptr;
+
+  // A tree or a file gets its new name only after its content is committed.
+  if ((source && source->directory) || (swapped && swapped->directory)) {
+    HIVEFS_CO_TRY(co_await host_.DrainAll());
+  }
+  bool is_record = IsSimpleRename(operation, source.get(), replaced.get());
+  if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  bool is_renamed = is_record;
+  if (!is_renamed) is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants));
+  if (!is_renamed) {
+    if (swapped) HIVEFS_CO_TRY(co_await host_.DrainInode(swapped));
+    HIVEFS_CO_TRY(co_await RenameInHive(operation, participants));
+  }
+  const auto record_move = [this](HostInode& inode, const KernelName& name) {
+    if (inode.directory) inode.directory->kernel_names = {name};
+    host_.kernel.replies().RecordMove(inode.id(), name.parent, name.name);
+  };
+  if (source) record_move(*source, {operation.new_parent, operation.new_name});
+  if (swapped) record_move(*swapped, {operation.parent, operation.name});
+  if (!is_record) co_return Status();
+  SetOwnedEntry(*parent, operation.name, swapped.get(), operation.time);
+  SetOwnedEntry(*new_parent, operation.new_name, source.get(), operation.time);
+  if (replaced && !swapped) RemoveOwnedLink(*replaced, operation.time);
+  co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
+}
+
+// Other hosts will read a closed file that is published in a contended directory, so the rename
+// releases it. Recalls then wait for the rename, which must not itself recall a replaced file.
+Task<Status> NamespaceWriter::RenameInHive(RenameOperation operation, Participants participants) {
+  const auto [new_parent, source, replaced] =
+      std::tie(participants[1], participants[2], participants[3]);
+  if (source && source->state.IsRegularFile() && source->handles.empty() && !replaced &&
+      new_parent->permission_interest && !host_.leases.CheckInterest(new_parent->interest)) {
+    std::optional<Status> status;
+    const auto send_rename = [&](FileRelease release) -> Task<bool> {
+      const Result<ExecuteReply> reply =
+          co_await SendReleasingRename(operation, participants, std::move(release));
+      status = reply.status();
+      co_return reply.ok() && reply->target == source->id() && reply->replaced != source->id();
+    };
+    const OwnershipManager::ReleaseCarrier carrier{send_rename, IsOnOneShard(participants)};
+    const Result<bool> released =
+        co_await ownership_.Release(source, ReleaseReason::kRemoteRead, carrier);
+    if (status) co_return *status;
+    HIVEFS_CO_TRY(released.status());
+  }
+  if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
+  co_return (co_await SendRequest(operation, participants)).status();
+}
+
+Task<Result<ExecuteReply>> NamespaceWriter::SendReleasingRename(RenameOperation operation,
+                                                                Participants participants,
+                                                                FileRelease release) {
+  if (!release.unprepared.records.empty()) {
+    Result<ExecuteReply> reply = co_await SendRequest(operation, participants, release);
+    spdlog::debug("rename of inode {} with unprepared records: {}", release.owned.inode,
+                  reply.ok() ? "committed" : reply.status().message());
+    if (reply.status().code() != ErrorCode::kFailedPrecondition) co_return reply;
+    HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(release.owned.inode));
+    release.unprepared = {};
+  }
+  co_return co_await SendRequest(operation, participants, release);
+}
+
+bool NamespaceWriter::IsOnOneShard(const Participants& participants) const {
+  const ShardId shard = host_.GetShardOf(participants.front()->id());
+  return std::ranges::all_of(participants, [&](const HostInodePointer& inode) {
+    return !inode || host_.GetShardOf(inode->id()) == shard;
+  });
+}
+
+// The result is exact in an owned directory. Elsewhere it only selects the records to drain.
+Task<Result<HostInodePointer>> NamespaceWriter::ResolveName(HostInodePointer parent,
+                                                            std::string name) {
+  const HostDirectory& directory = *parent->directory;
+  std::optional<EntryTarget> entry;
+  if (parent->IsOwned() || host_.leases.CheckInterest(directory.interest)) {
+    entry = directory.entries.Find(name);
+  } else {
+    entry = directory.FindRecentLookup(name);
+  }
+  if (!entry) co_return co_await reader_.Lookup(parent, name);
+  if (!entry->inode) co_return HostInodePointer();
+  co_return co_await reader_.GetKnownInode(entry->inode);
+}
+
+// Publishes a large new file under an absent name, without waiting for its upload. If this host
+// then fails, the file has no visible name, so it must be one whose content no other host has seen.
+Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
+                                                   Participants participants) {
+  const HostInodePointer& source = participants[2];
+  const uint64_t min_bytes =
+      kMinEarlyRenameChunkCount * host_.router->GetShardMap()->chunking.mean_size;
+  if (!source || participants[3] || operation.mode == RenameMode::kExchange ||
+      !source->AcceptsRecords() || !source->content || GetTime() >= source->early_rename_deadline ||
+      source->content->GetBacklogBytes() < min_bytes || source->state.attributes.link_count != 1 ||
+      !IsOnOneShard(participants) || host_.pipeline->IsPoolFull()) {
+    co_return false;
+  }
+  const std::shared_ptr<FileContent> content = source->content;
+  HIVEFS_CO_TRY(co_await content->Sync());
+  source->early_rename_deadline = {};
+  operation.mode = RenameMode::kNoReplace;
+  operation.incomplete_file = source->id();
+  operation.last_record = {host_.mount.journal, content->GetUncommittedSequence()};
+  const Status status = (co_await SendRequest(operation, participants)).status();
+  if (status.ToErrno() != EEXIST) HIVEFS_CO_TRY(status);
+  co_return status.ok();
+}
+
+Task<Result<InodeId>> NamespaceWriter::AllocateInodeId(InodeId parent) {
+  SerialRange& range = serial_ranges_[host_.GetShardOf(parent)];
+  if (range.next == range.end) {
+    const ExecuteReply reply = HIVEFS_CO_TRY(
+        co_await executor_.Execute(parent, GrantSerialsOperation{kGrantedSerialCount}));
+    range = {reply.first_serial, reply.first_serial + kGrantedSerialCount};
+  }
+  co_return MakeInodeId(range.next++, GetSlot(parent));
+}
+
+Status NamespaceWriter::CheckOperation(const Operation& operation) const {
+  HIVEFS_TRY(host_.CheckWritable());
+  return ValidateOperation(operation);
+}
+
+bool NamespaceWriter::CanJournal(const Participants& participants) const {
+  const uint64_t max_entry_bytes = host_.options.memory_bytes / kOwnedDirectoryMemoryDivisor;
+  return IsOnOneShard(participants) &&
+         std::ranges::all_of(participants, [&](const HostInodePointer& inode) {
+           return !inode || (inode->AcceptsRecords() && inode->state.attributes.link_count > 0 &&
+                             (!inode->directory ||
+                              inode->directory->entries.memory_bytes() < max_entry_bytes));
+         });
+}
+
+Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
+                                                    Participants participants) {
+  if (!CanJournal(participants)) co_return false;
+  std::erase(participants, nullptr);
+  const TimePoint start_time = GetTime();
+  for (const HostInodePointer& inode : participants) {
+    inode->last_change_time = start_time;
+    if (const auto content = inode->content) HIVEFS_CO_TRY(co_await content->Flush());
+  }
+  JournalReservation reservation = HIVEFS_CO_TRY(co_await host_.pipeline->Reserve(operation));
+  if (!CanJournal(participants)) co_return false;
+  std::vector<InodeId> targets;
+  const size_t parent_count = std::holds_alternative<RenameOperation>(operation) ? 2 : 1;
+  for (const HostInodePointer& inode : std::span(participants).subspan(parent_count)) {
+    targets.push_back(inode->id());
+  }
+  const Sequence sequence =
+      host_.pipeline->Append(std::move(reservation), std::move(operation),
+                             participants.front()->state.owner.generation, std::move(targets));
+  for (const HostInodePointer& inode : participants) inode->last_name_sequence = sequence;
+  // A program that fills a subdirectory returns to its ancestors, so those are not idle.
+  for (HostInodePointer ancestor = host_.inodes.Find(participants.front()->state.parent);
+       ancestor && ancestor->IsOwned() && ancestor->last_change_time < start_time;
+       ancestor = host_.inodes.Find(ancestor->state.parent)) {
+    ancestor->last_change_time = start_time;
+  }
+  co_return true;
+}
+
+Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
+                                                        Participants participants,
+                                                        FileRelease release,
+                                                        bool awaits_directories) {
+  std::erase(participants, nullptr);
+  for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
+    const HostInodePointer parent = host_.inodes.Find(change.directory);
+    if (parent->state.attributes.link_count == 0) co_return Status::FromErrno(ENOENT);
+    parent->directory->owned_names.erase(change.name);
+  }
+  std::map<InodeId, LeaseCache::InterestPointer> interests;
+  for (const HostInodePointer& inode : participants) {
+    // Writes commute with the request, so a removal does not wait for uploads.
+    if (inode->directory ? awaits_directories
+                         : !host_.pipeline->IsCommitted(inode->id(), inode->last_name_sequence)) {
+      HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
+    }
+    if (inode->directory) interests[inode->id()] = inode->directory->interest;
+  }
+  // The kernel holds the directory's lock meanwhile, so the wait for another owner is short.
+  BusyRetry retry(std::min(kBusyOwnerTimeout, host_.options.write_wait));
+  Result<ExecuteReply> reply =
+      co_await executor_.Execute(participants.front()->id(), operation, release);
+  while (!reply.ok()) {
+    HIVEFS_CO_TRY(co_await retry.WaitAfter(reply.status()));
+    reply = co_await executor_.Execute(participants.front()->id(), operation, release);
+  }
+
+  for (const EntryChange& change : ListEntryChanges(operation, reply->target, reply->replaced)) {
+    const HostInodePointer parent = host_.inodes.Find(change.directory);
+    HostDirectory& directory = *parent->directory;
+    const HostInodePointer target = host_.inodes.Find(change.inode);
+    const uint32_t type = target ? target->state.attributes.mode & S_IFMT : 0;
+    directory.recent_lookups.clear();
+    directory.entries.Put(change.name, {change.inode, type});
+    // After an invalidation, another host's change may have followed this one.
+    if (!parent->IsOwned() &&
+        (!directory.interest || directory.interest != interests[change.directory] ||
+         directory.entries.memory_bytes() > host_.inodes.capacity_bytes())) {
+      directory.entries = {};
+    }
+    host_.inodes.UpdateCharge(*parent);
+  }
+  co_return reply;
+}
+
+}  // namespace hivefs

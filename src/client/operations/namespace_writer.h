@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "client/inodes/metadata_reader.h"
+#include "client/inodes/ownership_manager.h"
+#include "client/operations/tree_removal.h"
+
+namespace hivefs {
+
+// Changes names. An operation is a journal record if the host owns every inode that it changes, all
+// on one shard, and it certainly succeeds. Any other goes to the hive, which decides its outcome.
+// The methods return once the operation is durable.
+class NamespaceWriter {
+ public:
+  NamespaceWriter(HostContext& host, MetadataReader& reader, RequestExecutor& executor,
+                  OwnershipManager& ownership)
+      : host_(host), reader_(reader), executor_(executor), ownership_(ownership) {}
+
+  // With `is_opening`, the host owns the new file, and the record is not yet durable.
+  Task<Result<HostInodePointer>> Create(CreateOperation operation, uint32_t umask, bool is_opening);
+  Task<Result<HostInodePointer>> Link(LinkOperation operation);
+  Task<Status> Unlink(UnlinkOperation operation);
+  Task<Status> Rename(RenameOperation operation);
+
+ private:
+  // The inodes that an operation changes; the first is its `parent`. An absent one is nullptr.
+  using Participants = std::vector<HostInodePointer>;
+
+  struct SerialRange {
+    uint64_t next = 0;
+    uint64_t end = 0;
+  };
+
+  Task<Result<HostInodePointer>> ResolveName(HostInodePointer parent, std::string name);
+  Task<Result<InodeId>> AllocateInodeId(InodeId parent);
+  Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation);
+  Task<Status> UnlinkAheadOfRecords(UnlinkOperation operation, Participants participants);
+  Task<Status> RenameInHive(RenameOperation operation, Participants participants);
+  Task<Result<ExecuteReply>> SendReleasingRename(RenameOperation operation,
+                                                 Participants participants, FileRelease release);
+  bool IsOnOneShard(const Participants& participants) const;
+  Status CheckOperation(const Operation& operation) const;
+  // Returns false if the rename must wait for the commit.
+  Task<Result<bool>> TryRenameEarly(RenameOperation operation, Participants participants);
+  bool CanJournal(const Participants& participants) const;
+  // Returns false if the operation must be a request. Otherwise the caller applies it at once.
+  Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants);
+  Task<Result<ExecuteReply>> SendRequest(Operation operation, Participants participants,
+                                         FileRelease release = {}, bool awaits_directories = true);
+
+  HostContext& host_;
+  MetadataReader& reader_;
+  RequestExecutor& executor_;
+  OwnershipManager& ownership_;
+  TreeRemovalDetector tree_removal_{host_, reader_, ownership_};
+  std::map<ShardId, SerialRange> serial_ranges_;
+};
+
+}  // namespace hivefs

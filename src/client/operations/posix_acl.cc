@@ -1,0 +1,114 @@
+#include "client/operations/posix_acl.h"
+
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cerrno>
+#include <cstring>
+
+namespace hivefs {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "the ACL format is little-endian");
+
+constexpr int kClassBitCount = 3;
+
+// A decoded ACL. The permission bits of the mode are three of its entries.
+class Acl {
+ public:
+  static Result<Acl> Parse(const std::string& value) {
+    Acl acl;
+    const size_t entry_bytes = value.size() - sizeof(kHeader);
+    if (value.size() <= sizeof(kHeader) || entry_bytes % sizeof(posix_acl_xattr_entry) != 0 ||
+        std::memcmp(value.data(), &kHeader, sizeof(kHeader)) != 0) {
+      return Status::FromErrno(EINVAL, "ACL size or version");
+    }
+    acl.entries_.resize(entry_bytes / sizeof(posix_acl_xattr_entry));
+    std::memcpy(acl.entries_.data(), value.data() + sizeof(kHeader), entry_bytes);
+    const bool has_mask = acl.FindIndex(ACL_MASK) < acl.entries_.size();
+    acl.class_indexes_ = {acl.FindIndex(ACL_OTHER),
+                          acl.FindIndex(has_mask ? ACL_MASK : ACL_GROUP_OBJ),
+                          acl.FindIndex(ACL_USER_OBJ)};
+    if (std::ranges::max(acl.class_indexes_) == acl.entries_.size()) {
+      return Status::FromErrno(EINVAL, "ACL without an owner, group or other entry");
+    }
+    return acl;
+  }
+
+  uint32_t GetPermissions() const {
+    uint32_t permissions = 0;
+    for (size_t index = 0; index < class_indexes_.size(); ++index) {
+      permissions |= (entries_[class_indexes_[index]].e_perm & S_IRWXO) << (index * kClassBitCount);
+    }
+    return permissions;
+  }
+
+  void SetPermissions(uint32_t permissions) {
+    for (size_t index = 0; index < class_indexes_.size(); ++index) {
+      entries_[class_indexes_[index]].e_perm = (permissions >> (index * kClassBitCount)) & S_IRWXO;
+    }
+  }
+
+  bool IsEquivalentToMode() const { return entries_.size() == class_indexes_.size(); }
+
+  std::string Serialize() const {
+    return std::string(reinterpret_cast<const char*>(&kHeader), sizeof(kHeader))
+        .append(reinterpret_cast<const char*>(entries_.data()),
+                entries_.size() * sizeof(posix_acl_xattr_entry));
+  }
+
+ private:
+  static constexpr posix_acl_xattr_header kHeader{POSIX_ACL_XATTR_VERSION};
+
+  size_t FindIndex(uint16_t tag) const {
+    return std::ranges::find(entries_, tag, &posix_acl_xattr_entry::e_tag) - entries_.begin();
+  }
+
+  std::vector<posix_acl_xattr_entry> entries_;
+  std::array<size_t, 3> class_indexes_{};  // Other, group, owner.
+};
+
+}  // namespace
+
+Status InheritPermissions(const Inode& parent, uint32_t umask, CreateOperation& operation) {
+  if ((parent.attributes.mode & S_ISGID) != 0) {
+    operation.gid = parent.attributes.gid;
+    if (S_ISDIR(operation.mode)) operation.mode |= S_ISGID;
+  }
+  if (S_ISLNK(operation.mode)) return {};
+  const auto default_acl = parent.xattrs.find(kDefaultAclName);
+  if (default_acl == parent.xattrs.end()) {
+    operation.mode &= ~(umask & ACCESSPERMS);
+    return {};
+  }
+  Acl acl = HIVEFS_TRY(Acl::Parse(default_acl->second));
+  operation.mode &= acl.GetPermissions() | ~ACCESSPERMS;
+  acl.SetPermissions(operation.mode);
+  if (!acl.IsEquivalentToMode()) operation.xattrs[kAccessAclName] = acl.Serialize();
+  if (S_ISDIR(operation.mode)) operation.xattrs.insert(*default_acl);
+  return {};
+}
+
+Status ReconcileAclAndMode(const Inode& inode, SetAttributesOperation& operation) {
+  const auto change = std::ranges::find(operation.xattrs, kAccessAclName, &XattrChange::name);
+  if (change != operation.xattrs.end()) {
+    if (!change->value) return {};
+    const Acl acl = HIVEFS_TRY(Acl::Parse(*change->value));
+    operation.permissions =
+        (operation.permissions.value_or(inode.attributes.mode) & ALLPERMS & ~ACCESSPERMS) |
+        acl.GetPermissions();
+    if (acl.IsEquivalentToMode()) change->value.reset();
+    return {};
+  }
+  const auto stored = inode.xattrs.find(kAccessAclName);
+  if (!operation.permissions || stored == inode.xattrs.end()) return {};
+  Acl acl = HIVEFS_TRY(Acl::Parse(stored->second));
+  acl.SetPermissions(*operation.permissions);
+  operation.xattrs.push_back({kAccessAclName, acl.Serialize()});
+  return {};
+}
+
+}  // namespace hivefs

@@ -1,0 +1,73 @@
+#include "client/recovery/damage_analysis.h"
+
+#include <algorithm>
+
+namespace hivefs {
+namespace {
+
+bool IsSkipRecord(const PendingRecord& record) {
+  return std::holds_alternative<std::monostate>(record.payload.record.operation);
+}
+
+bool HasLostChunk(const PendingRecord& record) {
+  return std::ranges::any_of(
+      record.chunks, [](const auto& chunk) { return chunk->state == PendingChunkState::kLost; });
+}
+
+// Returns the sequences after which unidentified records of this shard may be lost. Only the
+// predecessor of a later record can prove that none is.
+std::set<Sequence> ListGaps(const std::vector<PendingRecord>& records,
+                            const std::vector<JournalDamage>& damage) {
+  std::set<Sequence> gaps;
+  for (const JournalDamage& range : damage) {
+    if (!range.has_unidentified_records) continue;
+    const auto next = std::ranges::find_if(records, [&](const PendingRecord& record) {
+      return record.payload.record.sequence > range.after && !IsSkipRecord(record);
+    });
+    if (next == records.end() || next->payload.record.predecessor > range.after) {
+      gaps.insert(range.after);
+    }
+  }
+  return gaps;
+}
+
+}  // namespace
+
+// Damage at or below the watermark counts too, for inodes that are still owned: an interrupted
+// salvage may have committed its skip record.
+std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
+                                     const RegisterReply& registration,
+                                     const std::vector<JournalDamage>& damage) {
+  std::set<InodeId> owned;
+  for (const OwnedInode& inode : registration.owned_inodes) owned.insert(inode.inode);
+  std::set<InodeId> affected;
+  std::set<Sequence> gaps = ListGaps(records, damage);
+  const bool has_gaps = !gaps.empty();
+  Sequence predecessor = registration.watermark;
+
+  for (PendingRecord& pending : records) {
+    Record& record = pending.payload.record;
+    if (std::erase_if(gaps, [&](Sequence gap) { return gap < record.sequence; }) > 0) {
+      affected.insert(owned.begin(), owned.end());
+    }
+    const bool is_applied = record.sequence <= registration.watermark;
+    if (has_gaps || IsSkipRecord(pending)) record.predecessor = predecessor;
+    predecessor = std::max(predecessor, record.sequence);
+
+    const auto is_affected = [&](InodeId inode) { return affected.contains(inode); };
+    if (IsSkipRecord(pending) || HasLostChunk(pending) ||
+        std::ranges::any_of(ListChangedInodes(pending.payload), is_affected)) {
+      for (const InodeId inode : ListSubjectInodes(pending.payload)) {
+        if (!is_applied || owned.contains(inode)) affected.insert(inode);
+      }
+      record.operation = {};
+      pending.chunks.clear();
+    } else if (const auto* create = std::get_if<CreateOperation>(&record.operation)) {
+      if (!is_applied) owned.insert(create->inode);
+    }
+  }
+  if (!gaps.empty()) affected.insert(owned.begin(), owned.end());
+  return affected;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,292 @@
+#include "client/recovery/lost_and_found.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include "async/wait.h"
+#include "base/overloaded.h"
+#include "chunking/hash.h"
+#include "protocol/inode_update.h"
+#include "protocol/metadata_admin.h"
+#include "transfer/inode_paths.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kConcurrentFileCount = 64;
+constexpr size_t kMaxCommitBytes = 256 * kKiB;
+constexpr size_t kMaxSuffixLength = 40;
+
+struct ExportedFile {
+  InodeId inode;
+  InodeId base_inode;  // Holds the committed content, or is 0.
+  std::optional<CreateOperation> create;
+  std::vector<const PendingRecord*> changes;
+  bool is_incomplete = false;
+  std::string path;
+};
+
+// By inode, a directory and a name.
+using EntryMap = std::map<InodeId, std::pair<InodeId, std::string>>;
+
+EntryMap ListNewEntries(const RecordPayload& payload) {
+  EntryMap entries;
+  const Operation& operation = payload.record.operation;
+  if (const auto* create = std::get_if<CreateOperation>(&operation)) {
+    entries[create->inode] = {create->parent, create->name};
+  } else if (const auto* link = std::get_if<LinkOperation>(&operation)) {
+    entries[link->inode] = {link->parent, link->name};
+  } else if (const auto* rename = std::get_if<RenameOperation>(&operation);
+             rename != nullptr && !payload.targets.empty()) {
+    if (rename->mode == RenameMode::kExchange)
+      entries[payload.targets.back()] = {rename->parent, rename->name};
+    entries[payload.targets.front()] = {rename->new_parent, rename->new_name};
+  }
+  return entries;
+}
+
+std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapplied) {
+  std::map<InodeId, ExportedFile> files;
+  for (const PendingRecord& record : unapplied.records) {
+    const Operation& operation = record.payload.record.operation;
+    if (const auto* create = std::get_if<CreateOperation>(&operation)) {
+      files[create->inode].create = *create;
+    } else if (const auto* write = std::get_if<WriteOperation>(&operation)) {
+      files[write->inode].changes.push_back(&record);
+    } else if (const auto* change = std::get_if<SetAttributesOperation>(&operation)) {
+      files[change->inode].changes.push_back(&record);
+    }
+    for (const auto& [inode, entry] : ListNewEntries(record.payload)) files.try_emplace(inode);
+  }
+  std::erase_if(files, [&](const auto& entry) { return !unapplied.IsSelected(entry.first); });
+  for (auto& [inode, file] : files) {
+    file.inode = inode;
+    file.is_incomplete = unapplied.incomplete_inodes.contains(inode);
+    if (!unapplied.retained_files && !file.create) file.base_inode = inode;
+  }
+  for (const auto [inode, copy] : unapplied.retained_files.value_or(std::vector<RetainedFile>())) {
+    if (files.contains(inode)) files[inode].base_inode = copy;
+  }
+  return files;
+}
+
+// Returns the state of `file` before its changes, and marks it incomplete if that is gone.
+Task<Result<Inode>> LoadBaseInode(ShardRouter& router, ExportedFile& file) {
+  if (file.create) co_return MakeInode(*file.create, {}, {});
+  const ShardId shard = router.GetShardMap()->GetMetadataShard(file.inode).id;
+  const InspectInodesRequest request{{file.base_inode ? file.base_inode : file.inode}};
+  const InspectInodesReply reply = HIVEFS_CO_TRY(co_await router.Call(shard, request));
+  // An eviction retains only regular files, since other types have no content that can change.
+  if (!reply.inodes.empty() && (file.base_inode || !reply.inodes.front().IsRegularFile()))
+    co_return reply.inodes.front();
+  file.is_incomplete = true;
+  co_return Inode{.attributes = {.mode = S_IFREG | S_IRUSR | S_IWUSR}};
+}
+
+// Returns false if a chunk of `base` is lost.
+Task<Result<bool>> CopyBaseContent(ExportSession& session, InodeId base, InodeId copy) {
+  ShardRouter& router = session.GetRouter();
+  const ShardId shard = router.GetShardMap()->GetMetadataShard(base).id;
+  bool is_complete = true;
+  for (GetExtentsRequest request{base}; request.offset < kMaxFileSize;) {
+    const GetExtentsReply page = HIVEFS_CO_TRY(co_await router.Call(shard, request));
+    PendingRecord record;
+    record.payload.record.operation =
+        WriteOperation{.ranges = {{request.offset, page.end_offset - request.offset, page.extents}},
+                       .min_size = page.size};
+    for (const Extent& extent : page.extents) {
+      record.chunks.push_back(MakePendingChunk({extent.hash, extent.chunk_size}));
+    }
+    if (!HIVEFS_CO_TRY(co_await session.ApplyRecords(copy, {&record}))) is_complete = false;
+    request.offset = page.end_offset;
+  }
+  co_return is_complete;
+}
+
+Task<Status> WriteContent(ExportSession& session, InodeId base, InodeId copy, ExportedFile& file) {
+  if (base) {
+    const bool is_complete = HIVEFS_CO_TRY(co_await CopyBaseContent(session, base, copy));
+    file.is_incomplete = file.is_incomplete || !is_complete;
+  }
+  for (size_t index = 0; index < file.changes.size();) {
+    std::vector<const PendingRecord*> batch;
+    for (size_t byte_count = 0; index < file.changes.size() && byte_count < kMaxCommitBytes;) {
+      byte_count += batch.emplace_back(file.changes[index++])->payload_size;
+    }
+    const bool is_complete = HIVEFS_CO_TRY(co_await session.ApplyRecords(copy, std::move(batch)));
+    file.is_incomplete = file.is_incomplete || !is_complete;
+  }
+  co_return Status();
+}
+
+// The file gets its final name once it is whole, unless another file has that name.
+Task<Status> ExportFile(ExportSession& session, Semaphore& concurrency, InodeId directory,
+                        ExportedFile& file) {
+  const Semaphore::Permit permit = co_await concurrency.Acquire();
+  const Inode base = HIVEFS_CO_TRY(co_await LoadBaseInode(session.GetRouter(), file));
+  if (base.IsDirectory()) co_return Status();
+  const std::string name = file.path.substr(file.path.rfind('/') + 1);
+  const std::string short_name = name.substr(0, kMaxNameLength - kMaxSuffixLength);
+  const CreateOperation create{.parent = directory,
+                               .name = fmt::format("{}.inode-{}", short_name, file.inode),
+                               .mode = base.attributes.mode,
+                               .uid = base.attributes.uid,
+                               .gid = base.attributes.gid,
+                               .device = base.attributes.device,
+                               .symlink_target = base.symlink_target,
+                               .xattrs = base.xattrs,
+                               .time = base.attributes.modify_time,
+                               .acquire = base.IsRegularFile()};
+  const InodeId copy = HIVEFS_CO_TRY(co_await session.CreateInode(create));
+  if (base.IsRegularFile()) HIVEFS_CO_TRY(co_await WriteContent(session, base.id, copy, file));
+  const Status status = co_await session.RenameEntry(
+      directory, create.name, file.is_incomplete ? short_name + ".incomplete" : name);
+  co_return status.ToErrno() == EEXIST ? Status() : status;
+}
+
+// An action, and the (directory, name) of each of its paths. An empty name is the inode itself.
+struct NameChange {
+  const char* action = nullptr;
+  std::vector<std::pair<InodeId, std::string>> entries;
+};
+
+NameChange DescribeNameChange(const Operation& operation) {
+  return std::visit(
+      Overloaded{[](const LinkOperation& link) -> NameChange {
+                   return {"link", {{link.parent, link.name}}};
+                 },
+                 [](const UnlinkOperation& unlink) -> NameChange {
+                   return {"remove", {{unlink.parent, unlink.name}}};
+                 },
+                 [](const RenameOperation& rename) -> NameChange {
+                   return {rename.mode == RenameMode::kExchange ? "exchange" : "rename",
+                           {{rename.parent, rename.name}, {rename.new_parent, rename.new_name}}};
+                 },
+                 [](const CreateOperation& create) -> NameChange {
+                   return {"create", {{create.parent, create.name}}};
+                 },
+                 [](const SetAttributesOperation& change) -> NameChange {
+                   return {"set-attributes", {{change.inode, ""}}};
+                 },
+                 [](const auto& /*other*/) { return NameChange{}; }},
+      operation);
+}
+
+Task<Status> WriteTextFile(ExportSession& session, std::string path, std::string text) {
+  const size_t separator = path.rfind('/');
+  const InodeId directory =
+      HIVEFS_CO_TRY(co_await session.CreateDirectories(path.substr(0, separator)));
+  const CreateOperation create{.parent = directory,
+                               .name = path.substr(separator + 1),
+                               .mode = S_IFREG | S_IRUSR | S_IWUSR,
+                               .time = session.GetWallTime(),
+                               .acquire = true};
+  const InodeId inode = HIVEFS_CO_TRY(co_await session.CreateInode(create));
+  const Buffer content = Buffer::FromString(std::move(text));
+  const size_t chunk_size = session.GetRouter().GetShardMap()->chunking.max_size;
+  for (uint64_t offset = 0; offset < content.size(); offset += chunk_size) {
+    const Buffer bytes = content.Slice(offset, chunk_size);
+    const auto size = static_cast<uint32_t>(bytes.size());
+    const Extent extent{offset, size, ComputeChunkHash(bytes.view()), 0, size};
+    PendingRecord record{.chunks = {MakePendingChunk({extent.hash, size}, {bytes})}};
+    record.payload.record.operation =
+        WriteOperation{.ranges = {{offset, size, {extent}}}, .min_size = extent.GetEnd()};
+    HIVEFS_CO_TRY(co_await session.ApplyRecords(inode, {&record}));
+  }
+  co_return Status();
+}
+
+// Lists the changes other than writes in a text file, since exported files cannot show them all.
+Task<Status> ExportNameChanges(ExportSession& session, std::string output_directory,
+                               const UnappliedRecords& unapplied) {
+  const auto is_selected = [&](InodeId inode) { return unapplied.IsSelected(inode); };
+  std::vector<NameChange> changes;
+  std::set<InodeId> inodes;
+  for (const PendingRecord& record : unapplied.records) {
+    NameChange change = DescribeNameChange(record.payload.record.operation);
+    if (change.entries.empty() ||
+        std::ranges::none_of(ListChangedInodes(record.payload), is_selected)) {
+      continue;
+    }
+    for (const auto& [inode, name] : change.entries) inodes.insert(inode);
+    changes.push_back(std::move(change));
+  }
+  if (changes.empty()) co_return Status();
+  ShardRouter& router = session.GetRouter();
+  const auto paths =
+      co_await FindUncommittedPaths(router, unapplied.records, {inodes.begin(), inodes.end()});
+  std::string text;
+  for (const NameChange& change : changes) {
+    text += change.action;
+    for (const auto& [inode, name] : change.entries) {
+      text +=
+          fmt::format(" \"{}\"", absl::CEscape(paths.at(inode) + (name.empty() ? "" : "/") + name));
+    }
+    text += '\n';
+  }
+  // The random name of the directory keeps this name apart from those of exported files.
+  const std::string path = fmt::format("{}{}.unapplied-{}", output_directory,
+                                       output_directory.substr(output_directory.rfind('/')),
+                                       router.GetShardMap()->GetMetadataShard(*inodes.begin()).id);
+  spdlog::warn("{} changes of names and attributes are not applied; {} lists them", changes.size(),
+               path);
+  co_return co_await WriteTextFile(session, path, std::move(text));
+}
+
+}  // namespace
+
+Task<std::map<InodeId, std::string>> FindUncommittedPaths(ShardRouter& router,
+                                                          const std::vector<PendingRecord>& records,
+                                                          std::vector<InodeId> inodes) {
+  EntryMap entries;
+  for (const PendingRecord& record : records) {
+    for (const auto& [inode, entry] : ListNewEntries(record.payload)) entries[inode] = entry;
+  }
+  std::map<InodeId, std::string> paths;
+  std::vector<InodeId> ancestors = inodes;  // The nearest with a committed path.
+  for (InodeId& ancestor : ancestors) {
+    for (std::string& path = paths[ancestor]; entries.contains(ancestor);
+         ancestor = entries[ancestor].first) {
+      path.insert(0, "/" + entries[ancestor].second);
+    }
+  }
+  const auto committed_paths = co_await FindInodePaths(router, ancestors, kNoDeadline);
+  for (size_t index = 0; index < inodes.size(); ++index) {
+    const std::string& prefix = committed_paths.at(ancestors[index]);
+    if (prefix != "/")
+      paths[inodes[index]].insert(0, prefix.starts_with('/') ? prefix : "/" + prefix);
+  }
+  co_return paths;
+}
+
+Task<Status> ExportFiles(ExportSession& session, std::string output_directory,
+                         UnappliedRecords unapplied) {
+  HIVEFS_CO_TRY(co_await ExportNameChanges(session, output_directory, unapplied));
+  std::map<InodeId, ExportedFile> files = GroupRecordsByFile(unapplied);
+  if (files.empty()) co_return Status();
+  std::vector<InodeId> inodes;
+  inodes.reserve(files.size());
+  for (const auto& [inode, file] : files) {
+    inodes.push_back(inode);
+    if (file.base_inode && file.base_inode != inode) inodes.push_back(file.base_inode);
+  }
+  const auto paths = co_await FindUncommittedPaths(session.GetRouter(), unapplied.records, inodes);
+
+  // Directories come first, so that no file takes the name of one.
+  Semaphore concurrency(kConcurrentFileCount);
+  std::vector<Task<Status>> exports;
+  for (auto& [inode, file] : files) {
+    // A retained copy keeps the path of a file that has been removed.
+    const bool has_lost_path = file.base_inode && paths.at(inode).starts_with("/<inode ");
+    file.path = output_directory + paths.at(has_lost_path ? file.base_inode : inode);
+    const bool is_directory = file.create && S_ISDIR(file.create->mode);
+    const std::string path = is_directory ? file.path : file.path.substr(0, file.path.rfind('/'));
+    const InodeId directory = HIVEFS_CO_TRY(co_await session.CreateDirectories(path));
+    exports.push_back(ExportFile(session, concurrency, directory, file));
+  }
+  HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(exports)));
+  spdlog::warn("exported {} files with uncommitted changes to {}", files.size(), output_directory);
+  co_return Status();
+}
+
+}  // namespace hivefs

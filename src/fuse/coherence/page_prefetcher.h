@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/filesystem_types.h"
+#include "fuse/coherence/mount_access.h"
+
+namespace hivefs {
+
+// Fills the kernel's page cache from other threads than the reader's (journal/102-read-speed.md):
+// ahead of a sequential reader, which otherwise spends half of its time allocating pages, and
+// wherever random reads are dense.
+class PagePrefetcher {
+ public:
+  struct Read {
+    InodeId inode;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    bool is_writable = false;  // Its handle is, so it may be the page fault of a store.
+  };
+
+  PagePrefetcher(MountAccess& access, bool is_enabled) : access_(access), is_enabled_(is_enabled) {}
+
+  // For each cached read through `handle`.
+  void RecordRead(FileHandleId handle, const Read& read);
+  void RemoveHandle(FileHandleId handle, InodeId inode);
+  // Returns a handle through which `inode` is being prefetched.
+  std::optional<FileHandleId> FindHandle(InodeId inode) const;
+
+ private:
+  struct Reader {
+    uint64_t begin = 0;  // The last range that it read sequentially.
+    uint64_t end = 0;
+    uint64_t prefetch_end = 0;
+    uint64_t writeback_end = 0;
+    uint64_t max_read_bytes = 128 * kKiB;                 // The kernel's default readahead.
+    absl::flat_hash_map<uint64_t, uint32_t> seek_counts;  // By the offset of the segment.
+  };
+
+  // These return true if they have started a prefetch.
+  bool RecordSeek(Reader& reader, const Read& read);
+  bool ContinueStream(Reader& reader, const Read& read);
+
+  MountAccess& access_;
+  const bool is_enabled_;
+  absl::flat_hash_map<FileHandleId, Reader> readers_;
+  absl::flat_hash_map<InodeId, FileHandleId> prefetch_handles_;
+};
+
+}  // namespace hivefs

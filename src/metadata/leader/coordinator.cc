@@ -1,0 +1,99 @@
+#include "metadata/leader/coordinator.h"
+
+#include <cerrno>
+
+#include "async/wait.h"
+#include "metadata/leader/read_service.h"
+
+namespace hivefs::metadata {
+namespace {
+
+// Bounds how long an unavailable participant keeps readers waiting on the other shards' intents.
+constexpr Duration kVoteTimeout = 5s;
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+Coordinator::Coordinator(const ShardContext& context) : context_(context) {
+  const std::string prefix = MakeKey(kTransactionTag);
+  for (const std::string& key : context_.tables.ListKeys(prefix, GetPrefixEnd(prefix))) {
+    const auto number = ParseKeyPart<uint64_t>(key, kFirstPartOffset);
+    active_numbers_.insert(number);
+    scope_.Spawn([this, number]() -> Task<> { co_await Decide(number, Decision::kAbort); });
+  }
+}
+
+Task<Status> Coordinator::RunTransaction(BeginCommand begin,
+                                         const std::map<ShardId, Steps>& remote_steps,
+                                         const RenameOperation* directory_move) {
+  for (const auto& [shard, steps] : remote_steps) {
+    begin.transaction.participants.push_back(shard);
+  }
+  const uint64_t number = HIVEFS_CO_TRY(co_await context_.Propose(begin));
+  active_numbers_.insert(number);
+
+  std::vector<Task<Result<EmptyReply>>> votes;
+  votes.reserve(remote_steps.size());
+  for (const auto& [shard, steps] : remote_steps) {
+    votes.push_back(context_.router.Call(
+        shard, VoteRequest{{begin.coordinator, number}, begin.transaction.request.mount, steps},
+        GetTime() + kVoteTimeout));
+  }
+  Status status;
+  for (const Result<EmptyReply>& vote : co_await AwaitAll(std::move(votes))) {
+    // After a conflict the plan is outdated, and so are the other errors.
+    if (status.ok() || vote.status().code() == ErrorCode::kConflict) status = vote.status();
+  }
+  if (status.ok() && directory_move != nullptr) {
+    status = co_await CheckNoCycle(*directory_move, begin.transaction.outcome.reply);
+  }
+  const Decision decision =
+      co_await Decide(number, status.ok() ? Decision::kCommit : Decision::kAbort);
+  if (status.ok() && decision != Decision::kCommit) {
+    co_return MakeError(ErrorCode::kConflict, "transaction {} was aborted", number);
+  }
+  co_return status;
+}
+
+Task<Status> Coordinator::CheckNoCycle(const RenameOperation& rename, const ExecuteReply& reply) {
+  HIVEFS_CO_TRY(co_await CheckNotAncestor(reply.target, rename.new_parent));
+  if (rename.mode != RenameMode::kExchange) co_return Status();
+  co_return co_await CheckNotAncestor(reply.replaced, rename.parent);
+}
+
+Task<Status> Coordinator::CheckNotAncestor(InodeId moved, InodeId directory) {
+  while (directory != kRootInode) {
+    if (directory == moved) co_return Status::FromErrno(EINVAL, "rename into a subdirectory");
+    directory = HIVEFS_CO_TRY(co_await context_.router.Call(
+        context_.GetShardOf(directory), GetParentRequest{directory}, GetTime() + kVoteTimeout));
+  }
+  co_return Status();
+}
+
+Task<Decision> Coordinator::Decide(uint64_t number, Decision decision) {
+  const DecideCommand command{{context_.replica.GetShardId(), number}, decision};
+  while (true) {
+    const Result<Transaction> transaction = co_await context_.Propose(command);
+    if (transaction.ok()) {
+      scope_.Spawn(DeliverDecision(number, *transaction));
+      co_return transaction->decision;
+    }
+    co_await SleepFor(kRetryDelay);
+  }
+}
+
+Task<> Coordinator::DeliverDecision(uint64_t number, Transaction transaction) {
+  const ResolveRequest request{
+      {context_.replica.GetShardId(), number}, transaction.decision, *active_numbers_.begin()};
+  const auto deliver = [&](ShardId shard) -> Task<> {
+    while (!(co_await context_.router.Call(shard, request)).ok()) co_await SleepFor(kRetryDelay);
+  };
+  std::vector<Task<>> deliveries;
+  deliveries.reserve(transaction.participants.size());
+  for (const ShardId shard : transaction.participants) deliveries.push_back(deliver(shard));
+  co_await AwaitAll(std::move(deliveries));
+  active_numbers_.erase(number);
+  while (!(co_await context_.Propose(EndCommand{number})).ok()) co_await SleepFor(kRetryDelay);
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,219 @@
+#include "metadata/leader/executor.h"
+
+#include "metadata/leader/read_service.h"
+#include "metadata/state/file_locks.h"
+#include "metadata/state/step_effects.h"
+#include "protocol/inode_update.h"
+
+namespace hivefs::metadata {
+namespace {
+
+constexpr uint32_t kSerialBatchCount = 1024;
+constexpr Duration kLockTimeout = 1s;
+constexpr Duration kMinBackoff = 2ms;
+constexpr Duration kMaxBackoff = 200ms;
+
+// True if the attempt had no effect that a new one would repeat, and a new one may succeed.
+bool IsRetryable(const Status& status) {
+  switch (status.code()) {
+    case ErrorCode::kConflict:
+    case ErrorCode::kNotLeader:
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kOutcomeUnknown:
+    case ErrorCode::kTimeout:
+      return true;
+    default:
+      return false;
+  }
+}
+
+Outcome MakeOutcome(const Plan& plan) {
+  Outcome outcome{.reply = {plan.target, plan.replaced}};
+  for (const Step& step : plan.steps) {
+    if ((IsVisibleChange(step) || std::holds_alternative<CreateOperation>(step)) &&
+        std::ranges::count(outcome.changed_inodes, GetSubject(step)) == 0) {
+      outcome.changed_inodes.push_back(GetSubject(step));
+    }
+  }
+  return outcome;
+}
+
+}  // namespace
+
+Task<Result<ExecuteReply>> Executor::Handle(ExecuteRequest request) {
+  HIVEFS_CO_TRY(ValidateOperation(request.operation));
+  if (std::holds_alternative<WriteOperation>(request.operation)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a write must be a journal record");
+  }
+  Outcome outcome = HIVEFS_CO_TRY(co_await scope_.Submit(
+      [this, request = std::move(request)]() mutable { return ExecuteOnce(std::move(request)); }));
+  HIVEFS_CO_TRY(outcome.status);
+  outcome.reply.inodes = HIVEFS_CO_TRY(co_await ReadInodes(outcome.changed_inodes));
+  outcome.reply.gc_epoch = context_.tables.GetOpenEpoch();
+  co_return std::move(outcome.reply);
+}
+
+Task<Result<EmptyReply>> Executor::Handle(VoteRequest request) {
+  co_return co_await scope_.Submit([this,
+                                    request = std::move(request)]() -> Task<Result<EmptyReply>> {
+    const auto change = HIVEFS_CO_TRY(co_await AdmitSteps(request.mount.journal, request.steps));
+    co_return co_await context_.Propose(request);
+  });
+}
+
+Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
+  const std::tuple running_key(request.mount.journal, request.mount.epoch, request.request_id);
+  while (!running_requests_.insert(running_key).second) co_await request_finished_.Wait();
+  const absl::Cleanup end_request = [&] {
+    running_requests_.erase(running_key);
+    request_finished_.NotifyAll();
+  };
+
+  const RequestKey key{request.mount, request.request_id, request.first_unanswered_id};
+  // A deposed leader may not know the mount's registration, and must not report it as fenced.
+  if (!CheckMount(context_.tables, key.mount).ok()) {
+    HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  }
+  for (Duration backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+    if (auto outcome = HIVEFS_CO_TRY(FindOutcome(context_.tables, key))) {
+      co_return *std::move(outcome);
+    }
+    Status status = co_await TryOperation(key, request.operation, request.release);
+    if (!status.ok() && !IsRetryable(status)) {
+      // The log makes a failure final, so that a late duplicate cannot succeed. It also confirms
+      // that this replica led when it read the state.
+      status = (co_await context_.Propose(ExecuteCommand{key, {}, {status}})).status();
+    }
+    if (!status.ok()) co_await SleepFor(Duration(GenerateRandom() % backoff.count()));
+  }
+}
+
+Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
+                                    const FileRelease& release) {
+  const auto* lock = std::get_if<SetLockOperation>(&operation);
+  if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
+
+  Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
+  Outcome outcome = MakeOutcome(plan);
+  Steps local_steps;
+  local_steps.reserve(plan.steps.size());
+  std::map<ShardId, Steps> remote_steps;
+  for (Step& step : plan.steps) {
+    if (auto* link = std::get_if<LinkStep>(&step);
+        link != nullptr && link->inode == release.owned.inode) {
+      link->released_generation = release.owned.generation;
+    }
+    const ShardId shard = context_.GetShardOf(GetSubject(step));
+    (shard == context_.replica.GetShardId() ? local_steps : remote_steps[shard])
+        .push_back(std::move(step));
+  }
+  const auto change = HIVEFS_CO_TRY(co_await AdmitSteps(key.mount.journal, local_steps));
+  if (!remote_steps.empty() || plan.moves_directory) {
+    if (!release.unprepared.records.empty()) {
+      co_return MakeError(ErrorCode::kFailedPrecondition, "a transaction cannot commit records");
+    }
+    co_return co_await coordinator_.RunTransaction(
+        {context_.replica.GetShardId(), {key, std::move(outcome)}, std::move(local_steps)},
+        remote_steps, plan.moves_directory ? std::get_if<RenameOperation>(&operation) : nullptr);
+  }
+  HIVEFS_CO_TRY(co_await context_.Propose(
+      ExecuteCommand{key, std::move(local_steps), std::move(outcome), release.unprepared}));
+  if (lock != nullptr) lock_changed_.NotifyAll();
+  co_return Status();
+}
+
+Task<Result<Plan>> Executor::MakePlan(JournalId journal, Operation& operation) {
+  if (auto* create = std::get_if<CreateOperation>(&operation)) {
+    create->inode = HIVEFS_CO_TRY(co_await AllocateInode(*create));
+  }
+  std::vector<StoredEntry> entries;
+  for (const EntryName& name : ListEntryNames(operation)) {
+    if (context_.IsLocal(name.directory)) {
+      co_await context_.intents.AwaitEntry(name);
+      entries.push_back(ResolveEntryName(context_.tables, name));
+    } else {
+      entries.push_back(HIVEFS_CO_TRY(co_await context_.router.Call(
+          context_.GetShardOf(name.directory), ResolveEntryRequest{name})));
+    }
+    if (entries.back().last_record) {
+      HIVEFS_CO_TRY(co_await AdmitIncompleteEntry(journal, operation, entries.back()));
+    }
+  }
+  const uint32_t slot =
+      context_.router.GetShardMap()->FindShard(context_.replica.GetShardId())->range_begin;
+  co_return PlanOperation(operation, entries, MakeInodeId(0, slot));
+}
+
+// The owner may remove the entry, as a full pool needs. Other changes are retried once it is
+// complete.
+Task<Status> Executor::AdmitIncompleteEntry(JournalId journal, const Operation& operation,
+                                            const StoredEntry& entry) {
+  if (entry.last_record.value_or(RecordId{}).journal != journal) {
+    const GetInodeReply recalled = HIVEFS_CO_TRY(co_await context_.router.Call(
+        context_.GetShardOf(entry.inode), GetInodeRequest{.inode = entry.inode}));
+    if (const JournalId owner = recalled.lease.silent_owner) {
+      co_return Status(ErrorCode::kBusy,
+                       fmt::format("journal {:x} owns inode {} and is silent", owner, entry.inode),
+                       static_cast<uint64_t>(BusyReason::kOwnerSilent));
+    }
+  } else if (std::holds_alternative<UnlinkOperation>(operation)) {
+    co_return Status();
+  }
+  co_return MakeError(ErrorCode::kConflict, "inode {} is incomplete", entry.inode);
+}
+
+// A directory goes to a random shard, and any other inode to the slot of its parent.
+Task<Result<InodeId>> Executor::AllocateInode(const CreateOperation& create) {
+  const uint32_t slot = GetSlot(S_ISDIR(create.mode) ? InodeId{GenerateRandom()} : create.parent);
+  const ShardId shard = context_.GetShardOf(MakeInodeId(0, slot));
+  SerialRange& range = serial_ranges_[shard];
+  const Semaphore::Permit permit = co_await range.refill_mutex.Acquire();
+  if (range.next == range.end) {
+    range.next = HIVEFS_CO_TRY(
+        co_await context_.router.Call(shard, AllocateSerialsRequest{kSerialBatchCount}));
+    range.end = range.next + kSerialBatchCount;
+  }
+  co_return MakeInodeId(range.next++, slot);
+}
+
+Task<Result<std::unique_ptr<LeaseTable::Change>>> Executor::AdmitSteps(JournalId journal,
+                                                                       const Steps& steps) {
+  // An inode has no owner and no cache group while it is an intent. Its number is known only after
+  // the decision, so this wait cannot deadlock.
+  for (const Step& step : steps) {
+    if (IsVisibleChange(step)) co_await context_.intents.AwaitCreation(GetSubject(step));
+  }
+  HIVEFS_CO_TRY(co_await hosts_.RecallForChange(journal, steps));
+  auto change = std::make_unique<LeaseTable::Change>(leases_, journal,
+                                                     ListCacheGroups(context_.tables, steps));
+  co_await change->AwaitRevocations();
+  co_return change;
+}
+
+Task<> Executor::AwaitLock(JournalId journal, SetLockOperation operation) {
+  operation.lock.journal = journal;
+  const TimePoint deadline = GetTime() + kLockTimeout;
+  while (GetTime() < deadline &&
+         FindConflictingLock(context_.tables, operation.inode, operation.lock)) {
+    co_await AwaitUntil(deadline, lock_changed_.Wait());
+  }
+}
+
+Task<Result<std::vector<Inode>>> Executor::ReadInodes(const std::vector<InodeId>& ids) {
+  std::vector<Inode> inodes;
+  std::vector<Task<Result<InspectInodesReply>>> calls;
+  for (const InodeId id : ids) {
+    if (!context_.IsLocal(id)) {
+      calls.push_back(context_.router.Call(context_.GetShardOf(id), InspectInodesRequest{{id}}));
+    } else if (auto inode = context_.tables.FindInode(id)) {
+      inodes.push_back(*std::move(inode));
+    }
+  }
+  for (Result<InspectInodesReply>& reply : co_await AwaitAll(std::move(calls))) {
+    if (!reply.ok()) co_return Status(ErrorCode::kOutcomeUnknown, reply.status().message());
+    std::ranges::move(reply->inodes, std::back_inserter(inodes));
+  }
+  co_return inodes;
+}
+
+}  // namespace hivefs::metadata

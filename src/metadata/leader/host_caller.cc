@@ -1,0 +1,86 @@
+#include "metadata/leader/host_caller.h"
+
+namespace hivefs::metadata {
+namespace {
+
+// An owner that answers but cannot drain counts as silent after this time. A host's read waits on.
+constexpr Duration kDrainTimeout = 20s;
+// A stalled owner can still release the inodes that have no uncommitted records.
+constexpr Duration kOutOfSpaceTimeout = 1s;
+constexpr Duration kMinRecallInterval = 2ms;
+
+}  // namespace
+
+Task<Result<JournalId>> HostCaller::RecallForRead(InodeId inode_id, const ReadHeader& header) {
+  const std::shared_ptr<const Inode> inode = context_.tables.ShareInode(inode_id);
+  const JournalId owner = inode->owner.journal;
+  if (!owner || owner == header.mount.journal || context_.tables.GetJournal(owner).is_evicted) {
+    co_return JournalId{};
+  }
+  const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
+      *inode, /*for_write=*/false, kOwnerSilenceTimeout, IsReportedSilent(owner, header),
+      /*is_host_read=*/static_cast<bool>(header.mount.journal)));
+  co_return outcome == RecallOutcome::kDraining ? owner : JournalId{};
+}
+
+// A report is void if the owner has reached this leader since the silence began.
+bool HostCaller::IsReportedSilent(JournalId owner, const ReadHeader& header) const {
+  const auto heard = heard_times_.find(owner);
+  return std::ranges::any_of(header.silent_owners, [&](const SilentOwner& report) {
+    const Duration silence = report.age_ms * 1ms + kOwnerSilenceTimeout - kRecallReplyTimeout;
+    return report.journal == owner &&
+           (heard == heard_times_.end() || heard->second + silence < GetTime());
+  });
+}
+
+Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) {
+  for (const Step& step : steps) {
+    if (!IsVisibleChange(step)) continue;
+    const std::shared_ptr<const Inode> subject = context_.tables.ShareInode(GetSubject(step));
+    const Inode& inode = *subject;
+    if (!inode.owner.journal || inode.owner.journal == journal) continue;
+    const bool for_write = NeedsExclusiveAccess(step);
+    const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
+        inode, for_write, kBusyOwnerTimeout, /*is_reported_silent=*/false, /*is_host_read=*/false));
+    const bool is_silent = outcome == RecallOutcome::kDraining;
+    if (is_silent || (for_write && outcome == RecallOutcome::kDeclined)) {
+      co_return Status(
+          ErrorCode::kBusy,
+          fmt::format("journal {:x} owns inode {} and {}", inode.owner.journal, inode.id,
+                      is_silent ? "is silent" : "has it open for writing"),
+          static_cast<uint64_t>(is_silent ? BusyReason::kOwnerSilent : BusyReason::kOwnerDeclined));
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<RecallOutcome>> HostCaller::Recall(const Inode& inode, bool for_write,
+                                               Duration silence_timeout, bool is_reported_silent,
+                                               bool is_host_read) {
+  const RecallRequest request{{inode.id, inode.owner.generation}, GenerateRandom(), for_write};
+  const TimePoint start_time = GetTime();
+  TimePoint deadline = start_time + kDrainTimeout;
+  while (GetTime() < deadline) {
+    const TimePoint next_attempt = GetTime() + kMinRecallInterval;
+    const auto reply = co_await Call(inode.owner.journal, request, silence_timeout,
+                                     std::exchange(is_reported_silent, false));
+    if (context_.tables.ShareInode(inode.id)->owner != inode.owner) {
+      co_return RecallOutcome::kReleased;
+    }
+    if (!reply) break;
+    if (reply->outcome == RecallOutcome::kReleased || reply->outcome == RecallOutcome::kDeclined) {
+      co_return reply->outcome;
+    }
+    if (reply->outcome == RecallOutcome::kOutOfSpace &&
+        GetTime() >= start_time + kOutOfSpaceTimeout) {
+      co_return MakeError(ErrorCode::kNoSpace,
+                          "the pool is full, so journal {:x} cannot commit inode {}",
+                          inode.owner.journal, inode.id);
+    }
+    if (is_host_read) deadline = GetTime() + kDrainTimeout;
+    co_await SleepUntil(next_attempt);
+  }
+  co_return RecallOutcome::kDraining;
+}
+
+}  // namespace hivefs::metadata

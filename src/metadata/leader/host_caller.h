@@ -1,0 +1,69 @@
+#pragma once
+
+#include <set>
+
+#include "async/wait.h"
+#include "metadata/leader/shard_context.h"
+#include "protocol/host_callbacks.h"
+
+namespace hivefs::metadata {
+
+// A leader's calls to hosts. It remembers silent hosts, so that each costs one full timeout.
+class HostCaller {
+ public:
+  explicit HostCaller(const ShardContext& context) : context_(context) {}
+
+  void MarkAlive(JournalId journal) {
+    silent_journals_.erase(journal);
+    heard_times_[journal] = GetTime();
+  }
+  // Whether the host has reached this leader at all.
+  bool WasHeard(JournalId journal) const { return heard_times_.contains(journal); }
+
+  // Retries until `timeout`, or makes one short attempt if the host is known to be silent.
+  // Returns nullopt if it is silent.
+  template <typename Request>
+  Task<std::optional<typename Request::Reply>> Call(JournalId journal, Request request,
+                                                    Duration timeout,
+                                                    bool is_reported_silent = false) {
+    const bool was_silent = is_reported_silent || silent_journals_.contains(journal);
+    // After this node's restart, a live host needs time to connect again.
+    const TimePoint earliest_deadline = start_time_ + timeout;
+    const TimePoint deadline =
+        std::max(earliest_deadline, GetTime() + (is_reported_silent ? kProbeTimeout : timeout));
+    while (GetTime() < deadline) {
+      auto reply =
+          co_await AwaitUntil(deadline, context_.router.GetEndpoint().Call(journal, {}, request));
+      if (reply && reply->ok()) {
+        MarkAlive(journal);
+        co_return **std::move(reply);
+      }
+      if (was_silent && GetTime() >= earliest_deadline) break;
+      co_await SleepUntil(std::min(deadline, GetTime() + kRetryDelay));
+    }
+    silent_journals_.insert(journal);
+    co_return std::nullopt;
+  }
+
+  // Makes the writes of another host that owns the inode visible. Returns it if it is silent.
+  // Fails with kNoSpace if a full pool keeps it from committing.
+  Task<Result<JournalId>> RecallForRead(InodeId inode_id, const ReadHeader& header);
+  // Recalls the subjects of `steps` from other owners, or fails with kBusy or kNoSpace.
+  Task<Status> RecallForChange(JournalId journal, const Steps& steps);
+
+ private:
+  static constexpr Duration kProbeTimeout = 2 * kRecallReplyTimeout;
+  static constexpr Duration kRetryDelay = 50ms;
+
+  bool IsReportedSilent(JournalId owner, const ReadHeader& header) const;
+  // Returns kDraining if the owner is silent or does not finish.
+  Task<Result<RecallOutcome>> Recall(const Inode& inode, bool for_write, Duration silence_timeout,
+                                     bool is_reported_silent, bool is_host_read);
+
+  const ShardContext& context_;
+  const TimePoint start_time_ = GetTime();
+  std::set<JournalId> silent_journals_;
+  absl::flat_hash_map<JournalId, TimePoint> heard_times_;
+};
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,63 @@
+#include "metadata/leader/leader.h"
+
+namespace hivefs::metadata {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+
+}  // namespace
+
+Leader::Leader(const ShardContext& context)
+    : context_(context),
+      leases_(context.router.GetEndpoint(), context.replica.GetShardId()),
+      hosts_(context),
+      reads_(context, leases_, hosts_),
+      executor_(context, leases_, hosts_),
+      reaper_(context, hosts_),
+      sealed_run_(context),
+      rechunker_(context, hosts_),
+      audit_source_(context) {
+  scope_.Spawn(StartTerm());
+}
+
+Task<> Leader::StartTerm() {
+  const TimePoint start_time = GetTime() + kLeaderStartDelay;
+  StartTermCommand command;
+  if (context_.IsLocal(kRootInode)) command.root_time = context_.environment.GetWallTime();
+  Result<uint64_t> log_index = co_await context_.Propose(command);
+  while (!log_index.ok()) {
+    co_await SleepFor(kRetryDelay);
+    log_index = co_await context_.Propose(command);
+  }
+  co_await SleepUntil(start_time);
+  leases_.EnableGrants(*log_index);
+  is_started_ = true;
+  started_.NotifyAll();
+}
+
+Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
+  const bool is_mount_storm = !ordinary_mounts_.ConsumeToken(GetTime());
+  RegisterReply reply = HIVEFS_CO_TRY(co_await context_.Propose(std::move(command)));
+  reply.is_mount_storm = is_mount_storm;
+  co_return reply;
+}
+
+Task<Result<EmptyReply>> Leader::EvictJournal(JournalId journal) {
+  for (bool is_complete = false; !is_complete;) {
+    is_complete = HIVEFS_CO_TRY(co_await context_.Propose(EvictCommand{journal}));
+  }
+  co_return EmptyReply{};
+}
+
+Status Leader::AdmitCaller(const Identity& caller, JournalId journal) {
+  if (!journal || caller.role == Role::kNode || caller.role == Role::kAdmin) return {};
+  const JournalState& state = context_.tables.GetJournal(journal);
+  if (state.epoch != 0 && (state.is_node || state.host_name != caller.name)) {
+    return MakeError(ErrorCode::kPermissionDenied, "journal {:x} belongs to host {:?}, not to {:?}",
+                     journal, state.host_name, caller.name);
+  }
+  hosts_.MarkAlive(journal);
+  return {};
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "metadata/leader/audit_source.h"
+#include "metadata/leader/executor.h"
+#include "metadata/leader/read_service.h"
+#include "metadata/leader/reaper.h"
+#include "metadata/leader/rechunker.h"
+#include "metadata/leader/sealed_run.h"
+#include "rpc/rate_limiter.h"
+
+namespace hivefs::metadata {
+
+// Everything that exists only while a replica leads. Destroying it cancels its work.
+class Leader {
+ public:
+  explicit Leader(const ShardContext& context);
+
+  template <typename Request>
+  Task<Result<typename Request::Reply>> Handle(const Identity& caller, Request request) {
+    while (!is_started_) co_await started_.Wait();
+    HIVEFS_CO_TRY(AdmitCaller(caller, GetClaimedJournal(request)));
+    if constexpr (requires { reads_.Handle(request); }) {
+      co_return co_await reads_.Handle(std::move(request));
+    } else if constexpr (requires { executor_.Handle(request); }) {
+      co_return co_await executor_.Handle(std::move(request));
+    } else if constexpr (requires { reaper_.Handle(request); }) {
+      HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+      co_return co_await reaper_.Handle(std::move(request));
+    } else if constexpr (requires { sealed_run_.Handle(request); }) {
+      co_return co_await sealed_run_.Handle(std::move(request));
+    } else if constexpr (requires { rechunker_.Handle(request); }) {
+      co_return co_await rechunker_.Handle(std::move(request));
+    } else if constexpr (requires { audit_source_.Handle(request); }) {
+      co_return co_await audit_source_.Handle(std::move(request));
+    } else if constexpr (std::is_same_v<Request, RegisterRequest>) {
+      co_return co_await RegisterMount({request, caller});
+    } else if constexpr (std::is_same_v<Request, EvictJournalRequest>) {
+      co_return co_await EvictJournal(request.journal);
+    } else {
+      co_return co_await context_.Propose(std::move(request));
+    }
+  }
+
+ private:
+  template <typename Request>
+  static JournalId GetClaimedJournal(const Request& request) {
+    if constexpr (requires { request.mount; }) return request.mount.journal;
+    if constexpr (requires { request.header; }) return request.header.mount.journal;
+    if constexpr (requires { request.journal; }) return request.journal;
+    return {};
+  }
+
+  Task<> StartTerm();
+  Task<Result<RegisterReply>> RegisterMount(RegisterCommand command);
+  Task<Result<EmptyReply>> EvictJournal(JournalId journal);
+  // A host acts only under the journal ids that it registered.
+  Status AdmitCaller(const Identity& caller, JournalId journal);
+
+  const ShardContext& context_;
+  bool is_started_ = false;
+  Notifier started_;
+  RateLimiter ordinary_mounts_{100ms, 10};
+  LeaseTable leases_;
+  HostCaller hosts_;
+  ReadService reads_;
+  Executor executor_;
+  Reaper reaper_;
+  SealedRun sealed_run_;
+  Rechunker rechunker_;
+  AuditSource audit_source_;
+  TaskScope scope_;
+};
+
+}  // namespace hivefs::metadata

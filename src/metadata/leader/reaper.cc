@@ -1,0 +1,165 @@
+#include "metadata/leader/reaper.h"
+
+#include <spdlog/spdlog.h>
+
+namespace hivefs::metadata {
+namespace {
+
+// Each pass calls every host, so the interval grows with their number.
+constexpr Duration kMinInterval = 5s;
+constexpr Duration kIntervalPerHost = 60ms;
+constexpr Duration kQueryTimeout = 3s;
+// For the later pages of a pass, so that a silent host does not limit the rate of reaping.
+constexpr Duration kRepeatedQueryTimeout = 100ms;
+constexpr Duration kRetryDelay = 500ms;
+// An idle host notices a restarted node only at its next connection probe.
+constexpr Duration kReconnectGracePeriod = 20s;
+// A periodic pass waits out short partitions, but a series of them must not stop all reaping.
+constexpr Duration kSilenceGracePeriod = 1min;
+constexpr Duration kMaxPostponement = 5min;
+constexpr Duration kSilentHolderTimeout = 1h;
+constexpr size_t kMaxQueryInodeCount = 8192;
+// Bounds the work of one ReapCommand, in units of one small file.
+constexpr size_t kMaxCommandCost = 1024;
+constexpr uint64_t kMappedBytesPerCostUnit = kMiB;
+
+}  // namespace
+
+Reaper::Reaper(const ShardContext& context, HostCaller& hosts) : context_(context), hosts_(hosts) {
+  scope_.Spawn(RunPeriodically());
+}
+
+Task<> Reaper::RunPeriodically() {
+  while (true) {
+    co_await SleepFor(std::max<Duration>(kMinInterval, host_count_ * kIntervalPerHost));
+    const auto result = co_await RunPass(/*is_requested=*/false);
+    if (!result.ok()) {
+      spdlog::debug("shard {}: reaping failed: {}", context_.replica.GetShardId(),
+                    result.status().message());
+    }
+  }
+}
+
+Task<Result<EmptyReply>> Reaper::Handle(ReapOrphansRequest /*request*/) {
+  while (true) {
+    const bool is_complete = HIVEFS_CO_TRY(co_await RunPass(/*is_requested=*/true));
+    if (is_complete) co_return EmptyReply{};
+    co_await SleepFor(kRetryDelay);
+  }
+}
+
+Task<Result<bool>> Reaper::RunPass(bool is_requested) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  bool is_complete = true;
+  for (InodeId last; context_.tables.statistics().orphan_count > 0;) {
+    std::vector<InodeId> orphans =
+        context_.tables.ListInodes(MakeKey(kOrphanTag), last, kMaxQueryInodeCount);
+    if (orphans.empty()) break;
+    const bool is_first_page = !std::exchange(last, orphans.back());
+    const bool is_last_page = orphans.size() < kMaxQueryInodeCount;
+    HolderMap holders = co_await FindHolders(orphans, is_first_page);
+    if (IsAnyHostInGracePeriod(is_requested)) {
+      is_complete = false;
+      std::erase_if(orphans, [&](InodeId id) { return !holders.contains(id); });
+    }
+    HIVEFS_CO_TRY(co_await ReapOrphans(orphans, std::move(holders)));
+    if (is_last_page) break;
+  }
+  if (is_complete) last_complete_time_ = GetTime();
+  while (HasGarbage(context_.tables)) {
+    HIVEFS_CO_TRY(co_await context_.Propose(RemoveGarbageCommand{}));
+  }
+  co_return is_complete;
+}
+
+bool Reaper::IsAnyHostInGracePeriod(bool is_requested) const {
+  const TimePoint now = GetTime();
+  const bool may_postpone = !is_requested && now < last_complete_time_ + kMaxPostponement;
+  return std::ranges::any_of(silence_start_times_, [&](const auto& silence) {
+    return (may_postpone && now < silence.second + kSilenceGracePeriod) ||
+           (!hosts_.WasHeard(silence.first) && now < start_time_ + kReconnectGracePeriod);
+  });
+}
+
+Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans, HolderMap holders) {
+  // An owner would release a closed orphan only after its idle timeout.
+  const ReadHeader header;
+  std::set<InodeId> stalled_orphans;
+  const auto recall = [&](InodeId id) -> Task<> {
+    const Result<JournalId> silent_owner = co_await hosts_.RecallForRead(id, header);
+    if (!silent_owner.ok() || *silent_owner) stalled_orphans.insert(id);
+  };
+  std::vector<Task<>> recalls;
+  for (const InodeId id : orphans) {
+    if (!holders.contains(id)) recalls.push_back(recall(id));
+  }
+  co_await AwaitAll(std::move(recalls));
+
+  ReapCommand command;
+  size_t cost = 0;
+  for (const InodeId id : orphans) {
+    const Inode inode = context_.tables.FindInode(id).value_or(Inode{});
+    const bool is_removable = !inode.owner.journal && holders[id].empty();
+    // In a full pool the owner's uploads may be waiting for the space that this file holds.
+    const JournalId owner = inode.owner.journal;
+    const bool is_discarded = owner && stalled_orphans.contains(id) && holders[id].empty() &&
+                              inode.IsRegularFile() && !inode.is_discarded &&
+                              !silence_start_times_.contains(owner) &&
+                              !context_.tables.GetJournal(owner).is_evicted;
+    if (is_discarded) command.discarded_orphans.push_back(id);
+    if (is_removable || is_discarded || holders[id] != GetRecordedHolders(id)) {
+      command.orphans.emplace_back(id, holders[id]);
+      cost += 1 + (inode.attributes.mapped_bytes / kMappedBytesPerCostUnit);
+    }
+    if (cost >= kMaxCommandCost || (cost > 0 && id == orphans.back())) {
+      HIVEFS_CO_TRY(co_await context_.Propose(std::exchange(command, {})));
+      cost = 0;
+    }
+  }
+  co_return Status();
+}
+
+Task<Reaper::HolderMap> Reaper::FindHolders(const std::vector<InodeId>& orphans,
+                                            bool is_first_page) {
+  std::vector<JournalId> journals;
+  std::vector<Task<std::optional<QueryOpenInodesReply>>> calls;
+  for (const auto& [id, journal] : context_.tables.ListHostJournals()) {
+    if (journal.is_evicted) {
+      silence_start_times_.erase(id);
+      continue;
+    }
+    journals.push_back(id);
+    const bool has_timed_out = !is_first_page && silence_start_times_.contains(id);
+    calls.push_back(hosts_.Call(id, QueryOpenInodesRequest{orphans},
+                                has_timed_out ? kRepeatedQueryTimeout : kQueryTimeout));
+  }
+  host_count_ = journals.size();
+  const auto replies = co_await AwaitAll(std::move(calls));
+
+  HolderMap holders;
+  for (size_t index = 0; index < journals.size(); ++index) {
+    if (const auto& reply = replies[index]) {
+      silence_start_times_.erase(journals[index]);
+      for (const InodeId id : reply->open_inodes) holders[id].push_back(journals[index]);
+    } else {
+      silence_start_times_.try_emplace(journals[index], GetTime());
+    }
+  }
+  if (silence_start_times_.empty()) co_return holders;
+  for (const InodeId id : orphans) {
+    for (const JournalId holder : GetRecordedHolders(id)) {
+      const auto start = silence_start_times_.find(holder);
+      if (start != silence_start_times_.end() && GetTime() < start->second + kSilentHolderTimeout) {
+        holders[id].push_back(holder);
+      }
+    }
+  }
+  co_return holders;
+}
+
+std::vector<JournalId> Reaper::GetRecordedHolders(InodeId orphan) {
+  return context_.tables.Find<std::vector<JournalId>>(MakeKey(kOrphanTag, orphan))
+      .value_or(std::vector<JournalId>());
+}
+
+}  // namespace hivefs::metadata

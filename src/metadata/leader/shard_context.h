@@ -1,0 +1,44 @@
+#pragma once
+
+#include "async/wait.h"
+#include "io/environment.h"
+#include "metadata/state/commands.h"
+#include "raft/state_machine.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs::metadata {
+
+// With this many entries unapplied, the proposals of each interval share their messages and syncs.
+inline constexpr uint64_t kBusyEntryCount = 16;
+inline constexpr Duration kBusyBatchInterval = 500us;
+
+// What the parts of a leader share.
+struct ShardContext {
+  Environment& environment;
+  ShardRouter& router;
+  Replica& replica;
+  Tables& tables;
+  IntentTable& intents;
+  std::string spill_directory;
+
+  ShardId GetShardOf(InodeId inode) const {
+    return router.GetShardMap()->GetMetadataShard(inode).id;
+  }
+  bool IsLocal(InodeId inode) const { return GetShardOf(inode) == replica.GetShardId(); }
+
+  // Commits `command`, and returns the result of its ApplyCommand.
+  template <typename CommandType, typename Applied = decltype(ApplyCommand(
+                                      std::declval<ShardState&>(), std::declval<CommandType>()))>
+  Task<Applied> Propose(CommandType command) const {
+    if (replica.GetLastIndex() >= replica.GetAppliedIndex() + kBusyEntryCount) {
+      const TimePoint now = GetTime();
+      co_await SleepUntil(now + kBusyBatchInterval - (now.time_since_epoch() % kBusyBatchInterval));
+    }
+    Result<std::any> applied =
+        co_await replica.Propose(EncodeToBuffer(Command(std::move(command))), {});
+    if (!applied.ok()) co_return applied.status();
+    co_return std::any_cast<Applied>(*std::move(applied));
+  }
+};
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,143 @@
+#pragma once
+
+// The log entries of a metadata shard, and their deterministic effects.
+
+#include "metadata/state/intent_table.h"
+#include "metadata/state/tables.h"
+
+namespace hivefs::metadata {
+
+struct ShardState {
+  explicit ShardState(ShardStore& store) : tables(store), intents(tables) {}
+
+  Tables tables;
+  IntentTable intents;
+};
+
+// Journals (journal_commands.cc).
+
+struct RegisterCommand {
+  RegisterRequest request;
+  Identity caller;
+};
+
+// Fences the journal and does a bounded part of its eviction. Returns whether that is complete.
+struct EvictCommand {
+  JournalId journal;
+};
+
+// kFenced unless `mount` is the registered one.
+Status CheckMount(Tables& tables, const MountId& mount);
+
+Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& command);
+Result<PrepareReply> ApplyCommand(ShardState& state, const PrepareRequest& command);
+Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command);
+Result<bool> ApplyCommand(ShardState& state, const EvictCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const ForgetJournalRequest& command);
+
+// Requests and transactions (transaction_commands.cc).
+
+// Applies steps of this shard alone, and stores `outcome`. With no steps it records a failure.
+struct ExecuteCommand {
+  RequestKey request;
+  Steps steps;
+  Outcome outcome;
+  UnpreparedRecords unprepared;
+};
+
+// On the coordinator: records a transaction and the intent of its local steps. Returns its number.
+struct BeginCommand {
+  ShardId coordinator;
+  Transaction transaction;
+  Steps steps;
+};
+
+// On the coordinator: decides, unless that has happened, and resolves the local intent.
+struct DecideCommand {
+  TransactionId transaction;
+  Decision decision = Decision::kAbort;
+};
+
+// On the coordinator: all participants have the decision.
+struct EndCommand {
+  uint64_t number = 0;
+};
+
+// The first phase on a participant: checks the steps and stores their intent.
+struct VoteRequest {
+  static constexpr Method kMethod{"metadata.Vote"};
+  using Reply = EmptyReply;
+
+  TransactionId transaction;
+  MountId mount;
+  Steps steps;
+};
+
+// The second phase on a participant.
+struct ResolveRequest {
+  static constexpr Method kMethod{"metadata.Resolve"};
+  using Reply = EmptyReply;
+
+  TransactionId transaction;
+  Decision decision = Decision::kAbort;
+  uint64_t first_active_number = 0;  // The coordinator's lower numbers have ended.
+};
+
+// Returns the first of `count` serials, for inodes that a leader numbers before it proposes them.
+struct AllocateSerialsRequest {
+  static constexpr Method kMethod{"metadata.AllocateSerials"};
+  using Reply = uint64_t;
+
+  uint32_t count = 0;
+};
+
+// Returns the stored outcome, nullopt if the request may still run, or the reason why it may not.
+Result<std::optional<Outcome>> FindOutcome(Tables& tables, const RequestKey& request);
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const ExecuteCommand& command);
+Result<uint64_t> ApplyCommand(ShardState& state, const BeginCommand& command);
+Result<Transaction> ApplyCommand(ShardState& state, const DecideCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const EndCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const VoteRequest& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const ResolveRequest& command);
+Result<uint64_t> ApplyCommand(ShardState& state, const AllocateSerialsRequest& command);
+
+// Maintenance (maintenance_commands.cc).
+
+// A leader's first command. Returns its log index.
+struct StartTermCommand {
+  std::optional<Timestamp> root_time;  // On the root's shard: creates the root if it is absent.
+};
+
+// Records which hosts have each orphan open, and removes the unowned ones that none has.
+struct ReapCommand {
+  std::vector<std::pair<InodeId, std::vector<JournalId>>> orphans;
+  std::vector<InodeId> discarded_orphans;  // See Inode::is_discarded.
+};
+
+// Removes a bounded number of detached pages and obsolete deltas.
+struct RemoveGarbageCommand {};
+
+// Replaces a range by other, prepared chunks with equal bytes, and keeps the timestamps. Returns
+// the new content version, or kConflict if the inode is owned or has changed.
+struct RechunkCommand {
+  InodeId inode;
+  uint64_t content_version = 0;
+  std::optional<RangeUpdate> range;  // nullopt reports the first of rechunk_ranges complete.
+};
+
+bool HasGarbage(Tables& tables);
+
+Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command);
+Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command);
+
+using Command =
+    std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand, ForgetJournalRequest,
+                 ExecuteCommand, BeginCommand, DecideCommand, EndCommand, VoteRequest,
+                 ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
+                 RemoveGarbageCommand, SealRequest, RechunkCommand>;
+
+}  // namespace hivefs::metadata

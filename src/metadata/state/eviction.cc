@@ -1,0 +1,91 @@
+#include "metadata/state/eviction.h"
+
+#include "metadata/state/file_map.h"
+#include "metadata/state/incomplete_entries.h"
+
+namespace hivefs::metadata {
+namespace {
+
+// The work of one command, in copied extents.
+constexpr size_t kMaxCommandCost = 16384;
+constexpr size_t kInodeCost = 8;
+
+// A copy is an orphan that keeps the evicted owner, so that it is not reaped. Generation 0 tells it
+// from an inode that the host owned. Until it is complete, its size is the copied length.
+Inode FindOrMakeCopy(Tables& tables, const Inode& inode) {
+  const std::string key = MakeKey(kRetainedTag, inode.owner.journal, inode.id);
+  if (auto copy = tables.FindInode(tables.Find<InodeId>(key).value_or(InodeId{}))) return *copy;
+  Inode copy{.id = MakeInodeId(tables.AllocateSerials(1), GetSlot(inode.id)),
+             .attributes = inode.attributes,
+             .owner = {inode.owner.journal, 0},
+             .content_version = tables.log_index(),
+             .parent = inode.parent,
+             .name = inode.name,
+             .cache_group = inode.cache_group,
+             .xattrs = inode.xattrs};
+  copy.attributes.link_count = 0;
+  copy.attributes.size = 0;
+  copy.attributes.mapped_bytes = 0;
+  tables.Put(key, copy.id);
+  return copy;
+}
+
+// Returns true if the copy is complete.
+bool ExtendCopy(Tables& tables, const Inode& inode, size_t& cost) {
+  Inode copy = FindOrMakeCopy(tables, inode);
+  uint64_t& offset = copy.attributes.size;
+  while (offset < inode.attributes.size && cost < kMaxCommandCost) {
+    GetExtentsReply page = ReadExtents(tables, inode, offset, kMaxReplyExtentCount);
+    cost += page.extents.size();
+    ReplaceExtents(tables, copy, {offset, page.end_offset - offset, std::move(page.extents)});
+    offset = std::min(page.end_offset, inode.attributes.size);
+  }
+  tables.PutInode(copy);
+  return offset == inode.attributes.size;
+}
+
+Inode GetOwnedInode(Tables& tables, InodeId id) {
+  std::optional<Inode> inode = tables.FindInode(id);
+  HIVEFS_CHECK(inode.has_value(), "owned inode {} is absent", id);
+  return *std::move(inode);
+}
+
+void ReleaseInode(Tables& tables, Inode inode) {
+  inode.owner.journal = {};
+  tables.PutInode(std::move(inode));
+}
+
+}  // namespace
+
+bool ContinueEviction(Tables& tables, JournalId journal) {
+  const std::string prefix = MakeKey(kOwnerTag, journal);
+  std::vector<InodeId> ids;
+  tables.Scan<OwnershipGrant>(prefix, GetPrefixEnd(prefix),
+                              [&](std::string_view key, OwnershipGrant grant) {
+                                if (grant.generation != 0)
+                                  ids.push_back({ParseKeyPart<uint64_t>(key, kSecondPartOffset)});
+                                return ids.size() * kInodeCost <= kMaxCommandCost;
+                              });
+  size_t cost = 0;
+  for (const InodeId id : ids) {
+    if (cost >= kMaxCommandCost) return false;
+    Inode inode = GetOwnedInode(tables, id);
+    const bool needs_copy = inode.IsRegularFile() && inode.attributes.link_count > 0;
+    if (needs_copy && !ExtendCopy(tables, inode, cost)) return false;
+    cost += kInodeCost;
+    if (needs_copy) RemoveIncompleteEntry(tables, inode);
+    ReleaseInode(tables, GetOwnedInode(tables, id));
+  }
+  return true;
+}
+
+void DropRetainedCopies(Tables& tables, JournalId journal) {
+  for (const InodeId id : tables.ListInodes(MakeKey(kOwnerTag, journal))) {
+    ReleaseInode(tables, GetOwnedInode(tables, id));
+  }
+  for (const InodeId id : tables.ListInodes(MakeKey(kRetainedTag, journal))) {
+    tables.Delete(MakeKey(kRetainedTag, journal, id));
+  }
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,255 @@
+#include "metadata/state/file_map.h"
+
+#include <span>
+
+namespace hivefs::metadata {
+namespace {
+
+constexpr size_t kMaxPageRunCount = 64;
+constexpr size_t kMaxPageExtentCount = 1024;
+constexpr size_t kMaxRemovedPageCount = 256;
+
+using Page = std::vector<Extent>;
+
+// The file range [begin, end) whose pages are stored under `id`.
+struct Segment {
+  uint64_t id;
+  uint64_t begin;
+  uint64_t end;
+};
+
+std::vector<Segment> ListSegments(const Inode& inode) {
+  std::vector<Segment> segments = {{0, 0, kMaxFileSize}};
+  for (const MapSegment& segment : inode.map_segments) {
+    segments.back().end = segment.offset;
+    segments.push_back({segment.id, segment.offset, kMaxFileSize});
+  }
+  return segments;
+}
+
+std::string MakePageKey(InodeId inode, const Segment& segment, uint64_t end_offset) {
+  return MakeKey(kExtentTag, inode, segment.id, end_offset);
+}
+
+// Visits the pages of `segment` that end after `offset`, until `visitor` returns false.
+void ScanPages(Tables& tables, InodeId inode, const Segment& segment, uint64_t offset,
+               absl::FunctionRef<bool(Page&)> visitor) {
+  offset = std::max(offset, segment.begin);
+  if (offset >= segment.end) return;
+  tables.Scan<ExtentPage>(
+      MakePageKey(inode, segment, offset + 1), MakePageKey(inode, segment, segment.end + 1),
+      [&](std::string_view /*key*/, const ExtentPage& runs) {
+        Page page;
+        for (ExtentRun run : runs) {
+          for (; run.count > 0; --run.count, run.first.file_offset += run.first.length)
+            page.push_back(run.first);
+        }
+        return visitor(page);
+      });
+}
+
+uint64_t GetRunEnd(const ExtentRun& run) {
+  return run.first.file_offset + (uint64_t{run.count} * run.first.length);
+}
+
+bool ContinuesRun(const ExtentRun& run, Extent extent) {
+  return std::exchange(extent.file_offset, run.first.file_offset) == GetRunEnd(run) &&
+         extent == run.first;
+}
+
+void WritePages(Tables& tables, InodeId inode, const Segment& segment,
+                std::span<const Extent> extents) {
+  while (!extents.empty()) {
+    // Halving the last two pages keeps insertions from splitting off tiny ones.
+    const bool is_halved =
+        extents.size() > kMaxPageRunCount && extents.size() < 2 * kMaxPageRunCount;
+    const size_t max_run_count = is_halved ? (extents.size() + 1) / 2 : kMaxPageRunCount;
+    ExtentPage page = {{extents.front()}};
+    size_t count = 1;
+    for (; count < std::min(extents.size(), kMaxPageExtentCount); ++count) {
+      if (ContinuesRun(page.back(), extents[count])) {
+        ++page.back().count;
+      } else if (page.size() < max_run_count) {
+        page.push_back({extents[count]});
+      } else {
+        break;
+      }
+    }
+    tables.Put(MakePageKey(inode, segment, GetRunEnd(page.back())), page);
+    extents = extents.subspan(count);
+  }
+}
+
+// Returns `extents` with [begin, end) replaced by the parts of `replacements` in that range.
+Page SpliceExtents(Tables& tables, Inode& inode, const Page& extents, uint64_t begin, uint64_t end,
+                   const Page& replacements) {
+  Page result;
+  Page suffix;
+  for (const Extent& extent : extents) {
+    const bool has_prefix = extent.file_offset < begin;
+    const bool has_suffix = extent.GetEnd() > end;
+    if (has_prefix) result.push_back(extent.Clip(0, begin));
+    if (has_suffix) suffix.push_back(extent.Clip(end, kMaxFileSize));
+    if (has_prefix == has_suffix) tables.AddReference(extent.hash, has_prefix ? 1 : -1);
+    if (extent.file_offset < end && extent.GetEnd() > begin) {
+      inode.attributes.mapped_bytes -= extent.Clip(begin, end).length;
+    }
+  }
+  for (const Extent& extent : replacements) {
+    if (extent.file_offset >= end || extent.GetEnd() <= begin) continue;
+    result.push_back(extent.Clip(begin, end));
+    tables.AddReference(extent.hash, 1);
+    inode.attributes.mapped_bytes += result.back().length;
+  }
+  result.insert(result.end(), suffix.begin(), suffix.end());
+  return result;
+}
+
+void ReplaceInSegment(Tables& tables, Inode& inode, const Segment& segment, uint64_t begin,
+                      uint64_t end, const Page& replacements) {
+  begin = std::max(begin, segment.begin);
+  end = std::min(end, segment.end);
+  if (begin >= end) return;
+  Page extents;
+  std::vector<uint64_t> page_ends;
+  // A page that ends exactly at `begin` is included, so that appends fill it.
+  ScanPages(tables, inode.id, segment, std::max<uint64_t>(begin, 1) - 1, [&](const Page& page) {
+    extents.insert(extents.end(), page.begin(), page.end());
+    page_ends.push_back(page.back().GetEnd());
+    return page_ends.back() < end;
+  });
+  for (const uint64_t page_end : page_ends) tables.Delete(MakePageKey(inode.id, segment, page_end));
+  WritePages(tables, inode.id, segment,
+             SpliceExtents(tables, inode, extents, begin, end, replacements));
+}
+
+bool HasManyPages(Tables& tables, const Inode& inode, uint64_t begin, uint64_t end) {
+  size_t page_count = 0;
+  for (const Segment& segment : ListSegments(inode)) {
+    if (segment.begin >= end) break;
+    ScanPages(tables, inode.id, segment, begin, [&](const Page& page) {
+      return ++page_count <= kMaxRemovedPageCount && page.back().GetEnd() < end;
+    });
+  }
+  return page_count > kMaxRemovedPageCount;
+}
+
+// Afterwards no page has extents on both sides of `offset`.
+void SplitPage(Tables& tables, Inode& inode, const Segment& segment, uint64_t offset) {
+  Page page;
+  ScanPages(tables, inode.id, segment, offset, [&](Page& first) {
+    page = std::move(first);
+    return false;
+  });
+  if (page.empty() || page.front().file_offset >= offset) return;
+  page = SpliceExtents(tables, inode, page, offset, offset, {});
+  const auto middle = std::ranges::lower_bound(page, offset, {}, &Extent::file_offset);
+  WritePages(tables, inode.id, segment, {page.begin(), middle});
+  WritePages(tables, inode.id, segment, {middle, page.end()});
+}
+
+// Replaces [begin, end) by an empty segment, and queues its old pages for removal.
+void DetachRange(Tables& tables, Inode& inode, uint64_t begin, uint64_t end) {
+  std::vector<MapSegment> segments = {{begin, tables.AllocateSerials(1)}};
+  for (const Segment& segment : ListSegments(inode)) {
+    if (segment.begin < std::min(begin, segment.end))
+      segments.push_back({segment.begin, segment.id});
+    if (segment.end > end) segments.push_back({std::max(segment.begin, end), segment.id});
+    const uint64_t removed_begin = std::max(begin, segment.begin);
+    const uint64_t removed_end = std::min(end, segment.end);
+    if (removed_begin >= removed_end) continue;
+    SplitPage(tables, inode, segment, removed_begin);
+    SplitPage(tables, inode, segment, removed_end);
+    tables.Put(MakeKey(kGarbageTag, inode.id, segment.id, removed_end), removed_begin);
+  }
+  std::ranges::sort(segments, {}, &MapSegment::offset);
+  inode.map_segments = std::move(segments);
+
+  inode.attributes.mapped_bytes = 0;
+  for (const Segment& segment : ListSegments(inode)) {
+    ScanPages(tables, inode.id, segment, 0, [&](const Page& page) {
+      for (const Extent& extent : page) inode.attributes.mapped_bytes += extent.length;
+      return true;
+    });
+  }
+}
+
+}  // namespace
+
+GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count) {
+  GetExtentsReply reply{inode.content_version, inode.attributes.size, {}, kMaxFileSize};
+  const auto collect_extents = [&](const Page& page) {
+    for (const Extent& extent : page) {
+      if (extent.GetEnd() <= offset) continue;
+      if (reply.extents.size() == max_count) {
+        reply.end_offset = std::min(reply.end_offset, extent.file_offset);
+        return false;
+      }
+      reply.extents.push_back(extent);
+    }
+    return true;
+  };
+  if (!inode.has_extent_pages) {
+    collect_extents(inode.inline_extents);
+    return reply;
+  }
+  for (const Segment& segment : ListSegments(inode)) {
+    ScanPages(tables, inode.id, segment, offset, collect_extents);
+  }
+  return reply;
+}
+
+void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update) {
+  if (update.length == 0) return;
+  const uint64_t end = update.offset + update.length;
+  if (inode.has_extent_pages) {
+    if (update.extents.empty() && HasManyPages(tables, inode, update.offset, end)) {
+      DetachRange(tables, inode, update.offset, end);
+      return;
+    }
+    for (const Segment& segment : ListSegments(inode)) {
+      ReplaceInSegment(tables, inode, segment, update.offset, end, update.extents);
+    }
+    return;
+  }
+  inode.inline_extents =
+      SpliceExtents(tables, inode, inode.inline_extents, update.offset, end, update.extents);
+  if (inode.inline_extents.size() > kMaxInlineExtentCount) {
+    WritePages(tables, inode.id, ListSegments(inode).back(), inode.inline_extents);
+    inode.inline_extents.clear();
+    inode.has_extent_pages = true;
+  }
+}
+
+void TruncateExtents(Tables& tables, Inode& inode, uint64_t size) {
+  ReplaceExtents(tables, inode, {size, kMaxFileSize - size, {}});
+  if (size > 0 || !inode.has_extent_pages) return;
+  // The map grows into one new segment, whose scans meet no tombstones of the removed pages.
+  inode.has_extent_pages = false;
+  inode.map_segments = {{0, tables.AllocateSerials(1)}};
+}
+
+void RemoveDetachedPages(Tables& tables) {
+  const std::string prefix = MakeKey(kGarbageTag);
+  const std::vector<std::string> keys = tables.ListKeys(prefix, GetPrefixEnd(prefix), 1);
+  if (keys.empty()) return;
+  const std::string& key = keys.front();
+  const InodeId inode{ParseKeyPart<uint64_t>(key, kFirstPartOffset)};
+  const Segment segment{ParseKeyPart<uint64_t>(key, kSecondPartOffset), 0,
+                        ParseKeyPart<uint64_t>(key, kThirdPartOffset)};
+  std::vector<uint64_t> page_ends;
+  ScanPages(tables, inode, segment, tables.Find<uint64_t>(key).value_or(kMaxFileSize),
+            [&](const Page& page) {
+              for (const Extent& extent : page) tables.AddReference(extent.hash, -1);
+              page_ends.push_back(page.back().GetEnd());
+              return page_ends.size() < kMaxRemovedPageCount;
+            });
+  for (const uint64_t page_end : page_ends) tables.Delete(MakePageKey(inode, segment, page_end));
+  if (page_ends.size() < kMaxRemovedPageCount) {
+    tables.Delete(key);
+  } else {
+    tables.Put(key, page_ends.back());
+  }
+}
+
+}  // namespace hivefs::metadata

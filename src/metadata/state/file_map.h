@@ -1,0 +1,21 @@
+#pragma once
+
+// A file's extents, inline or in pages. Each extent is one reference to its chunk. The functions
+// that change a map update the given inode, which the caller then stores.
+
+#include "metadata/state/tables.h"
+
+namespace hivefs::metadata {
+
+GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count);
+
+// The pages of a long hole are only detached, which bounds the memory of one command.
+void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update);
+
+// Removes everything from `size` on.
+void TruncateExtents(Tables& tables, Inode& inode, uint64_t size);
+
+// Removes a bounded number of detached pages.
+void RemoveDetachedPages(Tables& tables);
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,131 @@
+#pragma once
+
+// The replicated keys and values of a metadata shard (docs/formats/metadata.md).
+
+#include "metadata/state/steps.h"
+#include "protocol/metadata_admin.h"
+#include "protocol/references.h"
+
+namespace hivefs::metadata {
+
+// A key is a tag followed by the listed parts.
+inline constexpr char kRechunkTag = 'C';      // inode -> nothing
+inline constexpr char kDeltaTag = 'D';        // row number -> vector<ReferenceDelta>
+inline constexpr char kEntryTag = 'E';        // directory, cookie -> StoredEntry
+inline constexpr char kFinishedTag = 'F';     // coordinator -> FinishedTransactions
+inline constexpr char kGarbageTag = 'G';      // inode, segment id, end offset -> begin offset
+inline constexpr char kInodeTag = 'I';        // inode -> Inode
+inline constexpr char kJournalTag = 'J';      // journal -> JournalState
+inline constexpr char kLockHolderTag = 'K';   // journal, inode -> nothing
+inline constexpr char kLockTag = 'L';         // inode -> vector<FileLock>
+inline constexpr char kIntentTag = 'N';       // coordinator, transaction number -> Intent
+inline constexpr char kOwnerTag = 'O';        // journal, inode -> OwnershipGrant
+inline constexpr char kPrepareTag = 'P';      // journal, epoch, prepare id -> vector<ChunkHash>
+inline constexpr char kOutcomeTag = 'R';      // journal, request id -> Outcome
+inline constexpr char kSummaryTag = 'S';      // -> ShardSummary
+inline constexpr char kTransactionTag = 'T';  // transaction number -> Transaction
+inline constexpr char kOrphanTag = 'U';       // inode -> vector<JournalId> that have it open
+inline constexpr char kRetainedTag = 'V';     // journal, inode -> InodeId of the copy
+inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> ExtentPage
+
+// The key offsets of parts of 8 bytes.
+inline constexpr size_t kFirstPartOffset = 1;
+inline constexpr size_t kSecondPartOffset = 9;
+inline constexpr size_t kThirdPartOffset = 17;
+
+// Ascending row numbers of kDeltaTag. They spare scans over the rows of earlier epochs, which the
+// store keeps long after their deletion.
+struct OutboxBounds {
+  uint64_t obsolete_begin = 0;
+  uint64_t sealed_begin = 0;
+  uint64_t unsealed_begin = 0;
+  uint64_t end = 0;
+};
+
+struct ShardSummary {
+  uint64_t next_serial = 1;
+  MetadataStatistics statistics;
+  OutboxBounds outbox;
+};
+
+struct StoredEntry {
+  std::string name;
+  InodeId inode;
+  uint32_t type = 0;
+  std::optional<RecordId> last_record;  // See incomplete_entries.h.
+};
+
+// `count` adjacent extents that differ only in their file offsets.
+struct ExtentRun {
+  Extent first;
+  uint32_t count = 1;
+};
+using ExtentPage = std::vector<ExtentRun>;
+
+struct JournalState {
+  std::string host_name;
+  bool is_node = false;  // The journal id of a node's background work.
+  bool is_evicted = false;
+  uint64_t epoch = 0;
+  uint64_t nonce = 0;
+  Sequence watermark;
+  // The Prepares that this mount has sent: all ids up to the floor, and the listed later ones.
+  uint64_t prepare_floor = 0;
+  std::vector<uint64_t> later_prepare_ids;
+  uint64_t first_unanswered_id = 0;
+  std::vector<uint64_t> outcome_ids;
+  std::map<Sequence, InodeId> incomplete_files;  // By awaited record; see incomplete_entries.h.
+  uint64_t outbox_row = 0;                       // Of the last commit with records.
+};
+
+struct OwnershipGrant {
+  uint64_t generation = 0;
+  uint64_t mount_epoch = 0;
+};
+
+// Identifies an ExecuteRequest.
+struct RequestKey {
+  MountId mount;
+  uint64_t request_id = 0;
+  uint64_t first_unanswered_id = 0;
+};
+
+// The final result of an ExecuteRequest.
+struct Outcome {
+  Status status;
+  ExecuteReply reply;  // Without inodes, which are read for each answer.
+  std::vector<InodeId> changed_inodes;
+};
+
+struct TransactionId {
+  ShardId coordinator;
+  uint64_t number = 0;  // The coordinator's log index of the begin command.
+
+  auto operator<=>(const TransactionId&) const = default;
+};
+
+// Checked steps that await the decision of their transaction, and exclude conflicting steps.
+struct Intent {
+  TransactionId transaction;
+  MountId mount;
+  Steps steps;
+  std::vector<InodeId> cache_groups;
+};
+
+enum class Decision : uint8_t { kUndecided, kCommit, kAbort };
+
+// The coordinator's record, kept until every participant has the decision.
+struct Transaction {
+  RequestKey request;
+  Outcome outcome;
+  std::vector<ShardId> participants;  // Without the coordinator.
+  Decision decision = Decision::kUndecided;
+};
+
+// Lets a participant refuse a late duplicate of a transaction that has ended.
+struct FinishedTransactions {
+  uint64_t first_active_number = 0;
+  std::vector<uint64_t> later_numbers;
+};
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,213 @@
+#include "metadata/state/step_effects.h"
+
+#include <cerrno>
+
+#include "base/overloaded.h"
+#include "metadata/state/file_locks.h"
+#include "metadata/state/file_map.h"
+#include "metadata/state/incomplete_entries.h"
+#include "protocol/inode_update.h"
+
+namespace hivefs::metadata {
+namespace {
+
+FileLock AssignHolder(FileLock lock, JournalId journal) {
+  lock.journal = journal;
+  return lock;
+}
+
+Status CheckEntryStep(Tables& tables, const Inode& directory, const EntryStep& step) {
+  if (!directory.IsDirectory()) return Status::FromErrno(ENOTDIR);
+  if (directory.attributes.link_count == 0) return Status::FromErrno(ENOENT);
+  const auto entry = tables.FindEntryByCookie(step.directory, step.name);
+  if (entry && entry->name != step.name) return Status::FromErrno(EEXIST, "name hash collision");
+  if ((entry ? entry->inode : InodeId{}) != step.expected_inode) {
+    return MakeError(ErrorCode::kConflict, "an entry of directory {} has changed", step.directory);
+  }
+  return {};
+}
+
+Status CheckLinkStep(Tables& tables, const Inode& inode, const LinkStep& step) {
+  if (inode.attributes.link_count == 0) {
+    return step.delta > 0 ? Status::FromErrno(ENOENT)
+                          : MakeError(ErrorCode::kConflict, "inode {} was unlinked", step.inode);
+  }
+  if (step.delta > 0 && inode.attributes.link_count >= kMaxLinkCount) {
+    return Status::FromErrno(EMLINK);
+  }
+  if (step.delta < 0 && inode.IsDirectory()) {
+    const std::string prefix = MakeKey(kEntryTag, inode.id);
+    if (!tables.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty()) {
+      return Status::FromErrno(ENOTEMPTY);
+    }
+  }
+  return {};
+}
+
+Status CheckStep(Tables& tables, JournalId journal, const Step& step) {
+  if (const auto* change = std::get_if<SetLockOperation>(&step)) {
+    return CheckLock(tables, change->inode, AssignHolder(change->lock, journal));
+  }
+  const InodeId id = GetSubject(step);
+  const std::shared_ptr<const Inode> found = tables.ShareInode(id);
+  const Inode& inode = *found;
+  if (std::holds_alternative<CreateOperation>(step) && (inode.id || !id)) {
+    return MakeError(ErrorCode::kInvalidArgument, "inode number {} is not available", id);
+  }
+  if (!IsVisibleChange(step)) return {};
+  if (!inode.id && !std::holds_alternative<LinkStep>(step)) {
+    return Status::FromErrno(ESTALE, fmt::format("inode {}", id));
+  }
+  if (NeedsExclusiveAccess(step) && inode.owner.journal && inode.owner.journal != journal) {
+    return {ErrorCode::kBusy, fmt::format("journal {:x} owns inode {}", inode.owner.journal, id),
+            static_cast<uint64_t>(BusyReason::kOwnerDeclined)};
+  }
+  return std::visit(
+      Overloaded{[&](const EntryStep& entry) { return CheckEntryStep(tables, inode, entry); },
+                 [&](const LinkStep& link) { return CheckLinkStep(tables, inode, link); },
+                 [&](const SetAttributesOperation& change) {
+                   Inode changed = inode;
+                   return ApplySetAttributes(change, changed);
+                 },
+                 [](const AcquireOperation& /*acquire*/) { return Status(); },
+                 [&](const auto& /*write*/) {
+                   return inode.IsRegularFile() ? Status() : Status::FromErrno(EINVAL, "file type");
+                 }},
+      step);
+}
+
+void ApplyEntryStep(Tables& tables, Inode& directory, const EntryStep& step) {
+  const std::string key = MakeKey(kEntryTag, step.directory, GetEntryCookie(step.name));
+  if (step.expected_inode && S_ISDIR(tables.Find<StoredEntry>(key).value_or(StoredEntry{}).type)) {
+    --directory.attributes.link_count;
+  }
+  if (step.inode) {
+    tables.Put(key, StoredEntry{step.name, step.inode, step.type, step.last_record});
+    if (step.last_record) TrackIncompleteEntry(tables, *step.last_record, step.inode);
+    if (S_ISDIR(step.type)) ++directory.attributes.link_count;
+  } else {
+    tables.Delete(key);
+  }
+  directory.attributes.modify_time = step.time;
+  directory.attributes.change_time = step.time;
+}
+
+void ApplyLinkStep(JournalId journal, Inode& inode, const LinkStep& step) {
+  if (inode.owner == Ownership{journal, step.released_generation}) inode.owner.journal = {};
+  inode.attributes.link_count += step.delta;
+  if (step.delta < 0 && inode.IsDirectory()) inode.attributes.link_count = 0;
+  inode.attributes.change_time = step.time;
+  if (step.parent) {
+    inode.parent = step.parent;
+    inode.name = step.name;
+  }
+}
+
+// Keeps the list short by merging the nearest neighbours.
+void AddRechunkRange(Inode& inode, uint64_t begin, uint64_t end) {
+  constexpr size_t kMaxRangeCount = 16;
+  auto& ranges = inode.rechunk_ranges;
+  ranges.emplace(std::ranges::upper_bound(ranges, std::pair(begin, end)), begin, end);
+  const auto get_gap = [&](size_t index) {
+    return static_cast<int64_t>(ranges[index + 1].first - ranges[index].second);
+  };
+  while (ranges.size() > 1) {
+    size_t nearest = 0;
+    for (size_t index = 1; index + 1 < ranges.size(); ++index) {
+      if (get_gap(index) < get_gap(nearest)) nearest = index;
+    }
+    if (ranges.size() <= kMaxRangeCount && get_gap(nearest) > kMaxChunkSize) return;
+    ranges[nearest].second = std::max(ranges[nearest].second, ranges[nearest + 1].second);
+    ranges.erase(ranges.begin() + static_cast<ptrdiff_t>(nearest) + 1);
+  }
+}
+
+void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperation& change) {
+  const uint64_t old_size = inode.attributes.size;
+  TakeValue(ApplySetAttributes(change, inode));
+  const uint64_t size = inode.attributes.size;
+  if (size == old_size) return;
+  inode.content_version = tables.log_index();
+  if (size < old_size) TruncateExtents(tables, inode, size);
+  if (inode.attributes.mapped_bytes == 0) {
+    inode.rechunk_ranges.clear();
+  } else {
+    AddRechunkRange(inode, std::min(size, old_size), std::min(size, old_size));
+  }
+}
+
+void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
+  if (inode.is_discarded) return;
+  const uint64_t old_size = inode.attributes.size;
+  // The end of the file forced the last boundary.
+  if (write.needs_rechunk && write.min_size > old_size && inode.attributes.mapped_bytes > 0) {
+    AddRechunkRange(inode, old_size, old_size);
+  }
+  for (const RangeUpdate& range : write.ranges) {
+    ReplaceExtents(tables, inode, range);
+    if (write.needs_rechunk) AddRechunkRange(inode, range.offset, range.offset + range.length);
+  }
+  ApplyWriteAttributes(write, inode);
+  inode.content_version = tables.log_index();
+}
+
+void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
+  std::optional<Inode> found = tables.FindInode(GetSubject(step));
+  HIVEFS_CHECK(found.has_value(), "inode {} of a checked step is absent", GetSubject(step));
+  Inode& inode = *found;
+  std::visit(Overloaded{[&](const EntryStep& entry) { ApplyEntryStep(tables, inode, entry); },
+                        [&](const LinkStep& link) { ApplyLinkStep(journal, inode, link); },
+                        [&](const SetAttributesOperation& change) {
+                          ApplyAttributeStep(tables, inode, change);
+                        },
+                        [&](const WriteOperation& write) { ApplyWriteStep(tables, inode, write); },
+                        [&](const AcquireOperation& /*acquire*/) {
+                          if (inode.owner.journal == journal) return;
+                          inode.owner = {journal, inode.owner.generation + 1};
+                        },
+                        [](const auto& /*other*/) {}},
+             step);
+  tables.PutInode(std::move(inode));
+}
+
+}  // namespace
+
+Status CheckSteps(Tables& tables, JournalId journal, const Steps& steps) {
+  for (const Step& step : steps) HIVEFS_TRY(CheckStep(tables, journal, step));
+  return {};
+}
+
+uint64_t ApplySteps(Tables& tables, JournalId journal, const Steps& steps) {
+  uint64_t first_serial = 0;
+  for (const Step& step : steps) {
+    if (IsVisibleChange(step)) {
+      ApplyVisibleChange(tables, journal, step);
+    } else if (const auto* create = std::get_if<CreateOperation>(&step)) {
+      Inode inode = MakeInode(*create, create->inode, journal);
+      inode.content_version = tables.log_index();
+      tables.PutInode(std::move(inode));
+    } else if (const auto* change = std::get_if<SetLockOperation>(&step)) {
+      SetLock(tables, change->inode, AssignHolder(change->lock, journal));
+    } else if (const auto* grant = std::get_if<GrantSerialsStep>(&step)) {
+      first_serial = tables.AllocateSerials(grant->count);
+    }
+  }
+  return first_serial;
+}
+
+std::vector<InodeId> ListCacheGroups(Tables& tables, const Steps& steps) {
+  std::vector<InodeId> groups;
+  const auto add_group = [&](InodeId group) {
+    if (std::ranges::count(groups, group) == 0) groups.push_back(group);
+  };
+  for (const Step& step : steps) {
+    if (!IsVisibleChange(step)) continue;
+    const std::shared_ptr<const Inode> inode = tables.ShareInode(GetSubject(step));
+    if (!inode->id) continue;
+    add_group(inode->cache_group);
+    if (!std::holds_alternative<EntryStep>(step)) add_group(GetNarrowGroup(inode->id));
+  }
+  return groups;
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,217 @@
+#include "metadata/state/tables.h"
+
+#include "base/hash_sort.h"
+#include "protocol/inode_update.h"
+
+namespace hivefs::metadata {
+namespace {
+
+constexpr ptrdiff_t kMinNettedDeltaCount = 16;
+// Of each generation. It exceeds the number of files that all hosts are writing in one directory.
+constexpr size_t kMaxCachedInodeCount = 2048;
+// The cache is bounded by count, and extended attributes can be large.
+constexpr size_t kMaxCachedXattrBytes = 512;
+constexpr size_t kMaxCachedJournalCount = 4096;
+
+// An Inode with id 0 stands for an absent one.
+bool IsOrphan(const Inode& inode) { return inode.id && inode.attributes.link_count == 0; }
+
+bool IsRechunkCandidate(const Inode& inode) {
+  return !inode.rechunk_ranges.empty() && inode.attributes.link_count > 0;
+}
+
+// `factor` is 1 or, in modular arithmetic, -1.
+void CountInode(const Inode& inode, uint64_t factor, MetadataStatistics& statistics) {
+  if (IsOrphan(inode)) statistics.orphan_count += factor;
+  if (inode.attributes.link_count == 0) return;
+  statistics.inode_count += factor;
+  if (IsRechunkCandidate(inode)) statistics.rechunk_count += factor;
+  if (!inode.IsRegularFile()) return;
+  statistics.logical_bytes += factor * inode.attributes.size;
+  statistics.mapped_bytes += factor * inode.attributes.mapped_bytes;
+}
+
+}  // namespace
+
+void NetDeltas(std::vector<ReferenceDelta>& deltas) {
+  SortByHash(deltas, &ReferenceDelta::hash);
+  size_t count = 0;
+  for (const ReferenceDelta& delta : deltas) {
+    if (count > 0 && deltas[count - 1].hash == delta.hash) {
+      deltas[count - 1].delta += delta.delta;
+    } else {
+      deltas[count++] = delta;
+    }
+  }
+  deltas.resize(count);
+  std::erase_if(deltas, [](const ReferenceDelta& delta) { return delta.delta == 0; });
+}
+
+void Tables::Reload() {
+  summary_ = Find<ShardSummary>(MakeKey(kSummaryTag)).value_or(ShardSummary{});
+  stored_summary_ = EncodeToString(summary_);
+  inode_cache_.clear();
+  old_inode_cache_.clear();
+  max_inode_ = MakeInodeId(summary_.next_serial, 0);
+  // Only a damaged store has an unallocated inode, which fsck must be able to read.
+  if (!ListInodes(MakeKey(kInodeTag), max_inode_, 1).empty()) max_inode_ = {UINT64_MAX};
+  journal_cache_.clear();
+}
+
+void Tables::EndCommand() {
+  NetDeltas(deltas_);
+  if (!deltas_.empty()) {
+    Put(MakeKey(kDeltaTag, outbox().end++), deltas_);
+    statistics().unsealed_delta_count += deltas_.size();
+  }
+  deltas_ = std::vector<ReferenceDelta>();
+  std::string summary = EncodeToString(summary_);
+  if (summary == stored_summary_) return;
+  store_.Put(MakeKey(kSummaryTag), summary);
+  stored_summary_ = std::move(summary);
+}
+
+void Tables::NetWithOutboxRow(uint64_t row_number, absl::FunctionRef<void()> change) {
+  const ptrdiff_t earlier_count = std::ssize(deltas_);
+  change();
+  if (std::ssize(deltas_) - earlier_count < kMinNettedDeltaCount ||
+      row_number < outbox().unsealed_begin) {
+    return;
+  }
+  const std::string key = MakeKey(kDeltaTag, row_number);
+  auto row = Find<std::vector<ReferenceDelta>>(key);
+  if (!row) return;
+  statistics().unsealed_delta_count -= row->size();
+  row->insert(row->end(), deltas_.begin() + earlier_count, deltas_.end());
+  deltas_.resize(earlier_count);
+  NetDeltas(*row);
+  statistics().unsealed_delta_count += row->size();
+  Put(key, *row);
+}
+
+std::vector<std::string> Tables::ListKeys(std::string_view begin, std::string_view end,
+                                          size_t max_count) {
+  std::vector<std::string> keys;
+  store_.Scan(begin, end, [&](std::string_view key, std::string_view /*value*/) {
+    keys.emplace_back(key);
+    return keys.size() < max_count;
+  });
+  return keys;
+}
+
+std::vector<InodeId> Tables::ListInodes(const std::string& prefix, InodeId after,
+                                        size_t max_count) {
+  std::vector<InodeId> inodes;
+  for (const std::string& key :
+       ListKeys(MakeKey(prefix, after.value + 1), GetPrefixEnd(prefix), max_count)) {
+    inodes.push_back({ParseKeyPart<uint64_t>(key, prefix.size())});
+  }
+  return inodes;
+}
+
+std::shared_ptr<const Inode> Tables::ShareInode(InodeId id) {
+  static const auto kAbsentInode = std::make_shared<const Inode>();
+  if (const auto cached = inode_cache_.find(id); cached != inode_cache_.end()) {
+    return cached->second;
+  }
+  if (auto old = old_inode_cache_.extract(id)) return CacheInode(std::move(old.mapped()));
+  if (id > max_inode_) return kAbsentInode;
+  std::optional<Inode> inode = Find<Inode>(MakeKey(kInodeTag, id));
+  return inode ? CacheInode(std::make_shared<const Inode>(*std::move(inode))) : kAbsentInode;
+}
+
+std::optional<Inode> Tables::FindInode(InodeId id) {
+  const std::shared_ptr<const Inode> inode = ShareInode(id);
+  return inode->id ? std::optional(*inode) : std::nullopt;
+}
+
+void Tables::PutInode(Inode inode) {
+  inode.version = log_index_;
+  UpdateIndexes(inode.id, *ShareInode(inode.id), inode);
+  ++group_versions_[GetVersionIndex(inode.cache_group)];
+  Put(MakeKey(kInodeTag, inode.id), inode);
+  max_inode_ = std::max(max_inode_, inode.id);
+  CacheInode(std::make_shared<const Inode>(std::move(inode)));
+}
+
+void Tables::DeleteInode(const Inode& inode) {
+  ++group_versions_[GetVersionIndex(inode.cache_group)];
+  UpdateIndexes(inode.id, inode, Inode{});
+  Delete(MakeKey(kInodeTag, inode.id));
+  UncacheInode(inode.id);
+}
+
+std::shared_ptr<const Inode> Tables::CacheInode(std::shared_ptr<const Inode> inode) {
+  if (inode_cache_.size() >= kMaxCachedInodeCount) {
+    old_inode_cache_ = std::exchange(inode_cache_, {});
+  }
+  if (CountXattrBytes(inode->xattrs) <= kMaxCachedXattrBytes) {
+    inode_cache_[inode->id] = inode;
+  } else {
+    UncacheInode(inode->id);
+  }
+  return inode;
+}
+
+void Tables::UncacheInode(InodeId id) {
+  inode_cache_.erase(id);
+  old_inode_cache_.erase(id);
+}
+
+void Tables::UpdateIndexes(InodeId id, const Inode& before, const Inode& after) {
+  CountInode(before, UINT64_MAX, statistics());
+  CountInode(after, 1, statistics());
+  if (before.owner != after.owner) {
+    if (before.owner.journal) Delete(MakeKey(kOwnerTag, before.owner.journal, id));
+    if (after.owner.journal) {
+      Insert(MakeKey(kOwnerTag, after.owner.journal, id),
+             OwnershipGrant{after.owner.generation, GetJournal(after.owner.journal).epoch});
+    }
+  }
+  if (!IsOrphan(before) && IsOrphan(after)) Put(MakeKey(kOrphanTag, id), std::vector<JournalId>());
+  if (IsOrphan(before) && !IsOrphan(after)) Delete(MakeKey(kOrphanTag, id));
+  if (!IsRechunkCandidate(before) && IsRechunkCandidate(after)) {
+    store_.Put(MakeKey(kRechunkTag, id), {});
+  }
+  if (IsRechunkCandidate(before) && !IsRechunkCandidate(after)) Delete(MakeKey(kRechunkTag, id));
+}
+
+std::optional<StoredEntry> Tables::FindEntryByCookie(InodeId directory, std::string_view name) {
+  return Find<StoredEntry>(MakeKey(kEntryTag, directory, GetEntryCookie(name)));
+}
+
+std::optional<StoredEntry> Tables::FindEntry(InodeId directory, std::string_view name) {
+  std::optional<StoredEntry> entry = FindEntryByCookie(directory, name);
+  if (entry && entry->name != name) return std::nullopt;
+  return entry;
+}
+
+const JournalState& Tables::GetJournal(JournalId journal) {
+  if (const auto cached = journal_cache_.find(journal); cached != journal_cache_.end()) {
+    return cached->second;
+  }
+  if (journal_cache_.size() >= kMaxCachedJournalCount) journal_cache_.clear();
+  return journal_cache_[journal] =
+             Find<JournalState>(MakeKey(kJournalTag, journal)).value_or(JournalState{});
+}
+
+void Tables::PutJournal(JournalId journal, JournalState state) {
+  Put(MakeKey(kJournalTag, journal), state);
+  journal_cache_[journal] = std::move(state);
+}
+
+std::vector<std::pair<JournalId, JournalState>> Tables::ListHostJournals() {
+  std::vector<std::pair<JournalId, JournalState>> journals;
+  VisitPrefix<JournalState>(MakeKey(kJournalTag), [&](std::string_view key, JournalState state) {
+    if (state.is_node) return;
+    journals.emplace_back(JournalId{ParseKeyPart<uint64_t>(key, kFirstPartOffset)},
+                          std::move(state));
+  });
+  return journals;
+}
+
+uint64_t Tables::AllocateSerials(uint32_t count) {
+  return std::exchange(summary_.next_serial, summary_.next_serial + count);
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/codec.h"
+#include "base/key.h"
+#include "metadata/state/schema.h"
+#include "raft/state_machine.h"
+
+namespace hivefs::metadata {
+
+// Sorts `deltas` by hash, sums those of equal hashes and drops zeros.
+void NetDeltas(std::vector<ReferenceDelta>& deltas);
+
+// Typed access to a shard's replicated state. It keeps the secondary indexes, the statistics and
+// the reference outbox in step. Writes happen only between BeginCommand and EndCommand.
+class Tables {
+ public:
+  explicit Tables(ShardStore& store) : store_(store) { Reload(); }
+
+  void Reload();
+  void BeginCommand(uint64_t log_index) { log_index_ = log_index; }
+  void EndCommand();
+  uint64_t log_index() const { return log_index_; }
+  // Changes with each inode of the cache group, and so with a directory's entries.
+  uint64_t GetGroupVersion(InodeId group) const { return group_versions_[GetVersionIndex(group)]; }
+
+  template <typename Value>
+  std::optional<Value> Find(std::string_view key) {
+    const std::optional<std::string> bytes = store_.Get(key);
+    if (!bytes) return std::nullopt;
+    return *Decode<Value>(*bytes);
+  }
+  template <typename Value>
+  void Put(std::string_view key, const Value& value) {
+    store_.Put(key, EncodeToString(value));
+  }
+  // For a short-lived row. `key` must be absent.
+  template <typename Value>
+  void Insert(std::string_view key, const Value& value) {
+    store_.MarkAbsent(key);
+    Put(key, value);
+  }
+  void Delete(std::string_view key) { store_.Delete(key); }
+
+  // Calls `visitor(key, value)` for [begin, end) until it returns false.
+  template <typename Value, typename Visitor>
+  void Scan(std::string_view begin, std::string_view end, Visitor visitor) {
+    store_.Scan(begin, end, [&](std::string_view key, std::string_view value) {
+      return visitor(key, *Decode<Value>(value));
+    });
+  }
+  // Calls `visitor(key, value)` for all keys that start with `prefix`.
+  template <typename Value, typename Visitor>
+  void VisitPrefix(std::string_view prefix, Visitor visitor) {
+    Scan<Value>(prefix, GetPrefixEnd(prefix), [&](std::string_view key, Value value) {
+      visitor(key, std::move(value));
+      return true;
+    });
+  }
+  // A point-in-time cursor over the keys that start with `prefix`, for long scans outside commands.
+  std::unique_ptr<KeyValueIterator> OpenIterator(std::string_view prefix) {
+    return store_.OpenIterator(prefix, GetPrefixEnd(prefix));
+  }
+  std::vector<std::string> ListKeys(std::string_view begin, std::string_view end,
+                                    size_t max_count = SIZE_MAX);
+  // Lists an index whose keys are `prefix` and an inode number.
+  std::vector<InodeId> ListInodes(const std::string& prefix, InodeId after = {},
+                                  size_t max_count = SIZE_MAX);
+
+  std::optional<Inode> FindInode(InodeId id);
+  // The same without a copy. The result has id 0 if the inode is absent.
+  std::shared_ptr<const Inode> ShareInode(InodeId id);
+  // Sets the inode's version.
+  void PutInode(Inode inode);
+  void DeleteInode(const Inode& inode);
+
+  // Returns the entry with the cookie of `name`. After a collision its name differs.
+  std::optional<StoredEntry> FindEntryByCookie(InodeId directory, std::string_view name);
+  std::optional<StoredEntry> FindEntry(InodeId directory, std::string_view name);
+
+  // An unknown journal has the default state. The reference is valid until the next journal access.
+  const JournalState& GetJournal(JournalId journal);
+  void PutJournal(JournalId journal, JournalState state);
+  std::vector<std::pair<JournalId, JournalState>> ListHostJournals();
+
+  // Returns the first of `count` new inode serials.
+  uint64_t AllocateSerials(uint32_t count);
+  bool IsSerialAllocated(InodeId id) const { return id < MakeInodeId(summary_.next_serial, 0); }
+  void AddReference(const ChunkHash& hash, int64_t delta) {
+    if (deltas_.empty() || deltas_.back().hash != hash) deltas_.push_back({hash});
+    deltas_.back().delta += delta;
+  }
+  uint64_t GetOpenEpoch() const { return summary_.statistics.sealed_epoch + 1; }
+  MetadataStatistics& statistics() { return summary_.statistics; }
+  // Runs `change`, and nets the references that it adds with an earlier row of the outbox, if they
+  // are many and the row is unsealed.
+  void NetWithOutboxRow(uint64_t row_number, absl::FunctionRef<void()> change);
+  OutboxBounds& outbox() { return summary_.outbox; }
+  std::unique_ptr<KeyValueIterator> OpenOutbox(uint64_t begin, uint64_t end) {
+    return store_.OpenIterator(MakeKey(kDeltaTag, begin), MakeKey(kDeltaTag, end));
+  }
+
+ private:
+  static constexpr size_t kGroupVersionCount = 4093;  // A prime. Groups share the counters.
+
+  static size_t GetVersionIndex(InodeId group) { return group.value % kGroupVersionCount; }
+  void UpdateIndexes(InodeId id, const Inode& before, const Inode& after);
+  std::shared_ptr<const Inode> CacheInode(std::shared_ptr<const Inode> inode);
+  void UncacheInode(InodeId id);
+
+  ShardStore& store_;
+  uint64_t log_index_ = 0;
+  std::array<uint64_t, kGroupVersionCount> group_versions_{};
+  ShardSummary summary_;
+  std::string stored_summary_;
+  std::vector<ReferenceDelta> deltas_;
+  InodeId max_inode_;  // No higher inode exists, so most creates need no read of the store.
+  // Two generations; the first takes precedence.
+  absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> inode_cache_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<const Inode>> old_inode_cache_;
+  absl::flat_hash_map<JournalId, JournalState> journal_cache_;
+};
+
+}  // namespace hivefs::metadata
