@@ -6,8 +6,8 @@
 
 #include <cstring>
 
+#include "fuse/fuse_dispatcher.h"
 #include "fuse/message_reader.h"
-#include "fuse/reply_relay.h"
 
 namespace hivefs {
 namespace {
@@ -22,18 +22,13 @@ constexpr uint32_t kAddedFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
 
 // Non-zero only while this thread processes an INIT message.
 thread_local uint32_t pending_init_flags = 0;
-thread_local ReplyRelay* reply_relay = nullptr;
 
-ssize_t WriteReply(int descriptor, iovec* segments, int count, void*) {
+ssize_t WriteReply(int /*descriptor*/, iovec* segments, int count, void* dispatcher) {
   if (pending_init_flags != 0 && count == 2) {
     static_cast<fuse_init_out*>(segments[1].iov_base)->flags |= pending_init_flags;
   }
-  const auto& header = *static_cast<const fuse_out_header*>(segments[0].iov_base);
-  if (reply_relay != nullptr &&
-      reply_relay->RelayReply(descriptor, header.unique, {segments, static_cast<size_t>(count)})) {
-    return header.len;
-  }
-  return writev(descriptor, segments, count);
+  FuseDevice& device = static_cast<FuseDispatcher*>(dispatcher)->context().device;
+  return device.WriteMessage({segments, static_cast<size_t>(count)});
 }
 
 ssize_t ReadRequest(int descriptor, void* buffer, size_t size, void*) {
@@ -48,11 +43,12 @@ void NegotiateFuseCapabilities(void*, fuse_conn_info* connection) {
   connection->max_background = 64;
 }
 
-void SetReplyRelay(ReplyRelay* relay) { reply_relay = relay; }
+void RouteRepliesToDevice(fuse_session* session, int descriptor) {
+  const fuse_custom_io io{.writev = WriteReply, .read = ReadRequest};
+  HIVEFS_CHECK(fuse_session_custom_io(session, &io, descriptor) == 0);
+}
 
 void ProcessFuseInit(fuse_session* session, std::span<char> message) {
-  const fuse_custom_io io{.writev = WriteReply, .read = ReadRequest};
-  HIVEFS_CHECK(fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0);
   uint32_t offered_flags = 0;
   std::memcpy(&offered_flags, &message[sizeof(fuse_in_header) + offsetof(fuse_init_in, flags)],
               sizeof(offered_flags));

@@ -8,8 +8,6 @@
 
 namespace hivefs {
 
-class ReplyRelay;
-
 // The `init` callback of libfuse.
 void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection);
 
@@ -17,7 +15,7 @@ void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection);
 // reply.
 void ProcessFuseInit(fuse_session* session, std::span<char> message);
 
-// Offers this thread's later replies to `relay`, which may be nullptr.
-void SetReplyRelay(ReplyRelay* relay);
+// Makes libfuse write the messages of `session` to the FuseDevice of its FuseDispatcher.
+void RouteRepliesToDevice(fuse_session* session, int descriptor);
 
 }  // namespace hivefs

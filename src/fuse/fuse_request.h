@@ -9,6 +9,7 @@
 #include "fuse/coherence/kernel_notifier.h"
 #include "fuse/coherence/page_prefetcher.h"
 #include "fuse/coherence/stale_retry.h"
+#include "fuse/fuse_device.h"
 #include "fuse/write_intake.h"
 
 namespace hivefs {
@@ -16,6 +17,7 @@ namespace hivefs {
 // What all requests of one mount share.
 struct FuseContext {
   Environment& environment;
+  FuseDevice& device;
   Filesystem& filesystem;
   KernelNotifier& kernel_cache;
   StaleRetryHandler& stale_retries;

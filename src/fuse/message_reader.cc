@@ -50,13 +50,13 @@ bool FuseMessageReader::WarmWriteBuffer() {
   return warm_bytes_ < write_data_.size();
 }
 
-std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(int descriptor) {
+std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(FuseDevice& device) {
   const size_t overflow_offset = kWriteHeaderSize + write_data_.size();
   const std::array<iovec, 3> segments{
       {{message_.data(), kWriteHeaderSize},
        {write_data_.data(), write_data_.size()},
        {message_.data() + overflow_offset, message_.size() - overflow_offset}}};
-  if (readv(descriptor, segments.data(), segments.size()) < 0) return std::nullopt;
+  if (device.ReadMessage(segments) < 0) return std::nullopt;
 
   fuse_in_header header{};
   std::memcpy(&header, message_.data(), sizeof(header));

@@ -25,8 +25,8 @@ class FuseMessageReader {
 
   FuseMessageReader();
 
-  // Returns nullopt and sets errno if read(2) fails.
-  std::optional<Message> ReadMessage(int descriptor);
+  // Returns nullopt and sets errno if `device` has no message.
+  std::optional<Message> ReadMessage(FuseDevice& device);
   // Takes some of the next write's cache misses in advance. Returns true if more remain.
   bool WarmWriteBuffer();
 

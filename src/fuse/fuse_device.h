@@ -1,0 +1,37 @@
+#pragma once
+
+#include <sys/types.h>
+#include <sys/uio.h>
+
+#include <span>
+#include <vector>
+
+#include "async/future.h"
+#include "fuse/fuse_notification.h"
+
+namespace hivefs {
+
+// A FuseSession's only access to the kernel: /dev/fuse, or the simulator's model of the kernel.
+// Unless stated otherwise, methods are called on the main loop, and do not block it.
+class FuseDevice {
+ public:
+  virtual ~FuseDevice() = default;
+
+  // Like readv(2) of a non-blocking /dev/fuse.
+  virtual ssize_t ReadMessage(std::span<const iovec> segments) = 0;
+  // Follows EAGAIN from ReadMessage. It may complete spuriously.
+  virtual Future<> WaitUntilReadable() = 0;
+  // Like writev(2), for a reply or for a notification that takes no kernel lock. Thread-safe.
+  virtual ssize_t WriteMessage(std::span<const iovec> segments) = 0;
+  // Sends `notifications` in order, from another thread, and returns the errno of the last, or 0.
+  // Calls are not ordered, and one that waits for a kernel lock does not block the others.
+  virtual Future<int> SendNotifications(std::vector<FuseNotification> notifications) = 0;
+
+  // Hints for lower latency. RecordRequest precedes each request whose caller awaits the reply.
+  virtual void RecordRequest(uint64_t /*request_id*/, pid_t /*thread_id*/, size_t /*size*/) {}
+  virtual void RecordReply() {}
+  // True if a reply that WriteMessage has accepted may not have woken `thread_id` yet.
+  virtual bool IsDeliveringReply(pid_t /*thread_id*/) const { return false; }
+};
+
+}  // namespace hivefs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "fuse/fuse_device.h"
+#include "fuse/polling_policy.h"
+#include "fuse/reply_relay.h"
+#include "io/descriptor_watcher.h"
+#include "io/thread_pool.h"
+
+namespace hivefs {
+
+// An open /dev/fuse.
+class LinuxFuseDevice final : public FuseDevice {
+ public:
+  explicit LinuxFuseDevice(bool allows_polling);
+
+  // `descriptor` stays open until Detach.
+  void Attach(int descriptor);
+  // Requires IsIdle.
+  void Detach();
+  // True if no call of SendNotifications is in progress.
+  bool IsIdle() { return notifier_threads_.GetWorkCount() == 0; }
+
+  ssize_t ReadMessage(std::span<const iovec> segments) override;
+  Future<> WaitUntilReadable() override { return watcher_->WaitUntilReadable(); }
+  ssize_t WriteMessage(std::span<const iovec> segments) override;
+  Future<int> SendNotifications(std::vector<FuseNotification> notifications) override;
+  void RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) override;
+  void RecordReply() override;
+  bool IsDeliveringReply(pid_t thread_id) const override { return relay_.IsDelivering(thread_id); }
+
+ private:
+  const EventLoop& main_loop_ = EventLoop::GetCurrent();
+  int descriptor_ = -1;
+  std::optional<DescriptorWatcher> watcher_;  // Set from Attach until Detach.
+  PollingPolicy polling_;
+  ReplyRelay relay_;
+  ThreadPool notifier_threads_{"fuse-notifier", 16, ThreadPool::StallPolicy::kAddThread};
+};
+
+}  // namespace hivefs
