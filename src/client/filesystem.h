@@ -82,8 +82,10 @@ class Filesystem {
   Task<Result<std::string>> ReadSymlink(InodeId inode);
   Task<Result<std::string>> GetXattr(InodeId inode, std::string name);
   Task<Result<std::vector<std::string>>> ListXattrs(InodeId inode);
-  // setxattr and removexattr. A POSIX ACL keeps the mode in step.
-  Task<Status> ChangeXattr(Caller caller, InodeId inode, XattrChange change);
+  // setxattr and removexattr. A POSIX ACL keeps the mode in step. Only the kernel knows the
+  // caller's groups and capabilities, so it decides `clears_set_group_id`.
+  Task<Status> ChangeXattr(Caller caller, InodeId inode, XattrChange change,
+                           bool clears_set_group_id = false);
 
   // Regular files. `flags` are those of open(2). If another host has just created the name and
   // O_EXCL is not set, Create opens a file of the caller's user id. Otherwise it fails with

@@ -132,7 +132,8 @@ Task<Result<std::vector<std::string>>> Filesystem::ListXattrs(InodeId inode) {
   co_return names;
 }
 
-Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange change) {
+Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange change,
+                                     bool clears_set_group_id) {
   HostComponents& host = BeginOperation();
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host.reader.GetInode(inode));
   const Attributes& attributes = target->state.attributes;
@@ -143,11 +144,7 @@ Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange c
   } else if (!change.value) {
     change.condition = XattrCondition::kPresent;
   }
-  // As in chmod. A request carries no supplementary groups, so a directory keeps the bit.
-  if (change.name == kAccessAclName && change.value && caller.uid != 0 &&
-      caller.gid != attributes.gid && !target->directory) {
-    operation.permissions = attributes.mode & ALLPERMS & ~S_ISGID;
-  }
+  if (clears_set_group_id) operation.permissions = attributes.mode & ALLPERMS & ~S_ISGID;
   operation.xattrs.push_back(std::move(change));
   const uint32_t old_mode = attributes.mode;
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, std::move(operation), caller.interrupt));

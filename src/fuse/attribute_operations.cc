@@ -114,8 +114,8 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   request.DeclareChange(request.inode());
-  co_return co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
-                                                      std::move(change));
+  co_return co_await request.filesystem().ChangeXattr(
+      request.GetCaller(), request.inode(), std::move(change), request.extras().clears_set_id_bits);
 }
 
 Task<Status> HandleSetXattr(FuseRequest& request, const char* name, const char* value, size_t size,

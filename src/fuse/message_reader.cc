@@ -33,9 +33,22 @@ bool HasKillSetIdFlag(uint32_t opcode, const char* message) {
       const uint32_t fields = LoadArguments<fuse_setattr_in>(message).valid;
       return (fields & FATTR_KILL_SUIDGID) != 0 || fields == 0;
     }
+    case FUSE_SETXATTR:
+      return (LoadArguments<fuse_setxattr_in>(message).setxattr_flags &
+              FUSE_SETXATTR_ACL_KILL_SGID) != 0;
     default:
       return false;
   }
+}
+
+// libfuse parses a SETXATTR `message` without the fields that FUSE_SETXATTR_EXT adds.
+std::span<char> RemoveSetXattrExtension(fuse_in_header header, std::span<char> message) {
+  constexpr size_t kExtensionSize = sizeof(fuse_setxattr_in) - FUSE_COMPAT_SETXATTR_IN_SIZE;
+  const std::span<char> shortened = message.subspan(kExtensionSize);
+  std::memmove(shortened.data(), message.data(), sizeof(header) + FUSE_COMPAT_SETXATTR_IN_SIZE);
+  header.len = shortened.size();
+  std::memcpy(shortened.data(), &header, sizeof(header));
+  return shortened;
 }
 
 }  // namespace
@@ -71,6 +84,9 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(FuseDev
                 std::min(header.len - kWriteHeaderSize, write_data_.size()));
   }
   message.extras.clears_set_id_bits = HasKillSetIdFlag(header.opcode, message_.data());
+  if (header.opcode == FUSE_SETXATTR) {
+    message.bytes = RemoveSetXattrExtension(header, message.bytes);
+  }
   message.extras.reads_root_attributes =
       header.opcode == FUSE_GETATTR && header.nodeid == FUSE_ROOT_ID;
   message.extras.is_close = header.opcode == FUSE_FLUSH || header.opcode == FUSE_RELEASE;

@@ -1,10 +1,14 @@
-"""The kernel checks the current mode of a file, even if it discards replies with attributes."""
+"""Permissions follow remote changes, and the caller's supplementary groups."""
 
 import os
+import stat
+import struct
 import subprocess
 import sys
 
 import pytest
+
+from harness.commands import run_command
 
 OTHER_USER = 65534
 # Each line of input causes one open, as another user.
@@ -38,3 +42,23 @@ def test_open_follows_a_remote_chmod_of_an_open_and_resized_file(mounts, open_mo
                 os.fsync(writer.fileno())
                 opener.stdin.write(b"\n")
                 assert opener.stdout.readline() == expected
+
+
+@pytest.mark.parametrize("is_member", [False, True])
+def test_acl_keeps_the_set_group_id_bit_only_for_a_member_of_the_group(mounts, is_member):
+    local, remote = mounts
+    group_id = 4242
+    # The version, then the owner, group and other entries.
+    acl = struct.pack("<I" + 3 * "HHi", 2, 0x01, 7, -1, 0x04, 5, -1, 0x20, 0, -1)
+    (local / "file").touch()
+    (local / "directory").mkdir()
+    for name in ("file", "directory"):
+        os.chown(local / name, OTHER_USER, group_id)
+        os.chmod(local / name, 0o2755)
+        script = (
+            f"import os; os.setgroups({[group_id] if is_member else []}); "
+            f"os.setgid({OTHER_USER}); os.setuid({OTHER_USER}); "
+            f"os.setxattr({name!r}, 'system.posix_acl_access', {acl!r})"
+        )
+        run_command(sys.executable, "-I", "-c", script, cwd=local)
+        assert stat.S_IMODE((remote / name).stat().st_mode) == (0o2750 if is_member else 0o750)
