@@ -16,7 +16,13 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only -gdwarf-4")
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-find_program(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM)
+  # Without these settings, ccache does not cache files that use a precompiled header.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env
+    CCACHE_SLOPPINESS=pch_defines,time_macros,include_file_mtime,include_file_ctime ${CCACHE_PROGRAM})
+  add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:SHELL:-Xclang -fno-pch-timestamp>")
+endif()
 
 add_compile_options(-fno-omit-frame-pointer
   "$<$<COMPILE_LANGUAGE:CXX>:-Wall;-Wextra;-Werror;-Wno-missing-field-initializers>")
@@ -36,9 +42,11 @@ add_library(hivefs_core STATIC ${core_sources})
 target_include_directories(hivefs_core PUBLIC src)
 target_compile_definitions(hivefs_core PUBLIC HIVEFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(hivefs_core PUBLIC hivefs_dependencies)
+target_precompile_headers(hivefs_core PRIVATE src/base/precompiled.h)
 
 add_executable(hivefs ${cli_sources})
 target_link_libraries(hivefs PRIVATE hivefs_core)
+target_precompile_headers(hivefs PRIVATE src/base/precompiled.h <CLI/CLI.hpp>)
 if(NOT HIVEFS_SANITIZE)
   target_link_libraries(hivefs PRIVATE jemalloc)
 endif()
