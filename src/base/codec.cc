@@ -53,9 +53,10 @@ std::string Encoder::TakeString() && {
   return joined;
 }
 
-Decoder::Decoder(std::string_view input, const Buffer* source)
+Decoder::Decoder(std::string_view input, const Buffer* source, UnknownFields unknown_fields)
     : input_(input),
       source_(source),
+      unknown_fields_(unknown_fields),
       allocation_budget_(kMinAllocationBudget + (input.size() * kAllocationBytesPerInputByte)) {}
 
 void Decoder::Read(ChunkHash& hash) {
@@ -115,6 +116,14 @@ size_t Decoder::ReadElementCount(size_t element_size) {
   }
   allocation_budget_ -= count * element_size;
   return count;
+}
+
+void Decoder::SkipExtensions(uint64_t count) {
+  for (; count > 0 && error_ == nullptr; --count) {
+    const uint64_t length = ReadVarint();
+    if (length > 0 && unknown_fields_ == UnknownFields::kReject) SetError("unknown field");
+    ReadBytes(length);
+  }
 }
 
 void Decoder::SetError(const char* reason) {

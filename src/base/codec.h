@@ -11,10 +11,11 @@
 //   std::variant                      alternative index, value
 //   std::pair                         both values
 //   Status                            code; for an error also detail and message
+//   Extension                         length, encoded value; length 0 if absent
 //   any other aggregate               field count, fields in declaration order
 //
-// A schema evolves by appending fields and alternatives. Absent trailing fields keep their default
-// values; unknown ones are an error.
+// Declaration order is therefore the format. Absent trailing fields keep their default values. See
+// docs/formats/evolution.md for the changes that are allowed.
 
 #include <algorithm>
 #include <cstring>
@@ -28,9 +29,21 @@
 #include "base/buffer.h"
 #include "base/fields.h"
 #include "base/ids.h"
+#include "base/schema.h"
 #include "base/status.h"
 
 namespace hivefs {
+
+// A field that is appended to a type of the current wire version. Programs that do not know it can
+// skip it, and while it is absent, the struct's encoding is the same as without it.
+template <typename T>
+struct Extension : std::optional<T> {
+  using std::optional<T>::optional;
+};
+
+// What a Decoder does with an Extension that it does not know and that has a value. Replicas would
+// diverge if some skipped a part of a log entry or of a stored value.
+enum class UnknownFields : uint8_t { kReject, kSkip };
 
 class Encoder {
  public:
@@ -47,8 +60,12 @@ class Encoder {
     } else {
       static_assert(std::is_aggregate_v<T>, "the type has no encoding");
       VisitFields(value, [this](const auto&... fields) {
-        WriteVarint(sizeof...(fields));
-        (Write(fields), ...);
+        [[maybe_unused]] uint64_t index = 0;
+        uint64_t field_count = 0;
+        ((++index, field_count = IsAbsentExtension(fields) ? field_count : index), ...);
+        WriteVarint(field_count);
+        index = 0;
+        ((index++ < field_count ? Write(fields) : void()), ...);
       });
     }
   }
@@ -74,6 +91,12 @@ class Encoder {
     Write(value.has_value());
     if (value) Write(*value);
   }
+  template <typename T>
+  void Write(const Extension<T>& extension) {
+    Encoder encoder;
+    if (extension) encoder.Write(*extension);
+    Write(std::move(encoder).TakeString());
+  }
   template <typename... Alternatives>
   void Write(const std::variant<Alternatives...>& value) {
     WriteVarint(value.index());
@@ -89,6 +112,14 @@ class Encoder {
   std::string TakeString() &&;
 
  private:
+  template <typename T>
+  static bool IsAbsentExtension(const T& /*field*/) {
+    return false;
+  }
+  template <typename T>
+  static bool IsAbsentExtension(const Extension<T>& field) {
+    return !field.has_value();
+  }
   void WriteVarint(uint64_t value) {
     for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<char>(value | 0x80));
     bytes_.push_back(static_cast<char>(value));
@@ -108,11 +139,13 @@ class Encoder {
 class Decoder {
  public:
   // With `source`, of which `input` must be the view, Buffer fields are slices and not copies.
-  explicit Decoder(std::string_view input, const Buffer* source = nullptr);
+  explicit Decoder(std::string_view input, const Buffer* source = nullptr,
+                   UnknownFields unknown_fields = UnknownFields::kReject);
 
   template <typename T>
   void Read(T& value) {
     if constexpr (std::is_enum_v<T>) {
+      RecordSchema<T>();
       std::underlying_type_t<T> integer{};
       Read(integer);
       value = static_cast<T>(integer);
@@ -129,11 +162,12 @@ class Decoder {
       value = static_cast<T>(integer);
     } else {
       static_assert(std::is_aggregate_v<T>, "the type has no encoding");
+      RecordSchema<T>();
       VisitFields(value, [this](auto&... fields) {
         const uint64_t field_count = ReadVarint();
-        if (field_count > sizeof...(fields)) SetError("unknown field");
         [[maybe_unused]] uint64_t index = 0;
         ((index++ < field_count ? Read(fields) : void()), ...);
+        if (field_count > sizeof...(fields)) SkipExtensions(field_count - sizeof...(fields));
       });
     }
   }
@@ -170,6 +204,14 @@ class Decoder {
     value.reset();
     if (has_value) Read(value.emplace(T{}));
   }
+  template <typename T>
+  void Read(Extension<T>& extension) {
+    const uint64_t length = ReadVarint();
+    const size_t start_offset = offset_;
+    extension.reset();
+    if (length > 0) Read(extension.emplace(T{}));
+    if (offset_ - start_offset != length) SetError("wrong length of an extension");
+  }
   template <typename... Alternatives>
   void Read(std::variant<Alternatives...>& value) {
     const uint64_t selected_index = ReadVarint();
@@ -189,10 +231,12 @@ class Decoder {
   uint64_t ReadVarint();
   std::string_view ReadBytes(uint64_t length);
   size_t ReadElementCount(size_t element_size);
+  void SkipExtensions(uint64_t count);
   void SetError(const char* reason);
 
   std::string_view input_;
   const Buffer* source_;
+  UnknownFields unknown_fields_;
   size_t offset_ = 0;
   size_t allocation_budget_;  // Bounds the memory that a short input can make the decoder allocate.
   const char* error_ = nullptr;
@@ -218,8 +262,10 @@ BufferList EncodeToBuffers(const T& value) {
 }
 
 template <typename T>
-Result<T> Decode(std::string_view input, const Buffer* source = nullptr) {
-  Decoder decoder(input, source);
+Result<T> Decode(std::string_view input, const Buffer* source = nullptr,
+                 UnknownFields unknown_fields = UnknownFields::kReject) {
+  if constexpr (requires { std::variant_size<T>::value; }) RecordSchema<T>();
+  Decoder decoder(input, source, unknown_fields);
   T value{};
   decoder.Read(value);
   HIVEFS_TRY(decoder.CheckEnd());
@@ -230,6 +276,12 @@ Result<T> Decode(std::string_view input, const Buffer* source = nullptr) {
 template <typename T>
 Result<T> Decode(const Buffer& input) {
   return Decode<T>(input.view(), &input);
+}
+
+// The same for a request or a reply, whose sender may be a later version.
+template <typename T>
+Result<T> DecodeMessage(const Buffer& input) {
+  return Decode<T>(input.view(), &input, UnknownFields::kSkip);
 }
 
 }  // namespace hivefs

@@ -37,34 +37,34 @@ consteval size_t CountFields() {
 
 }  // namespace internal
 
-// Calls `visitor` with all fields of `value`, an aggregate with default-constructible fields and
-// no base class.
+// Returns `visitor` applied to all fields of `value`, an aggregate with default-constructible
+// fields and no base class.
 template <typename T, typename Visitor>
-void VisitFields(T& value, Visitor visitor) {
+constexpr auto VisitFields(T& value, Visitor visitor) {
   constexpr size_t kCount = internal::CountFields<std::remove_const_t<T>>();
   static_assert(kCount <= 20, "nest a struct: an aggregate is limited to 20 fields");
   // clang-format off
-  if constexpr (kCount == 0) { visitor(); }
-  if constexpr (kCount == 1) { auto& [a] = value; visitor(a); }
-  if constexpr (kCount == 2) { auto& [a,b] = value; visitor(a,b); }
-  if constexpr (kCount == 3) { auto& [a,b,c] = value; visitor(a,b,c); }
-  if constexpr (kCount == 4) { auto& [a,b,c,d] = value; visitor(a,b,c,d); }
-  if constexpr (kCount == 5) { auto& [a,b,c,d,e] = value; visitor(a,b,c,d,e); }
-  if constexpr (kCount == 6) { auto& [a,b,c,d,e,f] = value; visitor(a,b,c,d,e,f); }
-  if constexpr (kCount == 7) { auto& [a,b,c,d,e,f,g] = value; visitor(a,b,c,d,e,f,g); }
-  if constexpr (kCount == 8) { auto& [a,b,c,d,e,f,g,h] = value; visitor(a,b,c,d,e,f,g,h); }
-  if constexpr (kCount == 9) { auto& [a,b,c,d,e,f,g,h,i] = value; visitor(a,b,c,d,e,f,g,h,i); }
-  if constexpr (kCount == 10) { auto& [a,b,c,d,e,f,g,h,i,j] = value; visitor(a,b,c,d,e,f,g,h,i,j); }
-  if constexpr (kCount == 11) { auto& [a,b,c,d,e,f,g,h,i,j,k] = value; visitor(a,b,c,d,e,f,g,h,i,j,k); }
-  if constexpr (kCount == 12) { auto& [a,b,c,d,e,f,g,h,i,j,k,l] = value; visitor(a,b,c,d,e,f,g,h,i,j,k,l); }
-  if constexpr (kCount == 13) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m] = value; visitor(a,b,c,d,e,f,g,h,i,j,k,l,m); }
-  if constexpr (kCount == 14) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n] = value; visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n); }
-  if constexpr (kCount == 15) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o] = value; visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o); }
-  if constexpr (kCount == 16) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p] = value; visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p); }
-  if constexpr (kCount == 17) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q] = value; visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q); }
-  if constexpr (kCount == 18) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r] = value; visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r); }
-  if constexpr (kCount == 19) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r,s] = value; visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r,s); }
-  if constexpr (kCount == 20) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r,s,t] = value; visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r,s,t); }
+  if constexpr (kCount == 0) { return visitor(); }
+  if constexpr (kCount == 1) { auto& [a] = value; return visitor(a); }
+  if constexpr (kCount == 2) { auto& [a,b] = value; return visitor(a,b); }
+  if constexpr (kCount == 3) { auto& [a,b,c] = value; return visitor(a,b,c); }
+  if constexpr (kCount == 4) { auto& [a,b,c,d] = value; return visitor(a,b,c,d); }
+  if constexpr (kCount == 5) { auto& [a,b,c,d,e] = value; return visitor(a,b,c,d,e); }
+  if constexpr (kCount == 6) { auto& [a,b,c,d,e,f] = value; return visitor(a,b,c,d,e,f); }
+  if constexpr (kCount == 7) { auto& [a,b,c,d,e,f,g] = value; return visitor(a,b,c,d,e,f,g); }
+  if constexpr (kCount == 8) { auto& [a,b,c,d,e,f,g,h] = value; return visitor(a,b,c,d,e,f,g,h); }
+  if constexpr (kCount == 9) { auto& [a,b,c,d,e,f,g,h,i] = value; return visitor(a,b,c,d,e,f,g,h,i); }
+  if constexpr (kCount == 10) { auto& [a,b,c,d,e,f,g,h,i,j] = value; return visitor(a,b,c,d,e,f,g,h,i,j); }
+  if constexpr (kCount == 11) { auto& [a,b,c,d,e,f,g,h,i,j,k] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k); }
+  if constexpr (kCount == 12) { auto& [a,b,c,d,e,f,g,h,i,j,k,l] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k,l); }
+  if constexpr (kCount == 13) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k,l,m); }
+  if constexpr (kCount == 14) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n); }
+  if constexpr (kCount == 15) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o); }
+  if constexpr (kCount == 16) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p); }
+  if constexpr (kCount == 17) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q); }
+  if constexpr (kCount == 18) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r); }
+  if constexpr (kCount == 19) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r,s] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r,s); }
+  if constexpr (kCount == 20) { auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r,s,t] = value; return visitor(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r,s,t); }
   // clang-format on
 }
 

@@ -52,6 +52,8 @@ ChunkShard::ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Rep
 ChunkShard::~ChunkShard() { registry_.DetachShard(context_.id); }
 
 std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
+  const Result<ChunkCommand> decoded = Decode<ChunkCommand>(command);
+  if (!decoded.ok()) return UndecodableCommand{decoded.status()};
   ChunkIndex& index = context_.index;
   const auto batch = context_.copies.BeginBatch();
   std::visit(
@@ -66,7 +68,7 @@ std::any ChunkShard::Apply(uint64_t log_index, const Buffer& command) {
             for (const ChunkHash& hash : deleted) context_.copies.EraseChunk(hash);
             context_.node.AddToCounter(&ChunkStoreCounters::deleted_count, deleted.size());
           }},
-      *Decode<ChunkCommand>(command));
+      *decoded);
   return {};
 }
 

@@ -14,7 +14,9 @@ class ControlShard final : public StateMachine {
   }
 
   std::any Apply(uint64_t /*log_index*/, const Buffer& command) override {
-    return state_.ApplyCommand(command);
+    const Result<ControlCommand> decoded = Decode<ControlCommand>(command);
+    if (!decoded.ok()) return UndecodableCommand{decoded.status()};
+    return state_.ApplyCommand(*decoded);
   }
 
   void StartLeading() override {

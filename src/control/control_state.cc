@@ -9,8 +9,6 @@ namespace {
 
 // A map takes effect only if it is newer than the stored one. It may skip versions after the group
 // has lost its majority's disks, because it is derived from the leader's cached map.
-using ControlCommand = std::variant<ShardMap, GcProgress>;
-
 constexpr std::string_view kShardMapKey = "map";
 constexpr std::string_view kGcProgressKey = "gc";
 // Every initial node has this version as its seed, so it is not stored.
@@ -29,13 +27,12 @@ ControlState::ControlState(ShardRouter& router, Replica& replica)
   LoadFromStore();
 }
 
-bool ControlState::ApplyCommand(const Buffer& command) {
-  const ControlCommand decoded = *Decode<ControlCommand>(command);
-  if (const auto* map = std::get_if<ShardMap>(&decoded)) {
+bool ControlState::ApplyCommand(const ControlCommand& command) {
+  if (const auto* map = std::get_if<ShardMap>(&command)) {
     if (map->version <= map_version_) return false;
     replica_.GetStore().Put(kShardMapKey, EncodeToString(*map));
   } else {
-    replica_.GetStore().Put(kGcProgressKey, EncodeToString(std::get<GcProgress>(decoded)));
+    replica_.GetStore().Put(kGcProgressKey, EncodeToString(std::get<GcProgress>(command)));
   }
   LoadFromStore();
   return true;

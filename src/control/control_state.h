@@ -9,6 +9,8 @@
 
 namespace hivefs {
 
+using ControlCommand = std::variant<ShardMap, GcProgress>;
+
 // The replicated state of the control group: the shard map and the GC epoch. Each applied map goes
 // to the node's router, so the router of the leader has the current one.
 class ControlState {
@@ -16,7 +18,7 @@ class ControlState {
   ControlState(ShardRouter& router, Replica& replica);
 
   // Returns whether the command took effect.
-  bool ApplyCommand(const Buffer& command);
+  bool ApplyCommand(const ControlCommand& command);
   void LoadFromStore();
   const GcProgress& gc_progress() const { return gc_progress_; }
 

@@ -16,11 +16,12 @@ class MetadataShard final : public StateMachine {
     ServeRequests();
   }
 
-  std::any Apply(uint64_t log_index, const Buffer& command) override {
+  std::any Apply(uint64_t log_index, const Buffer& bytes) override {
+    const Result<Command> command = Decode<Command>(bytes);
+    if (!command.ok()) return UndecodableCommand{command.status()};
     state_.tables.BeginCommand(log_index);
-    std::any result =
-        std::visit([&](const auto& decoded) { return std::any(ApplyCommand(state_, decoded)); },
-                   *Decode<Command>(command));
+    std::any result = std::visit(
+        [&](const auto& decoded) { return std::any(ApplyCommand(state_, decoded)); }, *command);
     state_.tables.EndCommand();
     return result;
   }

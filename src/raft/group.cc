@@ -113,6 +113,7 @@ RaftReplicaStatus RaftGroup::GetStatus() const {
   RaftReplicaStatus status = core_.GetStatus();
   status.shard = shard_;
   status.applied_index = GetAppliedIndex();
+  status.has_undecodable_entry = has_undecodable_entry_;
   return status;
 }
 
@@ -124,7 +125,7 @@ template <typename Request>
 void RaftGroup::ServeMessages() {
   registrations_.push_back(services_.router.GetEndpoint().ServeRaw(
       shard_, Request::kMethod, [this](const Identity&, Buffer bytes) -> Task<Result<BufferList>> {
-        ReceiveMessage(HIVEFS_CO_TRY(Decode<Request>(bytes)).message);
+        ReceiveMessage(HIVEFS_CO_TRY(DecodeMessage<Request>(bytes)).message);
         co_return BufferList();
       }));
 }
@@ -191,7 +192,7 @@ void RaftGroup::RunStep() {
     leader_tasks_.Spawn(LoadAttachment(position));
   }
   ApplyCommittedEntries();
-  writer_.SetPaused(state_machine_->IsBacklogged());
+  writer_.SetPaused(IsStalled());
   if (!is_leading_ && led_term_ != 0 && stores_.applied().position.term == led_term_) {
     spdlog::info("node {} leads shard {} in term {}", services_.options.node, shard_, led_term_);
     ++services_.counters.election_count;
@@ -248,12 +249,16 @@ void RaftGroup::ApplyCommittedEntries() {
   uint64_t index = first_index;
   const TimePoint deadline = GetTime() + kApplyTimePerStep;
   for (uint64_t size = 0; index <= last_index && size < kApplyBytesPerStep; ++index) {
-    if (state_machine_->IsBacklogged() || GetTime() > deadline) break;
+    if (IsStalled() || GetTime() > deadline) break;
     const RaftEntry& entry = core_.log().GetEntry(index);
     size += sizeof(entry) + entry.command.size();
     std::any result;
     stores_.BeginApply();
     if (entry.type == RaftEntryType::kCommand) result = state_machine_->Apply(index, entry.command);
+    if (const auto* undecodable = std::any_cast<UndecodableCommand>(&result)) {
+      StopApplying(index, undecodable->error);
+      break;
+    }
     stores_.EndApply(index, entry);
     if (!proposals_.empty() && proposals_.front().index == index) {
       proposals_.front().result.SetValue(std::move(result));
@@ -263,7 +268,16 @@ void RaftGroup::ApplyCommittedEntries() {
   }
   core_.SetUnappliedCount(last_index - GetAppliedIndex());
   services_.counters.applied_entry_count += index - first_index;
-  if (index <= last_index && !state_machine_->IsBacklogged()) ScheduleStep();
+  if (index <= last_index && !IsStalled()) ScheduleStep();
+}
+
+void RaftGroup::StopApplying(uint64_t index, const Status& error) {
+  stores_.CancelApply();
+  has_undecodable_entry_ = true;
+  spdlog::error(
+      "shard {} on node {} has stopped before entry {} ({}): upgrade this node to the version of "
+      "the other nodes",
+      shard_, services_.options.node, index, error.message());
 }
 
 void RaftGroup::CompleteReadBarriers() {

@@ -76,6 +76,9 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   void SendMessages(std::vector<RaftMessage> messages);
   void EndLostLeadership();
   void ApplyCommittedEntries();
+  void StopApplying(uint64_t index, const Status& error);
+  // While true, no entry is applied or written to the log.
+  bool IsStalled() const { return has_undecodable_entry_ || state_machine_->IsBacklogged(); }
   void CompleteReadBarriers();
   void TrimLog();
   void AnnounceLinks();
@@ -98,6 +101,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
 
   uint64_t led_term_ = 0;  // 0 unless the core led at the last step.
   bool is_leading_ = false;
+  bool has_undecodable_entry_ = false;
   std::deque<Proposal> proposals_;
   uint64_t proposal_bytes_ = 0;
   std::deque<ReadBarrier> read_barriers_;

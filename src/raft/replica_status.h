@@ -44,6 +44,8 @@ struct RaftReplicaStatus {
   // This replica and others, together a majority, have empty or damaged disks. It waits until the
   // operator accepts the data loss.
   bool has_lost_majority = false;
+  // The replica has stopped before a committed entry that only a later version can apply.
+  bool has_undecodable_entry = false;
 };
 
 }  // namespace hivefs

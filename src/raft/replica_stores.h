@@ -29,6 +29,7 @@ class RaftReplicaStores {
 
   // The batch cannot be written between these two calls.
   void BeginApply() { is_applying_ = true; }
+  void CancelApply() { is_applying_ = false; }  // For an entry that has written nothing.
   void EndApply(uint64_t index, const RaftEntry& entry);
   void PutCheckpoint(std::string_view checkpoint);
   // Ends the batch. The caller writes it, on any thread.

@@ -87,6 +87,12 @@ struct SnapshotPart {
 };
 using SnapshotPartSource = absl::AnyInvocable<SnapshotPart(uint64_t target_size)>;
 
+// The result of Apply for a command that it cannot decode, and that has therefore changed nothing.
+// The replica then stops before that entry until the node restarts, normally with a later version.
+struct UndecodableCommand {
+  Status error;
+};
+
 // A replicated service. It is constructed on the state of some applied index, and destroyed before
 // its Replica.
 class StateMachine {

@@ -100,7 +100,7 @@ class RpcEndpoint {
   [[nodiscard]] std::unique_ptr<HandlerRegistration> Serve(ShardId shard, Handler handler) {
     return ServeRaw(shard, Request::kMethod,
                     [handler](const Identity& caller, Buffer bytes) -> Task<Result<BufferList>> {
-                      Request request = HIVEFS_CO_TRY(Decode<Request>(bytes));
+                      Request request = HIVEFS_CO_TRY(DecodeMessage<Request>(bytes));
                       const Result<typename Request::Reply> reply =
                           co_await handler(caller, std::move(request));
                       if (!reply.ok()) co_return reply.status();
@@ -111,7 +111,7 @@ class RpcEndpoint {
   template <typename Reply>
   static Task<Result<Reply>> DecodeReply(Task<Result<Buffer>> call) {
     const Buffer bytes = HIVEFS_CO_TRY(co_await call);
-    co_return Decode<Reply>(bytes);
+    co_return DecodeMessage<Reply>(bytes);
   }
 };
 

@@ -1,5 +1,6 @@
 #include "base/codec.h"
 
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
@@ -37,6 +38,44 @@ NewSchema MakeSample() {
 
 TEST(CodecTest, RoundTripsEveryType) {
   EXPECT_EQ(*Decode<NewSchema>(EncodeToString(MakeSample())), MakeSample());
+}
+
+TEST(CodecTest, MatchesTheGoldenBytesOfEveryType) {
+  NewSchema sample = MakeSample();
+  sample.payload = Buffer::FromString("p");
+  EXPECT_EQ(absl::BytesToHexString(EncodeToString(sample)),
+            "07010909ffffffffffffffffff01"
+            "03010201ffffffff0f0102036100620000"
+            "010178000000000000e03f"
+            "0102030000000000000000000000000000000000000000000000000000000000"
+            "0170");
+  EXPECT_EQ(absl::BytesToHexString(
+                EncodeToString(std::pair(Status(), Status(ErrorCode::kErrno, "m", 300)))),
+            "0001ac02016d");
+}
+
+struct ExtendedSchema {
+  std::optional<int32_t> delta;
+  InodeId inode;
+  Extension<uint64_t> limit;
+  Extension<std::vector<std::string>> names;
+};
+
+TEST(CodecTest, AbsentExtensionsLeaveTheEncodingUnchanged) {
+  EXPECT_EQ(EncodeToString(ExtendedSchema{1, InodeId{2}}),
+            EncodeToString(OldSchema{1, InodeId{2}}));
+}
+
+TEST(CodecTest, SkipsUnknownExtensionsOnlyInMessages) {
+  const ExtendedSchema element{1, InodeId{2}, {}, std::vector<std::string>{"a"}};
+  const Buffer bytes = EncodeToBuffer(std::vector{element, element});
+  EXPECT_EQ(absl::BytesToHexString(EncodeToString(element)), "040102020003010161");
+  EXPECT_EQ(*DecodeMessage<std::vector<OldSchema>>(bytes),
+            std::vector(2, OldSchema{1, InodeId{2}}));
+  EXPECT_FALSE(Decode<std::vector<OldSchema>>(bytes).ok());
+  const ExtendedSchema decoded = Decode<std::vector<ExtendedSchema>>(bytes)->at(1);
+  EXPECT_FALSE(decoded.limit.has_value());
+  EXPECT_EQ(*decoded.names, *element.names);
 }
 
 TEST(CodecTest, SharesLargeBuffers) {

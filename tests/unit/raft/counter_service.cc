@@ -25,6 +25,9 @@ uint64_t CounterService::ReadValue() {
 }
 
 std::any CounterService::Apply(uint64_t log_index, const Buffer& command) {
+  if (history_.outdated_processes.contains(process_.name())) {
+    return UndecodableCommand{{ErrorCode::kCorruption, "unknown field"}};
+  }
   ShardStore& store = replica_.GetStore();
   const uint64_t value = ReadValue() + 1;
   store.Put(kValueKey, std::to_string(value));

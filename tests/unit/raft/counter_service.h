@@ -18,6 +18,7 @@ struct CounterHistory {
     std::string leader_name;
   };
 
+  std::set<std::string> outdated_processes;  // They can decode no command.
   bool is_load_enabled = true;
   Duration request_interval = 20ms;
   std::map<ShardId, Shard> shards;

@@ -79,6 +79,25 @@ class RaftHostTest : public SimulationTest {
   std::unique_ptr<RaftTestCluster> cluster_;
 };
 
+TEST_F(RaftHostTest, ReplicasStopAtAnUndecodableEntryAndResumeAfterAnUpgrade) {
+  StartCluster();
+  ASSERT_TRUE(WaitForIncrements(10));
+  const uint32_t leader = cluster_->GetStatus(1).leader.value;
+  const std::vector<uint32_t> followers = {(leader % 3) + 1, ((leader + 1) % 3) + 1};
+  history_.outdated_processes.insert(GetProcess(followers[0]).name());
+  EXPECT_TRUE(WaitForIncrements(10));
+  history_.outdated_processes.insert(GetProcess(followers[1]).name());
+  simulator_.RunFor(10s);
+  for (const uint32_t node : followers) {
+    EXPECT_TRUE(cluster_->GetStatus(node).has_undecodable_entry);
+    GetProcess(node).CutPower();
+    history_.outdated_processes.erase(GetProcess(node).name());
+    cluster_->StartNode(node);
+  }
+  EXPECT_TRUE(WaitForIncrements(10));
+  for (const uint32_t node : followers) ExpectCatchUp(node);
+}
+
 TEST_F(RaftHostTest, ElectsPreferredLeaders) {
   StartCluster({.node_count = 5, .shard_count = 20});
   for (uint32_t shard = 1; shard <= 20; ++shard) {
