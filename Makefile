@@ -62,9 +62,8 @@ thread-sanitizer-test: configure
 	scripts/run-unit-tests build-thread/io_tests
 	HIVEFS_PROGRAM=build-thread/hivefs $(PYTEST) -m sanitized
 
-lint: configure
-	@scripts/install-packages scripts/lint-packages.txt scripts/test-packages.txt
-	@ninja -C build build.ninja
+lint: build-tests
+	@scripts/install-packages scripts/lint-packages.txt
 	scripts/lint
 
 clean:
