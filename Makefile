@@ -6,7 +6,7 @@ export JOBS
 PYTEST := /usr/bin/python3 -m pytest --numprocesses=auto
 SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -gline-tables-only"
 
-.PHONY: all configure demo test build-tests unit-test simulation-test system-test
+.PHONY: all configure demo test build-tests unit-test simulation-test system-test kernel-test
 .PHONY: mutation-test model-check fuzz address-sanitizer-test thread-sanitizer-test lint clean
 .NOTPARALLEL:
 
@@ -35,6 +35,9 @@ simulation-test: build-tests
 
 system-test: build-tests
 	$(PYTEST)
+
+kernel-test: build-tests
+	scripts/emulation/run $(PYTEST) -m kernel
 
 mutation-test: build-tests
 	scripts/check-mutations
