@@ -21,8 +21,9 @@ struct HostComponents;
 // belongs to the main loop. Status::ToErrno gives an application's error.
 //
 // The caller checks permissions, clears set-ID bits at writes, and serializes changes of one
-// directory as the kernel does. An operation is cancelled only just before the Filesystem is
-// destroyed. Destruction without Shutdown equals a crash of the process.
+// directory as the kernel does. One that its InterruptFlag has cancelled changes nothing, and needs
+// no serialization. An operation's task is destroyed only just before the Filesystem. Destruction
+// without Shutdown equals a crash of the process.
 //
 // Inode ids are never reused, so there are no lookup counts. One that no longer exists gives
 // ESTALE.
@@ -55,11 +56,12 @@ class Filesystem {
                                     uint64_t device = 0);
   Task<Result<EntryReply>> MakeSymlink(Caller caller, InodeId parent, std::string name,
                                        std::string target);
-  Task<Result<EntryReply>> Link(InodeId inode, InodeId parent, std::string name);
-  Task<Status> Unlink(InodeId parent, std::string name);
-  Task<Status> RemoveDirectory(InodeId parent, std::string name);
+  Task<Result<EntryReply>> Link(InodeId inode, InodeId parent, std::string name,
+                                InterruptFlag interrupt = nullptr);
+  Task<Status> Unlink(InodeId parent, std::string name, InterruptFlag interrupt = nullptr);
+  Task<Status> RemoveDirectory(InodeId parent, std::string name, InterruptFlag interrupt = nullptr);
   Task<Status> Rename(InodeId parent, std::string name, InodeId new_parent, std::string new_name,
-                      RenameMode mode = RenameMode::kReplace);
+                      RenameMode mode = RenameMode::kReplace, InterruptFlag interrupt = nullptr);
   // Lists up to `max_count` entries after `cookie` (0 at the start), dot names included. An empty
   // result is the end. Directories need no handle, and the kernel must not cache listings.
   Task<Result<std::vector<ListedEntry>>> ReadDirectory(InodeId directory, uint64_t cookie,
@@ -108,11 +110,12 @@ class Filesystem {
   Task<> Release(FileHandleId handle);
   Task<Status> Sync(FileHandleId handle);
   // `mode` has the FALLOC_FL_ flags.
-  Task<Status> Allocate(FileHandleId handle, int mode, uint64_t offset, uint64_t length);
+  Task<Status> Allocate(FileHandleId handle, int mode, uint64_t offset, uint64_t length,
+                        InterruptFlag interrupt = nullptr);
   // `whence` is SEEK_DATA or SEEK_HOLE.
   Task<Result<uint64_t>> Seek(FileHandleId handle, uint64_t offset, int whence);
   // Returns the number of bytes copied.
-  Task<Result<uint64_t>> CopyFileRange(CopyRange range);
+  Task<Result<uint64_t>> CopyFileRange(CopyRange range, InterruptFlag interrupt = nullptr);
 
   // Locks. TestLock returns a conflicting lock, whose pid is 0 if it is on another host.
   Task<Result<std::optional<FileLock>>> TestLock(FileHandleId handle, FileLock lock);

@@ -65,11 +65,12 @@ Task<Status> Filesystem::Flush(FileHandleId handle, uint64_t lock_owner) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
   const HostInodePointer inode = file->inode;
   file->expects_flush = false;
+  const uint64_t last_grant_number = host_->locks.last_grant_number();
   Status status;
   // A read-only handle may have created the file, but it does not sync for another writer.
   if (file->is_writable || !inode->HasWritableHandle()) status = co_await host_->io.Sync(inode);
   if (inode->has_locks || file->uses_locks) {
-    HIVEFS_CO_TRY(co_await host_->locks.CloseDescriptor(file, lock_owner));
+    HIVEFS_CO_TRY(co_await host_->locks.CloseDescriptor(file, lock_owner, last_grant_number));
   }
   co_return status;
 }
@@ -86,9 +87,10 @@ Task<Status> Filesystem::Sync(FileHandleId handle) {
   co_return co_await host_->io.Sync(file->inode);
 }
 
-Task<Status> Filesystem::Allocate(FileHandleId handle, int mode, uint64_t offset, uint64_t length) {
+Task<Status> Filesystem::Allocate(FileHandleId handle, int mode, uint64_t offset, uint64_t length,
+                                  InterruptFlag interrupt) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
-  co_return co_await host_->io.Allocate(file, mode, offset, length);
+  co_return co_await host_->io.Allocate(file, mode, offset, length, interrupt);
 }
 
 Task<Result<uint64_t>> Filesystem::Seek(FileHandleId handle, uint64_t offset, int whence) {
@@ -97,12 +99,13 @@ Task<Result<uint64_t>> Filesystem::Seek(FileHandleId handle, uint64_t offset, in
   co_return co_await content->Seek(offset, whence);
 }
 
-Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range) {
+Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range, InterruptFlag interrupt) {
   HandleTable& handles = BeginOperation().handles;
   const OpenFilePointer source = HIVEFS_CO_TRY(handles.GetFile(range.source));
   const OpenFilePointer destination = HIVEFS_CO_TRY(handles.GetFile(range.destination));
   co_return co_await host_->io.Clone(source, destination,
-                                     {range.source_offset, range.destination_offset, range.length});
+                                     {range.source_offset, range.destination_offset, range.length},
+                                     interrupt);
 }
 
 Task<> Filesystem::UpdateLockedFile(InodeId inode) {

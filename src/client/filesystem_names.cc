@@ -21,8 +21,8 @@ Task<Result<CreateReply>> CreateInode(HostComponents& host, Caller caller,
   operation.uid = caller.uid;
   operation.gid = caller.gid;
   operation.time = host.context.GetWallTime();
-  const HostInodePointer inode =
-      HIVEFS_CO_TRY(co_await host.names.Create(operation, caller.umask, open_flags.has_value()));
+  const HostInodePointer inode = HIVEFS_CO_TRY(co_await host.names.Create(
+      operation, caller.umask, open_flags.has_value(), caller.interrupt));
   CreateReply reply{host.reader.MakeEntryReply(*parent, operation.name, inode.get())};
   if (open_flags) reply.file = host.handles.OpenNewFile(inode, *open_flags);
   co_return reply;
@@ -125,29 +125,33 @@ Task<Result<CreateReply>> Filesystem::Create(Caller caller, InodeId parent, std:
   co_return Status::FromErrno(ESTALE);
 }
 
-Task<Result<EntryReply>> Filesystem::Link(InodeId inode, InodeId parent, std::string name) {
+Task<Result<EntryReply>> Filesystem::Link(InodeId inode, InodeId parent, std::string name,
+                                          InterruptFlag interrupt) {
   HostComponents& host = BeginOperation();
   const HostInodePointer directory = HIVEFS_CO_TRY(co_await host.reader.GetKnownDirectory(parent));
   const LinkOperation operation{parent, name, inode, host.context.GetWallTime()};
-  const HostInodePointer target = HIVEFS_CO_TRY(co_await host.names.Link(operation));
+  const HostInodePointer target = HIVEFS_CO_TRY(co_await host.names.Link(operation, interrupt));
   co_return host.reader.MakeEntryReply(*directory, name, target.get());
 }
 
-Task<Status> Filesystem::Unlink(InodeId parent, std::string name) {
+Task<Status> Filesystem::Unlink(InodeId parent, std::string name, InterruptFlag interrupt) {
   return BeginOperation().names.Unlink(
-      {parent, std::move(name), /*is_directory=*/false, host_->context.GetWallTime()});
+      {parent, std::move(name), /*is_directory=*/false, host_->context.GetWallTime()},
+      std::move(interrupt));
 }
 
-Task<Status> Filesystem::RemoveDirectory(InodeId parent, std::string name) {
+Task<Status> Filesystem::RemoveDirectory(InodeId parent, std::string name,
+                                         InterruptFlag interrupt) {
   return BeginOperation().names.Unlink(
-      {parent, std::move(name), /*is_directory=*/true, host_->context.GetWallTime()});
+      {parent, std::move(name), /*is_directory=*/true, host_->context.GetWallTime()},
+      std::move(interrupt));
 }
 
 Task<Status> Filesystem::Rename(InodeId parent, std::string name, InodeId new_parent,
-                                std::string new_name, RenameMode mode) {
+                                std::string new_name, RenameMode mode, InterruptFlag interrupt) {
   HostContext& context = BeginOperation().context;
   const RenameOperation operation{parent, name, new_parent, new_name, mode, context.GetWallTime()};
-  HIVEFS_CO_TRY(co_await host_->names.Rename(operation));
+  HIVEFS_CO_TRY(co_await host_->names.Rename(operation, interrupt));
 
   const auto inherit_name = [&](InodeId directory, const std::string& entry, NameGrant grant) {
     const HostInodePointer inode = context.inodes.Find(directory);

@@ -2,13 +2,13 @@
 
 // The parameters and results of Filesystem.
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "async/interrupt.h"
 #include "async/task.h"
 #include "chunking/parameters.h"
 #include "protocol/operations.h"
@@ -32,10 +32,6 @@ struct FilesystemOptions {
 
 // An open file.
 using FileHandleId = Id<struct FileHandleIdTag>;
-
-// Set from any thread. A wait for a lock or for another host's ownership, which has changed
-// nothing, then ends with EINTR within about a second. Other work ignores it.
-using InterruptFlag = std::shared_ptr<std::atomic<bool>>;
 
 // The process that makes a request. The kernel has checked its permissions.
 struct Caller {

@@ -63,7 +63,6 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
 
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
   Filesystem& filesystem = request.filesystem();
-  request.DeclareChange(request.inode());
   if (request.extras().clears_set_id_bits && !change.permissions) {
     const AttributeReply current =
         HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode()));
@@ -113,7 +112,6 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
-  request.DeclareChange(request.inode());
   co_return co_await request.filesystem().ChangeXattr(
       request.GetCaller(), request.inode(), std::move(change), request.extras().clears_set_id_bits);
 }

@@ -54,7 +54,6 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   if (MountAccess::IsOwnThread(request.thread_id())) co_return ReplyBorrowedHandle(request);
   Filesystem& filesystem = request.filesystem();
   const int flags = file.info.flags;
-  if ((flags & O_TRUNC) != 0) request.DeclareChange(request.inode());
   const OpenReply reply =
       HIVEFS_CO_TRY(co_await filesystem.Open(request.GetCaller(), request.inode(), flags));
   Status status;
@@ -68,7 +67,6 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
 
 Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
-  request.DeclareChange(request.inode(), name);
   const CreateReply reply = HIVEFS_CO_TRY(co_await request.context().stale_retries.Create(
       request.thread_id(), request.GetCaller(), request.inode(), std::move(name), mode,
       file.info.flags));
@@ -103,8 +101,7 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
   WriteFlags flags{.open_flags = file.info.flags,
                    .is_writeback = file.info.writepage != 0,
                    .get_append_flag = [&request] { return GetAppendFlag(request.thread_id()); },
-                   .interrupt = request.GetCaller().interrupt};
-  request.DeclareChange(request.inode());
+                   .interrupt = request.GetInterrupt()};
   Semaphore::Permit append_lock;
   if (!flags.is_writeback) {
     append_lock = HIVEFS_CO_TRY(
@@ -127,6 +124,7 @@ Task<Status> HandleRelease(FuseRequest& request, FuseFile file) {
   request.ReplyErrno(0);
   if ((file.info.fh & kBorrowedHandleBit) != 0) co_return Status();
   request.context().page_prefetcher.RemoveHandle(file.GetHandle(), request.inode());
+  co_await request.context().handle_users.WaitForOtherUsers(file.GetHandle());
   co_await request.filesystem().Release(file.GetHandle());
   co_return Status();
 }
@@ -137,8 +135,8 @@ Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) 
 
 Task<Status> HandleAllocate(FuseRequest& request, int mode, off_t offset, off_t length,
                             FuseFile file) {
-  request.DeclareChange(request.inode());
-  co_return co_await request.filesystem().Allocate(file.GetHandle(), mode, offset, length);
+  co_return co_await request.filesystem().Allocate(file.GetHandle(), mode, offset, length,
+                                                   request.GetInterrupt());
 }
 
 // Returns the first block from `offset` on that has no data, or else `size`.
@@ -173,13 +171,13 @@ Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseF
 }
 
 Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseFile source,
-                             fuse_ino_t destination_inode, uint64_t destination_offset,
+                             fuse_ino_t /*destination_inode*/, uint64_t destination_offset,
                              FuseFile destination, size_t length, int /*flags*/) {
   constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
-  request.DeclareChange(InodeId{destination_inode});
   const uint64_t copied_bytes = HIVEFS_CO_TRY(co_await request.filesystem().CopyFileRange(
       {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset,
-       std::min<uint64_t>(length, kMaxLength)}));
+       std::min<uint64_t>(length, kMaxLength)},
+      request.GetInterrupt()));
   request.SendReply(fuse_reply_write, copied_bytes);
   co_return Status();
 }

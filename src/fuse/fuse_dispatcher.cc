@@ -2,22 +2,36 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "async/wait.h"
-#include "fuse/thread_state.h"
 
 namespace hivefs {
 namespace {
 
 // The kernel sends one interrupt for the first signal, and none for a later SIGKILL.
-constexpr Duration kKillCheckInterval = 200ms;
+constexpr Duration kCallerCheckInterval = 200ms;
+constexpr Duration kScanDelay = 100ms;
 constexpr Duration kSlowRequestAge = 200ms;
+// Longer than a failover, so that a signal that may be handled causes EINTR only in an outage.
+constexpr Duration kUnknownSignalTimeout = 5s;
 
-// umount(8) examines its target first, and continues after an error.
-bool MayKeepWaiting(FuseRequest& request) {
-  return !IsThreadKilled(request.thread_id()) &&
-         !(request.extras().reads_root_attributes && IsUnmountProgram(request.thread_id()));
+// The kernel may send no interrupt for the close of an exit, and umount(8) has no signal.
+bool NeedsCallerCheck(FuseRequest& request) {
+  return request.IsInterrupted() || request.extras().is_close ||
+         request.extras().reads_root_attributes;
+}
+
+bool ShouldCancel(FuseRequest& request, CallerState caller) {
+  switch (caller) {
+    case CallerState::kDying:
+      return true;
+    case CallerState::kUnmounting:  // It examines its target first, and continues after an error.
+      return request.extras().reads_root_attributes;
+    case CallerState::kUnknown:
+      return request.IsInterrupted() && request.arrival_time() + kUnknownSignalTimeout <= GetTime();
+    case CallerState::kAlive:
+      break;
+  }
+  return false;
 }
 
 }  // namespace
@@ -26,9 +40,8 @@ std::unique_ptr<FuseRequest> FuseDispatcher::CreateRequest(fuse_req_t request, I
   auto created =
       std::make_unique<FuseRequest>(context_, request, inode, std::exchange(extras_, {}));
   const auto handle_interrupt = [](fuse_req_t interrupted, void* target) {
-    static_cast<FuseRequest*>(target)->SetInterrupted();
-    static_cast<FuseDispatcher*>(fuse_req_userdata(interrupted))
-        ->WatchCaller(*static_cast<FuseRequest*>(target));
+    static_cast<FuseRequest*>(target)->GetInterrupt()->RecordSignal();
+    static_cast<FuseDispatcher*>(fuse_req_userdata(interrupted))->StartRequestScan();
   };
   fuse_req_interrupt_func(request, handle_interrupt, created.get());
   return created;
@@ -40,9 +53,10 @@ void FuseDispatcher::StartHandler(std::unique_ptr<FuseRequest> request, Task<Sta
 
 std::vector<pid_t> FuseDispatcher::ListDelayedCallers() const {
   std::vector<pid_t> callers;
-  for (const auto& [request, is_started] : running_) {
-    if (!request->IsAnswered() && request->arrival_time() + kSlowRequestAge < GetTime()) {
-      callers.push_back(request->thread_id());
+  for (const auto& [request_number, running] : running_) {
+    const FuseRequest& request = *running.request;
+    if (!request.IsAnswered() && request.arrival_time() + kSlowRequestAge < GetTime()) {
+      callers.push_back(request.thread_id());
     }
   }
   return callers;
@@ -50,69 +64,59 @@ std::vector<pid_t> FuseDispatcher::ListDelayedCallers() const {
 
 void FuseDispatcher::RefuseRequests() {
   is_refusing_ = true;
-  for (const auto& [request, is_started] : running_) request->ReplyErrno(ENOTCONN);
+  for (const auto& [request_number, running] : running_) {
+    running.request->GetInterrupt()->RequestCancellation();
+    running.request->ReplyErrno(ENOTCONN);
+  }
 }
 
 Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler) {
-  running_[request.get()] = false;
+  const auto entry = running_.emplace_hint(running_.end(), ++last_request_number_,
+                                           RunningRequest{.request = request.get()});
   const size_t write_size = request->extras().write_data.size();
   context_.write_intake.BeginWrite(write_size);
-  // A close runs even if it has been answered. The kernel sends no interrupt for that of an exit.
-  const auto is_needed = [&] { return request->extras().is_close || !request->IsAnswered(); };
-  if (request->extras().is_close || request->extras().reads_root_attributes) WatchCaller(*request);
-  while (is_needed() && IsBlocked(*request)) co_await unblocked_.Wait();
-  if (is_needed()) {
-    running_[request.get()] = true;
-    const Status status = co_await handler;
-    if (status.ToErrno() == EIO) spdlog::error("inode {}: {}", request->inode(), status.message());
-    request->ReplyErrno(status.ToErrno());
-    on_reply_();
-  }
+  if (NeedsCallerCheck(*request)) StartRequestScan();
+  const Status status = co_await handler;
+  if (status.ToErrno() == EIO) spdlog::error("inode {}: {}", request->inode(), status.message());
+  request->ReplyErrno(status.ToErrno());
+  on_reply_();
   context_.write_intake.EndWrite(write_size);
-  running_.erase(request.get());
-  watched_.erase(request.get());
-  if (abandoned_.erase(request.get()) != 0) co_await InvalidateChanges(*request);
+  running_.erase(entry);
 }
 
-bool FuseDispatcher::IsBlocked(FuseRequest& request) const {
-  return std::ranges::any_of(abandoned_, [&](const FuseRequest* abandoned) {
-    // A handle must outlive the requests that use it.
-    if (request.extras().is_close && abandoned->inode() == request.inode()) return true;
-    return std::ranges::any_of(abandoned->changes(), [&](const FuseChange& change) {
-      return change.inode == request.inode() ||
-             std::ranges::count(request.changes(), change.inode, &FuseChange::inode) != 0;
-    });
-  });
+FuseRequest* FuseDispatcher::FindUnansweredRequest(uint64_t request_number) const {
+  const auto found = running_.find(request_number);
+  if (found == running_.end() || found->second.request->IsAnswered()) return nullptr;
+  return found->second.request;
 }
 
-void FuseDispatcher::WatchCaller(FuseRequest& request) {
-  watched_.try_emplace(&request, GetTime() + kKillCheckInterval);
-  if (!std::exchange(is_watching_callers_, true)) tasks_.Spawn(AnswerKilledCallers());
+// Most requests end before the scan, so they share its timer and need no task of their own.
+void FuseDispatcher::StartRequestScan() {
+  if (!std::exchange(is_scan_pending_, true)) tasks_.Spawn(ScanRequests());
 }
 
-Task<> FuseDispatcher::AnswerKilledCallers() {
-  while (!watched_.empty()) {
-    co_await SleepFor(kKillCheckInterval);
-    for (const auto& [request, deadline] : watched_) {
-      if (request->IsAnswered() || GetTime() < deadline || MayKeepWaiting(*request)) continue;
-      if (running_.at(request)) abandoned_.insert(request);
-      request->ReplyErrno(EINTR);
-      unblocked_.NotifyAll();  // Ends the request if its handler has not started.
+Task<> FuseDispatcher::ScanRequests() {
+  co_await SleepFor(kScanDelay);
+  is_scan_pending_ = false;
+  for (auto& [request_number, running] : running_) {
+    if (NeedsCallerCheck(*running.request) && !std::exchange(running.is_watched, true)) {
+      tasks_.Spawn(WatchCaller(request_number));
     }
   }
-  is_watching_callers_ = false;
 }
 
-Task<> FuseDispatcher::InvalidateChanges(const FuseRequest& request) {
-  // The invalidations may wait for the blocked requests.
-  for (const FuseChange& change : request.changes()) {
-    context_.kernel_cache.InvalidateAttributes(change.inode);
-  }
-  unblocked_.NotifyAll();
-  for (const FuseChange& change : request.changes()) {
-    co_await (change.name.empty()
-                  ? context_.kernel_cache.InvalidatePages(change.inode, 0, 0)
-                  : context_.kernel_cache.InvalidateEntries(change.inode, {change.name}));
+Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
+  const pid_t thread_id = running_.at(request_number).request->thread_id();
+  while (true) {
+    co_await SleepFor(kCallerCheckInterval);
+    if (FindUnansweredRequest(request_number) == nullptr) co_return;
+    const CallerState caller = co_await context_.environment.RunOnWorker(
+        [probe_caller = probe_caller_, thread_id] { return probe_caller(thread_id); });
+    FuseRequest* request = FindUnansweredRequest(request_number);
+    if (request == nullptr) co_return;
+    InterruptState& interrupt = *request->GetInterrupt();
+    if (ShouldCancel(*request, caller)) interrupt.RequestCancellation();
+    if (interrupt.IsCancelled()) request->ReplyErrno(EINTR);
   }
 }
 

@@ -1,25 +1,28 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
+#include <map>
 #include <memory>
 
-#include "async/notifier.h"
 #include "async/task_scope.h"
+#include "fuse/caller_state.h"
 #include "fuse/fuse_request.h"
 
 namespace hivefs {
 
 // Runs the handler of each request as a task of the main loop, and handles interrupts.
 //
-// The kernel makes even a killed process wait for its reply. So a request whose process is dying is
-// answered at once, while its handler runs on. Until that ends, later requests on the inodes that
-// it changes wait here, as they would have waited for the kernel's inode lock.
+// The kernel makes even a killed process wait for its reply. So the request of a dying caller is
+// cancelled and answered with EINTR, unless it has begun to commit (async/interrupt.h). From then
+// on the reply waits for the outcome: no change follows the end of its process, and the kernel
+// holds its locks during every change.
+//
+// A close, a sync and an unlock have no commit point. They finish although they are cancelled.
 class FuseDispatcher {
  public:
-  FuseDispatcher(FuseContext context, Callback on_reply)
-      : context_(context), on_reply_(std::move(on_reply)) {}
+  FuseDispatcher(FuseContext context, Callback on_reply, CallerProbe probe_caller = ReadCallerState)
+      : context_(std::move(context)),
+        on_reply_(std::move(on_reply)),
+        probe_caller_(std::move(probe_caller)) {}
 
   FuseContext& context() { return context_; }
   // Applies to the next CreateRequest.
@@ -29,25 +32,30 @@ class FuseDispatcher {
   void StartHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler);
 
   std::vector<pid_t> ListDelayedCallers() const;
-  // Answers all running and later requests with ENOTCONN. Running handlers continue.
+  // Answers all running and later requests with ENOTCONN, and cancels those that it can.
   void RefuseRequests();
 
  private:
+  struct RunningRequest {
+    FuseRequest* request = nullptr;
+    bool is_watched = false;
+  };
+
   Task<> RunHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler);
-  bool IsBlocked(FuseRequest& request) const;
-  void WatchCaller(FuseRequest& request);
-  Task<> AnswerKilledCallers();
-  Task<> InvalidateChanges(const FuseRequest& request);
+  // Returns nullptr if the request has been answered.
+  FuseRequest* FindUnansweredRequest(uint64_t request_number) const;
+  void StartRequestScan();
+  Task<> ScanRequests();
+  Task<> WatchCaller(uint64_t request_number);
 
   FuseContext context_;
   Callback on_reply_;
+  CallerProbe probe_caller_;
   FuseRequestExtras extras_;
   bool is_refusing_ = false;
-  bool is_watching_callers_ = false;
-  absl::flat_hash_map<FuseRequest*, bool> running_;       // True once the handler has started.
-  absl::flat_hash_map<FuseRequest*, TimePoint> watched_;  // The time of the first check.
-  absl::flat_hash_set<FuseRequest*> abandoned_;           // Answered, with a running handler.
-  Notifier unblocked_;
+  bool is_scan_pending_ = false;
+  uint64_t last_request_number_ = 0;
+  std::map<uint64_t, RunningRequest> running_;
   TaskScope tasks_;
 };
 

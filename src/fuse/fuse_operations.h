@@ -21,6 +21,12 @@ template <auto Handler, typename... Arguments>
 void DispatchRequest(fuse_req_t raw_request, fuse_ino_t inode, Arguments... arguments) {
   auto& dispatcher = *static_cast<FuseDispatcher*>(fuse_req_userdata(raw_request));
   std::unique_ptr<FuseRequest> request = dispatcher.CreateRequest(raw_request, InodeId{inode});
+  [[maybe_unused]] const auto use_handle = [&]<typename Argument>(const Argument& argument) {
+    if constexpr (std::is_same_v<Argument, fuse_file_info*>) {
+      if (argument != nullptr) request->UseHandle(FileHandleId{argument->fh});
+    }
+  };
+  (use_handle(arguments), ...);
   Task<Status> handler = Handler(*request, std::move(arguments)...);
   dispatcher.StartHandler(std::move(request), std::move(handler));
 }

@@ -59,12 +59,25 @@ FuseRequest::FuseRequest(FuseContext& context, fuse_req_t request, InodeId inode
   thread_id_ = process.pid;
 }
 
+FuseRequest::~FuseRequest() {
+  ReplyErrno(ENOTCONN);
+  for (const FileHandleId handle : handles_) context_.handle_users.RemoveUser(handle);
+}
+
 Caller FuseRequest::GetCaller() {
-  if (!caller_.interrupt) caller_.interrupt = std::make_shared<std::atomic<bool>>(false);
+  GetInterrupt();
   return caller_;
 }
 
-void FuseRequest::SetInterrupted() { *GetCaller().interrupt = true; }
+const InterruptFlag& FuseRequest::GetInterrupt() {
+  if (!caller_.interrupt) caller_.interrupt = std::make_shared<InterruptState>();
+  return caller_.interrupt;
+}
+
+void FuseRequest::UseHandle(FileHandleId handle) {
+  handles_.push_back(handle);
+  context_.handle_users.AddUser(handle);
+}
 
 fuse_entry_param FuseRequest::GrantEntry(const EntryReply& entry) const {
   fuse_entry_param parameters{.ino = entry.target.inode.value, .attr = ConvertToStat(entry.target)};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <fuse_lowlevel.h>
 
 #include <string>
@@ -10,6 +11,7 @@
 #include "fuse/coherence/page_prefetcher.h"
 #include "fuse/coherence/stale_retry.h"
 #include "fuse/fuse_device.h"
+#include "fuse/handle_users.h"
 #include "fuse/write_intake.h"
 
 namespace hivefs {
@@ -23,6 +25,7 @@ struct FuseContext {
   StaleRetryHandler& stale_retries;
   WriteIntake& write_intake;
   PagePrefetcher& page_prefetcher;
+  HandleUsers handle_users;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
   // A filesystem on top of this one can read attributes during any system call.
   bool may_be_stacked = false;
@@ -36,19 +39,13 @@ struct FuseRequestExtras {
   bool reads_root_attributes = false;
 };
 
-// A directory entry or, with an empty name, an inode's content and attributes.
-struct FuseChange {
-  InodeId inode;
-  std::string name;
-};
-
 // One kernel request. Only the first reply is sent.
 class FuseRequest {
  public:
   FuseRequest(FuseContext& context, fuse_req_t request, InodeId inode, FuseRequestExtras extras);
   FuseRequest(const FuseRequest&) = delete;
   FuseRequest& operator=(const FuseRequest&) = delete;
-  ~FuseRequest() { ReplyErrno(ENOTCONN); }
+  ~FuseRequest();
 
   FuseContext& context() const { return context_; }
   Filesystem& filesystem() const { return context_.filesystem; }
@@ -58,15 +55,12 @@ class FuseRequest {
   FuseRequestExtras& extras() { return extras_; }
   Caller GetCaller();
 
-  void SetInterrupted();
-  bool IsInterrupted() const { return caller_.interrupt && *caller_.interrupt; }
+  const InterruptFlag& GetInterrupt();
+  bool IsInterrupted() const { return hivefs::IsInterrupted(caller_.interrupt); }
   bool IsAnswered() const { return request_ == nullptr; }
 
-  // Declares what the request modifies, in case the kernel never learns its outcome.
-  void DeclareChange(InodeId inode, std::string name = {}) {
-    changes_.push_back({inode, std::move(name)});
-  }
-  const std::vector<FuseChange>& changes() const { return changes_; }
+  // Counts the request in `handle_users` until it is destroyed.
+  void UseHandle(FileHandleId handle);
 
   // Calls the libfuse function `reply`. Returns true if the kernel accepted the reply.
   template <typename Function, typename... Arguments>
@@ -89,7 +83,7 @@ class FuseRequest {
   Caller caller_;
   pid_t thread_id_;
   const TimePoint arrival_time_ = GetTime();
-  std::vector<FuseChange> changes_;
+  absl::InlinedVector<FileHandleId, 2> handles_;
 };
 
 }  // namespace hivefs

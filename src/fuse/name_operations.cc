@@ -20,7 +20,6 @@ Task<Status> HandleLookup(FuseRequest& request, std::string name) {
 }
 
 Task<Status> HandleMakeNode(FuseRequest& request, std::string name, mode_t mode, dev_t device) {
-  request.DeclareChange(request.inode(), name);
   co_return request.ReplyEntry(co_await request.filesystem().MakeNode(
       request.GetCaller(), request.inode(), std::move(name), mode, device));
 }
@@ -30,45 +29,36 @@ Task<Status> HandleMakeDirectory(FuseRequest& request, std::string name, mode_t 
 }
 
 Task<Status> HandleMakeSymlink(FuseRequest& request, std::string name, std::string target) {
-  request.DeclareChange(request.inode(), name);
   co_return request.ReplyEntry(co_await request.filesystem().MakeSymlink(
       request.GetCaller(), request.inode(), std::move(name), std::move(target)));
 }
 
 Task<Status> HandleLink(FuseRequest& request, std::string name, InodeId target) {
-  request.DeclareChange(request.inode(), name);
-  co_return request.ReplyEntry(
-      co_await request.filesystem().Link(target, request.inode(), std::move(name)));
+  co_return request.ReplyEntry(co_await request.filesystem().Link(
+      target, request.inode(), std::move(name), request.GetInterrupt()));
 }
 
 Task<Status> HandleUnlink(FuseRequest& request, std::string name) {
-  request.DeclareChange(request.inode(), name);
-  co_return co_await request.filesystem().Unlink(request.inode(), std::move(name));
+  co_return co_await request.filesystem().Unlink(request.inode(), std::move(name),
+                                                 request.GetInterrupt());
 }
 
 Task<Status> HandleRemoveDirectory(FuseRequest& request, std::string name) {
-  request.DeclareChange(request.inode(), name);
-  co_return co_await request.filesystem().RemoveDirectory(request.inode(), std::move(name));
+  co_return co_await request.filesystem().RemoveDirectory(request.inode(), std::move(name),
+                                                          request.GetInterrupt());
 }
 
-Task<Status> RenameEntry(FuseRequest& request, std::string name, InodeId new_parent,
-                         std::string new_name, unsigned flags) {
+Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new_parent,
+                          std::string new_name, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
     co_return Status::FromErrno(EINVAL);
   }
   RenameMode mode = RenameMode::kReplace;
   if (flags == RENAME_NOREPLACE) mode = RenameMode::kNoReplace;
   if (flags == RENAME_EXCHANGE) mode = RenameMode::kExchange;
-  co_return co_await request.filesystem().Rename(request.inode(), std::move(name), new_parent,
-                                                 std::move(new_name), mode);
-}
-
-// Declares its changes before it starts, so that it waits for a blocked `new_parent` too.
-Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new_parent,
-                          std::string new_name, unsigned flags) {
-  request.DeclareChange(request.inode(), name);
-  request.DeclareChange(InodeId{new_parent}, new_name);
-  return RenameEntry(request, std::move(name), InodeId{new_parent}, std::move(new_name), flags);
+  co_return co_await request.filesystem().Rename(request.inode(), std::move(name),
+                                                 InodeId{new_parent}, std::move(new_name), mode,
+                                                 request.GetInterrupt());
 }
 
 // Returns false if `entry` does not fit in `space`, which it otherwise advances.

@@ -170,29 +170,6 @@ Task<AppendFlag> GetAppendFlag(pid_t thread_id) {
   co_return (call.arguments[5] & RWF_APPEND) != 0 ? AppendFlag::kMayAppend : AppendFlag::kNone;
 }
 
-// The kernel turns every fatal signal into a pending SIGKILL for each thread. Once the thread is
-// exiting, the signal is in its exit code instead.
-bool IsThreadKilled(pid_t thread_id) {
-  constexpr std::string_view kPendingField = "\nSigPnd:";
-  const std::string status = ReadThreadFile(thread_id, "status");
-  const size_t offset = status.find(kPendingField);
-  if (offset == std::string::npos) return false;
-  const uint64_t signals = std::strtoull(&status[offset + kPendingField.size()], nullptr, 16);
-  if ((signals & (1U << (SIGKILL - 1))) != 0) return true;
-
-  // Only an exiting thread has no memory. For any other, reading "stat" could deadlock: it needs a
-  // lock that execve holds while it closes descriptors.
-  if (status.find("\nVmSize:") != std::string::npos) return false;
-  constexpr size_t kExitCodeIndex = 50;  // Field 52 of proc_pid_stat(5), counted from field 2.
-  const std::string line = ReadThreadFile(thread_id, "stat");
-  const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')') + 1), ' ');
-  int exit_code = 0;
-  return fields.size() > kExitCodeIndex && absl::SimpleAtoi(fields[kExitCodeIndex], &exit_code) &&
-         WIFSIGNALED(exit_code);
-}
-
-bool IsUnmountProgram(pid_t thread_id) { return ReadThreadFile(thread_id, "comm") == "umount\n"; }
-
 ThreadProgress GetThreadProgress(pid_t thread_id) {
   constexpr std::string_view kStateField = "\nState:\t";
   const std::string status = ReadThreadFile(thread_id, "status");

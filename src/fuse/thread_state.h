@@ -10,9 +10,6 @@
 
 namespace hivefs {
 
-// True if a fatal signal is pending for the thread, or is ending it.
-bool IsThreadKilled(pid_t thread_id);
-bool IsUnmountProgram(pid_t thread_id);
 ThreadProgress GetThreadProgress(pid_t thread_id);
 // True if the thread is in a system call that checks no permission of a regular file.
 Task<bool> IsReadingAttributes(pid_t thread_id);

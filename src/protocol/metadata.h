@@ -148,9 +148,10 @@ struct FileRelease {
 // Runs an operation exactly once, across shards if necessary; a retry gets the stored outcome, and
 // an error is final. The host first drains its records on the inodes involved, and never abandons a
 // request. The inodes of the reply are cacheable only by their owner, or as a replacement for a
-// valid cached copy that is still unowned.
+// valid cached copy that is still unowned. A read-only host may only take and end shared locks.
 struct ExecuteRequest {
-  static constexpr Method kMethod{"metadata.Execute", kWriterRoles};
+  static constexpr Method kMethod{"metadata.Execute",
+                                  kWriterRoles | ToRoleSet(Role::kReadOnlyHost)};
   using Reply = ExecuteReply;
 
   MountId mount;

@@ -36,10 +36,11 @@ class CachingShardRouter final : public ShardRouter {
   void KeepNodesConnected() override { map_cache_.KeepNodesConnected(); }
   TimePoint GetLastRetryTime() const override { return last_retry_time_; }
 
-  Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request,
-                               TimePoint deadline) override {
+  Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request, TimePoint deadline,
+                               InterruptFlag interrupt) override {
     Status last_error(ErrorCode::kTimeout, "no reply");
-    Task<Result<Buffer>> call = CallLeader(shard, method, std::move(request), &last_error);
+    Task<Result<Buffer>> call =
+        CallLeader(shard, method, std::move(request), &last_error, std::move(interrupt));
     if (deadline == kNoDeadline) co_return co_await call;
     if (auto reply = co_await AwaitUntil(deadline, std::move(call))) co_return *std::move(reply);
     co_return MakeError(ErrorCode::kTimeout, "{} on shard {} timed out: {}", method.name, shard,
@@ -57,19 +58,25 @@ class CachingShardRouter final : public ShardRouter {
   };
 
   Task<Result<Buffer>> CallLeader(ShardId shard, Method method, BufferList request,
-                                  Status* last_error) {
+                                  Status* last_error, InterruptFlag interrupt) {
+    bool may_be_executed = false;
     TimePoint first_failure_time;
     absl::flat_hash_set<NodeId> refusing_nodes;
     for (int64_t failure_count = 0;; ++failure_count) {
       bool is_redirected = false;
       if (Result<Target> target = SelectTarget(shard); target.ok()) {
+        if (!may_be_executed) HIVEFS_CO_TRY(BeginCommit(interrupt));
         Result<Buffer> reply =
             co_await endpoint_.CallRaw(std::move(target->address), shard, method, request);
+        if (reply.ok()) co_return reply;
         // One node may have an expired credential, a wrong clock or another version. Its refusal is
         // final when it is selected again: as the named leader, or because all replicas failed.
         const bool tries_other_nodes =
             IsConnectionRefusal(reply.status()) && refusing_nodes.insert(target->node).second;
-        if (!IsRetryableCallError(reply.status()) && !tries_other_nodes) co_return reply;
+        const bool is_final = !IsRetryableCallError(reply.status()) && !tries_other_nodes;
+        may_be_executed = may_be_executed || reply.status().code() == ErrorCode::kOutcomeUnknown;
+        if (is_final || !may_be_executed) EndCommit(interrupt);
+        if (is_final) co_return reply;
         // Two nodes may name each other, so only every second redirect is followed at once.
         const bool was_redirected =
             last_error->code() == ErrorCode::kNotLeader && last_error->detail() != 0;

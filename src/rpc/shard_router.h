@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "async/interrupt.h"
 #include "protocol/shard_map.h"
 #include "rpc/endpoint.h"
 
@@ -29,16 +30,21 @@ class ShardRouter {
   virtual TimePoint GetLastRetryTime() const = 0;
 
   virtual Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request,
-                                       TimePoint deadline) = 0;
+                                       TimePoint deadline, InterruptFlag interrupt) = 0;
 
   // Calls the leader of `shard`. It follows redirects, refreshes the map, and retries on
   // kNotLeader, kUnavailable and kOutcomeUnknown, so `request` must be idempotent. At `deadline` it
   // fails with kTimeout and names the last error. `request` is encoded before this returns.
+  //
+  // `interrupt` can cancel the call only while no node may have executed the request. After an
+  // error reply it can cancel the caller again, so such a reply must mean that the request has no
+  // effect.
   template <typename Request>
   Task<Result<typename Request::Reply>> Call(ShardId shard, const Request& request,
-                                             TimePoint deadline = kNoDeadline) {
+                                             TimePoint deadline = kNoDeadline,
+                                             InterruptFlag interrupt = nullptr) {
     return RpcEndpoint::DecodeReply<typename Request::Reply>(
-        CallRaw(shard, Request::kMethod, EncodeToBuffers(request), deadline));
+        CallRaw(shard, Request::kMethod, EncodeToBuffers(request), deadline, std::move(interrupt)));
   }
 };
 

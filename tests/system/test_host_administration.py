@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import subprocess
 
 import pytest
@@ -114,6 +115,15 @@ def test_read_only_host_reads_and_cannot_write(cluster, mounts):
     assert (cluster.get_mount(2) / "file").read_text() == "content"
     with pytest.raises(OSError, match=f"Errno {errno.EROFS}"):
         (cluster.get_mount(2) / "file").write_text("other")
+    for set_lock in (fcntl.flock, fcntl.lockf):
+        with open(cluster.get_mount(2) / "file") as reader, open(mounts[0] / "file", "a") as writer:
+            set_lock(reader, fcntl.LOCK_SH)
+            with pytest.raises(BlockingIOError):
+                set_lock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            with pytest.raises(OSError, match=f"Errno {errno.EROFS}"):
+                fcntl.flock(reader, fcntl.LOCK_EX)
+            reader.close()
+            set_lock(writer, fcntl.LOCK_EX)
     for command in (["host", "list"], ["top", "--count=1", "--interval=100ms"]):
         assert "host-2" in [host["name"] for host in cluster.query_admin(*command)["hosts"]]
 

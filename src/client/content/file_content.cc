@@ -108,8 +108,8 @@ void FileContent::SetAttributes(SetAttributesOperation operation) {
   GetWriter().ApplyChange(std::move(operation));
 }
 
-Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange range,
-                                              Timestamp time) {
+Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange range, Timestamp time,
+                                              InterruptFlag interrupt) {
   const uint64_t begin = std::min(range.source_offset, kMaxFileSize);
   const uint64_t end = begin + std::min(range.length, kMaxFileSize);
   HIVEFS_CO_TRY(co_await WaitForCapacity(0));
@@ -133,6 +133,7 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
     auto chunks = HIVEFS_CO_TRY(co_await components_.push.AwaitUnlessFailed(
         ReferenceChunks(GetShard(), write.ranges.front().extents)));
     if (chunks) {
+      HIVEFS_CO_TRY(BeginCommit(interrupt));
       GetWriter().ApplyChange(std::move(write), *std::move(chunks));
       co_return parts.back().end - begin;
     }

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "async/interrupt.h"
 #include "async/semaphore.h"
 #include "async/task.h"
 #include "base/buffer.h"
@@ -66,7 +67,8 @@ class FileContent {
   void SetAttributes(SetAttributesOperation operation);
   // Copies extents from `source`, which may be this file, and no bytes. Returns the copied length,
   // which may be short, and is 0 only at the end of `source`. Needs the hive.
-  Task<Result<uint64_t>> CloneFrom(FileContent& source, CloneRange range, Timestamp time);
+  Task<Result<uint64_t>> CloneFrom(FileContent& source, CloneRange range, Timestamp time,
+                                   InterruptFlag interrupt = nullptr);
   // Call when the last writable handle ends: joins a last chunk that forced cuts have divided.
   void FinishWriting();
 

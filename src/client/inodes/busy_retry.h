@@ -8,8 +8,6 @@
 
 namespace hivefs {
 
-inline bool IsInterrupted(const InterruptFlag& interrupt) { return interrupt && *interrupt; }
-
 inline bool IsDeclinedByOwner(const Status& status) {
   return status.code() == ErrorCode::kBusy &&
          status.detail() == static_cast<uint64_t>(BusyReason::kOwnerDeclined);

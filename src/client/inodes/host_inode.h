@@ -38,9 +38,6 @@ struct OpenFile {
   bool uses_locks = false;
   bool has_had_lock_conflict = false;
   std::unique_ptr<Semaphore> append_mutex;  // Created by the first append.
-  std::optional<uint64_t> flock_owner;
-  // The owners that have set an fcntl lock through it, and closed none of its descriptors since.
-  std::set<uint64_t> fcntl_owners;
   // The value of KernelFile::page_generation that the kernel's pages had when the open returned.
   uint64_t page_generation = 0;
   // The kernel's size is at least this, so an O_APPEND write below it has RWF_NOAPPEND set.

@@ -29,7 +29,7 @@ bool ChangesEntriesOf(const Operation& operation, InodeId directory) {
 }  // namespace
 
 Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation operation,
-                                                    FileRelease release) {
+                                                    FileRelease release, InterruptFlag interrupt) {
   const ShardId shard = host_.GetShardOf(subject);
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilRegistered(shard));
   const uint64_t start_tick = host_.leases.TakeTick();
@@ -41,7 +41,8 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
   spdlog::trace("metadata.Execute {} on shard {}", operation.index(), shard);
   const ExecuteRequest request{host_.mount, id, *unanswered.begin(), std::move(operation),
                                std::move(release)};
-  Result<ExecuteReply> reply = co_await host_.router->Call(shard, request);
+  Result<ExecuteReply> reply =
+      co_await host_.router->Call(shard, request, kNoDeadline, std::move(interrupt));
   unanswered.erase(id);
   if (reply.ok()) host_.pipeline->AdoptExecuteReply(shard, request, *reply);
   if (granting_ids_.erase(id) > 0) answered_.NotifyAll();

@@ -13,9 +13,10 @@ class RequestExecutor {
   explicit RequestExecutor(HostContext& host) : host_(host) {}
 
   // Sends `operation` to the shard of `subject`. The caller has drained the records that it depends
-  // on, and updates the cached entries.
-  Task<Result<ExecuteReply>> Execute(InodeId subject, Operation operation,
-                                     FileRelease release = {});
+  // on, and updates the cached entries. An operation that applications can observe needs
+  // `interrupt`.
+  Task<Result<ExecuteReply>> Execute(InodeId subject, Operation operation, FileRelease release = {},
+                                     InterruptFlag interrupt = nullptr);
 
   uint64_t last_request_id() const { return last_request_id_; }
   // True if a request up to `request_id` is unanswered and may have granted an ownership.

@@ -11,10 +11,11 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
   HIVEFS_CO_TRY(ValidateOperation(operation));
   HIVEFS_CO_TRY(ReconcileAclAndMode(inode->state, operation));
   const auto start_attempt = [&] {
-    if (!inode->AcceptsRecords()) return TrySendRequest(inode, operation);
-    return inode->content ? TryChangeContent(inode, operation) : TryAppendRecord(inode, operation);
+    if (!inode->AcceptsRecords()) return TrySendRequest(inode, operation, interrupt);
+    return inode->content ? TryChangeContent(inode, operation, interrupt)
+                          : TryAppendRecord(inode, operation, interrupt);
   };
-  BusyRetry retry(host_.options.write_wait, std::move(interrupt));
+  BusyRetry retry(host_.options.write_wait, interrupt);
   while (true) {
     const Result<bool> is_applied = co_await start_attempt();
     if (!is_applied.ok()) {
@@ -26,10 +27,12 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
 }
 
 Task<Result<bool>> AttributeWriter::TryChangeContent(HostInodePointer inode,
-                                                     SetAttributesOperation operation) {
+                                                     SetAttributesOperation operation,
+                                                     InterruptFlag interrupt) {
   const std::shared_ptr<FileContent> content = inode->content;
   HIVEFS_CO_TRY(co_await content->WaitForCapacity(0));
   if (!inode->AcceptsRecords() || inode->content != content) co_return false;
+  HIVEFS_CO_TRY(BeginCommit(interrupt));
   if (operation.size) inode->kernel.RecordShrink(content->GetSize());
   HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
   content->SetAttributes(std::move(operation));
@@ -41,10 +44,12 @@ Task<Result<bool>> AttributeWriter::TryChangeContent(HostInodePointer inode,
 }
 
 Task<Result<bool>> AttributeWriter::TryAppendRecord(HostInodePointer inode,
-                                                    SetAttributesOperation operation) {
+                                                    SetAttributesOperation operation,
+                                                    InterruptFlag interrupt) {
   RecordPipeline& pipeline = *host_.pipeline;
   JournalReservation reservation = HIVEFS_CO_TRY(co_await pipeline.Reserve(operation));
   if (!inode->AcceptsRecords()) co_return false;
+  HIVEFS_CO_TRY(BeginCommit(interrupt));
   HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
   inode->last_change_time = GetTime();
   HIVEFS_CO_TRY(co_await pipeline.WaitUntilDurable(pipeline.Append(
@@ -53,12 +58,13 @@ Task<Result<bool>> AttributeWriter::TryAppendRecord(HostInodePointer inode,
 }
 
 Task<Result<bool>> AttributeWriter::TrySendRequest(HostInodePointer inode,
-                                                   SetAttributesOperation operation) {
+                                                   SetAttributesOperation operation,
+                                                   InterruptFlag interrupt) {
   const auto transition = co_await OwnershipManager::Transition::Begin(inode);
   if (inode->AcceptsRecords()) co_return false;
   // An earlier mount may have left changes.
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
-  HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), std::move(operation)));
+  HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), std::move(operation), {}, interrupt));
   co_return true;
 }
 

@@ -19,9 +19,12 @@ class AttributeWriter {
  private:
   // These return false if the ownership does not permit the method.
   static Task<Result<bool>> TryChangeContent(HostInodePointer inode,
-                                             SetAttributesOperation operation);
-  Task<Result<bool>> TryAppendRecord(HostInodePointer inode, SetAttributesOperation operation);
-  Task<Result<bool>> TrySendRequest(HostInodePointer inode, SetAttributesOperation operation);
+                                             SetAttributesOperation operation,
+                                             InterruptFlag interrupt);
+  Task<Result<bool>> TryAppendRecord(HostInodePointer inode, SetAttributesOperation operation,
+                                     InterruptFlag interrupt);
+  Task<Result<bool>> TrySendRequest(HostInodePointer inode, SetAttributesOperation operation,
+                                    InterruptFlag interrupt);
 
   HostContext& host_;
   RequestExecutor& executor_;

@@ -67,6 +67,7 @@ Task<Result<bool>> FileIo::PrepareWrite(OpenFilePointer file, uint64_t offset, u
   const HostInodePointer& inode = file->inode;
   const bool acquires_ownership = !file->holds_ownership;
   Status status = co_await PrepareChange(file, length, flags.interrupt, flags.queue_time);
+  if (status.ok()) status = BeginCommit(flags.interrupt);
   if (status.ok()) {
     const Result<bool> is_append = co_await IsAppend(*file, offset, flags);
     if (is_append.ok()) co_return is_append;
@@ -175,13 +176,15 @@ Task<> FileIo::InvalidatePages(InodeId inode, uint64_t offset, uint64_t length) 
   co_await host_.kernel.files().InvalidatePages(inode, offset, length);
 }
 
-Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length) {
+Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length,
+                              InterruptFlag interrupt) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(FALLOC_FL_KEEP_SIZE | kZeroingModes)) != 0) {
     co_return Status::FromErrno(EOPNOTSUPP);
   }
   HIVEFS_CO_TRY(CheckRange(offset, length));
-  HIVEFS_CO_TRY(co_await PrepareChange(file, 0, nullptr));
+  HIVEFS_CO_TRY(co_await PrepareChange(file, 0, interrupt));
+  HIVEFS_CO_TRY(BeginCommit(interrupt));
   HostInode& inode = *file->inode;
   const Timestamp now = host_.GetWallTime();
   const uint64_t size = inode.content->GetSize();
@@ -200,13 +203,13 @@ Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, u
 }
 
 Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer destination,
-                                     CloneRange range) {
+                                     CloneRange range, InterruptFlag interrupt) {
   const std::shared_ptr<FileContent> source_content = source->inode->content;
   const uint64_t source_size = source_content->GetSize();
   if (range.source_offset >= source_size || range.length == 0) co_return uint64_t{0};
   range.length = std::min(range.length, source_size - range.source_offset);
   HIVEFS_CO_TRY(CheckRange(range.destination_offset, range.length));
-  HIVEFS_CO_TRY(co_await PrepareChange(destination, 0, nullptr));
+  HIVEFS_CO_TRY(co_await PrepareChange(destination, 0, interrupt));
   HostInode& inode = *destination->inode;
   const OwnershipPin pin(inode);
   const Timestamp now = host_.GetWallTime();
@@ -214,11 +217,13 @@ Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer des
   while (copied_bytes < range.length) {
     const CloneRange rest{range.source_offset + copied_bytes,
                           range.destination_offset + copied_bytes, range.length - copied_bytes};
-    const Result<uint64_t> length = co_await inode.content->CloneFrom(*source_content, rest, now);
+    const Result<uint64_t> length =
+        co_await inode.content->CloneFrom(*source_content, rest, now, interrupt);
     if (!length.ok() && copied_bytes == 0) co_return length;
     if (!length.ok() || *length == 0) break;
     RecordContentChange(inode, now);
     copied_bytes += *length;
+    if (IsInterrupted(interrupt)) break;
   }
   if (destination->is_synchronous) HIVEFS_CO_TRY(co_await Sync(destination->inode));
   co_await kernel_updater_.UpdateSizeBeforeReply(destination->inode);

@@ -11,9 +11,10 @@ class FileIo {
       : host_(host), ownership_(ownership), kernel_updater_(kernel_updater) {}
 
   Task<Status> Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags);
-  Task<Status> Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length);
+  Task<Status> Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length,
+                        InterruptFlag interrupt);
   Task<Result<uint64_t>> Clone(OpenFilePointer source, OpenFilePointer destination,
-                               CloneRange range);
+                               CloneRange range, InterruptFlag interrupt);
   // Makes the file's changes and its names durable.
   Task<Status> Sync(HostInodePointer inode);
 

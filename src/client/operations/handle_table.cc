@@ -92,6 +92,7 @@ Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int
   uint64_t owner_generation = 0;
   TimePoint owner_deadline;
   while (true) {
+    HIVEFS_CO_TRY(CheckCancelled(caller.interrupt));
     const Status status = co_await ownership_.Acquire(inode);
     if (status.ok()) break;
     if (IsDeclinedByOwner(status)) {

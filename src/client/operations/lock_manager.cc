@@ -1,6 +1,7 @@
 #include "client/operations/lock_manager.h"
 
 #include <cerrno>
+#include <set>
 
 namespace hivefs {
 namespace {
@@ -12,21 +13,55 @@ constexpr Duration kLockReleaseDelay = 30ms;
 constexpr Duration kCloseCommitTimeout = 100ms;
 constexpr Duration kSilentOwnerRetryDelay = 100ms;
 
-bool IsReplacedBy(const FileLock& held, const FileLock& lock) {
-  return held.lock_owner == lock.lock_owner && held.is_flock == lock.is_flock &&
-         held.start <= lock.last && lock.start <= held.last;
-}
+bool SelectAllLocks(const HeldLock& /*held*/) { return true; }
 
-// The kernel neither marks an open-file-description lock nor unlocks it at the last close. Its
-// owner is the only one that never closes a descriptor.
-std::vector<FileLock> ListHandleUnlocks(const OpenFile& file) {
-  std::vector<FileLock> unlocks;
-  if (file.flock_owner) unlocks.push_back({.is_flock = true, .lock_owner = *file.flock_owner});
-  for (const uint64_t owner : file.fcntl_owners) unlocks.push_back({.lock_owner = owner});
-  return unlocks;
+bool HasExclusiveLock(const std::vector<FileLock>& locks) {
+  return std::ranges::count(locks, LockType::kExclusive, &FileLock::type) > 0;
 }
 
 }  // namespace
+
+// One change of a holder's range. Overlapping ones run in turn, so each starts with the hive and
+// `held` agreeing on that range, and must end so.
+class LockManager::Change {
+ public:
+  Change(LockManager& manager, HostInodePointer inode, const FileLock& lock)
+      : table_(manager.locks_),
+        inode_(std::move(inode)),
+        lock_(lock),
+        locks_((*table_)[inode_->id()]),
+        position_(locks_.changes.insert(locks_.changes.end(), this)) {}
+  Change(const Change&) = delete;
+  Change& operator=(const Change&) = delete;
+  ~Change() {
+    locks_.changes.erase(position_);
+    inode_->has_locks =
+        !held().locks().empty() || std::ranges::any_of(locks_.changes, &Change::is_granted_);
+    if (!inode_->has_locks && locks_.changes.empty()) table_->erase(inode_->id());
+    inode_->changed.NotifyAll();
+  }
+
+  Task<> WaitForEarlierChanges() const {
+    const auto overlaps = [this](const Change* other) {
+      return OverlapsOwnLock(other->lock_, lock_);
+    };
+    while (std::any_of(locks_.changes.begin(), position_, overlaps)) {
+      co_await inode_->changed.Wait();
+    }
+  }
+
+  void RecordGrant() { inode_->has_locks = is_granted_ = true; }
+  bool IsUnlock() const { return lock_.type == LockType::kUnlock; }
+  HeldLocks& held() const { return locks_.held; }
+
+ private:
+  const std::shared_ptr<LockTable> table_;
+  const HostInodePointer inode_;
+  const FileLock lock_;
+  InodeLocks& locks_;
+  const std::list<const Change*>::iterator position_;
+  bool is_granted_ = false;
+};
 
 Task<Result<std::optional<FileLock>>> LockManager::TestLock(OpenFilePointer file, FileLock lock) {
   const InodeId id = file->inode->id();
@@ -46,52 +81,22 @@ Task<Result<std::optional<FileLock>>> LockManager::TestLock(OpenFilePointer file
 Task<Status> LockManager::SetLock(OpenFilePointer file, FileLock lock, bool wait,
                                   InterruptFlag interrupt) {
   file->uses_locks = true;
-  if (lock.is_flock) file->flock_owner = lock.lock_owner;
-  if (lock.type == LockType::kUnlock) co_return co_await Unlock(file->inode, lock);
-  if (lock.type == LockType::kShared &&
-      GetReplacedType(file->inode->id(), lock) == LockType::kExclusive) {
-    HIVEFS_CO_TRY(co_await CommitProtectedWrites());
-  }
-  HIVEFS_CO_TRY(co_await AcquireLock(file, lock, wait, interrupt));
-  if (!lock.is_flock) file->fcntl_owners.insert(lock.lock_owner);
-  const bool is_conversion = GetReplacedType(file->inode->id(), lock) != LockType::kUnlock;
-  RecordLock(*file->inode, lock);
-  // The holder must not act on a version that lacks a silent owner's writes.
-  while (!HIVEFS_CO_TRY(co_await reader_.RefreshInode(file->inode))) {
-    // A conversion cannot be undone, so it always waits.
-    if (!is_conversion && (!wait || IsInterrupted(interrupt))) {
-      lock.type = LockType::kUnlock;
-      HIVEFS_CO_TRY(co_await Unlock(file->inode, lock));
-      co_return Status::FromErrno(wait ? EINTR : EAGAIN);
-    }
-    co_await SleepFor(kSilentOwnerRetryDelay);
-  }
-  co_await (file->outdated_sizes.empty() ? kernel_updater_.UpdateFile(file->inode)
-                                         : kernel_updater_.LockAndUpdateFile(file->inode));
-  co_return Status();
-}
-
-Task<> LockManager::WaitForPendingUnlocks(HostInodePointer inode) {
-  while (locks_.contains(inode->id()) && locks_.at(inode->id()).pending_unlock_count > 0) {
-    co_await inode->changed.Wait();
-  }
-}
-
-Task<Status> LockManager::AcquireLock(OpenFilePointer file, FileLock lock, bool wait,
-                                      InterruptFlag interrupt) {
-  const HostInodePointer inode = file->inode;
-  const InodeId id = inode->id();
+  if (lock.type == LockType::kUnlock) co_return co_await Unlock(file->inode, lock, SelectAllLocks);
   for (bool is_first_attempt = true;; is_first_attempt = false) {
-    co_await WaitForPendingUnlocks(inode);
-    const SetLockOperation operation{id, lock, wait && !is_first_attempt};
-    const Status status = (co_await executor_.Execute(id, operation)).status();
-    if (status.ToErrno() != EAGAIN) co_return status;
+    co_await WaitForPendingUnlocks(file->inode);
+    const SetLockOperation operation{file->inode->id(), lock, wait && !is_first_attempt};
+    if (HIVEFS_CO_TRY(co_await TryLock(file, operation, wait, interrupt))) co_return Status();
+    HIVEFS_CO_TRY(CheckCancelled(interrupt));
     if (is_first_attempt && lock.is_flock) {
       // As flock(2) says, a conversion first ends the old lock; two upgrades would deadlock.
-      HIVEFS_CO_TRY(co_await RemoveLocks(inode, lock.lock_owner, /*is_flock=*/true));
+      HIVEFS_CO_TRY(BeginCommit(interrupt));
+      HIVEFS_CO_TRY(co_await Unlock(file->inode, lock, SelectAllLocks));
+      EndCommit(interrupt);
       if (!wait) co_await SleepFor(kLockReleaseDelay);
     } else if (!wait) {
-      if (lock.is_flock || std::exchange(file->has_had_lock_conflict, true)) co_return status;
+      if (lock.is_flock || std::exchange(file->has_had_lock_conflict, true)) {
+        co_return Status::FromErrno(EAGAIN);
+      }
       co_await SleepFor(kLockReleaseDelay);
     } else if (IsInterrupted(interrupt)) {
       co_return Status::FromErrno(EINTR);
@@ -99,33 +104,108 @@ Task<Status> LockManager::AcquireLock(OpenFilePointer file, FileLock lock, bool 
   }
 }
 
-Task<Status> LockManager::Unlock(HostInodePointer inode, FileLock lock) {
-  const InodeId id = inode->id();
-  const LockType type = GetReplacedType(id, lock);
-  if (type == LockType::kUnlock) co_return Status();
-  ++locks_.at(id).pending_unlock_count;
-  // These fail only together with the mount, whose locks the next mount ends.
-  Status status;
-  if (type == LockType::kExclusive) status = co_await CommitProtectedWrites();
-  if (status.ok()) status = (co_await executor_.Execute(id, SetLockOperation{id, lock})).status();
-  --locks_.at(id).pending_unlock_count;
-  RecordLock(*inode, lock);
+Task<> LockManager::WaitForPendingUnlocks(HostInodePointer inode) {
+  while (locks_->contains(inode->id()) &&
+         std::ranges::any_of(locks_->at(inode->id()).changes, &Change::IsUnlock)) {
+    co_await inode->changed.Wait();
+  }
+}
+
+Task<Result<bool>> LockManager::TryLock(OpenFilePointer file, SetLockOperation operation, bool wait,
+                                        InterruptFlag interrupt) {
+  const HostInodePointer inode = file->inode;
+  const FileLock& lock = operation.lock;
+  Change change(*this, inode, lock);
+  co_await change.WaitForEarlierChanges();
+  std::vector<FileLock> weaker_parts = change.held().ListCurrentTypes(lock);
+  const bool is_downgrade = lock.type == LockType::kShared && HasExclusiveLock(weaker_parts);
+  std::erase_if(weaker_parts, [&](const FileLock& part) { return part.type >= lock.type; });
+
+  // Another holder can use a downgrade at once, so that is irrevocable and follows the other parts.
+  std::vector<FileLock> requests{lock};
+  if (is_downgrade) {
+    HIVEFS_CO_TRY(co_await CommitProtectedWrites());
+    requests = weaker_parts;
+    for (FileLock& request : requests) request.type = lock.type;
+  }
+  HIVEFS_CO_TRY(CheckCancelled(interrupt));
+  Status status = co_await SendLocks(inode->id(), requests, operation.wait);
+  const bool has_conflict = status.ToErrno() == EAGAIN;
+  const bool may_have_grants = status.ok() || requests.size() > 1;
+  if (status.ok()) {
+    change.RecordGrant();
+    status = co_await RefreshFile(file, /*needs_owner=*/!weaker_parts.empty(), wait, interrupt);
+  }
+  if (status.ok()) status = BeginCommit(interrupt);
+  if (status.ok() && is_downgrade) status = co_await SendLocks(inode->id(), {lock});
+  if (status.ok()) {
+    change.held().SetLock({lock, file.get(), ++last_grant_number_});
+    co_return true;
+  }
+  if (may_have_grants) HIVEFS_CO_TRY(co_await SendLocks(inode->id(), weaker_parts));
+  if (has_conflict) co_return false;
   co_return status;
 }
 
-Task<Status> LockManager::RemoveLocks(HostInodePointer inode, uint64_t lock_owner, bool is_flock) {
-  return Unlock(std::move(inode), {.is_flock = is_flock, .lock_owner = lock_owner});
+Task<Status> LockManager::RefreshFile(OpenFilePointer file, bool needs_owner, bool wait,
+                                      InterruptFlag interrupt) {
+  HIVEFS_CO_TRY(CheckCancelled(interrupt));
+  while (!HIVEFS_CO_TRY(co_await reader_.RefreshInode(file->inode)) && needs_owner) {
+    if (!wait || IsInterrupted(interrupt)) co_return Status::FromErrno(wait ? EINTR : EAGAIN);
+    co_await SleepFor(kSilentOwnerRetryDelay);
+  }
+  co_await (file->outdated_sizes.empty() ? kernel_updater_.UpdateFile(file->inode)
+                                         : kernel_updater_.LockAndUpdateFile(file->inode));
+  co_return Status();
+}
+
+Task<Status> LockManager::SendLocks(InodeId inode, std::vector<FileLock> locks, bool wait) {
+  for (const FileLock& lock : locks) {
+    HIVEFS_CO_TRY(co_await executor_.Execute(inode, SetLockOperation{inode, lock, wait}));
+  }
+  co_return Status();
+}
+
+Task<Status> LockManager::Unlock(HostInodePointer inode, FileLock unlock, LockFilter filter) {
+  unlock.type = LockType::kUnlock;
+  const auto list_locks = [&](bool is_selected) {
+    return ListLocks(inode->id(), [&](const HeldLock& held) {
+      return OverlapsOwnLock(held.lock, unlock) && filter(held) == is_selected;
+    });
+  };
+  if (list_locks(/*is_selected=*/true).empty()) co_return Status();
+  const Change change(*this, inode, unlock);
+  co_await change.WaitForEarlierChanges();
+  std::vector<FileLock> parts = list_locks(/*is_selected=*/true);
+  if (parts.empty()) co_return Status();
+  // These fail only together with the mount, whose locks the next mount ends.
+  Status status;
+  if (HasExclusiveLock(parts)) status = co_await CommitProtectedWrites();
+  if (list_locks(/*is_selected=*/false).empty()) parts = {unlock};
+  for (FileLock& part : parts) part.type = LockType::kUnlock;
+  if (status.ok()) status = co_await SendLocks(inode->id(), parts);
+  for (const FileLock& part : parts) change.held().SetLock({part});
+  co_return status;
+}
+
+Task<Status> LockManager::RemoveLocks(HostInodePointer inode, LockFilter filter) {
+  std::set<std::pair<bool, uint64_t>> holders;
+  std::vector<Task<Status>> unlocks;
+  for (const FileLock& lock : ListLocks(inode->id(), filter)) {
+    if (!holders.emplace(lock.is_flock, lock.lock_owner).second) continue;
+    unlocks.push_back(
+        Unlock(inode, {.is_flock = lock.is_flock, .lock_owner = lock.lock_owner}, filter));
+  }
+  if (unlocks.empty()) co_return Status();
+  co_return co_await AwaitAllOk(std::move(unlocks));
 }
 
 Task<Status> LockManager::RemoveAllLocks() {
-  const auto locks = locks_;
-  for (const auto& [id, inode_locks] : locks) {
-    for (const FileLock& held : inode_locks.held) {
-      HIVEFS_CO_TRY(
-          co_await RemoveLocks(host_.inodes.FindOrInsert(id), held.lock_owner, held.is_flock));
-    }
+  std::vector<Task<Status>> removals;
+  for (const auto& [id, inode_locks] : *locks_) {
+    removals.push_back(RemoveLocks(host_.inodes.FindOrInsert(id), SelectAllLocks));
   }
-  co_return Status();
+  co_return co_await AwaitAllOk(std::move(removals));
 }
 
 Future<Status> LockManager::RemoveInheritedLocks() {
@@ -146,32 +226,37 @@ Task<Status> LockManager::RemoveInheritedShardLocks(ShardId shard) {
   for (const InodeId id : host_.pipeline->GetLockedInodes(shard)) {
     const HostInodePointer inode = host_.inodes.FindOrInsert(id);
     for (const bool is_flock : {false, true}) {
-      RecordLock(
-          *inode,
-          {.type = LockType::kExclusive, .is_flock = is_flock, .lock_owner = kInheritedLockOwner});
-      unlocks.push_back(RemoveLocks(inode, kInheritedLockOwner, is_flock));
+      (*locks_)[id].held.SetLock({{.type = LockType::kExclusive,
+                                   .is_flock = is_flock,
+                                   .lock_owner = kInheritedLockOwner}});
     }
+    inode->has_locks = true;
+    unlocks.push_back(
+        RemoveLocks(inode, [](const HeldLock& held) { return held.file == nullptr; }));
   }
   co_return co_await AwaitAllOk(std::move(unlocks));
 }
 
-Task<Status> LockManager::CloseDescriptor(OpenFilePointer file, uint64_t lock_owner) {
-  file->fcntl_owners.erase(lock_owner);
+Task<Status> LockManager::CloseDescriptor(OpenFilePointer file, uint64_t lock_owner,
+                                          uint64_t last_grant_number) {
+  const FileLock unlock{.lock_owner = lock_owner};
   // The handle's locks end after close(2) has returned, and must then end quickly.
-  const auto is_exclusive = [&](const FileLock& unlock) {
-    return GetReplacedType(file->inode->id(), unlock) == LockType::kExclusive;
+  const auto is_handle_lock = [&](const HeldLock& held) {
+    return held.file == file.get() && !OverlapsOwnLock(held.lock, unlock);
   };
-  if (std::ranges::any_of(ListHandleUnlocks(*file), is_exclusive)) {
+  if (HasExclusiveLock(ListLocks(file->inode->id(), is_handle_lock))) {
     co_await AwaitFor(kCloseCommitTimeout, CommitProtectedWrites());
   }
-  co_return co_await RemoveLocks(file->inode, lock_owner, /*is_flock=*/false);
+  co_return co_await Unlock(file->inode, unlock, [&](const HeldLock& held) {
+    return held.grant_number <= last_grant_number;
+  });
 }
 
+// The kernel neither marks an open-file-description lock nor unlocks it at the last close. But the
+// locks that processes took through `file` have ended with their descriptors.
 Task<Status> LockManager::ReleaseHandle(OpenFilePointer file) {
-  for (const FileLock& unlock : ListHandleUnlocks(*file)) {
-    HIVEFS_CO_TRY(co_await Unlock(file->inode, unlock));
-  }
-  co_return Status();
+  co_return co_await RemoveLocks(file->inode,
+                                 [&](const HeldLock& held) { return held.file == file.get(); });
 }
 
 // A lock may protect any files. If this host failed after the unlock, the next holder would read
@@ -181,30 +266,14 @@ Task<Status> LockManager::CommitProtectedWrites() {
   co_return status.ToErrno() == ENOSPC ? Status() : status;
 }
 
-LockType LockManager::GetReplacedType(InodeId inode, const FileLock& lock) const {
-  LockType type = LockType::kUnlock;
-  if (const auto found = locks_.find(inode); found != locks_.end()) {
-    for (const FileLock& held : found->second.held) {
-      if (IsReplacedBy(held, lock)) type = std::max(type, held.type);
+std::vector<FileLock> LockManager::ListLocks(InodeId inode, const LockFilter& filter) const {
+  std::vector<FileLock> locks;
+  if (const auto found = locks_->find(inode); found != locks_->end()) {
+    for (const HeldLock& held : found->second.held.locks()) {
+      if (filter(held)) locks.push_back(held.lock);
     }
   }
-  return type;
-}
-
-void LockManager::RecordLock(HostInode& inode, const FileLock& lock) {
-  InodeLocks& locks = locks_[inode.id()];
-  for (const FileLock& held : std::exchange(locks.held, {})) {
-    if (!IsReplacedBy(held, lock)) {
-      locks.held.push_back(held);
-      continue;
-    }
-    if (held.start < lock.start) locks.held.emplace_back(held).last = lock.start - 1;
-    if (held.last > lock.last) locks.held.emplace_back(held).start = lock.last + 1;
-  }
-  if (lock.type != LockType::kUnlock) locks.held.push_back(lock);
-  inode.has_locks = !locks.held.empty();
-  if (!inode.has_locks && locks.pending_unlock_count == 0) locks_.erase(inode.id());
-  inode.changed.NotifyAll();
+  return locks;
 }
 
 }  // namespace hivefs

@@ -35,7 +35,7 @@ bool IsSimpleRename(const RenameOperation& rename, const HostInode* source,
 }  // namespace
 
 Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation, uint32_t umask,
-                                                       bool is_opening) {
+                                                       bool is_opening, InterruptFlag interrupt) {
   // The kernel has just revalidated the parent's attributes, to check the permission.
   const HostInodePointer parent =
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
@@ -46,12 +46,12 @@ Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation
   bool is_record = entry && !entry->inode && CanJournal(participants);
   if (is_record) {
     operation.inode = HIVEFS_CO_TRY(co_await AllocateInodeId(parent->id()));
-    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
   }
   if (!is_record) {
     operation.inode = {};
     operation.acquire = is_opening || S_ISDIR(operation.mode);
-    co_return co_await CreateInHive(parent, std::move(operation));
+    co_return co_await CreateInHive(parent, std::move(operation), interrupt);
   }
   const HostInodePointer inode =
       ownership_.BeginOwnership(MakeInode(operation, operation.inode, host_.mount.journal));
@@ -64,9 +64,11 @@ Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation
 }
 
 Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer parent,
-                                                             CreateOperation operation) {
+                                                             CreateOperation operation,
+                                                             InterruptFlag interrupt) {
   const Participants participants{std::move(parent)};
-  const ExecuteReply reply = HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
+  const ExecuteReply reply =
+      HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
   const auto state = std::ranges::find(reply.inodes, reply.target, &Inode::id);
   if (state == reply.inodes.end()) co_return Status::FromErrno(ESTALE, "the new inode is removed");
   if (!operation.acquire) co_return host_.inodes.FindOrInsert(reply.target);
@@ -83,7 +85,8 @@ Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer pa
   co_return inode;
 }
 
-Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation) {
+Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
+                                                     InterruptFlag interrupt) {
   const HostInodePointer parent =
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
   const HostInodePointer inode = HIVEFS_CO_TRY(co_await reader_.GetKnownInode(operation.inode));
@@ -93,10 +96,11 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation) {
   const std::optional<EntryTarget> entry = parent->directory->entries.Find(operation.name);
   bool is_record =
       entry && !entry->inode && !inode->directory && link_count > 0 && link_count < kMaxLinkCount;
-  if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  if (is_record)
+    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
   if (!is_record) {
     HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
-    HIVEFS_CO_TRY(co_await SendRequest(operation, participants));
+    HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
     co_return inode;
   }
   SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
@@ -105,7 +109,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation) {
   co_return inode;
 }
 
-Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
+Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation, InterruptFlag interrupt) {
   const HostInodePointer parent =
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
   HIVEFS_CO_TRY(CheckOperation(operation));
@@ -114,12 +118,13 @@ Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
   const Participants participants{parent, inode};
   if (inode && !inode->directory && parent->IsOwned() && host_.pipeline->IsPoolFull() &&
       host_.pipeline->HasUncommittedRecords(parent->id())) {
-    co_return co_await UnlinkAheadOfRecords(operation, participants);
+    co_return co_await UnlinkAheadOfRecords(operation, participants, interrupt);
   }
   bool is_record =
       inode && IsKnownRemovable(*inode, operation.is_directory) && !host_.pipeline->IsPoolFull();
-  if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
-  if (!is_record) co_return (co_await SendRequest(operation, participants)).status();
+  if (is_record)
+    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
+  if (!is_record) co_return (co_await SendRequest(operation, participants, interrupt)).status();
   SetOwnedEntry(*parent, operation.name, nullptr, operation.time);
   RemoveOwnedLink(*inode, operation.time);
   co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
@@ -128,16 +133,19 @@ Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation) {
 // The directory's records may be waiting for the space that this removal frees. Once the file's own
 // names are committed, the removal commutes with them, except for the directory's attributes.
 Task<Status> NamespaceWriter::UnlinkAheadOfRecords(UnlinkOperation operation,
-                                                   Participants participants) {
+                                                   Participants participants,
+                                                   InterruptFlag interrupt) {
   const HostInodePointer& parent = participants.front();
-  HIVEFS_CO_TRY(co_await SendRequest(operation, participants, {}, /*awaits_directories=*/false));
+  HIVEFS_CO_TRY(
+      co_await SendRequest(operation, participants, interrupt, {}, /*awaits_directories=*/false));
   const SetAttributesOperation time_update{
       .inode = parent->id(), .modify_time = operation.time, .time = operation.time};
-  std::ignore = co_await AwaitFor(kFullJournalTimeout, TryAppendRecord(time_update, {parent}));
+  std::ignore =
+      co_await AwaitFor(kFullJournalTimeout, TryAppendRecord(time_update, {parent}, interrupt));
   co_return Status();
 }
 
-Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
+Task<Status> NamespaceWriter::Rename(RenameOperation operation, InterruptFlag interrupt) {
   const HostInodePointer parent =
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
   const HostInodePointer new_parent =
@@ -154,12 +162,14 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
     HIVEFS_CO_TRY(co_await host_.DrainAll());
   }
   bool is_record = IsSimpleRename(operation, source.get(), replaced.get());
-  if (is_record) is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants));
+  if (is_record)
+    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
   bool is_renamed = is_record;
-  if (!is_renamed) is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants));
+  if (!is_renamed)
+    is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants, interrupt));
   if (!is_renamed) {
     if (swapped) HIVEFS_CO_TRY(co_await host_.DrainInode(swapped));
-    HIVEFS_CO_TRY(co_await RenameInHive(operation, participants));
+    HIVEFS_CO_TRY(co_await RenameInHive(operation, participants, interrupt));
   }
   const auto record_move = [this](HostInode& inode, const KernelName& name) {
     if (inode.directory) inode.directory->kernel_names = {name};
@@ -176,7 +186,8 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation) {
 
 // Other hosts will read a closed file that is published in a contended directory, so the rename
 // releases it. Recalls then wait for the rename, which must not itself recall a replaced file.
-Task<Status> NamespaceWriter::RenameInHive(RenameOperation operation, Participants participants) {
+Task<Status> NamespaceWriter::RenameInHive(RenameOperation operation, Participants participants,
+                                           InterruptFlag interrupt) {
   const auto [new_parent, source, replaced] =
       std::tie(participants[1], participants[2], participants[3]);
   if (source && source->state.IsRegularFile() && source->handles.empty() && !replaced &&
@@ -184,7 +195,7 @@ Task<Status> NamespaceWriter::RenameInHive(RenameOperation operation, Participan
     std::optional<Status> status;
     const auto send_rename = [&](FileRelease release) -> Task<bool> {
       const Result<ExecuteReply> reply =
-          co_await SendReleasingRename(operation, participants, std::move(release));
+          co_await SendReleasingRename(operation, participants, interrupt, std::move(release));
       status = reply.status();
       co_return reply.ok() && reply->target == source->id() && reply->replaced != source->id();
     };
@@ -195,21 +206,22 @@ Task<Status> NamespaceWriter::RenameInHive(RenameOperation operation, Participan
     HIVEFS_CO_TRY(released.status());
   }
   if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
-  co_return (co_await SendRequest(operation, participants)).status();
+  co_return (co_await SendRequest(operation, participants, interrupt)).status();
 }
 
 Task<Result<ExecuteReply>> NamespaceWriter::SendReleasingRename(RenameOperation operation,
                                                                 Participants participants,
+                                                                InterruptFlag interrupt,
                                                                 FileRelease release) {
   if (!release.unprepared.records.empty()) {
-    Result<ExecuteReply> reply = co_await SendRequest(operation, participants, release);
+    Result<ExecuteReply> reply = co_await SendRequest(operation, participants, interrupt, release);
     spdlog::debug("rename of inode {} with unprepared records: {}", release.owned.inode,
                   reply.ok() ? "committed" : reply.status().message());
     if (reply.status().code() != ErrorCode::kFailedPrecondition) co_return reply;
     HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(release.owned.inode));
     release.unprepared = {};
   }
-  co_return co_await SendRequest(operation, participants, release);
+  co_return co_await SendRequest(operation, participants, interrupt, release);
 }
 
 bool NamespaceWriter::IsOnOneShard(const Participants& participants) const {
@@ -237,7 +249,8 @@ Task<Result<HostInodePointer>> NamespaceWriter::ResolveName(HostInodePointer par
 // Publishes a large new file under an absent name, without waiting for its upload. If this host
 // then fails, the file has no visible name, so it must be one whose content no other host has seen.
 Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
-                                                   Participants participants) {
+                                                   Participants participants,
+                                                   InterruptFlag interrupt) {
   const HostInodePointer& source = participants[2];
   const uint64_t min_bytes =
       kMinEarlyRenameChunkCount * host_.router->GetShardMap()->chunking.mean_size;
@@ -253,7 +266,7 @@ Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
   operation.mode = RenameMode::kNoReplace;
   operation.incomplete_file = source->id();
   operation.last_record = {host_.mount.journal, content->GetUncommittedSequence()};
-  const Status status = (co_await SendRequest(operation, participants)).status();
+  const Status status = (co_await SendRequest(operation, participants, interrupt)).status();
   if (status.ToErrno() != EEXIST) HIVEFS_CO_TRY(status);
   co_return status.ok();
 }
@@ -283,8 +296,8 @@ bool NamespaceWriter::CanJournal(const Participants& participants) const {
          });
 }
 
-Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
-                                                    Participants participants) {
+Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation, Participants participants,
+                                                    InterruptFlag interrupt) {
   if (!CanJournal(participants)) co_return false;
   std::erase(participants, nullptr);
   const TimePoint start_time = GetTime();
@@ -294,6 +307,7 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
   }
   JournalReservation reservation = HIVEFS_CO_TRY(co_await host_.pipeline->Reserve(operation));
   if (!CanJournal(participants)) co_return false;
+  HIVEFS_CO_TRY(BeginCommit(interrupt));
   std::vector<InodeId> targets;
   const size_t parent_count = std::holds_alternative<RenameOperation>(operation) ? 2 : 1;
   for (const HostInodePointer& inode : std::span(participants).subspan(parent_count)) {
@@ -314,6 +328,7 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation,
 
 Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
                                                         Participants participants,
+                                                        InterruptFlag interrupt,
                                                         FileRelease release,
                                                         bool awaits_directories) {
   std::erase(participants, nullptr);
@@ -334,10 +349,10 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
   // The kernel holds the directory's lock meanwhile, so the wait for another owner is short.
   BusyRetry retry(std::min(kBusyOwnerTimeout, host_.options.write_wait));
   Result<ExecuteReply> reply =
-      co_await executor_.Execute(participants.front()->id(), operation, release);
+      co_await executor_.Execute(participants.front()->id(), operation, release, interrupt);
   while (!reply.ok()) {
     HIVEFS_CO_TRY(co_await retry.WaitAfter(reply.status()));
-    reply = co_await executor_.Execute(participants.front()->id(), operation, release);
+    reply = co_await executor_.Execute(participants.front()->id(), operation, release, interrupt);
   }
 
   for (const EntryChange& change : ListEntryChanges(operation, reply->target, reply->replaced)) {

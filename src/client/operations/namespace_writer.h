@@ -19,10 +19,11 @@ class NamespaceWriter {
       : host_(host), reader_(reader), executor_(executor), ownership_(ownership) {}
 
   // With `is_opening`, the host owns the new file, and the record is not yet durable.
-  Task<Result<HostInodePointer>> Create(CreateOperation operation, uint32_t umask, bool is_opening);
-  Task<Result<HostInodePointer>> Link(LinkOperation operation);
-  Task<Status> Unlink(UnlinkOperation operation);
-  Task<Status> Rename(RenameOperation operation);
+  Task<Result<HostInodePointer>> Create(CreateOperation operation, uint32_t umask, bool is_opening,
+                                        InterruptFlag interrupt);
+  Task<Result<HostInodePointer>> Link(LinkOperation operation, InterruptFlag interrupt);
+  Task<Status> Unlink(UnlinkOperation operation, InterruptFlag interrupt);
+  Task<Status> Rename(RenameOperation operation, InterruptFlag interrupt);
 
  private:
   // The inodes that an operation changes; the first is its `parent`. An absent one is nullptr.
@@ -35,20 +36,27 @@ class NamespaceWriter {
 
   Task<Result<HostInodePointer>> ResolveName(HostInodePointer parent, std::string name);
   Task<Result<InodeId>> AllocateInodeId(InodeId parent);
-  Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation);
-  Task<Status> UnlinkAheadOfRecords(UnlinkOperation operation, Participants participants);
-  Task<Status> RenameInHive(RenameOperation operation, Participants participants);
+  Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation,
+                                              InterruptFlag interrupt);
+  Task<Status> UnlinkAheadOfRecords(UnlinkOperation operation, Participants participants,
+                                    InterruptFlag interrupt);
+  Task<Status> RenameInHive(RenameOperation operation, Participants participants,
+                            InterruptFlag interrupt);
   Task<Result<ExecuteReply>> SendReleasingRename(RenameOperation operation,
-                                                 Participants participants, FileRelease release);
+                                                 Participants participants, InterruptFlag interrupt,
+                                                 FileRelease release);
   bool IsOnOneShard(const Participants& participants) const;
   Status CheckOperation(const Operation& operation) const;
   // Returns false if the rename must wait for the commit.
-  Task<Result<bool>> TryRenameEarly(RenameOperation operation, Participants participants);
+  Task<Result<bool>> TryRenameEarly(RenameOperation operation, Participants participants,
+                                    InterruptFlag interrupt);
   bool CanJournal(const Participants& participants) const;
   // Returns false if the operation must be a request. Otherwise the caller applies it at once.
-  Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants);
+  Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants,
+                                     InterruptFlag interrupt);
   Task<Result<ExecuteReply>> SendRequest(Operation operation, Participants participants,
-                                         FileRelease release = {}, bool awaits_directories = true);
+                                         InterruptFlag interrupt, FileRelease release = {},
+                                         bool awaits_directories = true);
 
   HostContext& host_;
   MetadataReader& reader_;

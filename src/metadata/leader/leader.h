@@ -6,6 +6,7 @@
 #include "metadata/leader/reaper.h"
 #include "metadata/leader/rechunker.h"
 #include "metadata/leader/sealed_run.h"
+#include "metadata/state/file_locks.h"
 #include "rpc/rate_limiter.h"
 
 namespace hivefs::metadata {
@@ -19,6 +20,9 @@ class Leader {
   Task<Result<typename Request::Reply>> Handle(const Identity& caller, Request request) {
     while (!is_started_) co_await started_.Wait();
     HIVEFS_CO_TRY(AdmitCaller(caller, GetClaimedJournal(request)));
+    if constexpr (std::is_same_v<Request, ExecuteRequest>) {
+      if (caller.role == Role::kReadOnlyHost) HIVEFS_CO_TRY(CheckReadOnlyRequest(request));
+    }
     if constexpr (requires { reads_.Handle(request); }) {
       co_return co_await reads_.Handle(std::move(request));
     } else if constexpr (requires { executor_.Handle(request); }) {

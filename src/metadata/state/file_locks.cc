@@ -54,6 +54,15 @@ Status CheckLock(Tables& tables, InodeId inode, const FileLock& lock) {
   return {};
 }
 
+Status CheckReadOnlyRequest(const ExecuteRequest& request) {
+  const auto* change = std::get_if<SetLockOperation>(&request.operation);
+  if (change == nullptr || change->lock.type == LockType::kExclusive ||
+      !request.release.unprepared.records.empty()) {
+    return Status::FromErrno(EROFS, "a read-only credential permits no change but shared locks");
+  }
+  return {};
+}
+
 void SetLock(Tables& tables, InodeId inode, const FileLock& lock) {
   FileLock merged = lock;
   Locks locks;

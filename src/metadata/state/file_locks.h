@@ -16,4 +16,7 @@ void RemoveJournalLocks(Tables& tables, JournalId journal);
 void InheritJournalLocks(Tables& tables, JournalId journal);
 std::vector<InodeId> ListInheritedLockInodes(Tables& tables, JournalId journal);
 
+// Returns EROFS unless a host with a read-only credential may make `request`.
+Status CheckReadOnlyRequest(const ExecuteRequest& request);
+
 }  // namespace hivefs::metadata

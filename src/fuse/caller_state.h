@@ -1,0 +1,25 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+
+namespace hivefs {
+
+// A hint about a thread that awaits a reply. The kernel's interrupt does not say whether its signal
+// is fatal. A wrong hint costs an EINTR without effect, or a longer wait.
+enum class CallerState : uint8_t {
+  kUnknown,  // The thread is outside the mount's PID namespace, or /proc hides it.
+  kAlive,
+  kUnmounting,  // The thread belongs to umount(8).
+  kDying,       // A fatal signal is pending for the thread, or is ending it.
+};
+
+// Is called on a worker thread.
+using CallerProbe = std::function<CallerState(pid_t thread_id)>;
+
+// Reads /proc, which can block.
+CallerState ReadCallerState(pid_t thread_id);
+
+}  // namespace hivefs

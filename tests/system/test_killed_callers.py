@@ -1,0 +1,231 @@
+"""A killed process ends without the hive where that is safe, and changes nothing afterwards."""
+
+import contextlib
+import fcntl
+import os
+import select
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from harness.commands import HIVEFS, run_command, wait_until
+from harness.posix import requires_root
+
+# Longer than a lease, and than the time after which an idle inode is released.
+EXPIRY_SECONDS = 2
+# Each entry has the statement that prepares a call, and the call.
+CHANGES = {
+    "open": ("", "os.open('output', os.O_WRONLY | os.O_TRUNC)"),
+    "create": ("", "os.open('extra', os.O_WRONLY | os.O_CREAT)"),
+    "truncate": ("", "os.truncate('output', 1)"),
+    "chmod": ("", "os.chmod('output', 0o600)"),
+    "unlink": ("", "os.unlink('output')"),
+    "rename": ("", "os.rename('output', 'extra')"),
+    "link": ("", "os.link('output', 'extra')"),
+    "mkdir": ("", "os.mkdir('extra')"),
+    "write": ("file = os.open('output', os.O_RDWR)", "os.write(file, b'killed')"),
+    "fallocate": ("file = os.open('output', os.O_RDWR)", "os.posix_fallocate(file, 0, 100)"),
+    "clone": ("file = os.open('output', os.O_RDWR)", "os.copy_file_range(file, file, 1, 0, 2)"),
+}
+
+
+class Job(subprocess.Popen):
+    """Runs the statement `setup` at once and `call` on demand, and then stays alive."""
+
+    def __init__(self, directory, setup, call):
+        lines = ["import fcntl, os, resource, signal", f"os.chdir({str(directory)!r})"]
+        lines += ["resource.setrlimit(resource.RLIMIT_CORE, (0, 0))"]
+        for statement in (setup, call):
+            lines += [statement, "print(flush=True)", "input()"]
+        command = [sys.executable, "-IS", "-c", "\n".join(lines)]
+        super().__init__(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        assert self.wait_for_statement(30)
+
+    def start_call(self):
+        self.stdin.write(b"\n")
+
+    def wait_for_statement(self, timeout):
+        """Returns whether the current statement succeeds within `timeout` seconds."""
+        return bool(select.select([self.stdout], [], [], timeout)[0] and self.stdout.readline())
+
+
+@pytest.fixture
+def start_job(request):
+    def start(directory, setup, call):
+        job = Job(directory, setup, call)
+        for finalizer in (job.stdin.close, job.stdout.close, job.kill):
+            request.addfinalizer(finalizer)
+        return job
+
+    return start
+
+
+def start_calls(jobs):
+    for job in jobs:
+        job.start_call()
+    time.sleep(0.5)
+
+
+def write_output(directory):
+    (directory / "output").write_bytes(b"finished")
+    return describe_directory(directory)
+
+
+def describe_directory(directory):
+    path = directory / "output"
+    return sorted(os.listdir(directory)), path.exists() and (path.read_bytes(), path.stat().st_mode)
+
+
+def test_killed_job_does_not_change_the_output_of_its_repetition(start_cluster, start_job):
+    cluster = start_cluster(fault_injection=True)
+    local, remote = cluster.get_mount(0), cluster.get_mount(1)
+    jobs = {}
+    for name, (setup, call) in CHANGES.items():
+        (remote / name).mkdir()
+        # The other host's open file denies the job's descriptor the ownership.
+        with open(remote / name / "output", "wb", buffering=0) as file:
+            file.write(b"old")
+            jobs[name] = start_job(local / name, setup, call)
+    time.sleep(EXPIRY_SECONDS)
+    for name in jobs:
+        assert (local / name / "output").exists() and not (local / name / "extra").exists()
+    cluster.partition("host-0")
+    start_calls(jobs.values())
+    for job in jobs.values():
+        job.kill()
+    # These wait for the ownership, which changes nothing. The others may have sent their change.
+    for name in ("open", "write", "fallocate", "clone"):
+        jobs[name].wait(timeout=10)
+    time.sleep(0.5)
+    expected = {name: write_output(remote / name) for name, job in jobs.items() if job.poll()}
+    cluster.drain(1)
+    cluster.heal("host-0")
+    for name in jobs.keys() - expected.keys():
+        jobs[name].wait(timeout=30)
+        expected[name] = write_output(remote / name)
+    os.listdir(local)
+    time.sleep(EXPIRY_SECONDS)
+    for mount in (remote, local):
+        assert {name: describe_directory(mount / name) for name in jobs} == expected
+
+
+def test_every_fatal_signal_ends_a_waiting_caller(cluster, mounts, start_job):
+    setup = "signal.signal(signal.SIGUSR1, lambda *_: None)"
+    fatal_signals = (signal.SIGQUIT, signal.SIGABRT, signal.SIGTERM, signal.SIGKILL)
+    jobs = {number: start_job(mounts[0], setup, f"os.stat('{number}')") for number in fatal_signals}
+    cluster.pause("node-*")
+    time.sleep(EXPIRY_SECONDS)
+    start_calls(jobs.values())
+    for job in jobs.values():
+        job.send_signal(signal.SIGUSR1)
+    time.sleep(1)
+    for number, job in jobs.items():
+        assert job.poll() is None, "a handled signal has ended the call"
+        job.send_signal(number)
+    assert {number: -job.wait(timeout=10) for number, job in jobs.items()} == dict(zip(jobs, jobs))
+
+
+@requires_root
+def test_caller_outside_the_pid_namespace_of_the_mount_can_be_killed(cluster, mounts, start_job):
+    cluster.run_cluster_command("stop", "host-0")
+    mount = cluster.directory / "namespace-mount"
+    mount.mkdir()
+    command = ["unshare", "--pid", "--kill-child", HIVEFS, "mount", mount, "-f"]
+    with contextlib.ExitStack() as stack:
+        daemon = subprocess.Popen([*command, "--config", cluster.get_config_path("host-0")])
+        stack.callback(daemon.wait, 30)
+        stack.callback(daemon.kill)
+        wait_until(lambda: os.path.ismount(mount))
+        job = start_job(mount, "", "os.mkdir('directory')")
+        cluster.pause("node-*")
+        time.sleep(EXPIRY_SECONDS)
+        start_calls([job])
+        job.kill()
+        job.wait(timeout=15)
+        cluster.resume("node-*")
+        assert os.listdir(mount) == os.listdir(mounts[1]) == []
+
+
+@pytest.mark.parametrize("function_name", ["flock", "lockf"])
+def test_close_of_a_killed_waiter_keeps_the_lock_of_its_successor(mounts, function_name):
+    """The kernel derives a lock's owner from an address, which the next job on the CPU reuses."""
+    script = f"""if True:
+        import fcntl, os, signal, sys, time
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        local, remote = sys.argv[1:]
+        reader, writer = os.pipe()
+
+        def start_locker(path):
+            if process_id := os.fork():
+                return process_id
+            fcntl.{function_name}(os.open(path, os.O_RDWR), fcntl.LOCK_EX)
+            os.write(writer, b".")
+            signal.alarm(60)
+            signal.pause()
+
+        def kill_locker(process_id):
+            os.kill(process_id, signal.SIGKILL)
+            os.waitpid(process_id, 0)
+
+        competitor = os.open(remote, os.O_RDWR | os.O_CREAT)
+        for _ in range(3):
+            holder = start_locker(remote)
+            os.read(reader, 1)
+            waiter = start_locker(local)
+            time.sleep(0.1)
+            kill_locker(waiter)
+            successor = start_locker(local)
+            time.sleep(0.1)
+            kill_locker(holder)
+            os.read(reader, 1)
+            time.sleep(0.3)
+            try:
+                fcntl.{function_name}(competitor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                sys.exit("two hosts hold the exclusive lock")
+            except BlockingIOError:
+                pass
+            finally:
+                kill_locker(successor)"""
+    run_command(sys.executable, "-c", script, *(mount / "lock" for mount in mounts))
+
+
+@pytest.mark.parametrize("function_name", ["flock", "lockf"])
+def test_refused_conversion_keeps_the_shared_lock(start_cluster, start_job, function_name):
+    """No lock is granted while the file's owner is down."""
+    cluster = start_cluster(hosts=3)
+    setup = f"file = os.open('file', os.O_RDWR); fcntl.{function_name}(file, fcntl.LOCK_SH)"
+    call = f"""if True:
+        try: fcntl.{function_name}(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError: pass
+        else: os._exit(1)"""
+    start_job(cluster.get_mount(1), "os.open('file', os.O_WRONLY | os.O_CREAT)", "")
+    converter = start_job(cluster.get_mount(0), setup, call)
+    cluster.kill("host-1")
+    converter.start_call()
+    assert converter.wait_for_statement(15)
+    cluster.start("host-1")
+    set_lock = getattr(fcntl, function_name)
+    with open(cluster.get_mount(2) / "file", "r+b") as file:
+        set_lock(file, fcntl.LOCK_SH)
+        with pytest.raises(BlockingIOError):
+            set_lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_killed_waiter_leaves_no_lock_on_a_shared_descriptor(cluster, mounts, start_job):
+    (mounts[1] / "lock").touch()
+    call = """if True:
+        if os.fork() == 0:
+            signal.alarm(1)
+            fcntl.flock(file, fcntl.LOCK_EX)
+        assert os.wait()[1] == signal.SIGALRM"""
+    job = start_job(mounts[0], "file = os.open('lock', os.O_RDONLY)", call)
+    cluster.pause("node-*")
+    job.start_call()
+    assert job.wait_for_statement(15)
+    cluster.resume("node-*")
+    os.listdir(mounts[0])
+    time.sleep(EXPIRY_SECONDS)
+    run_command("flock", "--timeout=10", mounts[1] / "lock", "true")
