@@ -16,27 +16,52 @@ const uint8_t* AsBytes(std::string_view bytes) {
 }
 uint8_t* AsBytes(char* bytes) { return reinterpret_cast<uint8_t*>(bytes); }
 
-}  // namespace
-
-AesGcm::~AesGcm() = default;
-
 #ifdef HIVEFS_HAS_IPSEC_MB
 
-struct AesGcm::State {
-  ~State() { OPENSSL_cleanse(&key, sizeof(key)); }
+// The manager only selects the functions for this processor, so all threads share it. Returns
+// nullptr if ipsec-mb has none, as without AES-NI.
+IMB_MGR* GetManager() {
+  static IMB_MGR* const kManager = []() -> IMB_MGR* {
+    IMB_MGR* manager = alloc_mb_mgr(0);
+    HIVEFS_CHECK(manager != nullptr);
+    init_mb_mgr_auto(manager, nullptr);
+    if (imb_get_errno(manager) == 0) return manager;
+    free_mb_mgr(manager);
+    return nullptr;
+  }();
+  return kManager;
+}
 
-  // The manager only selects the functions for this processor, so all threads share it.
-  static IMB_MGR* GetManager() {
-    static IMB_MGR* const kManager = [] {
-      IMB_MGR* manager = alloc_mb_mgr(0);
-      HIVEFS_CHECK(manager != nullptr);
-      init_mb_mgr_auto(manager, nullptr);
-      HIVEFS_CHECK(imb_get_errno(manager) == 0, "{}", imb_get_strerror(imb_get_errno(manager)));
-      return manager;
-    }();
-    return kManager;
+class IpsecMbAesGcm final : public AesGcm {
+ public:
+  explicit IpsecMbAesGcm(const Key& key) { IMB_AES128_GCM_PRE(manager_, key.data(), &key_); }
+  ~IpsecMbAesGcm() override { OPENSSL_cleanse(&key_, sizeof(key_)); }
+
+  void StartEncryption(const Nonce& nonce, std::string_view associated_data) override {
+    IMB_AES128_GCM_INIT(manager_, &key_, &context_, nonce.data(), AsBytes(associated_data),
+                        associated_data.size());
   }
 
+  void EncryptBytes(std::string_view plaintext, char* output) override {
+    ProcessBytes(manager_->gcm128_enc_update, plaintext, output, plaintext);
+  }
+
+  void FinishEncryption(char* tag) override {
+    IMB_AES128_GCM_ENC_FINALIZE(manager_, &key_, &context_, AsBytes(tag), kTagSize);
+  }
+
+  bool DecryptMessage(const Nonce& nonce, std::string_view associated_data, std::string_view sealed,
+                      char* output) override {
+    const size_t size = sealed.size() - kTagSize;
+    std::array<uint8_t, kTagSize> tag{};
+    IMB_AES128_GCM_INIT(manager_, &key_, &context_, nonce.data(), AsBytes(associated_data),
+                        associated_data.size());
+    ProcessBytes(manager_->gcm128_dec_update, sealed.substr(0, size), output, {output, size});
+    IMB_AES128_GCM_DEC_FINALIZE(manager_, &key_, &context_, tag.data(), kTagSize);
+    return CRYPTO_memcmp(tag.data(), &sealed[size], kTagSize) == 0;
+  }
+
+ private:
   // Calls `update` for pieces of `input`. Between them it prefetches `plaintext`, which is the
   // input or the output and is rarely in the CPU cache.
   void ProcessBytes(aes_gcm_enc_dec_update_t update, std::string_view input, char* output,
@@ -52,95 +77,72 @@ struct AesGcm::State {
       for (size_t line = 0; line < piece.size(); line += kCacheLineSize) {
         __builtin_prefetch(std::bit_cast<const void*>(address + line));
       }
-      update(&key, &context, AsBytes(output + offset), AsBytes(piece), piece.size());
+      update(&key_, &context_, AsBytes(output + offset), AsBytes(piece), piece.size());
     }
   }
 
-  alignas(64) gcm_key_data key{};
-  gcm_context_data context{};
-  IMB_MGR* manager = GetManager();
+  alignas(64) gcm_key_data key_{};
+  gcm_context_data context_{};
+  IMB_MGR* manager_ = GetManager();
 };
 
-AesGcm::AesGcm(const Key& key) : state_(std::make_unique<State>()) {
-  IMB_AES128_GCM_PRE(state_->manager, key.data(), &state_->key);
-}
+#endif
 
-void AesGcm::StartEncryption(const Nonce& nonce, std::string_view associated_data) {
-  IMB_AES128_GCM_INIT(state_->manager, &state_->key, &state_->context, nonce.data(),
-                      AsBytes(associated_data), associated_data.size());
-}
+class OpenSslAesGcm final : public AesGcm {
+ public:
+  explicit OpenSslAesGcm(const Key& key) {
+    CheckOpenSsl(
+        EVP_EncryptInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr, key.data(), nullptr));
+  }
 
-void AesGcm::EncryptBytes(std::string_view plaintext, char* output) {
-  state_->ProcessBytes(state_->manager->gcm128_enc_update, plaintext, output, plaintext);
-}
+  void StartEncryption(const Nonce& nonce, std::string_view associated_data) override {
+    CheckOpenSsl(EVP_EncryptInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data()));
+    ProcessBytes(associated_data, nullptr);
+  }
 
-void AesGcm::FinishEncryption(char* tag) {
-  IMB_AES128_GCM_ENC_FINALIZE(state_->manager, &state_->key, &state_->context, AsBytes(tag),
-                              kTagSize);
-}
+  void EncryptBytes(std::string_view plaintext, char* output) override {
+    ProcessBytes(plaintext, output);
+  }
 
-bool AesGcm::DecryptMessage(const Nonce& nonce, std::string_view associated_data,
-                            std::string_view sealed, char* output) {
-  const size_t size = sealed.size() - kTagSize;
-  std::array<uint8_t, kTagSize> tag{};
-  IMB_AES128_GCM_INIT(state_->manager, &state_->key, &state_->context, nonce.data(),
-                      AsBytes(associated_data), associated_data.size());
-  state_->ProcessBytes(state_->manager->gcm128_dec_update, sealed.substr(0, size), output,
-                       {output, size});
-  IMB_AES128_GCM_DEC_FINALIZE(state_->manager, &state_->key, &state_->context, tag.data(),
-                              kTagSize);
-  return CRYPTO_memcmp(tag.data(), &sealed[size], kTagSize) == 0;
-}
+  void FinishEncryption(char* tag) override {
+    HIVEFS_CHECK(FinishMessage());
+    CheckOpenSsl(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize, tag));
+  }
 
-#else
+  bool DecryptMessage(const Nonce& nonce, std::string_view associated_data, std::string_view sealed,
+                      char* output) override {
+    const size_t size = sealed.size() - kTagSize;
+    std::array<char, kTagSize> tag{};
+    sealed.copy(tag.data(), kTagSize, size);
+    CheckOpenSsl(EVP_DecryptInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data()));
+    ProcessBytes(associated_data, nullptr);
+    ProcessBytes(sealed.substr(0, size), output);
+    CheckOpenSsl(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagSize, tag.data()));
+    return FinishMessage();
+  }
 
-struct AesGcm::State {
+ private:
   // A null `output` marks associated data.
   void ProcessBytes(std::string_view input, char* output) const {
     int size = 0;
-    CheckOpenSsl(EVP_CipherUpdate(context.get(), AsBytes(output), &size, AsBytes(input),
+    CheckOpenSsl(EVP_CipherUpdate(context_.get(), AsBytes(output), &size, AsBytes(input),
                                   static_cast<int>(input.size())));
   }
   bool FinishMessage() const {
     int size = 0;
-    return EVP_CipherFinal_ex(context.get(), nullptr, &size) == 1;
+    return EVP_CipherFinal_ex(context_.get(), nullptr, &size) == 1;
   }
 
-  OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context{EVP_CIPHER_CTX_new()};
+  OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
 };
 
-AesGcm::AesGcm(const Key& key) : state_(std::make_unique<State>()) {
-  CheckOpenSsl(
-      EVP_EncryptInit_ex(state_->context.get(), EVP_aes_128_gcm(), nullptr, key.data(), nullptr));
-}
+}  // namespace
 
-void AesGcm::StartEncryption(const Nonce& nonce, std::string_view associated_data) {
-  CheckOpenSsl(EVP_EncryptInit_ex(state_->context.get(), nullptr, nullptr, nullptr, nonce.data()));
-  state_->ProcessBytes(associated_data, nullptr);
-}
-
-void AesGcm::EncryptBytes(std::string_view plaintext, char* output) {
-  state_->ProcessBytes(plaintext, output);
-}
-
-void AesGcm::FinishEncryption(char* tag) {
-  HIVEFS_CHECK(state_->FinishMessage());
-  CheckOpenSsl(EVP_CIPHER_CTX_ctrl(state_->context.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize, tag));
-}
-
-bool AesGcm::DecryptMessage(const Nonce& nonce, std::string_view associated_data,
-                            std::string_view sealed, char* output) {
-  const size_t size = sealed.size() - kTagSize;
-  std::array<char, kTagSize> tag{};
-  sealed.copy(tag.data(), kTagSize, size);
-  CheckOpenSsl(EVP_DecryptInit_ex(state_->context.get(), nullptr, nullptr, nullptr, nonce.data()));
-  state_->ProcessBytes(associated_data, nullptr);
-  state_->ProcessBytes(sealed.substr(0, size), output);
-  CheckOpenSsl(
-      EVP_CIPHER_CTX_ctrl(state_->context.get(), EVP_CTRL_AEAD_SET_TAG, kTagSize, tag.data()));
-  return state_->FinishMessage();
-}
-
+std::unique_ptr<AesGcm> AesGcm::Create(const Key& key) {
+#ifdef HIVEFS_HAS_IPSEC_MB
+  if (GetManager() != nullptr) return std::make_unique<IpsecMbAesGcm>(key);
 #endif
+  return std::make_unique<OpenSslAesGcm>(key);
+}
 
 }  // namespace hivefs

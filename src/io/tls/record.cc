@@ -60,7 +60,7 @@ AesGcm::Nonce TlsTrafficKey::TakeNonce() {
 }
 
 void TlsTrafficKey::DeriveKey() {
-  cipher_ = std::make_unique<AesGcm>(ExpandLabel<AesGcm::Key>(secret_, "tls13 key"));
+  cipher_ = AesGcm::Create(ExpandLabel<AesGcm::Key>(secret_, "tls13 key"));
   base_nonce_ = ExpandLabel<AesGcm::Nonce>(secret_, "tls13 iv");
   record_count_ = 0;
 }
