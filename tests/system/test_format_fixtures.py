@@ -1,11 +1,15 @@
 """Every version must open the pools and undrained journals that earlier versions wrote.
 
-When a format changes, keep the old archives, and add one with:
+At a release, keep the old archives, and add one with:
     python3 tests/system/test_format_fixtures.py tests/fixtures/pool-VERSION.tar.xz
 """
 
 import contextlib
+import fcntl
+import hashlib
+import json
 import os
+import shutil
 import socket
 import sys
 import tempfile
@@ -26,9 +30,44 @@ COMMITTED_FILES = {
 JOURNALED_CONTENT = generate_bytes(8 * KIB, seed=2) + bytes(MIB) + b"end"
 
 
+def describe_tree(root):
+    """Returns the attributes and the content's digest of each path below `root`."""
+    return {
+        str(path.relative_to(root)): [
+            *(getattr(path.lstat(), f"st_{name}") for name in ("ino", "mode", "nlink", "mtime_ns")),
+            path.is_file() and hashlib.sha256(path.read_bytes()).hexdigest(),
+        ]
+        for path in root.rglob("*")
+    }
+
+
+def change_tree(cluster, name):
+    """Uses each kind of operation, within and across shards, from two hosts."""
+    first, second = (cluster.get_mount(index) / "trees" / name for index in range(2))
+    for index in range(8):
+        ((first, second)[index % 2] / str(index)).mkdir(parents=True)
+        write_file(first / f"{index}/file", generate_bytes(100, seed=index))
+    for index in range(7):
+        os.link(second / f"{index}/file", second / f"{index + 1}/link")
+        (first / f"{index}/file").rename(first / f"{index + 1}/moved")
+    with open(first / "image", "wb", buffering=0) as image:
+        image.write(COMMITTED_FILES["text"] * 4)
+        for index in range(300):
+            os.pwrite(image.fileno(), name.encode(), index * 16 * KIB)
+    (first / "image").rename(first / "published")
+    run_command("cp", second / "published", second / "clone")
+    os.truncate(first / "clone", MIB)
+    (second / "clone").chmod(0o640)
+    (second / "1").rename(second / "2/subdirectory")
+    shutil.rmtree(first / "3")
+    for index in range(2):
+        cluster.drain(index)
+
+
 def create_archive(cluster, archive_path):
-    """Leaves state in the key-value store, in the Raft log and in the journal."""
-    cluster.up(nodes=1, hosts=1, journal_size="2MiB")
+    """Leaves state in the key-value stores, in the Raft logs and in a journal. One node lags."""
+    cluster.up(nodes=4, hosts=2, disks=2, journal_size="2MiB")
+    change_tree(cluster, "collected")
     directory = cluster.get_mount(0) / "directory"
     directory.mkdir()
     for name, content in COMMITTED_FILES.items():
@@ -37,14 +76,21 @@ def create_archive(cluster, archive_path):
     cluster.collect_garbage()
     (directory / "symlink").symlink_to("text")
     os.setxattr(directory / "text", "user.name", b"value")
+    cluster.kill("node-3")
+    change_tree(cluster, "recent")
+    description = describe_tree(cluster.get_mount(1) / "trees")
+    (cluster.directory / "trees.json").write_text(json.dumps(description))
+    orphan_descriptor = os.open(directory / "orphan", os.O_RDWR | os.O_CREAT)
+    fcntl.flock(orphan_descriptor, fcntl.LOCK_EX)
+    (directory / "orphan").unlink()
     descriptor = os.open(directory / "journaled", os.O_WRONLY | os.O_CREAT)
     cluster.drain(0)
-    cluster.kill("node-0")
+    cluster.kill("node-*")
     os.write(descriptor, JOURNALED_CONTENT)
     os.close(descriptor)
-    cluster.kill("host-0")
-    members = ["--exclude=*.pem", "admin.toml", "config", "node-0", "host-0"]
-    run_command("tar", "-cJf", archive_path, "-C", cluster.directory, *members)
+    cluster.kill("host-*")
+    members = ["--exclude=*.pem", "admin.toml", "config", "trees.json", *cluster.list_targets()]
+    run_command("tar", "-cSJf", archive_path, "-C", cluster.directory, *members)
 
 
 def issue_credentials(cluster):
@@ -80,6 +126,8 @@ def test_archived_pool_opens_and_its_journal_is_replayed(archived_cluster):
     for name, content in {**COMMITTED_FILES, "journaled": JOURNALED_CONTENT}.items():
         assert (directory / name).read_bytes() == content, name
     assert os.getxattr(directory / "symlink", "user.name") == b"value"
+    if (path := archived_cluster.directory / "trees.json").exists():
+        assert describe_tree(directory.parent / "trees") == json.loads(path.read_text())
     archived_cluster.assert_consistent()
 
 
