@@ -6,12 +6,16 @@ export JOBS
 PYTEST := /usr/bin/python3 -m pytest --numprocesses=auto
 SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -gline-tables-only"
 
-.PHONY: all configure demo test build-tests unit-test simulation-test system-test kernel-test
-.PHONY: mutation-test model-check fuzz address-sanitizer-test thread-sanitizer-test lint clean
+.PHONY: all quick configure demo test build-tests unit-test simulation-test system-test kernel-test
+.PHONY: package-test mutation-test model-check fuzz address-sanitizer-test thread-sanitizer-test lint clean
 .NOTPARALLEL:
 
 all: configure
 	ninja -C build -j$(JOBS) hivefs
+
+quick: configure
+	cmake -G Ninja -S . -B build-quick -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS=-DNDEBUG
+	ninja -C build-quick -j$(JOBS) hivefs
 
 configure:
 	@scripts/install-packages scripts/packages.txt
@@ -38,6 +42,12 @@ system-test: build-tests
 
 kernel-test: build-tests
 	scripts/emulation/run $(PYTEST) -m kernel
+
+# QEMU's default processor has neither AES-NI nor AVX.
+package-test: build-tests
+	rm -f build/hivefs_*.deb
+	cpack --config build/CPackConfig.cmake -B build
+	QEMU_CPU=qemu64 JOBS=2 scripts/emulation/run --systemd /usr/bin/python3 -m pytest tests/package
 
 mutation-test: build-tests
 	scripts/check-mutations

@@ -19,6 +19,10 @@ foreach(path
   list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${path}")
 endforeach()
 
+# A remount selects its helper by the type in /proc/mounts.
+file(CREATE_LINK mount.hivefs "$ENV{DESTDIR}${helper_directory}/mount.fuse.hivefs" SYMBOLIC)
+list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${helper_directory}/mount.fuse.hivefs")
+
 set(man_directory "${prefix}/share/man/man1")
 file(MAKE_DIRECTORY "$ENV{DESTDIR}${man_directory}")
 execute_process(COMMAND_ERROR_IS_FATAL ANY COMMAND "${CMAKE_CURRENT_LIST_DIR}/generate-man-page"

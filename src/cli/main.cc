@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <cerrno>
 #include <csignal>
+#include <exception>
 #include <vector>
 
 #include "cli/command.h"
@@ -17,6 +18,14 @@ namespace {
 std::vector<void (*)(CLI::App&)>& GetCommands() {
   static std::vector<void (*)(CLI::App&)> commands;
   return commands;
+}
+
+// fmt::print throws if it cannot write, and no caller catches exceptions.
+[[noreturn]] void HandleUncaughtException() {
+  if (std::ferror(stdout) == 0 && std::ferror(stderr) == 0)
+    __gnu_cxx::__verbose_terminate_handler();
+  if (errno != EPIPE) std::perror("hivefs: cannot write the output");
+  std::_Exit(1);
 }
 
 }  // namespace
@@ -54,6 +63,7 @@ int main(int argc, char** argv) {
   absl::InitializeSymbolizer(argv[0]);
   absl::InstallFailureSignalHandler({});
   std::ignore = std::signal(SIGTERM, SIG_DFL);
+  std::set_terminate(hivefs::HandleUncaughtException);
 
   spdlog::set_default_logger(spdlog::stderr_logger_mt("hivefs"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");

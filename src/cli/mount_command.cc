@@ -31,6 +31,7 @@ struct MountArguments {
   std::string log_path;
   std::vector<std::string> mount_options;
   bool read_only = false;
+  bool remount = false;
   bool foreground = false;
   bool no_polling = false;
   FuseMountOptions fuse;
@@ -38,11 +39,13 @@ struct MountArguments {
 
 // Applies one word of `-o`, as mount(8) passes it from fstab.
 Status ApplyMountOption(const std::string& option, MountArguments& arguments) {
-  const std::set<std::string_view> kernel_flags = {"dev",  "nodev",  "suid", "nosuid",
-                                                   "exec", "noexec", "sync", "dirsync"};
-  const std::set<std::string_view> ignored_flags = {
-      "",     "defaults", "rw",     "async", "auto",    "noauto",   "nofail",     "_netdev",
-      "user", "users",    "nouser", "atime", "noatime", "relatime", "nodiratime", "comment"};
+  // Options of mount(8) itself, of access times, which reads never change, and those that a remount
+  // copies from /proc/mounts.
+  const std::set<std::string> ignored_flags = absl::StrSplit(
+      "defaults auto noauto nofail _netdev user users nouser owner group comment silent loud atime "
+      "noatime relatime norelatime diratime nodiratime strictatime nostrictatime lazytime "
+      "nolazytime user_id group_id default_permissions",
+      ' ');
   const auto [key, value] =
       std::pair<std::string, std::string>(absl::StrSplit(option, absl::MaxSplits('=', 1)));
   if (key == "config") {
@@ -63,11 +66,12 @@ Status ApplyMountOption(const std::string& option, MountArguments& arguments) {
     arguments.connect_timeout = HIVEFS_TRY(ParseDuration(value));
   } else if (option == "no-polling") {
     arguments.no_polling = true;
-  } else if (option == "ro") {
-    arguments.read_only = true;
-  } else if (kernel_flags.contains(option)) {
-    arguments.fuse.kernel_options.push_back(option);
-  } else if (!ignored_flags.contains(key) && !key.starts_with("x-")) {
+  } else if (option == "remount") {
+    arguments.remount = true;
+  } else if (key == "source") {
+    arguments.fuse.kernel_options.SetSource(value);
+  } else if (!arguments.fuse.kernel_options.SetFlag(option) && !key.empty() &&
+             !ignored_flags.contains(key) && !key.starts_with("x-")) {
     return {ErrorCode::kInvalidArgument, "unknown option; see `hivefs mount --help`"};
   }
   return {};
@@ -100,7 +104,8 @@ Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments
   options.write_wait =
       arguments.write_wait.value_or(config.mount.write_wait.value_or(options.write_wait));
   options.connect_timeout = arguments.connect_timeout.value_or(options.connect_timeout);
-  options.read_only = arguments.read_only || identity.role == Role::kReadOnlyHost;
+  options.read_only = arguments.read_only || arguments.fuse.kernel_options.IsReadOnly() ||
+                      identity.role == Role::kReadOnlyHost;
   return options;
 }
 
@@ -164,14 +169,25 @@ Task<Status> ServeMount(LinuxEnvironment& environment, const MountArguments& arg
       FormatBacklog(filesystem->GetHostStatus()), status.message(), options.journal_path);
 }
 
+Status ChangeMountFlags(const FuseMountOptions& options) {
+  const HostStatus status = HIVEFS_TRY(QueryMountStatus(options.mount_point));
+  if (status.is_read_only && !options.kernel_options.IsReadOnly()) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "{} was mounted read-only; unmount it and mount it again for writing",
+                     options.mount_point);
+  }
+  return options.kernel_options.Remount(options.mount_point);
+}
+
 Status RunMount(MountArguments& arguments) {
   for (const std::string& option : arguments.mount_options) {
     HIVEFS_TRY(ApplyMountOption(option, arguments).WithContext("-o " + option));
   }
+  if (arguments.remount) return ChangeMountFlags(arguments.fuse);
   Config config = HIVEFS_TRY(LoadConfig(arguments.config_path));
   const FilesystemOptions options = HIVEFS_TRY(BuildFilesystemOptions(arguments, config));
   arguments.fuse.mount_point = HIVEFS_TRY(PrepareMountPoint(arguments.fuse.mount_point));
-  if (options.read_only) arguments.fuse.kernel_options.emplace_back("ro");
+  if (options.read_only) arguments.fuse.kernel_options.SetFlag("ro");
   arguments.fuse.allows_polling = !arguments.no_polling;
   arguments.fuse.max_unanswered_write_bytes = std::max(options.memory_bytes / 4, 16 * kMiB);
 

@@ -97,7 +97,6 @@ Status Daemonize(const std::string& log_path) {
     descriptors = {};
     ExitWhenChildIsReady(child, read_end);
   }
-  setsid();
   return {};
 }
 
@@ -105,6 +104,9 @@ void NotifyReady() {
   sd_notify(0, "READY=1");
   const DaemonDescriptors descriptors = std::exchange(GetDaemonDescriptors(), {});
   if (!descriptors.ready_pipe.IsOpen()) return;
+  // Not earlier: autofs blocks access to the mount point from outside the automounter's process
+  // group.
+  setsid();
   dup2(descriptors.null_device.get(), STDIN_FILENO);
   dup2(descriptors.log_file.get(), STDOUT_FILENO);
   dup2(descriptors.log_file.get(), STDERR_FILENO);

@@ -32,7 +32,7 @@ Status RunWithPool(const std::string& config_path,
 
 // Forks; call it before any thread exists. Only the child returns. The parent exits with status 0
 // at the child's NotifyReady, or else with the child's status. The child keeps the standard streams
-// until NotifyReady, and then appends its output to `log_path`.
+// and the process group until NotifyReady, and then appends its output to `log_path`.
 Status Daemonize(const std::string& log_path);
 
 // Reports that the service is usable: to the parent of Daemonize, and through $NOTIFY_SOCKET to

@@ -64,7 +64,8 @@ Task<Status> Filesystem::Shutdown() {
 }
 
 HostStatus Filesystem::GetHostStatus() {
-  HostStatus status{.operation_count = host_->operation_count};
+  HostStatus status{.operation_count = host_->operation_count,
+                    .is_read_only = host_->context.options.read_only};
   host_->context.pipeline->FillStatus(status);
   host_->context.contents.FillStatus(status);
   return status;

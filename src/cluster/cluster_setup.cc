@@ -1,5 +1,7 @@
 #include "cluster/cluster_setup.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -135,6 +137,18 @@ Status CreatePool(const std::string& directory, const ClusterOptions& options) {
   return SaveConfig(admin, admin);
 }
 
+// Saves and returns `rack_count`, or for 0 returns the saved one, if any.
+Result<uint32_t> UpdateRackCount(const std::string& directory, uint32_t rack_count) {
+  const std::string path = directory + "/rack-count";
+  if (rack_count != 0) {
+    HIVEFS_TRY(ReplaceFileContents(path, fmt::format("{}\n", rack_count)));
+  } else if (PathExists(path) &&
+             !absl::SimpleAtoi(HIVEFS_TRY(ReadFileContents(path)), &rack_count)) {
+    return MakeError(ErrorCode::kCorruption, "{} does not contain a number; pass --racks", path);
+  }
+  return rack_count;
+}
+
 // Combines `options` with the existing configuration, and refuses a change that would lose data.
 Result<ClusterShape> LoadShape(const std::string& directory, const ClusterOptions& options) {
   const ClusterTargets targets = HIVEFS_TRY(ListClusterTargets(directory));
@@ -163,6 +177,7 @@ Result<ClusterShape> LoadShape(const std::string& directory, const ClusterOption
                      .host_count = options.host_count.value_or(0),
                      .options = options};
   shape.options.enable_fault_injection |= !config.fault_directory.empty();
+  shape.options.rack_count = HIVEFS_TRY(UpdateRackCount(directory, options.rack_count));
   return shape;
 }
 

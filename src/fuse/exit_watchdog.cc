@@ -40,6 +40,7 @@ void WatchParent(pid_t parent_id, const std::string& mount_point) {
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   closefrom(0);
+  setsid();  // A signal to the parent's process group must not end this process too.
   // The signal comes when the main thread ends, and the descriptor is readable when all have ended.
   pollfd parent{.fd = static_cast<int>(syscall(SYS_pidfd_open, parent_id, 0)), .events = POLLIN};
   prctl(PR_SET_PDEATHSIG, SIGRTMIN);

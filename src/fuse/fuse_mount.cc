@@ -10,7 +10,6 @@
 
 #include "async/wait.h"
 #include "fuse/mount_control.h"
-#include "fuse/mount_options.h"
 
 namespace hivefs {
 namespace {
@@ -47,6 +46,7 @@ Result<std::string> PrepareMountPoint(const std::string& path) {
           errno, fmt::format("{0} is a disconnected mount; run `fusermount3 -uz {0}`", path));
     }
   }
+  if (status.code() == ErrorCode::kTimeout) return status;
   const struct statx attributes = HIVEFS_TRY(GetCachedAttributes(path));
   if (!S_ISDIR(attributes.stx_mode)) return Status::FromErrno(ENOTDIR, "mount point " + path);
   if (status.ok() && (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
@@ -61,7 +61,7 @@ FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMount
       session_(environment, filesystem, device_, options_) {}
 
 Task<Status> FuseMount::Mount() {
-  const std::string options = FormatMountOptions(options_.kernel_options);
+  const std::string options = options_.kernel_options.FormatForLibfuse();
   libfuse_session_ = session_.CreateLibfuseSession(options);
   if (libfuse_session_ == nullptr)
     co_return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", options);
@@ -78,7 +78,9 @@ Task<Status> FuseMount::Mount() {
                         options_.mount_point);
   }
   RaiseReadahead(options_.mount_point);
-  co_return Status();
+  const Status status = options_.kernel_options.ApplyRemainingFlags(options_.mount_point);
+  if (!status.ok()) co_await Unmount();
+  co_return status;
 }
 
 Task<> FuseMount::Unmount() {

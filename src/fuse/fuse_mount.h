@@ -1,15 +1,15 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "fuse/fuse_session.h"
 #include "fuse/linux_fuse_device.h"
+#include "fuse/mount_options.h"
 
 namespace hivefs {
 
 struct FuseMountOptions : FuseSessionOptions {
-  std::vector<std::string> kernel_options;  // Such as "ro" and "noexec".
+  KernelMountOptions kernel_options;
   bool allows_polling = true;
 };
 

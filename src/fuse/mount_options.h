@@ -1,12 +1,32 @@
 #pragma once
 
+#include <sys/mount.h>
+
 #include <string>
-#include <vector>
+
+#include "base/status.h"
 
 namespace hivefs {
 
-// Returns the comma-separated mount options for libfuse: those that every mount needs, and then
-// `kernel_options`.
-std::string FormatMountOptions(const std::vector<std::string>& kernel_options);
+// The mount options that the kernel implements.
+class KernelMountOptions {
+ public:
+  // Returns false unless `name` is a flag such as "ro" or "noexec".
+  bool SetFlag(std::string_view name);
+  // The first field in /proc/mounts, which `mount -a` compares with that in fstab.
+  void SetSource(std::string source) { source_ = std::move(source); }
+  bool IsReadOnly() const { return (flags_ & MS_RDONLY) != 0; }
+
+  // Returns the comma-separated options for libfuse.
+  std::string FormatForLibfuse() const;
+  // Gives a new mount the flags that libfuse does not know.
+  Status ApplyRemainingFlags(const std::string& mount_point) const;
+  Status Remount(const std::string& mount_point) const;
+
+ private:
+  std::string source_ = "hivefs";
+  uint64_t flags_ = MS_NOSUID | MS_NODEV | MS_NOATIME;
+  bool allows_other_users_ = false;
+};
 
 }  // namespace hivefs

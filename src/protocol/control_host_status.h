@@ -20,6 +20,7 @@ struct HostStatus {
   uint64_t uploaded_bytes = 0;
   uint64_t downloaded_bytes = 0;
   uint64_t operation_count = 0;
+  bool is_read_only = false;
 };
 
 // From a node to a mounted host (ShardId 0).

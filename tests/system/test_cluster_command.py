@@ -23,6 +23,13 @@ def test_up_restores_killed_and_paused_targets_and_adds_hosts(cluster):
     assert (cluster.get_mount(2) / "file").read_text() == "content"
 
 
+def test_added_nodes_continue_the_racks(start_cluster):
+    cluster = start_cluster(hosts=0, racks=4)
+    cluster.up(nodes=5)
+    racks = [node["rack"] for node in cluster.query_admin("node", "list")["nodes"]]
+    assert racks == ["rack-0", "rack-1", "rack-2", "rack-3", "rack-0"]
+
+
 def test_write_to_a_killed_host_fails_and_down_removes_its_mount(cluster):
     cluster.kill("host-0")
     with pytest.raises(OSError, match=f"Errno {errno.ENOTCONN}"):
