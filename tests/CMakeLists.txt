@@ -6,7 +6,8 @@ target_include_directories(simulated_environment PUBLIC .)
 target_link_libraries(simulated_environment PUBLIC hivefs_core)
 target_precompile_headers(simulated_environment REUSE_FROM hivefs_core)
 
-file(GLOB simulator_sources CONFIGURE_DEPENDS simulation/workloads/*.cc simulation/runner/*.cc)
+file(GLOB_RECURSE simulator_sources CONFIGURE_DEPENDS
+  simulation/kernel/*.cc simulation/workloads/*.cc simulation/runner/*.cc)
 add_executable(simulator ${simulator_sources})
 target_link_libraries(simulator PRIVATE simulated_environment)
 target_precompile_headers(simulator REUSE_FROM hivefs_core)

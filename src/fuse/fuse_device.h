@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "async/future.h"
+#include "fuse/caller_state.h"
 #include "fuse/fuse_notification.h"
 
 namespace hivefs {
@@ -17,6 +18,7 @@ class FuseDevice {
  public:
   virtual ~FuseDevice() = default;
 
+  virtual CallerProbe GetCallerProbe() = 0;
   // Like readv(2) of a non-blocking /dev/fuse.
   virtual ssize_t ReadMessage(std::span<const iovec> segments) = 0;
   // Follows EAGAIN from ReadMessage. It may complete spuriously.

@@ -110,8 +110,9 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
   while (true) {
     co_await SleepFor(kCallerCheckInterval);
     if (FindUnansweredRequest(request_number) == nullptr) co_return;
-    const CallerState caller = co_await context_.environment.RunOnWorker(
-        [probe_caller = probe_caller_, thread_id] { return probe_caller(thread_id); });
+    const CallerState caller =
+        co_await context_.environment.RunOnWorker([probe_caller = context_.device.GetCallerProbe(),
+                                                   thread_id] { return probe_caller(thread_id); });
     FuseRequest* request = FindUnansweredRequest(request_number);
     if (request == nullptr) co_return;
     InterruptState& interrupt = *request->GetInterrupt();

@@ -19,10 +19,8 @@ namespace hivefs {
 // A close, a sync and an unlock have no commit point. They finish although they are cancelled.
 class FuseDispatcher {
  public:
-  FuseDispatcher(FuseContext context, Callback on_reply, CallerProbe probe_caller = ReadCallerState)
-      : context_(std::move(context)),
-        on_reply_(std::move(on_reply)),
-        probe_caller_(std::move(probe_caller)) {}
+  FuseDispatcher(FuseContext context, Callback on_reply)
+      : context_(std::move(context)), on_reply_(std::move(on_reply)) {}
 
   FuseContext& context() { return context_; }
   // Applies to the next CreateRequest.
@@ -50,7 +48,6 @@ class FuseDispatcher {
 
   FuseContext context_;
   Callback on_reply_;
-  CallerProbe probe_caller_;
   FuseRequestExtras extras_;
   bool is_refusing_ = false;
   bool is_scan_pending_ = false;

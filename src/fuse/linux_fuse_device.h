@@ -22,6 +22,7 @@ class LinuxFuseDevice final : public FuseDevice {
   // True if no call of SendNotifications is in progress.
   bool IsIdle() { return notifier_threads_.GetWorkCount() == 0; }
 
+  CallerProbe GetCallerProbe() override { return ReadCallerState; }
   ssize_t ReadMessage(std::span<const iovec> segments) override;
   Future<> WaitUntilReadable() override { return watcher_->WaitUntilReadable(); }
   ssize_t WriteMessage(std::span<const iovec> segments) override;

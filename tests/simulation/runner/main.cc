@@ -140,6 +140,7 @@ int main(int argument_count, char** arguments) {
   program.add_option("--max-failures", options.max_failure_count, "Stop after this many failures");
   const std::map<std::string, hivefs::SeedKind> kinds{
       {"general", hivefs::SeedKind::kGeneral},
+      {"kernel", hivefs::SeedKind::kKernel},
       {"journal-faults", hivefs::SeedKind::kJournalFaults},
       {"full-pool", hivefs::SeedKind::kFullPool}};
   program

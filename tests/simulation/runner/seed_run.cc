@@ -7,6 +7,7 @@
 #include "audit/pool_audit.h"
 #include "simulation/runner/fault_schedule.h"
 #include "simulation/runner/rare_branch_counter.h"
+#include "simulation/workloads/kernel/kernel_workloads.h"
 
 namespace hivefs {
 namespace {
@@ -59,7 +60,7 @@ class SeedRun {
   }
 
   SeedOutcome Run() {
-    RandomizeLatencies();
+    if (!is_fault_free_) RandomizeLatencies();
     CreateWorkloads();
     RunPhase("setup", CreateFiles());
     RunPhase("recovery from faults", RunWorkloads());
@@ -123,7 +124,9 @@ class SeedRun {
         {"removal", CreateRemovalWorkload, 0.15},
         {"lock", CreateLockWorkload, 0.15},
         {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
-    if (kind_ == SeedKind::kFullPool) {
+    if (kind_ == SeedKind::kKernel) {
+      workloads_ = CreateKernelWorkloads(context_, is_fault_free_);
+    } else if (kind_ == SeedKind::kFullPool) {
       workloads_.push_back(CreateFullPoolWorkload(context_, "/full"));
     } else if (kind_ == SeedKind::kJournalFaults) {
       faults_.EnableJournalFaults();
@@ -153,7 +156,12 @@ class SeedRun {
 
   Task<Status> RunWorkloads() {
     for (const auto& workload : workloads_) workload->StartActors();
-    co_await faults_.Run(random_.GenerateDuration(5s, 30s));
+    const Duration duration = random_.GenerateDuration(5s, 30s);
+    if (is_fault_free_) {
+      co_await SleepFor(duration);
+      co_return Status();
+    }
+    co_await faults_.Run(duration);
     // In a full pool, the removal of a node ends only when the workload has finished.
     if (co_await AwaitFor(20s, faults_.WaitUntilFaultsEnd()) && random_.GenerateBool(0.2)) {
       co_await faults_.CutLinkPermanently();
@@ -259,6 +267,7 @@ class SeedRun {
   Simulator simulator_;
   SeededRandom& random_ = simulator_.random();
   const SeedKind kind_;
+  const bool is_fault_free_ = kind_ == SeedKind::kKernel && random_.GenerateBool(0.4);
   EventCounts event_counts_;
   RareBranchCounter branch_counter_{event_counts_};
   SimulatedCluster cluster_{simulator_, GenerateClusterOptions(random_, kind_)};

@@ -6,8 +6,9 @@
 
 namespace hivefs {
 
-// The last two void promises that the general workloads check, so each has a workload of its own.
-enum class SeedKind : uint8_t { kGeneral, kJournalFaults, kFullPool };
+// Only kKernel uses the model of the kernel. The last two void promises that the general workloads
+// check, so each has a workload of its own.
+enum class SeedKind : uint8_t { kGeneral, kKernel, kJournalFaults, kFullPool };
 
 struct SeedOutcome {
   std::string violation;  // Empty if every checker passed.

@@ -57,8 +57,8 @@ bool WorkloadContext::IsVisibilityPromised(const SimulatedHost& host, Duration w
                           std::max(read_time - kVisibilityDelay, write_time - kReconnectDelay));
 }
 
-bool WorkloadContext::IsConnectedSince(const SimulatedHost& host, Duration time) {
-  const Connectivity& connectivity = connectivity_[host.name()];
+bool WorkloadContext::IsConnectedSince(const SimulatedDaemon& daemon, Duration time) {
+  const Connectivity& connectivity = connectivity_[daemon.name()];
   return connectivity.fault_count == 0 &&
          connectivity.reconnect_time <= std::max(time, Duration(0));
 }

@@ -38,7 +38,7 @@ class WorkloadContext {
   // True if a read that began at `read_time` and ends now must reflect what `host` began to write
   // at `write_time` and confirmed before the read.
   bool IsVisibilityPromised(const SimulatedHost& host, Duration write_time, Duration read_time);
-  bool IsConnectedSince(const SimulatedHost& host, Duration time);
+  bool IsConnectedSince(const SimulatedDaemon& daemon, Duration time);
 
   // A journal that is damaged, restored or replaced may lose confirmed writes.
   void RecordJournalLoss(const SimulatedHost& host) { ++journal_loss_counts_[host.name()]; }

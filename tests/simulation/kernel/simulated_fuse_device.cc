@@ -1,0 +1,119 @@
+#include "simulation/kernel/simulated_fuse_device.h"
+
+#include <cerrno>
+
+#include "simulation/kernel/notifications.h"
+#include "simulation/kernel/page_cache.h"
+
+namespace hivefs::kernel_model {
+namespace {
+
+constexpr uint32_t kRequiredCapabilities = FUSE_ASYNC_READ | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS |
+                                           FUSE_ATOMIC_O_TRUNC | FUSE_BIG_WRITES | FUSE_POSIX_ACL |
+                                           FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
+constexpr uint32_t kOptionalCapabilities =
+    FUSE_DONT_MASK | FUSE_AUTO_INVAL_DATA | FUSE_EXPLICIT_INVAL_DATA | FUSE_DO_READDIRPLUS |
+    FUSE_READDIRPLUS_AUTO | FUSE_ASYNC_DIO | FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS;
+// These are offered too, so that the model fails if the mount starts to use one.
+constexpr uint32_t kUnmodelledCapabilities = FUSE_WRITEBACK_CACHE;
+
+ssize_t FailWithErrno(int error_number) {
+  errno = error_number;
+  return -1;
+}
+
+}  // namespace
+
+SimulatedFuseDevice::SimulatedFuseDevice(Simulator& simulator, std::string host_name,
+                                         const KernelOptions& options)
+    : kernel_loop_(simulator.driver().main_loop()),
+      kernel_(simulator.random(), std::move(host_name), options) {
+  const SimulatedLoop::Activation activation(&kernel_loop_);
+  SendInit();
+  kernel_.tasks.Spawn(ReclaimPeriodically());
+}
+
+CallerProbe SimulatedFuseDevice::GetCallerProbe() {
+  return [this](pid_t thread_id) {
+    const auto found = kernel_.threads.find(thread_id);
+    if (found == kernel_.threads.end()) return CallerState::kUnknown;
+    return found->second->is_killed ? CallerState::kDying : CallerState::kAlive;
+  };
+}
+
+ssize_t SimulatedFuseDevice::ReadMessage(std::span<const iovec> segments) {
+  const std::optional<std::string> message = kernel_.connection.TakeMessage();
+  if (!message) return FailWithErrno(EAGAIN);
+  size_t size = 0;
+  for (const iovec& segment : segments) {
+    size += message->copy(static_cast<char*>(segment.iov_base), segment.iov_len, size);
+  }
+  HIVEFS_CHECK(size == message->size());
+  return std::ssize(*message);
+}
+
+ssize_t SimulatedFuseDevice::WriteMessage(std::span<const iovec> segments) {
+  std::string message;
+  for (const iovec& segment : segments) {
+    message.append(static_cast<const char*>(segment.iov_base), segment.iov_len);
+  }
+  const auto header = DecodeStruct<fuse_out_header>(message);
+  HIVEFS_CHECK(header.len == message.size());
+  int error_number = 0;
+  if (header.unique == 0) {
+    error_number = HandleNonBlockingNotification(kernel_, message);
+  } else if (!kernel_.connection.ReceiveReply(header, message.substr(sizeof(header)))) {
+    error_number = ENOENT;
+  }
+  return error_number == 0 ? std::ssize(message) : FailWithErrno(error_number);
+}
+
+Future<int> SimulatedFuseDevice::SendNotifications(std::vector<FuseNotification> notifications) {
+  const Promise<int> result;
+  const SimulatedLoop::Activation activation(&kernel_loop_);
+  kernel_.tasks.Spawn([this, result, notifications = std::move(notifications)]() -> Task<> {
+    co_await YieldToLoop();
+    int error_number = 0;
+    for (const FuseNotification& notification : notifications) {
+      co_await kernel_.scheduler.AllowPreemption();
+      error_number = co_await HandleNotification(kernel_, notification.bytes);
+    }
+    co_await kernel_.scheduler.AllowPreemption();
+    result.SetValue(error_number);
+  });
+  return result.GetFuture();
+}
+
+void SimulatedFuseDevice::SendInit() {
+  fuse_init_in arguments{
+      .major = FUSE_KERNEL_VERSION,
+      .minor = 34,
+      .max_readahead = 128 * kKiB,
+      .flags = kRequiredCapabilities | kOptionalCapabilities | kUnmodelledCapabilities};
+  if (kernel_.IsAtLeast({6, 1})) {
+    arguments.minor = 38;
+    arguments.flags |= FUSE_INIT_EXT;
+    arguments.flags2 = FUSE_HAS_EXPIRE_ONLY >> 32;
+  }
+  kernel_.connection.SendBackgroundRequest(
+      {}, {FUSE_INIT, 0, EncodeStruct(arguments)}, [this](const Connection::Reply& reply) {
+        const uint32_t flags = kernel_.capabilities = DecodeStruct<fuse_init_out>(*reply).flags;
+        HIVEFS_CHECK(
+            (flags & (kRequiredCapabilities | kUnmodelledCapabilities)) == kRequiredCapabilities,
+            "the capabilities {:#x} are not modelled", flags);
+      });
+}
+
+Task<> SimulatedFuseDevice::ReclaimPeriodically() {
+  while (true) {
+    co_await SleepFor(kernel_.random.GenerateDuration(0s, kernel_.options.reclaim_interval));
+    std::erase_if(kernel_.dentries, [this](const auto& entry) {
+      return entry.second.use_count() == 1 && kernel_.random.GenerateBool();
+    });
+    const auto inode = kernel_.random.PickElement(kernel_.inodes).second->shared_from_this();
+    ReclaimPages(*inode);
+    co_await StartWriteback(*inode);
+  }
+}
+
+}  // namespace hivefs::kernel_model

@@ -1,0 +1,75 @@
+#include "simulation/workloads/kernel/process_workload.h"
+
+#include <cerrno>
+
+namespace hivefs::kernel_model {
+namespace {
+
+constexpr size_t kMaxProcessCount = 12;
+constexpr Duration kMaxFaultFreeLatency = 800ms;  // A lease lasts 1 s, and is renewed early.
+
+}  // namespace
+
+void ProcessWorkload::StartActors() {
+  for (MountedKernel& mount : scenario_->mounts) mount.Start();
+  context_.StartActor([this]() -> Task<> {
+    const auto max_interval = random_.PickValue<Duration>({50us, 2ms, 20ms});
+    for (uint64_t count = random_.GenerateBetween(1, 8);
+         count > 0 && processes_.size() < kMaxProcessCount; --count) {
+      processes_.Spawn(RunRandomProcess(random_.GenerateBelow(scenario_->mounts.size())));
+      co_await SleepFor(random_.GenerateDuration(0s, max_interval));
+    }
+  });
+}
+
+Task<Status> ProcessWorkload::Finish() {
+  while (processes_.size() > 0) co_await SleepFor(20ms);
+  co_return Status();
+}
+
+Task<Status> ProcessWorkload::SetInitialAttributes(SimulatedMount& mount, std::string path,
+                                                   AttributeChange change) {
+  const AttributeReply target = HIVEFS_CO_TRY(co_await mount.ResolvePath(path));
+  co_return (co_await mount.filesystem().SetAttributes({}, target.inode, change)).status();
+}
+
+Task<Status> ProcessWorkload::CreatePublicFile(SimulatedMount& mount, std::string path) {
+  HIVEFS_CO_TRY(co_await mount.WriteFile(path, ""));
+  co_return co_await SetInitialAttributes(mount, path, {.permissions = 0666});
+}
+
+Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
+                                   std::function<Task<Status>(Job)> program, uint32_t user_id) {
+  const MountedKernel& mount = scenario_->mounts[host_index];
+  if (mount.kernel() == nullptr) co_return;
+  const Status status = co_await UserProcess::Start(
+      *mount.kernel(),
+      {.credentials = {user_id, ++last_group_id_},
+       .has_visible_id = !random_.GenerateBool(invisible_id_probability_),
+       .kill_probability = kill_probability_,
+       .signal_probability = signal_probability_,
+       .on_return = std::bind_front(&ProcessWorkload::CheckLatency, this)},
+      [&](UserProcess& process) { return program({process, mount.host()}); });
+  if (status.code() == ErrorCode::kOutcomeUnknown) {
+    context_.CountEvent("fault.killed_caller");
+  } else if (status.ToErrno() == EINTR && signal_probability_ > 0) {
+    context_.CountEvent("error.interrupted");
+  } else {
+    context_.CheckError(status, name);
+  }
+}
+
+Task<> ProcessWorkload::SleepBriefly() {
+  const bool is_long = !scenario_->is_fault_free && random_.GenerateBool(0.02);
+  co_await SleepFor(
+      random_.GenerateDuration(0s, is_long ? 3s : random_.PickValue<Duration>({10us, 10us, 2ms})));
+}
+
+void ProcessWorkload::CheckLatency(const std::string& call, Duration duration) {
+  context_.CountEvent("workload.system_call");
+  if (scenario_->is_fault_free && duration > kMaxFaultFreeLatency && call != kWaitingLockCall) {
+    context_.ReportViolation("no stall", fmt::format("{} took {} ms", call, duration / 1ms));
+  }
+}
+
+}  // namespace hivefs::kernel_model

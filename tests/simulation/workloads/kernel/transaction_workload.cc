@@ -1,0 +1,102 @@
+// Processes read and change one file under locks, through descriptors that stay open between their
+// transactions. A killed process's successor gets the same lock owner.
+
+#include <fcntl.h>
+
+#include <cerrno>
+
+#include "simulation/workloads/kernel/checked_file.h"
+
+namespace hivefs::kernel_model {
+namespace {
+
+class TransactionWorkload final : public ProcessWorkload {
+ public:
+  using ProcessWorkload::ProcessWorkload;
+
+  Task<Status> CreateFiles(SimulatedMount& mount) override {
+    return CreatePublicFile(mount, history_.path);
+  }
+  Task<Status> VerifyFiles(SimulatedMount& mount) override { return history_.VerifyFile(mount); }
+
+ private:
+  Task<> RunRandomProcess(size_t host_index) override {
+    if (random_.GenerateBool(unlocked_read_probability_)) {
+      return RunProcess(host_index, "unlocked_read",
+                        std::bind_front(&TransactionWorkload::ReadWithoutLock, this));
+    }
+    return RunProcess(host_index, "transactions",
+                      std::bind_front(&TransactionWorkload::RunTransactions, this));
+  }
+
+  // Refills the pages while other processes wait for a lock or for the ownership.
+  Task<Status> ReadWithoutLock(Job job) {
+    CheckedFile file(history_, job);
+    HIVEFS_CO_TRY(co_await file.Open(O_RDONLY));
+    for (uint64_t count = random_.GenerateBetween(1, 12); count > 0; --count) {
+      HIVEFS_CO_TRY(co_await file.ReadRandomly());
+      co_await SleepFor(random_.GenerateDuration(0s, 3ms));
+    }
+    co_return co_await file.Close();
+  }
+
+  Task<Status> RunTransactions(Job job) {
+    CheckedFile file(history_, job);
+    const bool is_writer = random_.GenerateBool(0.75);
+    HIVEFS_CO_TRY(co_await file.Open(is_writer ? O_RDWR : O_RDONLY));
+    for (uint64_t count = random_.GenerateBetween(1, 3); count > 0; --count) {
+      const bool is_exclusive =
+          (is_writer || kind_ == LockKind::kFlock) && random_.GenerateBool(0.8);
+      const bool waits = random_.GenerateBool(0.8);
+      const Status status =
+          co_await job.process.Call(waits ? kWaitingLockCall : "try lock", LockFile, file.file(),
+                                    kind_, is_exclusive ? F_WRLCK : F_RDLCK, waits);
+      if (!waits && status.ToErrno() == EAGAIN) continue;
+      HIVEFS_CO_TRY(status);
+      HIVEFS_CO_TRY(co_await UseLock(job, file, is_exclusive, is_writer && is_exclusive));
+      if (count == 1 && random_.GenerateBool()) break;  // The close ends the lock.
+      HIVEFS_CO_TRY(
+          co_await job.process.Call("unlock", LockFile, file.file(), kind_, F_UNLCK, false));
+      co_await SleepBriefly();
+    }
+    co_return co_await file.Close();
+  }
+
+  Task<Status> UseLock(Job job, CheckedFile& file, bool is_exclusive, bool writes) {
+    for (const auto& [holder, is_holder_exclusive] : holders_) {
+      if (!holder->IsKilled() && (is_exclusive || is_holder_exclusive)) {
+        context_.ReportViolation("lock exclusion", "two processes have locked " + history_.path);
+      }
+    }
+    holders_[&job.process] = is_exclusive;
+    const absl::Cleanup remove_holder = [&] { holders_.erase(&job.process); };
+    file.RecordLock();
+    if (random_.GenerateBool(0.7)) HIVEFS_CO_TRY(co_await file.ReadRandomly());
+    co_await SleepBriefly();
+    if (!writes) co_return Status();
+    const uint64_t block_count = history_.GetMinBlockCount();
+    if (block_count > 0 && random_.GenerateBool(store_probability_)) {
+      HIVEFS_CO_TRY(co_await file.StoreBlock(random_.GenerateBelow(block_count)));
+    } else {
+      HIVEFS_CO_TRY(co_await file.WriteRandomly(block_count));
+    }
+    if (random_.GenerateBool()) HIVEFS_CO_TRY(co_await file.Sync());
+    co_return co_await file.ReadRandomly();
+  }
+
+  BlockHistory history_{context_, directory_ + "/database", /*may_have_holes=*/false};
+  const LockKind kind_ =
+      random_.PickValue({LockKind::kFlock, LockKind::kProcess, LockKind::kOpenFile});
+  const double unlocked_read_probability_ = random_.PickValue({0.0, 0.4});
+  const double store_probability_ = random_.PickValue({0.0, 0.3});
+  std::map<const UserProcess*, bool> holders_;  // True for an exclusive lock.
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> CreateTransactionWorkload(std::shared_ptr<Scenario> scenario,
+                                                    std::string directory) {
+  return std::make_unique<TransactionWorkload>(std::move(scenario), std::move(directory));
+}
+
+}  // namespace hivefs::kernel_model
