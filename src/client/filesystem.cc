@@ -3,12 +3,14 @@
 #include "client/filesystem.h"
 
 #include "client/host_components.h"
+#include "rpc/fan_out.h"
 
 namespace hivefs {
 namespace {
 
 // After a short replay, the first programs on the mount find the old locks free.
 constexpr Duration kInheritedLockTimeout = 1s;
+constexpr Duration kUnregisterTimeout = 1s;
 
 }  // namespace
 
@@ -60,7 +62,12 @@ Task<Status> Filesystem::Shutdown() {
   HIVEFS_CO_TRY(co_await host_->context.pipeline->WaitUntilAllDurable());
   HIVEFS_CO_TRY(co_await Drain());
   HIVEFS_CO_TRY(co_await host_->ownership.ReleaseAll());
-  co_return co_await host_->locks.RemoveAllLocks();
+  HIVEFS_CO_TRY(co_await host_->locks.RemoveAllLocks());
+  // A shard that misses this request notices the departure by a timeout.
+  ShardRouter& router = *host_->context.router;
+  co_await CallShards(router, router.GetShardMap()->metadata_shards,
+                      UnregisterRequest{host_->context.mount}, GetTime() + kUnregisterTimeout);
+  co_return Status();
 }
 
 HostStatus Filesystem::GetHostStatus() {

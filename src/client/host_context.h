@@ -5,6 +5,7 @@
 #include "client/content/content_store.h"
 #include "client/filesystem_types.h"
 #include "client/inodes/inode_cache.h"
+#include "client/inodes/inode_locks.h"
 #include "client/inodes/lease_cache.h"
 #include "client/kernel/kernel_grants.h"
 #include "client/push/record_pipeline.h"
@@ -29,6 +30,7 @@ struct HostContext {
   LeaseCache leases{*router, mount};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
   KernelGrants kernel;
+  InodeLocks creation_locks;      // The directories that have an unanswered create request.
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
 
   ShardId GetShardOf(InodeId inode) const {

@@ -43,10 +43,10 @@ class MetadataShard final : public StateMachine {
  private:
   void ServeRequests() {
     Serve<RegisterRequest, PrepareRequest, CommitRequest, ExecuteRequest, RenewLeaseRequest,
-          GetInodeRequest, LookupRequest, ReadDirectoryRequest, GetExtentsRequest,
-          TestLockRequest>();
+          GetInodeRequest, LookupRequest, ReadDirectoryRequest, GetExtentsRequest, TestLockRequest,
+          UnregisterRequest>();
     Serve<VoteRequest, ResolveRequest, AllocateSerialsRequest, ResolveEntryRequest,
-          GetParentRequest>();
+          GetParentRequest, RepairRequest>();
     Serve<ReapOrphansRequest, SealRequest, PullDeltasRequest, RechunkFilesRequest>();
     Serve<PullRecountRequest, FindChunkUsersRequest, FindEntriesRequest, ListDirectoriesRequest>();
     Serve<GetMetadataStatisticsRequest, ListJournalsRequest, EvictJournalRequest,

@@ -78,6 +78,8 @@ struct Inode {
   // An orphan that no host has open, but whose owner cannot drain. It has no extents, and writes to
   // it have no effect, so their chunks need not be stored.
   bool is_discarded = false;
+  // The creator, until another journal changes or acquires the inode. Only it may own a directory.
+  JournalId sole_writer;
 
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   bool IsRegularFile() const { return S_ISREG(attributes.mode); }

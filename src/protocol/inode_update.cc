@@ -66,6 +66,12 @@ size_t CountXattrBytes(const std::map<std::string, std::string>& xattrs) {
   return byte_count;
 }
 
+Status ValidateWrite(const WriteOperation& write) {
+  if (write.min_size > kMaxFileSize) return Status::FromErrno(EFBIG);
+  for (const RangeUpdate& range : write.ranges) HIVEFS_TRY(ValidateRange(range, write.min_size));
+  return {};
+}
+
 Status ValidateOperation(const Operation& operation) {
   return std::visit(
       Overloaded{[](const CreateOperation& create) {
@@ -85,13 +91,7 @@ Status ValidateOperation(const Operation& operation) {
                  [](const SetAttributesOperation& change) {
                    return change.size > kMaxFileSize ? Status::FromErrno(EFBIG) : Status();
                  },
-                 [](const WriteOperation& write) {
-                   if (write.min_size > kMaxFileSize) return Status::FromErrno(EFBIG);
-                   for (const RangeUpdate& range : write.ranges) {
-                     HIVEFS_TRY(ValidateRange(range, write.min_size));
-                   }
-                   return Status();
-                 },
+                 [](const WriteOperation& write) { return ValidateWrite(write); },
                  [](const SetLockOperation& change) {
                    const bool is_valid =
                        change.lock.start <= change.lock.last && change.lock.last <= INT64_MAX;

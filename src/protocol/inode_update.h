@@ -13,6 +13,7 @@ size_t CountXattrBytes(const std::map<std::string, std::string>& xattrs);
 
 // Checks names, sizes and extents against their limits, with the usual errno.
 Status ValidateOperation(const Operation& operation);
+Status ValidateWrite(const WriteOperation& write);
 
 // Returns the new inode `id`. `journal` owns it if operation.acquire is set.
 Inode MakeInode(const CreateOperation& operation, InodeId id, JournalId journal);

@@ -87,6 +87,15 @@ struct RegisterRequest {
   std::vector<uint64_t> known_nonces;
 };
 
+// Follows a clean unmount. The shard stops listing and querying the journal until its next
+// registration. Fails with kFailedPrecondition if the journal still holds anything.
+struct UnregisterRequest {
+  static constexpr Method kMethod{"metadata.Unregister", kAllRoles};
+  using Reply = EmptyReply;
+
+  MountId mount;
+};
+
 struct PrepareReply {
   uint64_t gc_epoch = 0;  // The references are counted from this epoch on, at the latest.
 };
@@ -108,7 +117,8 @@ struct CommitReply {
 
 // Applies `records` in order, skipping those at or below the watermark, and then the releases. If a
 // record's predecessor is not the watermark, the request stops there with kConflict; the host sends
-// it again after the earlier one. Any other error also stops at its record.
+// it again after the earlier one. A record that conflicts with an unfinished transaction gives
+// kUnavailable. Any other error also stops at its record.
 struct CommitRequest {
   static constexpr Method kMethod{"metadata.Commit", kWriterRoles};
   using Reply = CommitReply;
@@ -131,20 +141,6 @@ struct ExecuteReply {
   uint64_t gc_epoch = 0;      // The epoch that is not sealed yet.
 };
 
-// Records whose chunks have no Prepare, and were stored after the shard had reported `gc_epoch`.
-// References leave the shard only at a seal, so until then the records protect their chunks as an
-// earlier Prepare would have. After the seal they are refused with kFailedPrecondition.
-struct UnpreparedRecords {
-  uint64_t gc_epoch = 0;
-  std::vector<Record> records;
-};
-
-// Accompanies a rename.
-struct FileRelease {
-  OwnedInode owned;              // Released if the rename moves it.
-  UnpreparedRecords unprepared;  // Committed first. A rename that spans shards refuses them.
-};
-
 // Runs an operation exactly once, across shards if necessary; a retry gets the stored outcome, and
 // an error is final. The host first drains its records on the inodes involved, and never abandons a
 // request. The inodes of the reply are cacheable only by their owner, or as a replacement for a
@@ -158,7 +154,9 @@ struct ExecuteRequest {
   uint64_t request_id = 0;           // Increases within a mount.
   uint64_t first_unanswered_id = 0;  // The shard forgets and refuses lower ids.
   Operation operation;
-  FileRelease release;
+  // The inodes whose names and entries the host keeps unchanged until the reply. Unless the list is
+  // empty, a name that leads to any other inode of this owner gives kFailedPrecondition.
+  std::vector<InodeId> locked_inodes;
 };
 
 struct SilentOwner {

@@ -93,8 +93,7 @@ struct RangeUpdate {
   std::vector<Extent> extents;
 };
 
-// Only a record. Every chunk is named by a Prepare on this shard, and was stored after that;
-// UnpreparedRecords are the exception.
+// Only a record. Every chunk is named by a Prepare on this shard, and was stored after that.
 struct WriteOperation {
   InodeId inode;
   std::vector<RangeUpdate> ranges;  // Applied in order.
@@ -104,6 +103,7 @@ struct WriteOperation {
 };
 
 // Only a request: takes ownership of an inode. If the host has it, the generation stays.
+// A directory gives kFailedPrecondition unless the host is its Inode::sole_writer.
 struct AcquireOperation {
   InodeId inode;
 };

@@ -99,6 +99,13 @@ std::vector<std::string> RpcConnectionTable::ListRelayedPeers() {
   return {names.begin(), names.end()};
 }
 
+std::set<JournalId> RpcConnectionTable::ListConnectedJournals() {
+  const std::lock_guard lock(mutex_);
+  std::set<JournalId> journals;
+  for (const auto& [id, journal] : announced_journals_) journals.insert(journal);
+  return journals;
+}
+
 bool RpcConnectionTable::IsNodeAddress(const std::string& address) {
   const std::lock_guard lock(mutex_);
   return std::ranges::count(node_addresses_, address) > 0;

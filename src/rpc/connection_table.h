@@ -41,6 +41,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   void SetNodeAddresses(std::vector<std::string> addresses);
   std::vector<std::string> ListNodeAddresses();
   std::vector<std::string> ListRelayedPeers();
+  std::set<JournalId> ListConnectedJournals();
   bool IsNodeAddress(const std::string& address);
   // These return whether the current route to `address` has changed. SetRelay replaces no relay.
   bool SetRelay(const std::string& address, const std::string& relay_address);

@@ -59,6 +59,10 @@ class StreamRpcEndpoint final : public RpcEndpoint {
 
   std::vector<std::string> ListRelayedPeers() override { return connections_->ListRelayedPeers(); }
 
+  std::set<JournalId> ListConnectedJournals() override {
+    return connections_->ListConnectedJournals();
+  }
+
   Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                BufferList request) override {
     HIVEFS_CO_TRY(CheckRpcPayloadSize(request).WithContext(method.name));

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <variant>
 
@@ -72,6 +73,8 @@ class RpcEndpoint {
   virtual void SetNodeAddresses(std::vector<std::string> addresses) = 0;
   // The credential names of the processes whose connections this node relays.
   virtual std::vector<std::string> ListRelayedPeers() = 0;
+  // The journals that hosts have announced on open connections.
+  virtual std::set<JournalId> ListConnectedJournals() = 0;
 
   virtual Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                        BufferList request) = 0;

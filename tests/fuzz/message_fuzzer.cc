@@ -40,8 +40,8 @@ constexpr auto MakeChecks() {
 constexpr auto kChecks = MakeChecks<
     AddNodeRequest, metadata::AllocateSerialsRequest, AuditShardRequest, CheckPlacementRequest,
     CollectChunksRequest, CommitRequest, CompactNodeRequest, ConfirmCopiesRequest,
-    ConfirmDiskRequest, EvictJournalRequest, ExecuteRequest, FindChunkUsersRequest,
-    FindEntriesRequest, ForgetJournalRequest, GetChunkNodeStatisticsRequest,
+    ConfirmDiskRequest, UnregisterRequest, EvictJournalRequest, ExecuteRequest,
+    FindChunkUsersRequest, FindEntriesRequest, ForgetJournalRequest, GetChunkNodeStatisticsRequest,
     GetChunkShardStatisticsRequest, GetChunkSpaceRequest, GetControlStatusRequest,
     GetExtentsRequest, GetHostStatusRequest, GetInodeRequest, GetMetadataStatisticsRequest,
     GetNodeReportRequest, metadata::GetParentRequest, GetShardMapRequest, HoldGcRequest,

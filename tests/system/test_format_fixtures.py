@@ -108,16 +108,32 @@ def reserve_address(ip_address):
         return socket.create_server((ip_address, 17399))
 
 
-@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
-def archived_cluster(request, tmp_path, start_cluster):
+@contextlib.contextmanager
+def start_archived_cluster(archive_path, tmp_path, start_cluster):
     cluster = Cluster(tmp_path / "cluster-0")
     cluster.directory.mkdir()
-    run_command("tar", "-xf", request.param, "-C", cluster.directory)
+    run_command("tar", "-xf", archive_path, "-C", cluster.directory)
     issue_credentials(cluster)
     ip_address = tomllib.loads(cluster.admin_config.read_text())["nodes"][0].partition(":")[0]
     with wait_until(lambda: reserve_address(ip_address)):
         yield start_cluster(hosts=2, journal_size=None)
         cluster.kill_all()
+
+
+@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
+def archived_cluster(request, tmp_path, start_cluster):
+    with start_archived_cluster(request.param, tmp_path, start_cluster) as cluster:
+        yield cluster
+
+
+def test_pool_whose_log_links_a_reaped_inode_starts_again(tmp_path, start_cluster):
+    """Release 0.1.0 aborts on that entry. A killed `ln work-0-N/file published-0` caused it."""
+    archive_path = REPOSITORY / "tests/fixtures/stopped-pool-0.1.0.tar.xz"
+    with start_archived_cluster(archive_path, tmp_path, start_cluster) as cluster:
+        cluster.drain(0)
+        cluster.assert_consistent()
+        assert "published-0" not in os.listdir(cluster.get_mount(1))
+        assert len(list(cluster.get_mount(1).glob("work-0-*/scratch-*"))) == 9
 
 
 def test_archived_pool_opens_and_its_journal_is_replayed(archived_cluster):

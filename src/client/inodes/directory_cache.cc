@@ -13,8 +13,15 @@ std::optional<EntryTarget> DirectoryCache::Find(const std::string& name) const {
   if (found == entries_.end()) {
     return cookie <= complete_cookie_ ? std::optional(EntryTarget{}) : std::nullopt;
   }
-  // The hive decides what happens to a name whose cookie collides.
-  return found->second.name == name ? std::optional(found->second.target) : std::nullopt;
+  if (found->second.name == name) return found->second.target;
+  // At most one of two names with equal cookies exists.
+  return found->second.target.inode || cookie <= complete_cookie_ ? std::optional(EntryTarget{})
+                                                                  : std::nullopt;
+}
+
+bool DirectoryCache::HasCollision(const std::string& name) const {
+  const auto found = entries_.find(GetEntryCookie(name));
+  return found != entries_.end() && found->second.name != name && found->second.target.inode;
 }
 
 void DirectoryCache::Put(const std::string& name, EntryTarget target) {

@@ -21,6 +21,8 @@ class DirectoryCache {
  public:
   // Returns nullopt if `name` is unknown.
   std::optional<EntryTarget> Find(const std::string& name) const;
+  // True if another name has the cookie of `name`, which the hive therefore refuses.
+  bool HasCollision(const std::string& name) const;
   void Put(const std::string& name, EntryTarget target);
   // Stores a page that was read after `after_cookie`.
   void PutPage(uint64_t after_cookie, const ReadDirectoryReply& page);

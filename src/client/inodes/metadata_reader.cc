@@ -88,6 +88,10 @@ Task<Result<bool>> MetadataReader::RefreshInode(HostInodePointer inode) {
       co_return true;
     }
     GetInodeReply reply = HIVEFS_CO_TRY(std::move(result));
+    // A read can overtake the reply to the inode's create, which then replaces the cached state.
+    if (reply.view.inode.owner.journal == host_.mount.journal && !inode->IsOwned()) {
+      co_await host_.creation_locks.WaitForUnlock(reply.view.inode.parent);
+    }
     if (!changes.empty() && reply.view.inode.owner.journal == host_.mount.journal) {
       // After its replay, the inode may have later changes.
       if (!host_.pipeline->HasUncommittedRecords(id)) continue;

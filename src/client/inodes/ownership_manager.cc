@@ -6,13 +6,6 @@ namespace {
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kMaintenanceInterval = 250ms;
 
-// Has no effect until the records that accompany a release have committed.
-void EndContentOwnership(HostInode& inode) {
-  if (!inode.content || inode.content->HasUncommittedChanges()) return;
-  inode.content->EndOwnership();
-  if (inode.handles.empty()) inode.content = nullptr;
-}
-
 }  // namespace
 
 Task<OwnershipManager::Transition> OwnershipManager::Transition::Begin(HostInodePointer inode) {
@@ -77,8 +70,7 @@ bool OwnershipManager::CanRelease(const HostInode& inode, ReleaseReason reason) 
          });
 }
 
-Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReason reason,
-                                             ReleaseCarrier carrier) {
+Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReason reason) {
   const Transition transition = co_await Transition::Begin(inode);
   if (!inode->IsOwned()) co_return true;
   if (!CanRelease(*inode, reason)) co_return false;
@@ -91,19 +83,13 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
 
   for (OpenFile* handle : inode->handles) handle->holds_ownership = false;
   inode->ownership = OwnershipState::kDraining;
-  Result<UnpreparedRecords> unprepared = co_await DrainForRelease(inode, carrier.accepts_records);
-  if (!unprepared.ok()) {
+  if (const Status status = co_await host_.DrainInode(inode); !status.ok()) {
     inode->ownership = OwnershipState::kOwned;
-    co_return unprepared.status();
+    co_return status;
   }
   const OwnedInode owned{inode->id(), inode->state.owner.generation};
   EndOwnership(*inode);
-  FileRelease release{owned, *std::move(unprepared)};
-  bool is_released = false;
-  if (carrier.send_request) is_released = co_await carrier.send_request(std::move(release));
-  Status status;
-  if (!is_released) status = co_await host_.pipeline->ReleaseOwnership(owned);
-  EndContentOwnership(*inode);
+  const Status status = co_await host_.pipeline->ReleaseOwnership(owned);
   inode->ownership = OwnershipState::kUnowned;
   inode->release_tick = host_.leases.TakeTick();
   host_.leases.MarkInodeChanged(inode->state);
@@ -112,24 +98,13 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   co_return true;
 }
 
-Task<Result<UnpreparedRecords>> OwnershipManager::DrainForRelease(HostInodePointer inode,
-                                                                  bool may_return_records) {
-  if (const auto content = inode->content; content && may_return_records) {
-    inode->early_rename_deadline = {};
-    HIVEFS_CO_TRY(co_await content->Flush());
-    UnpreparedRecords unprepared = co_await host_.pipeline->UploadUnprepared(inode->id());
-    if (!unprepared.records.empty()) co_return unprepared;
-  }
-  HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
-  co_return UnpreparedRecords{};
-}
-
 void OwnershipManager::EndOwnership(HostInode& inode) {
   inode.ownership = OwnershipState::kReleasing;
   host_.inodes.ForgetOwnedName(inode);
   inode.state.owner.journal = {};
   inode.last_name_sequence = {};
-  EndContentOwnership(inode);
+  if (inode.content) inode.content->EndOwnership();
+  if (inode.handles.empty()) inode.content = nullptr;
   if (inode.directory) inode.directory->entries = {};
   host_.inodes.UpdateCharge(inode);
 }

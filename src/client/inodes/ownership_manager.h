@@ -38,20 +38,13 @@ class OwnershipManager {
   HostInodePointer BeginOwnership(const Inode& state);
 
   static bool CanRelease(const HostInode& inode, ReleaseReason reason);
-  struct ReleaseCarrier {
-    // Sends a request that may also release the inode, and returns whether it did.
-    std::function<Task<bool>(FileRelease)> send_request;
-    bool accepts_records;
-  };
   // Returns false if the host keeps the inode.
-  Task<Result<bool>> Release(HostInodePointer inode, ReleaseReason reason,
-                             ReleaseCarrier carrier = {});
+  Task<Result<bool>> Release(HostInodePointer inode, ReleaseReason reason);
   // Releases every inode that no handle holds.
   Task<Status> ReleaseAll();
 
  private:
   bool IsIdle(const HostInode& inode) const;
-  Task<Result<UnpreparedRecords>> DrainForRelease(HostInodePointer inode, bool may_return_records);
   void EndOwnership(HostInode& inode);
   Task<> RunMaintenance();
 

@@ -29,7 +29,8 @@ bool ChangesEntriesOf(const Operation& operation, InodeId directory) {
 }  // namespace
 
 Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation operation,
-                                                    FileRelease release, InterruptFlag interrupt) {
+                                                    std::vector<InodeId> locked_inodes,
+                                                    InterruptFlag interrupt) {
   const ShardId shard = host_.GetShardOf(subject);
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilRegistered(shard));
   const uint64_t start_tick = host_.leases.TakeTick();
@@ -40,14 +41,13 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
 
   spdlog::trace("metadata.Execute {} on shard {}", operation.index(), shard);
   const ExecuteRequest request{host_.mount, id, *unanswered.begin(), std::move(operation),
-                               std::move(release)};
+                               std::move(locked_inodes)};
   Result<ExecuteReply> reply =
       co_await host_.router->Call(shard, request, kNoDeadline, std::move(interrupt));
   unanswered.erase(id);
-  if (reply.ok()) host_.pipeline->AdoptExecuteReply(shard, request, *reply);
   if (granting_ids_.erase(id) > 0) answered_.NotifyAll();
   if (reply.ok() && !std::holds_alternative<SetLockOperation>(request.operation)) {
-    AdoptReply(request.operation, *reply, start_tick);
+    AdoptReply(request, *reply, start_tick);
   }
   co_return reply;
 }
@@ -56,8 +56,9 @@ bool RequestExecutor::HasPendingGrant(uint64_t request_id) const {
   return !granting_ids_.empty() && *granting_ids_.begin() <= request_id;
 }
 
-void RequestExecutor::AdoptReply(const Operation& operation, const ExecuteReply& reply,
+void RequestExecutor::AdoptReply(const ExecuteRequest& request, const ExecuteReply& reply,
                                  uint64_t start_tick) {
+  const Operation& operation = request.operation;
   for (const Inode& state : reply.inodes) {
     const bool is_parent = ChangesEntriesOf(operation, state.id);
     if (is_parent) {
@@ -66,6 +67,8 @@ void RequestExecutor::AdoptReply(const Operation& operation, const ExecuteReply&
       host_.leases.MarkInodeChanged(state);
     }
     const HostInodePointer inode = host_.inodes.FindOrInsert(state.id);
+    // This ownership began after the change, so its state has the change, and maybe later records.
+    if (inode->IsOwned() && std::ranges::count(request.locked_inodes, state.id) == 0) continue;
     const uint32_t link_count = inode->state.attributes.link_count;
     host_.inodes.AdoptOwnChange(state, start_tick, is_parent);
     // The removal of a file may have overtaken the records of new subdirectories.

@@ -15,7 +15,8 @@ class RequestExecutor {
   // Sends `operation` to the shard of `subject`. The caller has drained the records that it depends
   // on, and updates the cached entries. An operation that applications can observe needs
   // `interrupt`.
-  Task<Result<ExecuteReply>> Execute(InodeId subject, Operation operation, FileRelease release = {},
+  Task<Result<ExecuteReply>> Execute(InodeId subject, Operation operation,
+                                     std::vector<InodeId> locked_inodes = {},
                                      InterruptFlag interrupt = nullptr);
 
   uint64_t last_request_id() const { return last_request_id_; }
@@ -24,7 +25,7 @@ class RequestExecutor {
   Future<> WaitForReply() { return answered_.Wait(); }
 
  private:
-  void AdoptReply(const Operation& operation, const ExecuteReply& reply, uint64_t start_tick);
+  void AdoptReply(const ExecuteRequest& request, const ExecuteReply& reply, uint64_t start_tick);
 
   HostContext& host_;
   uint64_t last_request_id_ = 0;

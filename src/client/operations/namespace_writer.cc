@@ -1,7 +1,5 @@
 #include "client/operations/namespace_writer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cerrno>
 
 #include "client/operations/entry_changes.h"
@@ -17,6 +15,38 @@ constexpr uint64_t kOwnedDirectoryMemoryDivisor = 4;
 // The writer of an older file gains little from an early rename, and has more to lose.
 constexpr Duration kMaxEarlyRenameAge = 2s;
 constexpr Duration kFullJournalTimeout = 10ms;
+constexpr int kMaxResolutionCount = 16;
+
+std::vector<InodeId> ListInodeIds(const std::vector<HostInodePointer>& inodes) {
+  std::vector<InodeId> ids;
+  for (const HostInodePointer& inode : inodes) {
+    if (inode) ids.push_back(inode->id());
+  }
+  return ids;
+}
+
+// True if the host knows that `name` leads to `target`, or is available if `target` is null.
+bool IsKnownEntry(const HostInode& parent, const std::string& name, const HostInode* target) {
+  const DirectoryCache& entries = parent.directory->entries;
+  const std::optional<EntryTarget> entry = entries.Find(name);
+  if (!entry) return false;
+  return target != nullptr ? entry->inode == target->id()
+                           : !entry->inode && !entries.HasCollision(name);
+}
+
+void DropUnownedEntries(HostInode& inode) {
+  if (!inode.directory || inode.IsOwned()) return;
+  inode.directory->entries = {};
+  inode.directory->recent_lookups.clear();
+}
+
+Task<Status> RetryOutdatedResolution(std::function<Task<Status>()> start_attempt) {
+  for (int attempt = 0; attempt < kMaxResolutionCount; ++attempt) {
+    const Status status = co_await start_attempt();
+    if (status.code() != ErrorCode::kFailedPrecondition) co_return status;
+  }
+  co_return Status::FromErrno(EBUSY, "other hosts keep changing the name");
+}
 
 // True if the host knows that the rename succeeds and needs no check for a cycle.
 bool IsSimpleRename(const RenameOperation& rename, const HostInode* source,
@@ -42,8 +72,9 @@ Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation
   HIVEFS_CO_TRY(InheritPermissions(parent->state, umask, operation));
   const Participants participants{parent};
   HIVEFS_CO_TRY(CheckOperation(operation));
-  const std::optional<EntryTarget> entry = parent->directory->entries.Find(operation.name);
-  bool is_record = entry && !entry->inode && CanJournal(participants);
+  InodeLocks::Guard guard(locks_);
+  co_await guard.LockInodes(ListInodeIds(participants));
+  bool is_record = CanJournal(participants) && IsKnownEntry(*parent, operation.name, nullptr);
   if (is_record) {
     operation.inode = HIVEFS_CO_TRY(co_await AllocateInodeId(parent->id()));
     is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
@@ -67,6 +98,8 @@ Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer pa
                                                              CreateOperation operation,
                                                              InterruptFlag interrupt) {
   const Participants participants{std::move(parent)};
+  InodeLocks::Guard guard(host_.creation_locks);
+  co_await guard.LockInodes(ListInodeIds(participants));
   const ExecuteReply reply =
       HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
   const auto state = std::ranges::find(reply.inodes, reply.target, &Inode::id);
@@ -92,10 +125,9 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
   const HostInodePointer inode = HIVEFS_CO_TRY(co_await reader_.GetKnownInode(operation.inode));
   const Participants participants{parent, inode};
   HIVEFS_CO_TRY(CheckOperation(operation));
-  uint32_t& link_count = inode->state.attributes.link_count;
-  const std::optional<EntryTarget> entry = parent->directory->entries.Find(operation.name);
-  bool is_record =
-      entry && !entry->inode && !inode->directory && link_count > 0 && link_count < kMaxLinkCount;
+  InodeLocks::Guard guard(locks_);
+  co_await guard.LockInodes(ListInodeIds(participants));
+  bool is_record = !inode->directory && IsKnownEntry(*parent, operation.name, nullptr);
   if (is_record)
     is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
   if (!is_record) {
@@ -104,24 +136,28 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
     co_return inode;
   }
   SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
-  ++link_count;
+  ++inode->state.attributes.link_count;
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence));
   co_return inode;
 }
 
 Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation, InterruptFlag interrupt) {
-  const HostInodePointer parent =
-      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
-  HIVEFS_CO_TRY(CheckOperation(operation));
+  co_return co_await RetryOutdatedResolution([&] { return TryUnlink(operation, interrupt); });
+}
+
+Task<Status> NamespaceWriter::TryUnlink(UnlinkOperation operation, InterruptFlag interrupt) {
+  InodeLocks::Guard guard(locks_);
+  const Participants participants = HIVEFS_CO_TRY(co_await LockNames(guard, operation));
+  const HostInodePointer& parent = participants[0];
+  const HostInodePointer& inode = participants[1];
   co_await tree_removal_.PrepareRemoval(parent, operation.name);
-  const HostInodePointer inode = HIVEFS_CO_TRY(co_await ResolveName(parent, operation.name));
-  const Participants participants{parent, inode};
   if (inode && !inode->directory && parent->IsOwned() && host_.pipeline->IsPoolFull() &&
       host_.pipeline->HasUncommittedRecords(parent->id())) {
     co_return co_await UnlinkAheadOfRecords(operation, participants, interrupt);
   }
-  bool is_record =
-      inode && IsKnownRemovable(*inode, operation.is_directory) && !host_.pipeline->IsPoolFull();
+  bool is_record = inode && IsKnownEntry(*parent, operation.name, inode.get()) &&
+                   IsKnownRemovable(*inode, operation.is_directory) &&
+                   !host_.pipeline->IsPoolFull();
   if (is_record)
     is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
   if (!is_record) co_return (co_await SendRequest(operation, participants, interrupt)).status();
@@ -137,7 +173,7 @@ Task<Status> NamespaceWriter::UnlinkAheadOfRecords(UnlinkOperation operation,
                                                    InterruptFlag interrupt) {
   const HostInodePointer& parent = participants.front();
   HIVEFS_CO_TRY(
-      co_await SendRequest(operation, participants, interrupt, {}, /*awaits_directories=*/false));
+      co_await SendRequest(operation, participants, interrupt, /*awaits_directories=*/false));
   const SetAttributesOperation time_update{
       .inode = parent->id(), .modify_time = operation.time, .time = operation.time};
   std::ignore =
@@ -146,30 +182,35 @@ Task<Status> NamespaceWriter::UnlinkAheadOfRecords(UnlinkOperation operation,
 }
 
 Task<Status> NamespaceWriter::Rename(RenameOperation operation, InterruptFlag interrupt) {
-  const HostInodePointer parent =
-      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
-  const HostInodePointer new_parent =
-      HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.new_parent));
-  const HostInodePointer source = HIVEFS_CO_TRY(co_await ResolveName(parent, operation.name));
-  const HostInodePointer replaced =
-      HIVEFS_CO_TRY(co_await ResolveName(new_parent, operation.new_name));
-  const Participants participants{parent, new_parent, source, replaced};
-  HIVEFS_CO_TRY(CheckOperation(operation));
+  co_return co_await RetryOutdatedResolution([&] { return TryRename(operation, interrupt); });
+}
+
+Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag interrupt) {
+  InodeLocks::Guard guard(locks_);
+  const Participants participants = HIVEFS_CO_TRY(co_await LockNames(guard, operation));
+  const HostInodePointer& parent = participants[0];
+  const HostInodePointer& new_parent = participants[1];
+  const HostInodePointer& source = participants[2];
+  const HostInodePointer& replaced = participants[3];
   const HostInodePointer swapped = operation.mode == RenameMode::kExchange ? replaced : nullptr;
 
   // A tree or a file gets its new name only after its content is committed.
   if ((source && source->directory) || (swapped && swapped->directory)) {
     HIVEFS_CO_TRY(co_await host_.DrainAll());
   }
-  bool is_record = IsSimpleRename(operation, source.get(), replaced.get());
+  bool is_record = IsSimpleRename(operation, source.get(), replaced.get()) &&
+                   IsKnownEntry(*parent, operation.name, source.get()) &&
+                   IsKnownEntry(*new_parent, operation.new_name, replaced.get());
   if (is_record)
     is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
   bool is_renamed = is_record;
-  if (!is_renamed)
-    is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants, interrupt));
+  if (!is_renamed && source && !replaced) {
+    is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants, source, interrupt));
+  }
   if (!is_renamed) {
     if (swapped) HIVEFS_CO_TRY(co_await host_.DrainInode(swapped));
-    HIVEFS_CO_TRY(co_await RenameInHive(operation, participants, interrupt));
+    if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
+    HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
   }
   const auto record_move = [this](HostInode& inode, const KernelName& name) {
     if (inode.directory) inode.directory->kernel_names = {name};
@@ -184,44 +225,23 @@ Task<Status> NamespaceWriter::Rename(RenameOperation operation, InterruptFlag in
   co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
 }
 
-// Other hosts will read a closed file that is published in a contended directory, so the rename
-// releases it. Recalls then wait for the rename, which must not itself recall a replaced file.
-Task<Status> NamespaceWriter::RenameInHive(RenameOperation operation, Participants participants,
-                                           InterruptFlag interrupt) {
-  const auto [new_parent, source, replaced] =
-      std::tie(participants[1], participants[2], participants[3]);
-  if (source && source->state.IsRegularFile() && source->handles.empty() && !replaced &&
-      new_parent->permission_interest && !host_.leases.CheckInterest(new_parent->interest)) {
-    std::optional<Status> status;
-    const auto send_rename = [&](FileRelease release) -> Task<bool> {
-      const Result<ExecuteReply> reply =
-          co_await SendReleasingRename(operation, participants, interrupt, std::move(release));
-      status = reply.status();
-      co_return reply.ok() && reply->target == source->id() && reply->replaced != source->id();
-    };
-    const OwnershipManager::ReleaseCarrier carrier{send_rename, IsOnOneShard(participants)};
-    const Result<bool> released =
-        co_await ownership_.Release(source, ReleaseReason::kRemoteRead, carrier);
-    if (status) co_return *status;
-    HIVEFS_CO_TRY(released.status());
+Task<Result<NamespaceWriter::Participants>> NamespaceWriter::LockNames(InodeLocks::Guard& guard,
+                                                                       Operation operation) {
+  HIVEFS_CO_TRY(CheckOperation(operation));
+  const std::vector<EntryChange> names = ListEntryChanges(operation, {}, {});
+  Participants participants;
+  for (const EntryChange& name : names) {
+    participants.push_back(HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(name.directory)));
   }
-  if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
-  co_return (co_await SendRequest(operation, participants, interrupt)).status();
-}
-
-Task<Result<ExecuteReply>> NamespaceWriter::SendReleasingRename(RenameOperation operation,
-                                                                Participants participants,
-                                                                InterruptFlag interrupt,
-                                                                FileRelease release) {
-  if (!release.unprepared.records.empty()) {
-    Result<ExecuteReply> reply = co_await SendRequest(operation, participants, interrupt, release);
-    spdlog::debug("rename of inode {} with unprepared records: {}", release.owned.inode,
-                  reply.ok() ? "committed" : reply.status().message());
-    if (reply.status().code() != ErrorCode::kFailedPrecondition) co_return reply;
-    HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(release.owned.inode));
-    release.unprepared = {};
+  while (true) {
+    co_await guard.LockInodes(ListInodeIds(participants));
+    participants.resize(names.size());
+    for (size_t index = 0; index < names.size(); ++index) {
+      participants.push_back(
+          HIVEFS_CO_TRY(co_await ResolveName(participants[index], names[index].name)));
+    }
+    if (guard.TryAddInodes(ListInodeIds(participants))) co_return participants;
   }
-  co_return co_await SendRequest(operation, participants, interrupt, release);
 }
 
 bool NamespaceWriter::IsOnOneShard(const Participants& participants) const {
@@ -231,7 +251,7 @@ bool NamespaceWriter::IsOnOneShard(const Participants& participants) const {
   });
 }
 
-// The result is exact in an owned directory. Elsewhere it only selects the records to drain.
+// The result is exact in an owned directory. Elsewhere another host may change the name.
 Task<Result<HostInodePointer>> NamespaceWriter::ResolveName(HostInodePointer parent,
                                                             std::string name) {
   const HostDirectory& directory = *parent->directory;
@@ -250,22 +270,26 @@ Task<Result<HostInodePointer>> NamespaceWriter::ResolveName(HostInodePointer par
 // then fails, the file has no visible name, so it must be one whose content no other host has seen.
 Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
                                                    Participants participants,
+                                                   HostInodePointer source,
                                                    InterruptFlag interrupt) {
-  const HostInodePointer& source = participants[2];
   const uint64_t min_bytes =
       kMinEarlyRenameChunkCount * host_.router->GetShardMap()->chunking.mean_size;
-  if (!source || participants[3] || operation.mode == RenameMode::kExchange ||
-      !source->AcceptsRecords() || !source->content || GetTime() >= source->early_rename_deadline ||
+  if (operation.mode == RenameMode::kExchange || !source->AcceptsRecords() || !source->content ||
+      GetTime() >= source->early_rename_deadline ||
       source->content->GetBacklogBytes() < min_bytes || source->state.attributes.link_count != 1 ||
       !IsOnOneShard(participants) || host_.pipeline->IsPoolFull()) {
     co_return false;
   }
   const std::shared_ptr<FileContent> content = source->content;
-  HIVEFS_CO_TRY(co_await content->Sync());
-  source->early_rename_deadline = {};
+  HIVEFS_CO_TRY(co_await content->Flush());
+  // The hive unlinks the file if a crash loses this record. Writes append later ones meanwhile.
+  const Sequence last_sequence = content->GetUncommittedSequence();
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(last_sequence));
+  // A recall during these waits has shown the file to another host.
+  if (std::exchange(source->early_rename_deadline, {}) == TimePoint{}) co_return false;
   operation.mode = RenameMode::kNoReplace;
   operation.incomplete_file = source->id();
-  operation.last_record = {host_.mount.journal, content->GetUncommittedSequence()};
+  operation.last_record = {host_.mount.journal, last_sequence};
   const Status status = (co_await SendRequest(operation, participants, interrupt)).status();
   if (status.ToErrno() != EEXIST) HIVEFS_CO_TRY(status);
   co_return status.ok();
@@ -290,9 +314,10 @@ bool NamespaceWriter::CanJournal(const Participants& participants) const {
   const uint64_t max_entry_bytes = host_.options.memory_bytes / kOwnedDirectoryMemoryDivisor;
   return IsOnOneShard(participants) &&
          std::ranges::all_of(participants, [&](const HostInodePointer& inode) {
-           return !inode || (inode->AcceptsRecords() && inode->state.attributes.link_count > 0 &&
-                             (!inode->directory ||
-                              inode->directory->entries.memory_bytes() < max_entry_bytes));
+           return !inode ||
+                  (inode->AcceptsRecords() && inode->state.attributes.link_count > 0 &&
+                   (inode->directory ? inode->directory->entries.memory_bytes() < max_entry_bytes
+                                     : inode->state.attributes.link_count < kMaxLinkCount));
          });
 }
 
@@ -329,7 +354,6 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation, Partici
 Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
                                                         Participants participants,
                                                         InterruptFlag interrupt,
-                                                        FileRelease release,
                                                         bool awaits_directories) {
   std::erase(participants, nullptr);
   for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
@@ -348,11 +372,15 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
   }
   // The kernel holds the directory's lock meanwhile, so the wait for another owner is short.
   BusyRetry retry(std::min(kBusyOwnerTimeout, host_.options.write_wait));
+  const std::vector<InodeId> locked_inodes = ListInodeIds(participants);
   Result<ExecuteReply> reply =
-      co_await executor_.Execute(participants.front()->id(), operation, release, interrupt);
+      co_await executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt);
   while (!reply.ok()) {
+    if (reply.status().code() == ErrorCode::kFailedPrecondition) {
+      for (const HostInodePointer& inode : participants) DropUnownedEntries(*inode);
+    }
     HIVEFS_CO_TRY(co_await retry.WaitAfter(reply.status()));
-    reply = co_await executor_.Execute(participants.front()->id(), operation, release, interrupt);
+    reply = co_await executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt);
   }
 
   for (const EntryChange& change : ListEntryChanges(operation, reply->target, reply->replaced)) {

@@ -12,6 +12,10 @@ namespace hivefs {
 // Changes names. An operation is a journal record if the host owns every inode that it changes, all
 // on one shard, and it certainly succeeds. Any other goes to the hive, which decides its outcome.
 // The methods return once the operation is durable.
+//
+// An operation locks every inode that it changes, from its checks until the host's caches have its
+// result. So no record rests on a state that an unanswered request may change, whichever locks the
+// caller holds.
 class NamespaceWriter {
  public:
   NamespaceWriter(HostContext& host, MetadataReader& reader, RequestExecutor& executor,
@@ -34,34 +38,34 @@ class NamespaceWriter {
     uint64_t end = 0;
   };
 
+  // These fail with kFailedPrecondition if a name has come to lead to another inode of this host.
+  Task<Status> TryUnlink(UnlinkOperation operation, InterruptFlag interrupt);
+  Task<Status> TryRename(RenameOperation operation, InterruptFlag interrupt);
+  // Locks and returns the directories of the operation's names, followed by the names' targets.
+  Task<Result<Participants>> LockNames(InodeLocks::Guard& guard, Operation operation);
   Task<Result<HostInodePointer>> ResolveName(HostInodePointer parent, std::string name);
   Task<Result<InodeId>> AllocateInodeId(InodeId parent);
   Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation,
                                               InterruptFlag interrupt);
   Task<Status> UnlinkAheadOfRecords(UnlinkOperation operation, Participants participants,
                                     InterruptFlag interrupt);
-  Task<Status> RenameInHive(RenameOperation operation, Participants participants,
-                            InterruptFlag interrupt);
-  Task<Result<ExecuteReply>> SendReleasingRename(RenameOperation operation,
-                                                 Participants participants, InterruptFlag interrupt,
-                                                 FileRelease release);
   bool IsOnOneShard(const Participants& participants) const;
   Status CheckOperation(const Operation& operation) const;
   // Returns false if the rename must wait for the commit.
   Task<Result<bool>> TryRenameEarly(RenameOperation operation, Participants participants,
-                                    InterruptFlag interrupt);
+                                    HostInodePointer source, InterruptFlag interrupt);
   bool CanJournal(const Participants& participants) const;
   // Returns false if the operation must be a request. Otherwise the caller applies it at once.
   Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants,
                                      InterruptFlag interrupt);
   Task<Result<ExecuteReply>> SendRequest(Operation operation, Participants participants,
-                                         InterruptFlag interrupt, FileRelease release = {},
-                                         bool awaits_directories = true);
+                                         InterruptFlag interrupt, bool awaits_directories = true);
 
   HostContext& host_;
   MetadataReader& reader_;
   RequestExecutor& executor_;
   OwnershipManager& ownership_;
+  InodeLocks locks_;
   TreeRemovalDetector tree_removal_{host_, reader_, ownership_};
   std::map<ShardId, SerialRange> serial_ranges_;
 };

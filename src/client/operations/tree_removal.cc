@@ -33,8 +33,13 @@ Task<> TreeRemovalDetector::PrepareRemoval(HostInodePointer parent, std::string 
       !target->directory ||
       (target->IsOwned() && parent->directory->listing_time + kMaxRunGap > run_start_time_);
   const ShardId shard = host_.GetShardOf(parent->id());
-  if (!is_tree_removal || !is_in_tree || host_.pipeline->IsPoolFull() ||
-      host_.GetShardOf(target->id()) != shard || (parent->IsOwned() && target->IsOwned())) {
+  // If this host fails, it blocks only inodes that no other host has ever changed.
+  const auto is_private = [this](const HostInode& inode) {
+    return inode.IsOwned() || inode.state.sole_writer == host_.mount.journal;
+  };
+  if (!is_tree_removal || !is_in_tree || !is_private(*parent) || host_.pipeline->IsPoolFull() ||
+      host_.GetShardOf(target->id()) != shard || !is_private(*target) ||
+      (parent->IsOwned() && target->IsOwned())) {
     co_return;
   }
   std::vector<Task<Status>> acquisitions;
@@ -43,7 +48,8 @@ Task<> TreeRemovalDetector::PrepareRemoval(HostInodePointer parent, std::string 
        ListFirstEntries(*parent, std::min(4 * run_length_, kMaxAcquiredFileCount))) {
     if (S_ISDIR(entry.type) || host_.GetShardOf(entry.inode) != shard) continue;
     // Another host's inode is never current.
-    if (HostInodePointer inode = reader_.FindCurrentInode(entry.inode)) {
+    if (HostInodePointer inode = reader_.FindCurrentInode(entry.inode);
+        inode && is_private(*inode)) {
       acquisitions.push_back(ownership_.Acquire(std::move(inode)));
     }
   }

@@ -12,7 +12,7 @@ class TreeRemovalDetector {
   TreeRemovalDetector(HostContext& host, MetadataReader& reader, OwnershipManager& ownership)
       : host_(host), reader_(reader), ownership_(ownership) {}
 
-  // Precedes each unlink and rmdir.
+  // Precedes each unlink and rmdir. The caller has locked `parent`.
   Task<> PrepareRemoval(HostInodePointer parent, std::string name);
 
  private:

@@ -232,15 +232,6 @@ Task<Status> RecordPipeline::Drain() {
   co_return co_await AwaitAllOk(std::move(waits));
 }
 
-Task<UnpreparedRecords> RecordPipeline::UploadUnprepared(InodeId file) {
-  return components_->GetShard(file).UploadUnprepared(file);
-}
-
-void RecordPipeline::AdoptExecuteReply(ShardId shard, const ExecuteRequest& request,
-                                       const ExecuteReply& reply) {
-  components_->shards.at(shard).AdoptExecuteReply(request, reply);
-}
-
 Task<Status> RecordPipeline::ReleaseOwnership(OwnedInode inode) {
   ShardPipeline& shard = components_->GetShard(inode.inode);
   HIVEFS_CO_TRY(co_await shard.WaitUntilCommitted(shard.GetUncommittedSequence(inode.inode)));

@@ -87,10 +87,6 @@ class RecordPipeline {
   // requests. Cancellation does not withdraw a release that is already queued.
   Task<Status> ReleaseOwnership(OwnedInode inode);
 
-  // As in ShardPipeline.
-  Task<UnpreparedRecords> UploadUnprepared(InodeId file);
-  void AdoptExecuteReply(ShardId shard, const ExecuteRequest& request, const ExecuteReply& reply);
-
   // For client/content.
   PushComponents& GetComponents() { return *components_; }
 

@@ -61,10 +61,6 @@ class ShardPipeline {
   Task<Status> WaitUntilCommitted(Sequence sequence);
   // Waits until the release of `inodes`, and of the Prepares that no chunk needs, has committed.
   Task<Status> CommitReleases(std::vector<OwnedInode> inodes);
-  // If the only uncommitted records are a few of `file`, which accepts no more, stores their chunks
-  // and returns them for a rename to commit. Otherwise the result is empty.
-  Task<UnpreparedRecords> UploadUnprepared(InodeId file);
-  void AdoptExecuteReply(const ExecuteRequest& request, const ExecuteReply& reply);
 
   void NotifyWaiters() { progress_.NotifyAll(); }
 
@@ -74,7 +70,6 @@ class ShardPipeline {
   void RemoveCommittedRecords(Sequence watermark);
   Task<Status> WaitUntil(std::function<bool()> condition);
 
-  bool CanSkipPrepare(InodeId file) const;
   Task<> SendPrepares();
   Task<Status> PrepareChunks(const PendingChunkList& chunks);
   std::shared_ptr<void> MakePrepareGuard(uint64_t prepare_id);
@@ -104,7 +99,6 @@ class ShardPipeline {
   bool is_monitoring_ = false;
   bool is_preparing_ = false;
   uint64_t last_prepare_id_ = 0;
-  uint64_t gc_epoch_ = 0;  // From the last ExecuteReply.
   RepeatedChunks repeated_chunks_;
 
   std::deque<PendingRecord> records_;

@@ -53,12 +53,23 @@ Task<Result<ExecuteReply>> Executor::Handle(ExecuteRequest request) {
   co_return std::move(outcome.reply);
 }
 
+template <typename CommandType>
+Task<Result<EmptyReply>> Executor::AdmitAndPropose(JournalId journal, Steps steps,
+                                                   CommandType command) {
+  auto propose = [this, journal, steps = std::move(steps),
+                  command = std::move(command)]() -> Task<Result<EmptyReply>> {
+    const auto change = HIVEFS_CO_TRY(co_await AdmitSteps(journal, steps));
+    co_return co_await context_.Propose(command);
+  };
+  co_return co_await scope_.Submit(std::move(propose));
+}
+
 Task<Result<EmptyReply>> Executor::Handle(VoteRequest request) {
-  co_return co_await scope_.Submit([this,
-                                    request = std::move(request)]() -> Task<Result<EmptyReply>> {
-    const auto change = HIVEFS_CO_TRY(co_await AdmitSteps(request.mount.journal, request.steps));
-    co_return co_await context_.Propose(request);
-  });
+  co_return co_await AdmitAndPropose(request.mount.journal, request.steps, request);
+}
+
+Task<Result<EmptyReply>> Executor::Handle(RepairRequest request) {
+  co_return co_await AdmitAndPropose({}, Steps(1, request.step), request);
 }
 
 Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
@@ -78,7 +89,7 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
     if (auto outcome = HIVEFS_CO_TRY(FindOutcome(context_.tables, key))) {
       co_return *std::move(outcome);
     }
-    Status status = co_await TryOperation(key, request.operation, request.release);
+    Status status = co_await TryOperation(key, request.operation, request.locked_inodes);
     if (!status.ok() && !IsRetryable(status)) {
       // The log makes a failure final, so that a late duplicate cannot succeed. It also confirms
       // that this replica led when it read the state.
@@ -89,7 +100,7 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
 }
 
 Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
-                                    const FileRelease& release) {
+                                    const std::vector<InodeId>& locked_inodes) {
   const auto* lock = std::get_if<SetLockOperation>(&operation);
   if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
 
@@ -99,9 +110,8 @@ Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
   local_steps.reserve(plan.steps.size());
   std::map<ShardId, Steps> remote_steps;
   for (Step& step : plan.steps) {
-    if (auto* link = std::get_if<LinkStep>(&step);
-        link != nullptr && link->inode == release.owned.inode) {
-      link->released_generation = release.owned.generation;
+    if (auto* link = std::get_if<LinkStep>(&step); link != nullptr && !locked_inodes.empty()) {
+      link->is_unlocked = std::ranges::count(locked_inodes, link->inode) == 0;
     }
     const ShardId shard = context_.GetShardOf(GetSubject(step));
     (shard == context_.replica.GetShardId() ? local_steps : remote_steps[shard])
@@ -109,15 +119,12 @@ Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
   }
   const auto change = HIVEFS_CO_TRY(co_await AdmitSteps(key.mount.journal, local_steps));
   if (!remote_steps.empty() || plan.moves_directory) {
-    if (!release.unprepared.records.empty()) {
-      co_return MakeError(ErrorCode::kFailedPrecondition, "a transaction cannot commit records");
-    }
     co_return co_await coordinator_.RunTransaction(
         {context_.replica.GetShardId(), {key, std::move(outcome)}, std::move(local_steps)},
         remote_steps, plan.moves_directory ? std::get_if<RenameOperation>(&operation) : nullptr);
   }
-  HIVEFS_CO_TRY(co_await context_.Propose(
-      ExecuteCommand{key, std::move(local_steps), std::move(outcome), release.unprepared}));
+  HIVEFS_CO_TRY(
+      co_await context_.Propose(ExecuteCommand{key, std::move(local_steps), std::move(outcome)}));
   if (lock != nullptr) lock_changed_.NotifyAll();
   co_return Status();
 }

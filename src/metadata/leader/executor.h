@@ -19,6 +19,7 @@ class Executor {
 
   Task<Result<ExecuteReply>> Handle(ExecuteRequest request);
   Task<Result<EmptyReply>> Handle(VoteRequest request);
+  Task<Result<EmptyReply>> Handle(RepairRequest request);
 
  private:
   struct SerialRange {
@@ -29,7 +30,8 @@ class Executor {
 
   Task<Result<Outcome>> ExecuteOnce(ExecuteRequest request);
   // On success the request has a stored outcome.
-  Task<Status> TryOperation(const RequestKey& key, Operation operation, const FileRelease& release);
+  Task<Status> TryOperation(const RequestKey& key, Operation operation,
+                            const std::vector<InodeId>& locked_inodes);
   Task<Result<Plan>> MakePlan(JournalId journal, Operation& operation);
   Task<Status> AdmitIncompleteEntry(JournalId journal, const Operation& operation,
                                     const StoredEntry& entry);
@@ -37,6 +39,8 @@ class Executor {
   // Clears the way for local steps. They must be applied before the result is destroyed.
   Task<Result<std::unique_ptr<LeaseTable::Change>>> AdmitSteps(JournalId journal,
                                                                const Steps& steps);
+  template <typename CommandType>
+  Task<Result<EmptyReply>> AdmitAndPropose(JournalId journal, Steps steps, CommandType command);
   Task<> AwaitLock(JournalId journal, SetLockOperation operation);
   Task<Result<std::vector<Inode>>> ReadInodes(const std::vector<InodeId>& ids);
 

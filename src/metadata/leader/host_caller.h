@@ -17,6 +17,10 @@ class HostCaller {
     silent_journals_.erase(journal);
     heard_times_[journal] = GetTime();
   }
+  void ForgetHost(JournalId journal) {
+    silent_journals_.erase(journal);
+    heard_times_.erase(journal);
+  }
   // Whether the host has reached this leader at all.
   bool WasHeard(JournalId journal) const { return heard_times_.contains(journal); }
 

@@ -14,6 +14,7 @@ Leader::Leader(const ShardContext& context)
       reads_(context, leases_, hosts_),
       executor_(context, leases_, hosts_),
       reaper_(context, hosts_),
+      presence_(context, hosts_),
       sealed_run_(context),
       rechunker_(context, hosts_),
       audit_source_(context) {
@@ -22,7 +23,7 @@ Leader::Leader(const ShardContext& context)
 
 Task<> Leader::StartTerm() {
   const TimePoint start_time = GetTime() + kLeaderStartDelay;
-  StartTermCommand command;
+  StartTermCommand command{.rule_version = RuleVersion::k2};
   if (context_.IsLocal(kRootInode)) command.root_time = context_.environment.GetWallTime();
   Result<uint64_t> log_index = co_await context_.Propose(command);
   while (!log_index.ok()) {

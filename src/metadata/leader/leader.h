@@ -2,6 +2,7 @@
 
 #include "metadata/leader/audit_source.h"
 #include "metadata/leader/executor.h"
+#include "metadata/leader/presence_monitor.h"
 #include "metadata/leader/read_service.h"
 #include "metadata/leader/reaper.h"
 #include "metadata/leader/rechunker.h"
@@ -30,6 +31,8 @@ class Leader {
     } else if constexpr (requires { reaper_.Handle(request); }) {
       HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
       co_return co_await reaper_.Handle(std::move(request));
+    } else if constexpr (requires { presence_.Handle(request); }) {
+      co_return co_await presence_.Handle(request);
     } else if constexpr (requires { sealed_run_.Handle(request); }) {
       co_return co_await sealed_run_.Handle(std::move(request));
     } else if constexpr (requires { rechunker_.Handle(request); }) {
@@ -69,6 +72,7 @@ class Leader {
   ReadService reads_;
   Executor executor_;
   Reaper reaper_;
+  PresenceMonitor presence_;
   SealedRun sealed_run_;
   Rechunker rechunker_;
   AuditSource audit_source_;

@@ -5,7 +5,7 @@
 namespace hivefs::metadata {
 namespace {
 
-// Each pass calls every host, so the interval grows with their number.
+// Each pass calls every connected host, so the interval grows with their number.
 constexpr Duration kMinInterval = 5s;
 constexpr Duration kIntervalPerHost = 60ms;
 constexpr Duration kQueryTimeout = 3s;
@@ -17,7 +17,6 @@ constexpr Duration kReconnectGracePeriod = 20s;
 // A periodic pass waits out short partitions, but a series of them must not stop all reaping.
 constexpr Duration kSilenceGracePeriod = 1min;
 constexpr Duration kMaxPostponement = 5min;
-constexpr Duration kSilentHolderTimeout = 1h;
 constexpr size_t kMaxQueryInodeCount = 8192;
 // Bounds the work of one ReapCommand, in units of one small file.
 constexpr size_t kMaxCommandCost = 1024;
@@ -69,7 +68,24 @@ Task<Result<bool>> Reaper::RunPass(bool is_requested) {
   while (HasGarbage(context_.tables)) {
     HIVEFS_CO_TRY(co_await context_.Propose(RemoveGarbageCommand{}));
   }
+  if (const Status status = co_await SendRepairs(); !status.ok()) {
+    spdlog::warn("shard {}: a repair of the namespace is delayed: {}",
+                 context_.replica.GetShardId(), status.message());
+  }
   co_return is_complete;
+}
+
+Task<Status> Reaper::SendRepairs() {
+  const std::string prefix = MakeKey(kRepairTag);
+  for (const std::string& key : context_.tables.ListKeys(prefix, GetPrefixEnd(prefix))) {
+    for (const Step& step : context_.tables.Find<Steps>(key).value_or(Steps())) {
+      const RepairRequest request{step};
+      HIVEFS_CO_TRY(co_await context_.router.Call(context_.GetShardOf(GetSubject(step)), request));
+    }
+    HIVEFS_CO_TRY(
+        co_await context_.Propose(EndRepairCommand{ParseKeyPart<uint64_t>(key, kFirstPartOffset)}));
+  }
+  co_return Status();
 }
 
 bool Reaper::IsAnyHostInGracePeriod(bool is_requested) const {
@@ -123,17 +139,18 @@ Task<Reaper::HolderMap> Reaper::FindHolders(const std::vector<InodeId>& orphans,
                                             bool is_first_page) {
   std::vector<JournalId> journals;
   std::vector<Task<std::optional<QueryOpenInodesReply>>> calls;
+  const std::set<JournalId> connected = context_.router.GetEndpoint().ListConnectedJournals();
+  auto earlier_start_times = std::exchange(silence_start_times_, {});
   for (const auto& [id, journal] : context_.tables.ListHostJournals()) {
-    if (journal.is_evicted) {
-      silence_start_times_.erase(id);
-      continue;
-    }
+    if (journal.is_evicted) continue;
+    const bool was_silent = silence_start_times_.insert(earlier_start_times.extract(id)).inserted;
+    if (was_silent && !connected.contains(id)) continue;
     journals.push_back(id);
-    const bool has_timed_out = !is_first_page && silence_start_times_.contains(id);
+    const bool has_timed_out = !is_first_page && was_silent;
     calls.push_back(hosts_.Call(id, QueryOpenInodesRequest{orphans},
                                 has_timed_out ? kRepeatedQueryTimeout : kQueryTimeout));
   }
-  host_count_ = journals.size();
+  host_count_ = connected.size();
   const auto replies = co_await AwaitAll(std::move(calls));
 
   HolderMap holders;
@@ -141,7 +158,7 @@ Task<Reaper::HolderMap> Reaper::FindHolders(const std::vector<InodeId>& orphans,
     if (const auto& reply = replies[index]) {
       silence_start_times_.erase(journals[index]);
       for (const InodeId id : reply->open_inodes) holders[id].push_back(journals[index]);
-    } else {
+    } else if (context_.tables.GetJournal(journals[index]).presence == JournalPresence::kPresent) {
       silence_start_times_.try_emplace(journals[index], GetTime());
     }
   }

@@ -8,9 +8,11 @@
 
 namespace hivefs::metadata {
 
+inline constexpr Duration kSilentHolderTimeout = 1h;
+
 // A leader's removal of orphans, detached extent pages and obsolete deltas, periodically and on
 // request. After a grace period, a silent host holds only the orphans that it has reported open,
-// for at most an hour.
+// for at most kSilentHolderTimeout.
 class Reaper {
  public:
   Reaper(const ShardContext& context, HostCaller& hosts);
@@ -21,6 +23,8 @@ class Reaper {
   using HolderMap = std::map<InodeId, std::vector<JournalId>>;
 
   Task<> RunPeriodically();
+  // Sends the steps of QueueRepairs to their shards.
+  Task<Status> SendRepairs();
   Task<HolderMap> FindHolders(const std::vector<InodeId>& orphans, bool is_first_page);
   // Returns false if a silent host's grace period postponed the removal of orphans.
   Task<Result<bool>> RunPass(bool is_requested);

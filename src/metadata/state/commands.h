@@ -5,6 +5,17 @@
 #include "metadata/state/intent_table.h"
 #include "metadata/state/tables.h"
 
+namespace hivefs {
+
+// Only in the logs of release 0.1.0: records with no Prepare, which commit before the steps of an
+// ExecuteCommand unless `gc_epoch` is sealed.
+struct UnpreparedRecords {
+  uint64_t gc_epoch = 0;
+  std::vector<Record> records;
+};
+
+}  // namespace hivefs
+
 namespace hivefs::metadata {
 
 struct ShardState {
@@ -107,6 +118,7 @@ Result<uint64_t> ApplyCommand(ShardState& state, const AllocateSerialsRequest& c
 // A leader's first command. Returns its log index.
 struct StartTermCommand {
   std::optional<Timestamp> root_time;  // On the root's shard: creates the root if it is absent.
+  RuleVersion rule_version = RuleVersion::k1;
 };
 
 // Records which hosts have each orphan open, and removes the unowned ones that none has.
@@ -134,10 +146,44 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& c
 Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command);
 Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command);
 
-using Command =
-    std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand, ForgetJournalRequest,
-                 ExecuteCommand, BeginCommand, DecideCommand, EndCommand, VoteRequest,
-                 ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
-                 RemoveGarbageCommand, SealRequest, RechunkCommand>;
+// Departed journals (presence_command.cc).
+
+struct SetPresenceCommand {
+  MountId mount;
+  JournalPresence presence = JournalPresence::kPresent;
+};
+
+// True if the journal has no ownership, Prepare, lock or intent, so no operator needs to see it.
+bool CanDepart(Tables& tables, const IntentTable& intents, JournalId journal);
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const SetPresenceCommand& command);
+
+// Repairs (repair_commands.cc). Under RuleVersion::k1 the reaper could remove the inode of an
+// intent. If that transaction commits, its steps on the other shards must be compensated.
+
+// Applies `step` for no host. It has no effect if its precondition no longer holds.
+struct RepairRequest {
+  static constexpr Method kMethod{"metadata.Repair"};
+  using Reply = EmptyReply;
+
+  Step step;
+};
+
+// All steps that were queued at `log_index` are applied.
+struct EndRepairCommand {
+  uint64_t log_index = 0;
+};
+
+// Queues the repairs for those of the committed `steps` whose subjects are absent.
+void QueueRepairs(Tables& tables, const Steps& steps);
+
+Result<EmptyReply> ApplyCommand(ShardState& state, const RepairRequest& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const EndRepairCommand& command);
+
+using Command = std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand,
+                             ForgetJournalRequest, ExecuteCommand, BeginCommand, DecideCommand,
+                             EndCommand, VoteRequest, ResolveRequest, AllocateSerialsRequest,
+                             StartTermCommand, ReapCommand, RemoveGarbageCommand, SealRequest,
+                             RechunkCommand, SetPresenceCommand, RepairRequest, EndRepairCommand>;
 
 }  // namespace hivefs::metadata

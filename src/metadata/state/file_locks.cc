@@ -56,8 +56,7 @@ Status CheckLock(Tables& tables, InodeId inode, const FileLock& lock) {
 
 Status CheckReadOnlyRequest(const ExecuteRequest& request) {
   const auto* change = std::get_if<SetLockOperation>(&request.operation);
-  if (change == nullptr || change->lock.type == LockType::kExclusive ||
-      !request.release.unprepared.records.empty()) {
+  if (change == nullptr || change->lock.type == LockType::kExclusive) {
     return Status::FromErrno(EROFS, "a read-only credential permits no change but shared locks");
   }
   return {};

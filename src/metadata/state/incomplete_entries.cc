@@ -49,7 +49,9 @@ void RemoveIncompleteEntry(Tables& tables, const Inode& inode) {
       .parent = inode.parent,
       .name = inode.name,
       .time = tables.FindInode(inode.parent).value_or(Inode{}).attributes.modify_time};
-  ApplySteps(tables, inode.owner.journal, TakeValue(PlanOperation(unlink, {*entry}, {})).steps);
+  // A request can name a directory as its incomplete file. That entry stays.
+  const Result<Plan> plan = PlanOperation(unlink, {*entry}, {});
+  if (plan.ok()) ApplySteps(tables, inode.owner.journal, plan->steps);
 }
 
 void TrackIncompleteEntry(Tables& tables, RecordId record, InodeId inode) {

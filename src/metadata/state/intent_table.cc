@@ -1,5 +1,6 @@
 #include "metadata/state/intent_table.h"
 
+#include "metadata/state/commands.h"
 #include "metadata/state/step_effects.h"
 
 namespace hivefs::metadata {
@@ -17,6 +18,7 @@ void ApplyIntent(Tables& tables, Intent intent) {
       if (auto* create = std::get_if<CreateOperation>(&step)) create->acquire = false;
     }
   }
+  QueueRepairs(tables, intent.steps);
   ApplySteps(tables, intent.mount.journal, intent.steps);
 }
 
@@ -30,13 +32,18 @@ void IntentTable::Reload() {
                               });
 }
 
-Status IntentTable::Check(JournalId journal, const Steps& steps) {
+Status IntentTable::CheckConflicts(const Steps& steps) const {
   for (const auto& [transaction, intent] : intents_) {
     if (std::ranges::find_first_of(steps, intent.steps, AreConflicting) != steps.end()) {
       return MakeError(ErrorCode::kConflict, "transaction {} of shard {} is in progress",
                        transaction.number, transaction.coordinator);
     }
   }
+  return {};
+}
+
+Status IntentTable::Check(JournalId journal, const Steps& steps) {
+  HIVEFS_TRY(CheckConflicts(steps));
   return CheckSteps(tables_, journal, steps);
 }
 
@@ -69,6 +76,25 @@ bool IntentTable::HasIntentInGroup(InodeId cache_group) const {
   return std::ranges::any_of(intents_, [&](const auto& intent) {
     return std::ranges::count(intent.second.cache_groups, cache_group) > 0;
   });
+}
+
+bool IntentTable::HasIntentOnInode(InodeId inode) const {
+  return std::ranges::any_of(intents_, [&](const auto& intent) {
+    return std::ranges::count(intent.second.steps, inode, GetSubject) > 0;
+  });
+}
+
+bool IntentTable::HasIntentOfJournal(JournalId journal) const {
+  return std::ranges::any_of(
+      intents_, [&](const auto& intent) { return intent.second.mount.journal == journal; });
+}
+
+bool IntentTable::HasAbsentSubject(TransactionId transaction) const {
+  const auto intent = intents_.find(transaction);
+  return intent != intents_.end() &&
+         std::ranges::any_of(intent->second.steps, [&](const Step& step) {
+           return IsVisibleChange(step) && !tables_.ShareInode(GetSubject(step))->id;
+         });
 }
 
 Task<> IntentTable::AwaitInode(InodeId inode) {

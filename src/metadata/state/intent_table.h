@@ -16,7 +16,9 @@ class IntentTable {
 
   void Reload();
 
-  // Checks `steps` against the intents (kConflict) and then against the state.
+  // kConflict if one of `steps` conflicts with an intent.
+  Status CheckConflicts(const Steps& steps) const;
+  // Checks `steps` against the intents and then against the state.
   Status Check(JournalId journal, const Steps& steps);
   // Checks and stores `steps`. Has no effect if the transaction already has an intent.
   Status Add(TransactionId transaction, MountId mount, const Steps& steps);
@@ -24,6 +26,10 @@ class IntentTable {
   void Resolve(TransactionId transaction, Decision decision);
 
   bool HasIntentInGroup(InodeId cache_group) const;
+  bool HasIntentOnInode(InodeId inode) const;
+  bool HasIntentOfJournal(JournalId journal) const;
+  // True if an inode that the transaction's intent changes was reaped, as RuleVersion::k1 allowed.
+  bool HasAbsentSubject(TransactionId transaction) const;
 
   // These wait for the present intents that change the object, since their transactions may
   // already be visible on another shard. Later intents are concurrent with the caller.

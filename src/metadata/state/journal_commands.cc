@@ -56,7 +56,15 @@ Status CheckRecordOwnership(Tables& tables, JournalId journal, const Record& rec
   return {};
 }
 
-Status ApplyRecord(Tables& tables, JournalId journal, const Record& record) {
+// An intent is applied with no second check, so a record must not change what its check has read.
+Status CheckRecordAgainstIntents(ShardState& state, const Steps& steps) {
+  if (!state.tables.has_rules(RuleVersion::k2)) return {};
+  const Status status = state.intents.CheckConflicts(steps);
+  return status.ok() ? status : Status(ErrorCode::kUnavailable, status.message());
+}
+
+Status ApplyRecord(ShardState& state, JournalId journal, const Record& record) {
+  Tables& tables = state.tables;
   HIVEFS_TRY(ValidateOperation(record.operation));
   const auto* create = std::get_if<CreateOperation>(&record.operation);
   if (create != nullptr && (GetSlot(create->inode) != GetSlot(create->parent) ||
@@ -70,6 +78,7 @@ Status ApplyRecord(Tables& tables, JournalId journal, const Record& record) {
     entries.push_back(ResolveEntryName(tables, name));
   }
   const Plan plan = HIVEFS_TRY(PlanOperation(record.operation, entries, {}));
+  HIVEFS_TRY(CheckRecordAgainstIntents(state, plan.steps));
   HIVEFS_TRY(CheckRecordOwnership(tables, journal, record, plan.steps));
   HIVEFS_TRY(CheckSteps(tables, journal, plan.steps));
   ApplySteps(tables, journal, plan.steps);
@@ -77,13 +86,13 @@ Status ApplyRecord(Tables& tables, JournalId journal, const Record& record) {
 }
 
 // Advances the watermark of `journal` over each applied record.
-Status ApplyRecords(Tables& tables, const CommitRequest& command, JournalState& journal) {
+Status ApplyRecords(ShardState& state, const CommitRequest& command, JournalState& journal) {
   Sequence& watermark = journal.watermark;
   for (const Record& record : command.records) {
     if (record.sequence <= watermark) continue;
     const Status status =
         record.predecessor == watermark
-            ? ApplyRecord(tables, command.mount.journal, record)
+            ? ApplyRecord(state, command.mount.journal, record)
             : MakeError(ErrorCode::kConflict, "predecessor {}.{} is not the watermark {}.{}",
                         record.predecessor.mount_epoch, record.predecessor.counter,
                         watermark.mount_epoch, watermark.counter);
@@ -91,7 +100,7 @@ Status ApplyRecords(Tables& tables, const CommitRequest& command, JournalState& 
       return status.WithContext(
           fmt::format("record {}.{}", record.sequence.mount_epoch, record.sequence.counter));
     }
-    ResolveIncompleteEntries(tables, record, journal);
+    ResolveIncompleteEntries(state.tables, record, journal);
     watermark = record.sequence;
   }
   return {};
@@ -185,7 +194,7 @@ Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command
   HIVEFS_TRY(CheckMount(tables, command.mount));
   JournalState journal = tables.GetJournal(id);
   const uint64_t previous_row = std::exchange(journal.outbox_row, tables.outbox().end);
-  const Status status = ApplyRecords(tables, command, journal);
+  const Status status = ApplyRecords(state, command, journal);
   if (!command.records.empty()) tables.PutJournal(id, journal);
   HIVEFS_TRY(status);
 

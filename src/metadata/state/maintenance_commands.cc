@@ -9,6 +9,16 @@ namespace {
 constexpr size_t kMaxRemovedDeltaKeyCount = 4096;
 constexpr uint32_t kRootMode = S_IFDIR | 0755;
 
+// Returns nullopt unless `id` is an orphan that no transaction can link again.
+std::optional<Inode> FindFinalOrphan(ShardState& state, InodeId id) {
+  if (state.tables.has_rules(RuleVersion::k2) && state.intents.HasIntentOnInode(id)) {
+    return std::nullopt;
+  }
+  std::optional<Inode> inode = state.tables.FindInode(id);
+  if (inode && inode->attributes.link_count > 0) return std::nullopt;
+  return inode;
+}
+
 }  // namespace
 
 bool HasGarbage(Tables& tables) {
@@ -17,6 +27,7 @@ bool HasGarbage(Tables& tables) {
 }
 
 Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command) {
+  state.tables.set_rule_version(command.rule_version);
   if (command.root_time && !state.tables.FindInode(kRootInode)) {
     state.tables.PutInode(MakeInode(
         {.parent = kRootInode, .mode = kRootMode, .time = *command.root_time, .acquire = false},
@@ -27,15 +38,15 @@ Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command
 
 Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command) {
   for (const InodeId id : command.discarded_orphans) {
-    std::optional<Inode> inode = state.tables.FindInode(id);
-    if (!inode || inode->attributes.link_count > 0) continue;
+    std::optional<Inode> inode = FindFinalOrphan(state, id);
+    if (!inode) continue;
     TruncateExtents(state.tables, *inode, 0);
     inode->is_discarded = true;
     state.tables.PutInode(*std::move(inode));
   }
   for (const auto& [id, holders] : command.orphans) {
-    std::optional<Inode> inode = state.tables.FindInode(id);
-    if (!inode || inode->attributes.link_count > 0) continue;
+    std::optional<Inode> inode = FindFinalOrphan(state, id);
+    if (!inode) continue;
     if (holders.empty() && !inode->owner.journal) {
       state.tables.DeleteInode(*inode);
       TruncateExtents(state.tables, *inode, 0);

@@ -14,6 +14,7 @@ inline constexpr char kDeltaTag = 'D';        // row number -> vector<ReferenceD
 inline constexpr char kEntryTag = 'E';        // directory, cookie -> StoredEntry
 inline constexpr char kFinishedTag = 'F';     // coordinator -> FinishedTransactions
 inline constexpr char kGarbageTag = 'G';      // inode, segment id, end offset -> begin offset
+inline constexpr char kDepartedTag = 'H';     // journal -> JournalState
 inline constexpr char kInodeTag = 'I';        // inode -> Inode
 inline constexpr char kJournalTag = 'J';      // journal -> JournalState
 inline constexpr char kLockHolderTag = 'K';   // journal, inode -> nothing
@@ -21,6 +22,7 @@ inline constexpr char kLockTag = 'L';         // inode -> vector<FileLock>
 inline constexpr char kIntentTag = 'N';       // coordinator, transaction number -> Intent
 inline constexpr char kOwnerTag = 'O';        // journal, inode -> OwnershipGrant
 inline constexpr char kPrepareTag = 'P';      // journal, epoch, prepare id -> vector<ChunkHash>
+inline constexpr char kRepairTag = 'Q';       // log index -> Steps
 inline constexpr char kOutcomeTag = 'R';      // journal, request id -> Outcome
 inline constexpr char kSummaryTag = 'S';      // -> ShardSummary
 inline constexpr char kTransactionTag = 'T';  // transaction number -> Transaction
@@ -42,10 +44,18 @@ struct OutboxBounds {
   uint64_t end = 0;
 };
 
+// A log entry must have the same effect whichever program applies it. So a changed effect applies
+// only after a leader has logged its version in a StartTermCommand.
+enum class RuleVersion : uint8_t {
+  k1,  // Release 0.1.0.
+  k2,  // Records and the reaper respect intents, and inodes have a sole_writer.
+};
+
 struct ShardSummary {
   uint64_t next_serial = 1;
   MetadataStatistics statistics;
   OutboxBounds outbox;
+  RuleVersion rule_version = RuleVersion::k1;
 };
 
 struct StoredEntry {
@@ -62,6 +72,14 @@ struct ExtentRun {
 };
 using ExtentPage = std::vector<ExtentRun>;
 
+// The row of a departed journal is under kDepartedTag, which nothing scans. It stays, because it
+// fences late requests and outdated copies of the journal.
+enum class JournalPresence : uint8_t {
+  kPresent,
+  kDisconnected,  // Departed, but its mount may still run.
+  kUnmounted,     // Departed until its next registration.
+};
+
 struct JournalState {
   std::string host_name;
   bool is_node = false;  // The journal id of a node's background work.
@@ -76,6 +94,7 @@ struct JournalState {
   std::vector<uint64_t> outcome_ids;
   std::map<Sequence, InodeId> incomplete_files;  // By awaited record; see incomplete_entries.h.
   uint64_t outbox_row = 0;                       // Of the last commit with records.
+  JournalPresence presence = JournalPresence::kPresent;
 };
 
 struct OwnershipGrant {

@@ -27,7 +27,11 @@ Status CheckEntryStep(Tables& tables, const Inode& directory, const EntryStep& s
   return {};
 }
 
-Status CheckLinkStep(Tables& tables, const Inode& inode, const LinkStep& step) {
+Status CheckLinkStep(Tables& tables, JournalId journal, const Inode& inode, const LinkStep& step) {
+  // The owner may be journaling records that assume the inode's present links.
+  if (step.is_unlocked && inode.owner.journal == journal) {
+    return MakeError(ErrorCode::kFailedPrecondition, "the owner has not locked inode {}", inode.id);
+  }
   if (inode.attributes.link_count == 0) {
     return step.delta > 0 ? Status::FromErrno(ENOENT)
                           : MakeError(ErrorCode::kConflict, "inode {} was unlinked", step.inode);
@@ -42,6 +46,20 @@ Status CheckLinkStep(Tables& tables, const Inode& inode, const LinkStep& step) {
     }
   }
   return {};
+}
+
+// A failed host must not block a directory that others change. This also makes the host's cached
+// entries exact, whether or not its lease has expired.
+Status CheckAcquireStep(Tables& tables, JournalId journal, const Inode& inode) {
+  if (tables.has_rules(RuleVersion::k2) && inode.IsDirectory() && inode.sole_writer != journal) {
+    return MakeError(ErrorCode::kFailedPrecondition, "another host has changed directory {}",
+                     inode.id);
+  }
+  return {};
+}
+
+Status CheckWriteStep(const Inode& inode, const WriteOperation& write) {
+  return inode.IsRegularFile() ? ValidateWrite(write) : Status::FromErrno(EINVAL, "file type");
 }
 
 Status CheckStep(Tables& tables, JournalId journal, const Step& step) {
@@ -64,15 +82,17 @@ Status CheckStep(Tables& tables, JournalId journal, const Step& step) {
   }
   return std::visit(
       Overloaded{[&](const EntryStep& entry) { return CheckEntryStep(tables, inode, entry); },
-                 [&](const LinkStep& link) { return CheckLinkStep(tables, inode, link); },
+                 [&](const LinkStep& link) { return CheckLinkStep(tables, journal, inode, link); },
                  [&](const SetAttributesOperation& change) {
+                   HIVEFS_TRY(ValidateOperation(change));
                    Inode changed = inode;
                    return ApplySetAttributes(change, changed);
                  },
-                 [](const AcquireOperation& /*acquire*/) { return Status(); },
-                 [&](const auto& /*write*/) {
-                   return inode.IsRegularFile() ? Status() : Status::FromErrno(EINVAL, "file type");
-                 }},
+                 [&](const AcquireOperation& /*acquire*/) {
+                   return CheckAcquireStep(tables, journal, inode);
+                 },
+                 [&](const WriteOperation& write) { return CheckWriteStep(inode, write); },
+                 [](const auto& /*other*/) { return Status(); }},
       step);
 }
 
@@ -124,7 +144,8 @@ void AddRechunkRange(Inode& inode, uint64_t begin, uint64_t end) {
 
 void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperation& change) {
   const uint64_t old_size = inode.attributes.size;
-  TakeValue(ApplySetAttributes(change, inode));
+  // An earlier step of the same command can invalidate the check.
+  if (!ApplySetAttributes(change, inode).ok()) return;
   const uint64_t size = inode.attributes.size;
   if (size == old_size) return;
   inode.content_version = tables.log_index();
@@ -153,8 +174,9 @@ void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
 
 void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
   std::optional<Inode> found = tables.FindInode(GetSubject(step));
-  HIVEFS_CHECK(found.has_value(), "inode {} of a checked step is absent", GetSubject(step));
+  if (!found) return;  // See QueueRepairs.
   Inode& inode = *found;
+  if (inode.sole_writer != journal) inode.sole_writer = {};
   std::visit(Overloaded{[&](const EntryStep& entry) { ApplyEntryStep(tables, inode, entry); },
                         [&](const LinkStep& link) { ApplyLinkStep(journal, inode, link); },
                         [&](const SetAttributesOperation& change) {
@@ -185,6 +207,7 @@ uint64_t ApplySteps(Tables& tables, JournalId journal, const Steps& steps) {
     } else if (const auto* create = std::get_if<CreateOperation>(&step)) {
       Inode inode = MakeInode(*create, create->inode, journal);
       inode.content_version = tables.log_index();
+      if (tables.has_rules(RuleVersion::k2)) inode.sole_writer = journal;
       tables.PutInode(std::move(inode));
     } else if (const auto* change = std::get_if<SetLockOperation>(&step)) {
       SetLock(tables, change->inode, AssignHolder(change->lock, journal));

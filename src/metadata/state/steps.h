@@ -28,7 +28,9 @@ struct LinkStep {
   InodeId parent;  // The new link; 0 for a removal.
   std::string name;
   Timestamp time;
-  uint64_t released_generation = 0;  // The caller's ownership of this generation ends.
+  // Only in the logs of release 0.1.0: the caller's ownership of this generation ends.
+  uint64_t released_generation = 0;
+  bool is_unlocked = false;  // `inode` is missing from ExecuteRequest::locked_inodes.
 };
 
 // Serializes the moves of directories between parents.

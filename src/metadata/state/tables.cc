@@ -191,12 +191,19 @@ const JournalState& Tables::GetJournal(JournalId journal) {
     return cached->second;
   }
   if (journal_cache_.size() >= kMaxCachedJournalCount) journal_cache_.clear();
-  return journal_cache_[journal] =
-             Find<JournalState>(MakeKey(kJournalTag, journal)).value_or(JournalState{});
+  std::optional<JournalState> state = Find<JournalState>(MakeKey(kJournalTag, journal));
+  if (!state) state = Find<JournalState>(MakeKey(kDepartedTag, journal));
+  return journal_cache_[journal] = std::move(state).value_or(JournalState{});
 }
 
-void Tables::PutJournal(JournalId journal, JournalState state) {
-  Put(MakeKey(kJournalTag, journal), state);
+void Tables::PutJournal(JournalId journal, JournalState state, JournalPresence presence) {
+  const auto make_key = [&] {
+    return MakeKey(state.presence == JournalPresence::kPresent ? kJournalTag : kDepartedTag,
+                   journal);
+  };
+  if (state.presence != presence) Delete(make_key());
+  state.presence = presence;
+  Put(make_key(), state);
   journal_cache_[journal] = std::move(state);
 }
 

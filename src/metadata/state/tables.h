@@ -22,6 +22,8 @@ class Tables {
   void BeginCommand(uint64_t log_index) { log_index_ = log_index; }
   void EndCommand();
   uint64_t log_index() const { return log_index_; }
+  bool has_rules(RuleVersion version) const { return summary_.rule_version >= version; }
+  void set_rule_version(RuleVersion version) { summary_.rule_version = version; }
   // Changes with each inode of the cache group, and so with a directory's entries.
   uint64_t GetGroupVersion(InodeId group) const { return group_versions_[GetVersionIndex(group)]; }
 
@@ -81,7 +83,10 @@ class Tables {
 
   // An unknown journal has the default state. The reference is valid until the next journal access.
   const JournalState& GetJournal(JournalId journal);
-  void PutJournal(JournalId journal, JournalState state);
+  // Sets the presence, so any change by a departed journal makes it present again.
+  void PutJournal(JournalId journal, JournalState state,
+                  JournalPresence presence = JournalPresence::kPresent);
+  // Omits departed journals.
   std::vector<std::pair<JournalId, JournalState>> ListHostJournals();
 
   // Returns the first of `count` new inode serials.

@@ -86,6 +86,7 @@ Result<Transaction> ApplyCommand(ShardState& state, const DecideCommand& command
   }
   if (transaction->decision != Decision::kUndecided) return *transaction;
   const bool commits = command.decision == Decision::kCommit &&
+                       !state.intents.HasAbsentSubject(command.transaction) &&
                        CheckUnanswered(state.tables, transaction->request).ok();
   transaction->decision = commits ? Decision::kCommit : Decision::kAbort;
   state.intents.Resolve(command.transaction, transaction->decision);
@@ -111,6 +112,11 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const VoteRequest& command) {
   }
   HIVEFS_TRY(CheckMount(state.tables, command.mount));
   HIVEFS_TRY(state.intents.Add(command.transaction, command.mount, command.steps));
+  // The intent may grant an ownership, which an operator must be able to see.
+  if (const JournalState& current = state.tables.GetJournal(command.mount.journal);
+      current.presence != JournalPresence::kPresent) {
+    state.tables.PutJournal(command.mount.journal, current);
+  }
   return EmptyReply{};
 }
 

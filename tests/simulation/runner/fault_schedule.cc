@@ -28,7 +28,8 @@ FaultSchedule::FaultSchedule(WorkloadContext& context)
        {&Self::CrashHost, &Self::CrashHost, &Self::CrashHost, &Self::CrashNode, &Self::CrashNode,
         &Self::CrashRack, &Self::PauseProcess, &Self::PartitionNetwork, &Self::PartitionNetwork,
         &Self::ResetConnections, &Self::JumpClock, &Self::SlowDisk, &Self::DamageNodeDisk,
-        &Self::ChangeMembership, &Self::ConfirmDisk, &Self::RunMaintenance}) {
+        &Self::ChangeMembership, &Self::ConfirmDisk, &Self::RunMaintenance,
+        &Self::CrashHostAfterConfirmation}) {
     if (random_.GenerateBool(probability)) enabled_faults_.push_back(fault);
   }
 }
@@ -68,6 +69,12 @@ Task<> FaultSchedule::CutLinkPermanently() {
 }
 
 Task<> FaultSchedule::CrashHost() { return CrashDaemons({&random_.PickElement(cluster_.hosts())}); }
+
+Task<> FaultSchedule::CrashHostAfterConfirmation() {
+  if (const auto host = co_await AwaitFor(3s, context_.WaitForConfirmation())) {
+    co_await CrashDaemons(Daemons(1, *host));
+  }
+}
 
 Task<> FaultSchedule::CrashNode() { return CrashDaemons({&PickNode()}); }
 

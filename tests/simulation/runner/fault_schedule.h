@@ -29,6 +29,7 @@ class FaultSchedule {
   using Daemons = std::vector<SimulatedDaemon*>;
 
   Task<> CrashHost();
+  Task<> CrashHostAfterConfirmation();
   Task<> CrashNode();
   Task<> CrashRack();
   Task<> PauseProcess();

@@ -122,12 +122,17 @@ class SeedRun {
         {"revival", CreateRevivalWorkload, 0.4},
         {"move", CreateMoveWorkload, 0.15},
         {"removal", CreateRemovalWorkload, 0.15},
+        {"conflict", CreateNameConflictWorkload, 0.25},
+        {"open-rename", CreateOpenRenameWorkload, has_large_chunks ? 0 : 0.2},
         {"lock", CreateLockWorkload, 0.15},
         {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
     if (kind_ == SeedKind::kKernel) {
       workloads_ = CreateKernelWorkloads(context_, is_fault_free_);
     } else if (kind_ == SeedKind::kFullPool) {
       workloads_.push_back(CreateFullPoolWorkload(context_, "/full"));
+      if (random_.GenerateBool()) {
+        workloads_.push_back(CreateNameConflictWorkload(context_, "/conflict"));
+      }
     } else if (kind_ == SeedKind::kJournalFaults) {
       faults_.EnableJournalFaults();
       workloads_.push_back(CreateSalvageWorkload(context_, "/salvage"));

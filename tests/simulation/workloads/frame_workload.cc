@@ -48,7 +48,7 @@ class FrameWorkload final : public Workload {
     Duration first_seen_time = Duration::max();  // By another host.
   };
 
-  Task<Status> PublishFrame(const SimulatedHost& host, SimulatedMount& mount) {
+  Task<Status> PublishFrame(SimulatedHost& host, SimulatedMount& mount) {
     if (frames_.size() == kMaxFrameCount) co_return Status();
     const size_t size = random_.PickValue({uint64_t{1}, kMinEarlyRenameChunkCount}) *
                         context_.cluster().options().chunking.mean_size;
@@ -58,6 +58,7 @@ class FrameWorkload final : public Workload {
     HIVEFS_CO_TRY(co_await mount.WriteFile(path + ".tmp", frame.content));
     HIVEFS_CO_TRY(co_await mount.Rename(path + ".tmp", path));
     frame.confirm_time = context_.GetElapsedTime();
+    context_.ReportConfirmation(host);
     co_return Status();
   }
 

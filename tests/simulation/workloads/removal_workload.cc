@@ -1,8 +1,10 @@
 // Hosts remove a tree in listing order, as `rm -rf` does, so that they acquire its directories and
-// journal the removals. Meanwhile all hosts add files to it. No name is used twice.
+// journal the removals. Meanwhile all hosts add files to it. No name is used twice. No host may
+// own a directory that two hosts have changed.
 
 #include <cerrno>
 
+#include "protocol/metadata_admin.h"
 #include "simulation/workloads/workload.h"
 
 namespace hivefs {
@@ -13,6 +15,7 @@ class RemovalWorkload final : public Workload {
   using Workload::Workload;
 
   void StartActors() override {
+    context_.StartActor([this] { return CheckSharedDirectories(); });
     for (SimulatedHost& host : context_.cluster().hosts()) {
       // One actor makes all of a host's changes, since the kernel serializes those of a directory.
       context_.StartApplication(host, "tree_removal", [this, &host](SimulatedMount& mount) {
@@ -60,11 +63,13 @@ class RemovalWorkload final : public Workload {
       directory = fmt::format("{}/d{}", directory_, ++directory_count_);
       HIVEFS_CO_TRY(co_await mount.MakeDirectory(directory));
     }
+    const InodeId id = HIVEFS_CO_TRY(co_await mount.ResolvePath(directory)).inode;
     for (uint64_t count = random_.GenerateBetween(1, 12); count > 0; --count) {
       TrackedFile& file = files_.emplace_back(fmt::format("{}/{}", directory, files_.size()),
                                               Change{&host, context_.GetElapsedTime()});
       HIVEFS_CO_TRY(co_await mount.WriteFile(file.path, file.path));
       file.creation.confirm_time = context_.GetElapsedTime();
+      writer_names_[id].insert(host.name());
     }
     co_return Status();
   }
@@ -96,6 +101,20 @@ class RemovalWorkload final : public Workload {
     co_return Status();
   }
 
+  Task<> CheckSharedDirectories() {
+    ShardRouter& router = context_.cluster().router();
+    for (const auto& [id, names] : writer_names_) {
+      if (names.size() < 2) continue;
+      const InspectInodesRequest request{{id}};
+      const auto reply =
+          co_await router.Call(router.GetShardMap()->GetMetadataShard(id).id, request);
+      if (reply.ok() && !reply->inodes.empty() && reply->inodes.front().owner.journal) {
+        context_.ReportViolation("directory ownership",
+                                 fmt::format("shared inode {} is owned", id));
+      }
+    }
+  }
+
   Task<Status> CheckRecentFiles(SimulatedMount& mount) {
     if (files_.empty()) co_return Status();
     const size_t age = random_.GenerateBelow(std::min<size_t>(files_.size(), 60));
@@ -121,6 +140,7 @@ class RemovalWorkload final : public Workload {
   }
 
   std::deque<TrackedFile> files_;
+  std::map<InodeId, std::set<std::string>> writer_names_;  // By directory.
   uint64_t directory_count_ = 0;
 };
 

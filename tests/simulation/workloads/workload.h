@@ -46,6 +46,15 @@ class WorkloadContext {
     return journal_loss_counts_[host.name()];
   }
 
+  // A workload reports a change that `host` has just confirmed, so that a crash can follow at once.
+  void ReportConfirmation(SimulatedHost& host) {
+    if (const auto waiter = std::exchange(confirmation_waiter_, {})) waiter->SetValue(&host);
+  }
+  // Replaces any earlier waiter.
+  Future<SimulatedHost*> WaitForConfirmation() {
+    return confirmation_waiter_.emplace().GetFuture();
+  }
+
   // Returns a size from 1 byte to several chunks.
   size_t GenerateSize();
   // Returns unique bytes, zeros, or bytes that other files share.
@@ -76,6 +85,7 @@ class WorkloadContext {
   std::string violation_;
   std::map<std::string, Connectivity> connectivity_;
   std::map<std::string, uint64_t> journal_loss_counts_;
+  std::optional<Promise<SimulatedHost*>> confirmation_waiter_;
   bool is_stopping_ = false;
   TaskScope actors_;
 };
@@ -107,6 +117,9 @@ std::unique_ptr<Workload> CreateTreeWorkload(WorkloadContext& context, std::stri
 std::unique_ptr<Workload> CreatePublishWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateFrameWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateMoveWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateNameConflictWorkload(WorkloadContext& context,
+                                                     std::string directory);
+std::unique_ptr<Workload> CreateOpenRenameWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRemovalWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateLockWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRevivalWorkload(WorkloadContext& context, std::string directory);

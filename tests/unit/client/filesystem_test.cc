@@ -261,7 +261,7 @@ TEST_P(FilesystemTest, InterruptedTreeRemovalKeepsExactlyTheRemainingFiles) {
     const AttributeReply tree = HIVEFS_CO_TRY(co_await mount.ResolvePath("/tree"));
     co_return co_await mount.filesystem().ReadDirectory(tree.inode, /*cookie=*/2, 100, false);
   };
-  ASSERT_OK(RunOnHost(1, [](SimulatedMount& mount) -> Task<Status> {
+  ASSERT_OK(RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
     HIVEFS_CO_TRY(co_await mount.MakeDirectory("/tree"));
     for (int index = 0; index < 30; ++index) {
       const std::string path = fmt::format("/tree/{}", index);

@@ -36,6 +36,8 @@ class MemoryShardStore final : public ShardStore {
     deleted_keys_.emplace(key);
   }
 
+  const auto& values() const { return values_; }
+
   ptrdiff_t scanned_tombstone_count = 0;
 
  private:
@@ -56,7 +58,7 @@ inline ChunkHash MakeHash(uint32_t number) {
 class ShardStateTest : public testing::Test {
  protected:
   ShardStateTest() {
-    TakeValue(Apply(StartTermCommand{Timestamp{}}));
+    TakeValue(Apply(StartTermCommand{Timestamp{}, RuleVersion::k2}));
     Register({kMountA, 1});
     Register({kMountB, 1});
   }
