@@ -48,6 +48,12 @@ HostComponents& Filesystem::BeginOperation() {
 
 void Filesystem::SetKernelCache(KernelCache* cache) { host_->context.kernel.SetKernelCache(cache); }
 
+void Filesystem::SetKernelFileCache(KernelFileCache* cache) {
+  host_->context.inodes.SetKernelFiles(cache);
+}
+
+NodeTable& Filesystem::GetNodeTable() { return host_->context.nodes; }
+
 ReplyTracker& Filesystem::GetReplyTracker() { return host_->context.kernel.replies(); }
 
 Task<Status> Filesystem::Drain() {

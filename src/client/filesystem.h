@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "client/filesystem_types.h"
 #include "client/kernel/kernel_cache.h"
+#include "client/kernel/kernel_file_cache.h"
 #include "client/kernel/reply_tracker.h"
 #include "io/environment.h"
 #include "protocol/control_host_status.h"
@@ -40,6 +41,8 @@ class Filesystem {
 
   // `cache` stays valid until it is replaced; nullptr detaches it.
   void SetKernelCache(KernelCache* cache);
+  void SetKernelFileCache(KernelFileCache* cache);
+  NodeTable& GetNodeTable();
   // Whoever passes replies to a kernel cache reports them here.
   ReplyTracker& GetReplyTracker();
   // Completes once all earlier changes are committed in the hive.
@@ -97,11 +100,12 @@ class Filesystem {
   Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags);
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Result<BufferList>> Read(FileHandleId handle, uint64_t offset, size_t length);
-  // The same for the kernel's page cache, which pads the result with zeros up to its own size.
-  Task<Result<BufferList>> ReadPages(FileHandleId handle, uint64_t offset, size_t length);
+  Result<FileState> GetFileState(InodeId inode);
+  // Adopts other hosts' changes of an open file.
+  Task<Status> RefreshFile(InodeId inode);
   // The kernel sends the parts of a large direct write concurrently. Those of a possible append
   // keep their order if each calls this on arrival, and holds the result during its Write.
-  Task<Result<Semaphore::Permit>> LockAppends(FileHandleId handle, int open_flags);
+  Task<Result<Semaphore::Permit>> LockAppends(FileHandleId handle, bool may_append);
   // Writes all of `data`, or fails.
   Task<Status> Write(FileHandleId handle, uint64_t offset, Buffer data, WriteFlags flags = {});
   // close(2): makes the file's changes durable, and ends the fcntl locks of `lock_owner`.
@@ -121,14 +125,12 @@ class Filesystem {
   Task<Result<std::optional<FileLock>>> TestLock(FileHandleId handle, FileLock lock);
   Task<Status> SetLock(Caller caller, FileHandleId handle, FileLock lock, bool wait);
 
-  // The calls that KernelCache causes.
-  Task<Result<Attributes>> GetKnownAttributes(InodeId inode, bool is_size_reload = false);
-  Task<> UpdateLockedFile(InodeId inode);
+  // The result may be outdated.
+  Task<Result<Attributes>> GetKnownAttributes(InodeId inode);
 
  private:
   // Counts one operation.
   HostComponents& BeginOperation();
-  Task<> ReloadPermissions(InodeId inode);
 
   std::unique_ptr<HostComponents> host_;
 };

@@ -5,12 +5,6 @@
 #include "client/operations/posix_acl.h"
 
 namespace hivefs {
-namespace {
-
-constexpr int kMaxPermissionReloadCount = 8;
-constexpr Duration kPermissionReloadTimeout = 250ms;
-
-}  // namespace
 
 bool Filesystem::HasNewPermissions(InodeId inode) {
   const HostInodePointer target = host_->context.inodes.Find(inode);
@@ -18,25 +12,16 @@ bool Filesystem::HasNewPermissions(InodeId inode) {
 }
 
 Task<bool> Filesystem::UpdateKernelPermissions(InodeId inode) {
-  const HostInodePointer target = host_->context.inodes.Find(inode);
-  const std::optional<pid_t>& recipient = target->new_permission_recipient;
-  for (int attempt = 0; recipient && attempt < kMaxPermissionReloadCount; ++attempt) {
-    // The inode lock excludes writes, each of which discards a reply.
-    co_await (attempt % 2 == 0
-                  ? AwaitFor(kPermissionReloadTimeout, ReloadPermissions(inode))
-                  : AwaitFor(kPermissionReloadTimeout,
-                             host_->context.kernel.files().RequestLockedUpdate(inode)));
-  }
-  co_return !recipient;
-}
-
-Task<> Filesystem::ReloadPermissions(InodeId inode) {
-  const HostInodePointer file = host_->context.inodes.Find(inode);
-  if (!file || !file->new_permission_recipient) co_return;
+  HostContext& host = host_->context;
+  const HostInodePointer file = host.inodes.Find(inode);
   const Attributes expected = file->state.attributes;
-  const bool is_applied = co_await host_->context.kernel.files().ReloadPermissions(inode, expected);
+  KernelFileCache* files = host.inodes.kernel_files();
+  if (files == nullptr) co_return true;
+  const bool is_applied =
+      co_await files->ReloadPermissions(host.nodes.GetCurrentNode(inode), expected);
   if (is_applied && expected.HasSamePermissions(file->state.attributes))
     file->new_permission_recipient.reset();
+  co_return is_applied;
 }
 
 bool Filesystem::HasOnlyPermissions(InodeId inode) {
@@ -50,12 +35,6 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thre
       co_await (is_permission_check ? reader.GetPermissions(inode) : reader.GetInode(inode)));
   // The kernel has kept the inode for longer than the host.
   if (thread != 0 && target->last_lookup_time == TimePoint{}) target->new_permission_recipient = 0;
-  // If Linux 7.3 discards the reply, stat reports no more than the size that the kernel has.
-  if (target->kernel.MayHaveLowSize() || target->NeedsKernelSizeUpdate()) {
-    do {
-      co_await host_->kernel_updater.UpdateFile(target);
-    } while (target->kernel.is_size_too_high && target->kernel.MayHaveLowSize());
-  }
   ReplyTracker& replies = GetReplyTracker();
   for (const auto& entry : replies.ListGuardedEntries(inode)) {
     if (entry->is_withdrawn) continue;
@@ -72,13 +51,8 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thre
   co_return reader.MakeAttributeReply(*target);
 }
 
-Task<Result<Attributes>> Filesystem::GetKnownAttributes(InodeId inode, bool is_size_reload) {
-  const HostInodePointer target = HIVEFS_CO_TRY(co_await host_->reader.GetKnownInode(inode));
-  const Attributes& attributes = target->state.attributes;
-  if (is_size_reload && target->kernel.lowered_size == attributes.size) co_return attributes;
-  // To apply another size, the kernel would wait for the pages of delayed reads.
-  if (!target->kernel.delayed_reads.empty()) host_->context.kernel.InvalidateAttributes(inode);
-  co_return host_->reader.MakeAttributeReply(*target).attributes;
+Task<Result<Attributes>> Filesystem::GetKnownAttributes(InodeId inode) {
+  co_return HIVEFS_CO_TRY(co_await host_->reader.GetKnownInode(inode))->state.attributes;
 }
 
 Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId inode,
@@ -96,17 +70,7 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
                                          .access_time = change.access_time,
                                          .modify_time = change.modify_time,
                                          .time = now};
-  if (change.size) target->kernel.truncation_size = change.size;
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, operation, caller.interrupt));
-  if (change.size) target->RecordTruncation();
-  if (change.size) co_await host.kernel_updater.ProtectReaders(target);
-  const KernelFile& kernel = target->kernel;
-  const bool lacks_only_this_shrink = change.size && !kernel.MayHaveLowSize() &&
-                                      !kernel.is_updating &&
-                                      kernel.size_generation == kernel.applied_size_generation + 1;
-  if (!lacks_only_this_shrink) co_await host.kernel_updater.UpdateSizeBeforeReply(target);
-  // The kernel applies this reply unconditionally, under the inode lock.
-  if (!IsInterrupted(caller.interrupt)) target->ConfirmKernelSize();
   co_return host.reader.MakeAttributeReply(*target);
 }
 

@@ -17,38 +17,35 @@ Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags
 
 Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
-  const std::shared_ptr<FileContent> content = file->inode->content;
-  co_return co_await content->Read(offset, length);
-}
-
-Task<Result<BufferList>> Filesystem::ReadPages(FileHandleId handle, uint64_t offset,
-                                               size_t length) {
-  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
   const HostInodePointer& inode = file->inode;
-  const std::shared_ptr<FileContent> content = inode->content;
-  KernelFile& kernel = inode->kernel;
-  kernel.was_read = true;
-  while (kernel.read_resume_time > GetTime()) {
-    co_await AwaitUntil(kernel.read_resume_time, inode->changed.Wait());
+  const std::shared_ptr<FileContent> content =
+      file->old_content ? file->old_content : inode->content;
+  Result<BufferList> data = co_await content->Read(offset, length);
+  // A page of the file map can be newer than the inode.
+  if (content == inode->content && !inode->IsOwned() &&
+      content->GetContentVersion() > inode->state.content_version) {
+    inode->DropInterests();
+    HIVEFS_CO_TRY(co_await host_->reader.RefreshInode(inode));
   }
-  while (true) {
-    BufferList data = HIVEFS_CO_TRY(co_await content->Read(offset, length));
-    const uint64_t size = inode->state.attributes.size;
-    const uint64_t visible_end = std::min(offset + length, std::max(kernel.max_old_size, size));
-    if (offset + GetTotalSize(data) >= visible_end && !kernel.lowered_size) co_return data;
-    // A page of the file map can be newer than the inode.
-    if (content->GetSize() < size) {
-      inode->DropInterests();
-      HIVEFS_CO_TRY(co_await host_->reader.RefreshInode(inode));
-    }
-    HIVEFS_CO_TRY(co_await host_->kernel_updater.WaitForLowerSize(inode, offset, offset + length));
-    co_await YieldToLoop();
+  if (file->old_content && content->GetContentVersion() > file->old_content_version) {
+    co_return Status::FromErrno(ESTALE, "another host has rewritten the running program");
   }
+  co_return data;
 }
 
-Task<Result<Semaphore::Permit>> Filesystem::LockAppends(FileHandleId handle, int open_flags) {
+Result<FileState> Filesystem::GetFileState(InodeId inode) {
+  const HostInodePointer file = host_->context.inodes.Find(inode);
+  if (!file || !file->state.IsRegularFile()) return Status::FromErrno(ESTALE);
+  return FileState{file->state.attributes.size, file->AcceptsRecords(), file->has_locks};
+}
+
+Task<Status> Filesystem::RefreshFile(InodeId inode) {
+  co_return (co_await host_->reader.GetInode(inode)).status();
+}
+
+Task<Result<Semaphore::Permit>> Filesystem::LockAppends(FileHandleId handle, bool may_append) {
   const OpenFilePointer file = HIVEFS_CO_TRY(host_->handles.GetFile(handle));
-  if ((open_flags & O_APPEND) == 0 && file->holds_ownership && file->outdated_sizes.empty()) {
+  if (!may_append && file->holds_ownership) {
     co_return Semaphore::Permit();
   }
   if (!file->append_mutex) file->append_mutex = std::make_unique<Semaphore>(1);
@@ -95,6 +92,7 @@ Task<Status> Filesystem::Allocate(FileHandleId handle, int mode, uint64_t offset
 
 Task<Result<uint64_t>> Filesystem::Seek(FileHandleId handle, uint64_t offset, int whence) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  if (file->old_content) co_return Status::FromErrno(ESTALE);
   const std::shared_ptr<FileContent> content = file->inode->content;
   co_return co_await content->Seek(offset, whence);
 }
@@ -103,16 +101,10 @@ Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range, InterruptFlag 
   HandleTable& handles = BeginOperation().handles;
   const OpenFilePointer source = HIVEFS_CO_TRY(handles.GetFile(range.source));
   const OpenFilePointer destination = HIVEFS_CO_TRY(handles.GetFile(range.destination));
+  if (source->old_content) co_return Status::FromErrno(ESTALE);
   co_return co_await host_->io.Clone(source, destination,
                                      {range.source_offset, range.destination_offset, range.length},
                                      interrupt);
-}
-
-Task<> Filesystem::UpdateLockedFile(InodeId inode) {
-  if (const HostInodePointer file = host_->context.inodes.Find(inode)) {
-    co_await host_->kernel_updater.HandleLockedUpdate(file);
-  }
-  co_await ReloadPermissions(inode);
 }
 
 Task<Result<std::optional<FileLock>>> Filesystem::TestLock(FileHandleId handle, FileLock lock) {

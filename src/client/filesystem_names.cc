@@ -75,8 +75,6 @@ Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
   // If the kernel cannot move its entry, its second attempt then sends a request before any lock.
   if (has_moved) kernel.RevokeAttributes(parent);
   reply.may_revalidate = target != nullptr;
-  reply.may_drop_pages = target && target->kernel.applied_page_generation != 0 &&
-                         target->kernel.applied_page_generation != target->kernel.page_generation;
   co_return reply;
 }
 

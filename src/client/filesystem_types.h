@@ -10,6 +10,7 @@
 
 #include "async/interrupt.h"
 #include "async/task.h"
+#include "base/status.h"
 #include "chunking/parameters.h"
 #include "protocol/operations.h"
 
@@ -59,13 +60,19 @@ struct EntryReply {
   std::string name;
   bool is_former_ancestor = false;  // The kernel may know `parent` below the moved directory.
   bool may_revalidate = false;      // The kernel may apply the reply without the lock of `parent`.
-  bool may_drop_pages = false;  // The kernel may first have to drop the target's outdated pages.
 };
 
 struct OpenReply {
   FileHandleId handle;
-  bool keep_cache = false;  // The kernel's pages are still current.
-  bool direct_io = false;   // The handle must bypass the page cache.
+  bool direct_io = false;    // The handle must bypass the page cache.
+  bool skips_flush = false;  // close(2) need not call Flush.
+};
+
+// What the host knows of a regular file, without a request.
+struct FileState {
+  uint64_t size = 0;
+  bool is_owned = false;
+  bool has_locks = false;
 };
 
 struct CreateReply {
@@ -84,14 +91,12 @@ struct AttributeChange {
   bool modify_time_is_now = false;
 };
 
-// Which of RWF_APPEND and RWF_NOAPPEND a write call has. Its request does not say.
-enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
-
 struct WriteFlags {
   int open_flags = 0;         // The current flags of the descriptor: O_APPEND, O_SYNC, O_DSYNC.
   bool is_writeback = false;  // A mapped page; open_flags is ignored.
-  // Set if a kernel chose the offset, which for an append is a size that the file has had.
-  std::function<Task<AppendFlag>()> get_append_flag;
+  // Called under the ownership, just before the change. It overrides O_APPEND, or refuses the
+  // write.
+  std::function<Task<Result<bool>>()> is_append;
   Duration queue_time{};  // Counts towards FilesystemOptions::write_wait.
   InterruptFlag interrupt;
 };

@@ -18,10 +18,9 @@ struct HostComponents {
   OwnershipManager ownership{context, executor};
   NamespaceWriter names{context, reader, executor, ownership};
   AttributeWriter attributes{context, executor};
-  KernelUpdater kernel_updater{context};
-  HandleTable handles{context, reader, ownership, attributes, kernel_updater};
-  FileIo io{context, ownership, kernel_updater};
-  LockManager locks{context, reader, executor, kernel_updater};
+  HandleTable handles{context, reader, ownership, attributes};
+  FileIo io{context, ownership};
+  LockManager locks{context, reader, executor};
   SpaceReporter space{context};
   HostCallbackService callbacks{context, executor, ownership};
   uint64_t operation_count = 0;

@@ -29,6 +29,7 @@ struct HostContext {
   ContentStore contents{*pipeline, options.memory_bytes / kContentMemoryDivisor, options.chunking};
   LeaseCache leases{*router, mount};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
+  NodeTable nodes;
   KernelGrants kernel;
   InodeLocks creation_locks;      // The directories that have an unanswered create request.
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.

@@ -2,6 +2,7 @@
 
 #include <sys/xattr.h>
 
+#include "fuse/coherence/own_requests.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/mount_control.h"
 #include "fuse/thread_state.h"
@@ -31,11 +32,7 @@ AttributeChange ConvertToChange(const struct stat& values, int fields) {
 }
 
 Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
-  if (MountAccess::IsOwnThread(request.thread_id())) {
-    const auto attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(
-        request.inode(), MountAccess::IsReloadingSize(request.thread_id())));
-    co_return request.ReplyAttributes(AttributeReply{request.inode(), attributes});
-  }
+  if (IsOwnRequest(request)) co_return co_await HandleOwnGetAttributes(request);
   const bool is_permission_check = !request.context().may_be_stacked &&
                                    request.filesystem().HasOnlyPermissions(request.inode()) &&
                                    co_await IsCheckingPermissions(request.thread_id());
@@ -55,8 +52,13 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
     }
     reply = co_await get_attributes();
   }
-  if (file.info.fh != 0) {
-    request.context().kernel_cache.readers().AddReader(request.thread_id(), request.inode());
+  HIVEFS_CO_TRY(reply.status());
+  FileCoherence& files = request.context().files;
+  const bool has_waited =
+      HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
+  if (!files.PrepareAttributeReply(request.node(), reply->attributes, /*is_entry=*/false) ||
+      has_waited) {
+    reply->valid_until = {};
   }
   co_return request.ReplyAttributes(reply);
 }
@@ -68,8 +70,10 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
         HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode()));
     change.permissions = GetPermissionsWithoutSetId(current.attributes.mode);
   }
-  co_return request.ReplyAttributes(
+  AttributeReply reply = HIVEFS_CO_TRY(
       co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change));
+  co_await request.context().files.AssignSize(request.GetCall(), reply, change.size.has_value());
+  co_return request.ReplyAttributes(reply);
 }
 
 Task<Status> HandleReadSymlink(FuseRequest& request) {
@@ -124,14 +128,9 @@ Task<Status> HandleSetXattr(FuseRequest& request, const char* name, const char* 
   return HandleChangeXattr(request, std::move(change));
 }
 
-Task<Status> HandleInodeLock(FuseRequest& request) {
-  co_await request.filesystem().UpdateLockedFile(request.inode());
-  co_return Status::FromErrno(ENODATA);  // Success would cause an inotify event.
-}
-
 Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
-  if (name == MountAccess::kLockXattrName && MountAccess::IsOwnThread(request.thread_id())) {
-    return HandleInodeLock(request);
+  if (name == NodeAccess::kLockXattrName && IsOwnRequest(request)) {
+    return HandleOwnLock(request);
   }
   return HandleChangeXattr(request, {.name = name});
 }

@@ -2,14 +2,12 @@
 
 #include <sys/file.h>
 
+#include "fuse/coherence/own_requests.h"
 #include "fuse/fuse_operations.h"
-#include "fuse/thread_state.h"
 
 namespace hivefs {
 namespace {
 
-// Marks the open file of PagePrefetcher, which reads through an application's handle.
-constexpr uint64_t kBorrowedHandleBit = uint64_t{1} << 63;
 constexpr uint64_t kSeekBlockSize = 4096;
 
 uint64_t GetBlockStart(uint64_t offset) { return offset - offset % kSeekBlockSize; }
@@ -34,48 +32,51 @@ Task<Status> RemovePrivileges(FuseRequest& request) {
 fuse_file_info BuildFileInfo(const OpenReply& reply) {
   fuse_file_info info{};
   info.fh = reply.handle.value;
-  info.keep_cache = reply.keep_cache ? 1 : 0;
+  info.keep_cache = 1;
+  info.noflush = reply.skips_flush ? 1 : 0;
   info.direct_io = reply.direct_io ? 1 : 0;
   return info;
 }
 
-// Without `noflush`, this process would wait for itself if it were killed with the file open.
-Status ReplyBorrowedHandle(FuseRequest& request) {
-  const auto handle = request.context().page_prefetcher.FindHandle(request.inode());
-  if (!handle) return Status::FromErrno(EBADF);
-  fuse_file_info info = BuildFileInfo({.handle = *handle, .keep_cache = true});
-  info.fh |= kBorrowedHandleBit;
-  info.noflush = 1;
-  request.SendReply(fuse_reply_open, &info);
-  return {};
+Task<> ReleaseHandle(FuseContext& context, KernelNodeId node, FileHandleId handle) {
+  context.files.RemoveHandle({node, handle});
+  co_await context.filesystem.Release(handle);
 }
 
 Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
-  if (MountAccess::IsOwnThread(request.thread_id())) co_return ReplyBorrowedHandle(request);
+  if (IsOwnRequest(request)) co_return HandleOwnOpen(request);
   Filesystem& filesystem = request.filesystem();
+  if (filesystem.GetNodeTable().IsRetired(request.node())) co_return Status::FromErrno(ESTALE);
   const int flags = file.info.flags;
-  const OpenReply reply =
+  OpenReply reply =
       HIVEFS_CO_TRY(co_await filesystem.Open(request.GetCaller(), request.inode(), flags));
-  Status status;
-  if ((flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);
+  Status status = co_await request.context().files.AddHandle(request.node(), reply, flags);
+  if (status.ok() && (flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);
   const fuse_file_info info = BuildFileInfo(reply);
   if (!status.ok() || !request.SendReply(fuse_reply_open, &info)) {
-    co_await filesystem.Release(reply.handle);
+    co_await ReleaseHandle(request.context(), request.node(), reply.handle);
   }
   co_return status;
 }
 
 Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
-  const CreateReply reply = HIVEFS_CO_TRY(co_await request.context().stale_retries.Create(
+  CreateReply reply = HIVEFS_CO_TRY(co_await request.context().stale_retries.Create(
       request.thread_id(), request.GetCaller(), request.inode(), std::move(name), mode,
       file.info.flags));
-  const fuse_entry_param entry = request.GrantEntry(reply.entry);
-  const fuse_file_info info = BuildFileInfo(reply.file);
-  if (!request.SendReply(fuse_reply_create, &entry, &info)) {
+  FileCoherence& files = request.context().files;
+  if (const Status status = files.PrepareCreatedNode(reply.entry.target.inode); !status.ok()) {
     co_await filesystem.Release(reply.file.handle);
+    co_return status;
   }
-  co_return Status();
+  const fuse_entry_param entry = request.GrantEntry(reply.entry);
+  const KernelNodeId node{entry.ino};
+  const Status status = co_await files.AddHandle(node, reply.file, file.info.flags);
+  const fuse_file_info info = BuildFileInfo(reply.file);
+  if (!status.ok() || !request.SendReply(fuse_reply_create, &entry, &info)) {
+    co_await ReleaseHandle(request.context(), node, reply.file.handle);
+  }
+  co_return status;
 }
 
 Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, FuseFile file) {
@@ -84,13 +85,13 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
   const bool fills_pages = file.info.lock_owner == 0;
   if (handle == file.GetHandle() && fills_pages) {
     request.context().page_prefetcher.RecordRead(
-        handle, {request.inode(), offset, size, (file.info.flags & O_ACCMODE) == O_RDWR});
+        handle, {request.node(), offset, size, (file.info.flags & O_ACCMODE) == O_RDWR});
   }
-  const auto read = fills_pages ? &Filesystem::ReadPages : &Filesystem::Read;
-  BufferList data = HIVEFS_CO_TRY(co_await (request.filesystem().*read)(handle, offset, size));
-  if (fills_pages && GetTotalSize(data) < size) {
-    request.context().kernel_cache.readers().AddReader(request.thread_id(), request.inode());
-  }
+  Task<Result<BufferList>> read =
+      fills_pages
+          ? request.context().files.ReadPages(request.GetCall(handle), {offset, offset + size})
+          : request.filesystem().Read(handle, offset, size);
+  BufferList data = HIVEFS_CO_TRY(co_await read);
   co_await request.ReplyData(std::move(data));
   co_return Status();
 }
@@ -100,17 +101,19 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
                          FuseFile file) {
   WriteFlags flags{.open_flags = file.info.flags,
                    .is_writeback = file.info.writepage != 0,
-                   .get_append_flag = [&request] { return GetAppendFlag(request.thread_id()); },
                    .interrupt = request.GetInterrupt()};
+  FileCoherence& files = request.context().files;
   Semaphore::Permit append_lock;
   if (!flags.is_writeback) {
-    append_lock = HIVEFS_CO_TRY(
-        co_await request.filesystem().LockAppends(file.GetHandle(), flags.open_flags));
+    const bool may_append =
+        (flags.open_flags & O_APPEND) != 0 || files.HasOutdatedSizes(request.node());
+    append_lock =
+        HIVEFS_CO_TRY(co_await request.filesystem().LockAppends(file.GetHandle(), may_append));
     flags.queue_time = GetTime() - request.arrival_time();
-    HIVEFS_CO_TRY(co_await RemovePrivileges(request));
   }
-  HIVEFS_CO_TRY(co_await request.filesystem().Write(file.GetHandle(), offset,
-                                                    std::move(request.extras().write_data), flags));
+  HIVEFS_CO_TRY(co_await files.Write(request.GetCall(file.GetHandle()), offset,
+                                     std::move(request.extras().write_data), flags,
+                                     [&request] { return RemovePrivileges(request); }));
   request.SendReply(fuse_reply_write, size);
   co_return Status();
 }
@@ -123,9 +126,9 @@ Task<Status> HandleRelease(FuseRequest& request, FuseFile file) {
   // Nobody waits for the reply, but until then the request occupies a background slot.
   request.ReplyErrno(0);
   if ((file.info.fh & kBorrowedHandleBit) != 0) co_return Status();
-  request.context().page_prefetcher.RemoveHandle(file.GetHandle(), request.inode());
+  request.context().page_prefetcher.RemoveHandle(file.GetHandle(), request.node());
   co_await request.context().handle_users.WaitForOtherUsers(file.GetHandle());
-  co_await request.filesystem().Release(file.GetHandle());
+  co_await ReleaseHandle(request.context(), request.node(), file.GetHandle());
   co_return Status();
 }
 
@@ -133,10 +136,15 @@ Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) 
   co_return co_await request.filesystem().Sync(file.GetHandle());
 }
 
-Task<Status> HandleAllocate(FuseRequest& request, int mode, off_t offset, off_t length,
+Task<Status> HandleAllocate(FuseRequest& request, int mode, uint64_t offset, uint64_t length,
                             FuseFile file) {
-  co_return co_await request.filesystem().Allocate(file.GetHandle(), mode, offset, length,
-                                                   request.GetInterrupt());
+  const Status status = co_await request.filesystem().Allocate(file.GetHandle(), mode, offset,
+                                                               length, request.GetInterrupt());
+  const uint64_t end = status.ok() ? offset + length : 0;
+  const bool writes_zeros = (mode & ~FALLOC_FL_KEEP_SIZE) != 0;
+  co_await request.context().files.FinishRangeChange(
+      request.GetCall(), {writes_zeros ? offset : end, end}, (mode & FALLOC_FL_KEEP_SIZE) == 0);
+  co_return status;
 }
 
 // Returns the first block from `offset` on that has no data, or else `size`.
@@ -171,14 +179,20 @@ Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseF
 }
 
 Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseFile source,
-                             fuse_ino_t /*destination_inode*/, uint64_t destination_offset,
+                             fuse_ino_t destination_node, uint64_t destination_offset,
                              FuseFile destination, size_t length, int /*flags*/) {
   constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
-  const uint64_t copied_bytes = HIVEFS_CO_TRY(co_await request.filesystem().CopyFileRange(
-      {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset,
-       std::min<uint64_t>(length, kMaxLength)},
-      request.GetInterrupt()));
-  request.SendReply(fuse_reply_write, copied_bytes);
+  length = std::min<uint64_t>(length, kMaxLength);
+  const Result<uint64_t> copied_bytes = co_await request.filesystem().CopyFileRange(
+      {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset, length},
+      request.GetInterrupt());
+  const uint64_t changed_bytes = copied_bytes.ok() ? *copied_bytes : length;
+  co_await request.context().files.FinishRangeChange(
+      {{destination_node}, {}, request.thread_id()},
+      {destination_offset, destination_offset + changed_bytes},
+      copied_bytes.ok() && changed_bytes > 0);
+  HIVEFS_CO_TRY(copied_bytes.status());
+  request.SendReply(fuse_reply_write, changed_bytes);
   co_return Status();
 }
 
@@ -209,8 +223,8 @@ Task<Status> HandleTestLock(FuseRequest& request, FuseFile file, FileLock lock) 
 }
 
 Task<Status> HandleSetLock(FuseRequest& request, FuseFile file, FileLock lock, bool wait) {
-  co_return co_await request.filesystem().SetLock(request.GetCaller(), file.GetHandle(), lock,
-                                                  wait);
+  co_return co_await request.context().files.SetLock(request.GetCall(file.GetHandle()),
+                                                     request.GetCaller(), lock, wait);
 }
 
 Task<Status> HandleFlock(FuseRequest& request, FuseFile file, int operation) {

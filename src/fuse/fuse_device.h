@@ -8,6 +8,7 @@
 
 #include "async/future.h"
 #include "fuse/caller_state.h"
+#include "fuse/coherence/node_access.h"
 #include "fuse/fuse_notification.h"
 
 namespace hivefs {
@@ -28,6 +29,10 @@ class FuseDevice {
   // Sends `notifications` in order, from another thread, and returns the errno of the last, or 0.
   // Calls are not ordered, and one that waits for a kernel lock does not block the others.
   virtual Future<int> SendNotifications(std::vector<FuseNotification> notifications) = 0;
+  virtual NodeAccess& GetNodeAccess() {
+    static NodeAccess unreachable;
+    return unreachable;
+  }
 
   // Hints for lower latency. RecordRequest precedes each request whose caller awaits the reply.
   virtual void RecordRequest(uint64_t /*request_id*/, pid_t /*thread_id*/, size_t /*size*/) {}

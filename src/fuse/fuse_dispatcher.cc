@@ -36,9 +36,8 @@ bool ShouldCancel(FuseRequest& request, CallerState caller) {
 
 }  // namespace
 
-std::unique_ptr<FuseRequest> FuseDispatcher::CreateRequest(fuse_req_t request, InodeId inode) {
-  auto created =
-      std::make_unique<FuseRequest>(context_, request, inode, std::exchange(extras_, {}));
+std::unique_ptr<FuseRequest> FuseDispatcher::CreateRequest(fuse_req_t request, KernelNodeId node) {
+  auto created = std::make_unique<FuseRequest>(context_, request, node, std::exchange(extras_, {}));
   const auto handle_interrupt = [](fuse_req_t interrupted, void* target) {
     static_cast<FuseRequest*>(target)->GetInterrupt()->RecordSignal();
     static_cast<FuseDispatcher*>(fuse_req_userdata(interrupted))->StartRequestScan();

@@ -25,7 +25,7 @@ class FuseDispatcher {
   FuseContext& context() { return context_; }
   // Applies to the next CreateRequest.
   void SetExtras(FuseRequestExtras extras) { extras_ = std::move(extras); }
-  std::unique_ptr<FuseRequest> CreateRequest(fuse_req_t request, InodeId inode);
+  std::unique_ptr<FuseRequest> CreateRequest(fuse_req_t request, KernelNodeId node);
   // Replies with the errno of `handler`, 0 included, unless that has replied.
   void StartHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler);
 

@@ -71,7 +71,7 @@ Task<Status> FuseMount::Mount() {
                         options_.mount_point);
   }
   const int descriptor = fuse_session_fd(libfuse_session_);
-  device_.Attach(descriptor);
+  device_.Attach(options_.mount_point, descriptor);
   if (!co_await session_.Start(descriptor)) {
     co_await Unmount();
     co_return MakeError(ErrorCode::kUnavailable, "the kernel closed the FUSE connection of {}",

@@ -19,6 +19,10 @@ FuseNotification EncodeNotification(fuse_notify_code code, const Arguments& argu
 
 }  // namespace
 
+FuseNotification EncodeAttributeInvalidation(uint64_t node_id) {
+  return EncodeNotification(FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
+}
+
 FuseNotification EncodePageInvalidation(uint64_t node_id, uint64_t offset, uint64_t length) {
   return EncodeNotification(FUSE_NOTIFY_INVAL_INODE,
                             fuse_notify_inval_inode_out{node_id, static_cast<int64_t>(offset),

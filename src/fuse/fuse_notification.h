@@ -15,6 +15,9 @@ struct FuseNotification {
   size_t unreadable_byte_count = 0;
 };
 
+// Expires the attributes. It takes no lock, so it may go to FuseDevice::WriteMessage.
+FuseNotification EncodeAttributeInvalidation(uint64_t node_id);
+
 // Expires the attributes, and writes back and drops the pages of a byte range. A `length` of 0
 // means all later pages. It waits for the lock of each page.
 FuseNotification EncodePageInvalidation(uint64_t node_id, uint64_t offset, uint64_t length);

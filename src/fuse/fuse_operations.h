@@ -18,15 +18,19 @@ std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode);
 // valid only during the callback, so the handler's parameters are owning types that they convert
 // to.
 template <auto Handler, typename... Arguments>
-void DispatchRequest(fuse_req_t raw_request, fuse_ino_t inode, Arguments... arguments) {
+void DispatchRequest(fuse_req_t raw_request, fuse_ino_t node, Arguments... arguments) {
   auto& dispatcher = *static_cast<FuseDispatcher*>(fuse_req_userdata(raw_request));
-  std::unique_ptr<FuseRequest> request = dispatcher.CreateRequest(raw_request, InodeId{inode});
+  std::unique_ptr<FuseRequest> request = dispatcher.CreateRequest(raw_request, KernelNodeId{node});
+  FileHandleId handle;  // The first one, which belongs to `node`.
   [[maybe_unused]] const auto use_handle = [&]<typename Argument>(const Argument& argument) {
     if constexpr (std::is_same_v<Argument, fuse_file_info*>) {
-      if (argument != nullptr) request->UseHandle(FileHandleId{argument->fh});
+      if (argument == nullptr) return;
+      request->UseHandle(FileHandleId{argument->fh});
+      if (!handle) handle.value = argument->fh;
     }
   };
   (use_handle(arguments), ...);
+  dispatcher.context().files.RecordRequest(request->GetCall(handle));
   Task<Status> handler = Handler(*request, std::move(arguments)...);
   dispatcher.StartHandler(std::move(request), std::move(handler));
 }

@@ -18,6 +18,21 @@ double GetRemainingSeconds(TimePoint deadline) {
   return deadline <= now ? 0 : std::chrono::duration<double>(deadline - now).count();
 }
 
+int SendData(fuse_req_t request, const BufferList& data) {
+  if (data.size() >= IOV_MAX) {
+    const Buffer joined = JoinBuffers(data);
+    return fuse_reply_buf(request, joined.data(), joined.size());
+  }
+  std::vector<iovec> segments;
+  segments.reserve(data.size());
+  for (const Buffer& buffer : data) {
+    segments.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+  }
+  return fuse_reply_iov(request, segments.data(), static_cast<int>(segments.size()));
+}
+
+}  // namespace
+
 struct stat ConvertToStat(const AttributeReply& reply) {
   const Attributes& attributes = reply.attributes;
   struct stat result{};
@@ -36,24 +51,13 @@ struct stat ConvertToStat(const AttributeReply& reply) {
   return result;
 }
 
-int SendData(fuse_req_t request, const BufferList& data) {
-  if (data.size() >= IOV_MAX) {
-    const Buffer joined = JoinBuffers(data);
-    return fuse_reply_buf(request, joined.data(), joined.size());
-  }
-  std::vector<iovec> segments;
-  segments.reserve(data.size());
-  for (const Buffer& buffer : data) {
-    segments.push_back({const_cast<char*>(buffer.data()), buffer.size()});
-  }
-  return fuse_reply_iov(request, segments.data(), static_cast<int>(segments.size()));
-}
-
-}  // namespace
-
-FuseRequest::FuseRequest(FuseContext& context, fuse_req_t request, InodeId inode,
+FuseRequest::FuseRequest(FuseContext& context, fuse_req_t request, KernelNodeId node,
                          FuseRequestExtras extras)
-    : context_(context), request_(request), inode_(inode), extras_(std::move(extras)) {
+    : context_(context),
+      request_(request),
+      node_(node),
+      inode_(context.filesystem.GetNodeTable().GetInode(node)),
+      extras_(std::move(extras)) {
   const fuse_ctx& process = *fuse_req_ctx(request);
   caller_ = {.uid = process.uid, .gid = process.gid, .umask = process.umask};
   thread_id_ = process.pid;
@@ -79,8 +83,20 @@ void FuseRequest::UseHandle(FileHandleId handle) {
   context_.handle_users.AddUser(handle);
 }
 
-fuse_entry_param FuseRequest::GrantEntry(const EntryReply& entry) const {
-  fuse_entry_param parameters{.ino = entry.target.inode.value, .attr = ConvertToStat(entry.target)};
+fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) const {
+  AttributeReply& target = entry.target;
+  KernelNodeId node;
+  if (target.inode && !IsAnswered()) {
+    node = filesystem().GetNodeTable().AddLookup(target.inode);
+    if (!context_.files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true)) {
+      target.valid_until = {};
+    }
+  }
+  return GrantTimeouts(node, entry);
+}
+
+fuse_entry_param FuseRequest::GrantTimeouts(KernelNodeId node, const EntryReply& entry) const {
+  fuse_entry_param parameters{.ino = node.value, .attr = ConvertToStat(entry.target)};
   // A thread outside this process's PID namespace has no id, so its reply cannot be tracked.
   if (thread_id_ == 0 || IsAnswered()) return parameters;
   filesystem().GetReplyTracker().RecordReply(thread_id_, entry);
@@ -98,7 +114,7 @@ Status FuseRequest::ReplyEntry(const Result<EntryReply>& entry) {
 
 Status FuseRequest::ReplyAttributes(const Result<AttributeReply>& attributes) {
   if (!attributes.ok()) return attributes.status();
-  const fuse_entry_param parameters = GrantEntry({.target = *attributes});
+  const fuse_entry_param parameters = GrantTimeouts(node_, {.target = *attributes});
   SendReply(fuse_reply_attr, &parameters.attr, parameters.attr_timeout);
   return {};
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/filesystem.h"
+#include "fuse/coherence/file_coherence.h"
 #include "fuse/coherence/kernel_notifier.h"
 #include "fuse/coherence/page_prefetcher.h"
 #include "fuse/coherence/stale_retry.h"
@@ -25,6 +26,7 @@ struct FuseContext {
   StaleRetryHandler& stale_retries;
   WriteIntake& write_intake;
   PagePrefetcher& page_prefetcher;
+  FileCoherence& files;
   HandleUsers handle_users;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
   // A filesystem on top of this one can read attributes during any system call.
@@ -39,21 +41,28 @@ struct FuseRequestExtras {
   bool reads_root_attributes = false;
 };
 
+struct stat ConvertToStat(const AttributeReply& reply);
+
 // One kernel request. Only the first reply is sent.
 class FuseRequest {
  public:
-  FuseRequest(FuseContext& context, fuse_req_t request, InodeId inode, FuseRequestExtras extras);
+  FuseRequest(FuseContext& context, fuse_req_t request, KernelNodeId node,
+              FuseRequestExtras extras);
   FuseRequest(const FuseRequest&) = delete;
   FuseRequest& operator=(const FuseRequest&) = delete;
   ~FuseRequest();
 
   FuseContext& context() const { return context_; }
   Filesystem& filesystem() const { return context_.filesystem; }
+  KernelNodeId node() const { return node_; }
   InodeId inode() const { return inode_; }
   pid_t thread_id() const { return thread_id_; }
   TimePoint arrival_time() const { return arrival_time_; }
   FuseRequestExtras& extras() { return extras_; }
   Caller GetCaller();
+  FileCoherence::Call GetCall(FileHandleId handle = {}) const {
+    return {node_, handle, thread_id_};
+  }
 
   const InterruptFlag& GetInterrupt();
   bool IsInterrupted() const { return hivefs::IsInterrupted(caller_.interrupt); }
@@ -69,15 +78,18 @@ class FuseRequest {
   }
   void ReplyErrno(int error_number) { SendReply(fuse_reply_err, error_number); }
   // Converts an entry of this request's reply, which the caller sends at once.
-  fuse_entry_param GrantEntry(const EntryReply& entry) const;
+  fuse_entry_param GrantEntry(EntryReply entry) const;
   Status ReplyEntry(const Result<EntryReply>& entry);
   Status ReplyAttributes(const Result<AttributeReply>& attributes);
   // Large data is copied to the kernel on a worker.
   Task<> ReplyData(BufferList data);
 
  private:
+  fuse_entry_param GrantTimeouts(KernelNodeId node, const EntryReply& entry) const;
+
   FuseContext& context_;
   fuse_req_t request_;
+  KernelNodeId node_;
   InodeId inode_;
   FuseRequestExtras extras_;
   Caller caller_;

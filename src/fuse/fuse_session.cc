@@ -29,8 +29,9 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
     : options_(std::move(options)),
       device_(device),
       stale_retries_(filesystem, access_, [this] { return dispatcher_.ListDelayedCallers(); }),
+      files_(filesystem, device),
       dispatcher_({environment, device, filesystem, notifier_, stale_retries_, write_intake_,
-                   page_prefetcher_},
+                   page_prefetcher_, files_},
                   [this] { device_.RecordReply(); }) {}
 
 fuse_session* FuseSession::CreateLibfuseSession(const std::string& mount_options) {
@@ -63,6 +64,7 @@ void FuseSession::RefuseRequests() {
   dispatcher_.RefuseRequests();
   dispatcher_.context().filesystem.SetKernelCache(nullptr);
   notifier_.SetSession(nullptr);
+  files_.Stop();
 }
 
 bool FuseSession::IsIdle() {
@@ -105,7 +107,6 @@ bool FuseSession::ProcessMessage() {
   }
   if (FollowsAppliedReply(message->opcode)) {
     dispatcher_.context().filesystem.GetReplyTracker().ConfirmReply(message->thread_id);
-    notifier_.readers().RemoveReader(message->thread_id);
   }
   dispatcher_.SetExtras(std::move(message->extras));
   const fuse_buf buffer{.size = message->bytes.size(), .mem = message->bytes.data()};

@@ -47,7 +47,8 @@ class FuseSession {
   KernelNotifier notifier_{access_};
   StaleRetryHandler stale_retries_;
   WriteIntake write_intake_{options_.max_unanswered_write_bytes};
-  PagePrefetcher page_prefetcher_{access_, options_.prefetches_pages};
+  PagePrefetcher page_prefetcher_{device_.GetNodeAccess(), options_.prefetches_pages};
+  FileCoherence files_;
   FuseDispatcher dispatcher_;
   FuseMessageReader reader_;
   bool is_initialized_ = false;

@@ -12,7 +12,8 @@ namespace hivefs {
 LinuxFuseDevice::LinuxFuseDevice(bool allows_polling)
     : polling_([allows_polling] { return allows_polling && HasIdleProcessors(); }) {}
 
-void LinuxFuseDevice::Attach(int descriptor) {
+void LinuxFuseDevice::Attach(std::string mount_point, int descriptor) {
+  node_access_.Attach(std::move(mount_point), descriptor);
   HIVEFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   descriptor_ = descriptor;
   watcher_.emplace(descriptor);

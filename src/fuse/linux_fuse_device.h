@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "fuse/coherence/linux_node_access.h"
 #include "fuse/fuse_device.h"
 #include "fuse/polling_policy.h"
 #include "fuse/reply_relay.h"
@@ -16,17 +17,18 @@ class LinuxFuseDevice final : public FuseDevice {
   explicit LinuxFuseDevice(bool allows_polling);
 
   // `descriptor` stays open until Detach.
-  void Attach(int descriptor);
+  void Attach(std::string mount_point, int descriptor);
   // Requires IsIdle.
   void Detach();
-  // True if no call of SendNotifications is in progress.
-  bool IsIdle() { return notifier_threads_.GetWorkCount() == 0; }
+  // True if no call of SendNotifications or NodeAccess is in progress.
+  bool IsIdle() { return notifier_threads_.GetWorkCount() == 0 && node_access_.IsIdle(); }
 
   CallerProbe GetCallerProbe() override { return ReadCallerState; }
   ssize_t ReadMessage(std::span<const iovec> segments) override;
   Future<> WaitUntilReadable() override { return watcher_->WaitUntilReadable(); }
   ssize_t WriteMessage(std::span<const iovec> segments) override;
   Future<int> SendNotifications(std::vector<FuseNotification> notifications) override;
+  NodeAccess& GetNodeAccess() override { return node_access_; }
   void RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) override;
   void RecordReply() override;
   bool IsDeliveringReply(pid_t thread_id) const override { return relay_.IsDelivering(thread_id); }
@@ -37,6 +39,7 @@ class LinuxFuseDevice final : public FuseDevice {
   std::optional<DescriptorWatcher> watcher_;  // Set from Attach until Detach.
   PollingPolicy polling_;
   ReplyRelay relay_;
+  LinuxNodeAccess node_access_;
   ThreadPool notifier_threads_{"fuse-notifier", 16, ThreadPool::StallPolicy::kAddThread};
 };
 

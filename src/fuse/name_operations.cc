@@ -5,16 +5,14 @@
 #include <cstdio>
 #include <span>
 
+#include "fuse/coherence/own_requests.h"
 #include "fuse/fuse_operations.h"
 
 namespace hivefs {
 namespace {
 
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
-  if (const auto inode = MountAccess::ParseInodeName(request.thread_id(), name)) {
-    const auto attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(*inode));
-    co_return request.ReplyEntry(EntryReply{{*inode, attributes}});
-  }
+  if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
   co_return request.ReplyEntry(co_await request.context().stale_retries.Lookup(
       request.thread_id(), request.inode(), std::move(name)));
 }
@@ -33,9 +31,14 @@ Task<Status> HandleMakeSymlink(FuseRequest& request, std::string name, std::stri
       request.GetCaller(), request.inode(), std::move(name), std::move(target)));
 }
 
-Task<Status> HandleLink(FuseRequest& request, std::string name, InodeId target) {
-  co_return request.ReplyEntry(co_await request.filesystem().Link(
-      target, request.inode(), std::move(name), request.GetInterrupt()));
+Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId target) {
+  const NodeTable& nodes = request.filesystem().GetNodeTable();
+  if (nodes.IsRetired(target)) co_return Status::FromErrno(ESTALE);
+  EntryReply entry = HIVEFS_CO_TRY(co_await request.filesystem().Link(
+      nodes.GetInode(target), request.inode(), std::move(name), request.GetInterrupt()));
+  co_await request.context().files.AssignSize({target, {}, request.thread_id()}, entry.target,
+                                              /*is_truncation=*/false);
+  co_return request.ReplyEntry(entry);
 }
 
 Task<Status> HandleUnlink(FuseRequest& request, std::string name) {
@@ -64,13 +67,18 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
 // Returns false if `entry` does not fit in `space`, which it otherwise advances.
 bool AddListedEntry(const FuseRequest& request, const ListedEntry& entry, bool with_attributes,
                     std::span<char>& space) {
+  const char* name = entry.name.c_str();
+  // The kernel counts only the entries that it receives.
+  if (with_attributes &&
+      fuse_add_direntry_plus(nullptr, nullptr, 0, name, nullptr, 0) > space.size()) {
+    return false;
+  }
   fuse_entry_param parameters = entry.entry ? request.GrantEntry(*entry.entry) : fuse_entry_param{};
   if (!entry.entry) {
     parameters.attr.st_ino = entry.inode.value;
     parameters.attr.st_mode = entry.type;
   }
   const auto cookie = static_cast<off_t>(entry.cookie);
-  const char* name = entry.name.c_str();
   const size_t size =
       with_attributes
           ? fuse_add_direntry_plus(nullptr, space.data(), space.size(), name, &parameters, cookie)
@@ -103,12 +111,19 @@ Task<Status> HandleSyncDirectory(FuseRequest& request, int /*data_only*/, FuseFi
   co_return co_await request.filesystem().SyncDirectory(request.inode());
 }
 
+void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
+  FuseContext& context = static_cast<FuseDispatcher*>(fuse_req_userdata(request))->context();
+  const KernelNodeId id{node};
+  context.files.Forget(id, context.filesystem.GetNodeTable().RemoveLookups(id, lookup_count));
+  fuse_reply_none(request);
+}
+
 }  // namespace
 
 // Without callbacks, libfuse accepts OPENDIR and RELEASEDIR, with the kernel's listing cache off.
-// FORGET needs none either: inode ids are never reused, so nothing depends on lookup counts.
 void AddNameOperations(fuse_lowlevel_ops& operations) {
   operations.lookup = DispatchRequest<HandleLookup>;
+  operations.forget = ForgetNode;
   operations.mknod = DispatchRequest<HandleMakeNode>;
   operations.mkdir = DispatchRequest<HandleMakeDirectory>;
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
@@ -116,7 +131,7 @@ void AddNameOperations(fuse_lowlevel_ops& operations) {
     DispatchRequest<HandleMakeSymlink>(request, parent, name, target);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t target, fuse_ino_t parent, const char* name) {
-    DispatchRequest<HandleLink>(request, parent, name, InodeId{target});
+    DispatchRequest<HandleLink>(request, parent, name, KernelNodeId{target});
   };
   operations.unlink = DispatchRequest<HandleUnlink>;
   operations.rmdir = DispatchRequest<HandleRemoveDirectory>;

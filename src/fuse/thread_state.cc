@@ -69,10 +69,6 @@ constexpr std::array kPathSystemCalls{
 #endif
 };
 
-constexpr std::array kWriteSystemCallsWithoutFlags{SYS_write,          SYS_writev,   SYS_pwrite64,
-                                                   SYS_pwritev,        SYS_sendfile, SYS_splice,
-                                                   SYS_copy_file_range};
-
 struct SystemCall {
   int number = -1;
   std::array<uint64_t, 6> arguments{};
@@ -158,16 +154,6 @@ Task<bool> IsInDescriptorStat(pid_t thread_id) {
 Task<bool> IsCheckingPermissions(pid_t thread_id) {
   const SystemCall call = co_await GetSystemCall(thread_id);
   co_return std::ranges::count(kPathSystemCalls, call.number) > 0;
-}
-
-Task<AppendFlag> GetAppendFlag(pid_t thread_id) {
-  const SystemCall call = co_await GetSystemCall(thread_id);
-  if (std::ranges::count(kWriteSystemCallsWithoutFlags, call.number) > 0)
-    co_return AppendFlag::kNone;
-  if (call.number != SYS_pwritev2) co_return AppendFlag::kMayAppend;
-  constexpr uint64_t kNoAppendBit = 0x20;  // RWF_NOAPPEND of Linux 6.9.
-  if ((call.arguments[5] & kNoAppendBit) != 0) co_return AppendFlag::kNoAppend;
-  co_return (call.arguments[5] & RWF_APPEND) != 0 ? AppendFlag::kMayAppend : AppendFlag::kNone;
 }
 
 ThreadProgress GetThreadProgress(pid_t thread_id) {

@@ -43,7 +43,5 @@ Task<std::optional<PathArgument>> GetRenameTarget(pid_t thread_id);
 // kernel sends the same GETATTR for a permission check as for stat(2).
 Task<bool> IsCheckingPermissions(pid_t thread_id);
 Task<bool> IsInDescriptorStat(pid_t thread_id);
-// For a thread that awaits the reply to a write, as the caller of an append always does.
-Task<AppendFlag> GetAppendFlag(pid_t thread_id);
 
 }  // namespace hivefs

@@ -69,6 +69,8 @@ void FileContent::EndOwnership() {
 
 uint64_t FileContent::GetSize() const { return view_->GetSize(); }
 
+uint64_t FileContent::GetContentVersion() const { return view_->GetContentVersion(); }
+
 uint64_t FileContent::GetMappedBytes() const { return view_->GetMappedBytes(); }
 
 bool FileContent::HasUncommittedChanges() const {

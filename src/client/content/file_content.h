@@ -40,6 +40,8 @@ class FileContent {
   void EndOwnership();
 
   uint64_t GetSize() const;
+  // Of the cached map. It is not tracked while the file is owned.
+  uint64_t GetContentVersion() const;
   // An upper bound if uncommitted changes replace parts of the file map that are not cached.
   uint64_t GetMappedBytes() const;
   bool HasUncommittedChanges() const;

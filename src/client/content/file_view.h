@@ -53,6 +53,7 @@ class FileView {
 
   InodeId GetInode() const { return inode_; }
   uint64_t GetSize() const { return size_; }
+  uint64_t GetContentVersion() const { return content_version_; }
   uint64_t GetMappedBytes() const { return mapped_bytes_; }
   bool ExceedsMapBudget() const { return exceeds_map_budget_; }
   bool NeedsRechunk() const { return needs_rechunk_; }

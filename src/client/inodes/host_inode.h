@@ -11,7 +11,6 @@
 #include "client/content/file_content.h"
 #include "client/inodes/directory_cache.h"
 #include "client/inodes/lease_cache.h"
-#include "client/kernel/kernel_file.h"
 #include "client/kernel/kernel_grants.h"
 
 namespace hivefs {
@@ -33,20 +32,13 @@ struct OpenFile {
   bool is_writable = false;
   bool is_synchronous = false;   // It has O_SYNC or O_DSYNC.
   bool expects_flush = false;    // It is writable, and none of its descriptors was closed yet.
-  bool is_direct = false;        // It bypasses the kernel's page cache.
   bool holds_ownership = false;  // It keeps the host from releasing the inode.
   bool uses_locks = false;
   bool has_had_lock_conflict = false;
   std::unique_ptr<Semaphore> append_mutex;  // Created by the first append.
-  // The value of KernelFile::page_generation that the kernel's pages had when the open returned.
-  uint64_t page_generation = 0;
-  // The kernel's size is at least this, so an O_APPEND write below it has RWF_NOAPPEND set.
-  uint64_t min_append_offset = 0;
-  // The kernel may have taken one of these as the offset of an append, instead of the true size.
-  std::set<uint64_t> outdated_sizes;
-  bool is_truncating = false;  // The kernel may not have applied the open's O_TRUNC yet.
-
-  bool WritesPages() const { return is_writable && !is_direct; }
+  // Set once another host has rewritten a running program. Only that version's cached map is valid.
+  std::shared_ptr<FileContent> old_content;
+  uint64_t old_content_version = 0;
 };
 
 struct HostDirectory {
@@ -104,7 +96,6 @@ struct HostInode {
   bool is_unreported = false;       // The host has certainly not reported it as a closed orphan.
   Sequence last_name_sequence;      // Of the last namespace record of this ownership.
 
-  KernelFile kernel;
   // Set while the kernel may have an older mode or owner. The value is the last thread that was
   // sent the current ones, or 0.
   std::optional<pid_t> new_permission_recipient;
@@ -119,39 +110,6 @@ struct HostInode {
   void DropInterests() { interest = permission_interest = nullptr; }
   bool AcceptsRecords() const { return ownership == OwnershipState::kOwned; }
   bool HasWritableHandle() const { return std::ranges::any_of(handles, &OpenFile::is_writable); }
-  void RecordTruncation() {
-    for (OpenFile* handle : handles) handle->min_append_offset = 0;
-  }
-  bool NeedsKernelSizeUpdate() const {
-    return (kernel.is_size_tracked || !handles.empty()) && !kernel.HasCurrentSize();
-  }
-  // The caller of a reply that changes the size zeroes the rest of the last page, at any later
-  // time. Returns true if the kernel must therefore discard the next reply (KernelUpdater).
-  bool PrepareAttributeReply() {
-    if (kernel.discard_count == 1) ++kernel.size_generation;
-    if (kernel.discard_count > 0) --kernel.discard_count;
-    return kernel.discard_count > 0 || NeedsKernelSizeUpdate();
-  }
-  bool MayHaveHighKernelSize() const { return kernel.max_old_size > state.attributes.size; }
-  bool IsSizeRefusedByKernel() const {
-    return kernel.is_size_too_high && kernel.truncation_size != state.attributes.size;
-  }
-  void RecordOutdatedSize(uint64_t size) {
-    for (OpenFile* handle : handles) {
-      if (handle->is_writable) handle->outdated_sizes.insert(size);
-    }
-  }
-  // The kernel has the true size, and no write is in progress.
-  void ConfirmKernelSize() {
-    kernel.discard_count = 0;
-    for (OpenFile* handle : handles) handle->outdated_sizes.clear();
-  }
-  // The kernel has the current size once it has the reply to the current request of `file`.
-  void RecordKernelSize(OpenFile& file) const {
-    if (kernel.HasCurrentSize() && std::ranges::none_of(handles, &OpenFile::is_truncating)) {
-      file.min_append_offset = state.attributes.size;
-    }
-  }
 };
 
 // Keeps the host from starting to release an owned inode while it exists.

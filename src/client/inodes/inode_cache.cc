@@ -10,10 +10,18 @@ constexpr int kMaxSkippedInodeCount = 8;
 
 // Re-chunking and this host's own commits change the content version, but not the known bytes.
 bool HaveEqualBytes(const Inode& known, const Inode& newer) {
+  if (!known.IsRegularFile() || known.attributes.size != newer.attributes.size) return false;
   return known.content_version == newer.content_version ||
          (!known.owner.journal && known.owner.generation == newer.owner.generation &&
-          known.attributes.change_time == newer.attributes.change_time &&
-          known.attributes.size == newer.attributes.size);
+          known.attributes.change_time == newer.attributes.change_time);
+}
+
+// An owner can restore the size and the modify time, but not the change time.
+bool IsRewritten(const Inode& known, const Inode& newer) {
+  const bool was_owned = known.owner.journal || known.owner.generation != newer.owner.generation;
+  return known.attributes.size != newer.attributes.size ||
+         known.attributes.modify_time != newer.attributes.modify_time ||
+         (was_owned && known.attributes.change_time != newer.attributes.change_time);
 }
 
 bool OverlapsRelease(const HostInode& inode, uint64_t start_tick) {
@@ -88,14 +96,9 @@ HostInodePointer InodeCache::AdoptOwnChange(const Inode& state, uint64_t start_t
 
 void InodeCache::UpdateState(HostInode& inode, Inode state) {
   if (state.version < inode.state.version) return;
-  if (!HaveEqualBytes(inode.state, state)) ++inode.kernel.page_generation;
+  if (state.IsRegularFile() && !HaveEqualBytes(inode.state, state))
+    RecordContentChange(inode, state);
   const bool is_known_to_kernel = inode.last_lookup_time != TimePoint{} || !inode.handles.empty();
-  const bool is_resized = inode.state.attributes.size != state.attributes.size;
-  if (state.IsRegularFile() && (inode.kernel.is_size_tracked ? is_resized : is_known_to_kernel)) {
-    inode.kernel.RecordSizeChange(inode.state.attributes.size, state.attributes.size);
-    inode.RecordOutdatedSize(inode.state.attributes.size);
-  }
-  if (state.attributes.size < inode.state.attributes.size) inode.RecordTruncation();
   if (is_known_to_kernel && !state.attributes.HasSamePermissions(inode.state.attributes)) {
     inode.new_permission_recipient = 0;
   }
@@ -106,6 +109,20 @@ void InodeCache::UpdateState(HostInode& inode, Inode state) {
     inode.directory = std::make_unique<HostDirectory>();
   }
   UpdateCharge(inode);
+}
+
+void InodeCache::RecordContentChange(HostInode& inode, const Inode& newer) {
+  if (kernel_files_ == nullptr ||
+      kernel_files_->RecordRemoteChange(newer.id, newer.attributes.size,
+                                        IsRewritten(inode.state, newer))) {
+    return;
+  }
+  for (OpenFile* handle : inode.handles) {
+    if (handle->old_content) continue;
+    handle->old_content = inode.content;
+    handle->old_content_version = inode.state.content_version;
+  }
+  inode.content = nullptr;
 }
 
 void InodeCache::ForgetOwnedName(HostInode& file) {

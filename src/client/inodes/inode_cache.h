@@ -5,6 +5,7 @@
 #include <list>
 
 #include "client/inodes/host_inode.h"
+#include "client/kernel/kernel_file_cache.h"
 
 namespace hivefs {
 
@@ -13,6 +14,11 @@ namespace hivefs {
 class InodeCache {
  public:
   explicit InodeCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // It learns of each change of content that the cache adopts. nullptr means that there is no
+  // kernel.
+  void SetKernelFiles(KernelFileCache* files) { kernel_files_ = files; }
+  KernelFileCache* kernel_files() const { return kernel_files_; }
 
   // Returns nullptr if `id` is not cached.
   HostInodePointer Find(InodeId id);
@@ -34,10 +40,12 @@ class InodeCache {
   uint64_t used_bytes() const { return used_bytes_; }
 
  private:
+  void RecordContentChange(HostInode& inode, const Inode& newer);
   void EvictInodes();
 
   const uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
+  KernelFileCache* kernel_files_ = nullptr;
   absl::flat_hash_map<InodeId, HostInodePointer> inodes_;
   std::list<InodeId> lru_order_;
 };

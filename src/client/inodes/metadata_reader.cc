@@ -298,13 +298,9 @@ AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
   }
   // The revocation of a grant could discard the reply that carries new permissions.
   const TimePoint expiry =
-      inode.new_permission_recipient || GetTime() < inode.kernel.reader_tracking_deadline
+      inode.new_permission_recipient
           ? TimePoint{}
           : host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest));
-  // The kernel then passes this reply to its caller, and does not apply it (KernelUpdater).
-  if (inode.PrepareAttributeReply()) {
-    host_.kernel.InvalidateAttributes(inode.id());
-  }
   return {inode.id(), inode.state.attributes, expiry, inode.state.cache_group, inode.state.version};
 }
 

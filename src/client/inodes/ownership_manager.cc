@@ -76,7 +76,10 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   if (!CanRelease(*inode, reason)) co_return false;
   // Changes continue meanwhile, because these wait for requests that the kernel has in progress.
   co_await host_.kernel.RevokeInode(inode->id());
-  if (inode->HasWritableHandle()) co_await host_.kernel.files().InvalidatePages(inode->id(), 0, 0);
+  if (KernelFileCache* files = host_.inodes.kernel_files();
+      files != nullptr && inode->HasWritableHandle()) {
+    if (!co_await files->FinishWrites(inode->id())) co_return false;
+  }
   if (!CanRelease(*inode, reason) || (reason == ReleaseReason::kIdle && !IsIdle(*inode))) {
     co_return false;
   }

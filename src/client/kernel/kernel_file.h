@@ -1,59 +1,201 @@
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
-#include <optional>
-#include <vector>
+#include <map>
 
-#include "async/event_loop.h"
+#include "client/kernel/kernel_pages.h"
+#include "client/kernel/kernel_size.h"
 
 namespace hivefs {
 
-// Which changes of a regular file the kernel may lack. A generation counts the changes that the
-// kernel did not make itself; it has those up to the applied generation.
-struct KernelFile {
-  uint64_t page_generation = 1;
-  uint64_t applied_page_generation = 0;
-  uint64_t size_generation = 0;
-  uint64_t applied_size_generation = 0;
-  uint64_t growth_generation = 0;  // The last size generation that raised the size.
-  uint64_t max_old_size = 0;       // The kernel's size is at most this or the true size.
-  uint64_t min_recent_size = 0;    // Since the start of the last update.
-  TimePoint misplaced_write_time;  // Of the last cached append whose offset the host corrected.
-  // Until then, the kernel may not cache attributes, so that each read of the end sends a request.
-  TimePoint reader_tracking_deadline;
-  TimePoint read_resume_time;  // Reads of pages wait until then for a write's ownership.
-  std::optional<uint64_t> truncation_size;  // Of this host's last truncation.
-  std::optional<uint64_t> lowered_size;     // Set while an update lowers the size to this value.
-  // The begin and end of each read that keeps its pages locked until the size is lowered.
-  std::vector<std::pair<uint64_t, uint64_t>> delayed_reads;
-  uint32_t shrink_count = 0;
-  // Set while the kernel may not have applied the size of a direct write: how many more replies it
-  // is made to discard before an update settles the size.
-  uint8_t discard_count = 0;
-  bool was_read = false;          // Since the misplaced append.
-  bool is_size_too_high = false;  // The kernel has refused a lower size.
-  // False while the kernel's size may be from before the host cached the inode.
-  bool is_size_tracked = false;
-  bool is_update_queued = false;
-  bool is_updating = false;
-  bool is_raising_size = false;
+// Decides how the kernel's pages and size of one regular file follow the file (docs/kernel.md). It
+// does no I/O: its owner reports events, and then carries out the results of TakeAction.
+//
+// The kernel pads a short READ reply with zeros, and zeroes the rest of the last page when a reply
+// changes its size. These rules keep such zeros from readers:
+// 1. No READ reply ends below a size that the kernel may have (MayReplyToRead).
+// 2. No LOOKUP or GETATTR reply to an application changes the size (MayApplySize).
+// 3. The size is raised only after the pages of all shorter versions are gone.
+// 4. The size is lowered only while the page at the new size is absent.
+class KernelFile {
+ public:
+  // What remains of a file that has no handle, request or action.
+  struct Summary {
+    uint64_t size = 0;
+    KernelSize kernel_size{size};
+    bool may_have_pages = false;
+    bool has_outdated_pages = false;
+  };
 
-  void RecordShrink(uint64_t old_size) {
-    ++shrink_count;
-    max_old_size = std::max(max_old_size, old_size);
+  struct Handle {
+    bool is_readable = true;
+    bool is_writable = false;
+    bool is_direct = false;
+    bool is_executable = false;
+    std::optional<uint32_t> truncation_epoch;  // Set until the kernel has applied its O_TRUNC.
+
+    bool WritesPages() const { return is_writable && !is_direct; }
+  };
+
+  struct Action {
+    enum class Kind : uint8_t {
+      kRemovePages,   // Drops `range`, but removes `padded_page` only once no read call uses it.
+      kRaiseSize,     // To `size`, which the kernel lacks unless `may_have_size`.
+      kDropLastPage,  // The page at `size`, unless a READ request has locked it.
+      kProbeSize,     // Reads the kernel's size.
+      kLowerSize,     // The same, after a lookup whose reply has GetLoweredSize.
+      kLockInode,     // Causes RecordLockAcquired, and then keeps the lock while HoldsLock.
+    };
+
+    Kind kind;
+    FileRange range;
+    std::optional<FileRange> padded_page;
+    uint64_t size = 0;
+    uint64_t ticket = 0;
+    uint32_t epoch = 0;
+    uint32_t attempt_count = 0;  // Of the preceding attempts to lower the size.
+    uint32_t lookup_count = 0;   // Of the kLowerSize actions in progress, if this is one.
+    bool may_have_size = false;
+  };
+
+  explicit KernelFile(const Summary& summary);
+  Summary Summarize() const;
+
+  std::optional<Action> TakeAction();
+  // `observed_size` is the result of kProbeSize or kLowerSize, unless the node was unreachable.
+  void CompleteAction(const Action& action, std::optional<uint64_t> observed_size = std::nullopt);
+  // Permits another kProbeSize or kLowerSize. The previous one may be blocked by a READ request,
+  // after it has lowered the size.
+  void AllowNextProbe(const Action& previous);
+  // Returns false if no kLockInode awaits the lock.
+  bool RecordLockAcquired();
+  // The holder of the inode lock may be waiting for the update, which then proceeds without it.
+  void RecordLockTimeout();
+  bool HoldsLock() const { return lock_ == LockState::kHeld; }
+  bool HasLockFailed() const { return lock_ == LockState::kFailed; }
+  // The inode lock is taken, and kept while the sum of `delta` is positive.
+  void ChangeLockDemand(int delta);
+
+  // Starts to apply all earlier changes to the kernel. Returns a ticket for the next methods.
+  uint64_t RequestUpdate();
+  bool HasUpdatedPages(uint64_t ticket) const { return dropped_ticket_ >= ticket; }
+  bool IsUpdated(uint64_t ticket) const { return applied_ticket_ >= ticket; }
+  // The kernel keeps too high a size, and the update has ended.
+  bool IsRefused(uint64_t ticket) const { return refused_ticket_ >= ticket; }
+  bool IsUpdateRequested() const;
+  bool HasCurrentPages() const { return !pages_.HasOutdatedRange() && !removal_size_; }
+  bool IsCurrent() const { return HasCurrentPages() && GetKnownSize() == size_; }
+  // Returns the kernel's size, if only one value is possible.
+  std::optional<uint64_t> GetKnownSize() const;
+  bool MayBeTruncatedByOpen() const;
+  // True if a thread that has lowered the size may still be dropping pages.
+  bool MayBeTruncatingPages() const;
+  bool IsStoringSize() const { return is_storing_; }
+
+  // `handle` replaces an earlier one with that `id`.
+  void SetHandle(uint64_t id, Handle handle);
+  void RecordTruncatingOpen(uint64_t id);
+  // A request has named the handle, so its open has returned.
+  void ConfirmOpen(uint64_t id);
+  void RemoveHandle(uint64_t id);
+  const std::map<uint64_t, Handle>& handles() const { return handles_; }
+  template <typename Predicate>
+  bool HasHandle(Predicate predicate) const {
+    return std::ranges::any_of(handles_, predicate, &decltype(handles_)::value_type::second);
   }
-  void RecordSizeChange(uint64_t old_size, uint64_t new_size) {
-    ++size_generation;
-    if (new_size > old_size) growth_generation = size_generation;
-    if (new_size < old_size) RecordShrink(old_size);
-    min_recent_size = std::min(min_recent_size, new_size);
-  }
-  bool Includes(uint64_t pages, uint64_t size) const {
-    return applied_page_generation >= pages && applied_size_generation >= size;
-  }
-  bool MayHaveLowSize() const { return applied_size_generation < growth_generation; }
-  bool HasCurrentSize() const { return applied_size_generation == size_generation; }
+
+  // The bytes of `range` have changed, but not in the pages. The file now has `size` bytes.
+  void RecordChange(FileRange range, uint64_t size);
+  // The same for any change that no request of this kernel has made.
+  void RecordRemoteChange(uint64_t size, bool is_rewritten);
+  // True if a dirty page may have bytes that another host has replaced since.
+  bool MayWriteBackOldBytes() const { return dropped_ticket_ < rewrite_ticket_; }
+  // A request has written up to `end`, at the offset that the kernel chose.
+  void RecordExtension(uint64_t end);
+  // Precedes a reply that raises the kernel's size to at least `end`.
+  void RecordWriteReply(uint64_t end, bool is_direct);
+  // The reply is an error after all, so it does not raise the size.
+  void RecordFailedWriteReply() { kernel_size_.Include(0); }
+  // A cached write copies into the pages before it sends its request. If they are dropped and read
+  // again before the host applies that request, they lack its bytes.
+  bool MayLackCachedWrite() const;
+  // Precedes a reply whose `size` the kernel applies unconditionally.
+  void RecordAssignment(uint64_t size);
+  // The threads that received those two kinds of replies have released the inode lock.
+  void ConfirmReplies();
+  // The same for a WRITE request, whose call may have sent earlier ones.
+  void ConfirmAssignment() { kernel_size_.ConfirmAssignment(); }
+  // These enclose a request, other than a cached write, whose caller holds the inode lock.
+  void BeginLockedRequest() { ++locked_request_count_; }
+  void EndLockedRequest();
+  bool HasLockedRequest() const { return locked_request_count_ > 0; }
+
+  // Returns false if the kernel must discard a LOOKUP or GETATTR reply that has `size`.
+  bool MayApplySize(uint64_t size) const;
+  // The kernel has evicted the node, and creates it again from a reply of unknown age.
+  void RecordRecreation();
+  std::optional<uint64_t> GetLoweredSize() const;
+  bool MayReplyToRead(FileRange range, uint64_t data_end) const;
+
+  // The kernel sends an append as a write at its own size. These track the sizes, other than the
+  // true one, that a write call in progress may have taken.
+  bool HasOutdatedSizes() const { return !outdated_sizes_.empty(); }
+  bool IsOutdatedSize(uint64_t offset) const;
+  void AddOutdatedSizes(FileRange sizes);
+  void ClearOutdatedSizes() { outdated_sizes_.clear(); }
+
+  uint64_t size() const { return size_; }
+  const KernelSize& kernel_size() const { return kernel_size_; }
+  KernelPages& pages() { return pages_; }
+
+ private:
+  enum class LockState : uint8_t { kFree, kRequested, kTimedOut, kHeld, kReleasing, kFailed };
+
+  struct Lowering {
+    uint64_t size = 0;
+    uint32_t epoch = 0;
+    bool is_last_page_dropped = false;
+  };
+
+  std::optional<Action> TakePageAction();
+  std::optional<Action> TakeLoweringAction();
+  std::optional<Action> TakeRaisingAction();
+  std::optional<Action> TakeLockAction();
+  Action StartProbe(Action::Kind kind);
+  void CompleteProbe(const Action& action, std::optional<uint64_t> observed_size);
+  void CancelLowering();
+  void RefuseUpdate();
+  void RecordPossibleAppendOffsets();
+  bool MayBeTooLong() const;
+  bool NeedsLockToResize() const;
+  bool MayResize() const;
+
+  uint64_t size_;  // The true one.
+  KernelSize kernel_size_;
+  KernelPages pages_;
+  std::map<uint64_t, Handle> handles_;
+  std::vector<FileRange> outdated_sizes_;
+
+  uint64_t requested_ticket_ = 0;
+  uint64_t dropped_ticket_ = 0;  // The pages that were outdated at this ticket are gone.
+  uint64_t applied_ticket_ = 0;  // The kernel also has a size that the file has had since.
+  uint64_t refused_ticket_ = 0;
+  uint64_t rewrite_ticket_ = 0;
+
+  // Set during kRemovePages: the lowest size that the file has had since its start.
+  std::optional<uint64_t> removal_size_;
+  uint64_t unpadded_size_ = 0;  // No page has padding below this offset.
+  std::optional<Lowering> lowering_;
+  uint32_t lowering_lookup_count_ = 0;  // Each may still zero the last page.
+  uint32_t attempt_count_ = 0;
+  uint32_t failure_count_ = 0;  // Of the attempts that have observed too high a size.
+  uint64_t probe_count_ = 0;
+  bool is_probing_ = false;
+  bool is_storing_ = false;
+  bool has_unconfirmed_direct_write_ = false;
+
+  LockState lock_ = LockState::kFree;
+  int lock_demand_ = 0;
+  uint32_t locked_request_count_ = 0;
 };
 
 }  // namespace hivefs

@@ -30,7 +30,6 @@ class KernelGrants {
     replies_.SetKernelCache(cache);
   }
   ReplyTracker& replies() { return replies_; }
-  KernelFileCache& files() { return cache_ != nullptr ? *cache_ : absent_cache_; }
 
   // These return the deadline for the reply, which is at most `expiry`.
   TimePoint GrantAttributes(const Inode& inode, TimePoint expiry);
@@ -67,7 +66,6 @@ class KernelGrants {
   Task<> RevokeNames(InodeId directory);
 
   KernelCache* cache_ = nullptr;
-  KernelFileCache absent_cache_;
   ReplyTracker replies_{[this](InodeId directory) { RevokeAttributes(directory); }};
   absl::flat_hash_map<InodeId, Group> groups_;
   absl::flat_hash_map<InodeId, TimePoint> attribute_expiries_;

@@ -59,7 +59,7 @@ bool ReplyTracker::CheckApplied(Reply& reply) {
   if (reply.is_applied) return true;
   const ThreadProgress progress = probe_(reply.thread);
   if (!reply.cpu_time) reply.cpu_time = progress.cpu_time;
-  if (progress.cpu_time >= *reply.cpu_time + 1ms && !reply.entries.front().may_drop_pages) {
+  if (progress.cpu_time >= *reply.cpu_time + 1ms) {
     reply.cpu_time = progress.cpu_time;
     ++reply.cpu_advance_count;
   }

@@ -33,7 +33,6 @@ Task<Result<bool>> AttributeWriter::TryChangeContent(HostInodePointer inode,
   HIVEFS_CO_TRY(co_await content->WaitForCapacity(0));
   if (!inode->AcceptsRecords() || inode->content != content) co_return false;
   HIVEFS_CO_TRY(BeginCommit(interrupt));
-  if (operation.size) inode->kernel.RecordShrink(content->GetSize());
   HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
   content->SetAttributes(std::move(operation));
   inode->last_change_time = GetTime();

@@ -4,11 +4,10 @@
 
 namespace hivefs {
 
-// Changes the content of open files, under the ownership, and keeps the kernel's pages coherent.
+// Changes the content of open files, under the ownership.
 class FileIo {
  public:
-  FileIo(HostContext& host, OwnershipManager& ownership, KernelUpdater& kernel_updater)
-      : host_(host), ownership_(ownership), kernel_updater_(kernel_updater) {}
+  FileIo(HostContext& host, OwnershipManager& ownership) : host_(host), ownership_(ownership) {}
 
   Task<Status> Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags);
   Task<Status> Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length,
@@ -22,16 +21,9 @@ class FileIo {
   // Until the caller next suspends, the file accepts a change of `byte_count` bytes.
   Task<Status> PrepareChange(OpenFilePointer file, uint64_t byte_count, InterruptFlag interrupt,
                              Duration queue_time = {});
-  // The same for a write. These return true if it belongs at the end of the file.
-  Task<Result<bool>> PrepareWrite(OpenFilePointer file, uint64_t offset, uint64_t length,
-                                  const WriteFlags& flags);
-  Task<Result<bool>> PrepareCachedWrite(OpenFilePointer file, uint64_t offset, uint64_t length,
-                                        const WriteFlags& flags);
-  Task<> InvalidatePages(InodeId inode, uint64_t offset, uint64_t length);
 
   HostContext& host_;
   OwnershipManager& ownership_;
-  KernelUpdater& kernel_updater_;
 };
 
 }  // namespace hivefs

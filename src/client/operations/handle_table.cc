@@ -18,21 +18,9 @@ Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flag
   // The handle exists from the start, so that neither a recall nor the reaper takes the inode.
   const FileHandleId handle = AddHandle(host_.inodes.FindOrInsert(inode), flags);
   const OpenFilePointer file = files_.at(handle);
-  file->is_truncating = (flags & O_TRUNC) != 0;
-  if (file->is_truncating) file->inode->RecordTruncation();
   if (const Status status = co_await PrepareFile(caller, file, flags, write_wait); !status.ok()) {
     Close(handle);
     co_return status;
-  }
-  // The kernel keeps its size across an open.
-  if (!file->inode->kernel.HasCurrentSize()) {
-    co_await AwaitInvalidation(kernel_updater_.UpdateFile(file->inode), caller.interrupt);
-  }
-  file->inode->RecordKernelSize(*file);
-  if (const KernelFile& kernel = file->inode->kernel; kernel.HasCurrentSize()) {
-    file->outdated_sizes.clear();
-  } else if (kernel.is_size_too_high) {
-    file->inode->RecordOutdatedSize(kernel.max_old_size);
   }
   co_return ChooseCaching(handle, *file, flags);
 }
@@ -41,18 +29,15 @@ OpenReply HandleTable::OpenNewFile(const HostInodePointer& inode, int flags) {
   const FileHandleId handle = AddHandle(inode, flags);
   OpenFile& file = *files_.at(handle);
   file.holds_ownership = file.is_writable;
-  inode->kernel.is_size_tracked = true;
   return ChooseCaching(handle, file, flags);
 }
 
 FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
-  // It uses no page before ChooseCaching.
   auto file = std::make_shared<OpenFile>(OpenFile{.inode = inode,
                                                   .is_writable = is_writable,
                                                   .is_synchronous = (flags & O_DSYNC) != 0,
-                                                  .expects_flush = is_writable,
-                                                  .is_direct = true});
+                                                  .expects_flush = is_writable});
   inode->handles.push_back(file.get());
   inode->last_open_time = GetTime();
   ++last_handle_.value;
@@ -123,11 +108,11 @@ OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int fl
   // The page cache only adds a copy for a write-only handle, which cannot be mapped at all.
   const bool is_bulk_writer =
       (flags & O_ACCMODE) == O_WRONLY && (inode.handles.size() == 1 || (flags & O_APPEND) != 0);
-  file.is_direct = lacks_ownership || is_bulk_writer || inode.IsSizeRefusedByKernel();
-  file.page_generation = inode.kernel.page_generation;
+  // Linux 6.1 takes the inode lock for a flush, and a write holds it while it awaits the ownership.
+  const bool may_await_write = !inode.IsOwned() && inode.HasWritableHandle();
   return {.handle = handle,
-          .keep_cache = inode.kernel.applied_page_generation == file.page_generation,
-          .direct_io = file.is_direct};
+          .direct_io = lacks_ownership || is_bulk_writer,
+          .skips_flush = may_await_write && !file.is_writable && !inode.has_locks};
 }
 
 void HandleTable::Close(FileHandleId handle) {
@@ -136,7 +121,6 @@ void HandleTable::Close(FileHandleId handle) {
   const OpenFile& file = *entry.mapped();
   HostInode& inode = *file.inode;
   std::erase(inode.handles, &file);
-  if (!inode.HasWritableHandle()) inode.kernel.discard_count = 0;
   if (file.is_writable && inode.AcceptsRecords() && !inode.HasWritableHandle()) {
     inode.content->FinishWriting();
     inode.last_change_time = GetTime();
@@ -148,10 +132,6 @@ void HandleTable::Close(FileHandleId handle) {
 Result<OpenFilePointer> HandleTable::GetFile(FileHandleId handle) {
   const auto found = files_.find(handle);
   if (found == files_.end()) return Status::FromErrno(EBADF);
-  // The kernel drops outdated pages after the reply to an open. A use of the handle proves that.
-  uint64_t& applied_generation = found->second->inode->kernel.applied_page_generation;
-  applied_generation = std::max(applied_generation, found->second->page_generation);
-  found->second->is_truncating = false;
   return found->second;
 }
 

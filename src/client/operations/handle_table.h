@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "client/operations/attribute_writer.h"
-#include "client/operations/kernel_updater.h"
 
 namespace hivefs {
 
@@ -14,12 +13,8 @@ using OpenFilePointer = std::shared_ptr<OpenFile>;
 class HandleTable {
  public:
   HandleTable(HostContext& host, MetadataReader& reader, OwnershipManager& ownership,
-              AttributeWriter& attributes, KernelUpdater& kernel_updater)
-      : host_(host),
-        reader_(reader),
-        ownership_(ownership),
-        attributes_(attributes),
-        kernel_updater_(kernel_updater) {}
+              AttributeWriter& attributes)
+      : host_(host), reader_(reader), ownership_(ownership), attributes_(attributes) {}
 
   Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags, Duration write_wait);
   // For a file that this host has just created.
@@ -40,7 +35,6 @@ class HandleTable {
   MetadataReader& reader_;
   OwnershipManager& ownership_;
   AttributeWriter& attributes_;
-  KernelUpdater& kernel_updater_;
   std::map<FileHandleId, OpenFilePointer> files_;
   FileHandleId last_handle_;
 };

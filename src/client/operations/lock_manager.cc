@@ -154,8 +154,6 @@ Task<Status> LockManager::RefreshFile(OpenFilePointer file, bool needs_owner, bo
     if (!wait || IsInterrupted(interrupt)) co_return Status::FromErrno(wait ? EINTR : EAGAIN);
     co_await SleepFor(kSilentOwnerRetryDelay);
   }
-  co_await (file->outdated_sizes.empty() ? kernel_updater_.UpdateFile(file->inode)
-                                         : kernel_updater_.LockAndUpdateFile(file->inode));
   co_return Status();
 }
 

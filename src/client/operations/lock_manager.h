@@ -15,12 +15,11 @@ namespace hivefs {
 // after the hive has granted it, and the host then restores the holder's previous locks.
 class LockManager {
  public:
-  LockManager(HostContext& host, MetadataReader& reader, RequestExecutor& executor,
-              KernelUpdater& kernel_updater)
-      : host_(host), reader_(reader), executor_(executor), kernel_updater_(kernel_updater) {}
+  LockManager(HostContext& host, MetadataReader& reader, RequestExecutor& executor)
+      : host_(host), reader_(reader), executor_(executor) {}
 
   Task<Result<std::optional<FileLock>>> TestLock(OpenFilePointer file, FileLock lock);
-  // After a lock is granted, the host and its kernel see all earlier writes of other hosts.
+  // After a lock is granted, the host sees all earlier writes of other hosts.
   Task<Status> SetLock(OpenFilePointer file, FileLock lock, bool wait, InterruptFlag interrupt);
   uint64_t last_grant_number() const { return last_grant_number_; }
   // Ends the fcntl locks of `lock_owner`, as close(2) does. `last_grant_number` is that at the
@@ -63,7 +62,6 @@ class LockManager {
   HostContext& host_;
   MetadataReader& reader_;
   RequestExecutor& executor_;
-  KernelUpdater& kernel_updater_;
   // A suspended operation can be destroyed after this object.
   const std::shared_ptr<LockTable> locks_ = std::make_shared<LockTable>();
   uint64_t last_grant_number_ = 0;

@@ -9,7 +9,7 @@ constexpr uint64_t kMaxPrefetchedFileSize = 128 * kKiB;
 constexpr size_t kMaxFilesPerOpen = 128;
 constexpr uint64_t kMaxBytesPerOpen = 1 * kMiB;
 
-bool WasOpened(const HostInode& inode) { return inode.kernel.applied_page_generation != 0; }
+bool WasOpened(const HostInode& inode) { return inode.last_open_time != TimePoint{}; }
 
 }  // namespace
 

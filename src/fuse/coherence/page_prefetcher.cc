@@ -9,15 +9,8 @@ namespace {
 
 constexpr uint64_t kSegmentBytes = 8 * kMiB;
 constexpr uint64_t kJobBytes = 4 * kMiB;
-
-struct StreamPolicy {
-  uint64_t min_stream_bytes;
-  uint64_t step_bytes;
-  uint64_t window_bytes;
-};
-constexpr StreamPolicy kReadPolicy{10 * kMiB, kSegmentBytes, 2 * kSegmentBytes};
-// The final msync waits for the last step.
-constexpr StreamPolicy kWritePolicy{5 * kMiB, 2 * kMiB, kSegmentBytes};
+constexpr uint64_t kMinStreamBytes = 10 * kMiB;
+constexpr uint64_t kWindowBytes = 2 * kSegmentBytes;
 
 // This many random reads take about as long as one read of the whole segment.
 constexpr uint32_t kDenseSeekCount = 12;
@@ -36,7 +29,7 @@ void PagePrefetcher::RecordRead(FileHandleId handle, const Read& read) {
   const bool is_sequential =
       read.offset + max_gap_bytes >= reader.end && read.offset <= reader.end + max_gap_bytes;
   if (is_sequential ? ContinueStream(reader, read) : RecordSeek(reader, read)) {
-    prefetch_handles_[read.inode] = handle;
+    prefetch_handles_[read.node] = handle;
   }
 }
 
@@ -47,7 +40,7 @@ bool PagePrefetcher::RecordSeek(Reader& reader, const Read& read) {
   if (reader.seek_counts.size() > kMaxCountedSegmentCount) reader.seek_counts.clear();
   const uint64_t segment = GetSegmentStart(read.offset);
   if (++reader.seek_counts[segment] < kDenseSeekCount ||
-      !access_.StartReadahead(read.inode, segment, segment + kSegmentBytes,
+      !access_.StartReadahead(read.node, {segment, segment + kSegmentBytes},
                               reader.max_read_bytes)) {
     return false;
   }
@@ -57,37 +50,34 @@ bool PagePrefetcher::RecordSeek(Reader& reader, const Read& read) {
 
 bool PagePrefetcher::ContinueStream(Reader& reader, const Read& read) {
   reader.end = std::max(reader.end, read.offset + read.length);
-  const StreamPolicy& policy = read.is_writable ? kWritePolicy : kReadPolicy;
-  const uint64_t step = read.offset - (read.offset % policy.step_bytes);
-  const uint64_t end = step + policy.step_bytes + policy.window_bytes;
-  if (reader.end - reader.begin < policy.min_stream_bytes || end <= reader.prefetch_end)
-    return false;
+  const uint64_t step = GetSegmentStart(read.offset);
+  const uint64_t end = step + kSegmentBytes + kWindowBytes;
+  if (reader.end - reader.begin < kMinStreamBytes || end <= reader.prefetch_end) return false;
 
-  const uint64_t job_bytes = std::min(kJobBytes, policy.step_bytes);
-  uint64_t begin = std::max(step + policy.step_bytes, std::exchange(reader.prefetch_end, end));
-  for (; begin < end; begin += job_bytes) {
+  uint64_t begin = std::max(step + kSegmentBytes, std::exchange(reader.prefetch_end, end));
+  for (; begin < end; begin += kJobBytes) {
     // The reader's own request for a step's first page reports its progress.
-    const uint64_t skipped_bytes = begin % policy.step_bytes == 0 ? getpagesize() : 0;
-    access_.StartReadahead(read.inode, begin + skipped_bytes, begin + job_bytes,
+    const uint64_t skipped_bytes = begin % kSegmentBytes == 0 ? getpagesize() : 0;
+    access_.StartReadahead(read.node, {begin + skipped_bytes, begin + kJobBytes},
                            reader.max_read_bytes);
   }
   // The kernel would send a sequentially written mapping only at its msync or munmap.
   if (read.is_writable && reader.writeback_end < step &&
-      access_.StartWriteback(read.inode, reader.writeback_end, step)) {
+      access_.StartWriteback(read.node, {reader.writeback_end, step})) {
     // The kernel's own readahead is ahead of the stores.
     reader.writeback_end = std::max(reader.begin, step - std::min(step, kSegmentBytes));
   }
   return true;
 }
 
-void PagePrefetcher::RemoveHandle(FileHandleId handle, InodeId inode) {
+void PagePrefetcher::RemoveHandle(FileHandleId handle, KernelNodeId node) {
   readers_.erase(handle);
-  if (FindHandle(inode) == handle) prefetch_handles_.erase(inode);
+  if (FindHandle(node) == handle) prefetch_handles_.erase(node);
 }
 
-std::optional<FileHandleId> PagePrefetcher::FindHandle(InodeId inode) const {
-  const auto found = prefetch_handles_.find(inode);
-  return found == prefetch_handles_.end() ? std::nullopt : std::optional(found->second);
+FileHandleId PagePrefetcher::FindHandle(KernelNodeId node) const {
+  const auto found = prefetch_handles_.find(node);
+  return found == prefetch_handles_.end() ? FileHandleId{} : found->second;
 }
 
 }  // namespace hivefs

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/filesystem_types.h"
-#include "fuse/coherence/mount_access.h"
+#include "fuse/coherence/node_access.h"
 
 namespace hivefs {
 
@@ -13,19 +13,19 @@ namespace hivefs {
 class PagePrefetcher {
  public:
   struct Read {
-    InodeId inode;
+    KernelNodeId node;
     uint64_t offset = 0;
     uint64_t length = 0;
     bool is_writable = false;  // Its handle is, so it may be the page fault of a store.
   };
 
-  PagePrefetcher(MountAccess& access, bool is_enabled) : access_(access), is_enabled_(is_enabled) {}
+  PagePrefetcher(NodeAccess& access, bool is_enabled) : access_(access), is_enabled_(is_enabled) {}
 
   // For each cached read through `handle`.
   void RecordRead(FileHandleId handle, const Read& read);
-  void RemoveHandle(FileHandleId handle, InodeId inode);
-  // Returns a handle through which `inode` is being prefetched.
-  std::optional<FileHandleId> FindHandle(InodeId inode) const;
+  void RemoveHandle(FileHandleId handle, KernelNodeId node);
+  // Returns a handle through which `node` is being prefetched, or 0.
+  FileHandleId FindHandle(KernelNodeId node) const;
 
  private:
   struct Reader {
@@ -41,10 +41,10 @@ class PagePrefetcher {
   bool RecordSeek(Reader& reader, const Read& read);
   bool ContinueStream(Reader& reader, const Read& read);
 
-  MountAccess& access_;
+  NodeAccess& access_;
   const bool is_enabled_;
   absl::flat_hash_map<FileHandleId, Reader> readers_;
-  absl::flat_hash_map<InodeId, FileHandleId> prefetch_handles_;
+  absl::flat_hash_map<KernelNodeId, FileHandleId> prefetch_handles_;
 };
 
 }  // namespace hivefs

@@ -14,22 +14,12 @@ class BlockedKernelCache : public KernelCache {
   std::set<InodeId> invalidated_inodes;
 
   void InvalidateAttributes(InodeId inode) override { invalidated_inodes.insert(inode); }
-  Future<> RaiseSize(InodeId /*inode*/, uint64_t size) override {
-    file_size = std::max(file_size, size);
-    return MakeReadyFuture(Unit{});
-  }
-  Future<uint64_t> GetSize(InodeId /*inode*/) override { return MakeReadyFuture(file_size); }
-  SizeReload ReloadSize(InodeId /*inode*/) override {
-    return {Promise<>().GetFuture(), MakeReadyFuture(Unit{})};
-  }
   Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
     return Promise<>().GetFuture();
   }
   Future<> RemoveEntry(InodeId directory, std::string name) override {
     return InvalidateEntries(directory, {std::move(name)});
   }
-
-  uint64_t file_size = 0;  // No reply changes it.
 };
 
 // A kernel with one entry, which every invalidation affects.
@@ -355,35 +345,6 @@ TEST_P(FilesystemTest, PathWalkOutlastsAKernelEntryThatCannotBeRevoked) {
                                                             /*is_permission_check=*/true));
     EXPECT_LT(valid_until, GetTime());
     co_return Status();
-  }));
-}
-
-TEST_P(FilesystemTest, OpenRaisesTheSizeOfAKernelThatDiscardsEveryReply) {
-  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
-    mount.filesystem().SetKernelCache(&blocked_kernel_);
-    co_return co_await mount.WriteFile("/file", "old");
-  }));
-  ASSERT_OK(WriteFile(0, "/file", "longer"));
-  OpenPath(1, "/file", O_RDONLY);
-  EXPECT_EQ(blocked_kernel_.file_size, 6);
-}
-
-TEST_P(FilesystemTest, StatLeavesNoKernelSizeFromBeforeAShrinkAndAGrowth) {
-  ASSERT_OK(WriteFile(1, "/file", "old"));
-  ASSERT_OK(WriteFile(0, "/file", "x"));
-  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
-    Filesystem& filesystem = mount.filesystem();
-    const InodeId inode =
-        HIVEFS_CO_TRY(co_await filesystem.Lookup(kRootInode, "file")).target.inode;
-    blocked_kernel_.file_size = 3;
-    filesystem.SetKernelCache(&blocked_kernel_);
-    TaskScope scope;
-    const auto growth =
-        scope.Submit([&] { return filesystem.SetAttributes({}, inode, {.size = 9}); });
-    const AttributeReply reply = HIVEFS_CO_TRY(co_await filesystem.GetAttributes(inode));
-    EXPECT_EQ(reply.attributes.size, 9);
-    EXPECT_EQ(blocked_kernel_.file_size, 9);
-    co_return (co_await growth).status();
   }));
 }
 

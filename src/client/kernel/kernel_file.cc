@@ -1,0 +1,172 @@
+// The events of a KernelFile. Its actions are in kernel_file_actions.cc.
+
+#include "client/kernel/kernel_file.h"
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxOutdatedRangeCount = 64;
+
+}  // namespace
+
+KernelFile::KernelFile(const Summary& summary)
+    : size_(summary.size),
+      kernel_size_(summary.kernel_size),
+      pages_(summary.may_have_pages, summary.has_outdated_pages) {}
+
+KernelFile::Summary KernelFile::Summarize() const {
+  return {size_, kernel_size_, pages_.MayExist(), pages_.HasOutdatedRange()};
+}
+
+uint64_t KernelFile::RequestUpdate() {
+  if (MayBeTruncatedByOpen() && kernel_size_.min() > 0) kernel_size_.Include(0);
+  if (lock_ == LockState::kFailed) lock_ = LockState::kFree;
+  return ++requested_ticket_;
+}
+
+std::optional<uint64_t> KernelFile::GetKnownSize() const {
+  const uint64_t size = kernel_size_.max();
+  const bool is_known = kernel_size_.Equals(size) && (size == 0 || !MayBeTruncatedByOpen());
+  return is_known ? std::optional(size) : std::nullopt;
+}
+
+bool KernelFile::MayBeTruncatedByOpen() const {
+  return HasHandle([](const Handle& handle) { return handle.truncation_epoch.has_value(); });
+}
+
+bool KernelFile::MayBeTruncatingPages() const {
+  return lowering_lookup_count_ > 0 || kernel_size_.GetAwaitedSize() || MayBeTruncatedByOpen();
+}
+
+// The kernel itself drops all pages for an open with O_TRUNC, and to map a direct handle.
+bool KernelFile::MayLackCachedWrite() const {
+  return pages_.WasRead() && (pages_.WasDropped() || HasHandle([](const Handle& handle) {
+                                return handle.truncation_epoch ||
+                                       (handle.is_direct && handle.is_readable);
+                              }));
+}
+
+void KernelFile::SetHandle(uint64_t id, Handle handle) {
+  if (handle.WritesPages() && !HasHandle(&Handle::WritesPages)) pages_.ResetWriteRace();
+  handles_[id] = handle;
+  if (handle.is_writable && !handle.truncation_epoch) RecordPossibleAppendOffsets();
+}
+
+void KernelFile::RecordTruncatingOpen(uint64_t id) {
+  RecordPossibleAppendOffsets();
+  CancelLowering();
+  handles_.at(id).truncation_epoch = kernel_size_.RecordTruncatingOpen();
+}
+
+void KernelFile::ConfirmOpen(uint64_t id) {
+  const auto found = handles_.find(id);
+  if (found == handles_.end()) return;
+  if (const auto epoch = std::exchange(found->second.truncation_epoch, std::nullopt)) {
+    kernel_size_.ConfirmTruncatingOpen(*epoch);
+  }
+}
+
+void KernelFile::RemoveHandle(uint64_t id) {
+  ConfirmOpen(id);
+  handles_.erase(id);
+  if (!HasHandle(&Handle::is_readable)) pages_.TakePaddedPage(kWholeFile);
+  if (HasHandle(&Handle::is_writable)) return;
+  kernel_size_.ConfirmWrites();
+  has_unconfirmed_direct_write_ = false;
+  outdated_sizes_.clear();
+}
+
+void KernelFile::RecordChange(FileRange range, uint64_t size) {
+  pages_.MarkOutdated(range);
+  size_ = size;
+  unpadded_size_ = std::min(unpadded_size_, size);
+  if (removal_size_) removal_size_ = std::min(*removal_size_, size);
+  if (lowering_ && lowering_->size > size) CancelLowering();
+}
+
+void KernelFile::RecordRemoteChange(uint64_t size, bool is_rewritten) {
+  RecordChange(kWholeFile, size);
+  RecordPossibleAppendOffsets();
+  if (!handles_.empty()) RequestUpdate();
+  if (is_rewritten && HasHandle(&Handle::WritesPages)) rewrite_ticket_ = requested_ticket_;
+}
+
+void KernelFile::RecordExtension(uint64_t end) {
+  if (end <= size_) return;
+  // If the kernel lacks an earlier change, readers must not rely on this write call to raise it.
+  if (kernel_size_.Equals(size_)) {
+    kernel_size_.RecordWriteReply(end);
+    kernel_size_.RaiseMin(end);
+    has_unconfirmed_direct_write_ = true;
+  }
+  size_ = end;
+}
+
+void KernelFile::RecordWriteReply(uint64_t end, bool is_direct) {
+  if (lowering_ && lowering_->size < end) CancelLowering();
+  // The kernel itself discards the replies that overlap a cached write beyond its size.
+  has_unconfirmed_direct_write_ &= is_direct;
+  kernel_size_.RecordWriteReply(end);
+}
+
+void KernelFile::RecordAssignment(uint64_t size) {
+  HIVEFS_CHECK(!is_storing_, "a store could undo the assignment of size {}", size);
+  CancelLowering();
+  kernel_size_.RecordAssignment(size);
+  outdated_sizes_.clear();
+  if (size != size_) AddOutdatedSizes({size, size + 1});
+}
+
+void KernelFile::ConfirmReplies() {
+  kernel_size_.ConfirmWrites();
+  kernel_size_.ConfirmAssignment();
+  has_unconfirmed_direct_write_ = false;
+}
+
+void KernelFile::EndLockedRequest() {
+  HIVEFS_CHECK(locked_request_count_ > 0, "EndLockedRequest has no matching BeginLockedRequest");
+  --locked_request_count_;
+}
+
+bool KernelFile::MayApplySize(uint64_t size) const {
+  return GetKnownSize() == size && size == size_ && !has_unconfirmed_direct_write_;
+}
+
+void KernelFile::RecordRecreation() {
+  if (kernel_size_.epoch() == 0) return;
+  kernel_size_.Include(0);
+  kernel_size_.Include(kWholeFile.end);
+}
+
+std::optional<uint64_t> KernelFile::GetLoweredSize() const {
+  if (!lowering_ || !lowering_->is_last_page_dropped) return std::nullopt;
+  return lowering_->size;
+}
+
+bool KernelFile::MayReplyToRead(FileRange range, uint64_t data_end) const {
+  const auto lower_size = lowering_ ? lowering_->size : kernel_size_.GetAwaitedSize();
+  if (lower_size && *lower_size < std::min(range.end, kernel_size_.max())) return false;
+  const uint64_t visible_end = std::min(range.end, std::max(size_, kernel_size_.max()));
+  return data_end >= visible_end;
+}
+
+bool KernelFile::IsOutdatedSize(uint64_t offset) const {
+  return std::ranges::any_of(
+      outdated_sizes_, [offset](FileRange sizes) { return sizes.Overlaps({offset, offset + 1}); });
+}
+
+void KernelFile::AddOutdatedSizes(FileRange sizes) {
+  if (!HasHandle(&Handle::is_writable) || std::ranges::count(outdated_sizes_, sizes) > 0) return;
+  if (outdated_sizes_.size() == kMaxOutdatedRangeCount) outdated_sizes_ = {kWholeFile};
+  outdated_sizes_.push_back(sizes);
+}
+
+void KernelFile::RecordPossibleAppendOffsets() {
+  if (!kernel_size_.Equals(size_)) AddOutdatedSizes({kernel_size_.min(), kernel_size_.max() + 1});
+}
+
+}  // namespace hivefs

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "async/task.h"
+#include "client/kernel/node_table.h"
+#include "protocol/inode.h"
+
+namespace hivefs {
+
+// What a host needs from the kernel's pages and sizes of regular files. Called on the main loop.
+class KernelFileCache {
+ public:
+  virtual ~KernelFileCache() = default;
+
+  // The bytes may have changed without a request of the kernel. With `is_rewritten`, the times or
+  // the size show that they have. Returns false if the open handles must keep the old version.
+  virtual bool RecordRemoteChange(InodeId inode, uint64_t size, bool is_rewritten) = 0;
+  // Writes back the mapped pages. Returns true at a time when no write call is partly applied.
+  virtual Task<bool> FinishWrites(InodeId inode) = 0;
+  // Returns true once the kernel is known to have the mode and the owners of `expected`.
+  virtual Task<bool> ReloadPermissions(KernelNodeId id, Attributes expected) = 0;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,75 @@
+#include "client/kernel/kernel_pages.h"
+
+#include <functional>
+#include <utility>
+
+#include "base/check.h"
+
+namespace hivefs {
+
+std::vector<FileRange> ExcludeRange(const std::vector<FileRange>& ranges, FileRange excluded) {
+  std::vector<FileRange> parts;
+  for (const FileRange range : ranges) {
+    parts.push_back({range.begin, std::min(range.end, excluded.begin)});
+    parts.push_back({std::max(range.begin, excluded.end), range.end});
+  }
+  std::erase_if(parts, std::mem_fn(&FileRange::IsEmpty));
+  return parts;
+}
+
+void KernelPages::MarkOutdated(FileRange range) {
+  if (!may_exist_ || range.IsEmpty()) return;
+  if (outdated_.IsEmpty()) outdated_ = range;
+  outdated_ = {std::min(outdated_.begin, range.begin), std::max(outdated_.end, range.end)};
+}
+
+FileRange KernelPages::TakeOutdatedRange() {
+  if (outdated_ == kWholeFile && reads_.empty()) may_exist_ = false;
+  return std::exchange(outdated_, {});
+}
+
+void KernelPages::BeginRead(FileRange range) {
+  may_exist_ = was_read_ = true;
+  reads_.push_back(range);
+}
+
+void KernelPages::EndRead(FileRange range, uint64_t data_end) {
+  const auto found = std::ranges::find(reads_, range);
+  HIVEFS_CHECK(found != reads_.end(), "no read of offset {} is in progress", range.begin);
+  reads_.erase(found);
+  if (data_end < range.end && data_end % kKernelPageSize != 0) {
+    padded_page_ = GetPageRange(data_end);
+  }
+}
+
+bool KernelPages::IsBeingRead(FileRange range) const {
+  return std::ranges::any_of(reads_, [range](FileRange read) { return read.Overlaps(range); });
+}
+
+std::vector<FileRange> KernelPages::ExcludeReads(std::vector<FileRange> ranges) const {
+  std::erase_if(ranges, std::mem_fn(&FileRange::IsEmpty));
+  for (const FileRange read : reads_) ranges = ExcludeRange(ranges, read);
+  return ranges;
+}
+
+std::optional<FileRange> KernelPages::TakePaddedPage(FileRange range) {
+  if (!padded_page_ || !padded_page_->Overlaps(range)) return std::nullopt;
+  return std::exchange(padded_page_, std::nullopt);
+}
+
+void KernelPages::BeginDrop() {
+  ++drop_count_;
+  was_dropped_ = true;
+}
+
+void KernelPages::EndDrop() {
+  HIVEFS_CHECK(drop_count_ > 0, "EndDrop has no matching BeginDrop");
+  --drop_count_;
+}
+
+void KernelPages::ResetWriteRace() {
+  was_dropped_ = drop_count_ > 0;
+  was_read_ = !reads_.empty();
+}
+
+}  // namespace hivefs

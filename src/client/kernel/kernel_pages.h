@@ -1,0 +1,79 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+namespace hivefs {
+
+inline constexpr uint64_t kKernelPageSize = 4096;
+
+struct FileRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  bool operator==(const FileRange&) const = default;
+  bool IsEmpty() const { return begin >= end; }
+  bool Overlaps(FileRange other) const {
+    return std::max(begin, other.begin) < std::min(end, other.end);
+  }
+};
+
+inline constexpr FileRange kWholeFile{0, INT64_MAX};
+
+constexpr FileRange GetPageRange(uint64_t offset) {
+  const uint64_t begin = offset - (offset % kKernelPageSize);
+  return {begin, begin + kKernelPageSize};
+}
+
+// The rest of the page in which a file of `size` bytes ends.
+constexpr FileRange GetPaddingRange(uint64_t size) {
+  return {size, size % kKernelPageSize == 0 ? size : GetPageRange(size).end};
+}
+
+// Returns the non-empty parts of `ranges` outside `excluded`.
+std::vector<FileRange> ExcludeRange(const std::vector<FileRange>& ranges, FileRange excluded);
+
+// The part of a KernelFile that knows which pages the kernel may have, and which are outdated.
+class KernelPages {
+ public:
+  KernelPages(bool may_exist, bool are_outdated)
+      : may_exist_(may_exist), outdated_(are_outdated ? kWholeFile : FileRange{}) {}
+
+  bool MayExist() const { return may_exist_ || drop_count_ > 0; }
+  bool HasOutdatedRange() const { return !outdated_.IsEmpty(); }
+  void MarkOutdated(FileRange range);
+  // The caller drops the result.
+  FileRange TakeOutdatedRange();
+
+  // A READ request keeps the pages of `range` locked, and not up to date, until its reply.
+  void BeginRead(FileRange range);
+  // `data_end` is the end of the reply's bytes, or `range.end` after an error.
+  void EndRead(FileRange range, uint64_t data_end);
+  bool IsBeingRead(FileRange range) const;
+  std::vector<FileRange> ExcludeReads(std::vector<FileRange> ranges) const;
+
+  // Returns and forgets the page that the kernel has last padded with zeros, if it is in `range`.
+  std::optional<FileRange> TakePaddedPage(FileRange range);
+
+  // These enclose anything that removes pages although a write call may be using them.
+  void BeginDrop();
+  void EndDrop();
+  bool WasDropped() const { return was_dropped_; }
+  bool WasRead() const { return was_read_; }
+  // No cached write is in progress, or the host has just applied the only one.
+  void ResetWriteRace();
+  void RecordCachedWrite() { may_exist_ = true; }
+
+ private:
+  bool may_exist_;
+  FileRange outdated_;
+  std::vector<FileRange> reads_;
+  std::optional<FileRange> padded_page_;
+  uint32_t drop_count_ = 0;
+  bool was_dropped_ = false;  // Both since ResetWriteRace.
+  bool was_read_ = false;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,67 @@
+#include "client/kernel/kernel_size.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace hivefs {
+
+bool KernelSize::MayRevertFrom(uint64_t size) const {
+  return unconfirmed_write_end_ > size || (is_assignment_unconfirmed_ && assigned_size_ != size);
+}
+
+std::optional<uint64_t> KernelSize::GetAwaitedSize() const {
+  if (awaited_reply_ == AwaitedReply::kNone) return std::nullopt;
+  return awaited_reply_ == AwaitedReply::kAssignment ? assigned_size_ : 0;
+}
+
+void KernelSize::Include(uint64_t size) {
+  min_ = std::min(min_, size);
+  max_ = std::max(max_, size);
+  ++epoch_;
+  awaited_reply_ = AwaitedReply::kNone;
+}
+
+void KernelSize::RaiseMin(uint64_t size) {
+  HIVEFS_CHECK(size <= max_, "size {} exceeds the upper bound {}", size, max_);
+  min_ = std::max(min_, size);
+}
+
+void KernelSize::RecordObservation(uint64_t size) {
+  const uint64_t assigned_size = is_assignment_unconfirmed_ ? assigned_size_ : size;
+  min_ = std::min({size, assigned_size, GetAwaitedSize().value_or(size)});
+  max_ = std::max({size, assigned_size, unconfirmed_write_end_});
+  ++epoch_;  // A concurrent observation may be older.
+}
+
+void KernelSize::RecordWriteReply(uint64_t end) {
+  if (end > min_) Include(end);
+  unconfirmed_write_end_ = std::max(unconfirmed_write_end_, end);
+}
+
+void KernelSize::RecordAssignment(uint64_t size) {
+  Include(size);
+  assigned_size_ = size;
+  is_assignment_unconfirmed_ = true;
+  awaited_reply_ = AwaitedReply::kAssignment;
+}
+
+void KernelSize::ConfirmAssignment() {
+  is_assignment_unconfirmed_ = false;
+  if (awaited_reply_ != AwaitedReply::kAssignment) return;
+  RecordObservation(assigned_size_);
+  awaited_reply_ = AwaitedReply::kNone;
+}
+
+uint32_t KernelSize::RecordTruncatingOpen() {
+  Include(0);
+  if (!MayRevertFrom(0)) awaited_reply_ = AwaitedReply::kTruncatingOpen;
+  return epoch_;
+}
+
+void KernelSize::ConfirmTruncatingOpen(uint32_t epoch) {
+  if (epoch == epoch_ && awaited_reply_ == AwaitedReply::kTruncatingOpen) RecordObservation(0);
+  Include(0);
+}
+
+}  // namespace hivefs

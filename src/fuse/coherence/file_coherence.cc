@@ -1,0 +1,219 @@
+// Remote changes and attributes. Handles are in file_coherence_handles.cc, and writes in
+// file_coherence_writes.cc.
+
+#include "fuse/coherence/file_coherence.h"
+
+#include "async/wait.h"
+
+namespace hivefs {
+namespace {
+
+// A cached read or a mapping sends no request, so only polling shows it another host's changes.
+constexpr Duration kRefreshInterval = 3s;
+// A truncation blocks the writeback of a dirty page, and so its drop, until the reply.
+constexpr Duration kDirtyPageTimeout = 250ms;
+constexpr Duration kWriteCallTimeout = 1s;
+constexpr int kMaxPermissionReloadCount = 4;
+
+using Handle = KernelFile::Handle;
+
+// Keeps the kernel's inode lock requested, and then held, while it exists.
+class InodeLockDemand {
+ public:
+  InodeLockDemand(FileUpdater& updater, FileNodePointer node)
+      : updater_(updater), node_(std::move(node)) {
+    node_->file.ChangeLockDemand(1);
+  }
+  InodeLockDemand(const InodeLockDemand&) = delete;
+  InodeLockDemand& operator=(const InodeLockDemand&) = delete;
+  ~InodeLockDemand() {
+    node_->file.ChangeLockDemand(-1);
+    updater_.RunActions(node_);
+  }
+
+ private:
+  FileUpdater& updater_;
+  const FileNodePointer node_;
+};
+
+}  // namespace
+
+FileCoherence::FileCoherence(Filesystem& filesystem, FuseDevice& device)
+    : filesystem_(filesystem), device_(device) {
+  filesystem_.SetKernelFileCache(this);
+  tasks_.Spawn(RefreshOpenFiles());
+}
+
+void FileCoherence::Stop() {
+  filesystem_.SetKernelFileCache(nullptr);
+  updater_.Stop();
+}
+
+bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rewritten) {
+  const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
+  if (!node) return true;
+  KernelFile& file = node->file;
+  // All mappings of a node share its pages, so a running program keeps the node to itself.
+  if (is_rewritten && file.HasHandle(&Handle::is_executable) &&
+      !file.HasHandle(&Handle::is_writable)) {
+    table_.Retire(inode);
+    return false;
+  }
+  file.RecordRemoteChange(size, is_rewritten);
+  updater_.RunActions(node);
+  return true;
+}
+
+// A large write call holds the inode lock from its first request to its last.
+Task<bool> FileCoherence::FinishWrites(InodeId inode) {
+  const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
+  if (!node) co_return true;
+  if (node->file.HasHandle(&Handle::WritesPages)) co_await updater_.DropPages(node, kWholeFile);
+  if (!node->file.kernel_size().HasUnconfirmedWrite()) co_return true;
+  const InodeLockDemand demand(updater_, node);
+  co_return (co_await AwaitFor(kWriteCallTimeout, updater_.WaitForLock(node))).has_value();
+}
+
+Task<> FileCoherence::RefreshOpenFiles() {
+  while (true) {
+    co_await SleepFor(kRefreshInterval);
+    for (const auto& [id, open_node] : open_nodes_) {
+      if (IsRetired(*open_node) || std::exchange(open_node->is_refreshing, true)) continue;
+      tasks_.Spawn([this, node = open_node]() -> Task<> {
+        // After an error, the next interval tries again.
+        std::ignore = co_await filesystem_.RefreshFile(node->inode);
+        node->is_refreshing = false;
+        updater_.StartUpdate(node);
+      });
+    }
+  }
+}
+
+void FileCoherence::RecordRequest(const Call& call) {
+  updater_.readers().RemoveThread(call.thread_id);
+  if (!call.handle) return;
+  if (const FileNodePointer node = nodes_.Find(call.node))
+    node->file.ConfirmOpen(call.handle.value);
+}
+
+void FileCoherence::Forget(KernelNodeId id, bool is_last) {
+  if (is_last) {
+    nodes_.Forget(id);
+  } else if (const FileNodePointer node = nodes_.Find(id)) {
+    node->file.RecordRecreation();
+  }
+}
+
+bool FileCoherence::PrepareAttributeReply(KernelNodeId id, Attributes& attributes, bool is_entry) {
+  if (!S_ISREG(attributes.mode)) return true;
+  if (is_entry && nodes_.Add(id, attributes.size)) {
+    // No change was recorded while the file had no node.
+    const Result<FileState> state = filesystem_.GetFileState(table_.GetInode(id));
+    if (!state.ok() || state->size == attributes.size) return true;
+    nodes_.Find(id)->file.RecordChange({}, state->size);
+  }
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node || node->file.MayApplySize(attributes.size)) return true;
+  // If the kernel has evicted the node, it takes an entry's size for the new one.
+  const KernelSize& bounds = node->file.kernel_size();
+  if (is_entry) attributes.size = std::clamp(attributes.size, bounds.min(), bounds.max());
+  // The kernel discards the reply to each request that an invalidation has overlapped.
+  std::string invalidation = EncodeAttributeInvalidation(id.value).bytes;
+  const iovec segment{invalidation.data(), invalidation.size()};
+  device_.WriteMessage({&segment, 1});
+  return false;
+}
+
+// Reads end at the kernel's size, and Linux 7.3 reports no higher one after a discarded reply.
+Task<Result<bool>> FileCoherence::UpdateSize(Call call) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node) co_return false;
+  if (IsRetired(*node)) co_return Status::FromErrno(ESTALE);
+  node->ConfirmCaller(call.thread_id);
+  if (node->file.GetKnownSize() == node->file.size()) co_return false;
+  // The GETATTR of a read or a seek names a handle, and its caller uses the kernel's size.
+  const TimePoint deadline = GetTime() + kRefusedSizeTimeout;
+  while (!co_await updater_.Update(node) && call.handle) {
+    if (node->is_unreachable || GetTime() >= deadline) co_return Status::FromErrno(ESTALE);
+  }
+  co_return true;
+}
+
+Task<bool> FileCoherence::ReloadPermissions(KernelNodeId id, Attributes expected) {
+  const FileNodePointer node = nodes_.Find(id);
+  std::optional<InodeLockDemand> demand;
+  for (int attempt = 0; node && attempt < kMaxPermissionReloadCount; ++attempt) {
+    // The inode lock excludes writes, each of which makes the kernel discard a reply.
+    if (attempt == 1) {
+      demand.emplace(updater_, node);
+      co_await AwaitFor(kWriteCallTimeout, updater_.WaitForLock(node));
+    }
+    if (node->file.GetKnownSize() != node->file.size()) {
+      if (!co_await updater_.Update(node)) break;
+    }
+    const std::optional<Attributes> actual = co_await updater_.GetKernelAttributes(*node);
+    if (!actual) break;
+    if (expected.HasSamePermissions(*actual)) co_return true;
+  }
+  co_return false;
+}
+
+Task<> FileCoherence::AssignSize(Call call, AttributeReply& reply, bool is_truncation) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node) co_return;
+  uint64_t& size = reply.attributes.size;
+  KernelFile& file = node->file;
+  file.ConfirmReplies();
+  const LockedRequest locked_request(file);
+  if (is_truncation) {
+    RecordTruncation(*node, size);
+  } else if (!file.handles().empty()) {
+    while (!file.GetKnownSize() && !file.MayBeTruncatedByOpen()) {
+      if (!co_await updater_.Update(node)) break;
+    }
+  }
+  while (file.IsStoringSize()) co_await node->changed.Wait();
+  // A call that does not change the size leaves the kernel's size to an update.
+  if (!is_truncation) size = file.GetKnownSize().value_or(file.size());
+  file.RecordAssignment(size);
+  node->unconfirmed_thread = call.thread_id;
+  if (!file.handles().empty()) co_await PrepareTruncationReply(node, size);
+  updater_.RunActions(node);
+  if (size != file.size() || IsRetired(*node)) reply.valid_until = {};
+}
+
+void FileCoherence::RecordTruncation(FileNode& node, uint64_t size) {
+  if (IsRetired(node)) RecordRemoteChange(node.inode, size, /*is_rewritten=*/false);
+  node.file.RecordChange({}, size);
+  node.forced_drop_time = GetTime();
+}
+
+// The kernel assigns `size` first. Only then does it zero the rest of that page, and drop the
+// others.
+Task<> FileCoherence::PrepareTruncationReply(FileNodePointer node, uint64_t size) {
+  KernelFile& file = node->file;
+  if (!file.pages().MayExist()) co_return;
+  FileRange range{size, size};
+  if (size < file.kernel_size().max()) range = GetPaddingRange(size);
+  const bool may_grow = size > file.kernel_size().min();
+  if (may_grow && !file.HasCurrentPages()) range.begin = file.kernel_size().min();
+  const bool may_be_dirty = file.HasHandle(&Handle::WritesPages);
+  co_await AwaitUntil(may_be_dirty ? GetTime() + kDirtyPageTimeout : kNoDeadline,
+                      updater_.DropPages(node, range));
+}
+
+std::optional<uint64_t> FileCoherence::GetLoweredSize(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node) return std::nullopt;
+  nodes_.Add(id, node->file.size());
+  return node->file.GetLoweredSize();
+}
+
+Task<> FileCoherence::HoldInodeLock(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node || !node->file.RecordLockAcquired()) co_return;
+  updater_.RunActions(node);
+  while (node->file.HoldsLock()) co_await node->changed.Wait();
+}
+
+}  // namespace hivefs

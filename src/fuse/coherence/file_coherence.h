@@ -1,0 +1,90 @@
+#pragma once
+
+#include <map>
+
+#include "client/filesystem.h"
+#include "fuse/coherence/file_updater.h"
+
+namespace hivefs {
+
+// Passes the requests on regular files to the Filesystem, and reports their effects to each file's
+// KernelFile. A method that precedes a reply requires that reply before its caller next suspends.
+// Methods that take a node do nothing if it is no regular file.
+class FileCoherence final : public KernelFileCache {
+ public:
+  // The node of a request, and the handle and the thread that it names, if any.
+  struct Call {
+    KernelNodeId node;
+    FileHandleId handle;
+    pid_t thread_id = 0;
+  };
+
+  FileCoherence(Filesystem& filesystem, FuseDevice& device);
+  ~FileCoherence() override { Stop(); }
+  // No further notification or system call starts.
+  void Stop();
+
+  bool RecordRemoteChange(InodeId inode, uint64_t size, bool is_rewritten) override;
+  Task<bool> FinishWrites(InodeId inode) override;
+  Task<bool> ReloadPermissions(KernelNodeId id, Attributes expected) override;
+
+  // For each request, before its handler.
+  void RecordRequest(const Call& call);
+  // Follows NodeTable::RemoveLookups, which has returned `is_last`.
+  void Forget(KernelNodeId id, bool is_last);
+  // Precedes each reply with attributes. Returns false if it has made the kernel discard them;
+  // the reply may then not be cached.
+  bool PrepareAttributeReply(KernelNodeId id, Attributes& attributes, bool is_entry);
+  // For GETATTR, after the host has read the attributes. Returns true if it had to wait.
+  Task<Result<bool>> UpdateSize(Call call);
+  // Precedes the reply to SETATTR or LINK, whose size the kernel applies unconditionally. It may
+  // change `reply`.
+  Task<> AssignSize(Call call, AttributeReply& reply, bool is_truncation);
+
+  // Precedes the reply to CREATE, which assigns a size without the inode lock.
+  Status PrepareCreatedNode(InodeId inode);
+  // Precedes the reply to OPEN or CREATE. It may change `reply`. RemoveHandle also follows an
+  // error.
+  Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags);
+  void RemoveHandle(const Call& call);
+  // For a READ request that fills pages.
+  Task<Result<BufferList>> ReadPages(Call call, FileRange range);
+  Task<Status> SetLock(Call call, Caller caller, FileLock lock, bool wait);
+
+  // True if a write without O_APPEND may be an append at the wrong offset.
+  bool HasOutdatedSizes(KernelNodeId id);
+  // `prepare` precedes any write but a writeback, and may refuse it.
+  Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
+                     std::function<Task<Status>()> prepare);
+  // Precedes the reply to FALLOCATE or COPY_FILE_RANGE, which has changed the bytes of `range`.
+  Task<> FinishRangeChange(Call call, FileRange range, bool may_extend);
+
+  // For the requests of NodeAccess.
+  std::optional<uint64_t> GetLoweredSize(KernelNodeId id);
+  Task<> HoldInodeLock(KernelNodeId id);
+
+ private:
+  struct WriteCall;
+
+  // A call that needs a lower size fails with ESTALE once the kernel has refused it for this long.
+  static constexpr Duration kRefusedSizeTimeout = 5s;
+
+  bool IsRetired(const FileNode& node) const { return table_.IsRetired(node.id); }
+  void RecordTruncation(FileNode& node, uint64_t size);
+  Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
+  Task<Result<bool>> IsAppend(WriteCall& write);
+  Task<> FinishWrite(WriteCall& write);
+  Task<> FinishRefusedWrite(WriteCall& write);
+  Task<> FinishUncachedChange(FileNodePointer node, FileRange range, uint64_t old_size);
+  Task<> RefreshOpenFiles();
+
+  Filesystem& filesystem_;
+  FuseDevice& device_;
+  NodeTable& table_ = filesystem_.GetNodeTable();
+  FileNodes nodes_{table_};
+  std::map<KernelNodeId, FileNodePointer> open_nodes_;
+  FileUpdater updater_{device_};
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs

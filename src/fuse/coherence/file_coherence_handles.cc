@@ -1,0 +1,126 @@
+#include <fcntl.h>
+
+#include "async/wait.h"
+#include "fuse/coherence/file_coherence.h"
+
+namespace hivefs {
+namespace {
+
+// __FMODE_EXEC, which the kernel adds to the flags of the opens that execve makes.
+constexpr int kExecuteFlag = 0x20;
+constexpr Duration kReadRetryInterval = 100ms;
+// Longer than a write waits for the ownership by default.
+constexpr Duration kDelayedReadTimeout = 60s;
+constexpr Duration kOutdatedAppendTimeout = 250ms;
+
+}  // namespace
+
+Status FileCoherence::PrepareCreatedNode(InodeId inode) {
+  const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
+  if (node && !node->file.handles().empty()) return Status::FromErrno(ESTALE);
+  table_.Retire(inode);
+  return {};
+}
+
+Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int flags) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node) co_return Status::FromErrno(ESTALE);
+  KernelFile& file = node->file;
+  const bool truncates = (flags & O_TRUNC) != 0;
+  const bool is_executable = (flags & kExecuteFlag) != 0;
+  // It counts as a reader from now on, so that a direct write drops the pages that it replaces.
+  file.SetHandle(reply.handle.value, {});
+  open_nodes_.emplace(id, node);
+  bool is_updated = true;
+  if (truncates) {
+    RecordTruncation(*node, HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).size);
+    file.RecordTruncatingOpen(reply.handle.value);
+  } else {
+    do {
+      is_updated = co_await updater_.Update(node);
+    } while (is_executable && is_updated && !file.HasCurrentPages());
+  }
+  if (IsRetired(*node) || (is_executable && !is_updated)) co_return Status::FromErrno(ESTALE);
+  reply.direct_io |= !is_updated;
+  file.SetHandle(reply.handle.value,
+                 {.is_readable = (flags & O_ACCMODE) != O_WRONLY,
+                  .is_writable = (flags & O_ACCMODE) != O_RDONLY,
+                  .is_direct = reply.direct_io,
+                  .is_executable = is_executable,
+                  .truncation_epoch = file.handles().at(reply.handle.value).truncation_epoch});
+  updater_.RunActions(node);
+  co_return Status();
+}
+
+void FileCoherence::RemoveHandle(const Call& call) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node) return;
+  node->file.RemoveHandle(call.handle.value);
+  if (node->file.handles().empty()) open_nodes_.erase(call.node);
+  updater_.readers().RemoveHandle(call.handle);
+  updater_.RunActions(node);
+}
+
+Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node || !call.handle) co_return Status::FromErrno(EBADF);
+  KernelFile& file = node->file;
+  uint64_t reply_end = range.end;
+  file.pages().BeginRead(range);
+  const absl::Cleanup end_read = [&] { file.pages().EndRead(range, reply_end); };
+  const TimePoint start_time = GetTime();
+  for (std::optional<uint64_t> ticket;;) {
+    const uint64_t raced_write_count = node->raced_write_count;
+    BufferList data =
+        HIVEFS_CO_TRY(co_await filesystem_.Read(call.handle, range.begin, range.end - range.begin));
+    if (raced_write_count != node->raced_write_count) continue;
+    const uint64_t data_end = range.begin + GetTotalSize(data);
+    if (file.MayReplyToRead(range, data_end)) {
+      reply_end = data_end;
+      if (data_end < range.end && range == GetPageRange(range.begin)) {
+        updater_.readers().Add(call.node, call.handle, call.thread_id);
+        // The thread that lowered the size may still be dropping pages.
+        if (ticket || file.MayBeTruncatingPages()) node->forced_drop_time = GetTime();
+      }
+      co_return data;
+    }
+    const Duration delay = GetTime() - start_time;
+    const bool is_refused =
+        ticket && file.IsRefused(*ticket) && (node->is_unreachable || delay >= kRefusedSizeTimeout);
+    if (is_refused || delay >= kDelayedReadTimeout) co_return Status::FromErrno(ESTALE);
+    if (!ticket || !(file.IsUpdateRequested() || file.IsCurrent())) {
+      ticket = file.RequestUpdate();
+      updater_.RunActions(node);
+    }
+    co_await AwaitFor(kReadRetryInterval, node->changed.Wait());
+  }
+}
+
+Task<Status> FileCoherence::SetLock(Call call, Caller caller, FileLock lock, bool wait) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  const bool is_unlock = lock.type == LockType::kUnlock;
+  if (!node || (IsRetired(*node) && !is_unlock)) co_return Status::FromErrno(ESTALE);
+  KernelFile& file = node->file;
+  node->ConfirmCaller(call.thread_id);
+  // Stores to a mapping acquire no ownership, so nothing else would write them back before the next
+  // holder's changes.
+  if (lock.type != LockType::kExclusive && node->has_exclusive_lock) {
+    const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
+    if (!is_owned && file.HasHandle(&KernelFile::Handle::WritesPages)) {
+      co_await updater_.DropPages(node, kWholeFile);
+    }
+  }
+  HIVEFS_CO_TRY(co_await filesystem_.SetLock(std::move(caller), call.handle, lock, wait));
+  node->has_exclusive_lock |= lock.type == LockType::kExclusive;
+  node->has_exclusive_lock &= HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).has_locks;
+  if (is_unlock) co_return Status();
+  if (!co_await updater_.Update(node)) co_await updater_.UpdatePages(node);
+  // Otherwise the holder's write at an old size would look like a misplaced append.
+  const TimePoint deadline = GetTime() + kOutdatedAppendTimeout;
+  while (file.HasOutdatedSizes() && !file.HasLockFailed() && GetTime() < deadline) {
+    co_await AwaitUntil(deadline, node->changed.Wait());
+  }
+  co_return Status();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,197 @@
+#include <fcntl.h>
+
+#include "async/wait.h"
+#include "fuse/coherence/file_coherence.h"
+
+namespace hivefs {
+namespace {
+
+// The kernel accepts no lower size during a cached write beyond its size.
+constexpr Duration kAppendCorrectionTimeout = 100ms;
+// Shorter than the time after which the dispatcher can cancel a request.
+constexpr Duration kThrottledWriteDelay = 150ms;
+
+using Handle = KernelFile::Handle;
+
+}  // namespace
+
+struct FileCoherence::WriteCall {
+  enum class Path : uint8_t {
+    kCached,        // The kernel has copied the bytes into its pages.
+    kDirectHandle,  // Not every kernel drops the pages that the write replaces.
+    kDirectFlag,    // O_DIRECT. It may be asynchronous, and then does not hold the inode lock.
+    kWriteback,     // Pages of a mapping.
+  };
+
+  FileNodePointer node;
+  pid_t thread_id = 0;
+  FileRange range;  // At the kernel's offset.
+  bool has_append_mode = false;
+  Path path = Path::kCached;
+  bool is_append = false;
+  bool may_be_misplaced = false;
+};
+
+bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  return node && node->file.HasOutdatedSizes();
+}
+
+Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
+                                  std::function<Task<Status>()> prepare) {
+  using enum WriteCall::Path;
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node || !node->file.handles().contains(call.handle.value))
+    co_return Status::FromErrno(EBADF);
+  KernelFile& file = node->file;
+  WriteCall write{
+      node, call.thread_id, {offset, offset + data.size()}, (flags.open_flags & O_APPEND) != 0};
+  const bool has_direct_handle = file.handles().at(call.handle.value).is_direct;
+  if (has_direct_handle) write.path = kDirectHandle;
+  if ((flags.open_flags & O_DIRECT) != 0) write.path = kDirectFlag;
+  if (flags.is_writeback) write.path = kWriteback;
+
+  if (write.path == kCached || write.path == kDirectHandle) file.ConfirmAssignment();
+  std::optional<LockedRequest> locked_request;
+  if (write.path == kDirectHandle) locked_request.emplace(file);
+  if (write.path == kCached) ++node->cached_write_count;
+  const absl::Cleanup end_write = [&] {
+    if (write.path != kCached) return;
+    --node->cached_write_count;
+    node->cached_write_time = GetTime();
+    file.pages().ResetWriteRace();
+  };
+  std::optional<TaskScope> scope;
+  if (write.path == kCached) {
+    // Readers must not see the bytes while the write waits, because it may be refused or cancelled.
+    const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
+    scope.emplace().Spawn([&, is_owned]() -> Task<> {
+      if (is_owned) co_await SleepFor(kThrottledWriteDelay);
+      std::ignore = updater_.StartDrop(node, {write.range});
+    });
+  } else if (has_direct_handle && file.HasHandle(&Handle::WritesPages)) {
+    // Not every kernel writes back a mapped page first. Its later writeback would undo this write.
+    co_await updater_.DropPages(node, write.range);
+  }
+
+  // Filesystem::Write must not suspend after its change, which FinishWrite records.
+  const bool is_synchronous = !flags.is_writeback && (flags.open_flags & O_DSYNC) != 0;
+  flags.open_flags &= ~O_SYNC;
+  flags.is_append = [&] { return IsAppend(write); };
+  Status status;
+  if (!flags.is_writeback) status = co_await prepare();
+  if (status.ok()) status = co_await filesystem_.Write(call.handle, offset, std::move(data), flags);
+  co_await (status.ok() ? FinishWrite(write) : FinishRefusedWrite(write));
+  if (!status.ok() || !is_synchronous) co_return status;
+  const Status sync_status = co_await filesystem_.Sync(call.handle);
+  if (!sync_status.ok()) file.RecordFailedWriteReply();
+  co_return sync_status;
+}
+
+// The host has the ownership, so the file's size is the true one. A request has neither RWF_APPEND
+// nor RWF_NOAPPEND. Without O_APPEND, a possible append at an old size fails with EINTR.
+Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
+  const KernelFile& file = write.node->file;
+  const uint64_t offset = write.range.begin;
+  if (write.path == WriteCall::Path::kWriteback) {
+    if (!file.MayWriteBackOldBytes()) co_return false;
+    co_return Status::FromErrno(ESTALE, "another host has changed the mapped file");
+  }
+  if (offset == file.size()) co_return write.is_append = write.has_append_mode;
+  const bool may_be_old_size = write.has_append_mode
+                                   ? file.HasOutdatedSizes() || file.GetKnownSize() != file.size()
+                                   : file.IsOutdatedSize(offset);
+  if (!may_be_old_size) co_return false;
+  const AppendFlag flag = co_await device_.GetNodeAccess().GetAppendFlag(write.thread_id);
+  if (write.has_append_mode) co_return write.is_append = flag != AppendFlag::kNoAppend;
+  write.may_be_misplaced = flag == AppendFlag::kMayAppend;
+  if (write.may_be_misplaced) co_return Status::FromErrno(EINTR);
+  co_return false;
+}
+
+Task<> FileCoherence::FinishWrite(WriteCall& write) {
+  using enum WriteCall::Path;
+  const FileNodePointer& node = write.node;
+  KernelFile& file = node->file;
+  const auto [offset, end] = write.range;
+  const uint64_t old_size = file.size();
+  const uint64_t old_kernel_size = file.kernel_size().min();
+  if (write.path == kWriteback) {
+    // It extends the file only if it was sent before an open with O_TRUNC.
+    if (end > old_size) file.RecordRemoteChange(end, /*is_rewritten=*/false);
+    co_return updater_.RunActions(node);
+  }
+
+  const bool is_misplaced = write.is_append && offset != old_size;
+  const FileRange range = is_misplaced ? FileRange{old_size, old_size + end - offset} : write.range;
+  if (is_misplaced) {
+    file.RecordChange(range, range.end);
+    file.AddOutdatedSizes({end, end + 1});  // The call may continue there.
+  } else {
+    file.RecordExtension(end);
+  }
+  if (write.path != kCached) {
+    co_await FinishUncachedChange(node, range, old_size);
+  } else {
+    file.pages().RecordCachedWrite();
+    // The reply raises the kernel's size, which exposes the padding of an outdated last page.
+    const bool extends = end > old_kernel_size;
+    if (is_misplaced || file.MayLackCachedWrite() || (extends && !file.HasCurrentPages())) {
+      co_await updater_.DropWrittenPages(node, write.range);
+      co_await updater_.DropPages(node, {old_kernel_size, GetPageRange(offset).begin});
+    }
+    if (extends) co_await updater_.readers().Wait(node);
+  }
+  file.RecordWriteReply(end, write.path != kCached);
+  node->unconfirmed_thread = write.path == kDirectFlag ? 0 : write.thread_id;
+  if (file.HasOutdatedSizes()) file.RequestUpdate();
+  updater_.RunActions(node);
+}
+
+Task<> FileCoherence::FinishRefusedWrite(WriteCall& write) {
+  using enum WriteCall::Path;
+  const FileNodePointer& node = write.node;
+  KernelFile& file = node->file;
+  // The kernel keeps refused bytes in clean pages. Those of a writeback are locked until the reply.
+  if (write.path == kWriteback) file.RecordChange(write.range, file.size());
+  if (write.path == kCached) co_await updater_.DropWrittenPages(node, write.range);
+  if (write.may_be_misplaced) {
+    // The error ends the call, so a repeated one takes the size that the kernel has by then.
+    const LockedRequest locked_request(file);
+    co_await AwaitFor(kAppendCorrectionTimeout, updater_.Update(node));
+    if (file.kernel_size().Equals(file.size())) file.ClearOutdatedSizes();
+  }
+  // The kernel sends the next part of an O_DIRECT write despite the error.
+  if (write.path == kDirectFlag) file.AddOutdatedSizes({write.range.end, write.range.end + 1});
+  updater_.StartUpdate(node);
+}
+
+Task<> FileCoherence::FinishRangeChange(Call call, FileRange range, bool may_extend) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node) co_return;
+  KernelFile& file = node->file;
+  file.ConfirmReplies();
+  const LockedRequest locked_request(file);
+  const uint64_t old_size = file.size();
+  if (may_extend) file.RecordExtension(range.end);
+  // Another host may have changed the file while the request synced the journal.
+  const Result<FileState> state = filesystem_.GetFileState(node->inode);
+  if (state.ok() && state->size != file.size()) file.RecordRemoteChange(state->size, false);
+  co_await FinishUncachedChange(node, range, old_size);
+  if (may_extend) file.RecordWriteReply(range.end, /*is_direct=*/false);
+  node->unconfirmed_thread = call.thread_id;
+  updater_.RunActions(node);
+}
+
+// Without a readable handle, the next open drops the outdated pages.
+Task<> FileCoherence::FinishUncachedChange(FileNodePointer node, FileRange range,
+                                           uint64_t old_size) {
+  KernelFile& file = node->file;
+  file.RecordChange(range, file.size());
+  if (!file.HasHandle(&Handle::is_readable)) co_return;
+  node->forced_drop_time = GetTime();  // Since Linux 6.6, the kernel has dropped these pages.
+  co_await updater_.UpdatePages(node);
+  if (file.size() > old_size) co_await updater_.readers().Wait(node);
+}
+
+}  // namespace hivefs

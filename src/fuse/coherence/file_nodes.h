@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+
+#include "async/notifier.h"
+#include "client/kernel/kernel_file.h"
+#include "client/kernel/node_table.h"
+
+namespace hivefs {
+
+// A regular file's node while a handle, a request or an action uses it.
+struct FileNode {
+  const KernelNodeId id;
+  const InodeId inode;
+  KernelFile file;
+  Notifier changed;
+
+  pid_t unconfirmed_thread = 0;     // The caller of the last request that held the inode lock.
+  uint32_t cached_write_count = 0;  // Unanswered.
+  TimePoint cached_write_time;
+  // Counts the writes whose pages were dropped, except for those that READ requests had locked.
+  uint64_t raced_write_count = 0;
+  TimePoint forced_drop_time;  // When a padded page may have been dropped under a read call.
+  bool has_exclusive_lock = false;
+  bool is_unreachable = false;  // For NodeAccess.
+  bool is_refreshing = false;
+
+  // `thread_id` has sent a request that is part of no write call or truncation.
+  void ConfirmCaller(pid_t thread_id) {
+    if (thread_id != 0 && thread_id == unconfirmed_thread && !file.HasLockedRequest() &&
+        cached_write_count == 0) {
+      file.ConfirmReplies();
+    }
+  }
+};
+
+// Marks a request whose caller holds the inode lock, while it exists.
+class LockedRequest {
+ public:
+  explicit LockedRequest(KernelFile& file) : file_(file) { file_.BeginLockedRequest(); }
+  LockedRequest(const LockedRequest&) = delete;
+  LockedRequest& operator=(const LockedRequest&) = delete;
+  ~LockedRequest() { file_.EndLockedRequest(); }
+
+ private:
+  KernelFile& file_;
+};
+
+using FileNodePointer = std::shared_ptr<FileNode>;
+
+// The state of each regular file that the kernel may have. Unused ones keep only a summary.
+class FileNodes {
+ public:
+  explicit FileNodes(NodeTable& table) : table_(table) {}
+
+  // For each entry of a reply. Returns true if the kernel cannot have `node` already.
+  bool Add(KernelNodeId node, uint64_t size);
+  void Forget(KernelNodeId node) { summaries_.erase(node); }
+  // Returns nullptr unless `node` is a regular file. The result must not outlive this object.
+  FileNodePointer Find(KernelNodeId node);
+
+ private:
+  void Deactivate(const FileNode& node);
+
+  NodeTable& table_;
+  absl::flat_hash_map<KernelNodeId, KernelFile::Summary> summaries_;
+  absl::flat_hash_map<KernelNodeId, std::weak_ptr<FileNode>> active_nodes_;
+};
+
+}  // namespace hivefs

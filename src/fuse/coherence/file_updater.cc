@@ -1,0 +1,229 @@
+#include "fuse/coherence/file_updater.h"
+
+#include <spdlog/spdlog.h>
+
+#include "async/wait.h"
+
+namespace hivefs {
+namespace {
+
+// After this time, a notification or a lookup is probably waiting for a page lock.
+constexpr Duration kBlockedCallDelay = 1ms;
+// A request does not tell whether its caller holds the inode lock; that of lseek(SEEK_END) does.
+constexpr Duration kInodeLockTimeout = 250ms;
+// A page that is mapped or in a pipe is never evicted.
+constexpr int kMaxEvictionCount = 8;
+constexpr int kMaxLockedPageProbeCount = 16;
+constexpr Duration kUnknownPageTimeout = 100ms;
+
+Task<> SleepBeforeAttempt(uint32_t attempt_count) {
+  if (attempt_count >= 2) co_await SleepFor(1ms * (1 << std::min(attempt_count - 2, 7U)));
+}
+
+}  // namespace
+
+void FileUpdater::RunActions(const FileNodePointer& node) {
+  if (is_stopped_) return;
+  while (const auto action = node->file.TakeAction()) tasks_.Spawn(RunAction(node, *action));
+  node->changed.NotifyAll();
+}
+
+void FileUpdater::Stop() {
+  is_stopped_ = true;
+  tasks_.CancelAll();
+}
+
+void FileUpdater::StartUpdate(const FileNodePointer& node) {
+  if (!node->file.IsCurrent()) node->file.RequestUpdate();
+  RunActions(node);
+}
+
+Task<bool> FileUpdater::Update(FileNodePointer node) {
+  KernelFile& file = node->file;
+  if (file.IsCurrent()) co_return true;
+  const uint64_t ticket = file.RequestUpdate();
+  RunActions(node);
+  while (!file.IsUpdated(ticket) && !file.IsRefused(ticket)) co_await node->changed.Wait();
+  co_return file.IsUpdated(ticket);
+}
+
+Task<> FileUpdater::UpdatePages(FileNodePointer node) {
+  if (node->file.HasCurrentPages()) co_return;
+  const uint64_t ticket = node->file.RequestUpdate();
+  RunActions(node);
+  while (!node->file.HasUpdatedPages(ticket)) co_await node->changed.Wait();
+}
+
+Task<bool> FileUpdater::WaitForLock(FileNodePointer node) {
+  RunActions(node);
+  while (!node->file.HoldsLock() && !node->file.HasLockFailed()) co_await node->changed.Wait();
+  co_return node->file.HoldsLock();
+}
+
+Future<std::optional<Attributes>> FileUpdater::GetKernelAttributes(const FileNode& node,
+                                                                   uint32_t mark_count) {
+  if (is_stopped_) return MakeReadyFuture(std::optional<Attributes>());
+  return device_.GetNodeAccess().GetAttributes(node.id, mark_count);
+}
+
+Task<> FileUpdater::RunAction(FileNodePointer node, Action action) {
+  const TimePoint start_time = GetTime();
+  std::optional<uint64_t> observed_size;
+  switch (action.kind) {
+    case Action::Kind::kRemovePages:
+      co_await RemovePages(node, action);
+      break;
+    case Action::Kind::kRaiseSize:
+      co_await RaiseSize(node, action);
+      break;
+    case Action::Kind::kDropLastPage:
+      co_await DropPages(node, GetPaddingRange(action.size));
+      break;
+    case Action::Kind::kProbeSize:
+    case Action::Kind::kLowerSize:
+      observed_size = co_await ProbeSize(node, action);
+      break;
+    case Action::Kind::kLockInode:
+      co_await LockInode(node);
+      break;
+  }
+  KernelFile& file = node->file;
+  file.CompleteAction(action, observed_size);
+  spdlog::trace("node {}: action {} took {} us; size {}, in the kernel {} to {}", node->id,
+                static_cast<int>(action.kind), (GetTime() - start_time) / 1us, file.size(),
+                file.kernel_size().min(), file.kernel_size().max());
+  RunActions(node);
+}
+
+Future<int> FileUpdater::InvalidatePages(const FileNode& node,
+                                         const std::vector<FileRange>& ranges) {
+  std::vector<FuseNotification> notifications;
+  notifications.reserve(ranges.size());
+  for (const auto [begin, end] : ranges) {
+    notifications.push_back(EncodePageInvalidation(node.id.value, begin, end - begin));
+  }
+  if (notifications.empty()) return MakeReadyFuture(0);
+  return device_.SendNotifications(std::move(notifications));
+}
+
+Future<> FileUpdater::StartDrop(const FileNodePointer& node, std::vector<FileRange> ranges) {
+  const Promise<> finished;
+  if (is_stopped_) return finished.GetFuture();
+  tasks_.Spawn([this, node, finished, ranges = std::move(ranges)]() -> Task<> {
+    node->file.pages().BeginDrop();
+    co_await InvalidatePages(*node, ranges);
+    node->file.pages().EndDrop();
+    node->forced_drop_time = GetTime();
+    finished.SetValue();
+  });
+  return finished.GetFuture();
+}
+
+// A notification stops at the first locked page, whose READ request may be waiting for the caller.
+Task<> FileUpdater::DropPages(FileNodePointer node, FileRange range) {
+  const KernelPages& pages = node->file.pages();
+  std::vector<FileRange> remaining = pages.ExcludeReads({range});
+  while (!remaining.empty()) {
+    const Future<> drop = StartDrop(node, remaining);
+    for (const std::vector<FileRange> requested = remaining; remaining == requested;) {
+      if (co_await AwaitFor(kBlockedCallDelay, drop)) co_return;
+      remaining = pages.ExcludeReads(remaining);
+    }
+  }
+}
+
+// The write keeps its last page locked if it covers only a part of it, and that is not up to date.
+Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
+  ++node->raced_write_count;
+  const FileRange last_page = GetPageRange(range.end - 1);
+  if (range.begin <= last_page.begin && range.end == last_page.end) {
+    co_return co_await DropPages(node, range);
+  }
+  co_await DropPages(node, {range.begin, last_page.begin});
+  const Promise<> finished;
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> {
+    co_await DropPages(node, last_page);
+    finished.SetValue();
+  });
+  scope.Spawn([&]() -> Task<> {
+    co_await SleepFor(kBlockedCallDelay);
+    if (!co_await WaitUntilEvicted(node, last_page, false, kMaxLockedPageProbeCount)) {
+      co_await SleepFor(kUnknownPageTimeout);
+    }
+    finished.SetValue();
+  });
+  co_await finished.GetFuture();
+}
+
+// A read call takes its pages first, and the size afterwards. One that has a padded page at its
+// drop would return the padding once the size has grown. An eviction proves that there is none.
+Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
+  std::vector<FileRange> ranges{action.range};
+  const std::optional<FileRange> page = action.padded_page;
+  bool is_evicted = false;
+  if (page) is_evicted = co_await WaitUntilEvicted(node, *page, true, kMaxEvictionCount);
+  if (is_evicted) ranges = ExcludeRange(ranges, *page);
+  co_await InvalidatePages(*node, ranges);
+  if (page && !is_evicted) node->forced_drop_time = GetTime();
+}
+
+Task<bool> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page, bool awaits_lock,
+                                         int max_attempt_count) {
+  using enum NodeAccess::PageState;
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    co_await SleepBeforeAttempt(attempt);
+    if (is_stopped_) break;
+    const auto state = co_await device_.GetNodeAccess().EvictPage(node->id, page, awaits_lock);
+    if (state != kUpToDate) co_return state == kNotUpToDate;
+  }
+  co_return false;
+}
+
+// The kernel sets the size, and then waits for the lock of the last page.
+Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
+  co_await readers_.Wait(node);
+  if (action.may_have_size) {
+    if (co_await HasSize(node, action.size)) co_return;
+  }
+  const Future<int> store =
+      device_.SendNotifications({EncodeSizeStore(node->id.value, action.size)});
+  while (!co_await AwaitFor(kBlockedCallDelay, store)) {
+    const bool may_await_request = node->cached_write_count > 0 ||
+                                   node->file.pages().IsBeingRead(GetPageRange(action.size - 1));
+    if (!may_await_request) continue;
+    if (co_await HasSize(node, action.size)) break;
+  }
+}
+
+Task<bool> FileUpdater::HasSize(FileNodePointer node, uint64_t min_size) {
+  const auto attributes = co_await GetKernelAttributes(*node);
+  co_return attributes.has_value() && attributes->size >= min_size;
+}
+
+Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Action action) {
+  co_await SleepBeforeAttempt(action.attempt_count);
+  const auto probe = GetKernelAttributes(*node, action.lookup_count);
+  auto result = co_await AwaitFor(kBlockedCallDelay, probe);
+  if (!result) {
+    node->file.AllowNextProbe(action);
+    RunActions(node);
+    result = co_await probe;
+  }
+  node->forced_drop_time = GetTime();
+  node->is_unreachable = !result->has_value();
+  co_return node->is_unreachable ? std::nullopt : std::optional((*result)->size);
+}
+
+Task<> FileUpdater::LockInode(FileNodePointer node) {
+  const Future<> call = device_.GetNodeAccess().LockNode(node->id);
+  while (!co_await AwaitFor(kInodeLockTimeout, call)) {
+    if (node->cached_write_count > 0 || GetTime() < node->cached_write_time + kInodeLockTimeout) {
+      continue;
+    }
+    node->file.RecordLockTimeout();
+    RunActions(node);
+  }
+}
+
+}  // namespace hivefs

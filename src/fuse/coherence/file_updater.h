@@ -1,0 +1,57 @@
+#pragma once
+
+#include "async/task_scope.h"
+#include "fuse/coherence/padded_page_readers.h"
+#include "fuse/fuse_device.h"
+
+namespace hivefs {
+
+// Carries out the actions of each KernelFile.
+class FileUpdater {
+ public:
+  explicit FileUpdater(FuseDevice& device) : device_(device) {}
+
+  // Call after each event of `node`.
+  void RunActions(const FileNodePointer& node);
+  // No further notification or system call starts, and no wait completes.
+  void Stop();
+  PaddedPageReaders& readers() { return readers_; }
+
+  void StartUpdate(const FileNodePointer& node);
+  // Waits until the kernel has all earlier changes. Returns false if it keeps too high a size. This
+  // may wait for the node's READ and WRITE requests.
+  Task<bool> Update(FileNodePointer node);
+  Task<> UpdatePages(FileNodePointer node);
+  // Waits for the inode lock, which ChangeLockDemand has requested. Returns false without it.
+  Task<bool> WaitForLock(FileNodePointer node);
+
+  Future<std::optional<Attributes>> GetKernelAttributes(const FileNode& node,
+                                                        uint32_t mark_count = 0);
+
+  // Starts to write back and drop the pages of `range`.
+  Future<> StartDrop(const FileNodePointer& node, std::vector<FileRange> ranges);
+  // The same, until each page has been dropped or locked by a READ request.
+  Task<> DropPages(FileNodePointer node, FileRange range);
+  // The same for the request of a cached write, which may have locked the last page.
+  Task<> DropWrittenPages(FileNodePointer node, FileRange range);
+
+ private:
+  using Action = KernelFile::Action;
+
+  Task<> RunAction(FileNodePointer node, Action action);
+  Future<int> InvalidatePages(const FileNode& node, const std::vector<FileRange>& ranges);
+  Task<> RemovePages(FileNodePointer node, Action action);
+  Task<bool> WaitUntilEvicted(FileNodePointer node, FileRange page, bool awaits_lock,
+                              int max_attempt_count);
+  Task<> RaiseSize(FileNodePointer node, Action action);
+  Task<bool> HasSize(FileNodePointer node, uint64_t min_size);
+  Task<std::optional<uint64_t>> ProbeSize(FileNodePointer node, Action action);
+  Task<> LockInode(FileNodePointer node);
+
+  FuseDevice& device_;
+  PaddedPageReaders readers_;
+  bool is_stopped_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs

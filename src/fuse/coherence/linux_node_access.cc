@@ -1,0 +1,180 @@
+#include "fuse/coherence/linux_node_access.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <filesystem>
+#include <sstream>
+#include <thread>
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxFileJobCount = 8;
+
+// Given the descriptor of a mounted connection, the kernel shares that mount's superblock.
+FileDescriptor MountConnection(int descriptor) {
+  const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+  const std::string value = std::to_string(descriptor);
+  if (fsconfig(context.get(), FSCONFIG_SET_STRING, "fd", value.c_str(), 0) != 0 ||
+      fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return {};
+  }
+  return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+}
+
+// The kernel checks no permission in the "system" namespace. The mount answers with ENODATA,
+// because a success would cause an inotify event.
+int RemoveLockXattr(int directory, const char* path) {
+  // The call has no "at" form, so this thread needs a working directory of its own.
+  if (directory != AT_FDCWD && (unshare(CLONE_FS) != 0 || fchdir(directory) != 0)) return -1;
+  lremovexattr(path, std::string(NodeAccess::kLockXattrName).c_str());
+  const int result = errno == ENODATA ? 0 : -1;
+  return directory == AT_FDCWD || chdir("/") == 0 ? result : -1;
+}
+
+NodeAccess::PageState GetPageState(const FileDescriptor& file, off_t offset) {
+  using enum NodeAccess::PageState;
+  void* address = mmap(nullptr, kKernelPageSize, PROT_NONE, MAP_PRIVATE, file.get(), offset);
+  if (address == MAP_FAILED) return kUnknown;
+  unsigned char residency = 0;
+  const int result = mincore(address, kKernelPageSize, &residency);
+  munmap(address, kKernelPageSize);
+  if (result != 0) return kUnknown;
+  return (residency & 1) != 0 ? kUpToDate : kNotUpToDate;
+}
+
+AppendFlag ReadAppendFlag(pid_t thread_id) {
+  constexpr int kMaxAttemptCount = 1000;
+  constexpr uint64_t kNoAppendBit = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+  std::string line;
+  // The thread has sent its request, but may not be asleep yet.
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const Result<std::string> contents =
+        ReadFileContents(fmt::format("/proc/{}/syscall", thread_id));
+    line = contents.ok() ? *contents : "";
+    if (!line.starts_with("running")) break;
+    std::this_thread::sleep_for(100us);
+  }
+  std::istringstream fields(line);
+  int64_t number = -1;
+  std::array<uint64_t, 6> arguments{};
+  fields >> number >> std::hex;
+  for (uint64_t& argument : arguments) fields >> argument;
+  // In a /proc of another PID namespace, `thread_id` names another thread.
+  std::error_code error;
+  if (!fields || std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) {
+    return AppendFlag::kMayAppend;
+  }
+  if (number == SYS_pwritev2) {
+    if ((arguments[5] & kNoAppendBit) != 0) return AppendFlag::kNoAppend;
+    return (arguments[5] & RWF_APPEND) != 0 ? AppendFlag::kMayAppend : AppendFlag::kNone;
+  }
+  constexpr std::array kCallsWithoutFlags{SYS_write,   SYS_writev,   SYS_pwrite64,
+                                          SYS_pwritev, SYS_sendfile, SYS_splice};
+  return std::ranges::count(kCallsWithoutFlags, number) > 0 ? AppendFlag::kNone
+                                                            : AppendFlag::kMayAppend;
+}
+
+}  // namespace
+
+void LinuxNodeAccess::Attach(std::string mount_point, int descriptor) {
+  mount_point_ = std::move(mount_point);
+  descriptor_ = descriptor;
+}
+
+bool LinuxNodeAccess::IsOwnThread(pid_t thread_id) const {
+  return tgkill(getpid(), thread_id, 0) == 0;
+}
+
+// Only this mount resolves the directory's name for this process, so a call reaches no other file.
+int LinuxNodeAccess::CallOnNode(
+    const std::string& node_name,
+    const std::function<int(int directory, const char* path)>& system_call) const {
+  const std::string path = GetDirectoryName() + "/" + node_name;
+  const int result = system_call(AT_FDCWD, (mount_point_ + "/" + path).c_str());
+  if (result >= 0) return result;
+  const FileDescriptor root = MountConnection(descriptor_);
+  return root.IsOpen() ? system_call(root.get(), path.c_str()) : -1;
+}
+
+// Without O_NONBLOCK, the open would wait for the holder of a lease.
+FileDescriptor LinuxNodeAccess::OpenNode(KernelNodeId node) const {
+  return FileDescriptor(CallOnNode(FormatNodeName(node), [](int directory, const char* path) {
+    return openat(directory, path, O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
+  }));
+}
+
+Future<std::optional<Attributes>> LinuxNodeAccess::GetAttributes(KernelNodeId node,
+                                                                 uint32_t mark_count) {
+  return threads_.Submit([this, name = FormatNodeName(node, mark_count)] {
+    struct statx status{};
+    const int result = CallOnNode(name, [&](int directory, const char* path) {
+      return statx(directory, path, AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS,
+                   &status);
+    });
+    Attributes attributes{.mode = status.stx_mode, .uid = status.stx_uid, .gid = status.stx_gid};
+    attributes.size = status.stx_size;
+    return result == 0 ? std::optional(attributes) : std::nullopt;
+  });
+}
+
+Future<> LinuxNodeAccess::LockNode(KernelNodeId node) {
+  return threads_.Submit([this, node] {
+    CallOnNode(FormatNodeName(node), RemoveLockXattr);
+    return Unit{};
+  });
+}
+
+Future<NodeAccess::PageState> LinuxNodeAccess::EvictPage(KernelNodeId node, FileRange page,
+                                                         bool awaits_lock) {
+  return threads_.Submit([this, node, awaits_lock, offset = static_cast<off_t>(page.begin)] {
+    const FileDescriptor file = OpenNode(node);
+    if (awaits_lock && GetPageState(file, offset) == PageState::kNotUpToDate) {
+      char byte = 0;
+      posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+      std::ignore = pread(file.get(), &byte, 1, offset);
+    }
+    posix_fadvise(file.get(), offset, kKernelPageSize, POSIX_FADV_DONTNEED);
+    return GetPageState(file, offset);
+  });
+}
+
+Future<AppendFlag> LinuxNodeAccess::GetAppendFlag(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return ReadAppendFlag(thread_id); });
+}
+
+bool LinuxNodeAccess::StartFileJob(KernelNodeId node, std::function<void(int descriptor)> job) {
+  if (readahead_threads_.GetWorkCount() >= kMaxFileJobCount) return false;
+  readahead_threads_.Post([this, node, job = std::move(job)] {
+    const FileDescriptor file = OpenNode(node);
+    if (file.IsOpen()) job(file.get());
+  });
+  return true;
+}
+
+bool LinuxNodeAccess::StartReadahead(KernelNodeId node, FileRange range, uint64_t step_bytes) {
+  return StartFileJob(node, [=](int descriptor) {
+    for (uint64_t offset = range.begin; offset < range.end; offset += step_bytes) {
+      readahead(descriptor, static_cast<off_t>(offset), std::min(step_bytes, range.end - offset));
+    }
+  });
+}
+
+bool LinuxNodeAccess::StartWriteback(KernelNodeId node, FileRange range) {
+  return StartFileJob(node, [=](int descriptor) {
+    sync_file_range(descriptor, static_cast<off_t>(range.begin),
+                    static_cast<off_t>(range.end - range.begin), SYNC_FILE_RANGE_WRITE);
+  });
+}
+
+}  // namespace hivefs

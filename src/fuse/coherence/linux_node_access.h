@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+
+#include "fuse/coherence/node_access.h"
+#include "io/posix_file.h"
+#include "io/thread_pool.h"
+
+namespace hivefs {
+
+// Reaches the nodes through the mount point. If that no longer leads to this filesystem, each call
+// makes a detached mount of the FUSE connection, which needs CAP_SYS_ADMIN and Linux 5.15.
+class LinuxNodeAccess final : public NodeAccess {
+ public:
+  // `descriptor` is /dev/fuse, and stays open until IsIdle.
+  void Attach(std::string mount_point, int descriptor);
+  bool IsIdle() { return threads_.GetWorkCount() + readahead_threads_.GetWorkCount() == 0; }
+
+  bool IsOwnThread(pid_t thread_id) const override;
+  Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
+  Future<> LockNode(KernelNodeId node) override;
+  Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
+  Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
+  bool StartReadahead(KernelNodeId node, FileRange range, uint64_t step_bytes) override;
+  bool StartWriteback(KernelNodeId node, FileRange range) override;
+
+ private:
+  // Calls `system_call` with the arguments of an "at" call for `node_name`. Returns its result.
+  int CallOnNode(const std::string& node_name,
+                 const std::function<int(int directory, const char* path)>& system_call) const;
+  FileDescriptor OpenNode(KernelNodeId node) const;
+  bool StartFileJob(KernelNodeId node, std::function<void(int descriptor)> job);
+
+  std::string mount_point_;
+  int descriptor_ = -1;
+  ThreadPool threads_{"fuse-access", 16, ThreadPool::StallPolicy::kAddThread};
+  ThreadPool readahead_threads_{"fuse-readahead", 2, ThreadPool::StallPolicy::kAddThread};
+};
+
+}  // namespace hivefs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "async/future.h"
+#include "client/kernel/kernel_pages.h"
+#include "client/kernel/node_table.h"
+#include "protocol/inode.h"
+
+namespace hivefs {
+
+// Which of RWF_APPEND and RWF_NOAPPEND a write call has. Its request does not say.
+enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
+
+// System calls of the mount's process on its own nodes, for effects that no notification has. Each
+// looks its node up in the directory NodeTable::kReservedNode, under the result of FormatNodeName.
+// Any of them may fail; this class itself reaches no node. Methods do not block.
+class NodeAccess {
+ public:
+  // The REMOVEXATTR request of LockNode has this name.
+  static constexpr std::string_view kLockXattrName = "system.hivefs.inode_lock";
+  static constexpr char kLoweringMark = '-';
+
+  enum class PageState : uint8_t { kUnknown, kUpToDate, kNotUpToDate };
+
+  // The name of NodeTable::kReservedNode in the root. It is too long for any other entry.
+  static const std::string& GetDirectoryName() {
+    static const std::string name(256, '.');
+    return name;
+  }
+  // A lookup with marks lowers the size. The kernel serializes the first lookups of one name.
+  static std::string FormatNodeName(KernelNodeId node, uint32_t mark_count = 0) {
+    return std::to_string(node.value).append(mark_count, kLoweringMark);
+  }
+
+  virtual ~NodeAccess() = default;
+
+  // True for the caller of a request that this class has caused.
+  virtual bool IsOwnThread(pid_t /*thread_id*/) const { return false; }
+  // Returns the size, mode and owners that the kernel has after the lookup.
+  virtual Future<std::optional<Attributes>> GetAttributes(KernelNodeId /*node*/,
+                                                          uint32_t /*mark_count*/) {
+    return MakeReadyFuture(std::optional<Attributes>());
+  }
+  // Makes the kernel send a request while it holds the inode lock.
+  virtual Future<> LockNode(KernelNodeId /*node*/) { return MakeReadyFuture(Unit{}); }
+  // Removes `page` unless it is locked, mapped, dirty or used by a call. Returns its state then.
+  // With `awaits_lock`, it first waits for a READ reply that is about to fill the page.
+  virtual Future<PageState> EvictPage(KernelNodeId /*node*/, FileRange /*page*/,
+                                      bool /*awaits_lock*/) {
+    return MakeReadyFuture(PageState::kUnknown);
+  }
+  // A hint about the caller of a WRITE request, which saves it a repeated call.
+  virtual Future<AppendFlag> GetAppendFlag(pid_t /*thread_id*/) {
+    return MakeReadyFuture(AppendFlag::kMayAppend);
+  }
+  // These return false if they do nothing. `step_bytes` is at most the kernel's readahead limit.
+  virtual bool StartReadahead(KernelNodeId /*node*/, FileRange /*range*/, uint64_t /*step_bytes*/) {
+    return false;
+  }
+  virtual bool StartWriteback(KernelNodeId /*node*/, FileRange /*range*/) { return false; }
+};
+
+}  // namespace hivefs

@@ -1,0 +1,80 @@
+#include "fuse/coherence/own_requests.h"
+
+#include <absl/strings/numbers.h>
+
+#include "protocol/shard_map.h"
+
+namespace hivefs {
+namespace {
+
+// A directory of its own keeps the events of these calls from inotify watchers of the root.
+AttributeReply GetDirectoryAttributes(FuseRequest& request) {
+  const Caller caller = request.GetCaller();
+  Attributes attributes{.mode = S_IFDIR | S_IXUSR, .uid = caller.uid, .gid = caller.gid};
+  attributes.link_count = 2;
+  return {InodeId{NodeTable::kReservedNode.value}, attributes};
+}
+
+}  // namespace
+
+bool IsOwnRequest(const FuseRequest& request) {
+  return request.context().device.GetNodeAccess().IsOwnThread(request.thread_id());
+}
+
+bool IsOwnLookup(const FuseRequest& request, const std::string& name) {
+  const bool names_directory =
+      request.inode() == kRootInode && name == NodeAccess::GetDirectoryName();
+  return (names_directory || request.node() == NodeTable::kReservedNode) && IsOwnRequest(request);
+}
+
+// No entry may be cached, so each call causes a lookup, and other processes cannot use the names.
+Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
+  if (request.node() != NodeTable::kReservedNode) {
+    co_return request.ReplyEntry(EntryReply{GetDirectoryAttributes(request)});
+  }
+  const bool lowers_size = std::erase(name, NodeAccess::kLoweringMark) > 0;
+  KernelNodeId node;
+  if (!absl::SimpleAtoi(name, &node.value)) co_return Status::FromErrno(ENOENT);
+  const NodeTable& nodes = request.filesystem().GetNodeTable();
+  const InodeId inode = nodes.GetInode(node);
+  Attributes attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(inode));
+  if (nodes.IsRetired(node)) co_return Status::FromErrno(ENOENT);
+  if (lowers_size) {
+    if (const auto size = request.context().files.GetLoweredSize(node)) {
+      attributes.size = *size;
+      const fuse_entry_param entry{
+          .ino = request.filesystem().GetNodeTable().AddLookup(inode).value,
+          .attr = ConvertToStat({inode, attributes})};
+      request.SendReply(fuse_reply_entry, &entry);
+      co_return Status();
+    }
+  }
+  co_return request.ReplyEntry(EntryReply{{inode, attributes}});
+}
+
+Task<Status> HandleOwnGetAttributes(FuseRequest& request) {
+  if (request.node() == NodeTable::kReservedNode) {
+    co_return request.ReplyAttributes(GetDirectoryAttributes(request));
+  }
+  Attributes attributes =
+      HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
+  request.context().files.PrepareAttributeReply(request.node(), attributes, /*is_entry=*/false);
+  co_return request.ReplyAttributes(AttributeReply{request.inode(), attributes});
+}
+
+// Without `noflush`, this process would wait for itself if it were killed with the file open.
+Status HandleOwnOpen(FuseRequest& request) {
+  fuse_file_info info{};
+  info.fh = kBorrowedHandleBit | request.context().page_prefetcher.FindHandle(request.node()).value;
+  info.keep_cache = 1;
+  info.noflush = 1;
+  request.SendReply(fuse_reply_open, &info);
+  return {};
+}
+
+Task<Status> HandleOwnLock(FuseRequest& request) {
+  co_await request.context().files.HoldInodeLock(request.node());
+  co_return Status::FromErrno(ENODATA);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,162 @@
+"""The kernel's pages follow other hosts' changes, and this host's uncached ones."""
+
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import os
+import subprocess
+import sys
+
+from harness.commands import run_command, wait_until
+from harness.files import MIB, generate_bytes
+from harness.posix import open_descriptor, requires_root
+from harness.threads import repeat_in_threads
+
+VISIBILITY_TIMEOUT = 10
+IN_ALL_EVENTS = 0xFFF
+
+PROGRAM_SOURCE = """
+#include <stdio.h>
+static const char table[1 << 25] = {[1 << 24] = VERSION};
+int main(int argc, char** argv) {
+  printf("code %d\\n", VERSION);
+  fflush(stdout);
+  getchar();
+  printf("data %d\\n", table[argc << 24]);
+}
+"""
+
+
+def overwrite_file(path, content):
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        assert os.write(descriptor, content) == len(content)
+
+
+def test_host_reads_its_own_write_after_readers_refilled_the_pages(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    overwrite_file(path, b"x" * MIB)
+    script = "import sys\nwhile True: open(sys.argv[1], 'rb', buffering=0).read(1 << 20)"
+    with contextlib.ExitStack() as stack:
+        for _ in range(3):
+            reader = stack.enter_context(subprocess.Popen([sys.executable, "-c", script, path]))
+            stack.callback(reader.kill)
+        for index in range(600):
+            overwrite_file(remote_path, bytes([1 + index % 100]) * MIB)
+            overwrite_file(path, bytes([101 + index % 100]) * MIB)
+            assert path.read_bytes().count(101 + index % 100) == MIB
+
+
+def test_descriptor_and_mapping_follow_a_remote_overwrite(mounts):
+    for name in ("read", "mapped"):
+        (mounts[0] / name).write_bytes(b"frame 1")
+    with (
+        open_descriptor(mounts[1] / "read", os.O_RDONLY) as descriptor,
+        open_descriptor(mounts[1] / "mapped", os.O_RDONLY) as mapped_descriptor,
+        mmap.mmap(mapped_descriptor, 7, prot=mmap.PROT_READ) as mapping,
+    ):
+        assert os.pread(descriptor, 7, 0) == mapping[:] == b"frame 1"
+        for name in ("read", "mapped"):
+            overwrite_file(mounts[0] / name, b"frame 2")
+        wait_until(
+            lambda: os.pread(descriptor, 7, 0) == mapping[:] == b"frame 2",
+            timeout=VISIBILITY_TIMEOUT,
+        )
+
+
+def test_running_program_keeps_its_version_after_a_remote_overwrite(mounts, tmp_path):
+    for version in ("1", "2"):
+        command = ["cc", f"-DVERSION={version}", "-x", "c", "-o", tmp_path / version, "-"]
+        subprocess.run(command, input=PROGRAM_SOURCE.encode(), check=True)
+    remote_path, path = (mount / "program" for mount in mounts)
+    run_command("cp", tmp_path / "1", remote_path)
+    with subprocess.Popen([path], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"code 1\n"
+        run_command("cp", tmp_path / "2", remote_path)
+        assert subprocess.check_output([path], input=b"") == b"code 2\ndata 2\n"
+        assert path.stat().st_ino == remote_path.stat().st_ino
+        assert process.communicate()[0] == b"data 1\n"
+    assert path.read_bytes() == (tmp_path / "2").read_bytes()
+
+
+@requires_root
+def test_bind_mount_follows_truncations_after_the_mount_point_is_gone(mounts, tmp_path):
+    bind_path = tmp_path / "bind"
+    bind_path.mkdir()
+    run_command("mount", "--bind", "--make-private", mounts[1], bind_path)
+    run_command("umount", "-i", mounts[1])
+    for size in (5000, 4096, 1):
+        (mounts[0] / "file").write_bytes(b"a" * 20000)
+        with open(bind_path / "file", "a+b", buffering=0) as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            assert os.pread(file.fileno(), MIB, 0) == b"a" * 20000
+            fcntl.flock(file, fcntl.LOCK_UN)
+            (mounts[0] / "file").write_bytes(b"b" * size)
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.write(b"c")
+            assert os.pread(file.fileno(), 8000, 0) == b"b" * size + b"c"
+            assert file.tell() == size + 1
+    run_command("umount", "-i", bind_path)
+
+
+def test_outdated_mapped_page_does_not_overwrite_a_remote_write(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    path.write_bytes(b"0000")
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        fcntl.flock(file, fcntl.LOCK_UN)
+        overwrite_file(remote_path, b"1")
+        assert path.read_bytes() == mapping[:] == b"1000"
+        overwrite_file(remote_path, b"2")
+        mapping[3:] = b"m"
+        try:
+            mapping.flush()
+            expected = b"200m"
+        except OSError:
+            expected = b"2000"
+    assert [path.read_bytes(), remote_path.read_bytes()] == [expected] * 2
+
+
+def test_stores_under_a_lock_reach_the_next_holder(mounts):
+    (mounts[0] / "counter").write_bytes(b"\0")
+    with contextlib.ExitStack() as stack:
+        holders = []
+        for mount in mounts:
+            file = stack.enter_context(open(mount / "counter", "r+b"))
+            holders.append((file, stack.enter_context(mmap.mmap(file.fileno(), 0))))
+            fcntl.flock(file, fcntl.LOCK_SH)
+            fcntl.flock(file, fcntl.LOCK_UN)
+        for file, mapping in holders * 20:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            mapping[0] += 1
+            fcntl.flock(file, fcntl.LOCK_UN)
+    assert (mounts[0] / "counter").read_bytes() == bytes([40])
+
+
+def test_prefetching_is_invisible_to_inotify_watchers_of_the_root(mounts):
+    content = generate_bytes(48 * MIB)
+    (mounts[0] / "file").write_bytes(content)
+    libc = ctypes.CDLL(None)
+    with open(libc.inotify_init1(os.O_NONBLOCK), "rb", buffering=0) as watcher:
+        assert libc.inotify_add_watch(watcher.fileno(), bytes(mounts[1]), IN_ALL_EVENTS) > 0
+        is_equal = (mounts[1] / "file").read_bytes() == content
+        names = set()
+        # inotify(7) calls this size sufficient for any event.
+        while events := watcher.read(16 + 256):
+            while events:
+                end = 16 + int.from_bytes(events[12:16], sys.byteorder)
+                names.add(events[16:end].rstrip(b"\0"))
+                events = events[end:]
+    assert is_equal and names - {b""} == {b"file"}
+
+
+def test_reads_see_no_zeros_while_a_thread_truncates_through_their_descriptor(mounts):
+    with open_descriptor(mounts[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+
+        def check_content():
+            assert os.pread(descriptor, 8192, 0).find(0) == -1
+
+        with repeat_in_threads(check_content, 3):
+            for _ in range(1500):
+                os.pwrite(descriptor, b"x" * 8192, 0)
+                os.ftruncate(descriptor, 100)
