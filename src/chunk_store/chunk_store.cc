@@ -30,17 +30,25 @@ class ChunkStoreImpl final : public ChunkStore {
  public:
   ChunkStoreImpl(Environment& environment, KeyValueStore& store, ShardRouter& router,
                  ChunkStoreOptions options)
-      : node_(environment, router, std::move(options)), compactor_(node_, store, registry_) {}
+      : node_(environment, router, std::move(options)),
+        compactor_(node_, store, registry_, verifier_) {}
 
   Task<Status> Start(KeyValueStore& store) {
     HIVEFS_CO_TRY(co_await node_.runs.GetDisk().CreateDirectories(node_.runs.GetPath()));
     ContainerTable& containers = node_.containers;
     std::vector<Task<Status>> recoveries;
     recoveries.reserve(containers.GetDiskCount());
+    const bool has_log_entries = store.Scan("", "\xff")->IsValid();
+    const auto recover_disk = [&](size_t index) -> Task<Status> {
+      const auto error = node_.options.directory_errors.find(index);
+      if (error != node_.options.directory_errors.end()) co_return error->second;
+      co_return co_await RecoverContainers(containers, index, store, registry_, has_log_entries);
+    };
     for (size_t index = 0; index < containers.GetDiskCount(); ++index) {
-      recoveries.push_back(RecoverContainers(containers, index, store, registry_));
+      recoveries.push_back(recover_disk(index));
     }
     const std::vector<Status> statuses = co_await AwaitAll(std::move(recoveries));
+    verifier_.AddRecoveredContainers();
     const bool has_working_disk = std::ranges::any_of(statuses, &Status::ok);
     for (size_t index = 0; index < statuses.size(); ++index) {
       if (statuses[index].ok()) {
@@ -65,6 +73,7 @@ class ChunkStoreImpl final : public ChunkStore {
 
   void StartCompaction() override {
     registry_.ForgetUnopenedShards();
+    scope_.Spawn(verifier_.FetchRequiredEpoch());
     handlers_.push_back(node_.router.GetEndpoint().Serve<SettleChunksRequest>(
         ShardId{}, [this](const Identity& /*caller*/, SettleChunksRequest request) {
           return Settle(request.scrubs);
@@ -79,6 +88,8 @@ class ChunkStoreImpl final : public ChunkStore {
       }
     });
   }
+
+  void ConfirmPlacement() override { verifier_.ConfirmPlacement(); }
 
   void ForgetShard(ShardId shard) override {
     registry_.ForgetShard(shard, node_.containers);
@@ -122,7 +133,7 @@ class ChunkStoreImpl final : public ChunkStore {
       co_await shard.Settle(scrubs);
       co_return Unit{};
     });
-    co_await compactor_.RunPass(true);
+    co_await compactor_.RunPass(/*is_urgent=*/true, /*verifies_all=*/scrubs);
     for (const ShardId id : registry_.ListShards()) {  // In turn, since a merge needs disk space.
       co_await registry_.RunOnShard(id, [](ChunkShard& shard) -> Task<Unit> {
         co_await shard.GetContext().table.CompactTable(shard.GetStatistics().chunk_count);
@@ -163,6 +174,7 @@ class ChunkStoreImpl final : public ChunkStore {
 
   ChunkNodeContext node_;
   ChunkShardRegistry registry_;
+  ContainerVerifier verifier_{node_, registry_};
   ContainerCompactor compactor_;
   std::vector<std::unique_ptr<HandlerRegistration>> handlers_;
   TaskScope compaction_scope_;

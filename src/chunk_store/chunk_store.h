@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -14,9 +15,10 @@ namespace hivefs {
 struct ChunkStoreOptions {
   NodeId node;
   std::vector<std::string>
-      directories;              // One for each disk, for containers only. Created if absent.
-  std::string index_directory;  // For the runs of the chunk tables. Created if absent.
-  std::string spill_directory;  // For SpillFile. It must exist.
+      directories;  // One for each disk, for containers only. Created if absent.
+  std::map<size_t, Status> directory_errors;  // By index: the disks that start as failed.
+  std::string index_directory;               // For the runs of the chunk tables. Created if absent.
+  std::string spill_directory;               // For SpillFile. It must exist.
   uint64_t index_memory_bytes = 192 * kMiB;  // Memtables and entry caches.
   uint64_t memory_bytes = 384 * kMiB;        // Upload credits, repair buffers and caches.
   uint64_t capacity_bytes = 0;               // Limits the containers; 0 leaves that to the disks.
@@ -38,9 +40,11 @@ class ChunkStore {
 
   // The StateMachineFactory of a chunk shard. Call it on the replica's loop.
   virtual std::unique_ptr<StateMachine> CreateShard(Replica& replica) = 0;
-  // Call it once, after opening every chunk shard that has stored state on this node. From then on,
-  // bytes that belong to no created shard are garbage.
+  // Call it once, after opening every chunk shard that has stored state on this node.
   virtual void StartCompaction() = 0;
+  // The open shards are those of a map that the control group has confirmed. From then on, bytes
+  // that belong to no created shard are garbage.
+  virtual void ConfirmPlacement() = 0;
   // Call it after RaftHost::RemoveGroup. The shard's bytes become garbage.
   virtual void ForgetShard(ShardId shard) = 0;
 

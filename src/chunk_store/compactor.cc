@@ -95,7 +95,7 @@ Task<> ContainerCompactor::CheckpointContainers() {
   }
 }
 
-Task<> ContainerCompactor::RunPass(bool is_urgent) {
+Task<> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   urgent_pass_count_ += is_urgent ? 1 : 0;
   const absl::Cleanup end_urgency = [&] { urgent_pass_count_ -= is_urgent ? 1 : 0; };
   const Semaphore::Permit lock = co_await mutex_.Acquire();
@@ -112,9 +112,17 @@ Task<> ContainerCompactor::RunPass(bool is_urgent) {
       node_.background_writers.SealContainer(container.id);
     }
   }
+  std::vector<ContainerSummary> unverified = node_.containers.ListContainers();
+  std::erase_if(unverified, [&](const ContainerSummary& container) {
+    return container.is_pinned || verifier_.IsVerified(container.id) ||
+           (!verifies_all && !IsDue(container, max_live_fraction));
+  });
+  if (!unverified.empty()) co_await VerifyContainers(std::move(unverified), is_urgent);
+
   std::vector<ContainerSummary> due = node_.containers.ListContainers();
   std::erase_if(due, [&](const ContainerSummary& container) {
-    return container.is_pinned || !IsDue(container, max_live_fraction);
+    return container.is_pinned || !verifier_.IsVerified(container.id) ||
+           !IsDue(container, max_live_fraction);
   });
   if (!is_urgent && !is_nearly_full) co_await DeferUntilNextSweep(due);
   std::ranges::sort(due, {}, [](const ContainerSummary& container) {
@@ -144,6 +152,19 @@ bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_liv
   const auto retry = retry_times_.find(container.id);
   return (retry == retry_times_.end() || retry->second <= GetTime()) &&
          node_.containers.IsAvailable(container.id);
+}
+
+Task<> ContainerCompactor::VerifyContainers(std::vector<ContainerSummary> containers,
+                                            bool is_urgent) {
+  auto query = is_urgent ? verifier_.WaitForEvidence() : verifier_.GetEvidence();
+  const ContainerVerifier::Evidence evidence = co_await query;
+  for (const ContainerSummary& container : containers) {
+    const Status status = co_await verifier_.VerifyContainer(container.id, evidence);
+    if (status.ok()) continue;
+    spdlog::warn("keeping container {}, which may hold needed chunks: {}",
+                 GetContainerFileName(container.id), status.message());
+    retry_times_[container.id] = GetTime() + kCompactionRetryInterval;
+  }
 }
 
 // Chunks that were written together tend to be deleted together, so the rest of a container that
@@ -206,8 +227,9 @@ Task<> ContainerCompactor::MoveRecords(ContainerId container,
 Task<> ContainerCompactor::RemoveEmptyContainers() {
   ContainerTable& table = node_.containers;
   std::vector<ContainerSummary> containers = table.ListContainers();
-  std::erase_if(containers, [&table](const ContainerSummary& container) {
-    return container.is_pinned || container.live_bytes != 0 || !table.IsAvailable(container.id);
+  std::erase_if(containers, [&](const ContainerSummary& container) {
+    return container.is_pinned || container.live_bytes != 0 || !table.IsAvailable(container.id) ||
+           !verifier_.IsVerified(container.id);
   });
   // After a crash, no location and no entry that is applied again may need these containers.
   if (containers.empty() || !co_await FlushShardWrites()) co_return;

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "async/semaphore.h"
-#include "chunk_store/shard_registry.h"
+#include "chunk_store/container_verifier.h"
 
 namespace hivefs {
 
@@ -13,22 +13,25 @@ namespace hivefs {
 // removes the empty ones. It runs on the main loop.
 class ContainerCompactor {
  public:
-  ContainerCompactor(ChunkNodeContext& node, KeyValueStore& store, ChunkShardRegistry& registry)
+  ContainerCompactor(ChunkNodeContext& node, KeyValueStore& store, ChunkShardRegistry& registry,
+                     ContainerVerifier& verifier)
       : node_(node),
         store_(store),
         registry_(registry),
+        verifier_(verifier),
         limiter_(node.options.compaction_bytes_per_second) {}
 
   // Bounds what a restart must scan.
   Task<> CheckpointContainers();
   // Passes run one at a time. An urgent one has no rate limit and a lower garbage threshold, and
-  // includes the open containers.
-  Task<> RunPass(bool is_urgent);
+  // includes the open containers. `verifies_all` also verifies the containers that are not due.
+  Task<> RunPass(bool is_urgent, bool verifies_all = false);
   // Makes the earlier writes of all shards durable. False if that fails or a shard is not open.
   Task<bool> FlushShardWrites();
 
  private:
   bool IsDue(const ContainerSummary& container, double max_live_fraction) const;
+  Task<> VerifyContainers(std::vector<ContainerSummary> containers, bool is_urgent);
   Task<> DeferUntilNextSweep(std::vector<ContainerSummary>& due);
   Task<> EvacuateContainer(ContainerId container);
   Task<> MoveRecords(ContainerId container, std::span<const ScannedRecord> records);
@@ -39,6 +42,7 @@ class ContainerCompactor {
   ChunkNodeContext& node_;
   KeyValueStore& store_;
   ChunkShardRegistry& registry_;
+  ContainerVerifier& verifier_;
   BackgroundRateLimiter limiter_;
   Semaphore mutex_{1};
   int urgent_pass_count_ = 0;

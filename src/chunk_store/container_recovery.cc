@@ -9,13 +9,19 @@ namespace {
 
 constexpr uint64_t kConcurrentRecoveryCount = 16;
 
-Task<Status> StageRecords(ContainerTable& table, ContainerId id, ContainerPin pin,
-                          ChunkShardRegistry& registry, Semaphore& slots) {
+Task<Status> RecoverContainer(ContainerTable& table, ContainerId id, ContainerPin pin,
+                              ChunkShardRegistry& registry, Semaphore& slots,
+                              bool has_log_entries) {
   const Semaphore::Permit slot = co_await slots.Acquire();
   const std::shared_ptr<File> file =
       HIVEFS_CO_TRY(co_await table.GetDisk().OpenFile(table.GetPath(id), {.direct = true}));
   // A killed process leaves groups that are readable but not yet durable.
   HIVEFS_CO_TRY(co_await file->Sync());
+  if (!has_log_entries) {
+    const uint64_t size = HIVEFS_CO_TRY(co_await file->GetSize());
+    table.GrowContainer(id, size, false);
+    co_return Status();
+  }
   const Result<ContainerContents> contents = co_await ScanContainer(file, id);
   if (!contents.ok()) co_return contents.status().WithContext(table.GetPath(id));
   table.GrowContainer(id, contents->size, false);
@@ -45,7 +51,7 @@ Task<Status> StageRecords(ContainerTable& table, ContainerId id, ContainerPin pi
 std::string MakeContainerCheckpointKey(ContainerId container) { return MakeKey('C', container); }
 
 Task<Status> RecoverContainers(ContainerTable& table, size_t disk_index, KeyValueStore& store,
-                               ChunkShardRegistry& registry) {
+                               ChunkShardRegistry& registry, bool has_log_entries) {
   Disk& disk = table.GetDisk();
   const std::string& directory = table.GetDirectory(disk_index);
   HIVEFS_CO_TRY(co_await disk.CreateDirectories(directory));
@@ -67,7 +73,8 @@ Task<Status> RecoverContainers(ContainerTable& table, size_t disk_index, KeyValu
       table.GrowContainer(*id, *Decode<uint64_t>(*size), false);
       table.MarkCheckpointed(*id);
     } else {
-      scans.push_back(StageRecords(table, *id, std::move(pin), registry, slots));
+      scans.push_back(
+          RecoverContainer(table, *id, std::move(pin), registry, slots, has_log_entries));
     }
   }
   co_return co_await AwaitAllOk(std::move(scans));

@@ -14,7 +14,8 @@ namespace hivefs {
 std::string MakeContainerCheckpointKey(ContainerId container);
 
 // Adds the containers of one disk to `table`, and stages the records of those with no checkpoint.
+// Without `has_log_entries`, as with a new store, no entry can need them, and none are staged.
 Task<Status> RecoverContainers(ContainerTable& table, size_t disk_index, KeyValueStore& store,
-                               ChunkShardRegistry& registry);
+                               ChunkShardRegistry& registry, bool has_log_entries = true);
 
 }  // namespace hivefs

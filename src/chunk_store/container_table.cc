@@ -177,7 +177,7 @@ bool ContainerTable::IsAvailable(ContainerId id) const {
 
 std::vector<ContainerSummary> ContainerTable::ListContainers() const {
   // A location is counted before its pin is released, and counting needs the mutex. So the
-  // live_bytes of an unpinned container can only fall.
+  // live_bytes of an unpinned container can only fall, once it is verified.
   const std::lock_guard lock(mutex_);
   std::vector<ContainerSummary> summaries;
   summaries.reserve(containers_.size());

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "cli/http_server.h"
@@ -12,11 +13,34 @@
 #include "config/machine.h"
 #include "io/credentials.h"
 #include "io/posix_file.h"
+#include "io/tcp_socket.h"
 #include "node/node.h"
 #include "node/node_files.h"
 
 namespace hivefs {
 namespace {
+
+// Returns the root of the filesystem on which `directory` is, or would be created.
+std::string FindMountPoint(const std::string& directory) {
+  std::error_code error;
+  std::filesystem::path prefix;
+  std::string mount_point;
+  std::optional<dev_t> device;
+  for (const auto& component : std::filesystem::weakly_canonical(directory, error)) {
+    prefix /= component;
+    struct stat attributes{};
+    if (stat(prefix.c_str(), &attributes) != 0) break;
+    if (std::exchange(device, attributes.st_dev) != attributes.st_dev) mount_point = prefix;
+  }
+  return mount_point;
+}
+
+// Keeps the process id, so it needs no service manager. Returns only on failure.
+void RestartProcess(const std::string& config_path) {
+  std::error_code error;
+  const std::string program = std::filesystem::read_symlink("/proc/self/exe", error);
+  execl(program.c_str(), program.c_str(), "node", "run", "--config", config_path.c_str(), nullptr);
+}
 
 Result<NodeOptions> CreateNodeOptions(const Config& config) {
   if (!config.node) {
@@ -38,6 +62,13 @@ Result<NodeOptions> CreateNodeOptions(const Config& config) {
                       .repair_bytes_per_second = node.repair_bytes_per_second,
                       .compaction_bytes_per_second = node.compaction_bytes_per_second,
                       .scrub_period = node.scrub_period};
+  for (const std::string& directory : node.data_directories) {
+    options.mount_points[directory] = FindMountPoint(directory);
+  }
+  const char* state_directory = secure_getenv("STATE_DIRECTORY");  // Set by systemd.
+  options.state_directory = state_directory != nullptr
+                                ? state_directory
+                                : std::filesystem::absolute(config.path).parent_path();
   if (node.gc_interval) options.control.gc_interval = *node.gc_interval;
   if (node.dead_node_timeout) options.control.dead_node_timeout = *node.dead_node_timeout;
   return options;
@@ -58,6 +89,10 @@ Result<NodeInfo> IdentifyNode(const Config& config, const NodeOptions& options) 
 Task<Status> ServeUntilStopSignal(LinuxEnvironment& environment, const Config& config) {
   NodeOptions options = HIVEFS_CO_TRY(CreateNodeOptions(config));
   const NodeInfo info = HIVEFS_CO_TRY(IdentifyNode(config, options));
+  if (options.listen_address.empty()) options.listen_address = SelectListenAddress(info.address);
+  environment.SetExitHandler([&environment, options, path = config.path](const Status& error) {
+    if (PrepareStoreRebuild(environment.GetDisk(), options, error)) RestartProcess(path);
+  });
   const auto node = HIVEFS_CO_TRY(co_await Node::Start(environment, std::move(options)));
   const auto http_server = StartNodeHttpServer(config, node->GetRouter(), info);
   if (!http_server.ok()) spdlog::warn("{}; running without it", http_server.status().message());

@@ -117,7 +117,12 @@ class ThreadedEnvironment final : public LinuxEnvironment {
   void ExitWithError(const Status& error) override {
     spdlog::critical("{}", error.message());
     spdlog::default_logger()->flush();
+    if (exit_handler_) exit_handler_(error);
     std::_Exit(EXIT_FAILURE);
+  }
+
+  void SetExitHandler(std::function<void(const Status&)> handler) override {
+    exit_handler_ = std::move(handler);
   }
 
  private:
@@ -145,6 +150,7 @@ class ThreadedEnvironment final : public LinuxEnvironment {
   const std::unique_ptr<Network> network_;
   EventLoop* const previous_loop_;
   std::optional<StopSignalHandler> stop_signals_;
+  std::function<void(const Status&)> exit_handler_;
 };
 
 }  // namespace

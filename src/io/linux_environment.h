@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -42,6 +43,9 @@ class LinuxEnvironment : public Environment {
   // Completes at the next SIGTERM or SIGINT, with its number. From the first call on, these signals
   // no longer end the process. Call on the main loop.
   virtual Future<int> WaitForStopSignal() = 0;
+
+  // `handler` runs in ExitWithError, before the process ends. Set it before other loops have work.
+  virtual void SetExitHandler(std::function<void(const Status& error)> handler) = 0;
 };
 
 }  // namespace hivefs

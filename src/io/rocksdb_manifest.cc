@@ -1,5 +1,7 @@
 #include "io/rocksdb_manifest.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/key.h"
 
@@ -14,6 +16,12 @@ constexpr size_t kRecordHeaderSize = 16;
 std::string EncodeRecord(uint64_t length, std::string_view name) {
   const std::string body = MakeKey(kRecordVersion, length, name);
   return MakeKey(ComputeCrc32c(body), body);
+}
+
+bool HasTableFiles(const std::string& directory) {
+  std::error_code error;
+  return std::ranges::any_of(std::filesystem::directory_iterator(directory, error),
+                             [](const auto& entry) { return entry.path().extension() == ".sst"; });
 }
 
 }  // namespace
@@ -32,7 +40,8 @@ Status RecordManifestLength(BlockingDisk& disk, const std::filesystem::path& man
 
 Status RemoveUnsyncedManifestTail(BlockingDisk& disk, const std::string& directory) {
   const Result<std::string> current_name = ReadFileContents(directory + "/CURRENT");
-  if (current_name.status().ToErrno() == ENOENT) return {};
+  // Without CURRENT, RocksDB creates an empty store and deletes the tables.
+  if (current_name.status().ToErrno() == ENOENT && !HasTableFiles(directory)) return {};
   HIVEFS_TRY(current_name.status());
   const std::string path = directory + kRecordFileName;
   std::string record = HIVEFS_TRY(ReadFileContents(path));

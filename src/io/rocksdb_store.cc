@@ -1,5 +1,6 @@
 #include "io/rocksdb_store.h"
 
+#include <absl/functional/function_ref.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
@@ -7,6 +8,8 @@
 
 #include <algorithm>
 
+#include "io/missing_file.h"
+#include "io/rocksdb_block_loads.h"
 #include "io/rocksdb_manifest.h"
 #include "io/rocksdb_writes.h"
 #include "io/thread_pool.h"
@@ -43,6 +46,9 @@ rocksdb::Options MakeOptions(uint64_t memory_bytes) {
   options.max_log_file_size = 4 * kMiB;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
+  if (RocksDbBlockLoadCounter::kIsNeeded) {
+    options.statistics = std::make_shared<RocksDbBlockLoadCounter>();
+  }
 
   // Partitioned indexes and filters live in the cache, so memory does not grow with the store.
   rocksdb::BlockBasedTableOptions table;
@@ -63,6 +69,7 @@ Status ConvertStatus(const rocksdb::Status& status, const std::string& directory
   if (status.ok()) return {};
   const std::string message = fmt::format("key-value store {}: {}", directory, status.ToString());
   if (status.IsCorruption()) return {ErrorCode::kCorruption, message};
+  if (status.IsPathNotFound()) return {ErrorCode::kErrno, message, ENOENT};
   return {ErrorCode::kErrno, message, static_cast<uint64_t>(status.IsNoSpace() ? ENOSPC : EIO)};
 }
 
@@ -131,8 +138,9 @@ class RocksDbStore final : public KeyValueStore {
       rocksdb::CompactRangeOptions options;
       options.exclusive_manual_compaction = false;
       options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
-      return ConvertStatus(database_->CompactRange(options, nullptr, nullptr),
-                           database_->GetName());
+      const rocksdb::Status status = database_->CompactRange(options, nullptr, nullptr);
+      if (status.IsCorruption()) ExitOnError(status);
+      return ConvertStatus(status, database_->GetName());
     });
   }
 
@@ -140,28 +148,46 @@ class RocksDbStore final : public KeyValueStore {
   class Iterator final : public KeyValueIterator {
    public:
     Iterator(RocksDbStore& store, std::string_view begin, std::string_view end)
-        : store_(store), end_(end), end_slice_(end_) {
-      rocksdb::ReadOptions options;
-      // GetPrefixEnd gives an empty `end` for a range with no upper bound.
-      if (!end.empty()) options.iterate_upper_bound = &end_slice_;
-      cursor_.reset(store.database_->NewIterator(options));
-      cursor_->Seek(begin);
+        : store_(store), begin_(begin), end_(end), end_slice_(end_), cursor_(OpenCursor({})) {
+      MoveCursor([this] { cursor_->Seek(begin_); });
     }
 
-    bool IsValid() const override {
-      if (cursor_->Valid()) return true;
-      store_.ExitOnError(cursor_->status());
-      return false;
+    bool IsValid() const override { return cursor_->Valid(); }
+    void Next() override {
+      MoveCursor([this] { cursor_->Next(); });
     }
-    void Next() override { cursor_->Next(); }
     std::string_view key() const override { return cursor_->key().ToStringView(); }
     std::string_view value() const override { return cursor_->value().ToStringView(); }
 
    private:
+    std::unique_ptr<rocksdb::Iterator> OpenCursor(rocksdb::ReadOptions options) const {
+      // GetPrefixEnd gives an empty `end` for a range with no upper bound.
+      if (!end_.empty()) options.iterate_upper_bound = &end_slice_;
+      return std::unique_ptr<rocksdb::Iterator>(store_.database_->NewIterator(options));
+    }
+
+    void MoveCursor(absl::FunctionRef<void()> operation) {
+      const bool is_complete = RocksDbBlockLoadCounter::LoadsAllBlocks(operation);
+      if (!cursor_->Valid()) store_.ExitOnError(cursor_->status());
+      if (!is_complete) store_.ExitOnError(FindDroppedError());
+    }
+
+    // Only the code for range deletions drops errors, so a scan without it tells damage, for which
+    // the node discards its store, from a transient read error.
+    rocksdb::Status FindDroppedError() const {
+      rocksdb::ReadOptions options;
+      options.ignore_range_deletions = true;
+      const std::unique_ptr<rocksdb::Iterator> cursor = OpenCursor(options);
+      for (cursor->Seek(begin_); cursor->Valid();) cursor->Next();
+      return cursor->status().ok() ? rocksdb::Status::IOError("a scan failed to load a block")
+                                   : cursor->status();
+    }
+
     RocksDbStore& store_;
+    const std::string begin_;
     const std::string end_;
     const rocksdb::Slice end_slice_;
-    std::unique_ptr<rocksdb::Iterator> cursor_;
+    const std::unique_ptr<rocksdb::Iterator> cursor_;
   };
 
   void ExitOnError(const rocksdb::Status& status) {
@@ -184,14 +210,15 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(
   HIVEFS_TRY(BlockingDisk::CreateDirectories(directory));
   // RocksDB takes its own lock only after the MANIFEST has been repaired.
   auto lock = HIVEFS_TRY(disk.OpenFile(directory + "/IN-USE", {.create = true, .lock = true}));
-  HIVEFS_TRY(RemoveUnsyncedManifestTail(disk, directory));
+  HIVEFS_TRY(TreatAbsenceAsDamage(RemoveUnsyncedManifestTail(disk, directory)));
   rocksdb::Options database_options = MakeOptions(options.memory_bytes);
   if (!files) files = rocksdb::FileSystem::Default();
   const auto adapter = std::make_shared<RocksDbWriteAdapter>(files, disk);
   auto database_environment = rocksdb::NewCompositeEnv(adapter);
   database_options.env = database_environment.get();
   rocksdb::DB* database = nullptr;
-  HIVEFS_TRY(ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory));
+  HIVEFS_TRY(TreatAbsenceAsDamage(
+      ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory)));
   adapter->EnableWaitingForSpace();
   return std::make_unique<RocksDbStore>(environment, std::move(lock),
                                         std::move(database_environment),

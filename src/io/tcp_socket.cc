@@ -39,6 +39,14 @@ Result<AddressList> ResolveAddress(const std::string& address, int flags) {
   return AddressList(list, freeaddrinfo);
 }
 
+bool IsLoopbackAddress(const addrinfo& address) {
+  if (address.ai_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(address.ai_addr)->sin6_addr);
+  }
+  const in_addr host = reinterpret_cast<const sockaddr_in*>(address.ai_addr)->sin_addr;
+  return ntohl(host.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
 void SetOption(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof(value));
 }
@@ -124,6 +132,17 @@ std::string FormatSocketAddress(int socket, decltype(getsockname) get_address) {
 
 Status MakeSocketError(int error_number) {
   return {ErrorCode::kUnavailable, std::generic_category().message(error_number)};
+}
+
+std::string SelectListenAddress(const std::string& advertised_address) {
+  if (advertised_address.starts_with("localhost:") ||
+      ResolveAddress(advertised_address, AI_NUMERICHOST).ok()) {
+    return advertised_address;
+  }
+  const Result<AddressList> resolved = ResolveAddress(advertised_address, AI_PASSIVE);
+  if (!resolved.ok() || !IsLoopbackAddress(**resolved)) return advertised_address;
+  return ((*resolved)->ai_family == AF_INET6 ? "[::]" : "0.0.0.0") +
+         advertised_address.substr(advertised_address.rfind(':'));
 }
 
 Result<FileDescriptor> ListenOnTcp(const std::string& address) {

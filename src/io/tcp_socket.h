@@ -23,6 +23,10 @@ struct WatchedSocket {
 // kUnavailable, with the text of `error_number`.
 Status MakeSocketError(int error_number);
 
+// Returns where a server must listen so that other machines reach it at `advertised_address`.
+// Debian maps a machine's own name to 127.0.1.1, so a name other than localhost that resolves to a
+// loopback address selects all interfaces.
+std::string SelectListenAddress(const std::string& advertised_address);
 Result<FileDescriptor> ListenOnTcp(const std::string& address);
 // Host names are resolved on `resolver_threads`.
 Task<Result<std::unique_ptr<WatchedSocket>>> ConnectOverTcp(std::string address,

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/node_files.h"
+#include <array>
 
 namespace hivefs {
 namespace {
@@ -10,6 +10,7 @@ namespace {
 constexpr const char* kLockName = "/node.lock";
 constexpr const char* kStampName = "/node.stamp";
 constexpr const char* kShardMapName = "/pool.map";
+constexpr std::array kDataSubdirectories = {"/containers", "/store"};
 
 // Returns nullopt if the file is absent.
 Task<Result<std::optional<Buffer>>> ReadWholeFile(Disk& disk, std::string path) {
@@ -20,7 +21,7 @@ Task<Result<std::optional<Buffer>>> ReadWholeFile(Disk& disk, std::string path) 
   co_return HIVEFS_CO_TRY(co_await (*file)->Read(0, size));
 }
 
-Task<Status> ReplaceWholeFile(Disk& disk, std::string directory, const char* name,
+Task<Status> ReplaceWholeFile(Disk& disk, std::string directory, std::string name,
                               std::string content) {
   const std::string temporary_path = directory + name + ".tmp";
   const auto file = HIVEFS_CO_TRY(co_await disk.OpenFile(temporary_path, {.create = true}));
@@ -54,44 +55,129 @@ Status CheckStamp(std::string_view content, const DirectoryStamp& expected) {
   return {};
 }
 
-// Returns the lock file.
-Task<Result<std::shared_ptr<File>>> OpenDirectory(Disk& disk, std::string path,
-                                                  DirectoryStamp stamp) {
-  HIVEFS_CO_TRY(co_await disk.CreateDirectories(path));
-  auto lock_file = co_await disk.OpenFile(path + kLockName, {.create = true, .lock = true});
+}  // namespace
+
+Task<Result<DataDirectories>> DataDirectories::Open(Disk& disk, const NodeOptions& options) {
+  const size_t directory_count = options.data_directories.size();
+  HIVEFS_CHECK(directory_count > 0);
+  DataDirectories directories(disk, options);
+  co_await directories.LoadDiskRecords();
+  std::vector<uint32_t> unstamped_indexes;
+  bool has_lost_first_disk = false;
+  for (uint32_t index = 0; index < directory_count; ++index) {
+    const Result<bool> is_stamped = co_await directories.LockDirectory(index);
+    HIVEFS_CO_TRY(directories.TolerateDiskFailure(index, is_stamped.status()));
+    if (!is_stamped.ok()) continue;
+    if (*is_stamped) {
+      // The first directory is always stamped first.
+      has_lost_first_disk = !unstamped_indexes.empty() && unstamped_indexes.front() == 0;
+    } else {
+      unstamped_indexes.push_back(index);
+    }
+  }
+  if (has_lost_first_disk) HIVEFS_CO_TRY(co_await directories.SaveDiskRecord());
+  for (const uint32_t index : unstamped_indexes) {
+    const Status status = co_await ReplaceWholeFile(disk, directories.GetPath(index), kStampName,
+                                                    EncodeStampFile(directories.GetStamp(index)));
+    HIVEFS_CO_TRY(directories.TolerateDiskFailure(index, status));
+  }
+  co_return directories;
+}
+
+Task<Result<bool>> DataDirectories::LockDirectory(uint32_t index) {
+  const std::string& path = GetPath(index);
+  auto content = HIVEFS_CO_TRY(co_await ReadWholeFile(*disk_, path + kStampName));
+  if (!content) {
+    HIVEFS_CO_TRY(co_await CheckUnstampedDirectory(path));
+    HIVEFS_CO_TRY(co_await disk_->CreateDirectories(path));
+  }
+  auto lock_file = co_await disk_->OpenFile(path + kLockName, {.create = true, .lock = true});
   if (!lock_file.ok() && lock_file.status().ToErrno() == EWOULDBLOCK) {
     co_return MakeError(ErrorCode::kBusy,
                         "the data directory {} is in use by another process; stop that node first",
                         path);
   }
-  HIVEFS_CO_TRY(lock_file.status());
-  if (const auto content = HIVEFS_CO_TRY(co_await ReadWholeFile(disk, path + kStampName))) {
-    HIVEFS_CO_TRY(CheckStamp(content->view(), stamp).WithContext(path + kStampName));
-  } else {
-    HIVEFS_CO_TRY(co_await ReplaceWholeFile(disk, path, kStampName, EncodeStampFile(stamp)));
-  }
-  co_return lock_file;
+  lock_files_.push_back(HIVEFS_CO_TRY(std::move(lock_file)));
+  // Until the lock was taken, another process could stamp the directory.
+  content = HIVEFS_CO_TRY(co_await ReadWholeFile(*disk_, path + kStampName));
+  if (!content) co_return false;
+  HIVEFS_CO_TRY(CheckStamp(content->view(), GetStamp(index)).WithContext(path + kStampName));
+  co_return true;
 }
 
-}  // namespace
-
-Task<Result<DataDirectories>> DataDirectories::Open(Disk& disk, std::vector<std::string> paths,
-                                                    PoolId pool, NodeId node) {
-  HIVEFS_CHECK(!paths.empty());
-  DataDirectories directories(disk, paths.front());
-  for (uint32_t index = 0; index < paths.size(); ++index) {
-    auto lock_file = co_await OpenDirectory(disk, paths[index], {pool, node, index});
-    if (index > 0 && lock_file.status().code() == ErrorCode::kErrno) {
-      spdlog::error("starting with a failed disk: {}", lock_file.status().message());
-      continue;
-    }
-    directories.lock_files_.push_back(HIVEFS_CO_TRY(std::move(lock_file)));
+Task<Status> DataDirectories::CheckUnstampedDirectory(std::string path) const {
+  // Files that are written under an unused mount point vanish when the disk is mounted.
+  const auto recorded = record_.mount_points.find(path);
+  const auto current = options_.mount_points.find(path);
+  if (recorded != record_.mount_points.end() && current != options_.mount_points.end() &&
+      recorded->second != current->second && recorded->second.starts_with(current->second)) {
+    co_return Status::FromErrno(
+        ENODEV, fmt::format("the disk of the data directory {} is not mounted; mount it, or an "
+                            "empty replacement, at {}",
+                            path, recorded->second));
   }
-  co_return directories;
+  for (const char* name : kDataSubdirectories) {
+    const auto files = co_await disk_->ListDirectory(path + name);
+    if (files.status().ToErrno() == ENOENT) continue;
+    HIVEFS_CO_TRY(files.status());
+    if (files->empty()) continue;
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "{0}{1} has files of an unknown pool, because {0}{2} is missing; correct "
+                        "node.data_directories, or empty the directory",
+                        path, name, kStampName);
+  }
+  co_return Status();
+}
+
+Status DataDirectories::TolerateDiskFailure(size_t index, Status status) {
+  if (index == 0 || status.code() != ErrorCode::kErrno) return status;
+  errors_[index] = std::move(status);
+  return {};
+}
+
+// Nodes of several pools may share a state directory.
+std::string DataDirectories::GetRecordName() const {
+  return fmt::format("/{:016x}-{}.disks", options_.seed_map.pool.value, options_.id);
+}
+
+std::vector<std::string> DataDirectories::ListRecordDirectories() const {
+  std::vector<std::string> paths;
+  if (!options_.state_directory.empty()) paths.push_back(options_.state_directory);
+  for (size_t index = 0; index < options_.data_directories.size(); ++index) {
+    if (!errors_.contains(index)) paths.push_back(GetPath(index));
+  }
+  return paths;
+}
+
+Task<> DataDirectories::LoadDiskRecords() {
+  for (const std::string& directory : ListRecordDirectories()) {
+    const auto content = co_await ReadWholeFile(*disk_, directory + GetRecordName());
+    if (!content.ok()) continue;
+    const std::optional<Buffer>& bytes = *content;
+    if (!bytes) continue;
+    has_held_replicas_ = true;
+    Result<DiskRecord> record = DecodeDiskRecordFile(bytes->view());
+    if (record.ok()) record_.mount_points.merge(record->mount_points);
+  }
+}
+
+Task<Status> DataDirectories::SaveDiskRecord() {
+  const std::vector<std::string> directories = ListRecordDirectories();
+  for (const auto& [path, mount_point] : options_.mount_points) {
+    if (std::ranges::count(directories, path) > 0) record_.mount_points[path] = mount_point;
+  }
+  for (const std::string& directory : directories) {
+    const Status status = co_await ReplaceWholeFile(*disk_, directory, GetRecordName(),
+                                                    EncodeDiskRecordFile(record_));
+    if (directory == GetPath(0)) HIVEFS_CO_TRY(status);
+    if (!status.ok()) spdlog::warn("cannot record this node's disks: {}", status.message());
+  }
+  has_held_replicas_ = true;
+  co_return Status();
 }
 
 Task<Result<std::optional<ShardMap>>> DataDirectories::LoadShardMap() const {
-  const std::string path = first_path_ + kShardMapName;
+  const std::string path = GetPath(0) + kShardMapName;
   const std::optional<Buffer> content = HIVEFS_CO_TRY(co_await ReadWholeFile(*disk_, path));
   if (!content) co_return std::nullopt;
   Result<ShardMap> map = DecodeShardMapFile(content->view());
@@ -102,7 +188,7 @@ Task<Result<std::optional<ShardMap>>> DataDirectories::LoadShardMap() const {
 }
 
 Task<Status> DataDirectories::SaveShardMap(ShardMap map) const {
-  co_return co_await ReplaceWholeFile(*disk_, first_path_, kShardMapName, EncodeShardMapFile(map));
+  co_return co_await ReplaceWholeFile(*disk_, GetPath(0), kShardMapName, EncodeShardMapFile(map));
 }
 
 }  // namespace hivefs

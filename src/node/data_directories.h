@@ -1,23 +1,30 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "async/task.h"
-#include "io/disk.h"
-#include "protocol/shard_map.h"
+#include "node/node.h"
+#include "node/node_files.h"
 
 namespace hivefs {
 
-// Holds a node's data directories locked, and stores its copy of the shard map.
+// Holds a node's data directories locked, and stores its DiskRecord and its copy of the shard map.
 class DataDirectories {
  public:
-  // Creates and stamps the directories that are new. Fails if one is in use, has a newer format,
-  // or belongs to another pool or node. An I/O error is fatal only in the first directory.
-  static Task<Result<DataDirectories>> Open(Disk& disk, std::vector<std::string> paths, PoolId pool,
-                                            NodeId node);
+  // Creates and stamps the directories that are new. Fails, with no stamp written, if one is in
+  // use, has a newer format, or belongs to another pool or node. An I/O error or an unmounted disk
+  // is fatal only in the first directory.
+  static Task<Result<DataDirectories>> Open(Disk& disk, const NodeOptions& options);
+
+  // Why a directory must not be used, by its index.
+  const std::map<size_t, Status>& errors() const { return errors_; }
+  // If true, a first replica of a shard that the store lacks has been lost, and is not new.
+  bool has_held_replicas() const { return has_held_replicas_; }
+  // Makes has_held_replicas true, also for later starts with any one of the directories.
+  Task<Status> SaveDiskRecord();
 
   // Returns nullopt if no intact map is stored.
   Task<Result<std::optional<ShardMap>>> LoadShardMap() const;
@@ -25,11 +32,26 @@ class DataDirectories {
   Task<Status> SaveShardMap(ShardMap map) const;
 
  private:
-  DataDirectories(Disk& disk, std::string first_path)
-      : disk_(&disk), first_path_(std::move(first_path)) {}
+  DataDirectories(Disk& disk, NodeOptions options) : disk_(&disk), options_(std::move(options)) {}
+
+  const std::string& GetPath(size_t index) const { return options_.data_directories[index]; }
+  DirectoryStamp GetStamp(uint32_t index) const {
+    return {options_.seed_map.pool, options_.id, index};
+  }
+  std::string GetRecordName() const;
+  std::vector<std::string> ListRecordDirectories() const;
+  Task<> LoadDiskRecords();
+  // Returns whether the directory has a stamp.
+  Task<Result<bool>> LockDirectory(uint32_t index);
+  Task<Status> CheckUnstampedDirectory(std::string path) const;
+  // Returns `status`, unless the node can run without the directory.
+  Status TolerateDiskFailure(size_t index, Status status);
 
   Disk* disk_;
-  std::string first_path_;
+  NodeOptions options_;
+  DiskRecord record_;
+  bool has_held_replicas_ = false;
+  std::map<size_t, Status> errors_;
   std::vector<std::shared_ptr<File>> lock_files_;
 };
 

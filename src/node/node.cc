@@ -1,15 +1,20 @@
 #include "node/node.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/spill_file.h"
+#include "node/damaged_store.h"
 #include "node/node_service.h"
 #include "rpc/frame.h"
 
 namespace hivefs {
 namespace {
 
-ChunkStoreOptions CreateChunkStoreOptions(const NodeOptions& node) {
+ChunkStoreOptions CreateChunkStoreOptions(const NodeOptions& node,
+                                          const DataDirectories& directories) {
   ChunkStoreOptions options{
       .node = node.id,
+      .directory_errors = directories.errors(),
       .index_directory = node.data_directories.front() + "/index",
       .spill_directory = node.GetSpillDirectory(),
       .index_memory_bytes = node.index_memory_bytes.value_or(node.memory_bytes / 16 * 3),
@@ -65,20 +70,39 @@ class HiveNode final : public Node {
                                             : options.listen_address);
   }
 
+  Task<Status> OpenStore() {
+    const NodeOptions& options = components_.options;
+    Disk& disk = components_.environment.GetDisk();
+    const std::string& directory = options.data_directories.front();
+    if (IsStoreMarkedDamaged(disk, directory)) {
+      HIVEFS_CO_TRY(co_await components_.directories.SaveDiskRecord());
+      HIVEFS_CO_TRY(co_await QuarantineStore(disk, directory));
+    }
+    components_.store = HIVEFS_CO_TRY(components_.environment.OpenKeyValueStore(
+        directory + "/store", {.memory_bytes = options.memory_bytes / 4}));
+    co_return Status();
+  }
+
   Task<Status> OpenStorage() {
     const NodeOptions& options = components_.options;
     Environment& environment = components_.environment;
     const std::string& first_directory = options.data_directories.front();
     HIVEFS_CO_TRY(co_await ResetSpillDirectory(environment.GetDisk(), options.GetSpillDirectory()));
-    components_.store = HIVEFS_CO_TRY(environment.OpenKeyValueStore(
-        first_directory + "/store", {.memory_bytes = options.memory_bytes / 4}));
+    Status status = co_await OpenStore();
+    if (PrepareStoreRebuild(environment.GetDisk(), options, status)) {
+      spdlog::error("{}", status.message());
+      status = co_await OpenStore();
+    }
+    HIVEFS_CO_TRY(status);
 
-    components_.chunk_store = HIVEFS_CO_TRY(co_await ChunkStore::Open(
-        environment, *components_.store, *components_.router, CreateChunkStoreOptions(options)));
+    components_.chunk_store = HIVEFS_CO_TRY(
+        co_await ChunkStore::Open(environment, *components_.store, *components_.router,
+                                  CreateChunkStoreOptions(options, components_.directories)));
 
     const RaftHostOptions raft_options{
         .node = options.id,
         .log_directory = first_directory + "/log",
+        .has_held_replicas = components_.directories.has_held_replicas(),
         .checkpoint_bytes = std::clamp(options.memory_bytes / 32, 32 * kMiB, 128 * kMiB),
         .retained_entry_bytes = options.memory_bytes / 16,
         .received_attachment_bytes = options.memory_bytes / 4,
@@ -95,14 +119,19 @@ class HiveNode final : public Node {
 
 }  // namespace
 
+bool PrepareStoreRebuild(Disk& disk, const NodeOptions& options, const Status& error) {
+  return error.code() == ErrorCode::kCorruption &&
+         MarkStoreDamaged(disk, options.data_directories.front()).ok();
+}
+
 Task<Result<std::unique_ptr<Node>>> Node::Start(Environment& environment, NodeOptions options) {
   if (options.seed_map.FindNode(options.id) == nullptr) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "the shard map has no node with id {}; correct node.id or node.shard_map",
                         options.id);
   }
-  DataDirectories directories = HIVEFS_CO_TRY(co_await DataDirectories::Open(
-      environment.GetDisk(), options.data_directories, options.seed_map.pool, options.id));
+  DataDirectories directories =
+      HIVEFS_CO_TRY(co_await DataDirectories::Open(environment.GetDisk(), options));
   auto node = std::make_unique<HiveNode>(environment, std::move(options), std::move(directories));
   HIVEFS_CO_TRY(co_await node->StartComponents());
   co_return std::move(node);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,6 +21,11 @@ struct NodeOptions {
   std::string listen_address;  // Empty selects the node's address in the map.
   // One for each disk. The first also holds the Raft log and the key-value store.
   std::vector<std::string> data_directories;
+  // By data directory: where the filesystem that now contains it is mounted, if that is known.
+  std::map<std::string, std::string> mount_points;
+  // A directory on none of the data disks, for a copy of the DiskRecord. If it is empty, a node
+  // whose disks are all missing cannot be told from a new one.
+  std::string state_directory;
   uint64_t memory_bytes = kGiB;  // The budget for caches and buffers.
   uint64_t capacity_bytes = 0;   // Limits the chunk bytes on this node; 0 leaves that to the disks.
   // These override the defaults of ChunkStoreOptions.
@@ -31,6 +37,10 @@ struct NodeOptions {
 
   std::string GetSpillDirectory() const { return data_directories.front() + "/spill"; }
 };
+
+// The environment of a node calls this in ExitWithError, on any thread. Returns true if `error` is
+// damage to the store, and the next start will rebuild it.
+bool PrepareStoreRebuild(Disk& disk, const NodeOptions& options, const Status& error);
 
 // One hive node, used on the main loop. Destroying it equals a crash, and requires that no other
 // loop is running.

@@ -8,6 +8,7 @@ namespace hivefs {
 namespace {
 
 constexpr std::string_view kStampMagic = "HIVENODE";
+constexpr std::string_view kDiskRecordMagic = "HIVEDISK";
 constexpr std::string_view kShardMapMagic = "HIVESMAP";
 // Covers everything in a data directory, the values of the key-value store and the Raft commands
 // included. Those are decoded without a version check of their own.
@@ -46,6 +47,14 @@ std::string EncodeStampFile(const DirectoryStamp& stamp) {
 
 Result<DirectoryStamp> DecodeStampFile(std::string_view content) {
   return Decode<DirectoryStamp>(HIVEFS_TRY(RemoveHeader(kStampMagic, content)));
+}
+
+std::string EncodeDiskRecordFile(const DiskRecord& record) {
+  return AddHeader(kDiskRecordMagic, EncodeToString(record));
+}
+
+Result<DiskRecord> DecodeDiskRecordFile(std::string_view content) {
+  return Decode<DiskRecord>(HIVEFS_TRY(RemoveHeader(kDiskRecordMagic, content)));
 }
 
 std::string EncodeShardMapFile(const ShardMap& map) {

@@ -2,6 +2,7 @@
 
 // The small files that identify a node's disks and its pool (docs/formats/node-directory.md).
 
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -16,9 +17,16 @@ struct DirectoryStamp {
   uint32_t directory_index = 0;  // The position in NodeOptions::data_directories.
 };
 
+// Its existence proves that the node has held replicas.
+struct DiskRecord {
+  std::map<std::string, std::string> mount_points;  // By data directory.
+};
+
 // The decoders fail with kUnsupportedVersion for another format, and otherwise with kCorruption.
 std::string EncodeStampFile(const DirectoryStamp& stamp);
 Result<DirectoryStamp> DecodeStampFile(std::string_view content);
+std::string EncodeDiskRecordFile(const DiskRecord& record);
+Result<DiskRecord> DecodeDiskRecordFile(std::string_view content);
 std::string EncodeShardMapFile(const ShardMap& map);
 Result<ShardMap> DecodeShardMapFile(std::string_view content);
 

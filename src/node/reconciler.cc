@@ -25,6 +25,7 @@ void Reconciler::ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas)
   is_map_confirmed_ = true;
   map_confirmed_.NotifyAll();
   if (applied_map_ != components_.router->GetShardMap()) return;
+  if (!has_deferred_replicas_) components_.chunk_store->ConfirmPlacement();
   for (const RaftReplicaStatus& replica : replicas) {
     if (replica.role != RaftRole::kLeader) continue;
     const ShardInfo& shard = *applied_map_->FindShard(replica.shard);
@@ -66,8 +67,8 @@ Task<Status> Reconciler::ApplyShardMap() {
 
   // An unconfirmed map may be older than the stored replicas, so it removes none. Nor does it start
   // a sole voter, which no peer could tell that the shard has moved. Ids are never reused, so a map
-  // without this node needs no confirmation.
-  const bool is_removed = map->FindNode(node) == nullptr;
+  // that has issued this node's id and lacks it needs no confirmation.
+  const bool is_removed = map->FindNode(node) == nullptr && node <= map->last_node_id;
   const bool is_confirmed = is_removed || was_confirmed;
   const std::vector<ShardId> stored_shards = raft.ListStoredGroups();
   bool has_deferred_replicas = false;
@@ -88,13 +89,19 @@ Task<Status> Reconciler::ApplyShardMap() {
       HIVEFS_CO_TRY(co_await OpenReplica(*map, *shard));
     }
   }
-  has_deferred_replicas_ = has_deferred_replicas;
-  if (!has_deferred_replicas && !std::exchange(is_compaction_started_, true)) {
+  if (!has_deferred_replicas && !is_compaction_started_) {
+    // A replica that is absent at a later start counts as lost, so the new ones become durable
+    // first.
+    if (!components_.directories.has_held_replicas()) HIVEFS_CO_TRY(co_await raft.CompactLog());
+    HIVEFS_CO_TRY(co_await components_.directories.SaveDiskRecord());
+    is_compaction_started_ = true;
     components_.chunk_store->StartCompaction();
   }
   if (is_removed && (!applied_map_ || applied_map_->FindNode(node) != nullptr)) {
     spdlog::warn("this node has been removed from the pool, and can be stopped");
+    components_.chunk_store->ConfirmPlacement();
   }
+  has_deferred_replicas_ = has_deferred_replicas;
   applied_map_ = map;
   co_return Status();
 }

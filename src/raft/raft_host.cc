@@ -80,6 +80,11 @@ class RaftHostImpl final : public RaftHost {
     }
     LoopGroups& loop = SelectLoop(!initial_voters.empty() && initial_voters[0] == options_.node);
     RaftStoredReplica stored = HIVEFS_CO_TRY(LoadRaftReplica(store_, shard, initial_voters));
+    RaftDiskCondition& condition = stored.state.hard_state.disk_condition;
+    if (options_.has_held_replicas && !initial_voters.empty() && !stored_groups_.contains(shard) &&
+        condition == RaftDiskCondition::kEmpty) {
+      condition = RaftDiskCondition::kDamaged;
+    }
     stored_groups_.insert(shard);
     open_groups_[shard].loop = &loop;
     co_await loop.scope.Submit([&loop, shard, stored = std::move(stored),

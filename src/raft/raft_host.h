@@ -15,6 +15,9 @@ namespace hivefs {
 struct RaftHostOptions {
   NodeId node;
   std::string log_directory;  // Created if absent.
+  // The node has run before. A group of which it is an initial voter, and which the store lacks,
+  // has then lost this replica, and is not founded again.
+  bool has_held_replicas = false;
   uint64_t segment_bytes = 4 * kMiB;
   // The log size at which the key-value store is flushed and the segments are recycled.
   uint64_t checkpoint_bytes = 32 * kMiB;

@@ -81,8 +81,12 @@ bool RaftRecovery::IsComplete(const RaftMemberships& local,
 
 bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
                                    RaftDiskCondition disk_condition) const {
-  const bool is_new_group =
-      disk_condition == RaftDiskCondition::kEmpty && GetVoteFloor() <= kRaftBootstrapPosition;
+  // One member that knows of its loss proves that the group may have run.
+  const bool has_damaged_peer = std::ranges::any_of(responses_, [](const auto& response) {
+    return response.second.disk_condition == RaftDiskCondition::kDamaged;
+  });
+  const bool is_new_group = disk_condition == RaftDiskCondition::kEmpty && !has_damaged_peer &&
+                            GetVoteFloor() <= kRaftBootstrapPosition;
   if (is_new_group || disk_condition == RaftDiskCondition::kIntact) return false;
   const auto has_lost_state = [this](NodeId node) {
     return node == self_ ||

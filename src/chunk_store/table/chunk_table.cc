@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/key.h"
+#include "io/missing_file.h"
 
 namespace hivefs {
 namespace {
@@ -409,8 +410,8 @@ bool ChunkTable::CheckBackgroundStatus(const Status& status) const {
 }
 
 void ChunkTable::ExitWithError(const Status& error) const {
-  environment_.ExitWithError(
-      error.WithContext(fmt::format("the chunk index of shard {} is unreadable", shard_)));
+  environment_.ExitWithError(TreatAbsenceAsDamage(error).WithContext(
+      fmt::format("the chunk index of shard {} is unreadable", shard_)));
 }
 
 }  // namespace hivefs

@@ -1,5 +1,6 @@
 #include "simulation/environment/disk_image.h"
 
+#include <algorithm>
 #include <filesystem>
 
 namespace hivefs {
@@ -74,6 +75,19 @@ void SimulatedDiskImage::CutPower(SeededRandom& random, SimulatedLossCounts& cou
   }
   files = durable_files;
   for (const auto& [path, file] : files) file->CutPower(keep_probability, random, counts);
+}
+
+void SimulatedDiskImage::ReplaceDirectory(const std::string& path,
+                                          const SimulatedDiskImage& source) {
+  const auto is_inside = [&](const auto& entry) { return entry.first.starts_with(path + "/"); };
+  const auto replace_entries = [&](auto& entries, const auto& source_entries) {
+    std::erase_if(entries, is_inside);
+    std::ranges::copy_if(source_entries, std::inserter(entries, entries.end()), is_inside);
+  };
+  replace_entries(files, source.files);
+  replace_entries(stores, source.stores);
+  durable_files = files;
+  directories.insert(source.directories.begin(), source.directories.end());
 }
 
 SimulatedDiskImage SimulatedDiskImage::Clone() const {

@@ -46,6 +46,9 @@ struct SimulatedDiskImage {
   void ChangeDirectory(DirectoryChange change);
   void SyncDirectory(const std::string& path, uint64_t version);
   void CutPower(SeededRandom& random, SimulatedLossCounts& counts);
+  // Takes the files and stores under `path` from `source`, as when another disk is mounted there.
+  // Neither image may have unsynced changes.
+  void ReplaceDirectory(const std::string& path, const SimulatedDiskImage& source);
   // Returns a copy that shares no mutable state.
   SimulatedDiskImage Clone() const;
 

@@ -86,7 +86,13 @@ Result<std::unique_ptr<KeyValueStore>> SimulatedDisk::OpenKeyValueStore(
   image_.CreateDirectories(path);
   // A new image, so that a Flush of the previous handle that is still in flight has no effect.
   const auto image = std::make_shared<SimulatedStoreImage>();
-  if (const auto previous = std::exchange(image_.stores[path], image)) {
+  // One empty file stands for those of the store, which is gone once that is moved or removed,
+  // and damaged once it has content.
+  const std::string file_path = path + "/CURRENT";
+  const bool has_files = image_.files.contains(file_path);
+  if (!has_files) WriteFile(file_path, "");
+  if (GetFileSize(file_path) > 0) return MakeError(ErrorCode::kCorruption, "{} is damaged", path);
+  if (const auto previous = std::exchange(image_.stores[path], image); previous && has_files) {
     previous->FlushToVersion(
         scheduler_.random().GenerateBetween(previous->durable_version, previous->GetVersion()));
     image->durable_entries = previous->durable_entries;

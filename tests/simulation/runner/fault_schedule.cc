@@ -29,7 +29,7 @@ FaultSchedule::FaultSchedule(WorkloadContext& context)
         &Self::CrashRack, &Self::PauseProcess, &Self::PartitionNetwork, &Self::PartitionNetwork,
         &Self::ResetConnections, &Self::JumpClock, &Self::SlowDisk, &Self::DamageNodeDisk,
         &Self::ChangeMembership, &Self::ConfirmDisk, &Self::RunMaintenance,
-        &Self::CrashHostAfterConfirmation}) {
+        &Self::CrashHostAfterConfirmation, &Self::HideAllFirstDisks}) {
     if (random_.GenerateBool(probability)) enabled_faults_.push_back(fault);
   }
 }

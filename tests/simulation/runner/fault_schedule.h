@@ -59,6 +59,10 @@ class FaultSchedule {
   Task<> FailDiskOperations(SimulatedDaemon& daemon);
   void FlipBits(SimulatedDaemon& daemon, std::string_view path_part);
 
+  // In missing_disk_faults.cc.
+  Task<> HideAllFirstDisks();
+  Task<> HideDirectory(Daemons nodes, std::string path);
+
   WorkloadContext& context_;
   SimulatedCluster& cluster_;
   SeededRandom& random_;

@@ -36,6 +36,7 @@ SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind ki
         .min_size = size / 2, .mean_size = size, .max_size = 4 * size, .min_hole_size = size / 4};
   }
   if (random.GenerateBool(0.2)) options.node.data_directories.emplace_back("/second-disk");
+  options.node.state_directory = "/";
   options.node.memory_bytes = random.PickValue({64 * kMiB, kGiB});
   // Small nodes flush and merge their chunk tables all the time.
   if (options.node.memory_bytes < kGiB) options.node.index_memory_bytes = 8 * kKiB;

@@ -22,7 +22,7 @@ Task<> FaultSchedule::DamageNodeDisk() {
   if (damaged_node_ != nullptr || cluster_.options().replica_count < 2) co_return;
   SimulatedNode& node = PickNode();
   damaged_node_ = &node;
-  const uint64_t choice = random_.GenerateBelow(7);
+  const uint64_t choice = random_.GenerateBelow(10);
   if (choice == 0) {
     FlipBits(node, "/containers/");
     co_await SleepFor(GenerateOutageDuration());
@@ -31,6 +31,14 @@ Task<> FaultSchedule::DamageNodeDisk() {
     if (!settled.ok() || !settled->empty()) co_return;  // The damage may remain.
   } else if (choice == 1) {
     co_await CrashDaemons({&node}, [&] { FlipBits(node, "/log/"); });
+  } else if (choice == 7) {
+    co_await CrashDaemons({&node}, [&] {
+      RecordFault("damaged_store", node.name());
+      node.process().disk().WriteFile("/data/store/CURRENT", "damage");
+    });
+  } else if (choice >= 8) {
+    std::vector<std::string> directories = cluster_.options().node.data_directories;
+    co_await HideDirectory({&node}, random_.PickElement(directories));
   } else if (choice >= 5) {
     co_await RestoreDiskOfLastMajority(node);
   } else {

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "chunk_store/shard_registry.h"
+
+namespace hivefs {
+
+// A container that existed before this process may hold chunks that no location names and that the
+// pool still needs: the key-value store may be new or a restored copy, or the container's disk may
+// have been absent for a while. So it is compacted only after its records have been compared with
+// current indexes, and the needed ones have been adopted. Runs on the main loop.
+class ContainerVerifier {
+ public:
+  // What the local indexes can prove.
+  enum class Evidence : uint8_t {
+    kNone,
+    kNeededChunks,  // They lack copies, but may be outdated.
+    kGarbage,       // They are current: a chunk that they do not name is not needed.
+  };
+
+  ContainerVerifier(ChunkNodeContext& node, ChunkShardRegistry& registry)
+      : node_(node), registry_(registry) {}
+
+  // Call it before the first container is created.
+  void AddRecoveredContainers();
+  // Learns which GC epoch is the first to start after this process.
+  Task<> FetchRequiredEpoch();
+  // See ChunkStore::ConfirmPlacement.
+  void ConfirmPlacement() { is_placement_confirmed_ = true; }
+
+  bool IsVerified(ContainerId container) const { return !unverified_.contains(container); }
+  Task<Evidence> GetEvidence();
+  // Starts a GC epoch if kGarbage needs one, and waits a few seconds for it.
+  Task<Evidence> WaitForEvidence();
+  // Adopts the needed records, unless that was done with the same evidence. Success with kGarbage
+  // makes the container verified. It must not be compacted during the call.
+  Task<Status> VerifyContainer(ContainerId container, Evidence evidence);
+
+ private:
+  Task<Status> AdoptRecords(ContainerId container, Evidence evidence);
+
+  ChunkNodeContext& node_;
+  ChunkShardRegistry& registry_;
+  std::map<ContainerId, Evidence> unverified_;  // With the evidence of the last comparison.
+  uint64_t required_epoch_ = UINT64_MAX;
+  bool is_placement_confirmed_ = false;
+};
+
+}  // namespace hivefs
