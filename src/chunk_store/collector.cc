@@ -41,7 +41,8 @@ class DeltaMerger {
 
   // Makes the sums the differences between all references as of the seal and the counts of `shard`.
   void UseRecount(ShardId shard) {
-    recount_number_ = GenerateRandom();
+    // With equal numbers, all chunk shards share one scan of each metadata shard.
+    recount_number_ = sources_.front().request.epoch;
     sources_.push_back({.shard = shard, .request = sources_.front().request});
   }
 

@@ -40,7 +40,7 @@ class ControlShard final : public StateMachine {
     ServeOnLeader<AddNodeRequest, RemoveNodeRequest, RevokeCredentialsRequest,
                   CheckPlacementRequest>(
         [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
-    ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest>(
+    ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest, RecountReferencesRequest>(
         [this](auto request) { return gc_driver_->HandleRequest(request); });
     ServeOnLeader<GetControlStatusRequest>([this](auto) { return GetControlStatus(); });
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "protocol/chunk_admin.h"
 #include "protocol/metadata_admin.h"
 #include "protocol/references.h"
@@ -11,8 +13,51 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
-// A metadata shard that has lost its majority refuses every epoch.
+// After a loss of committed entries, every epoch is refused until a recount.
 constexpr uint64_t kMaxRefusalCount = 5;
+
+struct ShardEpochs {
+  uint64_t max_delivered_epoch = 0;  // Over all chunk shards, counting a partial delivery.
+  std::map<ShardId, uint64_t> sealed_epochs;
+
+  uint64_t GetMaxEpoch() const {
+    return std::max(max_delivered_epoch, std::ranges::max(std::views::values(sealed_epochs)));
+  }
+};
+
+Task<Result<ShardEpochs>> FetchShardEpochs(ShardRouter& router) {
+  const auto map = router.GetShardMap();
+  ShardEpochs epochs;
+  // A seal precedes its delivery, so in this order only a lost seal can seem to follow one.
+  const auto indexes = HIVEFS_CO_TRY(CollectValues(
+      co_await CallShards(router, map->chunk_shards, ListChunkIndexRequest{.max_count = 1})));
+  for (const ListChunkIndexReply& index : indexes) {
+    epochs.max_delivered_epoch = std::max(
+        epochs.max_delivered_epoch, index.delivered_epoch + (index.is_delivery_partial ? 1 : 0));
+  }
+  const auto statistics = HIVEFS_CO_TRY(CollectValues(
+      co_await CallShards(router, map->metadata_shards, GetMetadataStatisticsRequest{})));
+  for (size_t index = 0; index < statistics.size(); ++index) {
+    epochs.sealed_epochs[map->metadata_shards[index].id] = statistics[index].sealed_epoch;
+  }
+  co_return epochs;
+}
+
+// If a metadata shard sealed an epoch a second time, the chunk shards that have delivered the first
+// run would miss the references of the second.
+Status CheckShardEpochs(const ShardEpochs& epochs, uint64_t epoch) {
+  for (const auto& [shard, sealed_epoch] : epochs.sealed_epochs) {
+    if (std::max(epoch - 1, epochs.max_delivered_epoch) <= sealed_epoch && sealed_epoch <= epoch)
+      continue;
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        "committed entries are lost: epoch {} is due, epoch {} is delivered, and shard "
+        "{} has sealed epoch {}. Bring back the missing disks, or run `hivefs node "
+        "confirm-disk NAME --accept-data-loss` for any node",
+        epoch, epochs.max_delivered_epoch, shard, sealed_epoch);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -32,19 +77,20 @@ Task<Result<GcProgress>> GcDriver::HandleRequest(RunGcRequest /*request*/) {
   HIVEFS_CO_TRY(
       CollectValues(co_await CallShards(router_, map->metadata_shards, ReapOrphansRequest{})));
   // The first epoch condemns a chunk, and the second deletes it.
-  HIVEFS_CO_TRY(co_await RunFreshEpochs(2));
+  HIVEFS_CO_TRY(co_await RunFreshEpoch());
+  HIVEFS_CO_TRY(co_await RunFreshEpoch());
   co_return state_.gc_progress();
 }
 
 Task<Result<GcProgress>> GcDriver::HandleRequest(StartGcRequest /*request*/) {
-  RequestEpochs(1);
+  RequestEpoch();
   co_return state_.gc_progress();
 }
 
 Task<Result<HoldGcReply>> GcDriver::HandleRequest(HoldGcRequest request) {
   const Duration duration = std::min<Duration>(request.duration_ms * 1ms, kMaxGcHoldDuration);
   if (duration > 0s && !hold_deadlines_.contains(request.holder_id)) {
-    HIVEFS_CO_TRY(co_await RunFreshEpochs(1));
+    HIVEFS_CO_TRY(co_await RunFreshEpoch());
   }
   hold_deadlines_[request.holder_id] = kNoDeadline;
   const absl::Cleanup start_expiry = [&] {
@@ -57,12 +103,19 @@ Task<Result<HoldGcReply>> GcDriver::HandleRequest(HoldGcRequest request) {
   co_return HoldGcReply{epoch};
 }
 
+Task<Result<EmptyReply>> GcDriver::HandleRequest(RecountReferencesRequest /*request*/) {
+  const uint64_t recount_number = ++requested_recount_count_;
+  refusal_count_ = 0;
+  while (finished_recount_count_ < recount_number) HIVEFS_CO_TRY(co_await RunFreshEpoch());
+  co_return EmptyReply{};
+}
+
 Task<> GcDriver::RequestPeriodicEpochs(Duration interval) {
   constexpr Duration kMinInterval = 10ms;
   while (true) {
     co_await SleepFor(std::max(interval, kMinInterval));
     const Result<bool> has_work = co_await HasPendingWork();
-    if (!has_work.ok() || *has_work) std::ignore = co_await RunFreshEpochs(1);
+    if (!has_work.ok() || *has_work) std::ignore = co_await RunFreshEpoch();
   }
 }
 
@@ -80,15 +133,15 @@ Task<Result<bool>> GcDriver::HasPendingWork() {
   });
 }
 
-uint64_t GcDriver::RequestEpochs(uint64_t epoch_count) {
-  const uint64_t epoch = proposed_epoch_ + epoch_count;
+uint64_t GcDriver::RequestEpoch() {
+  const uint64_t epoch = proposed_epoch_ + 1;
   requested_epoch_ = std::max(requested_epoch_, epoch);
   state_changed_.NotifyAll();
   return epoch;
 }
 
-Task<Status> GcDriver::RunFreshEpochs(uint64_t epoch_count) {
-  const uint64_t epoch = RequestEpochs(epoch_count);
+Task<Status> GcDriver::RunFreshEpoch() {
+  const uint64_t epoch = RequestEpoch();
   while (state_.gc_progress().finished_epoch < epoch) {
     co_await state_changed_.Wait();
     if (refusal_count_ >= kMaxRefusalCount) {
@@ -125,15 +178,35 @@ Task<> GcDriver::RunRequestedEpochs() {
 }
 
 Task<Status> GcDriver::RunEpoch() {
+  HIVEFS_CO_TRY(co_await CommitEpochStart());
+  const ShardEpochs epochs = HIVEFS_CO_TRY(co_await FetchShardEpochs(router_));
+  const uint64_t recount_count = requested_recount_count_;
+  const bool is_recount = finished_recount_count_ < recount_count;
+  if (is_recount) {
+    // A chunk shard recounts when it is asked to skip an epoch.
+    proposed_epoch_ = std::max(proposed_epoch_, epochs.GetMaxEpoch() + 2);
+    HIVEFS_CO_TRY(co_await CommitEpochStart());
+  } else {
+    HIVEFS_CO_TRY(CheckShardEpochs(epochs, proposed_epoch_));
+  }
   const uint64_t epoch = proposed_epoch_;
-  // A deposed leader cannot commit this, so it cannot seal during its successor's hold.
-  HIVEFS_CO_TRY(co_await state_.CommitGcProgress({epoch, epoch - 1}));
   const auto map = router_.GetShardMap();
+  // A shard that loses its seal after the check must not seal again.
+  std::vector<ShardInfo> unsealed_shards = map->metadata_shards;
+  std::erase_if(unsealed_shards,
+                [&](const ShardInfo& shard) { return epochs.sealed_epochs.at(shard.id) == epoch; });
   HIVEFS_CO_TRY(
-      CollectValues(co_await CallShards(router_, map->metadata_shards, SealRequest{epoch})));
+      CollectValues(co_await CallShards(router_, unsealed_shards, SealRequest{epoch, is_recount})));
   HIVEFS_CO_TRY(
       CollectValues(co_await CallShards(router_, map->chunk_shards, CollectChunksRequest{epoch})));
-  co_return co_await state_.CommitGcProgress({epoch, epoch});
+  HIVEFS_CO_TRY(co_await state_.CommitGcProgress({epoch, epoch}));
+  finished_recount_count_ = recount_count;
+  co_return Status();
+}
+
+// A deposed leader cannot commit this, so it cannot seal during its successor's hold.
+Task<Status> GcDriver::CommitEpochStart() {
+  return state_.CommitGcProgress({proposed_epoch_, state_.gc_progress().finished_epoch});
 }
 
 }  // namespace hivefs

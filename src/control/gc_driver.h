@@ -19,6 +19,7 @@ class GcDriver {
   Task<Result<GcProgress>> HandleRequest(RunGcRequest request);
   Task<Result<GcProgress>> HandleRequest(StartGcRequest request);
   Task<Result<HoldGcReply>> HandleRequest(HoldGcRequest request);
+  Task<Result<EmptyReply>> HandleRequest(RecountReferencesRequest request);
 
   // Empty unless the last attempt at the running epoch failed.
   const std::string& last_error() const { return last_error_; }
@@ -26,11 +27,12 @@ class GcDriver {
  private:
   Task<> RequestPeriodicEpochs(Duration interval);
   Task<Result<bool>> HasPendingWork();
-  // Returns the last of `epoch_count` epochs whose seals all follow this call.
-  uint64_t RequestEpochs(uint64_t epoch_count);
-  Task<Status> RunFreshEpochs(uint64_t epoch_count);
+  // Returns an epoch whose seals all follow this call.
+  uint64_t RequestEpoch();
+  Task<Status> RunFreshEpoch();
   Task<> RunRequestedEpochs();
   Task<Status> RunEpoch();
+  Task<Status> CommitEpochStart();
   bool IsEpochRunning() const;
 
   ShardRouter& router_;
@@ -38,6 +40,8 @@ class GcDriver {
   ControlState& state_;
   uint64_t requested_epoch_ = 0;
   uint64_t proposed_epoch_;  // The last one whose start may have been committed.
+  uint64_t requested_recount_count_ = 0;
+  uint64_t finished_recount_count_ = 0;
   std::map<uint64_t, TimePoint> hold_deadlines_;
   std::string last_error_;
   uint64_t refusal_count_ = 0;  // Consecutive attempts that failed with kFailedPrecondition.

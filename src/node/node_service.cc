@@ -73,6 +73,7 @@ Task<Result<EmptyReply>> NodeService::HandleRequest(MoveLeaderRequest request) {
 Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest request) {
   const uint64_t replica_count =
       HIVEFS_CO_TRY(co_await components_.raft->ConfirmDisk(request.accept_data_loss));
+  if (request.accept_data_loss) HIVEFS_CO_TRY(co_await data_loss_reporter_.RecordAcceptedLoss());
   co_return ConfirmDiskReply{replica_count};
 }
 

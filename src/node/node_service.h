@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/node_requests.h"
+#include "node/data_loss_reporter.h"
 #include "node/reconciler.h"
 
 namespace hivefs {
@@ -25,6 +26,7 @@ class NodeService {
 
   NodeComponents& components_;
   Reconciler& reconciler_;
+  DataLossReporter data_loss_reporter_{*components_.store, *components_.router};
   const TimePoint start_time_ = GetTime();
   TimePoint repair_sample_time_ = start_time_;
   uint64_t sampled_repaired_bytes_ = 0;

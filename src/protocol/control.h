@@ -71,6 +71,13 @@ struct StartGcRequest {
   using Reply = GcProgress;
 };
 
+// States that an operator has accepted the loss of committed entries. Returns after an epoch that
+// is higher than any shard's, in which every chunk shard has recounted its references.
+struct RecountReferencesRequest {
+  static constexpr Method kMethod{"control.RecountReferences"};
+  using Reply = EmptyReply;
+};
+
 inline constexpr Duration kMaxGcHoldDuration = 60s;
 
 struct HoldGcReply {

@@ -1,6 +1,7 @@
 #pragma once
 
-// The metadata shards' part of a garbage collection epoch. Epochs count from 1, without gaps.
+// The metadata shards' part of a garbage collection epoch. Epochs count from 1. Only a recount
+// leaves a gap.
 
 #include "protocol/metadata.h"
 
@@ -30,6 +31,7 @@ struct SealRequest {
   using Reply = EmptyReply;
 
   uint64_t epoch = 0;
+  bool may_skip_epochs = false;  // Set if every chunk shard will recount, and so needs no run.
 };
 
 struct PullDeltasReply {

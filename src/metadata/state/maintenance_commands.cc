@@ -70,7 +70,7 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& /
 Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command) {
   MetadataStatistics& statistics = state.tables.statistics();
   if (command.epoch <= statistics.sealed_epoch) return EmptyReply{};
-  if (command.epoch != statistics.sealed_epoch + 1) {
+  if (command.epoch != statistics.sealed_epoch + 1 && !command.may_skip_epochs) {
     return MakeError(ErrorCode::kFailedPrecondition, "epoch {} does not follow sealed epoch {}",
                      command.epoch, statistics.sealed_epoch);
   }

@@ -1,0 +1,147 @@
+// Pools in which more disks have lost state than replication covers.
+
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "admin/pool_status.h"
+#include "audit/pool_audit.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/simulation_test.h"
+
+namespace hivefs {
+namespace {
+
+class DataLossTest : public SeededSimulationTest {
+ protected:
+  using DiskImages = std::map<NodeId, SimulatedDiskImage>;
+
+  void StartCluster(SimulatedClusterOptions options) {
+    options.host_count = 0;
+    options.node.control = {.gc_interval = 1000h, .dead_node_timeout = 1000h};
+    cluster_ = std::make_unique<SimulatedCluster>(simulator_, options);
+    TakeValue(Await(WaitUntilAvailable(cluster_->router(), kNoDeadline)));
+    map_ = *cluster_->router().GetShardMap();
+  }
+
+  SimulatedNode& GetNode(NodeId id) { return cluster_->nodes()[id.value - 1]; }
+
+  // No host is reused, because a shard may forget its journal.
+  void RunOnNewHost(const SimulatedHost::Application& application) {
+    SimulatedHost& host = cluster_->StartNewHost();
+    ASSERT_OK(Await(host.RunApplication(application)));
+    simulator_.RunFor(5s);
+    host.process().Kill();
+  }
+
+  void WriteFile(const std::string& path, const std::string& content) {
+    RunOnNewHost([&](SimulatedMount& mount) { return mount.WriteFile(path, content); });
+  }
+
+  void ExpectFile(const std::string& path, const std::string& expected_content) {
+    RunOnNewHost([&](SimulatedMount& mount) -> Task<Status> {
+      const std::string content = HIVEFS_CO_TRY(co_await mount.ReadFile(path));
+      EXPECT_TRUE(content == expected_content) << path;
+      co_return Status();
+    });
+  }
+
+  Status CollectGarbage() {
+    return Await(SettlePool(cluster_->router(), false, [](auto&) {})).status();
+  }
+
+  void RunEpoch() {
+    ASSERT_OK(Await(cluster_->router().Call(kControlShard, StartGcRequest{})));
+    simulator_.RunFor(2s);
+  }
+
+  void ExpectCleanAudit() {
+    EXPECT_TRUE(Await(AuditPool(cluster_->router(), true, [](const auto&) {}))->findings.IsClean());
+  }
+
+  DiskImages CopyDisks(const std::vector<NodeId>& nodes) {
+    DiskImages images;
+    for (const NodeId node : nodes) images[node] = GetNode(node).process().disk().TakeSnapshot();
+    return images;
+  }
+
+  void RestoreFirstDisks(const DiskImages& images) {
+    for (const auto& [node, backup] : images) {
+      SimulatedProcess& process = GetNode(node).process();
+      process.Kill();
+      SimulatedDiskImage image = process.disk().TakeSnapshot();
+      image.ReplaceDirectory("/data", backup);
+      process.disk().RestoreSnapshot(image);
+      GetNode(node).Start();
+    }
+    simulator_.RunFor(5s);
+  }
+
+  void AcceptDataLoss(NodeId node) {
+    ASSERT_OK(Await(cluster_->router().GetEndpoint().Call(
+        GetNode(node).GetInfo().address, {}, ConfirmDiskRequest{.accept_data_loss = true})));
+  }
+
+  // Restores all disks of `shard` to their state of `epoch_count` epochs ago.
+  void CheckRecoveryFromLostEpochs(const ShardInfo& shard, int epoch_count) {
+    WriteFile("/old", old_content_);
+    RunEpoch();
+    const DiskImages backups = CopyDisks(shard.nodes);
+    for (int count = 0; count < epoch_count; ++count) RunEpoch();
+    RestoreFirstDisks(backups);
+    WriteFile("/new", new_content_);
+    EXPECT_THAT(CollectGarbage().message(), testing::HasSubstr("--accept-data-loss"));
+
+    AcceptDataLoss(shard.nodes.front());
+    GetNode(shard.nodes.front()).process().CutPower();
+    GetNode(shard.nodes.front()).Start();
+    simulator_.RunFor(10s);
+    ASSERT_OK(CollectGarbage());
+    ExpectCleanAudit();
+    ExpectFile("/old", old_content_);
+    ExpectFile("/new", new_content_);
+    RunOnNewHost([](SimulatedMount& mount) { return mount.RemoveChildren("/"); });
+    ASSERT_OK(CollectGarbage());
+    EXPECT_EQ(Await(CollectPoolStatus(cluster_->router())).totals.chunk_count, 0);
+  }
+
+  const std::string old_content_ = random_.GenerateBytes(256 * kKiB);
+  const std::string new_content_ = random_.GenerateBytes(256 * kKiB);
+  std::unique_ptr<SimulatedCluster> cluster_;
+  ShardMap map_;
+};
+
+TEST_P(DataLossTest, GcResumesAfterAMetadataShardHasLostEpochs) {
+  StartCluster({.node_count = 6, .metadata_shard_count = 1, .chunk_shard_count = 4});
+  CheckRecoveryFromLostEpochs(map_.metadata_shards.front(), 1 + static_cast<int>(GetParam()));
+}
+
+TEST_P(DataLossTest, GcResumesAfterTheControlGroupHasLostEpochs) {
+  StartCluster({.node_count = 6, .metadata_shard_count = 3, .chunk_shard_count = 4});
+  CheckRecoveryFromLostEpochs(map_.control_shard, 1 + static_cast<int>(GetParam()));
+}
+
+TEST_P(DataLossTest, RestoredFirstDiskDoesNotCostTheSoleCopiesOnTheSecond) {
+  SimulatedClusterOptions options{.replica_count = 1, .chunk_shard_count = 1};
+  options.node.data_directories.emplace_back("/second-disk");
+  StartCluster(options);
+  const NodeId holder = map_.chunk_shards.front().nodes.front();
+  // Directs all containers to the second disk.
+  SimulatedDiskOptions& disk = GetNode(holder).process().disk().options();
+  disk.inject_error = [](SimulatedFileOperation /*operation*/, const std::string& path) {
+    return path.starts_with("/data/containers/") ? EIO : 0;
+  };
+  simulator_.RunFor(10s);
+  const DiskImages backups = CopyDisks({holder});
+  WriteFile("/new", new_content_);
+  RunEpoch();
+  disk.inject_error = nullptr;
+  RestoreFirstDisks(backups);
+  ASSERT_OK(CollectGarbage());
+  ExpectFile("/new", new_content_);
+  ExpectCleanAudit();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DataLossTest, testing::Range<uint64_t>(0, 3));
+
+}  // namespace
+}  // namespace hivefs
