@@ -3,6 +3,7 @@
 #include "async/semaphore.h"
 #include "audit/namespace_audit.h"
 #include "protocol/control.h"
+#include "protocol/replica_comparison.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -93,10 +94,31 @@ Task<Result<std::vector<InodeId>>> FindFiles(ShardRouter& router, const AuditFin
   co_return files;
 }
 
+Task<Result<std::vector<std::string>>> CompareMetadataReplicas(ShardRouter& router) {
+  const auto map = router.GetShardMap();
+  const auto replies = HIVEFS_CO_TRY(
+      CollectValues(co_await CallShards(router, map->metadata_shards, CompareReplicasRequest{})));
+  std::vector<std::string> problems;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    for (const NodeId node : replies[index].differing_nodes) {
+      problems.push_back(fmt::format(
+          "metadata shard {}: the replica on {} differs from {}", map->metadata_shards[index].id,
+          map->GetNodeName(node),
+          replies[index].is_rebuilding ? "the majority, and is being rebuilt" : "another"));
+    }
+  }
+  co_return problems;
+}
+
 }  // namespace
 
 Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
                                   std::function<void(std::string)> report_step) {
+  std::vector<std::string> replica_problems;
+  if (is_deep) {
+    report_step("comparing the metadata replicas");
+    replica_problems = HIVEFS_CO_TRY(co_await CompareMetadataReplicas(router));
+  }
   Result<AuditFindings> findings = co_await AuditOneEpoch(router, is_deep, report_step);
   for (int attempt = 1;
        attempt < kMaxAttemptCount && findings.status().code() == ErrorCode::kFailedPrecondition;
@@ -104,6 +126,7 @@ Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
     findings = co_await AuditOneEpoch(router, is_deep, report_step);
   }
   PoolAudit result{HIVEFS_CO_TRY(std::move(findings))};
+  result.findings.replica_problems = std::move(replica_problems);
   report_step("finding the affected paths");
   HIVEFS_CO_TRY(co_await audit::ConfirmSuspectInodes(router, result.findings));
   result.damaged_files =

@@ -25,8 +25,7 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit) {
     for (const InodeId file : files) names.insert(EscapeName(paths[file]));
     return names;
   };
-  std::vector<std::string> problems;
-  problems.reserve(findings.chunk_problems.size() + findings.inode_problems.size());
+  std::vector<std::string> problems = findings.replica_problems;
   for (const ChunkProblem& problem : findings.chunk_problems) {
     problems.push_back(fmt::format("chunk {}: {}", problem.hash.ToHex(), problem.description));
   }
@@ -40,6 +39,7 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit) {
                       {"over_replicated_chunks", findings.over_replicated_chunks},
                       {"reference_count_mismatches", findings.reference_count_mismatches},
                       {"namespace_errors", findings.namespace_errors},
+                      {"differing_metadata_replicas", findings.replica_problems.size()},
                       {"problems", problems},
                       {"affected_paths", list_paths(audit.affected_files)},
                       {"damaged_paths", list_paths(audit.damaged_files)}};
@@ -50,7 +50,7 @@ void PrintReport(const JsonValue& report) {
     std::string label = key;
     std::ranges::replace(label, '_', ' ');
     if (value.is_number()) {
-      fmt::print("{:28}{}\n", label, value.get<uint64_t>());
+      fmt::print("{:29}{}\n", label, value.get<uint64_t>());
     } else if (!value.empty()) {
       fmt::print("{}:\n  {}\n", label, fmt::join(value.get<std::vector<std::string>>(), "\n  "));
     }
@@ -80,7 +80,8 @@ void AddFsckCommand(CLI::App& program) {
   CLI::App& command =
       AddCommand(program, "fsck", "Audit references, replicas and the namespace online", "--deep");
   FsckArguments& arguments = SetPoolAction(command, CheckPool);
-  command.add_flag("--deep", arguments.is_deep, "Also read and hash every replica");
+  command.add_flag("--deep", arguments.is_deep,
+                   "Also hash every chunk, and compare the metadata replicas");
   AddDurationOption(command, "--timeout", arguments.timeout, "Stop waiting after this time");
   AddJsonFlag(command, arguments.use_json);
 }

@@ -1,6 +1,7 @@
 #include "metadata/metadata_shard.h"
 
 #include "metadata/leader/leader.h"
+#include "metadata/state/row_normalization.h"
 
 namespace hivefs {
 namespace metadata {
@@ -33,6 +34,10 @@ class MetadataShard final : public StateMachine {
     registrations_.clear();
     leader_.reset();
     ServeRequests();
+  }
+
+  std::string NormalizeRow(std::string_view key, std::string_view value) const override {
+    return metadata::NormalizeRow(key, value);
   }
 
   void ReloadState() override {

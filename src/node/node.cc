@@ -4,6 +4,7 @@
 
 #include "io/spill_file.h"
 #include "node/damaged_store.h"
+#include "node/metadata_scrub.h"
 #include "node/node_service.h"
 #include "rpc/frame.h"
 
@@ -46,6 +47,7 @@ class HiveNode final : public Node {
       co_await components_.raft->Stop();
       co_return started;
     }
+    tasks_.Spawn(ScrubMetadataShards(*components_.router, components_.options));
     service_ = std::make_unique<NodeService>(components_, *reconciler_);
     co_return Status();
   }
@@ -105,6 +107,7 @@ class HiveNode final : public Node {
         .has_held_replicas = components_.directories.has_held_replicas(),
         .checkpoint_bytes = std::clamp(options.memory_bytes / 32, 32 * kMiB, 128 * kMiB),
         .retained_entry_bytes = options.memory_bytes / 16,
+        .catch_up_entry_bytes = options.memory_bytes / 2,
         .received_attachment_bytes = options.memory_bytes / 4,
         .write_buffer_bytes = options.memory_bytes / 16};
     components_.raft = HIVEFS_CO_TRY(co_await RaftHost::Open(environment, *components_.store,
@@ -115,6 +118,7 @@ class HiveNode final : public Node {
   NodeComponents components_;
   std::unique_ptr<Reconciler> reconciler_;
   std::unique_ptr<NodeService> service_;
+  TaskScope tasks_;
 };
 
 }  // namespace

@@ -97,6 +97,7 @@ struct AuditFindings {
   // At most kMaxAuditExampleCount each; lost data comes first.
   std::vector<ChunkProblem> chunk_problems;
   std::vector<InodeProblem> inode_problems;
+  std::vector<std::string> replica_problems;  // One for each metadata replica that differs.
   // Inodes whose links did not add up, which a concurrent operation may explain.
   std::vector<InodeId> suspect_inodes;
 
@@ -104,7 +105,9 @@ struct AuditFindings {
   // Also counts a namespace error.
   void AddInodeProblem(InodeProblem problem);
   void Merge(const AuditFindings& other);
-  bool IsClean() const { return chunk_problems.empty() && inode_problems.empty(); }
+  bool IsClean() const {
+    return chunk_problems.empty() && inode_problems.empty() && replica_problems.empty();
+  }
 };
 
 // To any node (ShardId 0), which checks one chunk shard or metadata shard.

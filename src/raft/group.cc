@@ -14,8 +14,9 @@ constexpr uint64_t kApplyBytesPerStep = 128 * kKiB;
 constexpr Duration kApplyTimePerStep = 20ms;  // A short command, such as a sweep, may cost much.
 // Limits how long a write on the loop, which an iterator needs, can take.
 constexpr uint64_t kMaxWriteBufferBytes = 4 * kMiB;
-// Even a responsive follower receives a snapshot once it needs more entries than this.
-constexpr uint64_t kMaxGroupEntryBytes = 128 * kMiB;
+constexpr Duration kCatchUpPollInterval = 100ms;
+constexpr Duration kCatchUpSilenceTimeout = 10s;
+constexpr Duration kDivergedSnapshotRetryInterval = 30s;
 
 bool HasAttachment(const RaftMessage& message) {
   const auto* request = std::get_if<RaftAppendRequest>(&message.body);
@@ -38,6 +39,8 @@ RaftGroup::RaftGroup(const RaftServices& services, ShardId shard, RaftStoredRepl
   ++services_.counters.group_count;
   stores_.ClearStagedSnapshot();
   state_machine_ = factory(*this);
+  comparer_ =
+      std::make_unique<RaftReplicaComparer>(services, *this, core_, stores_, *state_machine_);
   ServeMessages<RaftControlRequest>();
   ServeMessages<RaftBulkRequest>();
   registrations_.push_back(services_.router.GetEndpoint().Serve<RaftSnapshotPageRequest>(
@@ -52,6 +55,7 @@ RaftGroup::~RaftGroup() {
   leader_tasks_.CancelAll();
   registrations_.clear();
   writer_.CancelWrites();
+  comparer_.reset();
   state_machine_.reset();
   if (tick_timer_) loop_.CancelTimer(*tick_timer_);
   services_.monitor.SetLinks(shard_, 0, {});
@@ -114,6 +118,7 @@ RaftReplicaStatus RaftGroup::GetStatus() const {
   status.shard = shard_;
   status.applied_index = GetAppliedIndex();
   status.has_undecodable_entry = has_undecodable_entry_;
+  status.has_diverged = is_leading_ && comparer_->has_diverged();
   return status;
 }
 
@@ -254,12 +259,16 @@ void RaftGroup::ApplyCommittedEntries() {
     size += sizeof(entry) + entry.command.size();
     std::any result;
     stores_.BeginApply();
-    if (entry.type == RaftEntryType::kCommand) result = state_machine_->Apply(index, entry.command);
+    const bool is_marker = RaftReplicaComparer::IsMarker(entry);
+    if (entry.type == RaftEntryType::kCommand && !is_marker) {
+      result = state_machine_->Apply(index, entry.command);
+    }
     if (const auto* undecodable = std::any_cast<UndecodableCommand>(&result)) {
       StopApplying(index, undecodable->error);
       break;
     }
     stores_.EndApply(index, entry);
+    if (is_marker) result = comparer_->CaptureView();
     if (!proposals_.empty() && proposals_.front().index == index) {
       proposals_.front().result.SetValue(std::move(result));
       proposal_bytes_ -= proposals_.front().size;
@@ -298,9 +307,13 @@ void RaftGroup::TrimLog() {
   const uint64_t budget_bytes = services_.options.retained_entry_bytes;
   core_.TrimLog(std::min(applied_index, core_.GetReplicatedIndex(/*responsive_only=*/false)), 0);
   if (counters.entry_bytes > budget_bytes) {
-    core_.TrimLog(std::min(applied_index, core_.GetReplicatedIndex(/*responsive_only=*/true)),
+    uint64_t last_index = applied_index;
+    if (counters.entry_bytes <= services_.options.catch_up_entry_bytes) {
+      for (const uint64_t index : catch_up_indexes_) last_index = std::min(last_index, index);
+    }
+    core_.TrimLog(std::min(last_index, core_.GetReplicatedIndex(/*responsive_only=*/true)),
                   budget_bytes / counters.group_count);
-    core_.TrimLog(applied_index, kMaxGroupEntryBytes);
+    core_.TrimLog(last_index, services_.options.max_group_entry_bytes);
   }
   writer_.TrimState();
   const uint64_t entry_bytes = core_.log().memory_bytes();
@@ -326,13 +339,39 @@ void RaftGroup::ScheduleTick() {
 }
 
 Task<> RaftGroup::SendSnapshot(NodeId target) {
-  const Result<uint64_t> index =
-      co_await SendRaftSnapshot(services_, shard_, stores_, *state_machine_, target, core_.term());
+  const auto catch_up_index = catch_up_indexes_.insert(catch_up_indexes_.end(), UINT64_MAX);
+  const absl::Cleanup release_entries = [&] { catch_up_indexes_.erase(catch_up_index); };
+  std::optional slot = co_await services_.snapshot_slots.Acquire();
+  *catch_up_index = GetAppliedIndex();
+  const Result<uint64_t> index = co_await SendRaftSnapshot(
+      services_, shard_, stores_, *state_machine_, *comparer_, target, core_.term());
+  slot.reset();
   if (!index.ok()) {
     spdlog::warn("shard {} cannot send a snapshot to node {}: {}", shard_, target,
                  index.status().message());
   }
+  if (index.status().code() == ErrorCode::kCorruption) {
+    std::ignore = co_await comparer_->CompareReplicas();
+    if (comparer_->has_diverged()) co_await SleepFor(kDivergedSnapshotRetryInterval);
+  }
   GetMutableCore().CompleteSnapshotTransfer(target, index.ok() ? *index : 0);
+  if (index.ok()) co_await WaitForCatchUp(target, *catch_up_index);
+}
+
+// Advances `matched_index` until the usual limits of TrimLog suffice, or the follower has failed.
+Task<> RaftGroup::WaitForCatchUp(NodeId follower, uint64_t& matched_index) {
+  while (core_.log().memory_bytes() > services_.options.max_group_entry_bytes / 2) {
+    co_await SleepFor(kCatchUpPollInterval);
+    const RaftReplicaStatus status = core_.GetStatus();
+    const auto progress = std::ranges::find(status.followers, follower, &RaftFollowerStatus::node);
+    ScheduleStep();
+    if (progress == status.followers.end() || progress->is_receiving_snapshot ||
+        services_.monitor.GetSilenceDuration(follower) > kCatchUpSilenceTimeout) {
+      break;
+    }
+    matched_index = std::max(matched_index, status.commit_index - progress->lag_entries);
+    if (progress->lag_entries == 0) break;
+  }
 }
 
 Task<> RaftGroup::LoadAttachment(RaftPosition position) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <tuple>
@@ -84,6 +85,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   void AnnounceLinks();
   void ScheduleTick();
   Task<> SendSnapshot(NodeId target);
+  Task<> WaitForCatchUp(NodeId follower, uint64_t& matched_index);
   Task<> LoadAttachment(RaftPosition position);
   Status MakeNotLeaderError() const;
 
@@ -105,11 +107,14 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   std::deque<Proposal> proposals_;
   uint64_t proposal_bytes_ = 0;
   std::deque<ReadBarrier> read_barriers_;
+  // For each follower that receives a snapshot or catches up from one: it needs all later entries.
+  std::list<uint64_t> catch_up_indexes_;
   bool uses_bulk_channel_ = false;
   uint64_t counted_entry_bytes_ = 0;  // This group's part of the node's sum.
   std::tuple<uint64_t, NodeId, RaftPosition> announced_view_;  // Term, leader and membership.
 
   std::unique_ptr<StateMachine> state_machine_;
+  std::unique_ptr<RaftReplicaComparer> comparer_;
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
   TaskScope leader_tasks_;
 };

@@ -1,5 +1,7 @@
 #include "raft/raft_host.h"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
 #include <set>
 
@@ -21,7 +23,25 @@ struct LoopGroups {
   TaskScope scope;
   std::unique_ptr<RaftServices> services;
   std::map<ShardId, std::unique_ptr<RaftGroup>> groups;
+  std::map<ShardId, StateMachineFactory> factories;
 };
+
+// Returns whether the group was open.
+bool CloseGroup(LoopGroups& loop, ShardId shard) {
+  const auto group = loop.groups.extract(shard);
+  if (group) group.mapped()->SealCheckpoint()->WriteOnce();
+  return !group.empty();
+}
+
+Task<> RebuildGroup(LoopGroups& loop, ShardId shard) {
+  co_await YieldToLoop();  // The caller is a task of the group.
+  if (!CloseGroup(loop, shard)) co_return;
+  spdlog::error("rebuilding the replica of shard {}, which differs from the majority", shard);
+  // This decodes only what CloseGroup has just encoded.
+  RaftStoredReplica stored = TakeValue(ResetRaftReplica(loop.services->store, shard));
+  loop.groups[shard] = std::make_unique<RaftGroup>(*loop.services, shard, std::move(stored),
+                                                   loop.factories.at(shard));
+}
 
 // Returns the result of `function`, which runs on `loop`.
 template <typename Function>
@@ -48,6 +68,9 @@ class RaftHostImpl final : public RaftHost {
       loop->services =
           std::make_unique<RaftServices>(options_, environment, store, router, *log_, flusher_,
                                          monitor_, counters_, loop->snapshot_slots, loop->scope);
+      loop->services->rebuild_replica = [&groups = *loop](ShardId shard) {
+        groups.scope.Spawn(RebuildGroup(groups, shard));
+      };
     }
     scope_.Spawn(WriteCheckpoints());
     scope_.Spawn(ForwardLinkChanges());
@@ -89,6 +112,7 @@ class RaftHostImpl final : public RaftHost {
     open_groups_[shard].loop = &loop;
     co_await loop.scope.Submit([&loop, shard, stored = std::move(stored),
                                 factory = std::move(factory)]() mutable -> Task<> {
+      loop.factories[shard] = factory;
       loop.groups[shard] =
           std::make_unique<RaftGroup>(*loop.services, shard, std::move(stored), factory);
       co_return;
@@ -102,8 +126,7 @@ class RaftHostImpl final : public RaftHost {
     LoopGroups& loop = IsGroupOpen(shard) ? *open_groups_[shard].loop : *loops_.front();
     open_groups_.erase(shard);
     co_return co_await loop.scope.Submit([this, &loop, shard]() -> Task<Status> {
-      if (const auto group = loop.groups.extract(shard))
-        group.mapped()->SealCheckpoint()->WriteOnce();
+      CloseGroup(loop, shard);
       HIVEFS_CO_TRY(DeleteRaftReplica(store_, shard));
       co_await flusher_.Flush();
       co_return Status();

@@ -46,6 +46,8 @@ struct RaftReplicaStatus {
   bool has_lost_majority = false;
   // The replica has stopped before a committed entry that only a later version can apply.
   bool has_undecodable_entry = false;
+  // Only on the leader: the replicas have different rows, and no majority agrees.
+  bool has_diverged = false;
 };
 
 }  // namespace hivefs

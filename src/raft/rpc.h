@@ -40,6 +40,22 @@ struct RaftSnapshotPageRequest {
   std::optional<SnapshotPart> part;
 };
 
+struct RaftStateDigest;
+
+// See RaftReplicaComparer. A replica answers once for each marker.
+struct RaftDigestRequest {
+  static constexpr Method kMethod{"raft.Digest"};
+  using Reply = RaftStateDigest;
+  uint64_t marker_index = 0;
+};
+
+// The callee's digest differs from that of a majority, so it restarts as an empty replica.
+struct RaftDiscardRequest {
+  static constexpr Method kMethod{"raft.Discard"};
+  using Reply = EmptyReply;
+  uint64_t marker_index = 0;
+};
+
 // Sorted (shard, term) pairs in which one of two nodes leads the other.
 using RaftLinks = std::vector<std::pair<ShardId, uint64_t>>;
 

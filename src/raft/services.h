@@ -32,6 +32,8 @@ struct RaftServices {
   RaftCounters& counters;
   Semaphore& snapshot_slots;
   TaskScope& loop_scope;  // Outlives any one group.
+  // Soon replaces the group by one with no state, which recovers as from a damaged disk.
+  std::function<void(ShardId)> rebuild_replica;
 };
 
 }  // namespace hivefs

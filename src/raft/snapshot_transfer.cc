@@ -36,28 +36,54 @@ Task<Status> SendPage(const RaftServices& services, ShardId shard, NodeId target
   }
 }
 
+Status CheckDigest(const RaftStateDigest& digest, const RaftStateDigests& peer_digests) {
+  const auto is_equal = [&](const auto& peer) { return peer.second == digest; };
+  if (peer_digests.empty() || std::ranges::any_of(peer_digests, is_equal)) return {};
+  const auto& [node, peer_digest] = *peer_digests.begin();
+  return MakeError(ErrorCode::kCorruption, "its {} rows differ from the {} rows of node {}",
+                   digest.row_count, peer_digest.row_count, node);
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId shard,
                                         RaftReplicaStores& stores, StateMachine& state_machine,
-                                        NodeId target, uint64_t term) {
-  const Semaphore::Permit slot = co_await services.snapshot_slots.Acquire();
-  const std::unique_ptr<KeyValueIterator> cursor = stores.replicated().OpenIterator("", "");
+                                        RaftReplicaComparer& comparer, NodeId target,
+                                        uint64_t term) {
+  RaftStateView view{stores.applied(), stores.replicated().OpenIterator("", "")};
   SnapshotPartSource read_part = state_machine.OpenSnapshotParts();
-  const RaftAppliedState state = stores.applied();
+  Future<RaftStateDigests> peer_digests = MakeReadyFuture(RaftStateDigests());
+  TaskScope scope;
+  if (!read_part) {
+    Result<RaftStateView> marked_view = co_await comparer.CommitMarker();
+    if (marked_view.ok()) {
+      view = *std::move(marked_view);
+      peer_digests =
+          scope.Submit([&] { return comparer.FetchDigests(view.applied.position.index); });
+    } else if (comparer.CanCommitMarker()) {  // Otherwise the group has no quorum without `target`.
+      co_return marked_view.status();
+    }
+  }
+  KeyValueIterator& cursor = *view.cursor;
+  RaftStateDigest digest;
   RaftSnapshotPageRequest page{
       .leader = services.options.node, .term = term, .transfer_id = GenerateRandom()};
   for (; !page.snapshot_state; ++page.page_index) {
-    page.rows = ReadPage(*cursor, services.options.snapshot_page_bytes);
-    if (!cursor->IsValid() && read_part) {
+    page.rows = ReadPage(cursor, services.options.snapshot_page_bytes);
+    for (const auto& [key, value] : page.rows) digest.AddRow(state_machine, key, value);
+    if (!cursor.IsValid() && read_part) {
       const bool is_first = !page.part;
       page.part = read_part(services.options.snapshot_page_bytes);
       page.part->is_first = is_first;
     }
-    if (page.part ? page.part->is_last : !cursor->IsValid()) page.snapshot_state = state;
+    if (page.part ? page.part->is_last : !cursor.IsValid()) {
+      const RaftStateDigests digests = co_await peer_digests;
+      HIVEFS_CO_TRY(CheckDigest(digest, digests));
+      page.snapshot_state = view.applied;
+    }
     HIVEFS_CO_TRY(co_await SendPage(services, shard, target, page));
   }
-  co_return state.position.index;
+  co_return view.applied.position.index;
 }
 
 Task<Result<bool>> RaftSnapshotReceiver::StagePage(RaftSnapshotPageRequest& page,

@@ -1,15 +1,16 @@
 #pragma once
 
-#include "raft/replica_stores.h"
-#include "raft/services.h"
+#include "raft/replica_comparer.h"
 
 namespace hivefs {
 
 // Streams the replicated state to `target`, one page at a time, and resumes at the same page after
-// a broken connection. Returns the index of the installed snapshot.
+// a broken connection. Returns the index of the installed snapshot. One that consists of rows alone
+// is not completed if other replicas have answered for the same index, and none has the same rows.
 Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId shard,
                                         RaftReplicaStores& stores, StateMachine& state_machine,
-                                        NodeId target, uint64_t term);
+                                        RaftReplicaComparer& comparer, NodeId target,
+                                        uint64_t term);
 
 // Stages the pages of the newest transfer.
 class RaftSnapshotReceiver {

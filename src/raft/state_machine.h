@@ -71,9 +71,9 @@ class Replica {
   // entries too slowly. Otherwise an empty id.
   virtual NodeId FindLaggingFollower() const = 0;
 
-  // Appends `command` to the log, in call order, and returns what Apply returned for it. Fails with
-  // kNotLeader or kUnavailable if it was not appended, and with kOutcomeUnknown if leadership ends
-  // first. `attachment` travels with the entry and is never written to the log.
+  // Appends the non-empty `command` to the log, in call order, and returns what Apply returned for
+  // it. Fails with kNotLeader or kUnavailable if it was not appended, and with kOutcomeUnknown if
+  // leadership ends first. `attachment` travels with the entry and is never written to the log.
   virtual Future<Result<std::any>> Propose(Buffer command, BufferList attachment) = 0;
   // After success, the store reflects every entry that was committed before this call.
   virtual Future<Status> AwaitReadBarrier() = 0;
@@ -125,6 +125,11 @@ class StateMachine {
   virtual void StartLeading() = 0;
   // Never called from inside a call to Replica.
   virtual void StopLeading() = 0;
+  // Returns a row of GetStore in the form in which replicas are compared. Two versions of the
+  // program may have encoded one value differently.
+  virtual std::string NormalizeRow(std::string_view /*key*/, std::string_view value) const {
+    return std::string(value);
+  }
   // Returns the parts as of this call, or nullptr if GetStore has the whole replicated state.
   virtual SnapshotPartSource OpenSnapshotParts() { return nullptr; }
   // Stores the next part beside the state; the last makes all durable. Calls do not overlap, and

@@ -31,6 +31,11 @@ Result<RaftStoredReplica> DecodeReplica(std::string_view checkpoint, std::string
                                RaftDiskCondition::kDamaged);
 }
 
+KeyValueBatch MakeDataDeletion(ShardId shard) {
+  const std::string data_prefix = MakeRaftKey(RaftKeyType::kData, shard);
+  return {.deleted_ranges = {{data_prefix, GetPrefixEnd(data_prefix)}}};
+}
+
 }  // namespace
 
 Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
@@ -55,14 +60,22 @@ Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
   return replica;
 }
 
+Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard) {
+  const uint64_t term = HIVEFS_TRY(LoadRaftReplica(store, shard, {})).state.hard_state.term;
+  RaftStoredReplica replica = MakeReplicaWithoutLog({}, term, RaftDiskCondition::kDamaged);
+  KeyValueBatch batch = MakeDataDeletion(shard);
+  batch.values[MakeRaftKey(RaftKeyType::kCheckpoint, shard)] = replica.state.EncodeCheckpoint();
+  batch.values[MakeRaftKey(RaftKeyType::kApplied, shard)] = EncodeToString(replica.applied);
+  store.Write(batch);
+  return replica;
+}
+
 Status DeleteRaftReplica(KeyValueStore& store, ShardId shard) {
   const auto [state, applied] = HIVEFS_TRY(LoadRaftReplica(store, shard, {}));
   const RaftMemberships memberships = state.log.GetLastIndex() == 0
                                           ? state.memberships_at_removal
                                           : state.FindMemberships(applied.state);
-  const std::string data_prefix = MakeRaftKey(RaftKeyType::kData, shard);
-  KeyValueBatch batch;
-  batch.deleted_ranges.emplace_back(data_prefix, GetPrefixEnd(data_prefix));
+  KeyValueBatch batch = MakeDataDeletion(shard);
   batch.values[MakeRaftKey(RaftKeyType::kCheckpoint, shard)] = std::nullopt;
   batch.values[MakeRaftKey(RaftKeyType::kApplied, shard)] = std::nullopt;
   batch.values[MakeRaftKey(RaftKeyType::kTombstone, shard)] =

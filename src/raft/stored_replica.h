@@ -19,6 +19,9 @@ struct RaftStoredReplica {
 Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
                                           std::vector<NodeId> initial_voters);
 
+// Deletes the log and both stores, and returns what remains: a replica that knows of its loss.
+Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard);
+
 // Leaves a tombstone, so that a later replica of `shard` can only join the existing group.
 Status DeleteRaftReplica(KeyValueStore& store, ShardId shard);
 

@@ -16,6 +16,7 @@
 #include "protocol/references.h"
 #include "protocol/shard_map.h"
 #include "raft/durable_state.h"
+#include "raft/replica_comparer.h"
 #include "raft/rpc.h"
 
 namespace hivefs {
@@ -53,7 +54,8 @@ constexpr auto kChecks = MakeChecks<
     ReadDirectoryRequest, ReapOrphansRequest, RecallRequest, RechunkFilesRequest, RegisterRequest,
     RemoveNodeRequest, RenewLeaseRequest, metadata::ResolveEntryRequest, metadata::ResolveRequest,
     RevokeCredentialsRequest, RunGcRequest, SealRequest, SettleChunksRequest, StartGcRequest,
-    SyncNodeRequest, TestLockRequest, UploadRequest, metadata::VoteRequest>();
+    SyncNodeRequest, TestLockRequest, UploadRequest, metadata::VoteRequest, CompareReplicasRequest,
+    RaftDigestRequest, RaftDiscardRequest, RecountReferencesRequest>();
 
 }  // namespace
 

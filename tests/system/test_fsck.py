@@ -4,24 +4,11 @@ import os
 
 import pytest
 
-from harness.commands import run_command, wait_until
+from harness.commands import wait_until
 from harness.files import KIB, generate_bytes, write_file
+from harness.stores import list_stored_rows, run_ldb
 
 NODES = ["node-0", "node-1", "node-2"]
-# "Rd", the shard id and the key space precede each key of a shard (docs/formats/raft-log.md).
-SHARD_PREFIX_SIZE = 7
-
-
-def run_ldb(cluster, node, *arguments):
-    arguments = [f"0x{item.hex()}" if isinstance(item, bytes) else item for item in arguments]
-    store = cluster.directory / node / "store"
-    return run_command("ldb", f"--db={store}", "--hex", "--try_load_options=false", *arguments)
-
-
-def list_stored_rows(cluster, node, shard_key_prefix):
-    lines = run_ldb(cluster, node, "scan").stdout.splitlines()
-    rows = [[bytes.fromhex(part[2:]) for part in line.split(" : ")] for line in lines]
-    return [row for row in rows if row[0][SHARD_PREFIX_SIZE:].startswith(shard_key_prefix)]
 
 
 def change_stored_value(cluster, shard_key, change_value):

@@ -265,6 +265,7 @@ Task<> WaitUntilHealthy(ShardRouter& router) {
 
 std::string DescribeFindings(const AuditFindings& findings) {
   std::string description;
+  for (const std::string& problem : findings.replica_problems) description += problem + "; ";
   for (const InodeProblem& problem : findings.inode_problems) {
     description += fmt::format("inode {} {}; ", problem.inode, problem.description);
   }

@@ -23,6 +23,9 @@ class FaultSchedule {
   Task<> WaitUntilFaultsEnd();
   // Requires that all other faults have ended. Returns once both ends should use a relay.
   Task<> CutLinkPermanently();
+  // Empties one node's disk while another's scans of whole metadata shards end early. Requires that
+  // all other faults have ended, because only the third replica can expose that.
+  Task<> ShortenSnapshotScans();
 
  private:
   using Fault = Task<> (FaultSchedule::*)();

@@ -20,6 +20,7 @@ constexpr std::pair<const char*, std::string_view> kBranches[] = {
     {"branch.damaged_chunk_queued_for_repair", "is queued for repair"},
     {"branch.store_quarantined", "moved the damaged store"},
     {"branch.chunks_adopted", " chunks from container "},
+    {"branch.snapshot_refused", " rows differ from "},
     {"branch.replica_removed", "removed the replica of shard"},
     {"branch.gc_epoch_delayed", " is delayed"},
     {"branch.connection_relayed", "relaying through"},

@@ -169,8 +169,11 @@ class SeedRun {
     }
     co_await faults_.Run(duration);
     // In a full pool, the removal of a node ends only when the workload has finished.
-    if (co_await AwaitFor(20s, faults_.WaitUntilFaultsEnd()) && random_.GenerateBool(0.2)) {
+    if (!co_await AwaitFor(20s, faults_.WaitUntilFaultsEnd())) co_return Status();
+    if (random_.GenerateBool(0.2)) {
       co_await faults_.CutLinkPermanently();
+    } else if (kind_ == SeedKind::kGeneral && random_.GenerateBool(0.2)) {
+      co_await faults_.ShortenSnapshotScans();
     }
     co_return Status();
   }

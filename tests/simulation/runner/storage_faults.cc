@@ -5,6 +5,7 @@
 #include "admin/hosts.h"
 #include "admin/maintenance.h"
 #include "control/node_requests.h"
+#include "raft/store_keys.h"
 #include "rpc/fan_out.h"
 #include "simulation/runner/fault_schedule.h"
 
@@ -46,6 +47,29 @@ Task<> FaultSchedule::DamageNodeDisk() {
   }
   co_await WaitUntilHealthy(cluster_.router());
   damaged_node_ = nullptr;
+}
+
+Task<> FaultSchedule::ShortenSnapshotScans() {
+  SimulatedNode& source = PickNode();
+  SimulatedNode& target = PickNode();
+  if (cluster_.options().replica_count < 2 || &source == &target) co_return;
+  co_await WaitUntilHealthy(cluster_.router());
+  RecordFault("short_scans", source.name());
+  SimulatedDiskOptions& options = source.process().disk().options();
+  options.is_scan_short = [map = cluster_.router().GetShardMap()](std::string_view begin) {
+    return std::ranges::any_of(map->metadata_shards, [&](const ShardInfo& shard) {
+      return begin == MakeRaftDataPrefix(shard.id, RaftKeySpace::kReplicatedEven) ||
+             begin == MakeRaftDataPrefix(shard.id, RaftKeySpace::kReplicatedOdd);
+    });
+  };
+  context_.BeginDisconnection(target.name());
+  target.process().Kill();
+  target.process().disk().Wipe();
+  target.Start();
+  co_await SleepFor(3s);
+  options.is_scan_short = nullptr;
+  context_.EndDisconnection(target.name());
+  co_await WaitUntilHealthy(cluster_.router());
 }
 
 Task<> FaultSchedule::ConfirmDisk() {

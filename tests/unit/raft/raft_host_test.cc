@@ -222,6 +222,21 @@ TEST_F(RaftHostTest, SnapshotResumesAfterConnectionResets) {
   EXPECT_EQ(GetStatistics(3).installed_snapshot_count, 1U);
 }
 
+TEST_F(RaftHostTest, FollowerCatchesUpAlthoughTheLogOutgrowsItsLimitDuringTheSnapshot) {
+  RaftTestClusterOptions options;
+  options.host.snapshot_page_bytes = 1;
+  options.host.retained_entry_bytes = options.host.max_group_entry_bytes = 2 * kKiB;
+  StartCluster(options);
+  GetProcess(3).Kill();
+  ASSERT_TRUE(WaitForIncrements(200));
+  // The 51 pages need 2 s, in which the log grows by about 5 KiB.
+  simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
+  cluster_->StartNode(3);
+  simulator_.RunFor(15s);
+  EXPECT_EQ(GetStatistics(3).installed_snapshot_count, 1U);
+  ExpectCatchUp(3);
+}
+
 TEST_F(RaftHostTest, LogWorksOnFullDisk) {
   history_.is_load_enabled = false;
   StartCluster();

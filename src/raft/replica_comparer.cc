@@ -1,0 +1,219 @@
+#include "raft/replica_comparer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "async/yield_budget.h"
+#include "base/checksum.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kMarkerTimeout = 10s;
+// A view keeps the key-value store from deleting the files that it reads.
+constexpr Duration kViewRetention = 3 * kMarkerTimeout;
+constexpr Duration kRepeatInterval = 30s;
+constexpr Duration kPollInterval = 5ms;
+constexpr Duration kRowCost = 2us;
+// Lets the replies leave before the replica's handlers are cancelled.
+constexpr Duration kDiscardDelay = 10ms;
+
+}  // namespace
+
+void RaftStateDigest::AddRow(const StateMachine& state_machine, std::string_view key,
+                             std::string_view value) {
+  ++row_count;
+  checksum = ComputeCrc32c(state_machine.NormalizeRow(key, value), ComputeCrc32c(key, checksum));
+}
+
+RaftReplicaComparer::RaftReplicaComparer(const RaftServices& services, Replica& replica,
+                                         const RaftCore& core, RaftReplicaStores& stores,
+                                         const StateMachine& state_machine)
+    : services_(services),
+      replica_(replica),
+      core_(core),
+      stores_(stores),
+      state_machine_(state_machine) {
+  RpcEndpoint& endpoint = services.router.GetEndpoint();
+  const ShardId shard = replica.GetShardId();
+  registrations_.push_back(endpoint.Serve<CompareReplicasRequest>(
+      shard, [this](const Identity&, CompareReplicasRequest) { return CompareReplicas(); }));
+  registrations_.push_back(
+      endpoint.Serve<RaftDigestRequest>(shard, [this](const Identity&, RaftDigestRequest request) {
+        return HandleDigestRequest(request.marker_index);
+      }));
+  registrations_.push_back(endpoint.Serve<RaftDiscardRequest>(
+      shard, [this](const Identity&, RaftDiscardRequest request) {
+        return HandleDiscardRequest(request.marker_index);
+      }));
+}
+
+template <typename Request>
+Task<Result<typename Request::Reply>> RaftReplicaComparer::CallReplica(NodeId node,
+                                                                       Request request) {
+  const std::shared_ptr<const ShardMap> map = services_.router.GetShardMap();
+  const NodeInfo* info = map->FindNode(node);
+  if (info == nullptr)
+    co_return MakeError(ErrorCode::kNotFound, "the shard map has no node {}", node);
+  co_return co_await services_.router.GetEndpoint().Call(info->address, replica_.GetShardId(),
+                                                         request);
+}
+
+std::any RaftReplicaComparer::CaptureView() {
+  const uint64_t index = replica_.GetAppliedIndex();
+  views_[index] = {stores_.applied(), stores_.replicated().OpenIterator("", "")};
+  tasks_.Spawn([this, index]() -> Task<> {
+    co_await SleepFor(kViewRetention);
+    views_.erase(index);
+  });
+  return index;
+}
+
+Result<RaftStateView> RaftReplicaComparer::TakeView(uint64_t marker_index) {
+  if (auto view = views_.extract(marker_index)) return std::move(view.mapped());
+  return MakeError(ErrorCode::kUnavailable, "shard {} has no view at index {}",
+                   replica_.GetShardId(), marker_index);
+}
+
+std::vector<NodeId> RaftReplicaComparer::ListCurrentFollowers() const {
+  std::vector<NodeId> nodes;
+  for (const RaftFollowerStatus& follower : core_.GetStatus().followers) {
+    if (follower.is_responsive && !follower.is_receiving_snapshot) nodes.push_back(follower.node);
+  }
+  return nodes;
+}
+
+bool RaftReplicaComparer::CanCommitMarker() const {
+  // A responsive follower may still have a stalled disk.
+  if (replica_.GetAppliedIndex() < overdue_marker_index_) return false;
+  const std::vector<NodeId> voters = core_.GetStatus().voters;
+  const auto follower_count = std::ranges::count_if(
+      ListCurrentFollowers(), [&](NodeId node) { return ContainsNode(voters, node); });
+  return 2 * (follower_count + 1) > std::ssize(voters);
+}
+
+Task<Result<RaftStateView>> RaftReplicaComparer::CommitMarker() {
+  std::optional<Future<Result<std::any>>> proposal;
+  for (const TimePoint deadline = GetTime() + kMarkerTimeout;
+       !core_.IsLeader() || CanCommitMarker();) {
+    // A new leader may start a snapshot before it has applied its first entry.
+    if (!proposal && (replica_.IsLeader() || !core_.IsLeader()))
+      proposal = replica_.Propose({}, {});
+    if (!proposal) {
+      co_await SleepFor(kPollInterval);
+    } else if (const auto index = co_await AwaitFor(kPollInterval, *proposal)) {
+      HIVEFS_CO_TRY(index->status());
+      co_return TakeView(std::any_cast<uint64_t>(**index));
+    }
+    if (GetTime() >= deadline) overdue_marker_index_ = replica_.GetLastIndex();
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "shard {} commits no entry", replica_.GetShardId());
+}
+
+Task<RaftStateDigest> RaftReplicaComparer::ComputeDigest(RaftStateView view) {
+  first_digest_index_ = std::min(first_digest_index_, view.applied.position.index);
+  RaftStateDigest digest;
+  for (YieldBudget budget; view.cursor->IsValid(); view.cursor->Next()) {
+    digest.AddRow(state_machine_, view.cursor->key(), view.cursor->value());
+    co_await budget.ChargeWork(kRowCost);
+  }
+  co_return digest;
+}
+
+Task<Result<RaftStateDigest>> RaftReplicaComparer::HandleDigestRequest(uint64_t marker_index) {
+  const TimePoint deadline = GetTime() + kMarkerTimeout;
+  while (replica_.GetAppliedIndex() < marker_index && GetTime() < deadline) {
+    co_await SleepFor(kPollInterval);
+  }
+  RaftStateView view = HIVEFS_CO_TRY(TakeView(marker_index));
+  co_return co_await ComputeDigest(std::move(view));
+}
+
+Task<RaftStateDigests> RaftReplicaComparer::FetchDigests(uint64_t marker_index) {
+  RaftStateDigests digests;
+  const auto fetch_digest = [&](NodeId node) -> Task<> {
+    const auto digest = co_await CallReplica(node, RaftDigestRequest{marker_index});
+    if (digest.ok()) digests[node] = *digest;
+  };
+  std::vector<Task<>> calls;
+  std::ranges::transform(ListCurrentFollowers(), std::back_inserter(calls), std::ref(fetch_digest));
+  co_await AwaitAll(std::move(calls));
+  co_return digests;
+}
+
+Task<Result<CompareReplicasReply>> RaftReplicaComparer::CompareReplicas() {
+  RaftStateView view = HIVEFS_CO_TRY(co_await CommitMarker());
+  const uint64_t index = view.applied.position.index;
+  const NodeId self = services_.options.node;
+  TaskScope scope;
+  const auto peer_digests = scope.Submit([&] { return FetchDigests(index); });
+  const RaftStateDigest own_digest = co_await ComputeDigest(std::move(view));
+  RaftStateDigests digests = co_await peer_digests;
+  digests[self] = own_digest;
+  HIVEFS_CO_TRY(replica_.CheckLeader());
+
+  CompareReplicasReply reply = FindDifferingReplicas(digests);
+  for (const NodeId node : reply.differing_nodes) {
+    spdlog::error(
+        "the replica of shard {} on node {} differs at index {}: {} rows, checksum {:08x}",
+        replica_.GetShardId(), node, index, digests[node].row_count, digests[node].checksum);
+    if (!reply.is_rebuilding) continue;
+    auto discard =
+        node == self ? HandleDiscardRequest(index) : CallReplica(node, RaftDiscardRequest{index});
+    reply.is_rebuilding = (co_await discard).ok();
+  }
+  has_diverged_ = !reply.differing_nodes.empty() && !reply.is_rebuilding;
+  if (has_diverged_ && !std::exchange(is_repeating_comparisons_, true)) {
+    tasks_.Spawn(RepeatComparisons());
+  }
+  co_return reply;
+}
+
+// The difference may have been a read error, or an absent replica may return and decide it.
+Task<> RaftReplicaComparer::RepeatComparisons() {
+  while (has_diverged_) {
+    co_await SleepFor(kRepeatInterval);
+    std::ignore = co_await CompareReplicas();
+  }
+  is_repeating_comparisons_ = false;
+}
+
+CompareReplicasReply RaftReplicaComparer::FindDifferingReplicas(
+    const RaftStateDigests& digests) const {
+  const RaftReplicaStatus status = core_.GetStatus();
+  // A discarded replica forgets its log, so the majority must not include one that may have, too.
+  std::vector<NodeId> intact_voters = status.voters;
+  for (const RaftFollowerStatus& follower : status.followers) {
+    if (follower.is_recovering || !follower.is_responsive) std::erase(intact_voters, follower.node);
+  }
+  CompareReplicasReply undecided;
+  for (const auto& [candidate, candidate_digest] : digests) {
+    CompareReplicasReply reply;
+    size_t agreeing_count = 0;
+    for (const auto& [node, digest] : digests) {
+      if (digest != candidate_digest) {
+        reply.differing_nodes.push_back(node);
+      } else if (ContainsNode(intact_voters, node)) {
+        ++agreeing_count;
+      }
+    }
+    reply.is_rebuilding = !reply.differing_nodes.empty();
+    if (reply.differing_nodes.empty() || 2 * agreeing_count > status.voters.size()) return reply;
+    undecided.differing_nodes.push_back(candidate);
+  }
+  return undecided;
+}
+
+Task<Result<EmptyReply>> RaftReplicaComparer::HandleDiscardRequest(uint64_t marker_index) {
+  // A late request must not discard the rebuilt replica.
+  if (marker_index < first_digest_index_) {
+    co_return MakeError(ErrorCode::kConflict, "this replica was not compared at index {}",
+                        marker_index);
+  }
+  tasks_.Spawn([this]() -> Task<> {
+    co_await SleepFor(kDiscardDelay);
+    services_.rebuild_replica(replica_.GetShardId());
+  });
+  co_return EmptyReply{};
+}
+
+}  // namespace hivefs
