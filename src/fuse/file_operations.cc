@@ -84,8 +84,9 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
   // Only a direct read has a lock owner.
   const bool fills_pages = file.info.lock_owner == 0;
   if (handle == file.GetHandle() && fills_pages) {
-    request.context().page_prefetcher.RecordRead(
-        handle, {request.node(), offset, size, (file.info.flags & O_ACCMODE) == O_RDWR});
+    request.context().page_prefetcher.RecordRead(handle,
+                                                 {request.node(), request.thread_id(), offset, size,
+                                                  (file.info.flags & O_ACCMODE) == O_RDWR});
   }
   Task<Result<BufferList>> read =
       fills_pages

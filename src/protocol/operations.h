@@ -106,6 +106,7 @@ struct WriteOperation {
 // A directory gives kFailedPrecondition unless the host is its Inode::sole_writer.
 struct AcquireOperation {
   InodeId inode;
+  bool for_append = false;  // An owner that also only appends then yields.
 };
 
 // Only a request: reserves inode serials for records. A serial is valid with any slot of the shard.

@@ -197,10 +197,10 @@ def test_concurrent_appends_keep_every_line(mounts):
         assert sorted((mount / "log").read_bytes().splitlines(keepends=True)) == sorted(lines)
 
 
-def test_append_through_a_second_held_descriptor_waits_for_the_first(start_cluster):
+def test_append_waits_for_an_owner_that_does_not_only_append(start_cluster):
     cluster = start_cluster(write_wait="1s")
     paths = [cluster.get_mount(index) / "log" for index in range(2)]
-    with open(paths[0], "ab", buffering=0) as first, open(paths[1], "ab", buffering=0) as second:
+    with open(paths[0], "wb", buffering=0) as first, open(paths[1], "ab", buffering=0) as second:
         first.write(b"1\n")
         with pytest.raises(OSError, match=os.strerror(errno.EBUSY)):
             second.write(b"refused\n")

@@ -1,12 +1,15 @@
 """The kernel's pages follow other hosts' changes, and this host's uncached ones."""
 
+import concurrent.futures
 import contextlib
 import ctypes
 import fcntl
 import mmap
 import os
+import signal
 import subprocess
 import sys
+import time
 
 from harness.commands import run_command, wait_until
 from harness.files import MIB, generate_bytes
@@ -150,6 +153,19 @@ def test_prefetching_is_invisible_to_inotify_watchers_of_the_root(mounts):
     assert is_equal and names - {b""} == {b"file"}
 
 
+def test_prefetching_breaks_no_lease(mounts):
+    content = generate_bytes(48 * MIB)
+    (mounts[0] / "file").write_bytes(content)
+    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    try:
+        with open(mounts[1] / "file", "rb") as file:
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            is_equal = file.read() == content
+            assert is_equal and fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
+    finally:
+        signal.signal(signal.SIGIO, previous_handler)
+
+
 def test_reads_see_no_zeros_while_a_thread_truncates_through_their_descriptor(mounts):
     with open_descriptor(mounts[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
 
@@ -160,3 +176,23 @@ def test_reads_see_no_zeros_while_a_thread_truncates_through_their_descriptor(mo
             for _ in range(1500):
                 os.pwrite(descriptor, b"x" * 8192, 0)
                 os.ftruncate(descriptor, 100)
+
+
+def test_appenders_with_held_descriptors_take_turns(start_cluster):
+    cluster = start_cluster(write_wait="10s")
+    paths = [cluster.get_mount(index) / "log" for index in range(2)]
+    records = [b"a" * (2 * MIB + 7) + b"\n", b"b\n"]
+
+    def append_records(file, record):
+        for _ in range(20):
+            assert file.write(record) == len(record)
+            time.sleep(0.005)
+
+    with (
+        open(paths[0], "ab", buffering=0) as first,
+        open(paths[1], "ab", buffering=0) as second,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        list(pool.map(append_records, (first, second), records))
+    lengths = sorted(map(len, paths[0].read_bytes().splitlines(keepends=True)))
+    assert lengths == sorted(map(len, records * 20))

@@ -69,7 +69,8 @@ Task<Result<RecallOutcome>> HostCallbackService::DrainOrRelease(RecallRequest re
     co_return co_await ReleaseUnknownOwnership(inode, request.inode.generation);
 
   host_.inodes.ForgetOwnedName(*inode);
-  const auto reason = request.for_write ? ReleaseReason::kRemoteWrite : ReleaseReason::kRemoteRead;
+  auto reason = request.for_write ? ReleaseReason::kRemoteWrite : ReleaseReason::kRemoteRead;
+  if (request.for_append) reason = ReleaseReason::kRemoteAppend;
   const TimePoint deadline = GetTime() + kHandleReleaseDelay;
   while (request.for_write && !OwnershipManager::CanRelease(*inode, reason) &&
          GetTime() < deadline) {

@@ -33,8 +33,11 @@ struct OpenFile {
   bool is_synchronous = false;   // It has O_SYNC or O_DSYNC.
   bool expects_flush = false;    // It is writable, and none of its descriptors was closed yet.
   bool holds_ownership = false;  // It keeps the host from releasing the inode.
+  bool only_appends = false;     // It has O_WRONLY and O_APPEND, and has written nowhere else.
   bool uses_locks = false;
   bool has_had_lock_conflict = false;
+  // Until then it yields to no appender, so that the position after its first write is exact.
+  TimePoint first_append_deadline;
   std::unique_ptr<Semaphore> append_mutex;  // Created by the first append.
   // Set once another host has rewritten a running program. Only that version's cached map is valid.
   std::shared_ptr<FileContent> old_content;

@@ -25,13 +25,13 @@ OwnershipManager::OwnershipManager(HostContext& host, RequestExecutor& executor)
   scope_.Spawn(RunMaintenance());
 }
 
-Task<Status> OwnershipManager::Acquire(HostInodePointer inode) {
+Task<Status> OwnershipManager::Acquire(HostInodePointer inode, bool for_append) {
   if (inode->AcceptsRecords()) co_return Status();
   const Transition transition = co_await Transition::Begin(inode);
   if (inode->AcceptsRecords()) co_return Status();
   const auto entry_interest = inode->directory ? inode->directory->interest : nullptr;
-  const ExecuteReply reply =
-      HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), AcquireOperation{inode->id()}));
+  const ExecuteReply reply = HIVEFS_CO_TRY(
+      co_await executor_.Execute(inode->id(), AcquireOperation{inode->id(), for_append}));
   if (reply.inodes.empty() || reply.inodes.front().owner.journal != host_.mount.journal) {
     co_return MakeError(ErrorCode::kFenced, "the ownership of inode {} was broken", inode->id());
   }
@@ -64,9 +64,13 @@ HostInodePointer OwnershipManager::BeginOwnership(const Inode& state) {
 }
 
 bool OwnershipManager::CanRelease(const HostInode& inode, ReleaseReason reason) {
-  const bool may_yield = reason == ReleaseReason::kRemoteWrite && !inode.has_locks;
+  const bool for_append = reason == ReleaseReason::kRemoteAppend;
+  const bool may_yield = (for_append || reason == ReleaseReason::kRemoteWrite) && !inode.has_locks;
   return inode.pin_count == 0 && std::ranges::all_of(inode.handles, [&](const OpenFile* handle) {
-           return !handle->holds_ownership || (may_yield && handle->uses_locks);
+           return !handle->holds_ownership ||
+                  (may_yield &&
+                   (handle->uses_locks || (for_append && handle->only_appends &&
+                                           handle->first_append_deadline <= GetTime())));
          });
 }
 

@@ -9,8 +9,9 @@ namespace hivefs {
 
 enum class ReleaseReason : uint8_t {
   kIdle,
-  kRemoteRead,   // Needs that no handle holds the ownership.
-  kRemoteWrite,  // Handles that use file locks also yield, while the host holds no lock.
+  kRemoteRead,    // Needs that no handle holds the ownership.
+  kRemoteWrite,   // Handles that use file locks also yield, while the host holds no lock.
+  kRemoteAppend,  // So do handles that only append.
 };
 
 // Acquires and releases this host's ownerships (models/ownership.pml).
@@ -33,7 +34,7 @@ class OwnershipManager {
 
   // Makes one attempt. On success, the inode accepts records. For a directory, the caller excludes
   // local changes, and all entries must stay cached meanwhile.
-  Task<Status> Acquire(HostInodePointer inode);
+  Task<Status> Acquire(HostInodePointer inode, bool for_append = false);
   // `state` is owned by this host: the reply to a create or an acquire, or a journaled create.
   HostInodePointer BeginOwnership(const Inode& state);
 

@@ -33,7 +33,7 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
   const std::shared_ptr<FileContent> content = inode->content;
   BusyRetry retry(host_.options.write_wait - queue_time, std::move(interrupt));
   while (!inode->AcceptsRecords()) {
-    const Status status = co_await ownership_.Acquire(inode);
+    const Status status = co_await ownership_.Acquire(inode, file->only_appends && byte_count > 0);
     if (!status.ok()) HIVEFS_CO_TRY(co_await retry.WaitAfter(status));
   }
   file->holds_ownership = true;
@@ -44,6 +44,7 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
 Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags) {
   const uint64_t length = data.size();
   if (length == 0) co_return Status();
+  file->only_appends &= (flags.open_flags & O_APPEND) != 0;
   HIVEFS_CO_TRY(co_await PrepareChange(file, length, flags.interrupt, flags.queue_time));
   HostInode& inode = *file->inode;
   const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
@@ -52,6 +53,8 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
     const OwnershipPin pin(inode);
     is_append = HIVEFS_CO_TRY(co_await flags.is_append());
   }
+  file->only_appends &= is_append;
+  file->first_append_deadline = {};
   if (is_append) offset = inode.content->GetSize();
   HIVEFS_CO_TRY(CheckRange(offset, length));
   HIVEFS_CO_TRY(BeginCommit(flags.interrupt));

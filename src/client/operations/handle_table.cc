@@ -34,10 +34,12 @@ OpenReply HandleTable::OpenNewFile(const HostInodePointer& inode, int flags) {
 
 FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
-  auto file = std::make_shared<OpenFile>(OpenFile{.inode = inode,
-                                                  .is_writable = is_writable,
-                                                  .is_synchronous = (flags & O_DSYNC) != 0,
-                                                  .expects_flush = is_writable});
+  auto file = std::make_shared<OpenFile>(
+      OpenFile{.inode = inode,
+               .is_writable = is_writable,
+               .is_synchronous = (flags & O_DSYNC) != 0,
+               .expects_flush = is_writable,
+               .only_appends = (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND)});
   inode->handles.push_back(file.get());
   inode->last_open_time = GetTime();
   ++last_handle_.value;
@@ -78,7 +80,8 @@ Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int
   TimePoint owner_deadline;
   while (true) {
     HIVEFS_CO_TRY(CheckCancelled(caller.interrupt));
-    const Status status = co_await ownership_.Acquire(inode);
+    const Status status =
+        co_await ownership_.Acquire(inode, file->only_appends && (flags & O_TRUNC) == 0);
     if (status.ok()) break;
     if (IsDeclinedByOwner(status)) {
       HIVEFS_CO_TRY(co_await reader_.GetInode(inode->id()));
@@ -102,6 +105,7 @@ Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int
 OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int flags) {
   HostInode& inode = *file.inode;
   if (!inode.content) inode.content = host_.contents.OpenContent(inode.state);
+  if (file.only_appends) file.first_append_deadline = GetTime() + kAppendOwnerTimeout;
   // A store to a mapping cannot wait for the ownership, and a direct handle cannot be mapped
   // shared.
   const bool lacks_ownership = file.is_writable && !file.holds_ownership;

@@ -69,7 +69,10 @@ Task<bool> FileCoherence::FinishWrites(InodeId inode) {
   const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
   if (!node) co_return true;
   if (node->file.HasHandle(&Handle::WritesPages)) co_await updater_.DropPages(node, kWholeFile);
-  if (!node->file.kernel_size().HasUnconfirmedWrite()) co_return true;
+  if (!node->file.kernel_size().HasUnconfirmedWrite() && !node->file.HasLockedRequest() &&
+      node->cached_write_count == 0) {
+    co_return true;
+  }
   const InodeLockDemand demand(updater_, node);
   co_return (co_await AwaitFor(kWriteCallTimeout, updater_.WaitForLock(node))).has_value();
 }

@@ -5,16 +5,12 @@
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <array>
 #include <csignal>
-#include <filesystem>
-#include <sstream>
-#include <thread>
+
+#include "fuse/coherence/caller_hints.h"
 
 namespace hivefs {
 namespace {
@@ -51,38 +47,6 @@ NodeAccess::PageState GetPageState(const FileDescriptor& file, off_t offset) {
   munmap(address, kKernelPageSize);
   if (result != 0) return kUnknown;
   return (residency & 1) != 0 ? kUpToDate : kNotUpToDate;
-}
-
-AppendFlag ReadAppendFlag(pid_t thread_id) {
-  constexpr int kMaxAttemptCount = 1000;
-  constexpr uint64_t kNoAppendBit = 0x20;  // RWF_NOAPPEND of Linux 6.9.
-  std::string line;
-  // The thread has sent its request, but may not be asleep yet.
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    const Result<std::string> contents =
-        ReadFileContents(fmt::format("/proc/{}/syscall", thread_id));
-    line = contents.ok() ? *contents : "";
-    if (!line.starts_with("running")) break;
-    std::this_thread::sleep_for(100us);
-  }
-  std::istringstream fields(line);
-  int64_t number = -1;
-  std::array<uint64_t, 6> arguments{};
-  fields >> number >> std::hex;
-  for (uint64_t& argument : arguments) fields >> argument;
-  // In a /proc of another PID namespace, `thread_id` names another thread.
-  std::error_code error;
-  if (!fields || std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) {
-    return AppendFlag::kMayAppend;
-  }
-  if (number == SYS_pwritev2) {
-    if ((arguments[5] & kNoAppendBit) != 0) return AppendFlag::kNoAppend;
-    return (arguments[5] & RWF_APPEND) != 0 ? AppendFlag::kMayAppend : AppendFlag::kNone;
-  }
-  constexpr std::array kCallsWithoutFlags{SYS_write,   SYS_writev,   SYS_pwrite64,
-                                          SYS_pwritev, SYS_sendfile, SYS_splice};
-  return std::ranges::count(kCallsWithoutFlags, number) > 0 ? AppendFlag::kNone
-                                                            : AppendFlag::kMayAppend;
 }
 
 }  // namespace
@@ -153,25 +117,28 @@ Future<AppendFlag> LinuxNodeAccess::GetAppendFlag(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadAppendFlag(thread_id); });
 }
 
-bool LinuxNodeAccess::StartFileJob(KernelNodeId node, std::function<void(int descriptor)> job) {
+bool LinuxNodeAccess::StartFileJob(KernelNodeId node, pid_t reader,
+                                   std::function<void(int descriptor)> job) {
   if (readahead_threads_.GetWorkCount() >= kMaxFileJobCount) return false;
-  readahead_threads_.Post([this, node, job = std::move(job)] {
+  readahead_threads_.Post([this, node, reader, job = std::move(job)] {
+    if (MayHoldLease(reader)) return;
     const FileDescriptor file = OpenNode(node);
     if (file.IsOpen()) job(file.get());
   });
   return true;
 }
 
-bool LinuxNodeAccess::StartReadahead(KernelNodeId node, FileRange range, uint64_t step_bytes) {
-  return StartFileJob(node, [=](int descriptor) {
+bool LinuxNodeAccess::StartReadahead(KernelNodeId node, pid_t reader, FileRange range,
+                                     uint64_t step_bytes) {
+  return StartFileJob(node, reader, [=](int descriptor) {
     for (uint64_t offset = range.begin; offset < range.end; offset += step_bytes) {
       readahead(descriptor, static_cast<off_t>(offset), std::min(step_bytes, range.end - offset));
     }
   });
 }
 
-bool LinuxNodeAccess::StartWriteback(KernelNodeId node, FileRange range) {
-  return StartFileJob(node, [=](int descriptor) {
+bool LinuxNodeAccess::StartWriteback(KernelNodeId node, pid_t reader, FileRange range) {
+  return StartFileJob(node, reader, [=](int descriptor) {
     sync_file_range(descriptor, static_cast<off_t>(range.begin),
                     static_cast<off_t>(range.end - range.begin), SYNC_FILE_RANGE_WRITE);
   });

@@ -21,15 +21,16 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<> LockNode(KernelNodeId node) override;
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
-  bool StartReadahead(KernelNodeId node, FileRange range, uint64_t step_bytes) override;
-  bool StartWriteback(KernelNodeId node, FileRange range) override;
+  bool StartReadahead(KernelNodeId node, pid_t reader, FileRange range,
+                      uint64_t step_bytes) override;
+  bool StartWriteback(KernelNodeId node, pid_t reader, FileRange range) override;
 
  private:
   // Calls `system_call` with the arguments of an "at" call for `node_name`. Returns its result.
   int CallOnNode(const std::string& node_name,
                  const std::function<int(int directory, const char* path)>& system_call) const;
   FileDescriptor OpenNode(KernelNodeId node) const;
-  bool StartFileJob(KernelNodeId node, std::function<void(int descriptor)> job);
+  bool StartFileJob(KernelNodeId node, pid_t reader, std::function<void(int descriptor)> job);
 
   std::string mount_point_;
   int descriptor_ = -1;

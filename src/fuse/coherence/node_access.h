@@ -58,11 +58,15 @@ class NodeAccess {
   virtual Future<AppendFlag> GetAppendFlag(pid_t /*thread_id*/) {
     return MakeReadyFuture(AppendFlag::kMayAppend);
   }
-  // These return false if they do nothing. `step_bytes` is at most the kernel's readahead limit.
-  virtual bool StartReadahead(KernelNodeId /*node*/, FileRange /*range*/, uint64_t /*step_bytes*/) {
+  // These return false if they start nothing. They must not break a lease of the thread `reader`.
+  // `step_bytes` is at most the kernel's readahead limit.
+  virtual bool StartReadahead(KernelNodeId /*node*/, pid_t /*reader*/, FileRange /*range*/,
+                              uint64_t /*step_bytes*/) {
     return false;
   }
-  virtual bool StartWriteback(KernelNodeId /*node*/, FileRange /*range*/) { return false; }
+  virtual bool StartWriteback(KernelNodeId /*node*/, pid_t /*reader*/, FileRange /*range*/) {
+    return false;
+  }
 };
 
 }  // namespace hivefs

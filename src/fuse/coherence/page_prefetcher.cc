@@ -40,7 +40,7 @@ bool PagePrefetcher::RecordSeek(Reader& reader, const Read& read) {
   if (reader.seek_counts.size() > kMaxCountedSegmentCount) reader.seek_counts.clear();
   const uint64_t segment = GetSegmentStart(read.offset);
   if (++reader.seek_counts[segment] < kDenseSeekCount ||
-      !access_.StartReadahead(read.node, {segment, segment + kSegmentBytes},
+      !access_.StartReadahead(read.node, read.thread_id, {segment, segment + kSegmentBytes},
                               reader.max_read_bytes)) {
     return false;
   }
@@ -58,12 +58,12 @@ bool PagePrefetcher::ContinueStream(Reader& reader, const Read& read) {
   for (; begin < end; begin += kJobBytes) {
     // The reader's own request for a step's first page reports its progress.
     const uint64_t skipped_bytes = begin % kSegmentBytes == 0 ? getpagesize() : 0;
-    access_.StartReadahead(read.node, {begin + skipped_bytes, begin + kJobBytes},
+    access_.StartReadahead(read.node, read.thread_id, {begin + skipped_bytes, begin + kJobBytes},
                            reader.max_read_bytes);
   }
   // The kernel would send a sequentially written mapping only at its msync or munmap.
   if (read.is_writable && reader.writeback_end < step &&
-      access_.StartWriteback(read.node, {reader.writeback_end, step})) {
+      access_.StartWriteback(read.node, read.thread_id, {reader.writeback_end, step})) {
     // The kernel's own readahead is ahead of the stores.
     reader.writeback_end = std::max(reader.begin, step - std::min(step, kSegmentBytes));
   }

@@ -14,6 +14,7 @@ class PagePrefetcher {
  public:
   struct Read {
     KernelNodeId node;
+    pid_t thread_id = 0;
     uint64_t offset = 0;
     uint64_t length = 0;
     bool is_writable = false;  // Its handle is, so it may be the page fault of a store.

@@ -17,9 +17,9 @@ Task<Result<JournalId>> HostCaller::RecallForRead(InodeId inode_id, const ReadHe
   if (!owner || owner == header.mount.journal || context_.tables.GetJournal(owner).is_evicted) {
     co_return JournalId{};
   }
-  const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
-      *inode, /*for_write=*/false, kOwnerSilenceTimeout, IsReportedSilent(owner, header),
-      /*is_host_read=*/static_cast<bool>(header.mount.journal)));
+  const RecallOutcome outcome = HIVEFS_CO_TRY(
+      co_await Recall(*inode, {}, kOwnerSilenceTimeout, IsReportedSilent(owner, header),
+                      /*is_host_read=*/static_cast<bool>(header.mount.journal)));
   co_return outcome == RecallOutcome::kDraining ? owner : JournalId{};
 }
 
@@ -40,8 +40,11 @@ Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) 
     const Inode& inode = *subject;
     if (!inode.owner.journal || inode.owner.journal == journal) continue;
     const bool for_write = NeedsExclusiveAccess(step);
+    const auto* acquire = std::get_if<AcquireOperation>(&step);
+    const RecallRequest request{.for_write = for_write,
+                                .for_append = acquire != nullptr && acquire->for_append};
     const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
-        inode, for_write, kBusyOwnerTimeout, /*is_reported_silent=*/false, /*is_host_read=*/false));
+        inode, request, kBusyOwnerTimeout, /*is_reported_silent=*/false, /*is_host_read=*/false));
     const bool is_silent = outcome == RecallOutcome::kDraining;
     if (is_silent || (for_write && outcome == RecallOutcome::kDeclined)) {
       co_return Status(
@@ -54,10 +57,11 @@ Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) 
   co_return Status();
 }
 
-Task<Result<RecallOutcome>> HostCaller::Recall(const Inode& inode, bool for_write,
+Task<Result<RecallOutcome>> HostCaller::Recall(const Inode& inode, RecallRequest request,
                                                Duration silence_timeout, bool is_reported_silent,
                                                bool is_host_read) {
-  const RecallRequest request{{inode.id, inode.owner.generation}, GenerateRandom(), for_write};
+  request.inode = {inode.id, inode.owner.generation};
+  request.recall_id = GenerateRandom();
   const TimePoint start_time = GetTime();
   TimePoint deadline = start_time + kDrainTimeout;
   while (GetTime() < deadline) {

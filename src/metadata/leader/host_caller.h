@@ -61,8 +61,9 @@ class HostCaller {
 
   bool IsReportedSilent(JournalId owner, const ReadHeader& header) const;
   // Returns kDraining if the owner is silent or does not finish.
-  Task<Result<RecallOutcome>> Recall(const Inode& inode, bool for_write, Duration silence_timeout,
-                                     bool is_reported_silent, bool is_host_read);
+  Task<Result<RecallOutcome>> Recall(const Inode& inode, RecallRequest request,
+                                     Duration silence_timeout, bool is_reported_silent,
+                                     bool is_host_read);
 
   const ShardContext& context_;
   const TimePoint start_time_ = GetTime();

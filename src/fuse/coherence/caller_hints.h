@@ -1,0 +1,15 @@
+#pragma once
+
+// What /proc shows of a request's caller. Each result is the cautious one if /proc does not show
+// the thread. The functions may block on the caller, so the main loop must not call them.
+
+#include "fuse/coherence/node_access.h"
+
+namespace hivefs {
+
+// For a thread that awaits the reply to a write, as the caller of an append always does.
+AppendFlag ReadAppendFlag(pid_t thread_id);
+// False if none of the thread's descriptors has a lease from F_SETLEASE.
+bool MayHoldLease(pid_t thread_id);
+
+}  // namespace hivefs
