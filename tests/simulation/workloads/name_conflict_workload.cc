@@ -17,6 +17,7 @@ constexpr std::array kNames{"first", "second", "jnlmcfklomdammml", "dbggdfgljelm
 constexpr std::array kConflictErrors{ENOENT,  EEXIST, ENOTEMPTY, EISDIR,
                                      ENOTDIR, EINVAL, ESTALE,    EBUSY};
 constexpr int kConcurrentRoundCount = 4;
+constexpr int kMaxPollCount = 10;
 constexpr uint64_t kMaxRoundCount = 24;
 
 class NameConflictWorkload final : public Workload {
@@ -45,10 +46,17 @@ class NameConflictWorkload final : public Workload {
  private:
   using EntryName = SimulatedMount::EntryName;
 
+  // Each round has its own mix, because a narrow one makes particular conflicts frequent.
+  struct RoundOptions {
+    size_t name_count = 0;  // It uses this prefix of kNames.
+    double common_directory_probability = 0;
+    double directory_probability = 0;  // Of a creation or a removal.
+  };
+
   // What the threads of one host share during one round.
   struct Job {
     Filesystem& filesystem;
-    size_t name_count = 0;             // It uses this prefix of kNames.
+    RoundOptions options;
     std::vector<InodeId> directories;  // The first is common to all hosts.
     std::vector<InodeId> files;
     std::vector<FileHandleId> handles;
@@ -62,20 +70,21 @@ class NameConflictWorkload final : public Workload {
             .RunApplication([&](SimulatedMount& mount) { return mount.MakeDirectory(path); });
     CheckResult(status, "conflict_round");
     if (!status.ok()) co_return;
-    const auto name_count = random_.PickValue<size_t>({2, 2, kNames.size()});
+    const RoundOptions options{random_.PickValue<size_t>({2, 2, kNames.size()}),
+                               random_.PickValue({0.2, 1.0}),
+                               random_.PickValue({0.0, 0.0, 0.5, 0.5, 1.0})};
     std::vector<Task<Status>> jobs;
     for (SimulatedHost& host : context_.cluster().hosts()) {
-      jobs.push_back(host.RunApplication([&](SimulatedMount& mount) {
-        return RunJob(mount, path, path + host.name(), name_count);
-      }));
+      jobs.push_back(host.RunApplication(
+          [&](SimulatedMount& mount) { return RunJob(mount, path, path + host.name(), options); }));
     }
     for (const Status& result : co_await AwaitAll(std::move(jobs)))
       CheckResult(result, "conflict_job");
   }
 
   Task<Status> RunJob(SimulatedMount& mount, std::string common_path, std::string private_path,
-                      size_t name_count) {
-    Job job{mount.filesystem(), name_count};
+                      RoundOptions options) {
+    Job job{mount.filesystem(), options};
     HIVEFS_CO_TRY(co_await mount.MakeDirectory(private_path));
     for (const std::string& path : {common_path, private_path}) {
       job.directories.push_back(HIVEFS_CO_TRY(co_await mount.ResolvePath(path)).inode);
@@ -86,6 +95,12 @@ class NameConflictWorkload final : public Workload {
       threads.push_back(RunThread(job, max_pause));
     }
     co_await AwaitAll(std::move(threads));
+    // These are records if the host still owns the file, and believes that it has a link.
+    for (const InodeId file : job.files) {
+      const auto reply =
+          co_await job.filesystem.Link(file, job.directories[1], fmt::format("kept-{}", file));
+      CheckResult(reply.status(), "conflict_link");
+    }
     for (const FileHandleId handle : job.handles) co_await job.filesystem.Release(handle);
     co_return Status();
   }
@@ -93,7 +108,7 @@ class NameConflictWorkload final : public Workload {
   Task<> RunThread(Job& job, Duration max_pause) {
     using Self = NameConflictWorkload;
     static constexpr std::pair<const char*, Task<Status> (Self::*)(Job&, EntryName)> kOperations[] =
-        {{"conflict_create", &Self::CreateFile},      {"conflict_mkdir", &Self::MakeDirectory},
+        {{"conflict_create", &Self::CreateName},      {"conflict_create", &Self::CreateName},
          {"conflict_lookup", &Self::UseExistingName}, {"conflict_link", &Self::LinkFile},
          {"conflict_remove", &Self::RemoveName},      {"conflict_remove", &Self::RemoveName},
          {"conflict_rename", &Self::MoveName},        {"conflict_rename", &Self::MoveName},
@@ -115,9 +130,10 @@ class NameConflictWorkload final : public Workload {
   }
 
   EntryName PickName(const Job& job) {
-    return {
-        random_.GenerateBool(0.2) ? job.directories.front() : random_.PickElement(job.directories),
-        kNames[random_.GenerateBelow(job.name_count)]};
+    return {random_.GenerateBool(job.options.common_directory_probability)
+                ? job.directories.front()
+                : random_.PickElement(job.directories),
+            kNames[random_.GenerateBelow(job.options.name_count)]};
   }
 
   // An open file stays owned, so other hosts retry their changes of it.
@@ -129,6 +145,25 @@ class NameConflictWorkload final : public Workload {
     }
   }
 
+  // Another thread may poll for the name.
+  Task<Status> CreateName(Job& job, EntryName entry) {
+    const bool is_directory = random_.GenerateBool(job.options.directory_probability);
+    std::vector<Task<Status>> threads;
+    threads.push_back(is_directory ? MakeDirectory(job, entry) : CreateFile(job, entry));
+    if (random_.GenerateBool(is_directory ? 0.8 : 0.2)) threads.push_back(PollName(job, entry));
+    co_return co_await AwaitAllOk(std::move(threads));
+  }
+
+  Task<Status> PollName(Job& job, EntryName entry) {
+    for (int attempt = 0, use_count = 0; attempt < kMaxPollCount && use_count < 2; ++attempt) {
+      co_await SleepFor(random_.GenerateDuration(0s, 2ms));
+      const Status status = co_await UseExistingName(job, entry);
+      CheckResult(status, "conflict_lookup");
+      use_count += status.ToErrno() == ENOENT ? 0 : 1;
+    }
+    co_return Status();
+  }
+
   Task<Status> CreateFile(Job& job, EntryName entry) {
     const CreateReply reply = HIVEFS_CO_TRY(
         co_await job.filesystem.Create({}, entry.parent, entry.name, 0644, O_WRONLY | O_EXCL));
@@ -138,7 +173,7 @@ class NameConflictWorkload final : public Workload {
   }
 
   Task<Status> MakeDirectory(Job& job, EntryName entry) {
-    const uint32_t mode = S_IFDIR | random_.PickValue({0755, 0775});
+    const uint32_t mode = S_IFDIR | 0755;
     const EntryReply reply =
         HIVEFS_CO_TRY(co_await job.filesystem.MakeNode({}, entry.parent, entry.name, mode));
     job.directories.push_back(reply.target.inode);
@@ -169,7 +204,7 @@ class NameConflictWorkload final : public Workload {
   }
 
   Task<Status> RemoveName(Job& job, EntryName entry) {
-    if (random_.GenerateBool(0.4))
+    if (random_.GenerateBool(job.options.directory_probability))
       co_return co_await job.filesystem.RemoveDirectory(entry.parent, entry.name);
     co_return co_await job.filesystem.Unlink(entry.parent, entry.name);
   }
