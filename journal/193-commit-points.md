@@ -72,3 +72,13 @@ A read-only credential may now call `Execute`, for shared locks and unlocks only
 
 All cases of `test_killed_callers.py` fail on release 0.1.0. In the first, the dead jobs' `chmod`, `link`, `fallocate` and
 `unlink`, among others, changed the finished output.
+
+The audit now kills four jobs a second on each host, in any of 20 calls, and repeats them on the next host. Its first
+version failed wrongly: a listing lacked a dead owner's entries. After that correction it passed on 0.1.0. We
+inferred that the one worker for the repetitions was waiting for the cut-off owner of another job, and gave each job a worker.
+The one complete run on 0.1.0 since then found a late `mkdir`. That still needs a job at the start of a partition.
+
+The new workload also caused one stale read under `flock`. A cancelled open counted as proof that the kernel had dropped
+the file's pages, which it does only on the reply. The records were not kept, so that cause is inferred, but a directed
+test shows it on 0.1.0. Three attempts at that test passed, until the reading host was the file's creator.
+The mount now drops such pages itself.

@@ -65,6 +65,19 @@ def build_partial_write(error):
     yield from (make_fault("power_cut", 0, 1), make_read(0, 2, "first page"))
 
 
+@plant_violation("killed callers", 2.05, 1)
+def build_late_truncation(exit_time):
+    yield from (make_fault("partition", 0, 4), make_call("kill_job", 0, 0.5, end=exit_time))
+    yield make_call("rerun_job", 1, 2, details={"state": "finished"})
+    yield make_call("scan_job", 2, 5, details={"state": ""})
+
+
+@plant_violation("killed callers", 2.05, 1)
+def build_late_directory_removal(exit_time):
+    yield make_call("kill_job", 0, 0.5, end=exit_time)
+    yield make_call("rerun_job", 0, 2, details={"conflict": "ENOENT"})
+
+
 @plant_violation("monotonic reads", "first page", None)
 def build_observed_partial_write(value):
     yield make_write(0, 0, "whole", end=5, details={"partial_value": "first page"})
@@ -332,6 +345,21 @@ def build_failed_read(error):
 @plant_violation("no spurious errors", ("EBUSY", 1), ("EBUSY", 0.01), ("ESTALE", 1))
 def build_failed_change(result):
     return [make_fault("pause", 0, 1), make_call("unlink", 0, 0, error=result[0], end=result[1])]
+
+
+@plant_violation("no spurious errors", "tree", "other tree")
+def build_stale_removal(removed_path):
+    yield from (make_fault("partition", 0, 5), make_call("rm", 1, 1, removed_path))
+    yield make_call("rm", 0, 0, "tree", error="ESTALE", end=6)
+
+
+@plant_violation("integrity", 100, 100 + PAGE_SIZE)
+def build_short_append(written_size):
+    yield make_call("full_pool", 0, 0)
+    details = {"id": "record", "partial_value": written_size}
+    yield make_call("append", 0, 0, error="ENOSPC", details=details)
+    details = {"ids": ["record"], "remainder": None, "cut_sizes": {"record": 100}}
+    yield make_call("read_log", 1, 20, promise="durability", details=details)
 
 
 @plant_violation("progress", 3, 12, math.inf)

@@ -114,6 +114,8 @@ def test_killed_job_does_not_change_the_output_of_its_repetition(start_cluster, 
 
 def test_every_fatal_signal_ends_a_waiting_caller(cluster, mounts, start_job):
     setup = "signal.signal(signal.SIGUSR1, lambda *_: None)"
+    # A shell's background command inherits an ignored SIGQUIT.
+    setup += "; signal.signal(signal.SIGQUIT, signal.SIG_DFL)"
     fatal_signals = (signal.SIGQUIT, signal.SIGABRT, signal.SIGTERM, signal.SIGKILL)
     jobs = {number: start_job(mounts[0], setup, f"os.stat('{number}')") for number in fatal_signals}
     cluster.pause("node-*")
@@ -139,14 +141,16 @@ def test_caller_outside_the_pid_namespace_of_the_mount_can_be_killed(cluster, mo
         stack.callback(daemon.wait, 30)
         stack.callback(daemon.kill)
         wait_until(lambda: os.path.ismount(mount))
-        job = start_job(mount, "", "os.mkdir('directory')")
+        # The lock makes the close of the job's exit wait too.
+        setup = "fcntl.lockf(os.open('lock', os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)"
+        job = start_job(mount, setup, "os.mkdir('directory')")
         cluster.pause("node-*")
         time.sleep(EXPIRY_SECONDS)
         start_calls([job])
         job.kill()
-        job.wait(timeout=15)
+        job.wait(timeout=25)
         cluster.resume("node-*")
-        assert os.listdir(mount) == os.listdir(mounts[1]) == []
+        assert os.listdir(mount) == os.listdir(mounts[1]) == ["lock"]
 
 
 @pytest.mark.parametrize("function_name", ["flock", "lockf"])
@@ -229,3 +233,21 @@ def test_killed_waiter_leaves_no_lock_on_a_shared_descriptor(cluster, mounts, st
     os.listdir(mounts[0])
     time.sleep(EXPIRY_SECONDS)
     run_command("flock", "--timeout=10", mounts[1] / "lock", "true")
+
+
+def test_cancelled_open_leaves_no_outdated_page(cluster, mounts, start_job):
+    """The kernel drops a file's pages only if it receives the reply to the open."""
+    (mounts[0] / "file").write_bytes(b"old")
+    time.sleep(EXPIRY_SECONDS)
+    assert (mounts[0] / "file").read_bytes() == b"old"
+    job = start_job(mounts[0], "", "os.open('file', os.O_RDWR | os.O_APPEND)")
+    with open(mounts[1] / "file", "r+b", buffering=0) as file:
+        file.write(b"new")
+        # The open waits a second for the ownership, and then succeeds without it.
+        job.start_call()
+        time.sleep(0.1)
+        job.kill()
+        job.wait(timeout=10)
+        time.sleep(EXPIRY_SECONDS)
+        with open(mounts[0] / "file", "rb", buffering=0) as reader:
+            assert reader.read(3) == b"new"

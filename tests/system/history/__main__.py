@@ -10,6 +10,9 @@ from history.heartbeats import exchange_heartbeats, merge_machines
 from history.records import Recorder, load_history
 from history.worker import call_workloads, run_workloads
 
+# Events within the clock error count as concurrent, so a larger one would excuse most stale reads.
+MAX_CLOCK_ERROR_SECONDS = 0.02
+
 
 def parse_arguments():
     parser = argparse.ArgumentParser(prog="python3 -m history", description=__doc__)
@@ -49,6 +52,9 @@ def check_records(record_directory):
     print("checks:", dict(sorted(report.check_counts.items())))
     print("unchecked promises:", report.list_unchecked_promises())
     print(report.format_violations())
+    if clock_error > MAX_CLOCK_ERROR_SECONDS:
+        print(f"the check is inconclusive: the clock error exceeds {MAX_CLOCK_ERROR_SECONDS} s")
+        return 1
     return 1 if report.violations or "exact counts" in report.list_unchecked_promises() else 0
 
 

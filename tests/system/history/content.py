@@ -69,7 +69,7 @@ def decode_log(content, is_final):
 
     The kernel sends a partial page as a request of its own, so a failed append can end there.
     """
-    record_ids, cut_ids, offset = [], [], 0
+    record_ids, cut_sizes, offset = [], {}, 0
     while True:
         whole_ids, remainder = decode_records(content, offset)
         record_ids += whole_ids
@@ -81,8 +81,8 @@ def decode_log(content, is_final):
         if not (is_prefix and begin < offset < len(content) + is_final):
             break
         record_ids.append(record_id)
-        cut_ids.append(record_id)
-    return {"remainder": remainder, "cut_ids": cut_ids, "ids": record_ids}
+        cut_sizes[record_id] = offset - begin
+    return {"remainder": remainder, "cut_sizes": cut_sizes, "ids": record_ids}
 
 
 def compute_digest(content):

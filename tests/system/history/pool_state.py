@@ -39,7 +39,7 @@ class PoolInspector:
         for path in list((self._mount / "images").iterdir()):
             path.with_suffix(".copy").write_bytes(path.read_bytes())
         # The recount takes one command for each file.
-        for name in ("archives", "frames"):
+        for name in ("archives", "frames", "jobs"):
             shutil.rmtree(self._mount / name)
         self._record_state()
         for path in self._mount.iterdir():

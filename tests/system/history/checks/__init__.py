@@ -1,6 +1,6 @@
 """Compares a history with the promises."""
 
-from history.checks import availability, exclusion, logs, pages, pool, registers
+from history.checks import availability, exclusion, jobs, logs, pages, pool, registers
 from history.checks import results, salvage, trees
 from history.checks.report import History, Report
 
@@ -10,6 +10,7 @@ CHECKS = (
     trees.check_trees,
     exclusion.check_holders,
     exclusion.check_exclusive_creation,
+    jobs.check_killed_jobs,
     pages.check_pages,
     results.check_contents,
     results.check_published_files,

@@ -36,11 +36,22 @@ def is_other_host_away(call, timeline):
     return any(outages.overlaps(begin, call.end) for outages in others)
 
 
-def is_error_allowed(call, timeline):
+def may_have_lost_tree(removal, history):
+    """Only another removal of the tree, or the loss of a journal, makes a directory in it stale."""
+    causes = [each for each in history.by_kind["rm"] if each.path == removal.path]
+    causes += [each for each in history.by_kind["journal_loss"] if each.end > removal.begin]
+    latest_begin = removal.end + history.clock_error
+    return any(each is not removal and each.begin < latest_begin for each in causes)
+
+
+def is_error_allowed(call, history):
+    timeline = history.timeline
     # A store to a mapping of a dead mount raises SIGBUS, and rm unlinks what it cannot examine.
     if call.error in (*DEAD_MOUNT_ERRORS, "SIGBUS") or (call.kind, call.error) == ("rm", "EISDIR"):
         return timeline.failures[call.host].overlaps(call.end, call.end)
     if call.error == "ESTALE":
+        if call.kind == "rm" and not may_have_lost_tree(call, history):
+            return False
         open_time = call.details.get("open_time", call.begin)
         is_cut_off = not timeline.is_connected(call.host, open_time, call.end)
         return is_cut_off and call.kind in STALE_HANDLE_KINDS
@@ -61,7 +72,7 @@ def check_errors(history, report):
             is_allowed = needs_space and full_periods.overlaps(call.begin, call.end)
             report.require(is_allowed, "full pool", "a call fails", call)
         else:
-            is_allowed = not call.error or is_error_allowed(call, history.timeline)
+            is_allowed = not call.error or is_error_allowed(call, history)
             promise = "visibility" if call.kind == "drain" else "no spurious errors"
             report.require(is_allowed, promise, "a call fails", call)
 

@@ -24,14 +24,27 @@ def check_logs(history, report):
         check_order(path_reads[-1], appends_by_id, history, report)
 
 
+def may_be_cut(append, size, read, timeline):
+    """A failed append keeps the bytes that its short write has reported, unless its host fails."""
+    has_host_failed = timeline.failures[append.host].overlaps(append.begin, read.end)
+    min_size = 0 if has_host_failed or read.begin < append.end else get_written_size(append)
+    return not append.has_succeeded and size >= min_size
+
+
+def get_written_size(append):
+    return append.details.get("partial_value", 0)
+
+
 def check_records(read, appends_by_id, history, report):
     record_ids, remainder = read.details["ids"], read.details["remainder"]
     # Only a read that races with an append may end inside it.
     is_intact = not remainder or (remainder.startswith("truncated") and not read.promise)
     report.require(is_intact, "integrity", f"a log has a {remainder}", read)
     report.require(len(set(record_ids)) == len(record_ids), "appends", "a repeated record", read)
-    for append in filter(None, map(appends_by_id.get, read.details.get("cut_ids", ()))):
-        report.require(not append.has_succeeded, "integrity", "a record is cut short", append, read)
+    for record_id, size in read.details.get("cut_sizes", {}).items():
+        if append := appends_by_id.get(record_id):
+            is_valid = may_be_cut(append, size, read, history.timeline)
+            report.require(is_valid, "integrity", "a record is cut short", append, read)
     latest_begin = read.end + history.clock_error
     are_known = all(
         record_id in appends_by_id and appends_by_id[record_id].begin < latest_begin

@@ -9,7 +9,7 @@ PROMISES = (
     *("durability", "crash consistency", "visibility", "drain", "close-to-open", "monotonic reads"),
     *("integrity", "atomic publication", "open after unlink", "clones", "appends", "listings"),
     *("exclusive writes", "exclusive creation", "lock exclusion", "lock visibility"),
-    *("inode numbers", "no spurious errors", "progress", "offline writes"),
+    *("inode numbers", "no spurious errors", "progress", "offline writes", "killed callers"),
     *("exact counts", "exact replicas", "space reclamation", "deduplication"),
     *("open descriptors", "directory moves", "salvage", "eviction", "full pool"),
 )

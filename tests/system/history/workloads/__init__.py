@@ -5,6 +5,7 @@ from history.workloads.archives import ArchiveExtractor, ArchiveScanner
 from history.workloads.attributes import AttributeReader, AttributeWriter
 from history.workloads.frames import FramePublisher, FrameReader, FrameRemover
 from history.workloads.images import ImageContender, ImageOwner, ImageReader, SharedImageWriter
+from history.workloads.jobs import JOB_RESTARTERS, JobKiller
 from history.workloads.locks import LockUser
 from history.workloads.moves import DirectoryMover
 from history.workloads.names import NameReader, NameWriter
@@ -26,4 +27,5 @@ WORKLOADS = (
     *(Rewriter, RewriteReader, RewriteReader),
     *(StreamWriter, StreamReader),
     *(TreeBuilder, TreeScanner),
+    *(JobKiller, *JOB_RESTARTERS),
 )
