@@ -24,4 +24,6 @@ Chunk shards are not compared. Their indexes are outside RocksDB, and `fsck` che
 A group kept at most 128 MiB of entries. If more arrived during a snapshot, the receiver needed another, for ever.
 Throttling proposals would slow a shard for a replica that it does not need to commit. Spilling entries to disk
 has no limit, but needs a second, asynchronous source of entries in the core. The leader now keeps the entries in
-memory, up to half of `node.memory` over all groups. Beyond that the old behaviour remains.
+memory, up to half of `node.memory` over all groups. Beyond that the old behaviour remains. In one run on a busy
+machine, a shard with 8.6 million extents and 9 MiB/s of log regained its replica over an 18 MiB/s link with one
+snapshot, in 46 s.

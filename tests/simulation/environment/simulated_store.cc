@@ -52,9 +52,8 @@ class SimulatedDisk::StoreHandle final : public KeyValueStore {
   std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
     if (disk_.options_.is_scan_short && disk_.options_.is_scan_short(begin)) {
       auto row = entries_->lower_bound(begin);
-      if (row != entries_->end() && ++row != entries_->end()) {
-        end = std::min<std::string_view>(end, row->first);
-      }
+      if (row != entries_->end()) ++row;
+      if (row != entries_->end()) end = std::min<std::string_view>(end, row->first);
     }
     return std::make_unique<SnapshotIterator>(entries_, begin, end, lock_);
   }
