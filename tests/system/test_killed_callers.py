@@ -112,6 +112,7 @@ def test_killed_job_does_not_change_the_output_of_its_repetition(start_cluster, 
         assert {name: describe_directory(mount / name) for name in jobs} == expected
 
 
+@pytest.mark.kernel
 def test_every_fatal_signal_ends_a_waiting_caller(cluster, mounts, start_job):
     setup = "signal.signal(signal.SIGUSR1, lambda *_: None)"
     # A shell's background command inherits an ignored SIGQUIT.
@@ -235,6 +236,7 @@ def test_killed_waiter_leaves_no_lock_on_a_shared_descriptor(cluster, mounts, st
     run_command("flock", "--timeout=10", mounts[1] / "lock", "true")
 
 
+@pytest.mark.kernel
 def test_cancelled_open_leaves_no_outdated_page(cluster, mounts, start_job):
     """The kernel drops a file's pages only if it receives the reply to the open."""
     (mounts[0] / "file").write_bytes(b"old")
