@@ -81,8 +81,9 @@ Task<Status> EvictHost(ShardRouter& router, const HostArguments& arguments) {
     HIVEFS_CO_TRY(
         co_await EvictJournalOnAllShards(router, host.journal, GetTime() + kCommandTimeout));
   }
-  fmt::print("{}Evicted {}. When it mounts again, its uncommitted writes appear in lost+found.\n",
-             FormatHostTable(hosts), arguments.name);
+  fmt::print(
+      "{}Evicted {}. When it is connected again, its uncommitted writes appear in lost+found.\n",
+      FormatHostTable(hosts), arguments.name);
   co_return Status();
 }
 

@@ -28,6 +28,7 @@ Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environ
   std::unique_ptr<HostComponents> host(
       new HostComponents{{environment, std::move(options), std::move(endpoint), std::move(router),
                           std::move(pipeline)}});
+  HIVEFS_CO_TRY(co_await host->supervisor.Start());
   co_await AwaitFor(kInheritedLockTimeout, host->locks.RemoveInheritedLocks());
   co_return std::make_unique<Filesystem>(std::move(host));
 }
@@ -58,7 +59,10 @@ ReplyTracker& Filesystem::GetReplyTracker() { return host_->context.kernel.repli
 
 Task<Status> Filesystem::Drain() {
   HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
-  co_return co_await host_->context.pipeline->Drain();
+  HIVEFS_CO_TRY(co_await host_->context.pipeline->Drain());
+  if (!std::exchange(host_->context.has_unreported_loss, false)) co_return Status();
+  co_return Status::FromErrno(
+      EIO, "some changes could not be committed; the synced ones are in /lost+found");
 }
 
 Task<Status> Filesystem::Shutdown() {
@@ -66,7 +70,7 @@ Task<Status> Filesystem::Shutdown() {
   // The journal is synced first, because the hive may be unreachable.
   HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
   HIVEFS_CO_TRY(co_await host_->context.pipeline->WaitUntilAllDurable());
-  HIVEFS_CO_TRY(co_await Drain());
+  HIVEFS_CO_TRY(co_await host_->context.pipeline->Drain());
   HIVEFS_CO_TRY(co_await host_->ownership.ReleaseAll());
   HIVEFS_CO_TRY(co_await host_->locks.RemoveAllLocks());
   // A shard that misses this request notices the departure by a timeout.

@@ -45,7 +45,8 @@ class Filesystem {
   NodeTable& GetNodeTable();
   // Whoever passes replies to a kernel cache reports them here.
   ReplyTracker& GetReplyTracker();
-  // Completes once all earlier changes are committed in the hive.
+  // Completes once all earlier changes are committed in the hive. Fails once with EIO if an
+  // eviction or a refusal has kept some from that.
   Task<Status> Drain();
   // Closes all handles, drains, and releases all ownerships and locks. The caller bounds the wait.
   Task<Status> Shutdown();

@@ -58,6 +58,7 @@ Task<Result<Attributes>> Filesystem::GetKnownAttributes(InodeId inode) {
 Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId inode,
                                                        AttributeChange change) {
   HostComponents& host = BeginOperation();
+  if (change.handle) HIVEFS_CO_TRY(host.GetUsableFile(change.handle));
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host.reader.GetInode(inode));
   const Timestamp now = host.context.GetWallTime();
   if (change.access_time_is_now) change.access_time = now;

@@ -16,20 +16,22 @@ Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags
 }
 
 Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {
-  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
   const HostInodePointer& inode = file->inode;
   const std::shared_ptr<FileContent> content =
       file->old_content ? file->old_content : inode->content;
   Result<BufferList> data = co_await content->Read(offset, length);
   // A page of the file map can be newer than the inode.
   if (content == inode->content && !inode->IsOwned() &&
-      content->GetContentVersion() > inode->state.content_version) {
+      (content->GetContentVersion() > inode->state.content_version ||
+       inode->state.content_version == kLostContentVersion)) {
     inode->DropInterests();
     HIVEFS_CO_TRY(co_await host_->reader.RefreshInode(inode));
   }
   if (file->old_content && content->GetContentVersion() > file->old_content_version) {
     co_return Status::FromErrno(ESTALE, "another host has rewritten the running program");
   }
+  HIVEFS_CO_TRY(file->CheckNotStale());
   co_return data;
 }
 
@@ -54,8 +56,9 @@ Task<Result<Semaphore::Permit>> Filesystem::LockAppends(FileHandleId handle, boo
 
 Task<Status> Filesystem::Write(FileHandleId handle, uint64_t offset, Buffer data,
                                WriteFlags flags) {
-  OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
-  co_return co_await host_->io.Write(std::move(file), offset, std::move(data), std::move(flags));
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
+  HIVEFS_CO_TRY(co_await host_->io.Write(file, offset, std::move(data), std::move(flags)));
+  co_return file->CheckNotStale();
 }
 
 Task<Status> Filesystem::Flush(FileHandleId handle, uint64_t lock_owner) {
@@ -69,7 +72,7 @@ Task<Status> Filesystem::Flush(FileHandleId handle, uint64_t lock_owner) {
   if (inode->has_locks || file->uses_locks) {
     HIVEFS_CO_TRY(co_await host_->locks.CloseDescriptor(file, lock_owner, last_grant_number));
   }
-  co_return status;
+  co_return status.ok() ? file->CheckNotStale() : status;
 }
 
 Task<> Filesystem::Release(FileHandleId handle) {
@@ -80,40 +83,43 @@ Task<> Filesystem::Release(FileHandleId handle) {
 }
 
 Task<Status> Filesystem::Sync(FileHandleId handle) {
-  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
-  co_return co_await host_->io.Sync(file->inode);
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
+  HIVEFS_CO_TRY(co_await host_->io.Sync(file->inode));
+  co_return file->CheckNotStale();
 }
 
 Task<Status> Filesystem::Allocate(FileHandleId handle, int mode, uint64_t offset, uint64_t length,
                                   InterruptFlag interrupt) {
-  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
-  co_return co_await host_->io.Allocate(file, mode, offset, length, interrupt);
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
+  HIVEFS_CO_TRY(co_await host_->io.Allocate(file, mode, offset, length, interrupt));
+  co_return file->CheckNotStale();
 }
 
 Task<Result<uint64_t>> Filesystem::Seek(FileHandleId handle, uint64_t offset, int whence) {
-  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
   if (file->old_content) co_return Status::FromErrno(ESTALE);
   const std::shared_ptr<FileContent> content = file->inode->content;
   co_return co_await content->Seek(offset, whence);
 }
 
 Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range, InterruptFlag interrupt) {
-  HandleTable& handles = BeginOperation().handles;
-  const OpenFilePointer source = HIVEFS_CO_TRY(handles.GetFile(range.source));
-  const OpenFilePointer destination = HIVEFS_CO_TRY(handles.GetFile(range.destination));
+  const OpenFilePointer source = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(range.source));
+  const OpenFilePointer destination = HIVEFS_CO_TRY(host_->GetUsableFile(range.destination));
   if (source->old_content) co_return Status::FromErrno(ESTALE);
-  co_return co_await host_->io.Clone(source, destination,
-                                     {range.source_offset, range.destination_offset, range.length},
-                                     interrupt);
+  const Result<uint64_t> length = co_await host_->io.Clone(
+      source, destination, {range.source_offset, range.destination_offset, range.length},
+      interrupt);
+  HIVEFS_CO_TRY(destination->CheckNotStale());
+  co_return length;
 }
 
 Task<Result<std::optional<FileLock>>> Filesystem::TestLock(FileHandleId handle, FileLock lock) {
-  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
   co_return co_await host_->locks.TestLock(file, lock);
 }
 
 Task<Status> Filesystem::SetLock(Caller caller, FileHandleId handle, FileLock lock, bool wait) {
-  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
+  const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
   co_return co_await host_->locks.SetLock(file, lock, wait, caller.interrupt);
 }
 

@@ -89,6 +89,7 @@ struct AttributeChange {
   std::optional<Timestamp> modify_time;
   bool access_time_is_now = false;
   bool modify_time_is_now = false;
+  FileHandleId handle;  // Of an ftruncate.
 };
 
 struct WriteFlags {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/inodes/callback_service.h"
+#include "client/inodes/ownership_loss.h"
 #include "client/operations/file_io.h"
 #include "client/operations/lock_manager.h"
 #include "client/operations/namespace_writer.h"
@@ -23,8 +24,18 @@ struct HostComponents {
   LockManager locks{context, reader, executor};
   SpaceReporter space{context};
   HostCallbackService callbacks{context, executor, ownership};
+  JournalSupervisor supervisor{
+      context.environment, *context.router, *context.pipeline,
+      context.options.memory_bytes / kPipelineMemoryDivisor,
+      [this](const OwnershipLoss& loss) { ApplyOwnershipLoss(context, ownership, loss); }};
   uint64_t operation_count = 0;
   std::unique_ptr<HandlerRegistration> status_handler;
+
+  Result<OpenFilePointer> GetUsableFile(FileHandleId handle) {
+    OpenFilePointer file = HIVEFS_TRY(handles.GetFile(handle));
+    HIVEFS_TRY(file->CheckNotStale());
+    return file;
+  }
 };
 
 }  // namespace hivefs

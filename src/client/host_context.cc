@@ -15,6 +15,16 @@ Task<Status> HostContext::DrainInode(HostInodePointer inode) const {
   co_return co_await pipeline->WaitUntilCommitted(inode->id());
 }
 
+Status HostContext::ReportLostChanges(InodeId inode) {
+  if (inodes_with_lost_changes.erase(inode) == 0) return {};
+  return Status::FromErrno(EIO, fmt::format("changes in inode {} are lost", inode));
+}
+
+Task<Status> HostContext::DrainForNewName(HostInodePointer inode) {
+  HIVEFS_CO_TRY(co_await DrainInode(inode));
+  co_return ReportLostChanges(inode->id());
+}
+
 Task<Status> HostContext::DrainAll() {
   HIVEFS_CO_TRY(co_await contents.FlushAll());
   co_return co_await pipeline->AwaitUnlessOutOfSpace(pipeline->WaitUntilAllCommitted());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "client/content/content_store.h"
 #include "client/filesystem_types.h"
@@ -25,24 +26,32 @@ struct HostContext {
   const std::unique_ptr<ShardRouter> router;
   const std::unique_ptr<RecordPipeline> pipeline;
 
-  const MountId mount = pipeline->GetMountId();
-  ContentStore contents{*pipeline, options.memory_bytes / kContentMemoryDivisor, options.chunking};
-  LeaseCache leases{*router, mount};
+  const MountId& mount = pipeline->GetMountId();  // It changes when the journal is salvaged.
+  ContentStore contents{environment, *router, *pipeline,
+                        options.memory_bytes / kContentMemoryDivisor, options.chunking};
+  LeaseCache leases{*router, mount, [this] { pipeline->ReportEviction(); }};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
   NodeTable nodes;
   KernelGrants kernel;
   InodeLocks creation_locks;      // The directories that have an unanswered create request.
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
+  // See ApplyOwnershipLoss. Each of these errors is reported once.
+  std::set<InodeId> inodes_with_lost_changes;
+  bool has_unreported_loss = false;
 
   ShardId GetShardOf(InodeId inode) const {
     return router->GetShardMap()->GetMetadataShard(inode).id;
   }
   Timestamp GetWallTime() const { return environment.GetWallTime(); }
-  // EROFS, or the permanent failure of the mount.
+  // EROFS, or the failure of the mount.
   Status CheckWritable() const;
   // These complete once the earlier changes of one inode, or of all, are committed.
   Task<Status> DrainInode(HostInodePointer inode) const;
   Task<Status> DrainAll();
+  // Fails once with EIO if changes of `inode`, or below it, will never commit.
+  Status ReportLostChanges(InodeId inode);
+  // DrainInode and ReportLostChanges, before a rename or a link.
+  Task<Status> DrainForNewName(HostInodePointer inode);
 };
 
 }  // namespace hivefs

@@ -163,8 +163,10 @@ std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode) {
 void AddAttributeOperations(fuse_lowlevel_ops& operations) {
   operations.getattr = DispatchRequest<HandleGetAttributes>;
   operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
-                          fuse_file_info*) {
-    DispatchRequest<HandleSetAttributes>(request, inode, ConvertToChange(*values, fields));
+                          fuse_file_info* file) {
+    AttributeChange change = ConvertToChange(*values, fields);
+    if (file != nullptr) change.handle = {file->fh};
+    DispatchRequest<HandleSetAttributes>(request, inode, change);
   };
   operations.readlink = DispatchRequest<HandleReadSymlink>;
   operations.getxattr = DispatchRequest<HandleGetXattr>;

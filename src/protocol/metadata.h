@@ -70,6 +70,7 @@ struct RegisterReply {
   // These have locks of kInheritedLockOwner, which the host ends after its replay.
   std::vector<InodeId> locked_inodes;
   bool is_mount_storm = false;  // Many hosts are registering at once.
+  bool is_outdated = false;     // With kOutdated, and possibly with kEvicted.
 };
 
 // Fences earlier mounts and ends their shared locks. It precedes a mount's first change on a shard.
@@ -176,6 +177,8 @@ struct LeaseGrant {
   uint64_t generation = 0;  // 0 grants nothing.
   std::vector<InodeId> invalidated_groups;
   JournalId silent_owner;  // Set if the reply is the last committed version of a silent owner.
+  bool is_evicted =
+      false;  // The reader's journal, which may have no change in flight to be fenced.
 };
 
 inline constexpr uint64_t kNarrowGroupBit = uint64_t{1} << 63;

@@ -57,17 +57,25 @@ def test_an_evicted_host_exports_its_version_of_each_file(cluster, mounts):
     wait_until(lambda: cluster.assert_consistent()["chunk_count"] == 0)
 
 
-def test_a_running_evicted_host_fails_writes_until_it_is_remounted(cluster, mounts):
+def test_a_running_evicted_host_exports_its_files_and_continues(cluster, mounts):
+    write_file(mounts[1] / "file", b"base")
     with open_while_partitioned(cluster, ["file"]) as descriptors:
-        write_durably(descriptors["file"], b"confirmed")
+        stale = descriptors["file"]
+        write_durably(stale, b"confirmed")
+        assert os.pread(stale, 100, 0) == b"confirmed"
         cluster.run_admin("host", "evict", "host-0")
         cluster.heal("host-0")
-        wait_until(lambda: "was evicted" in cluster.read_log("host-0"))
-        with pytest.raises(OSError):
-            write_durably(descriptors["file"], b"refused")
-    cluster.start("host-0")
-    assert read_exported_files(mounts[1]) == {"file": b"confirmed"}
-    write_file(mounts[0] / "file", b"accepted")
+        wait_until(lambda: "continues as journal" in cluster.read_log("host-0"))
+        write_file(mounts[0] / "other", b"accepted")
+        assert (mounts[0] / "file").read_bytes() == b"base"
+        write_file(mounts[0] / "file", b"rewritten")
+        for call, *arguments in [(os.pwrite, b"refused", 0), (os.ftruncate, 0), (os.fsync,)]:
+            with pytest.raises(OSError) as error:
+                call(stale, *arguments)
+            assert error.value.errno == errno.EIO
+        assert (mounts[1] / "other").read_bytes() == b"accepted"
+        assert (mounts[1] / "file").read_bytes() == b"rewritten"
+        assert read_exported_files(mounts[1]) == {"file": b"confirmed"}
 
 
 @pytest.mark.parametrize("replacement", ["blank", "outdated"])

@@ -1,28 +1,46 @@
 #include "client/content/content_store.h"
 
+#include "client/content/file_reader.h"
 #include "client/content/file_writer.h"
 
 namespace hivefs {
+namespace {
 
-ContentStore::ContentStore(RecordPipeline& pipeline, uint64_t cache_bytes,
-                           std::optional<ChunkingParameters> chunking)
-    : components_(std::make_unique<ContentComponents>(pipeline.GetComponents(), cache_bytes)) {
-  if (chunking) components_->chunking = *chunking;
-}
+constexpr uint64_t kCachedExtentBytes = 128;
+
+}  // namespace
+
+ContentStore::ContentStore(Environment& environment, ShardRouter& router, RecordPipeline& pipeline,
+                           uint64_t cache_bytes, std::optional<ChunkingParameters> chunking)
+    : environment_(environment),
+      router_(router),
+      pipeline_(pipeline),
+      chunking_(chunking.value_or(router.GetShardMap()->chunking)),
+      chunk_cache_(std::make_unique<HostChunkCache>(environment, router, cache_bytes / 4 * 3)),
+      extent_budget_(std::make_unique<ExtentBudget>(cache_bytes / 8 / kCachedExtentBytes)),
+      writers_{.max_tail_bytes = cache_bytes / 8} {}
 
 ContentStore::~ContentStore() = default;
 
 std::unique_ptr<FileContent> ContentStore::OpenContent(const Inode& inode) {
-  return std::make_unique<FileContent>(*components_, inode);
+  auto view = std::make_shared<FileView>(inode, *extent_budget_);
+  auto reader =
+      std::make_unique<FileReader>(router_, pipeline_.journal(), *chunk_cache_, readers_, *view);
+  const auto make_writer = [this, view](uint64_t generation) {
+    return std::make_unique<FileWriter>(pipeline_.journal(), pipeline_.session(), writers_,
+                                        WriteChunker(environment_, view->GetInode(), chunking_),
+                                        view, generation);
+  };
+  return std::make_unique<FileContent>(pipeline_, view, std::move(reader), make_writer);
 }
 
 void ContentStore::PrefetchExtents(const std::vector<Extent>& extents) {
-  components_->chunk_cache.PrefetchChunks(extents);
+  chunk_cache_->PrefetchChunks(extents);
 }
 
 Task<Status> ContentStore::FlushAll() {
   // A flush may remove its writer from the map.
-  const std::map<InodeId, FileWriter*> writers = components_->dirty_writers;
+  const std::map<InodeId, FileWriter*> writers = writers_.dirty_writers;
   std::vector<Future<Status>> flushes;
   flushes.reserve(writers.size());
   for (const auto& [inode, writer] : writers) flushes.push_back(writer->Flush());
@@ -31,9 +49,9 @@ Task<Status> ContentStore::FlushAll() {
 }
 
 void ContentStore::FillStatus(HostStatus& status) const {
-  status.written_bytes = components_->written_bytes;
-  status.read_bytes = components_->read_bytes;
-  status.downloaded_bytes = components_->chunk_cache.GetDownloadedBytes();
+  status.written_bytes = writers_.written_bytes;
+  status.read_bytes = readers_.read_bytes;
+  status.downloaded_bytes = chunk_cache_->GetDownloadedBytes();
 }
 
 }  // namespace hivefs

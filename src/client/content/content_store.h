@@ -3,17 +3,22 @@
 #include <memory>
 
 #include "client/content/file_content.h"
+#include "client/content/reader_registry.h"
+#include "client/content/writer_registry.h"
 #include "client/push/record_pipeline.h"
 
 namespace hivefs {
+
+class HostChunkCache;
+struct ExtentBudget;
 
 // The state that a host's FileContents share. It belongs to the main loop. It outlives them, and
 // `pipeline` outlives it.
 class ContentStore {
  public:
   // `cache_bytes` bounds cached chunks, readahead and file maps.
-  ContentStore(RecordPipeline& pipeline, uint64_t cache_bytes,
-               std::optional<ChunkingParameters> chunking = {});
+  ContentStore(Environment& environment, ShardRouter& router, RecordPipeline& pipeline,
+               uint64_t cache_bytes, std::optional<ChunkingParameters> chunking = {});
   ~ContentStore();
 
   // `inode` comes from the hive or from MakeInode, and this host has not changed its content since.
@@ -27,7 +32,14 @@ class ContentStore {
   void FillStatus(HostStatus& status) const;
 
  private:
-  std::unique_ptr<ContentComponents> components_;
+  Environment& environment_;
+  ShardRouter& router_;
+  RecordPipeline& pipeline_;
+  const ChunkingParameters chunking_;
+  const std::unique_ptr<HostChunkCache> chunk_cache_;
+  const std::unique_ptr<ExtentBudget> extent_budget_;
+  ReaderRegistry readers_;
+  WriterRegistry writers_;
 };
 
 }  // namespace hivefs

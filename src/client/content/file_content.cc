@@ -3,6 +3,7 @@
 #include "async/wait.h"
 #include "client/content/file_reader.h"
 #include "client/content/file_writer.h"
+#include "client/push/record_pipeline.h"
 
 namespace hivefs {
 namespace {
@@ -23,7 +24,7 @@ WriteOperation MakeCloneOperation(const std::vector<FilePart>& parts, const Clon
   return write;
 }
 
-// Prepares and offers the chunks of `extents`. Returns one for each, or nullopt if one is deleted.
+// Prepares and offers the chunks of `extents`. Returns one for each, or nullopt if one is lost.
 Task<Result<std::optional<PendingChunkList>>> ReferenceChunks(ShardPipeline& shard,
                                                               const std::vector<Extent>& extents) {
   absl::flat_hash_map<ChunkHash, std::shared_ptr<PendingChunk>> chunks_by_hash;
@@ -44,10 +45,12 @@ Task<Result<std::optional<PendingChunkList>>> ReferenceChunks(ShardPipeline& sha
 
 }  // namespace
 
-FileContent::FileContent(ContentComponents& components, const Inode& inode)
-    : components_(components),
-      view_(std::make_shared<FileView>(inode, components.extent_budget)),
-      reader_(std::make_unique<FileReader>(components, *view_)) {}
+FileContent::FileContent(RecordPipeline& pipeline, std::shared_ptr<FileView> view,
+                         std::unique_ptr<FileReader> reader, WriterFactory make_writer)
+    : pipeline_(pipeline),
+      make_writer_(std::move(make_writer)),
+      view_(std::move(view)),
+      reader_(std::move(reader)) {}
 
 FileContent::~FileContent() = default;
 
@@ -58,6 +61,7 @@ void FileContent::BeginOwnership(const Inode& inode) {
   view_->Refresh(inode);
   view_->SetOwned(true);
   generation_ = inode.owner.generation;
+  is_abandoned_ = false;
 }
 
 void FileContent::EndOwnership() {
@@ -65,6 +69,19 @@ void FileContent::EndOwnership() {
   writer_.reset();
   view_->SetOwned(false);
   generation_ = 0;
+}
+
+void FileContent::AbandonOwnership() {
+  is_abandoned_ = true;
+  if (writer_) writer_->DiscardChanges(CheckNotAbandoned());
+  view_->DiscardChanges();
+  EndOwnership();
+}
+
+Status FileContent::CheckNotAbandoned() const {
+  if (!is_abandoned_) return {};
+  return Status::FromErrno(EIO,
+                           fmt::format("the ownership of inode {} is lost", view_->GetInode()));
 }
 
 uint64_t FileContent::GetSize() const { return view_->GetSize(); }
@@ -89,17 +106,19 @@ Task<Result<uint64_t>> FileContent::Seek(uint64_t offset, int whence) {
 
 Task<Status> FileContent::WaitForCapacity(uint64_t byte_count) {
   const Semaphore::Permit permit = co_await admission_mutex_.Acquire();
-  HIVEFS_CO_TRY(co_await components_.push.WaitForWriteCapacity(view_->backlog_bytes));
-  if (byte_count == 0 || !components_.push.uploader.IsPoolFull()) co_return Status();
+  HIVEFS_CO_TRY(
+      co_await pipeline_.session().WaitForWriteCapacity(GetShard(), view_->backlog_bytes));
+  HIVEFS_CO_TRY(CheckNotAbandoned());
+  if (byte_count == 0 || !pipeline_.IsPoolFull()) co_return Status();
   co_return Status::FromErrno(ENOSPC, "the pool is full");
 }
 
 void FileContent::Write(uint64_t offset, Buffer data, Timestamp time) {
-  components_.written_bytes += data.size();
-  if (!data.empty()) GetWriter().Write(offset, std::move(data), time);
+  if (!data.empty() && !is_abandoned_) GetWriter().Write(offset, std::move(data), time);
 }
 
 void FileContent::PunchHole(uint64_t offset, uint64_t length, Timestamp time) {
+  if (is_abandoned_) return;
   GetWriter().ApplyChange(WriteOperation{.inode = view_->GetInode(),
                                          .ranges = {{offset, length}},
                                          .time = time,
@@ -107,7 +126,7 @@ void FileContent::PunchHole(uint64_t offset, uint64_t length, Timestamp time) {
 }
 
 void FileContent::SetAttributes(SetAttributesOperation operation) {
-  GetWriter().ApplyChange(std::move(operation));
+  if (!is_abandoned_) GetWriter().ApplyChange(std::move(operation));
 }
 
 Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange range, Timestamp time,
@@ -115,6 +134,7 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
   const uint64_t begin = std::min(range.source_offset, kMaxFileSize);
   const uint64_t end = begin + std::min(range.length, kMaxFileSize);
   HIVEFS_CO_TRY(co_await WaitForCapacity(0));
+  const uint64_t generation = generation_;
   bool has_drained = false;
   for (int attempt_count = 0; attempt_count < kMaxCloneAttemptCount;) {
     auto parts =
@@ -132,8 +152,9 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
     write.inode = view_->GetInode();
     write.time = time;
     write.needs_rechunk = write.needs_rechunk || source.view_->NeedsRechunk();
-    auto chunks = HIVEFS_CO_TRY(co_await components_.push.AwaitUnlessFailed(
+    auto chunks = HIVEFS_CO_TRY(co_await pipeline_.session().failure().AwaitUnlessFailed(
         ReferenceChunks(GetShard(), write.ranges.front().extents)));
+    if (generation_ != generation) co_return Status::FromErrno(EIO, "the ownership is lost");
     if (chunks) {
       HIVEFS_CO_TRY(BeginCommit(interrupt));
       GetWriter().ApplyChange(std::move(write), *std::move(chunks));
@@ -157,8 +178,8 @@ Task<Status> FileContent::Flush() {
 
 Task<Status> FileContent::Sync() {
   HIVEFS_CO_TRY(co_await Flush());
-  PushComponents& push = components_.push;
-  co_return co_await push.CheckSync(push.journal->SyncThrough(GetUncommittedSequence()));
+  HIVEFS_CO_TRY(co_await pipeline_.WaitUntilDurable(GetUncommittedSequence()));
+  co_return CheckNotAbandoned();
 }
 
 Task<Status> FileContent::Drain() {
@@ -168,12 +189,12 @@ Task<Status> FileContent::Drain() {
 
 FileWriter& FileContent::GetWriter() {
   HIVEFS_CHECK(generation_ != 0, "inode {} is not owned", view_->GetInode());
-  if (!writer_) writer_ = std::make_unique<FileWriter>(components_, view_, generation_);
+  if (!writer_) writer_ = make_writer_(generation_);
   return *writer_;
 }
 
 ShardPipeline& FileContent::GetShard() const {
-  return components_.push.GetShard(view_->GetInode());
+  return pipeline_.session().GetShard(view_->GetInode());
 }
 
 Sequence FileContent::GetUncommittedSequence() const {

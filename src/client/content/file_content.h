@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "async/interrupt.h"
@@ -11,10 +12,10 @@
 
 namespace hivefs {
 
-struct ContentComponents;
 class FileReader;
 class FileView;
 class FileWriter;
+class RecordPipeline;
 class ShardPipeline;
 
 struct CloneRange {
@@ -29,7 +30,10 @@ struct CloneRange {
 // while one of its tasks runs. Destruction with uncommitted changes equals a crash.
 class FileContent {
  public:
-  FileContent(ContentComponents& components, const Inode& inode);
+  using WriterFactory = std::function<std::unique_ptr<FileWriter>(uint64_t generation)>;
+
+  FileContent(RecordPipeline& pipeline, std::shared_ptr<FileView> view,
+              std::unique_ptr<FileReader> reader, WriterFactory make_writer);
   ~FileContent();
 
   // Adopts a later content_version from the hive. Has no effect while the file is owned.
@@ -38,6 +42,9 @@ class FileContent {
   void BeginOwnership(const Inode& inode);
   // Requires that HasUncommittedChanges() is false.
   void EndOwnership();
+  // Ends an ownership that the host has lost, and forgets the uncommitted changes. Until the next
+  // BeginOwnership, changes that were in progress have no effect, and their waits fail with EIO.
+  void AbandonOwnership();
 
   uint64_t GetSize() const;
   // Of the cached map. It is not tracked while the file is owned.
@@ -82,10 +89,13 @@ class FileContent {
   Task<Status> Drain();
 
  private:
+  Status CheckNotAbandoned() const;
   FileWriter& GetWriter();
   ShardPipeline& GetShard() const;
 
-  ContentComponents& components_;
+  RecordPipeline& pipeline_;
+  const WriterFactory make_writer_;
+  bool is_abandoned_ = false;
   uint64_t generation_ = 0;  // Of the ownership, or 0.
   Semaphore admission_mutex_{1};
   std::shared_ptr<FileView> view_;

@@ -49,7 +49,7 @@ Task<Result<BufferList>> FileReader::Read(uint64_t offset, size_t length) {
     const ChunkHash previous_hash = missing_hash;
     Result<BufferList> data = co_await ReadParts(std::move(parts), missing_hash);
     if (data.ok()) {
-      components_.read_bytes += GetTotalSize(*data);
+      registry_.read_bytes += GetTotalSize(*data);
       co_return data;
     }
     if (data.status().code() == ErrorCode::kTimeout) continue;
@@ -103,10 +103,9 @@ Task<Status> FileReader::FetchPage(uint64_t offset, uint32_t extent_count) {
   }
   const auto fetch = view_.StartFetch(offset);
   const absl::Cleanup finish_fetch = [&] { view_.FinishFetch(fetch); };
-  ShardRouter& router = components_.push.router;
-  const ShardId shard = router.GetShardMap()->GetMetadataShard(view_.GetInode()).id;
+  const ShardId shard = router_.GetShardMap()->GetMetadataShard(view_.GetInode()).id;
   const GetExtentsRequest request{view_.GetInode(), offset, extent_count};
-  const GetExtentsReply page = HIVEFS_CO_TRY(co_await router.Call(shard, request));
+  const GetExtentsReply page = HIVEFS_CO_TRY(co_await router_.Call(shard, request));
   view_.InstallPage(fetch, page);
   co_return Status();
 }
@@ -127,7 +126,7 @@ Task<Result<BufferList>> FileReader::ReadParts(std::vector<FilePart> parts,
   if (!journal_reads.empty()) co_await AwaitAll(std::move(journal_reads));
 
   const auto entries =
-      components_.chunk_cache.RequestChunks(ListExtents(parts, /*includes_uncommitted=*/true));
+      chunk_cache_.RequestChunks(ListExtents(parts, /*includes_uncommitted=*/true));
   BufferList data;
   size_t entry_index = 0;
   for (FilePart& part : parts) {
@@ -149,7 +148,7 @@ Task<Result<BufferList>> FileReader::ReadParts(std::vector<FilePart> parts,
 
 // After an error, as when the record has committed meanwhile, the part is read from the hive.
 Task<> FileReader::ReadJournaledPart(FilePart& part, JournalChunkLocation location) {
-  const Result<Buffer> chunk = co_await components_.push.journal->ReadChunk(location);
+  const Result<Buffer> chunk = co_await journal_.ReadChunk(location);
   if (!chunk.ok()) co_return;
   part = {part.begin, part.end, Kind::kBytes,
           chunk->Slice(part.extent.chunk_offset, part.extent.length)};
@@ -175,12 +174,12 @@ void FileReader::StartReadahead(uint64_t offset, uint64_t length) {
   stream.offset = std::max(stream.offset, offset + length);
   stream.readahead_end = std::max(stream.readahead_end, stream.offset);
   stream.byte_count += length;
-  if (offset == 0) stream.expected_bytes = std::exchange(components_.finished_stream_bytes, 0);
-  if (reaches_end) components_.finished_stream_bytes = stream.byte_count;
+  if (offset == 0) stream.expected_bytes = std::exchange(registry_.finished_stream_bytes, 0);
+  if (reaches_end) registry_.finished_stream_bytes = stream.byte_count;
 
-  auto& readahead_times = components_.readahead_times;
+  auto& readahead_times = registry_.readahead_times;
   const uint64_t fair_share =
-      components_.chunk_cache.GetCapacityBytes() / 2 / std::max<size_t>(readahead_times.size(), 1);
+      chunk_cache_.GetCapacityBytes() / 2 / std::max<size_t>(readahead_times.size(), 1);
   const uint64_t window =
       std::min(kReadaheadGrowth * std::max(stream.byte_count, stream.expected_bytes),
                std::clamp(fair_share, kMinReadaheadBytes, kMaxReadaheadBytes));
@@ -193,7 +192,7 @@ void FileReader::StartReadahead(uint64_t offset, uint64_t length) {
     const TimePoint now = GetTime();
     std::erase_if(readahead_times,
                   [&](const auto& entry) { return now - entry.second > kReadaheadIdleTimeout; });
-    if (stream.id == 0) stream.id = ++components_.last_read_stream_id;
+    if (stream.id == 0) stream.id = ++registry_.last_read_stream_id;
     readahead_times[stream.id] = now;
     scope_.Spawn(PrefetchRange(stream.readahead_end, stream.readahead_end + request_bytes));
   }
@@ -205,7 +204,7 @@ Task<> FileReader::PrefetchRange(uint64_t begin, uint64_t end) {
   co_await YieldToLoop();
   const auto parts = co_await ResolveParts(begin, end, kPageExtentCount);
   if (!parts.ok()) co_return;
-  components_.chunk_cache.PrefetchChunks(ListExtents(*parts, /*includes_uncommitted=*/false));
+  chunk_cache_.PrefetchChunks(ListExtents(*parts, /*includes_uncommitted=*/false));
 }
 
 }  // namespace hivefs

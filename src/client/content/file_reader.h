@@ -1,14 +1,22 @@
 #pragma once
 
-#include "client/content/content_components.h"
+#include "client/content/chunk_cache.h"
+#include "client/content/file_view.h"
+#include "client/content/reader_registry.h"
+#include "client/journal/journal.h"
 
 namespace hivefs {
 
 // Reads one file through its FileView, and reads ahead of sequential readers.
 class FileReader {
  public:
-  FileReader(ContentComponents& components, FileView& view)
-      : components_(components), view_(view) {}
+  FileReader(ShardRouter& router, Journal& journal, HostChunkCache& chunk_cache,
+             ReaderRegistry& registry, FileView& view)
+      : router_(router),
+        journal_(journal),
+        chunk_cache_(chunk_cache),
+        registry_(registry),
+        view_(view) {}
 
   Task<Result<BufferList>> Read(uint64_t offset, size_t length);
   Task<Result<uint64_t>> Seek(uint64_t offset, int whence);
@@ -34,7 +42,10 @@ class FileReader {
   void StartReadahead(uint64_t offset, uint64_t length);
   Task<> PrefetchRange(uint64_t begin, uint64_t end);
 
-  ContentComponents& components_;
+  ShardRouter& router_;
+  Journal& journal_;
+  HostChunkCache& chunk_cache_;
+  ReaderRegistry& registry_;
   FileView& view_;
   std::vector<ReadStream> streams_;  // The most recently used is last.
   TaskScope scope_;

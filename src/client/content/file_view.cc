@@ -69,6 +69,14 @@ void FileView::DropCommittedMap() {
   UpdateBudget();
 }
 
+void FileView::DiscardChanges() {
+  ++discard_count_;
+  overlay_ = {};
+  backlog_bytes = 0;
+  content_version_.reset();
+  DropCommittedMap();
+}
+
 FileView::PageFetchHandle FileView::StartFetch(uint64_t offset) {
   return fetches_.insert(fetches_.end(), {.offset = offset});
 }

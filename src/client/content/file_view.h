@@ -53,7 +53,7 @@ class FileView {
 
   InodeId GetInode() const { return inode_; }
   uint64_t GetSize() const { return size_; }
-  uint64_t GetContentVersion() const { return content_version_; }
+  uint64_t GetContentVersion() const { return content_version_.value_or(0); }
   uint64_t GetMappedBytes() const { return mapped_bytes_; }
   bool ExceedsMapBudget() const { return exceeds_map_budget_; }
   bool NeedsRechunk() const { return needs_rechunk_; }
@@ -65,6 +65,8 @@ class FileView {
   void Refresh(const Inode& inode);
   void SetOwned(bool is_owned);
   void DropCommittedMap();
+  // Removes the overlay. The next inode or page from the hive then replaces the size and the map.
+  void DiscardChanges();
 
   PageFetchHandle StartFetch(uint64_t offset);
   // Returns a fetch that probably covers `offset`, or nullptr.
@@ -79,6 +81,8 @@ class FileView {
   void ReplaceBytes(uint64_t serial, const WriteOperation& write, const PendingChunkList& chunks);
   // Moves the changes of a record from the overlay to the committed map.
   void CommitRecord(uint64_t serial, const Operation& operation);
+
+  uint64_t GetDiscardCount() const { return discard_count_; }
 
   uint64_t backlog_bytes = 0;  // The file's share of the WriteThrottle's backlog.
 
@@ -110,7 +114,9 @@ class FileView {
   bool exceeds_map_budget_ = false;
   // While the file is owned, only this host's commits change it, and the version is not tracked.
   bool is_owned_ = false;
-  uint64_t content_version_ = 0;
+  std::optional<uint64_t>
+      content_version_;  // nullopt after DiscardChanges; it precedes any version.
+  uint64_t discard_count_ = 0;
   uint64_t size_ = 0;
   uint64_t mapped_bytes_ = 0;
   bool needs_rechunk_ = false;

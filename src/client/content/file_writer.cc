@@ -9,30 +9,28 @@ namespace {
 // A batch is sealed at the lower size if the chunker is idle, and otherwise grows.
 constexpr uint64_t kMinBatchBytes = 1 * kMiB;
 constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
+constexpr uint64_t kMinBulkWriteBytes = 32 * kMiB;  // Since the last flush.
 
 // A change is chunked at the first tick, and cut at the third.
 constexpr Duration kTimerInterval = 25ms;
 // How long a staged record waits for a hive that is making progress.
 constexpr Duration kMaxConfirmationWait = 900ms;
-// The flush of a bulk write first waits for the hive, for a fraction of the time that the writing
-// took. The hive is about to confirm the buffered chunks, which the journal then omits.
-constexpr uint64_t kMinBulkFlushBytes = 32 * kMiB;
-constexpr int kBulkFlushWaitDivisor = 8;
-constexpr Duration kMaxBulkFlushWait = 50ms;
 
 }  // namespace
 
-FileWriter::FileWriter(ContentComponents& components, std::shared_ptr<FileView> view,
-                       uint64_t generation)
-    : components_(components),
+FileWriter::FileWriter(Journal& journal, PushSession& session, WriterRegistry& registry,
+                       WriteChunker chunker, std::shared_ptr<FileView> view, uint64_t generation)
+    : journal_(journal),
+      session_(session),
+      registry_(registry),
       view_(std::move(view)),
-      shard_(components.push.GetShard(view_->GetInode())),
+      shard_(session.GetShard(view_->GetInode())),
       generation_(generation),
-      chunker_(components.push.environment, view_->GetInode(), components.chunking) {}
+      chunker_(std::move(chunker)) {}
 
 FileWriter::~FileWriter() {
-  components_.tail_bytes -= tail_bytes_;
-  components_.dirty_writers.erase(view_->GetInode());
+  registry_.tail_bytes -= tail_bytes_;
+  registry_.dirty_writers.erase(view_->GetInode());
 }
 
 void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
@@ -40,8 +38,7 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
   const uint64_t cost =
       write.GetBacklogBytes() + (stream_end_ == offset ? 0 : Journal::GetAppendCost(0));
   // A record also holds the chunk overheads and the end of the preceding batch.
-  const uint64_t max_cost =
-      std::min(kMaxBatchBytes, components_.push.journal->GetMaxReservationBytes() / 3);
+  const uint64_t max_cost = std::min(kMaxBatchBytes, journal_.GetMaxReservationBytes() / 3);
   if (open_batch_cost_ + cost > max_cost) SealBatch(StreamCut::kNone);
   if (stream_end_ != offset) {
     if (!open_batch_.starts_stream) FinishStream();
@@ -51,21 +48,11 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
   write.serial = StartChange(write.GetBacklogBytes());
   view_->WriteBytes(write.serial, offset, write.data);
   stream_end_ = write.GetEnd();
-  if (unflushed_bytes_ == 0) first_unflushed_time_ = GetTime();
+  registry_.written_bytes += write.data.size();
   unflushed_bytes_ += write.data.size();
   open_batch_cost_ += cost;
   open_batch_.writes.push_back(std::move(write));
   if (open_batch_cost_ >= GetMinBatchBytes() && sealed_.empty()) SealBatch(StreamCut::kNone);
-  if (flush_predictor_.RecordWrite()) scope_.Spawn(SyncAhead());
-}
-
-// Overlaps the disk write with the reply to a write and the arrival of its fsync.
-Task<> FileWriter::SyncAhead() {
-  co_await YieldToLoop();
-  if (!(co_await StartFlush()).ok()) co_return;
-  // The journal's error is permanent, so the fsync reports it.
-  std::ignore = co_await components_.push.journal->SyncThrough(
-      shard_.GetUncommittedSequence(view_->GetInode()));
 }
 
 void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {
@@ -85,31 +72,25 @@ void FileWriter::FinishStream() {
 }
 
 Future<Status> FileWriter::Flush() {
-  flush_predictor_.RecordFlush();
-  return StartFlush();
-}
-
-Future<Status> FileWriter::StartFlush() {
-  const uint64_t byte_count = std::exchange(unflushed_bytes_, 0);
   // A rename or another host's open often follows the flush of a large file.
-  if (byte_count >= kMinBatchBytes) expedited_serial_ = last_serial_;
-  if (byte_count >= kMinBulkFlushBytes && components_.push.throttle.IsProgressing(GetTime())) {
-    scope_.Spawn([this, serial = last_serial_]() -> Task<> {
-      co_await SleepFor(
-          std::min((GetTime() - first_unflushed_time_) / kBulkFlushWaitDivisor, kMaxBulkFlushWait));
-      DemandJournaling(serial);
-    });
-  } else {
-    DemandJournaling(last_serial_);
-  }
+  if (std::exchange(unflushed_bytes_, 0) >= kMinBatchBytes) expedited_serial_ = last_serial_;
+  DemandJournaling(last_serial_);
   SealBatch(StreamCut::kForced);
   if (!IsDirty() || !journal_error_.ok()) return MakeReadyFuture(journal_error_);
   return flushes_.emplace(last_serial_, Promise<Status>())->second.GetFuture();
 }
 
+void FileWriter::DiscardChanges(const Status& error) {
+  scope_.CancelAll();
+  journal_error_ = error;
+  CompleteFlushes();
+  shard_.DiscardChanges(std::exchange(unjournaled_bytes_, 0));
+}
+
 uint64_t FileWriter::StartChange(uint64_t backlog_bytes) {
-  if (!IsDirty()) components_.dirty_writers[view_->GetInode()] = this;
-  components_.push.throttle.RecordAccepted(backlog_bytes, GetTime());
+  if (!IsDirty()) registry_.dirty_writers[view_->GetInode()] = this;
+  shard_.AcceptChange(backlog_bytes);
+  unjournaled_bytes_ += backlog_bytes;
   view_->backlog_bytes += backlog_bytes;
   ++last_serial_;
   if (!std::exchange(is_timer_running_, true)) scope_.Spawn(RunTimer());
@@ -118,11 +99,11 @@ uint64_t FileWriter::StartChange(uint64_t backlog_bytes) {
 
 // A bulk writer wakes workers less often. All open batches stay a small part of the write buffer.
 uint64_t FileWriter::GetMinBatchBytes() const {
-  if (unflushed_bytes_ < kMinBulkFlushBytes) return kMinBatchBytes;
+  if (unflushed_bytes_ < kMinBulkWriteBytes) return kMinBatchBytes;
   const uint64_t total_bytes =
-      std::min(kMaxBatchBytes / 4, components_.push.throttle.GetMaxBufferedBytes() / 16);
+      std::min(kMaxBatchBytes / 4, session_.throttle().GetMaxBufferedBytes() / 16);
   return std::max(kMinBatchBytes,
-                  total_bytes / std::max<size_t>(components_.dirty_writers.size(), 1));
+                  total_bytes / std::max<size_t>(registry_.dirty_writers.size(), 1));
 }
 
 void FileWriter::SealBatch(StreamCut cut) {
@@ -166,16 +147,25 @@ Task<> FileWriter::ChunkSealedBatches() {
 
 // With very many open files, an idle stream ends. The hive re-chunks its continuation.
 void FileWriter::LimitTailMemory() {
-  components_.tail_bytes -= std::exchange(tail_bytes_, chunker_.GetTailBytes());
-  components_.tail_bytes += tail_bytes_;
-  if (components_.tail_bytes > components_.max_tail_bytes && cut_serial_ == last_serial_)
-    FinishStream();
+  registry_.tail_bytes -= std::exchange(tail_bytes_, chunker_.GetTailBytes());
+  registry_.tail_bytes += tail_bytes_;
+  if (registry_.tail_bytes <= registry_.max_tail_bytes || cut_serial_ != last_serial_) return;
+  // No caller has requested this change, so a flush that covers all earlier ones covers it too.
+  // Otherwise its record could follow the release of the ownership.
+  HIVEFS_CHECK(IsDirty());
+  const uint64_t serial = last_serial_;
+  FinishStream();
+  while (serial != last_serial_ && flushes_.contains(serial)) {
+    flushes_.emplace(last_serial_, flushes_.extract(serial).mapped());
+    DemandJournaling(last_serial_);
+  }
 }
 
 void FileWriter::StageRecord(StagedRecord record) {
+  HIVEFS_CHECK(record.serial >= staged_serial_);
   staged_serial_ = record.serial;
   const bool was_idle = staged_.empty();
-  const uint64_t max_cost = components_.push.journal->GetMaxReservationBytes();
+  const uint64_t max_cost = journal_.GetMaxReservationBytes();
   for (StagedRecord& part : DivideRecord(std::move(record), max_cost)) {
     staged_.emplace_back(std::move(part)).stage_time = GetTime();
   }
@@ -205,7 +195,7 @@ Task<> FileWriter::JournalStagedRecords() {
     CompleteFlushes();
     if (!journal_error_.ok()) {
       // The record stays first, so that no later one is journaled.
-      components_.push.SetFailure(journal_error_);
+      session_.failure().SetError(journal_error_);
       co_return;
     }
   }
@@ -214,12 +204,15 @@ Task<> FileWriter::JournalStagedRecords() {
 Task<Status> FileWriter::JournalRecord(StagedRecord& record) {
   is_awaiting_space_ = true;
   JournalReservation reservation =
-      HIVEFS_CO_TRY(co_await components_.push.ReserveJournalSpace(GetJournalCost(record)));
+      HIVEFS_CO_TRY(co_await session_.ReserveJournalSpace(GetJournalCost(record)));
   is_awaiting_space_ = false;
-  AppendUnconfirmedChunks(components_.push, reservation, record);
-  const auto on_committed = [weak_view = std::weak_ptr(view_), serial = record.serial,
+  AppendUnconfirmedChunks(journal_, session_.throttle(), reservation, record);
+  HIVEFS_CHECK(record.backlog_bytes <= unjournaled_bytes_);
+  unjournaled_bytes_ -= record.backlog_bytes;
+  const auto on_committed = [weak_view = std::weak_ptr(view_),
+                             discard_count = view_->GetDiscardCount(), serial = record.serial,
                              backlog_bytes = record.backlog_bytes](const Operation& operation) {
-    if (const auto view = weak_view.lock()) {
+    if (const auto view = weak_view.lock(); view && view->GetDiscardCount() == discard_count) {
       view->CommitRecord(serial, operation);
       view->backlog_bytes -= backlog_bytes;
     }
@@ -234,7 +227,7 @@ Task<Status> FileWriter::JournalRecord(StagedRecord& record) {
 }
 
 void FileWriter::CompleteFlushes() {
-  if (!IsDirty()) components_.dirty_writers.erase(view_->GetInode());
+  if (!IsDirty()) registry_.dirty_writers.erase(view_->GetInode());
   while (!flushes_.empty() &&
          (flushes_.begin()->first <= journaled_serial_ || !journal_error_.ok())) {
     flushes_.extract(flushes_.begin()).mapped().SetValue(journal_error_);
@@ -243,7 +236,7 @@ void FileWriter::CompleteFlushes() {
 
 // The changes stay queued, and a later flush can still succeed.
 void FileWriter::FailFlushesInFullPool() {
-  const Status status = components_.push.CheckJournalCanDrain();
+  const Status status = session_.CheckJournalCanDrain();
   if (status.ok()) return;
   for (const auto& [serial, flush] : std::exchange(flushes_, {})) flush.SetValue(status);
 }
@@ -258,7 +251,7 @@ Task<> FileWriter::RunTimer() {
     }
     tick_serials = {tick_serials[1], last_serial_};
     const TimePoint now = GetTime();
-    const bool is_progressing = components_.push.throttle.IsProgressing(now);
+    const bool is_progressing = session_.throttle().IsProgressing(now);
     for (const StagedRecord& record : staged_) {
       if (is_progressing && now < record.stage_time + kMaxConfirmationWait) break;
       DemandJournaling(record.serial);

@@ -3,9 +3,10 @@
 #include <list>
 #include <variant>
 
-#include "client/content/content_components.h"
-#include "client/content/flush_predictor.h"
+#include "client/content/file_view.h"
 #include "client/content/write_chunker.h"
+#include "client/content/writer_registry.h"
+#include "client/push/push_session.h"
 
 namespace hivefs {
 
@@ -17,7 +18,8 @@ namespace hivefs {
 // all its chunks, or with the bytes of the unconfirmed ones when Flush or the timer demands it.
 class FileWriter {
  public:
-  FileWriter(ContentComponents& components, std::shared_ptr<FileView> view, uint64_t generation);
+  FileWriter(Journal& journal, PushSession& session, WriterRegistry& registry, WriteChunker chunker,
+             std::shared_ptr<FileView> view, uint64_t generation);
   FileWriter(const FileWriter&) = delete;
   FileWriter& operator=(const FileWriter&) = delete;
   ~FileWriter();
@@ -30,10 +32,10 @@ class FileWriter {
   bool IsDirty() const { return journaled_serial_ < last_serial_; }
   // Starts to journal all earlier changes. Fails with ENOSPC while a full pool prevents that.
   Future<Status> Flush();
+  // Drops the changes that are not journaled, and fails their flushes. Only destruction may follow.
+  void DiscardChanges(const Status& error);
 
  private:
-  Future<Status> StartFlush();
-  Task<> SyncAhead();
   uint64_t StartChange(uint64_t backlog_bytes);
   uint64_t GetMinBatchBytes() const;
   void SealBatch(StreamCut cut);
@@ -48,12 +50,13 @@ class FileWriter {
   void FailFlushesInFullPool();
   Task<> RunTimer();
 
-  ContentComponents& components_;
+  Journal& journal_;
+  PushSession& session_;
+  WriterRegistry& registry_;
   const std::shared_ptr<FileView> view_;
   ShardPipeline& shard_;
   const uint64_t generation_;
   WriteChunker chunker_;
-  FlushPredictor flush_predictor_;
 
   uint64_t last_serial_ = 0;
   uint64_t cut_serial_ = 0;  // Changes up to this one become records with no further batch.
@@ -68,9 +71,9 @@ class FileWriter {
   std::list<std::variant<FileWriteBatch, StagedRecord>> sealed_;  // The first is being chunked.
   std::list<StagedRecord> staged_;                                // The first is being journaled.
   std::multimap<uint64_t, Promise<Status>> flushes_;              // By serial.
-  uint64_t tail_bytes_ = 0;  // Its share of ContentComponents::tail_bytes.
+  uint64_t tail_bytes_ = 0;  // Its share of WriterRegistry::tail_bytes.
   uint64_t unflushed_bytes_ = 0;
-  TimePoint first_unflushed_time_;
+  uint64_t unjournaled_bytes_ = 0;  // Its share of the backlog that no record holds yet.
   Status journal_error_;
   bool is_awaiting_space_ = false;
   bool is_timer_running_ = false;

@@ -1,5 +1,9 @@
 #include "client/content/record_journaling.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include "client/push/record_payload.h"
+
 namespace hivefs {
 namespace {
 
@@ -68,19 +72,19 @@ std::vector<StagedRecord> DivideRecord(StagedRecord record, uint64_t max_cost) {
   return parts;
 }
 
-void AppendUnconfirmedChunks(PushComponents& push, JournalReservation& reservation,
-                             const StagedRecord& record) {
+void AppendUnconfirmedChunks(Journal& journal, WriteThrottle& throttle,
+                             JournalReservation& reservation, const StagedRecord& record) {
   absl::flat_hash_map<ChunkHash, JournalChunkLocation> locations;
   // One chunk keeps the buffer of a whole write alive, so all chunks count.
   uint64_t memory_bytes = 0;
   for (const auto& chunk : record.chunks) memory_bytes += chunk->descriptor.size;
   const std::shared_ptr<void> memory_guard =
-      push.throttle.RetainMemory(std::max(memory_bytes, record.backlog_bytes));
+      throttle.RetainMemory(std::max(memory_bytes, record.backlog_bytes));
   for (const auto& chunk : record.chunks) {
     if (!NeedsJournaling(*chunk)) continue;
     const ChunkHash& hash = chunk->descriptor.hash;
     const auto [entry, is_new] = locations.try_emplace(hash);
-    if (is_new) entry->second = push.journal->AppendChunk(reservation, hash, chunk->data);
+    if (is_new) entry->second = journal.AppendChunk(reservation, hash, chunk->data);
     chunk->location = entry->second;
     chunk->memory_guard = memory_guard;
     if (!memory_guard) chunk->data.clear();

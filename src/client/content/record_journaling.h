@@ -3,7 +3,8 @@
 // Fits the records of a file, and the chunks that the hive has not confirmed, into the journal.
 
 #include "client/content/write_chunker.h"
-#include "client/push/push_components.h"
+#include "client/journal/journal.h"
+#include "client/push/write_throttle.h"
 
 namespace hivefs {
 
@@ -14,7 +15,7 @@ uint64_t GetJournalCost(const StagedRecord& record);
 std::vector<StagedRecord> DivideRecord(StagedRecord record, uint64_t max_cost);
 
 // Appends the chunks of `record` that are neither stored nor journaled.
-void AppendUnconfirmedChunks(PushComponents& push, JournalReservation& reservation,
-                             const StagedRecord& record);
+void AppendUnconfirmedChunks(Journal& journal, WriteThrottle& throttle,
+                             JournalReservation& reservation, const StagedRecord& record);
 
 }  // namespace hivefs

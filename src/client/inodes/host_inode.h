@@ -19,6 +19,9 @@ struct HostInode;
 // A copy of this pointer keeps the inode in the cache.
 using HostInodePointer = std::shared_ptr<HostInode>;
 
+// The content_version of a cached state that includes lost changes.
+inline constexpr uint64_t kLostContentVersion = UINT64_MAX;
+
 enum class OwnershipState : uint8_t {
   kUnowned,
   kOwned,
@@ -35,6 +38,7 @@ struct OpenFile {
   bool holds_ownership = false;  // It keeps the host from releasing the inode.
   bool only_appends = false;     // It has O_WRONLY and O_APPEND, and has written nowhere else.
   bool uses_locks = false;
+  bool is_stale = false;  // The host has lost the ownership or the locks that it relied on.
   bool has_had_lock_conflict = false;
   // Until then it yields to no appender, so that the position after its first write is exact.
   TimePoint first_append_deadline;
@@ -42,6 +46,10 @@ struct OpenFile {
   // Set once another host has rewritten a running program. Only that version's cached map is valid.
   std::shared_ptr<FileContent> old_content;
   uint64_t old_content_version = 0;
+
+  Status CheckNotStale() const {
+    return is_stale ? Status::FromErrno(EIO, "the file's ownership or locks are lost") : Status();
+  }
 };
 
 struct HostDirectory {

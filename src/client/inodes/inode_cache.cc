@@ -131,6 +131,26 @@ void InodeCache::ForgetOwnedName(HostInode& file) {
   if (parent && parent->directory) parent->directory->owned_names.erase(owned->name);
 }
 
+void InodeCache::RecordContentLoss(HostInode& file) {
+  file.state.content_version = kLostContentVersion;
+  file.state.attributes.change_time = {};
+  if (kernel_files_ == nullptr ||
+      kernel_files_->RecordRemoteChange(file.id(), file.state.attributes.size,
+                                        /*is_rewritten=*/true)) {
+    return;
+  }
+  // The version that a running program needs no longer exists.
+  for (OpenFile* handle : file.handles) handle->is_stale = true;
+}
+
+std::vector<HostInodePointer> InodeCache::ListOpenInodes() const {
+  std::vector<HostInodePointer> open_inodes;
+  for (const auto& [id, inode] : inodes_) {
+    if (!inode->handles.empty()) open_inodes.push_back(inode);
+  }
+  return open_inodes;
+}
+
 void InodeCache::UpdateCharge(HostInode& inode) {
   const Inode& state = inode.state;
   uint64_t byte_count = kInodeOverheadBytes + state.name.size() + state.symlink_target.size() +

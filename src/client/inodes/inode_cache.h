@@ -33,6 +33,10 @@ class InodeCache {
   // Replaces the state of an unowned inode, unless `state` is older.
   void UpdateState(HostInode& inode, Inode state);
   void ForgetOwnedName(HostInode& file);
+  // The uncommitted changes of `file` are lost, so any state from the hive has different bytes.
+  void RecordContentLoss(HostInode& file);
+  // Those with handles, in no particular order.
+  std::vector<HostInodePointer> ListOpenInodes() const;
 
   // Call after the memory use of `inode` has changed.
   void UpdateCharge(HostInode& inode);

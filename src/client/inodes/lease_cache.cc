@@ -26,6 +26,9 @@ LeaseCache::Read::Read(LeaseCache& cache, InodeId inode)
 LeaseCache::Read::~Read() { shard_.reads.erase(position_); }
 
 void LeaseCache::Read::ApplyGrant(const LeaseGrant& grant) {
+  // No invalidation for an earlier journal id reaches this host.
+  if (mount_ != cache_.mount_) return;
+  if (grant.is_evicted) cache_.on_evicted_();
   if (grant.silent_owner) {
     cache_.silent_owner_expiries_[grant.silent_owner] = GetTime() + kSilentOwnerRetention;
   }

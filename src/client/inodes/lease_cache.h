@@ -76,12 +76,15 @@ class LeaseCache {
     Shard& shard_;
     const std::list<Read*>::iterator position_;
     const uint64_t start_tick_;
+    const MountId mount_ = cache_.mount_;
     const TimePoint start_time_ = GetTime();
     absl::flat_hash_set<InodeId> changed_groups_;
     uint64_t generation_ = 0;
   };
 
-  LeaseCache(ShardRouter& router, MountId mount) : router_(router), mount_(mount) {}
+  // The value of `mount` may change. `on_evicted` is called if a shard has evicted its journal.
+  LeaseCache(ShardRouter& router, const MountId& mount, std::function<void()> on_evicted)
+      : router_(router), mount_(mount), on_evicted_(std::move(on_evicted)) {}
 
   // True if what is cached under `interest` may be used now. Renews an ageing lease in advance.
   bool CheckInterest(const InterestPointer& interest);
@@ -114,7 +117,8 @@ class LeaseCache {
   Task<> RenewLease(InodeId group);
 
   ShardRouter& router_;
-  const MountId mount_;
+  const MountId& mount_;
+  const std::function<void()> on_evicted_;
   std::map<ShardId, Shard> shards_;
   std::map<JournalId, TimePoint> silent_owner_expiries_;
   uint64_t last_tick_ = 0;

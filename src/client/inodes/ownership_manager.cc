@@ -29,6 +29,7 @@ Task<Status> OwnershipManager::Acquire(HostInodePointer inode, bool for_append) 
   if (inode->AcceptsRecords()) co_return Status();
   const Transition transition = co_await Transition::Begin(inode);
   if (inode->AcceptsRecords()) co_return Status();
+  HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilReleasedByReplay(inode->id()));
   const auto entry_interest = inode->directory ? inode->directory->interest : nullptr;
   const ExecuteReply reply = HIVEFS_CO_TRY(
       co_await executor_.Execute(inode->id(), AcquireOperation{inode->id(), for_append}));
@@ -49,6 +50,7 @@ Task<Status> OwnershipManager::Acquire(HostInodePointer inode, bool for_append) 
 HostInodePointer OwnershipManager::BeginOwnership(const Inode& state) {
   HostInodePointer inode = host_.inodes.FindOrInsert(state.id);
   host_.inodes.UpdateState(*inode, state);
+  host_.inodes_with_lost_changes.erase(state.id);
   inode->ownership = OwnershipState::kOwned;
   inode->last_change_time = GetTime();
   if (inode->directory) {
@@ -84,23 +86,23 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
       files != nullptr && inode->HasWritableHandle()) {
     if (!co_await files->FinishWrites(inode->id())) co_return false;
   }
-  if (!CanRelease(*inode, reason) || (reason == ReleaseReason::kIdle && !IsIdle(*inode))) {
+  if (!inode->IsOwned() || !CanRelease(*inode, reason) ||
+      (reason == ReleaseReason::kIdle && !IsIdle(*inode))) {
     co_return false;
   }
 
   for (OpenFile* handle : inode->handles) handle->holds_ownership = false;
   inode->ownership = OwnershipState::kDraining;
-  if (const Status status = co_await host_.DrainInode(inode); !status.ok()) {
+  const Status drained = co_await host_.DrainInode(inode);
+  if (!inode->IsOwned()) co_return false;  // It was abandoned meanwhile.
+  if (!drained.ok()) {
     inode->ownership = OwnershipState::kOwned;
-    co_return status;
+    co_return drained;
   }
   const OwnedInode owned{inode->id(), inode->state.owner.generation};
   EndOwnership(*inode);
   const Status status = co_await host_.pipeline->ReleaseOwnership(owned);
-  inode->ownership = OwnershipState::kUnowned;
-  inode->release_tick = host_.leases.TakeTick();
-  host_.leases.MarkInodeChanged(inode->state);
-  owned_inodes_.erase(inode->id());
+  FinishRelease(*inode);
   HIVEFS_CO_TRY(status);
   co_return true;
 }
@@ -114,6 +116,51 @@ void OwnershipManager::EndOwnership(HostInode& inode) {
   if (inode.handles.empty()) inode.content = nullptr;
   if (inode.directory) inode.directory->entries = {};
   host_.inodes.UpdateCharge(inode);
+}
+
+void OwnershipManager::StartRelease(const HostInodePointer& inode, ReleaseReason reason) {
+  // The only failure is the pipeline's, which reports it.
+  scope_.Spawn(
+      [this, inode, reason]() -> Task<> { std::ignore = co_await Release(inode, reason); });
+}
+
+void OwnershipManager::AbandonOwnership(const HostInodePointer& inode) {
+  HIVEFS_CHECK(inode->IsOwned());
+  for (OpenFile* handle : inode->handles) {
+    handle->is_stale |= handle->is_writable;
+    handle->holds_ownership = handle->expects_flush = false;
+  }
+  if (inode->content) {
+    inode->content->AbandonOwnership();
+    host_.inodes.RecordContentLoss(*inode);
+  }
+  // The hive may still name this host as the owner, so a recall must not be answered from the
+  // cache.
+  const Ownership owner = inode->state.owner;
+  EndOwnership(*inode);
+  inode->state.owner = owner;
+  inode->DropInterests();
+  FinishRelease(*inode);
+  scope_.Spawn(host_.kernel.RevokeInode(inode->id()));
+}
+
+void OwnershipManager::FinishRelease(HostInode& inode) {
+  inode.ownership = OwnershipState::kUnowned;
+  inode.release_tick = host_.leases.TakeTick();
+  host_.leases.MarkInodeChanged(inode.state);
+  owned_inodes_.erase(inode.id());
+}
+
+std::vector<HostInodePointer> OwnershipManager::ListOwnedInodes() const {
+  std::vector<HostInodePointer> inodes;
+  inodes.reserve(owned_inodes_.size());
+  for (const auto& [id, inode] : owned_inodes_) inodes.push_back(inode);
+  return inodes;
+}
+
+bool OwnershipManager::HasUncommittedChanges(const HostInode& inode) const {
+  return host_.pipeline->HasUncommittedRecords(inode.id()) ||
+         (inode.content && inode.content->HasUncommittedChanges());
 }
 
 Task<Status> OwnershipManager::ReleaseAll() {
@@ -130,9 +177,7 @@ Task<Status> OwnershipManager::ReleaseAll() {
 
 bool OwnershipManager::IsIdle(const HostInode& inode) const {
   return inode.last_change_time + kIdleTimeout <= GetTime() &&
-         CanRelease(inode, ReleaseReason::kIdle) &&
-         !host_.pipeline->HasUncommittedRecords(inode.id()) &&
-         !(inode.content && inode.content->HasUncommittedChanges());
+         CanRelease(inode, ReleaseReason::kIdle) && !HasUncommittedChanges(inode);
 }
 
 Task<> OwnershipManager::RunMaintenance() {
@@ -146,12 +191,7 @@ Task<> OwnershipManager::RunMaintenance() {
       // The traffic replaces a half-open connection, over which no recall would arrive.
       host_.leases.RenewAgeingLease(id);
     }
-    for (const HostInodePointer& inode : idle_inodes) {
-      // The only failure is the pipeline's, which reports it.
-      scope_.Spawn([this, inode]() -> Task<> {
-        std::ignore = co_await Release(inode, ReleaseReason::kIdle);
-      });
-    }
+    for (const HostInodePointer& inode : idle_inodes) StartRelease(inode, ReleaseReason::kIdle);
   }
 }
 

@@ -43,10 +43,17 @@ class OwnershipManager {
   Task<Result<bool>> Release(HostInodePointer inode, ReleaseReason reason);
   // Releases every inode that no handle holds.
   Task<Status> ReleaseAll();
+  void StartRelease(const HostInodePointer& inode, ReleaseReason reason);
+  // Ends an ownership that the hive no longer honours, at once and with no request. The inode's
+  // uncommitted changes are forgotten, and its writable handles become stale.
+  void AbandonOwnership(const HostInodePointer& inode);
+  std::vector<HostInodePointer> ListOwnedInodes() const;
+  bool HasUncommittedChanges(const HostInode& inode) const;
 
  private:
   bool IsIdle(const HostInode& inode) const;
   void EndOwnership(HostInode& inode);
+  void FinishRelease(HostInode& inode);
   Task<> RunMaintenance();
 
   HostContext& host_;

@@ -45,6 +45,8 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
   Result<ExecuteReply> reply =
       co_await host_.router->Call(shard, request, kNoDeadline, std::move(interrupt));
   unanswered.erase(id);
+  if (const Status status = host_.pipeline->CheckReply(request.mount, reply.status()); !status.ok())
+    reply = status;
   if (granting_ids_.erase(id) > 0) answered_.NotifyAll();
   if (reply.ok() && !std::holds_alternative<SetLockOperation>(request.operation)) {
     AdoptReply(request, *reply, start_tick);

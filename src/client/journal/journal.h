@@ -56,6 +56,8 @@ class Journal {
   virtual uint64_t GetMountEpoch() const = 0;
   // Returns what Open found, once. Those records keep their space until ReleaseBefore.
   virtual JournalRecovery TakeRecovery() = 0;
+  // Syncs all appends, and durably starts a new mount epoch. No append may run concurrently.
+  virtual Task<Status> AdvanceMountEpoch() = 0;
   // Durably discards all records and continues under `new_id`, in a new mount epoch. No
   // append may run concurrently.
   virtual Task<Status> ResetIdentity(JournalId new_id) = 0;

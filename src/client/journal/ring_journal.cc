@@ -47,17 +47,19 @@ RingJournal::RingJournal(Environment& environment, JournalOptions options, Journ
   tasks_.Spawn(RunTimerLoop());
 }
 
-Task<Status> RingJournal::ResetIdentity(JournalId new_id) {
+Task<Status> RingJournal::StartEpoch(std::optional<JournalId> new_id) {
   const Semaphore::Permit timer_permit = co_await timer_mutex_.Acquire();
   HIVEFS_CO_TRY(co_await Sync());
   while (error_.ok() && is_syncing_) co_await progress_.Wait();
   HIVEFS_CO_TRY(error_);
   is_syncing_ = true;
   // One superblock both drops the records and changes the id, so the old id never loses records.
-  tail_position_ = head_.position;
+  if (new_id) tail_position_ = head_.position;
   JournalSuperblock superblock = BuildSuperblock();
-  superblock.id = new_id;
-  superblock.salt = GenerateRandom();
+  if (new_id) {
+    superblock.id = *new_id;
+    superblock.salt = GenerateRandom();
+  }
   ++superblock.mount_epoch;
   superblock.epoch_position = head_.position;
   FinishSync(co_await file_.ReplaceSuperblocks(superblock));

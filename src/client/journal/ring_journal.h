@@ -22,7 +22,8 @@ class RingJournal final : public Journal {
   JournalId GetId() const override { return durable_.id; }
   uint64_t GetMountEpoch() const override { return durable_.mount_epoch; }
   JournalRecovery TakeRecovery() override { return std::exchange(recovery_, {}); }
-  Task<Status> ResetIdentity(JournalId new_id) override;
+  Task<Status> AdvanceMountEpoch() override { return StartEpoch(std::nullopt); }
+  Task<Status> ResetIdentity(JournalId new_id) override { return StartEpoch(new_id); }
 
   uint64_t GetMaxReservationBytes() const override { return durable_.capacity / 2; }
   Task<Result<JournalReservation>> Reserve(uint64_t byte_count) override;
@@ -62,6 +63,7 @@ class RingJournal final : public Journal {
     bool is_written = false;
   };
 
+  Task<Status> StartEpoch(std::optional<JournalId> new_id);
   uint64_t AppendReserved(JournalReservation& reservation, JournalEntry entry);
   void AppendEntry(JournalEntry entry);
   void CloseGroup(bool is_durable_write = false);
@@ -108,7 +110,7 @@ class RingJournal final : public Journal {
 
   const std::shared_ptr<JournalSpace> space_;
   bool is_syncing_ = false;
-  Semaphore timer_mutex_{1};  // Excludes the timer's writes during ResetIdentity.
+  Semaphore timer_mutex_{1};  // Excludes the timer's writes during StartEpoch.
   Notifier sync_requested_;
   Notifier timer_requested_;
   Notifier progress_;  // A write or a sync has completed or failed.

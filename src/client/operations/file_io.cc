@@ -36,6 +36,7 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
     const Status status = co_await ownership_.Acquire(inode, file->only_appends && byte_count > 0);
     if (!status.ok()) HIVEFS_CO_TRY(co_await retry.WaitAfter(status));
   }
+  HIVEFS_CO_TRY(file->CheckNotStale());
   file->holds_ownership = true;
   const OwnershipPin pin(*inode);
   co_return co_await content->WaitForCapacity(byte_count);

@@ -131,7 +131,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
   if (is_record)
     is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
   if (!is_record) {
-    HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
+    HIVEFS_CO_TRY(co_await host_.DrainForNewName(inode));
     HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
     co_return inode;
   }
@@ -197,6 +197,9 @@ Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag
   // A tree or a file gets its new name only after its content is committed.
   if ((source && source->directory) || (swapped && swapped->directory)) {
     HIVEFS_CO_TRY(co_await host_.DrainAll());
+    for (const HostInodePointer& moved : {source, swapped}) {
+      if (moved) HIVEFS_CO_TRY(host_.ReportLostChanges(moved->id()));
+    }
   }
   bool is_record = IsSimpleRename(operation, source.get(), replaced.get()) &&
                    IsKnownEntry(*parent, operation.name, source.get()) &&
@@ -208,8 +211,8 @@ Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag
     is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants, source, interrupt));
   }
   if (!is_renamed) {
-    if (swapped) HIVEFS_CO_TRY(co_await host_.DrainInode(swapped));
-    if (source) HIVEFS_CO_TRY(co_await host_.DrainInode(source));
+    if (swapped) HIVEFS_CO_TRY(co_await host_.DrainForNewName(swapped));
+    if (source) HIVEFS_CO_TRY(co_await host_.DrainForNewName(source));
     HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
   }
   const auto record_move = [this](HostInode& inode, const KernelName& name) {
@@ -291,7 +294,7 @@ Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
   operation.incomplete_file = source->id();
   operation.last_record = {host_.mount.journal, last_sequence};
   const Status status = (co_await SendRequest(operation, participants, interrupt)).status();
-  if (status.ToErrno() != EEXIST) HIVEFS_CO_TRY(status);
+  if (status.ToErrno() != EEXIST && status.ToErrno() != ECANCELED) HIVEFS_CO_TRY(status);
   co_return status.ok();
 }
 

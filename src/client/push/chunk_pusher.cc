@@ -12,6 +12,7 @@ constexpr size_t kMaxBatchChunkCount = 4096;
 constexpr uint64_t kMaxInlineJoinBytes = 256 * kKiB;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kConfirmationDelay = 100ms;
+constexpr Duration kStallCheckInterval = 250ms;
 
 // Removes the chunks that are settled, or that no change names any more.
 void EraseFinishedChunks(PendingChunkList& chunks) {
@@ -21,13 +22,26 @@ void EraseFinishedChunks(PendingChunkList& chunks) {
   });
 }
 
+// Damage to the copies of a chunk after its confirmation is the same as damage just after the
+// commit: repair restores them, or reads of that range fail. So its record does not wait.
+void ApplyOfferAnswer(OfferAnswer answer, PendingChunk& chunk) {
+  const bool is_indexed = answer != OfferAnswer::kMissing && answer != OfferAnswer::kInFlight;
+  if (answer == OfferAnswer::kStored || (chunk.was_confirmed && is_indexed)) {
+    chunk.Settle(PendingChunkState::kStored);
+  } else if (IsChunkLost(answer)) {
+    chunk.Settle(PendingChunkState::kLost);
+  }
+}
+
 }  // namespace
 
-ChunkPusher::ChunkPusher(Environment& environment, Journal& journal, ChunkUploader& uploader,
-                         uint64_t max_in_flight_bytes, std::function<void(uint64_t)> on_uploaded)
+ChunkPusher::ChunkPusher(Environment& environment, ShardRouter& router, Journal& journal,
+                         ShardMonitor& monitor, uint64_t max_in_flight_bytes,
+                         std::function<void(uint64_t)> on_uploaded)
     : environment_(environment),
       journal_(journal),
-      uploader_(uploader),
+      monitor_(monitor),
+      uploader_(environment, router),
       max_batch_bytes_(std::min(kMaxBatchBytes, max_in_flight_bytes / 3)),
       on_uploaded_(std::move(on_uploaded)),
       in_flight_bytes_(max_in_flight_bytes) {}
@@ -35,7 +49,9 @@ ChunkPusher::ChunkPusher(Environment& environment, Journal& journal, ChunkUpload
 void ChunkPusher::EnqueueChunks(const PendingChunkList& chunks) {
   PendingChunkList remote_chunks;
   for (const auto& chunk : chunks) {
-    if (chunk->HasLocalBytes()) {
+    if (monitor_.IsChunkShardUnavailable(chunk->descriptor.hash)) {
+      deferred_chunks_.push_back(chunk);
+    } else if (chunk->HasLocalBytes()) {
       queue_.push_back(chunk);
     } else {
       remote_chunks.push_back(chunk);
@@ -45,6 +61,11 @@ void ChunkPusher::EnqueueChunks(const PendingChunkList& chunks) {
   if (!std::exchange(is_dispatching_, true)) scope_.Spawn(DispatchBatches());
 }
 
+void ChunkPusher::EnqueueDeferredChunks() {
+  EraseFinishedChunks(deferred_chunks_);
+  EnqueueChunks(std::exchange(deferred_chunks_, {}));
+}
+
 void ChunkPusher::Resume() {
   resume_time_ = TimePoint::min();
   resumed_.NotifyAll();
@@ -52,6 +73,12 @@ void ChunkPusher::Resume() {
 
 Task<> ChunkPusher::WaitUntilResumed() {
   if (GetTime() < resume_time_) co_await AwaitUntil(resume_time_, resumed_.Wait());
+}
+
+void ChunkPusher::Stop() {
+  scope_.CancelAll();
+  queue_.clear();
+  deferred_chunks_.clear();
 }
 
 Task<> ChunkPusher::DispatchBatches() {
@@ -72,15 +99,38 @@ Task<> ChunkPusher::DispatchBatches() {
 }
 
 Task<> ChunkPusher::StoreBatch(PendingChunkList chunks, Semaphore::Permit permit) {
-  const Status status = co_await UploadChunks(chunks);
-  if (status.ok()) co_return;
-  spdlog::warn("upload of {} chunks failed and will be retried: {}", chunks.size(),
-               status.message());
-  // The permit bounds the rate of retries.
-  co_await SleepFor(kRetryDelay);
+  const Promise<Status> ended;
+  TaskScope attempt;
+  attempt.Spawn([&]() -> Task<> { ended.SetValue(co_await UploadChunks(chunks)); });
+  attempt.Spawn([&]() -> Task<> {
+    co_await WaitUntilBlocked(chunks);
+    ended.SetValue();
+  });
+  const Status status = co_await ended.GetFuture();
+  attempt.CancelAll();
+  if (!status.ok()) {
+    spdlog::warn("upload of {} chunks failed and will be retried: {}", chunks.size(),
+                 status.message());
+    // The permit bounds the rate of retries.
+    co_await SleepFor(kRetryDelay);
+  }
   permit = {};
   EraseFinishedChunks(chunks);
-  EnqueueChunks(chunks);
+  if (!chunks.empty()) EnqueueChunks(chunks);
+}
+
+// Returns once each of `chunks` is settled or belongs to an unavailable shard.
+Task<> ChunkPusher::WaitUntilBlocked(const PendingChunkList& chunks) {
+  for (bool is_blocked = false; !std::exchange(is_blocked, true);) {
+    co_await SleepFor(kStallCheckInterval);
+    for (const auto& chunk : chunks) {
+      const ChunkHash& hash = chunk->descriptor.hash;
+      if (chunk->state != PendingChunkState::kPushing || monitor_.IsChunkShardUnavailable(hash))
+        continue;
+      is_blocked = false;
+      monitor_.ProbeChunkShard(hash);
+    }
+  }
 }
 
 Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks) {
@@ -104,9 +154,7 @@ Task<> ChunkPusher::ConfirmChunks(PendingChunkList chunks) {
     const auto answers = co_await uploader_.OfferChunks(ListDescriptors(chunks));
     if (!answers.ok()) spdlog::warn("offer will be retried: {}", answers.status().message());
     for (size_t index = 0; answers.ok() && index < chunks.size(); ++index) {
-      const OfferAnswer answer = (*answers)[index];
-      if (answer == OfferAnswer::kStored) chunks[index]->Settle(PendingChunkState::kStored);
-      if (answer == OfferAnswer::kMissing) chunks[index]->Settle(PendingChunkState::kLost);
+      ApplyOfferAnswer((*answers)[index], *chunks[index]);
     }
     EraseFinishedChunks(chunks);
     if (chunks.empty()) co_return;
@@ -137,11 +185,16 @@ Task<Result<std::vector<Buffer>>> ChunkPusher::LoadChunks(const PendingChunkList
 }
 
 Task<Status> ChunkPusher::ReadJournaledChunk(PendingChunk& chunk, BufferList& data) {
-  HIVEFS_CHECK(chunk.location.has_value());
+  // One upload can load a chunk twice, and the first attempt may have found it damaged.
+  if (!chunk.location) {
+    co_return MakeError(ErrorCode::kNotFound, "the journal has no intact copy of chunk {}",
+                        chunk.descriptor.hash.ToHex());
+  }
   const Result<Buffer> bytes = co_await journal_.ReadChunk(*chunk.location);
   if (bytes.ok()) data = {*bytes};
   // The retry asks whether the hive has the chunk from another source.
-  if (bytes.status().code() == ErrorCode::kCorruption) chunk.location.reset();
+  const ErrorCode code = bytes.status().code();
+  if (code == ErrorCode::kCorruption || code == ErrorCode::kNotFound) chunk.location.reset();
   co_return bytes.status();
 }
 

@@ -6,6 +6,7 @@
 #include "async/semaphore.h"
 #include "client/journal/journal.h"
 #include "client/push/pending_chunk.h"
+#include "client/push/shard_monitor.h"
 #include "transfer/chunk_uploader.h"
 
 namespace hivefs {
@@ -15,21 +16,30 @@ namespace hivefs {
 class ChunkPusher {
  public:
   // `on_uploaded` gets the size of each chunk that the hive lacked.
-  ChunkPusher(Environment& environment, Journal& journal, ChunkUploader& uploader,
-              uint64_t max_in_flight_bytes, std::function<void(uint64_t)> on_uploaded);
+  ChunkPusher(Environment& environment, ShardRouter& router, Journal& journal,
+              ShardMonitor& monitor, uint64_t max_in_flight_bytes,
+              std::function<void(uint64_t)> on_uploaded);
+
+  ChunkUploader& uploader() { return uploader_; }
 
   // The Prepare of `chunks` has committed.
   void EnqueueChunks(const PendingChunkList& chunks);
+  // Call when the monitor's results change. The chunks of an unavailable shard wait outside the
+  // upload window, so that they do not delay those of other shards.
+  void EnqueueDeferredChunks();
 
   // Starts no upload until `resume_time` or the next call of Resume.
   void PauseUntil(TimePoint resume_time) { resume_time_ = resume_time; }
   void Resume();
   Task<> WaitUntilResumed();
+  // Cancels all uploads. The chunks stay unsettled.
+  void Stop();
 
  private:
   Task<> DispatchBatches();
   Task<> StoreBatch(PendingChunkList chunks, Semaphore::Permit permit);
   Task<Status> UploadChunks(const PendingChunkList& chunks);
+  Task<> WaitUntilBlocked(const PendingChunkList& chunks);
   Task<> ConfirmChunks(PendingChunkList chunks);
   Task<Result<std::vector<Buffer>>> LoadChunks(const PendingChunkList& chunks,
                                                std::vector<size_t> indexes);
@@ -37,11 +47,13 @@ class ChunkPusher {
 
   Environment& environment_;
   Journal& journal_;
-  ChunkUploader& uploader_;
+  ShardMonitor& monitor_;
+  ChunkUploader uploader_;
   const uint64_t max_batch_bytes_;
   const std::function<void(uint64_t)> on_uploaded_;
   Semaphore in_flight_bytes_;
   std::deque<std::shared_ptr<PendingChunk>> queue_;
+  PendingChunkList deferred_chunks_;
   bool is_dispatching_ = false;
   TimePoint resume_time_ = TimePoint::min();
   Notifier resumed_;

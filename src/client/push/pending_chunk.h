@@ -28,7 +28,9 @@ struct PendingChunk {
   std::shared_ptr<void> prepare_guard;
   std::shared_ptr<void> memory_guard;  // Accounts for `data` after it is journaled.
   std::vector<Promise<>> waiters;      // Completed when the state changes.
-  bool is_discarded = false;           // See Inode::is_discarded.
+  bool is_discarded = false;           // No record that can commit names it any more.
+  // An earlier mount saw it stored, under a Prepare that still exists.
+  bool was_confirmed = false;
 
   bool HasLocalBytes() const { return !data.empty() || location.has_value(); }
   void Settle(PendingChunkState final_state);
@@ -37,6 +39,12 @@ struct PendingChunk {
     waiters.push_back(waiter);
   }
 };
+
+// True if a host that has no bytes of the chunk must not reference it.
+inline bool IsChunkLost(OfferAnswer answer) {
+  return answer != OfferAnswer::kStored && answer != OfferAnswer::kInFlight &&
+         answer != OfferAnswer::kRepairing;
+}
 
 using PendingChunkList = std::vector<std::shared_ptr<PendingChunk>>;
 

@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <map>
+#include <set>
 
 #include "client/push/pending_chunk.h"
 #include "client/push/record_payload.h"
@@ -18,13 +19,28 @@ struct PendingRecord {
   absl::AnyInvocable<void(const Operation&)> on_committed;
   uint64_t position = 0;  // The lowest journal position of the record and its chunks.
   size_t payload_size = 0;
+  size_t initial_chunk_count = 0;  // `chunks` is cleared if the record no longer needs them.
   TimePoint append_time;
 
+  Sequence GetSequence() const { return payload.record.sequence; }
+  bool IsSkipRecord() const {
+    return std::holds_alternative<std::monostate>(payload.record.operation);
+  }
+  // True if one of `inodes` is its subject, its target or a directory whose entries it changes.
+  bool ChangesAnyInode(const std::set<InodeId>& inodes) const;
+  // Stops the push of its chunks, and lets their Prepares end.
+  void DiscardChunks();
+  // Returns a copy that holds no resources, and whose chunks have not been pushed.
+  PendingRecord CopyUnpushed() const;
   // The chunks of a bulk write are pushed before its record is appended.
   TimePoint GetStartTime() const {
     return chunks.empty() ? append_time : std::min(append_time, chunks.back()->push_time);
   }
 };
+
+// Returns CopyUnpushed of each record whose sequence is above `watermark`.
+std::vector<PendingRecord> CopyRecordsAfter(const std::vector<PendingRecord>& records,
+                                            Sequence watermark);
 
 using RecordsByShard = std::map<ShardId, std::vector<PendingRecord>>;
 

@@ -1,45 +1,14 @@
 #include "client/push/record_pipeline.h"
 
-#include <spdlog/spdlog.h>
-
 #include "async/wait.h"
-#include "client/push/push_components.h"
-#include "client/push/registration.h"
-#include "client/recovery/export_session.h"
-#include "client/recovery/journal_salvage.h"
+#include "client/push/push_session.h"
 
 namespace hivefs {
 namespace {
 
-constexpr Duration kRegistrationTimeout = 1s;
 constexpr Duration kFullPoolCheckInterval = 10s;
 constexpr Duration kStallCheckInterval = 1s;
-constexpr Duration kMaxReplayDelay = 5s;
-constexpr Duration kReplayTimePerMiB = 10ms;  // On a link of 1 Gbit/s.
 constexpr uint64_t kOperationSlackBytes = 1 * kKiB;
-
-RegisterRequest MakeRegisterRequest(const Journal& journal, const JournalRecovery& recovery) {
-  return {{journal.GetId(), journal.GetMountEpoch()},
-          recovery.mount_nonces.front(),
-          std::max(recovery.last_sequence, kLastExportSequence),
-          recovery.mount_nonces};
-}
-
-Task<Result<ShardRegistrations>> RegisterMount(ShardRouter& router, RegisterRequest request) {
-  router.GetEndpoint().AnnounceJournal(request.mount.journal);
-  router.KeepNodesConnected();
-  return RegisterWithShards(router, request, GetTime() + kRegistrationTimeout);
-}
-
-// Spreads the replays of a storm over the time that they can spare
-// (journal/167-replay-spreading.md).
-Duration ChooseReplayDelay(const ShardRegistrations& registrations, uint64_t backlog_bytes) {
-  const auto reports_storm = [](const auto& entry) { return entry.second.is_mount_storm; };
-  const Duration spare_time =
-      kMaxReplayDelay - (static_cast<int64_t>(backlog_bytes / kMiB) * kReplayTimePerMiB);
-  if (spare_time <= 0s || std::ranges::none_of(registrations, reports_storm)) return {};
-  return Duration(GenerateRandom() % spare_time.count());
-}
 
 }  // namespace
 
@@ -51,71 +20,59 @@ Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& 
       .pool = router.GetShardMap()->pool,
       .size_bytes = options.journal_size,
       .max_buffered_bytes = std::clamp(options.memory_bytes / 6, 2 * kMiB, 32 * kMiB)};
-  const std::shared_ptr<Journal> journal =
-      HIVEFS_CO_TRY(co_await Journal::Open(environment, journal_options));
-  const TimePoint start_time = GetTime();
-  JournalRecovery recovery = journal->TakeRecovery();
-  RegisterRequest request = MakeRegisterRequest(*journal, recovery);
-  ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterMount(router, request));
-  if (!recovery.damage.empty() || HasOutcome(registrations, RegisterOutcome::kOutdated) ||
-      HasOutcome(registrations, RegisterOutcome::kEvicted)) {
-    HIVEFS_CO_TRY(co_await SalvageJournal(
-        environment, router, journal, std::exchange(recovery, {.mount_nonces = {request.nonce}}),
-        request));
-    request = MakeRegisterRequest(*journal, recovery);
-    registrations = HIVEFS_CO_TRY(co_await RegisterMount(router, request));
-  }
-
-  auto components = std::make_unique<PushComponents>(environment, router, journal, request.mount,
-                                                     options.memory_bytes);
-  RecordsByShard records = HIVEFS_CO_TRY(DecodeRecoveredRecords(recovery, *router.GetShardMap()));
-  // All shards hold their journal space before any releases some.
-  for (auto& [id, shard] : components->shards) shard.LoadRecoveredRecords(std::move(records[id]));
-  if (!recovery.records.empty()) {
-    components->pusher.PauseUntil(
-        start_time + ChooseReplayDelay(registrations, components->throttle.GetBacklogBytes()));
-  }
-  for (auto& [id, shard] : components->shards) {
-    if (registrations.contains(id)) {
-      shard.StartReplay(std::move(registrations[id]));
-    } else {
-      shard.StartRegistration(request);
-    }
-  }
-  auto pipeline = std::make_unique<RecordPipeline>(std::move(components));
-  if (!recovery.records.empty())
-    pipeline->scope_.Spawn(pipeline->ReportReplay(recovery.records.size(), start_time));
-  co_return std::move(pipeline);
+  co_return std::make_unique<RecordPipeline>(
+      HIVEFS_CO_TRY(co_await Journal::Open(environment, journal_options)));
 }
 
-Task<> RecordPipeline::ReportReplay(size_t record_count, TimePoint start_time) {
-  components_->uploader.SetReplaying(true);
-  co_await components_->pusher.WaitUntilResumed();
-  if (!(co_await WaitUntilAllCommitted()).ok()) co_return;
-  components_->uploader.SetReplaying(false);
-  spdlog::info("replayed {} records in {} ms", record_count, (GetTime() - start_time) / 1ms);
-}
-
-RecordPipeline::RecordPipeline(std::unique_ptr<PushComponents> components)
-    : components_(std::move(components)) {}
+RecordPipeline::RecordPipeline(std::unique_ptr<Journal> journal) : journal_(std::move(journal)) {}
 
 RecordPipeline::~RecordPipeline() = default;
 
-MountId RecordPipeline::GetMountId() const { return components_->mount; }
-
-const Status& RecordPipeline::GetFailure() const { return components_->failure; }
-
-void RecordPipeline::FillStatus(HostStatus& status) const {
-  status.backlog_bytes = components_->throttle.GetBacklogBytes();
-  status.backlog_record_count = 0;
-  status.backlog_age_ms = 0;
-  for (const auto& [id, shard] : components_->shards) shard.AddBacklog(status);
-  status.journal_used_bytes = components_->journal->GetUsedBytes();
-  status.journal_capacity_bytes = components_->journal->GetCapacityBytes();
-  status.uploaded_bytes = components_->uploader.GetStatistics().uploaded_bytes;
+void RecordPipeline::ReplaceSession(std::unique_ptr<PushSession> session,
+                                    uint64_t salvaged_record_count) {
+  HIVEFS_CHECK(sessions_.empty() || !GetFailure().ok());
+  mount_ = sessions_.emplace_back(std::move(session))->mount();
+  salvaged_record_count_ = salvaged_record_count;
 }
 
-bool RecordPipeline::IsPoolFull() const { return components_->uploader.IsPoolFull(); }
+void RecordPipeline::SetMountId(MountId mount) {
+  mount_ = mount;
+  session().SetMountId(mount);
+}
+
+// The last step of a salvage gives the journal the session's id.
+bool RecordPipeline::HasUnsalvagedRecords() const {
+  return salvaged_record_count_ > 0 && journal_->GetId() != mount_.journal;
+}
+
+const Status& RecordPipeline::GetFailure() const { return session().failure().status(); }
+
+Status RecordPipeline::CheckReply(MountId mount, const Status& status) const {
+  if (mount != mount_) {
+    return MakeError(ErrorCode::kFenced, "journal {:016x} was salvaged", mount.journal);
+  }
+  if (status.code() == ErrorCode::kFenced) session().failure().SetError(status);
+  return status;
+}
+
+void RecordPipeline::ReportEviction() const {
+  // A salvage notices the eviction of its new id by itself.
+  if (journal_->GetId() != mount_.journal) return;
+  session().failure().SetError(
+      MakeError(ErrorCode::kFenced, "journal {:x} was evicted", mount_.journal));
+}
+
+void RecordPipeline::FillStatus(HostStatus& status) const {
+  status.backlog_bytes = session().throttle().GetBacklogBytes();
+  status.backlog_record_count = HasUnsalvagedRecords() ? salvaged_record_count_ : 0;
+  status.backlog_age_ms = 0;
+  for (const auto& [id, shard] : session().shards()) shard.AddBacklog(status);
+  status.journal_used_bytes = journal_->GetUsedBytes();
+  status.journal_capacity_bytes = journal_->GetCapacityBytes();
+  status.uploaded_bytes = session().pusher().uploader().GetStatistics().uploaded_bytes;
+}
+
+bool RecordPipeline::IsPoolFull() const { return session().IsPoolFull(); }
 
 bool RecordPipeline::IsStalledByFullPool() const {
   if (!IsPoolFull()) return false;
@@ -140,25 +97,25 @@ Task<Status> RecordPipeline::AwaitUnlessOutOfSpace(Task<Status> wait) const {
 }
 
 Task<Status> RecordPipeline::WaitUntilRegistered(ShardId shard) {
-  return components_->shards.at(shard).WaitUntilRegistered();
+  return session().shards().at(shard).WaitUntilRegistered();
 }
 
 std::vector<InodeId> RecordPipeline::GetLockedInodes(ShardId shard) const {
-  return components_->shards.at(shard).GetLockedInodes();
+  return session().shards().at(shard).GetLockedInodes();
 }
 
 Task<Status> RecordPipeline::WaitUntilReplayed(ShardId shard) {
-  return components_->shards.at(shard).WaitUntilReplayed();
+  return session().shards().at(shard).WaitUntilReplayed();
 }
 
 Task<Status> RecordPipeline::WaitUntilReleasedByReplay(InodeId inode) {
-  ShardPipeline& shard = components_->GetShard(inode);
+  ShardPipeline& shard = session().GetShard(inode);
   Task<Status> wait = shard.WaitUntilReleasedByReplay(inode);
   return shard.IsInherited(inode) ? AwaitUnlessOutOfSpace(std::move(wait)) : std::move(wait);
 }
 
 Task<Result<std::vector<Operation>>> RecordPipeline::ReplayOrListChanges(InodeId inode) {
-  ShardPipeline& shard = components_->GetShard(inode);
+  ShardPipeline& shard = session().GetShard(inode);
   if (shard.IsInherited(inode)) HIVEFS_CO_TRY(co_await shard.WaitUntilRegistered());
   for (Status status; shard.IsInherited(inode) && HasUncommittedRecords(inode);) {
     if (IsPoolFull()) {
@@ -171,15 +128,21 @@ Task<Result<std::vector<Operation>>> RecordPipeline::ReplayOrListChanges(InodeId
 }
 
 Task<Result<JournalReservation>> RecordPipeline::Reserve(const Operation& operation) {
-  return [](PushComponents& components, uint64_t byte_count) -> Task<Result<JournalReservation>> {
-    HIVEFS_CO_TRY(co_await components.WaitForWriteCapacity(0));
+  const auto reserve = [](PushSession& session, ShardPipeline& shard,
+                          uint64_t byte_count) -> Task<Result<JournalReservation>> {
+    // A new directory can be on a shard whose reply to the registration has not arrived yet.
+    HIVEFS_CO_TRY(co_await shard.WaitUntilRegistered());
+    HIVEFS_CO_TRY(co_await session.WaitForWriteCapacity(shard, 0));
     while (true) {
       auto reservation =
-          co_await AwaitFor(kFullPoolCheckInterval, components.ReserveJournalSpace(byte_count));
+          co_await AwaitFor(kFullPoolCheckInterval, session.ReserveJournalSpace(byte_count));
       if (reservation) co_return *std::move(reservation);
-      HIVEFS_CO_TRY(components.CheckJournalCanDrain());
+      HIVEFS_CO_TRY(session.CheckJournalCanDrain());
     }
-  }(*components_, Journal::GetAppendCost(GetMaxPayloadSize(operation) + kOperationSlackBytes));
+  };
+  return reserve(session(),
+                 session().GetShard(ListChangedInodes({{.operation = operation}}).front()),
+                 Journal::GetAppendCost(GetMaxPayloadSize(operation) + kOperationSlackBytes));
 }
 
 Sequence RecordPipeline::Append(JournalReservation reservation, Operation operation,
@@ -187,39 +150,45 @@ Sequence RecordPipeline::Append(JournalReservation reservation, Operation operat
   std::erase(targets, InodeId{});
   PendingRecord record{
       {{.operation = std::move(operation), .generation = generation}, std::move(targets)}};
-  ShardPipeline& shard = components_->GetShard(ListChangedInodes(record.payload).front());
+  ShardPipeline& shard = session().GetShard(ListChangedInodes(record.payload).front());
   record.byte_count = kChangeBacklogBytes;
-  components_->throttle.RecordAccepted(record.byte_count, GetTime());
+  shard.AcceptChange(record.byte_count);
   return shard.AppendRecord(reservation, std::move(record));
 }
 
+Task<Status> RecordPipeline::CheckSync(PushSession& session, Task<Status> sync) {
+  if (const Status status = co_await sync; !status.ok()) session.failure().SetError(status);
+  co_return session.failure().status();
+}
+
 Task<Status> RecordPipeline::WaitUntilDurable(Sequence sequence) {
-  return components_->CheckSync(components_->journal->SyncThrough(sequence));
+  return CheckSync(session(), journal_->SyncThrough(sequence));
 }
 
 Task<Status> RecordPipeline::WaitUntilAllDurable() {
-  return components_->CheckSync(components_->journal->Sync());
+  return CheckSync(session(), journal_->Sync());
 }
 
 bool RecordPipeline::HasUncommittedRecords(InodeId inode) const {
-  return components_->GetShard(inode).GetUncommittedSequence(inode) != Sequence{};
+  return session().GetShard(inode).GetUncommittedSequence(inode) != Sequence{};
 }
 
 Task<Status> RecordPipeline::WaitUntilCommitted(InodeId inode) {
-  ShardPipeline& shard = components_->GetShard(inode);
+  ShardPipeline& shard = session().GetShard(inode);
   Task<Status> wait = shard.WaitUntilCommitted(shard.GetUncommittedSequence(inode));
   return HasUncommittedRecords(inode) ? AwaitUnlessOutOfSpace(std::move(wait)) : std::move(wait);
 }
 
 bool RecordPipeline::IsCommitted(InodeId inode, Sequence sequence) const {
-  return components_->GetShard(inode).IsCommitted(sequence);
+  return session().GetShard(inode).IsCommitted(sequence);
 }
 
 Task<Status> RecordPipeline::WaitUntilAllCommitted() {
   std::vector<Task<Status>> waits;
-  waits.reserve(components_->shards.size());
-  for (auto& [id, shard] : components_->shards) {
-    waits.push_back(shard.WaitUntilCommitted(shard.GetLastSequence()));
+  waits.reserve(session().shards().size());
+  for (auto& [id, shard] : session().shards()) {
+    waits.push_back(HasUnsalvagedRecords() ? shard.WaitUntilRegistered()
+                                           : shard.WaitUntilCommitted(shard.GetLastSequence()));
   }
   return AwaitAllOk(std::move(waits));
 }
@@ -227,13 +196,13 @@ Task<Status> RecordPipeline::WaitUntilAllCommitted() {
 Task<Status> RecordPipeline::Drain() {
   HIVEFS_CO_TRY(co_await WaitUntilAllCommitted());
   std::vector<Task<Status>> waits;
-  waits.push_back(components_->journal->Checkpoint());
-  for (auto& [id, shard] : components_->shards) waits.push_back(shard.CommitReleases({}));
+  waits.push_back(journal_->Checkpoint());
+  for (auto& [id, shard] : session().shards()) waits.push_back(shard.CommitReleases({}));
   co_return co_await AwaitAllOk(std::move(waits));
 }
 
 Task<Status> RecordPipeline::ReleaseOwnership(OwnedInode inode) {
-  ShardPipeline& shard = components_->GetShard(inode.inode);
+  ShardPipeline& shard = session().GetShard(inode.inode);
   HIVEFS_CO_TRY(co_await shard.WaitUntilCommitted(shard.GetUncommittedSequence(inode.inode)));
   co_return co_await shard.CommitReleases({inode});
 }

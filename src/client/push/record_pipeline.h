@@ -13,7 +13,7 @@
 
 namespace hivefs {
 
-struct PushComponents;
+class PushSession;
 
 struct RecordPipelineOptions {
   std::string journal_path;
@@ -23,21 +23,33 @@ struct RecordPipelineOptions {
 
 // Journals a host's changes and commits each exactly once, in append order per shard. It belongs to
 // the main loop, and outlives the tasks that it returns. No wait has a timeout, and each may be
-// cancelled. Waits for the hive end with GetFailure() once that is set.
+// cancelled. Waits for the hive end with the error of the session in which they began.
 class RecordPipeline {
  public:
-  // Recovers the journal, announces it, keeps the nodes connected, and registers with all shards,
-  // waiting about a second at most for unavailable ones. The replay continues in the background. An
-  // evicted, outdated or damaged journal is first salvaged, and continues under a new id.
+  // Recovers the journal. The caller must then call ReplaceSession.
   static Task<Result<std::unique_ptr<RecordPipeline>>> Open(Environment& environment,
                                                             ShardRouter& router,
                                                             RecordPipelineOptions options);
-  explicit RecordPipeline(std::unique_ptr<PushComponents> components);
+  explicit RecordPipeline(std::unique_ptr<Journal> journal);
   ~RecordPipeline();
 
-  MountId GetMountId() const;
-  // OK until the mount is fenced (kFenced) or the journal fails. The error is permanent.
+  Journal& journal() { return *journal_; }
+  // The current session. A replaced one stays valid, and keeps its error.
+  PushSession& session() const { return *sessions_.back(); }
+  // The current session, if any, is stopped. The journal holds `salvaged_record_count` records of
+  // earlier journal ids, until `session` registers.
+  void ReplaceSession(std::unique_ptr<PushSession> session, uint64_t salvaged_record_count);
+  // Requires that the session has not started to register.
+  void SetMountId(MountId mount);
+
+  // The value changes when the journal is salvaged.
+  const MountId& GetMountId() const { return mount_; }
+  // The error of the current session. All but kFenced, which starts a salvage, are permanent.
   const Status& GetFailure() const;
+  // Returns `status`, the reply to a request of `mount`, or kFenced if that mount has ended. A
+  // reply of kFenced ends it.
+  Status CheckReply(MountId mount, const Status& status) const;
+  void ReportEviction() const;
   // Sets the backlog and journal fields, and uploaded_bytes.
   void FillStatus(HostStatus& status) const;
   // While true, removals must be requests, because records may wait behind uploads.
@@ -60,10 +72,11 @@ class RecordPipeline {
   // looked up and removed.
   Task<Result<std::vector<Operation>>> ReplayOrListChanges(InodeId inode);
 
-  // Waits for the journal space of `operation`. The reservation also fits any operation whose
-  // names, symlink target and xattrs are at most 1 KiB longer.
+  // Waits for the registration with the shard of `operation`, and for journal space. The
+  // reservation also fits any operation whose names, symlink target and xattrs are at most 1 KiB
+  // longer.
   Task<Result<JournalReservation>> Reserve(const Operation& operation);
-  // Journals `operation` for the shard of its inodes, which is registered. `targets` are the inodes
+  // Journals `operation` for the shard of its inodes. `targets` are the inodes
   // that it changes without naming them: the unlinked one, or the moved and the replaced one.
   Sequence Append(JournalReservation reservation, Operation operation, uint64_t generation,
                   std::vector<InodeId> targets = {});
@@ -87,14 +100,15 @@ class RecordPipeline {
   // requests. Cancellation does not withdraw a release that is already queued.
   Task<Status> ReleaseOwnership(OwnedInode inode);
 
-  // For client/content.
-  PushComponents& GetComponents() { return *components_; }
-
  private:
-  Task<> ReportReplay(size_t record_count, TimePoint start_time);
+  bool HasUnsalvagedRecords() const;
+  // Awaits a journal sync. It also fails if `session` can no longer commit the synced records.
+  static Task<Status> CheckSync(PushSession& session, Task<Status> sync);
 
-  std::unique_ptr<PushComponents> components_;
-  TaskScope scope_;
+  const std::unique_ptr<Journal> journal_;
+  std::vector<std::unique_ptr<PushSession>> sessions_;
+  MountId mount_;
+  uint64_t salvaged_record_count_ = 0;
 };
 
 }  // namespace hivefs

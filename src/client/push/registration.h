@@ -9,6 +9,8 @@ namespace hivefs {
 
 using ShardRegistrations = std::map<ShardId, RegisterReply>;
 
+inline JournalId GenerateJournalId() { return {GenerateRandom() | 1}; }
+
 // Sends `request` to all metadata shards. Those that do not answer until `deadline` are absent.
 Task<Result<ShardRegistrations>> RegisterWithShards(ShardRouter& router, RegisterRequest request,
                                                     TimePoint deadline = kNoDeadline);

@@ -1,14 +1,11 @@
 #include "client/push/shard_pipeline.h"
 
 #include "async/wait.h"
-#include "client/push/push_components.h"
 #include "client/push/registration.h"
-#include "protocol/metadata_admin.h"
 
 namespace hivefs {
 namespace {
 
-constexpr size_t kMaxPrepareHashCount = 4096;
 constexpr size_t kMaxCommitRecordCount = 2048;
 constexpr size_t kMaxCommitBytes = 1 * kMiB;
 // The hive's cost is mostly per request, and a batch is divided among all chunk shards.
@@ -21,28 +18,45 @@ constexpr Duration kCommitDelay = 5ms;
 // Further records prolong the delay of one that has no chunks, and so has not waited for a batch.
 constexpr Duration kMaxCommitDelay = 50ms;
 constexpr Duration kPrepareReleaseDelay = 200ms;
-constexpr Duration kDiscardCheckInterval = 1s;
 
 }  // namespace
 
+ShardPipeline::ShardPipeline(ShardId id, const MountId& mount, ShardRouter& router,
+                             Journal& journal, ChunkPusher& pusher, RecordBacklog& backlog,
+                             FailureLatch& failure, RefusalHandler on_refusal)
+    : id_(id),
+      mount_(mount),
+      router_(router),
+      journal_(journal),
+      pusher_(pusher),
+      backlog_(backlog),
+      failure_(failure),
+      on_refusal_(std::move(on_refusal)) {}
+
 void ShardPipeline::LoadRecoveredRecords(std::vector<PendingRecord> records) {
+  HIVEFS_CHECK(!is_registered_);
   for (PendingRecord& record : records) {
-    components_.throttle.RecordAccepted(record.byte_count, GetTime());
+    AcceptChange(record.byte_count);
     EnqueueRecord(std::move(record));
   }
 }
 
+void ShardPipeline::LimitInheritance(const std::vector<InodeId>& inodes) {
+  is_inheritance_known_ = true;
+  inherited_inodes_.insert(inodes.begin(), inodes.end());
+}
+
 void ShardPipeline::StartRegistration(RegisterRequest request) {
   scope_.Spawn([this, request]() mutable -> Task<> {
-    Result<RegisterReply> reply = co_await components_.router.Call(id_, request);
+    Result<RegisterReply> reply = co_await router_.Call(id_, request);
     if (!reply.ok()) {
-      components_.SetFailure(reply.status());
+      failure_.SetError(reply.status());
     } else if (reply->outcome != RegisterOutcome::kRegistered) {
       // Otherwise the next mount's epoch would hide that the journal is outdated.
       SupersedeRegistration(*reply, request);
-      std::ignore = co_await components_.router.Call(id_, request);
-      components_.SetFailure(MakeError(
-          ErrorCode::kFenced, "shard {} reports that the journal is evicted or outdated", id_));
+      std::ignore = co_await router_.Call(id_, request);
+      failure_.SetError(MakeError(ErrorCode::kFenced,
+                                  "shard {} reports that the journal is evicted or outdated", id_));
     } else {
       StartReplay(*std::move(reply));
     }
@@ -51,7 +65,8 @@ void ShardPipeline::StartRegistration(RegisterRequest request) {
 
 void ShardPipeline::StartReplay(RegisterReply registration,
                                 const std::function<bool(InodeId)>& stays_owned) {
-  is_registered_ = true;
+  HIVEFS_CHECK(!is_registered_);
+  is_registered_ = is_inheritance_known_ = true;
   has_earlier_prepares_ = registration.has_earlier_prepares;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
   RemoveCommittedRecords(registration.watermark);
@@ -59,6 +74,8 @@ void ShardPipeline::StartReplay(RegisterReply registration,
   PendingChunkList chunks;
   for (const PendingRecord& record : records_) {
     chunks.insert(chunks.end(), record.chunks.begin(), record.chunks.end());
+    // The registration omits an inode whose records the hive will refuse for lack of ownership.
+    for (const InodeId inode : ListChangedInodes(record.payload)) inherited_inodes_.insert(inode);
     const auto* create = std::get_if<CreateOperation>(&record.payload.record.operation);
     if (create != nullptr && create->acquire) owned_inodes.push_back({create->inode, 1});
   }
@@ -72,7 +89,7 @@ void ShardPipeline::StartReplay(RegisterReply registration,
 }
 
 Task<> ShardPipeline::FinishReplay(RegisterReply registration) {
-  co_await components_.pusher.WaitUntilResumed();
+  co_await pusher_.WaitUntilResumed();
   if (!(co_await WaitUntilCommitted(last_sequence_)).ok()) co_return;
   if (registration.has_earlier_prepares || !registration.owned_inodes.empty()) {
     next_commit_.release_earlier_prepares = registration.has_earlier_prepares;
@@ -81,6 +98,27 @@ Task<> ShardPipeline::FinishReplay(RegisterReply registration) {
   inherited_inodes_ = {};
   is_replayed_ = true;
   progress_.NotifyAll();
+}
+
+std::vector<PendingRecord> ShardPipeline::Stop() {
+  scope_.CancelAll();
+  unprepared_chunks_.clear();
+  std::vector<PendingRecord> records;
+  for (; !records_.empty(); records_.pop_front())
+    records.push_back(records_.front().CopyUnpushed());
+  return records;
+}
+
+void ShardPipeline::AcceptChange(uint64_t byte_count) {
+  backlog_bytes_ += byte_count;
+  backlog_.throttle().RecordAccepted(byte_count, GetTime());
+}
+
+void ShardPipeline::DiscardChanges(uint64_t byte_count) {
+  HIVEFS_CHECK(byte_count <= backlog_bytes_);
+  backlog_bytes_ -= byte_count;
+  backlog_.throttle().RecordDiscarded(byte_count);
+  backlog_.capacity_changed().NotifyAll();
 }
 
 void ShardPipeline::PushChunks(const PendingChunkList& chunks, bool are_journaled) {
@@ -97,7 +135,7 @@ void ShardPipeline::PushChunks(const PendingChunkList& chunks, bool are_journale
     unprepared_bytes_ += unprepared_chunks_.emplace_back(chunk)->descriptor.size;
   }
   if (unprepared_chunks_.empty()) return;
-  if (unprepared_bytes_ >= components_.throttle.GetBatchBytes(now)) ExpediteChunks();
+  if (unprepared_bytes_ >= backlog_.throttle().GetBatchBytes(now)) ExpediteChunks();
   if (!std::exchange(is_preparing_, true)) scope_.Spawn(SendPrepares());
 }
 
@@ -126,22 +164,22 @@ Task<> ShardPipeline::SendPrepares() {
       unprepared_chunks_.pop_front();
     }
     if (!(co_await PrepareChunks(chunks)).ok()) co_return;
-    components_.pusher.EnqueueChunks(chunks);
+    pusher_.EnqueueChunks(chunks);
   }
   is_preparing_ = false;
 }
 
 Task<Status> ShardPipeline::PrepareChunks(const PendingChunkList& chunks) {
-  PrepareRequest request{components_.mount, ++last_prepare_id_};
+  PrepareRequest request{mount_, ++last_prepare_id_};
   for (const auto& chunk : chunks) request.hashes.push_back(chunk->descriptor.hash);
   std::ranges::sort(request.hashes);
   request.hashes.erase(std::ranges::unique(request.hashes).begin(), request.hashes.end());
-  const auto reply = co_await components_.router.Call(id_, request);
+  const auto reply = co_await router_.Call(id_, request);
   if (!reply.ok()) {
-    components_.SetFailure(reply.status().WithContext(fmt::format("Prepare on shard {}", id_)));
+    failure_.SetError(reply.status().WithContext(fmt::format("Prepare on shard {}", id_)));
     co_return reply.status();
   }
-  components_.uploader.RecordPrepareEpoch(reply->gc_epoch);
+  pusher_.uploader().RecordPrepareEpoch(reply->gc_epoch);
   const std::shared_ptr<void> guard = MakePrepareGuard(request.prepare_id);
   for (const auto& chunk : chunks) chunk->prepare_guard = guard;
   if (request.hashes.size() < chunks.size()) repeated_chunks_.AddChunks(chunks, GetTime());
@@ -160,13 +198,17 @@ std::shared_ptr<void> ShardPipeline::MakePrepareGuard(uint64_t prepare_id) {
 
 Sequence ShardPipeline::AppendRecord(JournalReservation& reservation, PendingRecord record) {
   HIVEFS_CHECK(is_registered_, "shard {} is not registered", id_);
-  Journal& journal = *components_.journal;
-  record.payload.record.sequence = journal.GetNextSequence();
+  for (const auto& chunk : record.chunks) {
+    HIVEFS_CHECK(
+        chunk->state != PendingChunkState::kStored || chunk->prepare_guard || chunk->is_discarded,
+        "stored chunk {} has no Prepare", chunk->descriptor.hash.ToHex());
+  }
+  record.payload.record.sequence = journal_.GetNextSequence();
   record.payload.record.predecessor = last_sequence_;
   Buffer payload = EncodeRecordPayload(record.payload);
   record.payload_size = payload.size();
   const InodeId subject = ListChangedInodes(record.payload).front();
-  record.position = journal.AppendRecord(reservation, subject, std::move(payload)).position;
+  record.position = journal_.AppendRecord(reservation, subject, std::move(payload)).position;
   for (const auto& chunk : record.chunks) {
     if (chunk->state == PendingChunkState::kStored || !chunk->location) continue;
     record.position = std::min(record.position, chunk->location->position);
@@ -177,12 +219,13 @@ Sequence ShardPipeline::AppendRecord(JournalReservation& reservation, PendingRec
 }
 
 void ShardPipeline::EnqueueRecord(PendingRecord record) {
+  record.initial_chunk_count = record.chunks.size();
   last_sequence_ = record.payload.record.sequence;
   for (const InodeId inode : ListChangedInodes(record.payload)) {
     uncommitted_sequences_[inode] = last_sequence_;
   }
   record.append_time = GetTime();
-  components_.RetainRecord(record);
+  backlog_.RetainRecord(record);
   records_.push_back(std::move(record));
 }
 
@@ -192,12 +235,16 @@ void ShardPipeline::RemoveCommittedRecords(Sequence watermark) {
        records_.pop_front()) {
     PendingRecord& record = records_.front();
     for (const InodeId inode : ListChangedInodes(record.payload)) {
-      if (GetUncommittedSequence(inode) <= watermark_) uncommitted_sequences_.erase(inode);
+      if (GetUncommittedSequence(inode) > watermark_) continue;
+      uncommitted_sequences_.erase(inode);
+      refused_inodes_.erase(inode);
     }
+    HIVEFS_CHECK(record.byte_count <= backlog_bytes_);
+    backlog_bytes_ -= record.byte_count;
     if (record.on_committed) record.on_committed(record.payload.record.operation);
-    components_.ReleaseRecord(record);
+    backlog_.ReleaseRecord(record);
   }
-  components_.ReleaseJournalSpace();
+  backlog_.ReleaseJournalSpace();
   progress_.NotifyAll();
 }
 
@@ -206,8 +253,11 @@ Task<> ShardPipeline::RunCommitLoop() {
     wakeup_ = {};
     if (const TimePoint deadline = ScheduleCommit(); deadline > GetTime()) {
       co_await AwaitUntil(deadline, wakeup_.GetFuture());
-    } else if (const Status status = co_await SendCommit(); !status.ok()) {
-      components_.SetFailure(status.WithContext(fmt::format("Commit on shard {}", id_)));
+      continue;
+    }
+    const Status status = co_await (IsFirstRecordRefused() ? SkipRefusedRecords() : SendCommit());
+    if (!status.ok()) {
+      failure_.SetError(status.WithContext(fmt::format("Commit on shard {}", id_)));
       co_return;
     }
   }
@@ -215,6 +265,7 @@ Task<> ShardPipeline::RunCommitLoop() {
 
 TimePoint ShardPipeline::ScheduleCommit() {
   if (records_.empty()) return release_deadline_;
+  if (IsFirstRecordRefused()) return GetTime();
   const PendingRecord& record = records_.front();
   if (PendingChunk* chunk = FindUnstoredChunk(record.chunks)) {
     chunk->AddWaiter(wakeup_);
@@ -227,75 +278,9 @@ TimePoint ShardPipeline::ScheduleCommit() {
       {release_deadline_, start_time + kCommitDelay, record.append_time + kMaxCommitDelay});
 }
 
-// Frees the space of deleted files whose records a full pool keeps from committing. After a restart
-// their chunks may be gone, so a lost chunk is damage only if its file is not discarded.
-Task<> ShardPipeline::MonitorDiscardedFiles() {
-  for (; !records_.empty() && components_.failure.ok(); co_await SleepFor(kDiscardCheckInterval)) {
-    const PendingRecord& first = records_.front();
-    const InodeId first_file = ListSubjectInodes(first.payload).front();
-    const PendingChunk* chunk = FindUnstoredChunk(first.chunks);
-    Status damage;
-    if (chunk != nullptr && chunk->state == PendingChunkState::kLost) {
-      damage = MakeError(ErrorCode::kCorruption, "chunk {} of inode {} is damaged in the journal",
-                         chunk->descriptor.hash.ToHex(), first_file);
-    } else if (!components_.uploader.IsPoolFull() ||
-               GetTime() < first.append_time + kDiscardCheckInterval) {
-      continue;
-    }
-    const Result<std::set<InodeId>> files = co_await FindDiscardedFiles();
-    if (!files.ok()) continue;
-    if (!damage.ok() && !files->contains(first_file)) components_.SetFailure(damage);
-    if (!files->empty()) co_await DropChunksOfFiles(*files);
-  }
-  is_monitoring_ = false;
-}
-
-Task<Result<std::set<InodeId>>> ShardPipeline::FindDiscardedFiles() {
-  std::set<InodeId> files;
-  for (const PendingRecord& record : records_) {
-    if (!record.chunks.empty()) files.insert(ListSubjectInodes(record.payload).front());
-  }
-  std::set<InodeId> discarded_files;
-  while (!files.empty()) {
-    InspectInodesRequest request;
-    while (!files.empty() && request.inodes.size() < kMaxReplyEntryCount) {
-      request.inodes.push_back(files.extract(files.begin()).value());
-    }
-    const InspectInodesReply reply = HIVEFS_CO_TRY(co_await components_.router.Call(id_, request));
-    for (const Inode& inode : reply.inodes) {
-      if (inode.is_discarded) discarded_files.insert(inode.id);
-    }
-  }
-  co_return discarded_files;
-}
-
-// A Prepare covers several files, so the other files' chunks move to new Prepares.
-Task<> ShardPipeline::DropChunksOfFiles(std::set<InodeId> files) {
-  PendingChunkList kept_chunks;
-  for (PendingRecord& record : records_) {
-    if (record.chunks.empty() || !files.contains(ListSubjectInodes(record.payload).front())) {
-      kept_chunks.insert(kept_chunks.end(), record.chunks.begin(), record.chunks.end());
-      continue;
-    }
-    for (const auto& chunk : std::exchange(record.chunks, {})) {
-      chunk->prepare_guard.reset();
-      chunk->is_discarded = true;
-    }
-  }
-  wakeup_.SetValue();
-  for (size_t index = 0; index < kept_chunks.size(); index += kMaxPrepareHashCount) {
-    const auto batch =
-        std::span(kept_chunks)
-            .subspan(index, std::min(kMaxPrepareHashCount, kept_chunks.size() - index));
-    if (!(co_await PrepareChunks({batch.begin(), batch.end()})).ok()) co_return;
-  }
-  next_commit_.release_earlier_prepares = has_earlier_prepares_;
-  std::ignore = co_await CommitReleases({});
-}
-
 Task<Status> ShardPipeline::SendCommit() {
   CommitRequest request = std::exchange(next_commit_, {});
-  request.mount = components_.mount;
+  request.mount = mount_;
   release_deadline_ = kNoDeadline;
   ++started_commit_count_;
   size_t byte_count = 0;
@@ -308,12 +293,28 @@ Task<Status> ShardPipeline::SendCommit() {
     byte_count += record.payload_size;
   }
   if (!request.records.empty()) {
-    HIVEFS_CO_TRY(co_await components_.journal->SyncThrough(request.records.back().sequence));
+    HIVEFS_CO_TRY(co_await journal_.SyncThrough(request.records.back().sequence));
   }
-  const CommitReply reply = HIVEFS_CO_TRY(co_await components_.router.Call(id_, request));
+  Result<CommitReply> reply = co_await router_.Call(id_, request);
+  const Status error = reply.status();
+  if (!error.ok() && !IsConnectionRefusal(error) && !request.records.empty()) {
+    // If the same request succeeds without its records, the first uncommitted one is the cause.
+    request.records.clear();
+    reply = co_await router_.Call(id_, request);
+  }
+  HIVEFS_CO_TRY(reply.status());
   ++finished_commit_count_;
-  RemoveCommittedRecords(reply.watermark);
+  RemoveCommittedRecords(reply->watermark);
+  if (error.ok() || records_.empty()) co_return Status();
+  // A record is given up only if it fails again, as the first of its request.
+  const Sequence sequence = records_.front().GetSequence();
+  if (std::exchange(failed_sequence_, sequence) == sequence) refusal_ = {sequence, error};
   co_return Status();
+}
+
+std::span<const std::shared_ptr<PendingChunk>> ShardPipeline::GetFirstRecordChunks() const {
+  if (records_.empty()) return {};
+  return records_.front().chunks;
 }
 
 Sequence ShardPipeline::GetUncommittedSequence(InodeId inode) const {
@@ -344,8 +345,8 @@ void ShardPipeline::AddBacklog(HostStatus& status) const {
 
 Task<Status> ShardPipeline::WaitUntil(std::function<bool()> condition) {
   while (!condition()) {
-    HIVEFS_CO_TRY(components_.failure);
-    components_.pusher.Resume();
+    HIVEFS_CO_TRY(failure_.status());
+    pusher_.Resume();
     co_await progress_.Wait();
   }
   co_return Status();

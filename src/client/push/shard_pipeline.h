@@ -8,24 +8,38 @@
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
-#include "client/journal/journal.h"
-#include "client/push/pending_record.h"
+#include "client/push/chunk_pusher.h"
+#include "client/push/failure_latch.h"
+#include "client/push/record_backlog.h"
 #include "client/push/repeated_chunks.h"
 #include "protocol/control_host_status.h"
 #include "protocol/metadata.h"
 
 namespace hivefs {
 
-struct PushComponents;
+// A record that cannot commit, and the other uncommitted records of the inodes that it affects.
+struct RefusedRecords {
+  std::vector<PendingRecord> records;
+  std::set<InodeId> inodes;  // The host is about to release these.
+  bool follows_gap = false;  // Unknown records before them have not committed either.
+};
+// Stops all changes to the inodes before it first suspends, and ends once the records are saved.
+using RefusalHandler = std::function<Task<>(RefusedRecords)>;
 
 // Sends one mount's Prepares and Commits to one metadata shard. One request of each kind is in
-// flight, so batches grow with the load. Waits end early with the failure of the PushComponents.
+// flight, so batches grow with the load. Waits end early with the error of `failure`.
 class ShardPipeline {
  public:
-  ShardPipeline(PushComponents& components, ShardId id) : components_(components), id_(id) {}
+  ShardPipeline(ShardId id, const MountId& mount, ShardRouter& router, Journal& journal,
+                ChunkPusher& pusher, RecordBacklog& backlog, FailureLatch& failure,
+                RefusalHandler on_refusal);
+
+  ShardId id() const { return id_; }
 
   // Queues the records of earlier mounts, before StartReplay.
   void LoadRecoveredRecords(std::vector<PendingRecord> records);
+  // For a new journal id, which owns nothing: only `inodes` are inherited until it has registered.
+  void LimitInheritance(const std::vector<InodeId>& inodes);
   // Registers in the background, and then starts the replay.
   void StartRegistration(RegisterRequest request);
   // Commits the recovered records above the watermark. Then releases the Prepares and ownerships
@@ -33,6 +47,15 @@ class ShardPipeline {
   // `stays_owned` is true.
   void StartReplay(RegisterReply registration,
                    const std::function<bool(InodeId)>& stays_owned = {});
+
+  // Cancels all requests, and returns the uncommitted records.
+  std::vector<PendingRecord> Stop();
+
+  // A change joins the backlog when it is accepted, and leaves it if its record commits or if it
+  // is discarded without a record.
+  void AcceptChange(uint64_t byte_count);
+  void DiscardChanges(uint64_t byte_count);
+  uint64_t GetBacklogBytes() const { return backlog_bytes_; }
 
   // Prepares `chunks`, and then has them stored. They may first wait for a larger batch, and
   // for longer if they `are_journaled` whatever the hive answers.
@@ -43,9 +66,12 @@ class ShardPipeline {
   // Journals `record`, each of whose chunks is pushed, and is either journaled or stored.
   Sequence AppendRecord(JournalReservation& reservation, PendingRecord record);
 
+  // True if the journal may own `inode` only to finish the records of an earlier ownership.
   bool IsInherited(InodeId inode) const {
-    return !is_registered_ || inherited_inodes_.contains(inode);
+    return !is_inheritance_known_ || inherited_inodes_.contains(inode) ||
+           refused_inodes_.contains(inode);
   }
+  std::span<const std::shared_ptr<PendingChunk>> GetFirstRecordChunks() const;
   Sequence GetLastSequence() const { return last_sequence_; }
   bool IsCommitted(Sequence sequence) const { return sequence <= watermark_; }
   // The last uncommitted record that changes `inode`, or {0, 0}.
@@ -65,6 +91,8 @@ class ShardPipeline {
   void NotifyWaiters() { progress_.NotifyAll(); }
 
  private:
+  static constexpr size_t kMaxPrepareHashCount = 4096;
+
   Task<> FinishReplay(RegisterReply registration);
   void EnqueueRecord(PendingRecord record);
   void RemoveCommittedRecords(Sequence watermark);
@@ -75,20 +103,39 @@ class ShardPipeline {
   std::shared_ptr<void> MakePrepareGuard(uint64_t prepare_id);
 
   Task<> RunCommitLoop();
-  Task<> MonitorDiscardedFiles();
-  Task<Result<std::set<InodeId>>> FindDiscardedFiles();
-  Task<> DropChunksOfFiles(std::set<InodeId> files);
   // When the next Commit is due. A change of the result completes wakeup_.
   TimePoint ScheduleCommit();
   Task<Status> SendCommit();
 
-  PushComponents& components_;
+  // In shard_pipeline_refusals.cc.
+  struct Refusal {
+    Sequence sequence;
+    Status error;
+  };
+  bool IsFirstRecordRefused() const;
+  Task<Result<std::set<InodeId>>> FindRefusedInodes();
+  Task<Status> SkipRefusedRecords();
+  Task<> MonitorDiscardedFiles();
+  Task<Result<std::set<InodeId>>> FindDiscardedFiles();
+  Task<> DropChunksOfFiles(std::set<InodeId> files);
+  Task<Result<std::vector<Inode>>> InspectInodes(std::set<InodeId> ids);
+
   const ShardId id_;
+  const MountId& mount_;
+  ShardRouter& router_;
+  Journal& journal_;
+  ChunkPusher& pusher_;
+  RecordBacklog& backlog_;
+  FailureLatch& failure_;
+  const RefusalHandler on_refusal_;
+
   std::vector<InodeId> locked_inodes_;  // From the registration.
   bool is_registered_ = false;
   bool is_replayed_ = false;
   bool has_earlier_prepares_ = false;
+  bool is_inheritance_known_ = false;
   absl::flat_hash_set<InodeId> inherited_inodes_;
+  uint64_t backlog_bytes_ = 0;
 
   std::deque<std::shared_ptr<PendingChunk>> unprepared_chunks_;
   uint64_t unprepared_bytes_ = 0;
@@ -106,6 +153,10 @@ class ShardPipeline {
   Sequence last_sequence_;
   Sequence watermark_;
   Sequence awaited_sequence_;  // Records up to this one are sent without delay.
+
+  Sequence failed_sequence_;  // Of the record at which the last failed Commit stopped.
+  Refusal refusal_;
+  absl::flat_hash_set<InodeId> refused_inodes_;  // Until their records are skipped.
 
   CommitRequest next_commit_;  // Collects releases.
   TimePoint release_deadline_ = kNoDeadline;

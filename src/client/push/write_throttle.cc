@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace hivefs {
 namespace {
 
@@ -49,17 +51,21 @@ WriteThrottle::WriteThrottle(uint64_t memory_bytes, size_t chunk_shard_count)
       weighted_committed_bytes_(kWeightedCommitWindow),
       max_lag_ns_(kLagWindow) {}
 
-bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) const {
+bool WriteThrottle::HasBufferSpace(uint64_t file_backlog_bytes) const {
   const bool is_small = file_backlog_bytes < kSmallFileBacklogBytes;
-  if (buffered_bytes_ > max_buffered_bytes_ + (is_small ? max_buffered_bytes_ / 4 : 0))
-    return false;
+  return buffered_bytes_ <= max_buffered_bytes_ + (is_small ? max_buffered_bytes_ / 4 : 0);
+}
+
+bool WriteThrottle::AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) const {
+  if (!HasBufferSpace(file_backlog_bytes)) return false;
   if (IsDisconnected(now)) return true;
   if (IsProgressing(now) && file_backlog_bytes > kBulkFileBacklogBytes &&
       buffered_bytes_ > min_pipeline_bytes_ + GetPipelineWindowBytes(now)) {
     return false;
   }
   const uint64_t limit = GetBacklogLimit(now);
-  return backlog_bytes_ <= limit || (is_small && excess_bytes_ < limit / 2);
+  return !ExceedsLimit(limit) ||
+         (file_backlog_bytes < kSmallFileBacklogBytes && excess_bytes_ < limit / 2);
 }
 
 uint64_t WriteThrottle::GetBacklogLimit(TimePoint now) const {
@@ -88,12 +94,23 @@ bool WriteThrottle::IsProgressing(TimePoint now) const {
 
 void WriteThrottle::RecordAccepted(uint64_t byte_count, TimePoint now) {
   if (backlog_bytes_ == 0) RecordProgress(now);
-  excess_bytes_ = backlog_bytes_ > GetBacklogLimit(now) ? excess_bytes_ + byte_count : 0;
+  excess_bytes_ = ExceedsLimit(GetBacklogLimit(now)) ? excess_bytes_ + byte_count : 0;
   buffered_bytes_ += byte_count;
   backlog_bytes_ += byte_count;
 }
 
+void WriteThrottle::RecordJournaled(uint64_t byte_count) {
+  HIVEFS_CHECK(byte_count <= buffered_bytes_);
+  buffered_bytes_ -= byte_count;
+}
+
+void WriteThrottle::RecordDiscarded(uint64_t byte_count) {
+  RecordJournaled(byte_count);
+  backlog_bytes_ -= byte_count;
+}
+
 void WriteThrottle::RecordCommitted(uint64_t byte_count, Duration lag, TimePoint now) {
+  HIVEFS_CHECK(buffered_bytes_ + byte_count <= backlog_bytes_);
   backlog_bytes_ -= byte_count;
   committed_bytes_.AddTerm(byte_count, now);
   weighted_committed_bytes_.AddTerm(

@@ -20,14 +20,20 @@ class WriteThrottle {
   // `file_backlog_bytes` is the writer's own share of the backlog. A file with a small share has
   // higher limits, so that it does not wait behind bulk writers.
   bool AdmitsWrite(uint64_t file_backlog_bytes, TimePoint now) const;
+  // The memory limit alone, for a writer whose changes cannot commit at present.
+  bool HasBufferSpace(uint64_t file_backlog_bytes) const;
 
   // A change passes these three steps with the same `byte_count`.
   void RecordAccepted(uint64_t byte_count, TimePoint now);
-  void RecordJournaled(uint64_t byte_count) { buffered_bytes_ -= byte_count; }
+  void RecordJournaled(uint64_t byte_count);
   void RecordCommitted(uint64_t byte_count, Duration lag, TimePoint now);
+  // For accepted changes that will never be journaled.
+  void RecordDiscarded(uint64_t byte_count);
   void RecordUploaded(uint64_t byte_count, TimePoint now);
   // Lets writers fill the journal, until the next upload or commit completes.
   void RecordDisconnection() { is_disconnected_ = true; }
+  // Excludes the part of the backlog that waits for unavailable shards from the backlog limit.
+  void SetBlockedBytes(uint64_t byte_count) { blocked_bytes_ = byte_count; }
 
   // Returns a guard that allows `byte_count` journaled bytes to stay in memory, or nullptr.
   std::shared_ptr<void> RetainMemory(uint64_t byte_count);
@@ -43,6 +49,7 @@ class WriteThrottle {
 
  private:
   uint64_t GetPipelineWindowBytes(TimePoint now) const;
+  bool ExceedsLimit(uint64_t limit) const { return backlog_bytes_ > blocked_bytes_ + limit; }
   bool IsDisconnected(TimePoint now) const;
   void RecordProgress(TimePoint now);
 
@@ -54,6 +61,7 @@ class WriteThrottle {
   uint64_t buffered_bytes_ = 0;  // Accepted and not journaled.
   uint64_t backlog_bytes_ = 0;   // Accepted and not committed.
   uint64_t excess_bytes_ = 0;    // Accepted since the backlog exceeded its limit.
+  uint64_t blocked_bytes_ = 0;
   const std::shared_ptr<uint64_t> retained_bytes_ = std::make_shared<uint64_t>();
   DecayingSum uploaded_bytes_;
   DecayingSum committed_bytes_;

@@ -5,10 +5,6 @@
 namespace hivefs {
 namespace {
 
-bool IsSkipRecord(const PendingRecord& record) {
-  return std::holds_alternative<std::monostate>(record.payload.record.operation);
-}
-
 bool HasLostChunk(const PendingRecord& record) {
   return std::ranges::any_of(
       record.chunks, [](const auto& chunk) { return chunk->state == PendingChunkState::kLost; });
@@ -22,7 +18,7 @@ std::set<Sequence> ListGaps(const std::vector<PendingRecord>& records,
   for (const JournalDamage& range : damage) {
     if (!range.has_unidentified_records) continue;
     const auto next = std::ranges::find_if(records, [&](const PendingRecord& record) {
-      return record.payload.record.sequence > range.after && !IsSkipRecord(record);
+      return record.payload.record.sequence > range.after && !record.IsSkipRecord();
     });
     if (next == records.end() || next->payload.record.predecessor > range.after) {
       gaps.insert(range.after);
@@ -51,12 +47,10 @@ std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
       affected.insert(owned.begin(), owned.end());
     }
     const bool is_applied = record.sequence <= registration.watermark;
-    if (has_gaps || IsSkipRecord(pending)) record.predecessor = predecessor;
+    if (has_gaps || pending.IsSkipRecord()) record.predecessor = predecessor;
     predecessor = std::max(predecessor, record.sequence);
 
-    const auto is_affected = [&](InodeId inode) { return affected.contains(inode); };
-    if (IsSkipRecord(pending) || HasLostChunk(pending) ||
-        std::ranges::any_of(ListChangedInodes(pending.payload), is_affected)) {
+    if (pending.IsSkipRecord() || HasLostChunk(pending) || pending.ChangesAnyInode(affected)) {
       for (const InodeId inode : ListSubjectInodes(pending.payload)) {
         if (!is_applied || owned.contains(inode)) affected.insert(inode);
       }

@@ -2,29 +2,40 @@
 
 #include <set>
 
-#include "client/push/push_components.h"
+#include "client/push/chunk_pusher.h"
+#include "client/push/pending_record.h"
+#include "protocol/metadata.h"
 
 namespace hivefs {
 
 // An export numbers its records in mount epoch 0, before all that the journal will hold.
 inline constexpr Sequence kLastExportSequence{0, UINT64_MAX};
 
-// Creates files in the hive without appending to the journal, from which it only reads chunks. The
-// next mount of the same journal id releases its ownerships.
+// Returns `name` + `suffix`, with `name` shortened if the result would be too long.
+std::string AppendNameSuffix(const std::string& name, const std::string& suffix);
+
+// Creates files in the hive without appending to the journal, from which it only reads chunks.
 class ExportSession {
  public:
-  // The mount of `push` is registered, and sends nothing else.
-  explicit ExportSession(PushComponents& push) : push_(push) {}
+  // `mount` has a new journal id, under which nothing else is sent while the session is in use.
+  ExportSession(Environment& environment, ShardRouter& router, Journal& journal, MountId mount);
 
-  ShardRouter& GetRouter() { return push_.router; }
-  Timestamp GetWallTime() const { return push_.environment.GetWallTime(); }
+  MountId GetMountId() const { return mount_; }
+  ShardRouter& GetRouter() { return router_; }
+  ChunkUploader& GetUploader() { return pusher_.uploader(); }
+  Timestamp GetWallTime() const { return environment_.GetWallTime(); }
 
-  // Returns the directory at the absolute `path`. Missing ones are created, private to root.
+  // Creates /lost+found/`name`, or /lost+found-`name` if that is refused, and returns its path.
+  Task<Result<std::string>> CreateOutputDirectory(std::string name);
+  // Returns the directory at the absolute `path`. Missing ones are created, private to root, and
+  // with a suffix if a file has their name.
   Task<Result<InodeId>> CreateDirectories(std::string path);
-  Task<Result<InodeId>> CreateInode(CreateOperation create);
-  // Commits the writes and attribute changes of `records` to `inode`, which CreateInode returned.
-  // Returns false if a lost chunk has left a hole.
+  // Adds a suffix to the name in `create` if that name exists.
+  Task<Result<InodeId>> CreateInode(CreateOperation& create);
+  // Commits the writes and attribute changes of `records` to `inode`, which CreateInode acquired.
+  // Returns false if a lost chunk has left a hole, or if the hive has refused a change.
   Task<Result<bool>> ApplyRecords(InodeId inode, std::vector<const PendingRecord*> records);
+  Task<Status> ReleaseInode(InodeId inode);
   Task<Status> RenameEntry(InodeId directory, std::string name, std::string new_name);
 
  private:
@@ -38,7 +49,11 @@ class ExportSession {
   Task<Result<ExecuteReply>> ExecuteOperation(InodeId directory, Operation operation);
   Task<Result<uint64_t>> StoreChunks(ShardId shard, const PendingChunkList& chunks);
 
-  PushComponents& push_;
+  Environment& environment_;
+  ShardRouter& router_;
+  const MountId mount_;
+  ShardMonitor monitor_;
+  ChunkPusher pusher_;
   std::map<ShardId, ShardState> shards_;
   std::map<std::string, InodeId> directories_ = {{"", kRootInode}};
   uint64_t last_request_id_ = 0;

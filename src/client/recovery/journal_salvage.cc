@@ -3,9 +3,11 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include "client/push/push_session.h"
 #include "client/push/registration.h"
 #include "client/recovery/damage_analysis.h"
 #include "client/recovery/lost_and_found.h"
+#include "client/recovery/refused_records.h"
 #include "protocol/metadata_admin.h"
 
 namespace hivefs {
@@ -15,83 +17,126 @@ constexpr uint64_t kMemoryBytes = 64 * kMiB;
 
 class JournalSalvage {
  public:
-  JournalSalvage(Environment& environment, ShardRouter& router, std::shared_ptr<Journal> journal,
-                 JournalRecovery recovery, RegisterRequest request)
-      : recovery_(std::move(recovery)),
-        request_(request),
-        successor_(environment, router, std::move(journal),
-                   {JournalId{GenerateRandom() | 1}, request.mount.epoch}, kMemoryBytes),
-        output_directory_(fmt::format("/lost+found/{:016x}-{:08x}", request.mount.journal,
-                                      static_cast<uint32_t>(request.nonce))) {}
+  JournalSalvage(Environment& environment, ShardRouter& router, Journal& journal,
+                 const JournalContents& contents, RegisterRequest request, JournalId successor)
+      : environment_(environment),
+        router_(router),
+        journal_(journal),
+        contents_(contents),
+        request_(std::move(request)),
+        session_(environment, router, journal, {successor, request_.mount.epoch}) {}
 
   Task<Status> Run() {
-    ShardRouter& router = successor_.router;
-    RecordsByShard records =
-        HIVEFS_CO_TRY(DecodeRecoveredRecords(recovery_, *router.GetShardMap()));
-    const ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterOldIdentity(records));
-    spdlog::error("journal {:016x} is {}; this mount continues as journal {:016x}",
-                  request_.mount.journal, DescribeCause(registrations), successor_.mount.journal);
-    HIVEFS_CO_TRY(co_await RegisterWithShards(router, {successor_.mount, request_.nonce}));
+    const MountId successor = session_.GetMountId();
+    const ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterOldIdentity());
+    spdlog::error("journal {:016x} is {}; this mount continues as journal {:016x}", old_id_,
+                  DescribeCause(registrations), successor.journal);
+    HIVEFS_CO_TRY(co_await RegisterWithShards(router_, {successor, request_.nonce}));
 
     for (const auto& [shard, registration] : registrations) {
+      HIVEFS_CO_TRY(co_await ExportSupersededRecords(shard, registration.watermark));
       if (registration.outcome == RegisterOutcome::kOutdated) continue;
-      HIVEFS_CO_TRY(co_await SalvageShard(shard, registration, std::move(records[shard])));
+      HIVEFS_CO_TRY(co_await SalvageShard(shard, registration));
     }
-    HIVEFS_CO_TRY(co_await successor_.journal->ResetIdentity(successor_.mount.journal));
-    for (const auto& [shard, registration] : registrations) {
-      if (registration.outcome != RegisterOutcome::kEvicted) continue;
-      HIVEFS_CO_TRY(co_await router.Call(shard, ForgetJournalRequest{request_.mount.journal}));
-    }
+    HIVEFS_CO_TRY(co_await journal_.ResetIdentity(successor.journal));
+    // The current copy of an outdated journal still needs what the eviction has retained.
+    if (!is_outdated_) co_await ForgetEvictedIdentity(registrations);
     co_return Status();
   }
 
  private:
+  std::vector<PendingRecord> CopyShardRecords(ShardId shard, Sequence watermark) const {
+    const auto records = contents_.records.find(shard);
+    if (records == contents_.records.end()) return {};
+    return CopyRecordsAfter(records->second, watermark);
+  }
+
   // An outdated journal adopts a higher mount epoch, which fences the current copy, only if it has
   // records to replay.
-  Task<Result<ShardRegistrations>> RegisterOldIdentity(const RecordsByShard& records) {
+  Task<Result<ShardRegistrations>> RegisterOldIdentity() {
     while (true) {
-      auto registrations = HIVEFS_CO_TRY(co_await RegisterWithShards(successor_.router, request_));
-      if (!HasOutcome(registrations, RegisterOutcome::kOutdated)) co_return registrations;
-      is_outdated_ = true;
+      auto registrations = HIVEFS_CO_TRY(co_await RegisterWithShards(router_, request_));
+      for (const auto& [shard, reply] : registrations) is_outdated_ |= reply.is_outdated;
       const auto is_applied = [&](const auto& entry) {
-        return entry.second.back().payload.record.sequence <= registrations[entry.first].watermark;
+        return entry.second.empty() ||
+               entry.second.back().GetSequence() <= registrations[entry.first].watermark;
       };
-      if (std::ranges::all_of(records, is_applied)) co_return registrations;
+      if (!HasOutcome(registrations, RegisterOutcome::kOutdated) ||
+          std::ranges::all_of(contents_.records, is_applied)) {
+        co_return registrations;
+      }
       for (const auto& [shard, reply] : registrations) SupersedeRegistration(reply, request_);
     }
   }
 
   const char* DescribeCause(const ShardRegistrations& registrations) const {
-    if (HasOutcome(registrations, RegisterOutcome::kEvicted)) return "evicted";
+    if (HasOutcome(registrations, RegisterOutcome::kEvicted)) {
+      return is_outdated_ ? "evicted and outdated, and keeps its data until `hivefs host forget`"
+                          : "evicted";
+    }
     return is_outdated_ ? "outdated, and keeps its files until `hivefs host evict`" : "damaged";
   }
 
-  Task<Status> SalvageShard(ShardId shard, RegisterReply registration,
-                            std::vector<PendingRecord> records) {
-    std::vector<PendingRecord> chain = CopyRecords(records, {});
+  // A later mount of another copy has advanced `watermark` past this copy's records. That copy has
+  // replayed them if it is the newer one, but the hive cannot tell.
+  Task<Status> ExportSupersededRecords(ShardId shard, Sequence watermark) {
+    if (watermark <= journal_end_) co_return Status();
+    UnappliedRecords superseded{old_id_, CopyShardRecords(shard, {})};
+    // Records of the watermark's own epoch prove that this copy was made during that mount.
+    if (superseded.records.empty() || journal_end_.mount_epoch == watermark.mount_epoch) {
+      co_return Status();
+    }
+    superseded.follows_gap = true;
+    co_return co_await ExportFiles(session_, export_name_, std::move(superseded));
+  }
+
+  Task<Status> SalvageShard(ShardId shard, RegisterReply registration) {
+    std::vector<PendingRecord> chain = CopyShardRecords(shard, {});
     HIVEFS_CO_TRY(co_await MarkLostChunks(chain));
-    const std::set<InodeId> affected = SkipDamagedRecords(chain, registration, recovery_.damage);
-    UnappliedRecords unapplied{CopyRecords(records, registration.watermark), {}, affected};
+    // After an eviction, the retained files are the ones that unidentified damage may affect.
+    for (const RetainedFile& file : registration.retained_files) {
+      if (!contents_.damage.empty()) registration.owned_inodes.push_back({file.inode});
+    }
+    const std::set<InodeId> affected = SkipDamagedRecords(chain, registration, contents_.damage);
+    UnappliedRecords unapplied{.journal = old_id_,
+                               .records = CopyShardRecords(shard, registration.watermark),
+                               .incomplete_inodes = affected,
+                               .is_outdated = is_outdated_};
     if (registration.outcome == RegisterOutcome::kEvicted) {
       unapplied.retained_files = registration.retained_files;
-      co_return co_await ExportFiles(session_, output_directory_, std::move(unapplied));
+      co_return co_await ExportFiles(session_, export_name_, std::move(unapplied));
     }
 
     for (const auto& [inode, path] : co_await FindUncommittedPaths(
-             successor_.router, unapplied.records, {affected.begin(), affected.end()})) {
+             router_, unapplied.records, {affected.begin(), affected.end()})) {
       spdlog::error(
           "journal damage affects {}: its later changes are not applied, and it stays locked until "
           "`hivefs host evict NAME --journal {:016x}`",
-          absl::CEscape(path), request_.mount.journal);
+          absl::CEscape(path), old_id_);
     }
     unapplied.selected_inodes = affected;
-    HIVEFS_CO_TRY(co_await ExportFiles(session_, output_directory_, std::move(unapplied)));
+    HIVEFS_CO_TRY(co_await ExportFiles(session_, export_name_, std::move(unapplied)));
 
     const Status status = co_await ReplayChain(shard, registration, std::move(chain), affected);
-    if (status.ok() || status.code() == ErrorCode::kFenced) co_return status;
-    registration = HIVEFS_CO_TRY(co_await successor_.router.Call(shard, request_));
-    co_return co_await ExportFiles(session_, output_directory_ + "-refused",
-                                   {CopyRecords(records, registration.watermark), {}, affected});
+    if (status.ok() || status.code() == ErrorCode::kFenced || !is_outdated_) co_return status;
+    registration = HIVEFS_CO_TRY(co_await router_.Call(shard, request_));
+    UnappliedRecords refused{.journal = old_id_,
+                             .records = CopyShardRecords(shard, registration.watermark),
+                             .incomplete_inodes = affected,
+                             .is_outdated = true};
+    refused.follows_gap = status.code() == ErrorCode::kConflict;
+    co_return co_await ExportFiles(session_, GenerateExportName(old_id_), std::move(refused));
+  }
+
+  // The journal is already empty, so an error must not repeat the salvage.
+  Task<> ForgetEvictedIdentity(const ShardRegistrations& registrations) {
+    for (const auto& [shard, registration] : registrations) {
+      if (registration.outcome != RegisterOutcome::kEvicted) continue;
+      const auto reply = co_await router_.Call(shard, ForgetJournalRequest{old_id_});
+      if (reply.ok()) continue;
+      spdlog::warn("journal {:016x} keeps its data on shard {} until `hivefs host forget`: {}",
+                   old_id_, shard, reply.status().message());
+    }
   }
 
   // Finds the chunks that neither the journal nor the hive has.
@@ -102,55 +147,50 @@ class JournalSalvage {
                            [](const auto& chunk) { return !chunk->HasLocalBytes(); });
     }
     const auto answers =
-        HIVEFS_CO_TRY(co_await successor_.uploader.OfferChunks(ListDescriptors(chunks)));
+        HIVEFS_CO_TRY(co_await session_.GetUploader().OfferChunks(ListDescriptors(chunks)));
     for (size_t index = 0; index < chunks.size(); ++index) {
-      if (answers[index] == OfferAnswer::kMissing) chunks[index]->state = PendingChunkState::kLost;
+      if (IsChunkLost(answers[index])) chunks[index]->state = PendingChunkState::kLost;
     }
     co_return Status();
   }
 
   Task<Status> ReplayChain(ShardId id, RegisterReply registration, std::vector<PendingRecord> chain,
                            const std::set<InodeId>& affected) {
-    PushComponents push(successor_.environment, successor_.router, successor_.journal,
-                        request_.mount, kMemoryBytes);
-    push.RetainRecord({.position = 0});  // Holds the whole journal.
-    ShardPipeline& shard = push.shards.at(id);
+    RefusalHandler on_refusal = [this](RefusedRecords refused) {
+      return ExportRefusedRecords(environment_, router_, journal_, std::move(refused));
+    };
+    // The current copy of an outdated journal may still exist, and need Prepares and ownerships.
+    if (is_outdated_) {
+      registration.has_earlier_prepares = false;
+      on_refusal = nullptr;
+    }
+    PushSession push(environment_, router_, journal_, request_.mount, kMemoryBytes, on_refusal);
+    push.backlog().RetainRecord({.position = 0});  // Holds the whole journal.
+    ShardPipeline& shard = push.shards().at(id);
     shard.LoadRecoveredRecords(std::move(chain));
-    // The current copy of an outdated journal may still exist, and need them.
-    if (is_outdated_) registration.has_earlier_prepares = false;
     shard.StartReplay(std::move(registration),
                       [&](InodeId inode) { return is_outdated_ || affected.contains(inode); });
     co_return co_await shard.WaitUntilReplayed();
   }
 
-  // Copies the records after `watermark`, with chunks of their own.
-  static std::vector<PendingRecord> CopyRecords(const std::vector<PendingRecord>& records,
-                                                Sequence watermark) {
-    std::vector<PendingRecord> copies;
-    for (const PendingRecord& record : records) {
-      if (record.payload.record.sequence <= watermark) continue;
-      copies.push_back({.payload = record.payload, .payload_size = record.payload_size});
-      for (const auto& chunk : record.chunks) {
-        copies.back().chunks.push_back(std::make_shared<PendingChunk>(*chunk));
-      }
-    }
-    return copies;
-  }
-
-  const JournalRecovery recovery_;
+  Environment& environment_;
+  ShardRouter& router_;
+  Journal& journal_;
+  const JournalContents& contents_;
   RegisterRequest request_;  // For the old id.
+  const JournalId old_id_ = request_.mount.journal;
+  const Sequence journal_end_ = request_.journal_end;
   bool is_outdated_ = false;
-  PushComponents successor_;  // With the new id.
-  ExportSession session_{successor_};
-  const std::string output_directory_;
+  ExportSession session_;
+  const std::string export_name_ = GenerateExportName(old_id_);
 };
 
 }  // namespace
 
-Task<Status> SalvageJournal(Environment& environment, ShardRouter& router,
-                            std::shared_ptr<Journal> journal, JournalRecovery recovery,
-                            RegisterRequest request) {
-  JournalSalvage salvage(environment, router, std::move(journal), std::move(recovery), request);
+Task<Status> SalvageJournal(Environment& environment, ShardRouter& router, Journal& journal,
+                            const JournalContents& contents, RegisterRequest request,
+                            JournalId successor) {
+  JournalSalvage salvage(environment, router, journal, contents, request, successor);
   co_return (co_await salvage.Run())
       .WithContext(fmt::format("salvage of journal {:016x}", request.mount.journal));
 }

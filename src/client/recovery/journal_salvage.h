@@ -1,19 +1,25 @@
 #pragma once
 
 #include "client/journal/journal.h"
+#include "client/push/pending_record.h"
 #include "protocol/metadata.h"
 #include "rpc/shard_router.h"
 
 namespace hivefs {
 
-// Empties an evicted, outdated or damaged journal, and gives it a new id (docs/host-recovery.md).
-// Records are replayed where that is safe; the other files are exported to /lost+found. The old id
-// keeps the inodes that damage affects or, if the journal is outdated, all of them.
+struct JournalContents {
+  RecordsByShard records;
+  std::vector<JournalDamage> damage;
+};
+
+// Empties an evicted, outdated or damaged journal, and gives it the id `successor`
+// (docs/host-recovery.md). Records are replayed where that is safe; the other files are exported to
+// /lost+found. The old id keeps the inodes that damage affects or, if it is outdated, all of them.
 //
-// `request` is the registration that this mount has sent. Needs all metadata shards. After a crash
-// the next mount starts again.
-Task<Status> SalvageJournal(Environment& environment, ShardRouter& router,
-                            std::shared_ptr<Journal> journal, JournalRecovery recovery,
-                            RegisterRequest request);
+// `request` registers the journal's current mount epoch, which has no records. Needs all metadata
+// shards. After an error or a crash the journal is unchanged, and the salvage can start again.
+Task<Status> SalvageJournal(Environment& environment, ShardRouter& router, Journal& journal,
+                            const JournalContents& contents, RegisterRequest request,
+                            JournalId successor);
 
 }  // namespace hivefs

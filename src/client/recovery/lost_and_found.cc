@@ -15,7 +15,6 @@ namespace {
 
 constexpr uint64_t kConcurrentFileCount = 64;
 constexpr size_t kMaxCommitBytes = 256 * kKiB;
-constexpr size_t kMaxSuffixLength = 40;
 
 struct ExportedFile {
   InodeId inode;
@@ -61,7 +60,7 @@ std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapp
   std::erase_if(files, [&](const auto& entry) { return !unapplied.IsSelected(entry.first); });
   for (auto& [inode, file] : files) {
     file.inode = inode;
-    file.is_incomplete = unapplied.incomplete_inodes.contains(inode);
+    file.is_incomplete = unapplied.follows_gap || unapplied.incomplete_inodes.contains(inode);
     if (!unapplied.retained_files && !file.create) file.base_inode = inode;
   }
   for (const auto [inode, copy] : unapplied.retained_files.value_or(std::vector<RetainedFile>())) {
@@ -119,28 +118,59 @@ Task<Status> WriteContent(ExportSession& session, InodeId base, InodeId copy, Ex
   co_return Status();
 }
 
-// The file gets its final name once it is whole, unless another file has that name.
+// The changes apply to the version that the host owned. Other hosts can change the base once that
+// ownership has ended, and an ownership never resumes, so a check after the copy covers the copy.
+Task<Result<bool>> IsBaseUnchanged(ShardRouter& router, const UnappliedRecords& unapplied,
+                                   const ExportedFile& file) {
+  const ShardId shard = router.GetShardMap()->GetMetadataShard(file.inode).id;
+  const InspectInodesRequest request{{file.base_inode, file.inode}};
+  const std::vector<Inode> inodes = HIVEFS_CO_TRY(co_await router.Call(shard, request)).inodes;
+  const auto base = std::ranges::find(inodes, file.base_inode, &Inode::id);
+  if (base == inodes.end() || base->owner.journal != unapplied.journal || base->is_discarded) {
+    co_return false;
+  }
+  // Only another copy of the journal can have acquired the file again before the eviction.
+  const bool is_retained_copy = file.base_inode != file.inode;
+  if (!unapplied.is_outdated && (is_retained_copy || file.changes.empty())) co_return true;
+  const auto current = std::ranges::find(inodes, file.inode, &Inode::id);
+  co_return current != inodes.end() && !file.changes.empty() &&
+      current->owner.generation == file.changes.front()->payload.record.generation;
+}
+
+// The name marks the file as partial until its export has ended, also after a crash.
 Task<Status> ExportFile(ExportSession& session, Semaphore& concurrency, InodeId directory,
-                        ExportedFile& file) {
+                        const UnappliedRecords& unapplied, ExportedFile& file) {
   const Semaphore::Permit permit = co_await concurrency.Acquire();
   const Inode base = HIVEFS_CO_TRY(co_await LoadBaseInode(session.GetRouter(), file));
   if (base.IsDirectory()) co_return Status();
   const std::string name = file.path.substr(file.path.rfind('/') + 1);
-  const std::string short_name = name.substr(0, kMaxNameLength - kMaxSuffixLength);
-  const CreateOperation create{.parent = directory,
-                               .name = fmt::format("{}.inode-{}", short_name, file.inode),
-                               .mode = base.attributes.mode,
-                               .uid = base.attributes.uid,
-                               .gid = base.attributes.gid,
-                               .device = base.attributes.device,
-                               .symlink_target = base.symlink_target,
-                               .xattrs = base.xattrs,
-                               .time = base.attributes.modify_time,
-                               .acquire = base.IsRegularFile()};
+  const std::string inode_suffix = fmt::format(".inode-{}", file.inode);
+  CreateOperation create{.parent = directory,
+                         .name = AppendNameSuffix(name, inode_suffix + ".partial"),
+                         .mode = base.attributes.mode,
+                         .uid = base.attributes.uid,
+                         .gid = base.attributes.gid,
+                         .device = base.attributes.device,
+                         .symlink_target = base.symlink_target,
+                         .xattrs = base.xattrs,
+                         .time = base.attributes.modify_time,
+                         .acquire = base.IsRegularFile()};
   const InodeId copy = HIVEFS_CO_TRY(co_await session.CreateInode(create));
-  if (base.IsRegularFile()) HIVEFS_CO_TRY(co_await WriteContent(session, base.id, copy, file));
-  const Status status = co_await session.RenameEntry(
-      directory, create.name, file.is_incomplete ? short_name + ".incomplete" : name);
+  if (base.IsRegularFile()) {
+    HIVEFS_CO_TRY(co_await WriteContent(session, base.id, copy, file));
+    if (base.id && !file.is_incomplete) {
+      file.is_incomplete =
+          !HIVEFS_CO_TRY(co_await IsBaseUnchanged(session.GetRouter(), unapplied, file));
+    }
+    HIVEFS_CO_TRY(co_await session.ReleaseInode(copy));
+  }
+  const std::string suffix = file.is_incomplete ? ".incomplete" : "";
+  Status status =
+      co_await session.RenameEntry(directory, create.name, AppendNameSuffix(name, suffix));
+  if (status.ToErrno() == EEXIST) {
+    status = co_await session.RenameEntry(directory, create.name,
+                                          AppendNameSuffix(name, inode_suffix + suffix));
+  }
   co_return status.ToErrno() == EEXIST ? Status() : status;
 }
 
@@ -176,11 +206,11 @@ Task<Status> WriteTextFile(ExportSession& session, std::string path, std::string
   const size_t separator = path.rfind('/');
   const InodeId directory =
       HIVEFS_CO_TRY(co_await session.CreateDirectories(path.substr(0, separator)));
-  const CreateOperation create{.parent = directory,
-                               .name = path.substr(separator + 1),
-                               .mode = S_IFREG | S_IRUSR | S_IWUSR,
-                               .time = session.GetWallTime(),
-                               .acquire = true};
+  CreateOperation create{.parent = directory,
+                         .name = path.substr(separator + 1),
+                         .mode = S_IFREG | S_IRUSR | S_IWUSR,
+                         .time = session.GetWallTime(),
+                         .acquire = true};
   const InodeId inode = HIVEFS_CO_TRY(co_await session.CreateInode(create));
   const Buffer content = Buffer::FromString(std::move(text));
   const size_t chunk_size = session.GetRouter().GetShardMap()->chunking.max_size;
@@ -193,21 +223,17 @@ Task<Status> WriteTextFile(ExportSession& session, std::string path, std::string
         WriteOperation{.ranges = {{offset, size, {extent}}}, .min_size = extent.GetEnd()};
     HIVEFS_CO_TRY(co_await session.ApplyRecords(inode, {&record}));
   }
-  co_return Status();
+  co_return co_await session.ReleaseInode(inode);
 }
 
 // Lists the changes other than writes in a text file, since exported files cannot show them all.
 Task<Status> ExportNameChanges(ExportSession& session, std::string output_directory,
                                const UnappliedRecords& unapplied) {
-  const auto is_selected = [&](InodeId inode) { return unapplied.IsSelected(inode); };
   std::vector<NameChange> changes;
   std::set<InodeId> inodes;
   for (const PendingRecord& record : unapplied.records) {
     NameChange change = DescribeNameChange(record.payload.record.operation);
-    if (change.entries.empty() ||
-        std::ranges::none_of(ListChangedInodes(record.payload), is_selected)) {
-      continue;
-    }
+    if (change.entries.empty() || !unapplied.IsSelected(record)) continue;
     for (const auto& [inode, name] : change.entries) inodes.insert(inode);
     changes.push_back(std::move(change));
   }
@@ -259,8 +285,18 @@ Task<std::map<InodeId, std::string>> FindUncommittedPaths(ShardRouter& router,
   co_return paths;
 }
 
-Task<Status> ExportFiles(ExportSession& session, std::string output_directory,
+std::string GenerateExportName(JournalId journal) {
+  return fmt::format("{:016x}-{:08x}", journal, static_cast<uint32_t>(GenerateRandom()));
+}
+
+Task<Status> ExportFiles(ExportSession& session, std::string directory_name,
                          UnappliedRecords unapplied) {
+  const auto is_exported = [&](const PendingRecord& record) {
+    return unapplied.IsSelected(record);
+  };
+  if (std::ranges::none_of(unapplied.records, is_exported)) co_return Status();
+  const std::string output_directory =
+      HIVEFS_CO_TRY(co_await session.CreateOutputDirectory(directory_name));
   HIVEFS_CO_TRY(co_await ExportNameChanges(session, output_directory, unapplied));
   std::map<InodeId, ExportedFile> files = GroupRecordsByFile(unapplied);
   if (files.empty()) co_return Status();
@@ -282,7 +318,7 @@ Task<Status> ExportFiles(ExportSession& session, std::string output_directory,
     const bool is_directory = file.create && S_ISDIR(file.create->mode);
     const std::string path = is_directory ? file.path : file.path.substr(0, file.path.rfind('/'));
     const InodeId directory = HIVEFS_CO_TRY(co_await session.CreateDirectories(path));
-    exports.push_back(ExportFile(session, concurrency, directory, file));
+    exports.push_back(ExportFile(session, concurrency, directory, unapplied, file));
   }
   HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(exports)));
   spdlog::warn("exported {} files with uncommitted changes to {}", files.size(), output_directory);

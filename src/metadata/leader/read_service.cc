@@ -213,6 +213,7 @@ Result<Inode> ReadService::GetDirectory(InodeId id) {
 LeaseGrant ReadService::GrantLease(const ReadHeader& header, JournalId silent_owner) {
   LeaseGrant grant = leases_.GrantLease(header.mount.journal);
   grant.silent_owner = silent_owner;
+  grant.is_evicted = context_.tables.GetJournal(header.mount.journal).is_evicted;
   return grant;
 }
 

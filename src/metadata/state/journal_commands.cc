@@ -129,6 +129,11 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
   }
   JournalState journal = tables.GetJournal(id);
   RegisterReply reply{.epoch = journal.epoch, .watermark = journal.watermark};
+  const bool is_new_mount = epoch != journal.epoch || request.nonce != journal.nonce;
+  const bool has_missed_mount = journal.epoch != 0 && !request.known_nonces.empty() &&
+                                std::ranges::count(request.known_nonces, journal.nonce) == 0;
+  reply.is_outdated = is_new_mount && (has_missed_mount || epoch <= journal.epoch ||
+                                       journal.watermark > request.journal_end);
   if (journal.is_evicted) {
     if (!ContinueEviction(tables, id)) {
       return MakeError(ErrorCode::kUnavailable, "journal {:x} is being evicted", id);
@@ -139,10 +144,8 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
     });
     return reply;
   }
-  if (epoch != journal.epoch || request.nonce != journal.nonce) {
-    const bool has_missed_mount = journal.epoch != 0 && !request.known_nonces.empty() &&
-                                  std::ranges::count(request.known_nonces, journal.nonce) == 0;
-    if (has_missed_mount || epoch <= journal.epoch || journal.watermark > request.journal_end) {
+  if (is_new_mount) {
+    if (reply.is_outdated) {
       reply.outcome = RegisterOutcome::kOutdated;
       return reply;
     }

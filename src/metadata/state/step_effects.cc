@@ -24,6 +24,11 @@ Status CheckEntryStep(Tables& tables, const Inode& directory, const EntryStep& s
   if ((entry ? entry->inode : InodeId{}) != step.expected_inode) {
     return MakeError(ErrorCode::kConflict, "an entry of directory {} has changed", step.directory);
   }
+  // Only its owner's records can complete the file, and only an owner hides the entry.
+  if (step.last_record && tables.has_rules(RuleVersion::k2) &&
+      tables.ShareInode(step.inode)->owner.journal != step.last_record->journal) {
+    return Status::FromErrno(ECANCELED, "the incomplete file is no longer owned");
+  }
   return {};
 }
 

@@ -57,6 +57,9 @@ class FaultSchedule {
   Task<> ConfirmDisk();
   Task<> DamageJournal();
   Task<> EvictHost();
+  Task<> BootJournalImage(SimulatedHost& host);
+  // Unlike CrashDaemons, waits until no other fault is using `host`.
+  Task<> RestartHost(SimulatedHost& host, std::function<void()> while_down);
   Task<> ReplaceDisk(SimulatedDaemon& daemon, std::function<void()> on_replacement = [] {});
   Task<> RestoreDiskOfLastMajority(SimulatedNode& node);
   Task<> FailDiskOperations(SimulatedDaemon& daemon);

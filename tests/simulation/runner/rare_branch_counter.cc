@@ -12,6 +12,8 @@ constexpr std::pair<const char*, std::string_view> kBranches[] = {
     {"branch.torn_journal_tail", "dropped a torn tail"},
     {"branch.journal_salvaged", "this mount continues as journal"},
     {"branch.journal_damage_reported", "journal damage affects"},
+    {"branch.records_refused", "which are exported instead"},
+    {"branch.salvage_repeated", "the next attempt starts in"},
     {"branch.files_exported", "files with uncommitted changes"},
     {"branch.snapshot_installed", "installed a snapshot"},
     {"branch.snapshot_interrupted", "cannot send a snapshot"},

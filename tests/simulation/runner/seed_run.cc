@@ -137,6 +137,7 @@ class SeedRun {
     } else if (kind_ == SeedKind::kJournalFaults) {
       faults_.EnableJournalFaults();
       workloads_.push_back(CreateSalvageWorkload(context_, "/salvage"));
+      workloads_.push_back(CreateExportWorkload(context_, "/export"));
     }
     while (workloads_.empty()) {
       for (const Kind& kind : kinds) {

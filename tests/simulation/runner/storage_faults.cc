@@ -82,7 +82,7 @@ Task<> FaultSchedule::ConfirmDisk() {
 
 Task<> FaultSchedule::DamageJournal() {
   SimulatedHost& host = random_.PickElement(cluster_.hosts());
-  const uint64_t choice = random_.GenerateBelow(3);
+  const uint64_t choice = random_.GenerateBelow(5);
   if (choice == 0) {
     co_await CrashDaemons({&host}, [&] {
       FlipBits(host, "/journal");
@@ -90,8 +90,39 @@ Task<> FaultSchedule::DamageJournal() {
     });
   } else if (choice == 1) {
     co_await ReplaceDisk(host, [&] { context_.RecordJournalLoss(host); });
-  } else {
+  } else if (choice == 2) {
     co_await FailDiskOperations(host);
+  } else if (choice == 3) {
+    co_await BootJournalImage(host);
+  } else if (!stopped_names_.contains(host.name())) {
+    // The running mount finds the damage if it reads a chunk, and otherwise the next one does.
+    FlipBits(host, "/journal");
+    context_.RecordJournalLoss(host);
+    co_await SleepFor(GenerateOutageDuration());
+    co_await RestartHost(host, [&] { context_.RecordJournalLoss(host); });
+  }
+}
+
+// The host runs from an image of its disk for a while, and then gets the real disk back.
+Task<> FaultSchedule::BootJournalImage(SimulatedHost& host) {
+  SimulatedDisk& disk = host.process().disk();
+  SimulatedDiskImage other_image = disk.TakeSnapshot();
+  for (int swap_count = 0; swap_count < 2; ++swap_count) {
+    co_await SleepFor(random_.GenerateDuration(200ms, 5s));
+    co_await RestartHost(host, [&] {
+      RecordFault("swapped_disk", host.name());
+      disk.RestoreSnapshot(std::exchange(other_image, disk.TakeSnapshot()));
+      context_.RecordJournalLoss(host);
+    });
+  }
+}
+
+Task<> FaultSchedule::RestartHost(SimulatedHost& host, std::function<void()> while_down) {
+  for (bool has_crashed = false; !has_crashed; co_await SleepFor(100ms)) {
+    co_await CrashDaemons({&host}, [&] {
+      has_crashed = true;
+      while_down();
+    });
   }
 }
 
@@ -106,12 +137,8 @@ Task<> FaultSchedule::EvictHost() {
                         "host_evict");
   }
   co_await SleepFor(GenerateOutageDuration());
-  // The next mount exports the uncommitted files.
-  for (const uint64_t exit_count = host.process().exit_count();
-       exit_count == host.process().exit_count();) {
-    co_await CrashDaemons({&host});
-    co_await SleepFor(100ms);
-  }
+  // The running mount exports the uncommitted files, or else the next one does.
+  if (random_.GenerateBool()) co_await RestartHost(host, [] {});
 }
 
 Task<> FaultSchedule::ReplaceDisk(SimulatedDaemon& daemon, std::function<void()> on_replacement) {

@@ -1,4 +1,5 @@
-// Hosts write new files while their journals are evicted, damaged, restored or replaced. A closed
+// Hosts write new files while their journals are evicted, damaged, restored or replaced, and
+// while the hive refuses some of their records. A closed
 // file must end at its path or in lost+found, unless the journal lost it. No file may hold bytes
 // that were never written.
 
@@ -7,6 +8,7 @@
 
 #include <cerrno>
 
+#include "simulation/cluster/ownership_fault.h"
 #include "simulation/workloads/tree_model.h"
 #include "simulation/workloads/workload.h"
 
@@ -21,12 +23,25 @@ class SalvageWorkload final : public Workload {
     for (SimulatedHost& host : context_.cluster().hosts()) {
       context_.StartActor([this, &host]() -> Task<> {
         const Status status = co_await host.RunApplication(
-            std::bind_front(&SalvageWorkload::WriteFiles, this, std::cref(host)));
-        // An evicted mount, or one with a failed disk, refuses changes until it restarts.
-        if (status.code() == ErrorCode::kFenced || status.ToErrno() == EIO) co_return;
+            std::bind_front(&SalvageWorkload::WriteFiles, this, std::ref(host)));
+        // The disk may have failed, or the host has lost a file or a directory of this application.
+        if (std::set{EIO, ENOENT, ESTALE}.contains(status.ToErrno())) co_return;
         context_.CheckError(status, "salvageable_write");
       });
     }
+  }
+
+  // With no further restart, each host must be able to commit a new file.
+  Task<Status> Finish() override {
+    for (SimulatedHost& host : context_.cluster().hosts()) {
+      const auto commit_file = [&](SimulatedMount& mount) -> Task<Status> {
+        const std::string path = fmt::format("{}/last-{}", directory_, random_.Generate());
+        HIVEFS_CO_TRY(co_await mount.WriteFile(path, host.name()));
+        co_return co_await mount.filesystem().Drain();
+      };
+      while (!(co_await host.RunApplication(commit_file)).ok()) co_await SleepFor(1s);
+    }
+    co_return Status();
   }
 
   Task<Status> VerifyFiles(SimulatedMount& mount) override {
@@ -35,9 +50,17 @@ class SalvageWorkload final : public Workload {
     std::set<std::string> complete_names;
     for (const auto& [path, description] : tree) {
       const std::string name = path.substr(path.rfind('/') + 1);
-      const auto file = files_.find(absl::StrReplaceAll(name, {{".tmp", ""}}));
+      const auto file = files_.find(absl::StrReplaceAll(name, {{".tmp", ""}, {".incomplete", ""}}));
       if (file == files_.end()) continue;
       const std::string content = HIVEFS_CO_TRY(co_await mount.ReadFile(path));
+      spdlog::debug("found {} with {} of {} bytes", path, content.size(),
+                    file->second.content.size());
+      if (name.ends_with(".incomplete")) {
+        // The host cannot know that no other host has changed a file whose ownership it had lost.
+        if (file->second.was_released && file->second.content == content)
+          complete_names.insert(file->first);
+        continue;
+      }
       if (!file->second.content.starts_with(content)) {
         context_.ReportViolation("integrity", path + " is no prefix of the written bytes");
       }
@@ -58,14 +81,15 @@ class SalvageWorkload final : public Workload {
 
  private:
   struct WrittenFile {
-    const SimulatedHost* host = nullptr;
+    SimulatedHost* host = nullptr;
     std::string content;
     uint64_t journal_loss_count = 0;
     bool is_closed = false;
+    bool was_released = false;
     bool is_published_by_rename = false;
   };
 
-  Task<Status> WriteFiles(const SimulatedHost& host, SimulatedMount& mount) {
+  Task<Status> WriteFiles(SimulatedHost& host, SimulatedMount& mount) {
     std::string directory = directory_;
     for (uint64_t count = random_.GenerateBetween(1, 6); count > 0; --count) {
       const std::string name = fmt::format("file{}", files_.size());
@@ -84,6 +108,9 @@ class SalvageWorkload final : public Workload {
       const std::string path = fmt::format("{}/{}", directory, name);
       file.is_published_by_rename = is_large || random_.GenerateBool(0.3);
       const std::string first_path = file.is_published_by_rename ? temporary_path : path;
+      if (random_.GenerateBool(refusal_probability_)) {
+        HIVEFS_CO_TRY(co_await CauseRefusal(mount, file, first_path));
+      }
       HIVEFS_CO_TRY(co_await mount.WriteFile(first_path, file.content));
       if (first_path != path) HIVEFS_CO_TRY(co_await mount.Rename(first_path, path));
       spdlog::debug("closed {}", first_path);
@@ -93,7 +120,22 @@ class SalvageWorkload final : public Workload {
     co_return Status();
   }
 
+  // Has the driver release the file at `path`, or its directory, unknown to the host.
+  Task<Status> CauseRefusal(SimulatedMount& mount, WrittenFile& file, std::string path) {
+    HIVEFS_CO_TRY(co_await mount.WriteFile(path, ""));
+    HIVEFS_CO_TRY(co_await mount.filesystem().Drain());
+    file.was_released = random_.GenerateBool();
+    if (!file.was_released) path.erase(path.rfind('/'));
+    const InodeId inode = HIVEFS_CO_TRY(co_await mount.ResolvePath(path)).inode;
+    std::ignore = co_await releases_.Submit([this, &file, inode] {
+      return ReleaseWithoutOwner(context_.cluster(), *file.host, inode);
+    });
+    co_return Status();
+  }
+
+  const double refusal_probability_ = random_.PickValue({0.0, 0.1});
   std::map<std::string, WrittenFile> files_;
+  TaskScope releases_;
 };
 
 }  // namespace

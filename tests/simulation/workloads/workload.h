@@ -124,6 +124,7 @@ std::unique_ptr<Workload> CreateRemovalWorkload(WorkloadContext& context, std::s
 std::unique_ptr<Workload> CreateLockWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateRevivalWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateSalvageWorkload(WorkloadContext& context, std::string directory);
+std::unique_ptr<Workload> CreateExportWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateFullPoolWorkload(WorkloadContext& context, std::string directory);
 std::unique_ptr<Workload> CreateStreamWorkload(WorkloadContext& context, std::string directory);
 

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+
+#include "async/notifier.h"
+#include "async/task_scope.h"
+#include "base/status.h"
+
+namespace hivefs {
+
+// Keeps the first error that it is given, and ends the waits that this error makes endless.
+class FailureLatch {
+ public:
+  explicit FailureLatch(std::function<void()> on_failed) : on_failed_(std::move(on_failed)) {}
+
+  const Status& status() const { return status_; }
+  void SetError(const Status& error) {
+    HIVEFS_CHECK(!error.ok());
+    if (!status_.ok()) return;
+    status_ = error;
+    failed_.NotifyAll();
+    on_failed_();
+  }
+
+  Task<Status> WaitForError() {
+    if (status_.ok()) co_await failed_.Wait();
+    co_return status_;
+  }
+  // Returns the result of `task`, or cancels it and returns the error.
+  template <typename T>
+  Task<Result<T>> AwaitUnlessFailed(Task<Result<T>> task) {
+    const Promise<Result<T>> outcome;
+    TaskScope waits;
+    waits.Spawn([&]() -> Task<> { outcome.SetValue(co_await task); });
+    waits.Spawn([&]() -> Task<> { outcome.SetValue(co_await WaitForError()); });
+    co_return co_await outcome.GetFuture();
+  }
+
+ private:
+  const std::function<void()> on_failed_;
+  Status status_;
+  Notifier failed_;
+};
+
+}  // namespace hivefs

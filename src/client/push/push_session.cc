@@ -1,0 +1,147 @@
+#include "client/push/push_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "async/wait.h"
+#include "protocol/metadata_admin.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kProgressCheckInterval = 250ms;
+constexpr Duration kProbeTimeout = 1s;
+
+// True if any of a few nodes answers, so that one failed node does not end flow control.
+Task<bool> IsHiveReachable(ShardRouter& router) {
+  const auto map = router.GetShardMap();
+  const ShardInfo& shard = map->GetMetadataShard(kRootInode);
+  const Promise<> answered;
+  TaskScope probes;
+  for (const NodeId node : shard.nodes) {
+    probes.Spawn([&, node]() -> Task<> {
+      const auto reply = co_await router.GetEndpoint().Call(map->FindNode(node)->address, shard.id,
+                                                            InspectInodesRequest{});
+      if (reply.ok() || reply.status().code() == ErrorCode::kNotLeader) answered.SetValue();
+    });
+  }
+  co_return (co_await AwaitFor(kProbeTimeout, answered.GetFuture())).has_value();
+}
+
+}  // namespace
+
+PushSession::PushSession(Environment& environment, ShardRouter& router, Journal& journal,
+                         MountId mount, uint64_t memory_bytes, const RefusalHandler& on_refusal)
+    : router_(router),
+      journal_(journal),
+      mount_(mount),
+      failure_([this] { HandleFailure(); }),
+      backlog_(journal, memory_bytes, router.GetShardMap()->chunk_shards.size()),
+      monitor_(router,
+               [this] {
+                 pusher_.EnqueueDeferredChunks();
+                 backlog_.capacity_changed().NotifyAll();
+               }),
+      pusher_(environment, router, journal, monitor_, memory_bytes / 3,
+              [this](uint64_t byte_count) { throttle().RecordUploaded(byte_count, GetTime()); }) {
+  const auto map = router.GetShardMap();
+  for (const ShardInfo& shard : map->metadata_shards) {
+    shards_.try_emplace(shard.id, shard.id, mount_, router, journal, pusher_, backlog_, failure_,
+                        on_refusal);
+  }
+}
+
+ShardPipeline& PushSession::GetShard(InodeId inode) {
+  return shards_.at(router_.GetShardMap()->GetMetadataShard(inode).id);
+}
+
+void PushSession::HandleFailure() {
+  spdlog::error("journal {:016x} accepts no further changes: {}", mount_.journal,
+                failure_.status().message());
+  backlog_.capacity_changed().NotifyAll();
+  for (auto& [id, shard] : shards_) shard.NotifyWaiters();
+}
+
+RecordsByShard PushSession::Stop() {
+  HIVEFS_CHECK(!failure_.status().ok());
+  pusher_.Stop();
+  RecordsByShard records;
+  for (auto& [id, shard] : shards_) records[id] = shard.Stop();
+  return records;
+}
+
+bool PushSession::IsBlocked(const ShardPipeline& shard) const {
+  if (!monitor_.HasUnavailableShards()) return false;
+  const auto is_blocked = [&](const auto& chunk) {
+    return chunk->state == PendingChunkState::kPushing &&
+           monitor_.IsChunkShardUnavailable(chunk->descriptor.hash);
+  };
+  return monitor_.IsUnavailable(shard.id()) ||
+         std::ranges::any_of(shard.GetFirstRecordChunks(), is_blocked);
+}
+
+// Pacing keeps the lag short, which is pointless for changes that cannot commit. They fill the
+// journal instead, and their backlog does not count against the other shards' writers.
+bool PushSession::AdmitsWrite(const ShardPipeline& shard, uint64_t file_backlog_bytes) {
+  uint64_t blocked_bytes = 0;
+  if (monitor_.HasUnavailableShards()) {
+    for (const auto& [id, other] : shards_) {
+      if (IsBlocked(other)) blocked_bytes += other.GetBacklogBytes();
+    }
+  }
+  throttle().SetBlockedBytes(blocked_bytes);
+  return IsBlocked(shard) ? throttle().HasBufferSpace(file_backlog_bytes)
+                          : throttle().AdmitsWrite(file_backlog_bytes, GetTime());
+}
+
+Task<Status> PushSession::WaitForWriteCapacity(const ShardPipeline& shard,
+                                               const uint64_t& file_backlog_bytes) {
+  // A full pool does not drain, and must not delay the changes that free space.
+  while (failure_.status().ok() && !IsPoolFull() && !AdmitsWrite(shard, file_backlog_bytes)) {
+    LimitPrepareDelays();
+    if (!std::exchange(is_monitoring_, true)) scope_.Spawn(MonitorProgress());
+    co_await backlog_.capacity_changed().Wait();
+  }
+  co_return failure_.status();
+}
+
+// A writer that waits for the backlog to shrink cannot enlarge any batch.
+void PushSession::LimitPrepareDelays() {
+  pusher_.Resume();
+  for (auto& [id, shard] : shards_) shard.LimitPrepareDelay();
+}
+
+// Tells a slow hive, for which writers wait, from one that is partly or wholly unreachable.
+Task<> PushSession::MonitorProgress() {
+  for (const auto& [id, shard] : shards_) {
+    if (shard.GetBacklogBytes() > 0) monitor_.ProbeMetadataShard(id);
+    for (const auto& chunk : shard.GetFirstRecordChunks()) {
+      if (chunk->state == PendingChunkState::kPushing)
+        monitor_.ProbeChunkShard(chunk->descriptor.hash);
+    }
+  }
+  const TimePoint progress_time = throttle().GetProgressTime();
+  co_await SleepFor(kProgressCheckInterval);
+  const auto is_stalled = [&] { return throttle().GetProgressTime() == progress_time; };
+  if (is_stalled() && !co_await IsHiveReachable(router_) && is_stalled())
+    throttle().RecordDisconnection();
+  is_monitoring_ = false;
+  backlog_.capacity_changed().NotifyAll();
+}
+
+Task<Result<JournalReservation>> PushSession::ReserveJournalSpace(uint64_t byte_count) {
+  while (failure_.status().ok() && backlog_.ExceedsMemoryLimit()) {
+    LimitPrepareDelays();
+    co_await backlog_.capacity_changed().Wait();
+  }
+  if (auto reservation = journal_.TryReserve(byte_count)) co_return *std::move(reservation);
+  LimitPrepareDelays();
+  // After a failure no commit may ever free the space.
+  co_return co_await failure_.AwaitUnlessFailed(journal_.Reserve(byte_count));
+}
+
+Status PushSession::CheckJournalCanDrain() {
+  if (!IsPoolFull() || GetTime() < throttle().GetProgressTime() + kFullPoolStallTimeout) return {};
+  return Status::FromErrno(ENOSPC, "the pool and the journal are full");
+}
+
+}  // namespace hivefs

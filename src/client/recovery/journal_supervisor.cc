@@ -1,0 +1,170 @@
+#include "client/recovery/journal_supervisor.h"
+
+#include "client/push/push_session.h"
+#include "client/recovery/export_session.h"
+#include "client/recovery/journal_salvage.h"
+#include "client/recovery/refused_records.h"
+#include "client/recovery/retry_delay.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kRegistrationTimeout = 1s;
+constexpr Duration kMountSalvageTimeout = 10s;
+constexpr Duration kMaxReplayDelay = 5s;
+constexpr Duration kReplayTimePerMiB = 10ms;  // On a link of 1 Gbit/s.
+
+// Spreads the replays of a storm over the time that they can spare
+// (journal/167-replay-spreading.md).
+Duration ChooseReplayDelay(const ShardRegistrations& registrations, uint64_t backlog_bytes) {
+  const auto reports_storm = [](const auto& entry) { return entry.second.is_mount_storm; };
+  const Duration spare_time =
+      kMaxReplayDelay - (static_cast<int64_t>(backlog_bytes / kMiB) * kReplayTimePerMiB);
+  if (spare_time <= 0s || std::ranges::none_of(registrations, reports_storm)) return {};
+  return Duration(GenerateRandom() % spare_time.count());
+}
+
+}  // namespace
+
+Task<Status> JournalSupervisor::Start() {
+  const TimePoint start_time = GetTime();
+  CreateSession(0);
+  JournalRecovery recovery = journal_.TakeRecovery();
+  mount_nonces_ = recovery.mount_nonces;
+  JournalContents contents{HIVEFS_CO_TRY(DecodeRecoveredRecords(recovery, *router_.GetShardMap()))};
+  contents.damage = recovery.damage;
+  router_.GetEndpoint().AnnounceJournal(journal_.GetId());
+  router_.KeepNodesConnected();
+  ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterWithShards(
+      router_, MakeRegisterRequest(), GetTime() + kRegistrationTimeout));
+
+  PushSession& session = pipeline_.session();
+  const bool is_evicted = HasOutcome(registrations, RegisterOutcome::kEvicted);
+  if (is_evicted || HasOutcome(registrations, RegisterOutcome::kOutdated) ||
+      !contents.damage.empty()) {
+    session.failure().SetError({ErrorCode::kFenced, "it is evicted, outdated or damaged"});
+    scope_.Spawn([this, contents = std::move(contents), is_evicted]() mutable -> Task<> {
+      co_await Salvage(std::move(contents), /*delays_reads=*/!is_evicted);
+      co_await SalvageWhenFenced();
+    });
+    co_await AwaitFor(kMountSalvageTimeout, salvage_ended_.Wait());
+    const Status& failure = pipeline_.GetFailure();
+    co_return failure.code() == ErrorCode::kFenced ? Status() : failure;
+  }
+
+  // All shards hold their journal space before any releases some.
+  for (auto& [id, shard] : session.shards())
+    shard.LoadRecoveredRecords(std::move(contents.records[id]));
+  if (!recovery.records.empty()) {
+    session.pusher().PauseUntil(
+        start_time + ChooseReplayDelay(registrations, session.throttle().GetBacklogBytes()));
+  }
+  StartShards(std::move(registrations));
+  if (!recovery.records.empty()) scope_.Spawn(ReportReplay(recovery.records.size(), start_time));
+  scope_.Spawn(SalvageWhenFenced());
+  co_return Status();
+}
+
+// Requires that the current mount epoch has no records, so that all records are synced.
+RegisterRequest JournalSupervisor::MakeRegisterRequest() const {
+  return {{journal_.GetId(), journal_.GetMountEpoch()},
+          mount_nonces_.front(),
+          std::max(journal_.GetSyncedSequence(), kLastExportSequence),
+          mount_nonces_};
+}
+
+void JournalSupervisor::CreateSession(uint64_t salvaged_record_count) {
+  pipeline_.ReplaceSession(
+      std::make_unique<PushSession>(
+          environment_, router_, journal_, MountId{journal_.GetId(), journal_.GetMountEpoch()},
+          memory_bytes_, std::bind_front(&JournalSupervisor::HandleRefusal, this)),
+      salvaged_record_count);
+}
+
+void JournalSupervisor::StartShards(ShardRegistrations registrations) {
+  const RegisterRequest request = MakeRegisterRequest();
+  HIVEFS_CHECK(request.mount == pipeline_.GetMountId());
+  for (auto& [id, shard] : pipeline_.session().shards()) {
+    if (registrations.contains(id)) {
+      shard.StartReplay(std::move(registrations[id]));
+    } else {
+      shard.StartRegistration(request);
+    }
+  }
+}
+
+Task<> JournalSupervisor::ReportReplay(size_t record_count, TimePoint start_time) {
+  PushSession& session = pipeline_.session();
+  session.pusher().uploader().SetReplaying(true);
+  co_await session.pusher().WaitUntilResumed();
+  if (!session.failure().status().ok()) co_return;
+  if (!(co_await pipeline_.WaitUntilAllCommitted()).ok()) co_return;
+  session.pusher().uploader().SetReplaying(false);
+  spdlog::info("replayed {} records in {} ms", record_count, (GetTime() - start_time) / 1ms);
+}
+
+Task<> JournalSupervisor::HandleRefusal(RefusedRecords refused) {
+  OwnershipLoss loss{.inodes = refused.inodes};
+  for (const PendingRecord& record : refused.records) {
+    for (const InodeId inode : ListChangedInodes(record.payload)) {
+      if (!loss.inodes.contains(inode)) loss.parents.insert(inode);
+    }
+  }
+  on_loss_(loss);
+  return ExportRefusedRecords(environment_, router_, journal_, std::move(refused));
+}
+
+Task<> JournalSupervisor::SalvageWhenFenced() {
+  while (true) {
+    const Status failure = co_await pipeline_.session().failure().WaitForError();
+    if (failure.code() != ErrorCode::kFenced) co_return;
+    on_loss_({.is_total = true});
+    JournalContents contents{pipeline_.session().Stop()};
+    co_await Salvage(std::move(contents), /*delays_reads=*/false);
+  }
+}
+
+// Changes wait meanwhile, because the new session is not registered.
+Task<> JournalSupervisor::Salvage(JournalContents contents, bool delays_reads) {
+  const absl::Cleanup notify = [this] { salvage_ended_.NotifyAll(); };
+  uint64_t record_count = 0;
+  for (const auto& [id, records] : contents.records) record_count += records.size();
+  CreateSession(record_count);
+  for (auto& [id, shard] : pipeline_.session().shards()) {
+    std::vector<InodeId> inodes;
+    for (const PendingRecord& record : contents.records[id]) {
+      if (delays_reads)
+        std::ranges::copy(ListChangedInodes(record.payload), std::back_inserter(inodes));
+    }
+    shard.LimitInheritance(inodes);
+  }
+
+  for (int attempt_index = 0;; ++attempt_index) {
+    // A new epoch of the old id makes the shards report all that the id holds. Another follows
+    // with the change of the id.
+    const MountId successor{GenerateJournalId(), journal_.GetMountEpoch() + 2};
+    pipeline_.SetMountId(successor);
+    router_.GetEndpoint().AnnounceJournal(successor.journal);
+    Status status = co_await journal_.AdvanceMountEpoch();
+    const bool has_journal_failed = !status.ok();
+    if (status.ok()) {
+      status = co_await SalvageJournal(environment_, router_, journal_, contents,
+                                       MakeRegisterRequest(), successor.journal);
+    }
+    if (status.ok()) break;
+    if (has_journal_failed || IsConnectionRefusal(status)) {
+      pipeline_.session().failure().SetError(status);
+      co_return;
+    }
+    co_await SleepBeforeRetry(status, attempt_index);
+  }
+  auto registrations =
+      co_await RegisterWithShards(router_, MakeRegisterRequest(), GetTime() + kRegistrationTimeout);
+  // A shard that registers again in the background reports its error.
+  if (!registrations.ok() || HasOutcome(*registrations, RegisterOutcome::kEvicted)) {
+    registrations = ShardRegistrations();
+  }
+  StartShards(*std::move(registrations));
+}
+
+}  // namespace hivefs

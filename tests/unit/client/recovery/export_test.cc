@@ -1,0 +1,199 @@
+#include "unit/client/recovery/recovery_fixture.h"
+
+namespace hivefs {
+namespace {
+
+class ExportTest : public RecoveryFixture {
+ protected:
+  // Leaves host 0 stopped, with " synced" appended to /file only in its journal.
+  void StopWithSyncedAppend() {
+    CommitFile(1, "/file", "base");
+    const TestFile file = OpenPath(0, "/file");
+    IsolateHost();
+    WriteDurably(file, 4, " synced");
+    StopHost();
+  }
+
+  // Runs host 0 from `image` during `action`, and then stops it and returns its disk.
+  void RunFromImage(const SimulatedDiskImage& image, const std::function<void()>& action) {
+    const SimulatedDiskImage current = GetProcess(0).disk().TakeSnapshot();
+    GetProcess(0).disk().RestoreSnapshot(image);
+    StartHost();
+    action();
+    StopHost();
+    GetProcess(0).disk().RestoreSnapshot(current);
+  }
+
+  SimulatedDiskImage CopyMountedDisk() {
+    DrainHost(0);
+    return GetProcess(0).disk().TakeSnapshot();
+  }
+};
+
+TEST_F(ExportTest, ChangesOnTopOfAnotherHostsVersionAreMarkedIncomplete) {
+  const SimulatedDiskImage image = CopyMountedDisk();
+  StopWithSyncedAppend();
+  RunFromImage(image, [&] { CommitFile(1, "/file", "next"); });
+  StartHost();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file.incomplete", "next synced"}}));
+  EXPECT_EQ(ReadPath(0, "/file"), "next");
+}
+
+TEST_F(ExportTest, ChangesOnTopOfAnEvictedClonesVersionAreMarkedIncomplete) {
+  const SimulatedDiskImage image = CopyMountedDisk();
+  StopWithSyncedAppend();
+  RunFromImage(image, [&] {
+    CommitFile(1, "/file", "next");
+    OpenPath(0, "/file");
+  });
+  EvictHost();
+  StartHost();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file.incomplete", "next synced"}}));
+}
+
+TEST_F(ExportTest, RecordsBelowTheWatermarkOfACloneAreExported) {
+  const SimulatedDiskImage image = CopyMountedDisk();
+  StopWithSyncedAppend();
+  RunFromImage(image, [&] { CommitFile(0, "/other", "from the clone"); });
+  StartHost();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file.incomplete", "base synced"}}));
+}
+
+TEST_F(ExportTest, AnOlderImageOfAnEvictedJournalKeepsTheRetainedVersions) {
+  const SimulatedDiskImage image = CopyMountedDisk();
+  RestartAfterPowerCut(0);
+  StopWithSyncedAppend();
+  EvictHost();
+  RunFromImage(image, [&] { CommitFile(1, "/file", ""); });
+  CollectGarbage();
+  StartHost();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file", "base synced"}}));
+}
+
+TEST_F(ExportTest, AFileAndADirectoryWithTheSamePathAreBothExported) {
+  const auto get_shard = [&](InodeId inode) {
+    return cluster_.router().GetShardMap()->GetMetadataShard(inode).id;
+  };
+  std::string directory = "/directory";
+  for (MakeDirectory(0, directory); get_shard(GetInodeId(directory)) <= get_shard(kRootInode);) {
+    MakeDirectory(0, directory += "x");
+  }
+  const TestFile file = OpenPath(0, "/output");
+  const TestFile log = OpenPath(0, directory + "/log");
+  DrainHost(0);
+  IsolateHost();
+  WriteDurably(file, 0, "file");
+  WriteDurably(log, 0, "log");
+  StopHost();
+  EvictHost();
+  RunOnHost(1, [](auto& mount) { return mount.Remove("/output"); });
+  RunOnHost(1, [&](auto& mount) { return mount.Rename(directory, "/output"); });
+  StartHost();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/output", "file"}, {"/output~1/log", "log"}}));
+}
+
+TEST_F(ExportTest, AFileNamedLostAndFoundDoesNotPreventTheExport) {
+  CommitFile(1, "/lost+found", "");
+  StopWithSyncedAppend();
+  EvictHost();
+  StartHost();
+  EXPECT_EQ(ReadExports("/lost+found~1"), (ContentsByPath{{"/file", "base synced"}}));
+}
+
+TEST_F(ExportTest, AFailedOwnerOfLostAndFoundDoesNotPreventTheExport) {
+  StopWithSyncedAppend();
+  EvictHost();
+  MakeDirectory(1, "/lost+found");
+  GetProcess(1).CutPower();
+  StartHost();
+  const auto names = RunOnHost(0, [](auto& mount) { return mount.ListDirectory(kRootInode); });
+  EXPECT_TRUE(names.back().starts_with("lost+found-"));
+  EXPECT_EQ(ReadPath(0, "/" + names.back() + "/file"), "base synced");
+}
+
+TEST_F(ExportTest, AHostMountsAndReadsWhileItsExportCannotBeStored) {
+  StopWithSyncedAppend();
+  EvictHost();
+  bool fails_writes = true;
+  for (SimulatedNode& node : cluster_.nodes()) {
+    node.process().disk().options().inject_error = [&](auto operation, const std::string& path) {
+      const bool is_read = operation == SimulatedFileOperation::kRead;
+      return fails_writes && !is_read && path.ends_with(".chunks") ? EIO : 0;
+    };
+  }
+  StartHost();
+  EXPECT_EQ(ReadPath(0, "/file"), "base");
+  EXPECT_EQ(GetHostStatus(0).backlog_record_count, 1U);
+  fails_writes = false;
+  DrainHost(0);
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file", "base synced"}}));
+  for (SimulatedNode& node : cluster_.nodes())
+    node.process().disk().options().inject_error = nullptr;
+}
+
+using RunningEvictedHostTest = RecoveryFixture;
+
+TEST_F(RunningEvictedHostTest, ExportsItsFilesAndContinues) {
+  CommitFile(1, "/file", "base");
+  CommitFile(1, "/input", "input");
+  const TestFile file = OpenPath(0, "/file");
+  const TestFile input = OpenPath(0, "/input", O_RDONLY);
+  IsolateHost();
+  WriteDurably(file, 4, " synced");
+  EvictHost();
+  ReconnectHost();
+  EXPECT_EQ(ReadPath(0, "/file"), "base");
+  EXPECT_EQ(TryDrain(), EIO);
+  CommitFile(0, "/file", "rewritten");
+  EXPECT_EQ(TryWrite(file), EIO);
+  EXPECT_EQ(GetErrno([&](auto& mount) { return mount.Close(file.handle); }), EIO);
+  EXPECT_EQ(ReadRange(input, 0, 100), "input");
+  EXPECT_EQ(ReadPath(1, "/file"), "rewritten");
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file", "base synced"}}));
+}
+
+TEST_F(RunningEvictedHostTest, AnIdleHostsFirstWriteSucceedsAfterEachEviction) {
+  for (const std::string name : {"/first", "/second", "/third"}) {
+    CommitFile(0, name, name);
+    EXPECT_EQ(ReadPath(1, name), name);
+    EvictHost();
+    simulator_.RunFor(5s);
+  }
+}
+
+TEST_F(RunningEvictedHostTest, ARenameDoesNotSilentlyPublishLostChanges) {
+  MakeDirectory(0, "/output");
+  const TestFile file = OpenPath(0, "/output/temporary");
+  DrainHost(0);
+  IsolateHost();
+  WriteDurably(file, 0, "frame");
+  CloseFile(file);
+  EvictHost();
+  ReconnectHost();
+  WritePath("/other", "");
+  EXPECT_EQ(TryRename("/output/temporary", "/output/frame"), EIO);
+  EXPECT_EQ(TryRename("/output", "/published"), EIO);
+  EXPECT_EQ(TryDrain(), EIO);
+  EXPECT_EQ(TryRename("/output", "/failed"), 0);
+  EXPECT_EQ(TryDrain(), 0);
+}
+
+TEST_F(RunningEvictedHostTest, ADescriptorWhoseLockHasEndedIsStale) {
+  CommitFile(1, "/database", "rows");
+  const TestFile file = OpenPath(0, "/database", O_RDONLY);
+  const auto lock_file = [&](TestFile locked) {
+    return GetErrno([&](SimulatedMount& mount) {
+      return mount.filesystem().SetLock({}, locked.handle, {.type = LockType::kShared}, false);
+    });
+  };
+  ASSERT_EQ(lock_file(file), 0);
+  EvictHost();
+  simulator_.RunFor(5s);
+  WritePath("/other", "");
+  EXPECT_EQ(GetErrno([&](auto& mount) { return mount.ReadAll(file.handle); }), EIO);
+  EXPECT_EQ(lock_file(file), EIO);
+  EXPECT_EQ(lock_file(OpenPath(0, "/database", O_RDONLY)), 0);
+}
+
+}  // namespace
+}  // namespace hivefs
