@@ -47,15 +47,13 @@ HostComponents& Filesystem::BeginOperation() {
   return *host_;
 }
 
-void Filesystem::SetKernelCache(KernelCache* cache) { host_->context.kernel.SetKernelCache(cache); }
+void Filesystem::SetKernelNameCache(KernelNameCache* cache) { host_->context.kernel_names = cache; }
 
 void Filesystem::SetKernelFileCache(KernelFileCache* cache) {
   host_->context.inodes.SetKernelFiles(cache);
 }
 
 NodeTable& Filesystem::GetNodeTable() { return host_->context.nodes; }
-
-ReplyTracker& Filesystem::GetReplyTracker() { return host_->context.kernel.replies(); }
 
 Task<Status> Filesystem::Drain() {
   HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());

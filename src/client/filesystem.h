@@ -8,9 +8,8 @@
 #include "async/task.h"
 #include "base/buffer.h"
 #include "client/filesystem_types.h"
-#include "client/kernel/kernel_cache.h"
 #include "client/kernel/kernel_file_cache.h"
-#include "client/kernel/reply_tracker.h"
+#include "client/kernel/kernel_name_cache.h"
 #include "io/environment.h"
 #include "protocol/control_host_status.h"
 
@@ -40,11 +39,9 @@ class Filesystem {
   ~Filesystem();
 
   // `cache` stays valid until it is replaced; nullptr detaches it.
-  void SetKernelCache(KernelCache* cache);
+  void SetKernelNameCache(KernelNameCache* cache);
   void SetKernelFileCache(KernelFileCache* cache);
   NodeTable& GetNodeTable();
-  // Whoever passes replies to a kernel cache reports them here.
-  ReplyTracker& GetReplyTracker();
   // Completes once all earlier changes are committed in the hive. Fails once with EIO if an
   // eviction or a refusal has kept some from that.
   Task<Status> Drain();
@@ -71,19 +68,12 @@ class Filesystem {
   Task<Result<std::vector<ListedEntry>>> ReadDirectory(InodeId directory, uint64_t cookie,
                                                        size_t max_count, bool with_attributes);
   Task<Status> SyncDirectory(InodeId directory);
-  // Returns the names that lead from the root to `directory`.
-  Task<Result<std::vector<std::string>>> GetDirectoryPath(InodeId directory);
+  // Returns what each of `names` refers to, without reading those inodes.
+  Task<Result<std::vector<ResolvedName>>> ResolveNames(InodeId directory,
+                                                       std::vector<std::string> names);
 
-  // Attributes. `thread` is the caller, if the kernel is asking. In the reply to a permission
-  // check, a directory's times and link count may be outdated, as in that of Lookup.
-  Task<Result<AttributeReply>> GetAttributes(InodeId inode, pid_t thread = 0,
-                                             bool is_permission_check = false);
-  // A permission check whose reply the kernel discards uses the kernel's old mode and owners. So a
-  // GETATTR calls this after GetAttributes while HasNewPermissions. False means that they are old.
-  Task<bool> UpdateKernelPermissions(InodeId inode);
-  bool HasNewPermissions(InodeId inode);
-  // True if `is_permission_check` would save a request to the hive.
-  bool HasOnlyPermissions(InodeId inode);
+  // Attributes.
+  Task<Result<AttributeReply>> GetAttributes(InodeId inode);
   Task<Result<AttributeReply>> SetAttributes(Caller caller, InodeId inode, AttributeChange change);
   Task<Result<std::string>> ReadSymlink(InodeId inode);
   Task<Result<std::string>> GetXattr(InodeId inode, std::string name);

@@ -6,48 +6,9 @@
 
 namespace hivefs {
 
-bool Filesystem::HasNewPermissions(InodeId inode) {
-  const HostInodePointer target = host_->context.inodes.Find(inode);
-  return target && target->state.IsRegularFile() && target->new_permission_recipient;
-}
-
-Task<bool> Filesystem::UpdateKernelPermissions(InodeId inode) {
-  HostContext& host = host_->context;
-  const HostInodePointer file = host.inodes.Find(inode);
-  const Attributes expected = file->state.attributes;
-  KernelFileCache* files = host.inodes.kernel_files();
-  if (files == nullptr) co_return true;
-  const bool is_applied =
-      co_await files->ReloadPermissions(host.nodes.GetCurrentNode(inode), expected);
-  if (is_applied && expected.HasSamePermissions(file->state.attributes))
-    file->new_permission_recipient.reset();
-  co_return is_applied;
-}
-
-bool Filesystem::HasOnlyPermissions(InodeId inode) {
-  return host_->reader.HasOnlyPermissions(inode);
-}
-
-Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode, pid_t thread,
-                                                       bool is_permission_check) {
+Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode) {
   MetadataReader& reader = BeginOperation().reader;
-  const HostInodePointer target = HIVEFS_CO_TRY(
-      co_await (is_permission_check ? reader.GetPermissions(inode) : reader.GetInode(inode)));
-  // The kernel has kept the inode for longer than the host.
-  if (thread != 0 && target->last_lookup_time == TimePoint{}) target->new_permission_recipient = 0;
-  ReplyTracker& replies = GetReplyTracker();
-  for (const auto& entry : replies.ListGuardedEntries(inode)) {
-    if (entry->is_withdrawn) continue;
-    const HostInodePointer current =
-        HIVEFS_CO_TRY(co_await reader.Lookup(target, entry->reply.name));
-    HIVEFS_CO_TRY(
-        co_await replies.CorrectEntry(entry, current ? &current->state : nullptr, thread));
-  }
-  if (auto& recipient = target->new_permission_recipient;
-      recipient && thread != 0 && !target->state.IsRegularFile()) {
-    // Without a grant, nothing has invalidated the previous reply to this thread.
-    if (std::exchange(recipient, thread) == thread) recipient.reset();
-  }
+  const HostInodePointer target = HIVEFS_CO_TRY(co_await reader.GetInode(inode));
   co_return reader.MakeAttributeReply(*target);
 }
 
@@ -111,9 +72,7 @@ Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange c
   }
   if (clears_set_group_id) operation.permissions = attributes.mode & ALLPERMS & ~S_ISGID;
   operation.xattrs.push_back(std::move(change));
-  const uint32_t old_mode = attributes.mode;
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, std::move(operation), caller.interrupt));
-  if (attributes.mode != old_mode) target->new_permission_recipient = 0;
   co_return Status();
 }
 

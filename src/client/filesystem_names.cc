@@ -1,7 +1,6 @@
 #include <fcntl.h>
 
 #include <cerrno>
-#include <set>
 
 #include "client/filesystem.h"
 #include "client/host_components.h"
@@ -45,37 +44,13 @@ bool MayOpenUnchecked(const Caller& caller, const Inode& inode, int flags) {
          !inode.xattrs.contains("security.capability");
 }
 
-bool IsKernelAncestor(InodeCache& inodes, InodeId ancestor, InodeId directory) {
-  for (std::set<InodeId> visited; directory != ancestor;) {
-    const HostInodePointer inode = inodes.Find(directory);
-    if (!inode || !inode->directory || inode->directory->kernel_names.empty() ||
-        !visited.insert(directory).second) {
-      return false;
-    }
-    directory = inode->directory->kernel_names.back().parent;
-  }
-  return true;
-}
-
 }  // namespace
 
 Task<Result<EntryReply>> Filesystem::Lookup(InodeId parent, std::string name) {
   MetadataReader& reader = BeginOperation().reader;
   const HostInodePointer directory = HIVEFS_CO_TRY(co_await reader.GetKnownDirectory(parent));
   const HostInodePointer target = HIVEFS_CO_TRY(co_await reader.Lookup(directory, name));
-  KernelGrants& kernel = host_->context.kernel;
-  const bool has_moved =
-      target && target->directory &&
-      kernel.RemoveOldDirectoryNames(target->directory->kernel_names, {parent, name});
-  co_await kernel.WaitForNameRemovals();
-  EntryReply reply = reader.MakeEntryReply(*directory, name, target.get());
-  reply.has_moved = has_moved;
-  reply.is_former_ancestor =
-      has_moved && IsKernelAncestor(host_->context.inodes, target->id(), parent);
-  // If the kernel cannot move its entry, its second attempt then sends a request before any lock.
-  if (has_moved) kernel.RevokeAttributes(parent);
-  reply.may_revalidate = target != nullptr;
-  co_return reply;
+  co_return reader.MakeEntryReply(*directory, name, target.get());
 }
 
 Task<Result<EntryReply>> Filesystem::MakeNode(Caller caller, InodeId parent, std::string name,
@@ -115,7 +90,8 @@ Task<Result<CreateReply>> Filesystem::Create(Caller caller, InodeId parent, std:
     const Result<OpenReply> file =
         co_await host.handles.Open(caller, target->id(), flags, /*write_wait=*/{});
     if (file.ok()) {
-      const EntryReply uncached_entry{.target = {target->id(), target->state.attributes}};
+      const EntryReply uncached_entry{.target = {target->id(), target->state.attributes},
+                                      .name = operation.name};
       co_return CreateReply{uncached_entry, *file};
     }
     if (file.status().ToErrno() != ESTALE) break;
@@ -149,17 +125,7 @@ Task<Status> Filesystem::Rename(InodeId parent, std::string name, InodeId new_pa
                                 std::string new_name, RenameMode mode, InterruptFlag interrupt) {
   HostContext& context = BeginOperation().context;
   const RenameOperation operation{parent, name, new_parent, new_name, mode, context.GetWallTime()};
-  HIVEFS_CO_TRY(co_await host_->names.Rename(operation, interrupt));
-
-  const auto inherit_name = [&](InodeId directory, const std::string& entry, NameGrant grant) {
-    const HostInodePointer inode = context.inodes.Find(directory);
-    context.kernel.InheritName(directory, entry, grant,
-                               inode ? MetadataReader::GetNameExpiry(*inode) : TimePoint{});
-  };
-  const NameGrant replaced = context.kernel.GetNameGrant(new_parent, new_name);
-  inherit_name(new_parent, new_name, context.kernel.GetNameGrant(parent, name));
-  if (mode == RenameMode::kExchange) inherit_name(parent, name, replaced);
-  co_return Status();
+  co_return co_await host_->names.Rename(operation, interrupt);
 }
 
 Task<Result<std::vector<ListedEntry>>> Filesystem::ReadDirectory(InodeId directory, uint64_t cookie,
@@ -199,17 +165,11 @@ Task<Status> Filesystem::SyncDirectory(InodeId directory) {
                                                               : Sequence{});
 }
 
-Task<Result<std::vector<std::string>>> Filesystem::GetDirectoryPath(InodeId directory) {
-  std::vector<std::string> names;
-  // The states are of different instants, so concurrent moves can make them form a cycle.
-  for (std::set<InodeId> visited; directory != kRootInode;) {
-    if (!visited.insert(directory).second) co_return Status::FromErrno(ELOOP);
-    const HostInodePointer inode = HIVEFS_CO_TRY(co_await host_->reader.GetDirectory(directory));
-    names.push_back(inode->state.name);
-    directory = inode->state.parent;
-  }
-  std::ranges::reverse(names);
-  co_return names;
+Task<Result<std::vector<ResolvedName>>> Filesystem::ResolveNames(InodeId directory,
+                                                                 std::vector<std::string> names) {
+  MetadataReader& reader = host_->reader;
+  const HostInodePointer parent = HIVEFS_CO_TRY(co_await reader.GetKnownDirectory(directory));
+  co_return co_await reader.ResolveNames(parent, std::move(names));
 }
 
 }  // namespace hivefs

@@ -49,17 +49,19 @@ struct AttributeReply {
   Attributes attributes;
   TimePoint valid_until;
   InodeId cache_group;
-  uint64_t version = 0;
+  TimePoint read_time;  // A later revocation ends `valid_until` early, also that of an EntryReply.
+  bool is_discarded = false;  // The kernel has been made to discard the attributes.
 };
 
 struct EntryReply {
-  AttributeReply target;   // Its inode is 0 if the name is absent, which Lookup alone reports.
-  TimePoint valid_until;   // Of the name.
-  bool has_moved = false;  // The kernel may know the directory under another parent.
-  InodeId parent;
+  AttributeReply target;  // Its inode is 0 if the name is absent, which Lookup alone reports.
+  TimePoint valid_until;  // Of the name.
   std::string name;
-  bool is_former_ancestor = false;  // The kernel may know `parent` below the moved directory.
-  bool may_revalidate = false;      // The kernel may apply the reply without the lock of `parent`.
+};
+
+struct ResolvedName {
+  InodeId inode;  // 0 if the name is absent.
+  TimePoint valid_until;
 };
 
 struct OpenReply {

@@ -4,6 +4,10 @@
 
 namespace hivefs {
 
+Task<> HostContext::RevokeKernelGrants(InodeId group) const {
+  if (kernel_names != nullptr) co_await kernel_names->RevokeGroup(group);
+}
+
 Status HostContext::CheckWritable() const {
   return options.read_only ? Status::FromErrno(EROFS) : pipeline->GetFailure();
 }

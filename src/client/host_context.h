@@ -8,7 +8,8 @@
 #include "client/inodes/inode_cache.h"
 #include "client/inodes/inode_locks.h"
 #include "client/inodes/lease_cache.h"
-#include "client/kernel/kernel_grants.h"
+#include "client/kernel/kernel_name_cache.h"
+#include "client/kernel/node_table.h"
 #include "client/push/record_pipeline.h"
 
 namespace hivefs {
@@ -32,8 +33,8 @@ struct HostContext {
   LeaseCache leases{*router, mount, [this] { pipeline->ReportEviction(); }};
   InodeCache inodes{options.memory_bytes / kInodeMemoryDivisor};
   NodeTable nodes;
-  KernelGrants kernel;
-  InodeLocks creation_locks;      // The directories that have an unanswered create request.
+  InodeLocks creation_locks;  // The directories that have an unanswered create request.
+  KernelNameCache* kernel_names = nullptr;
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
   // See ApplyOwnershipLoss. Each of these errors is reported once.
   std::set<InodeId> inodes_with_lost_changes;
@@ -43,6 +44,8 @@ struct HostContext {
     return router->GetShardMap()->GetMetadataShard(inode).id;
   }
   Timestamp GetWallTime() const { return environment.GetWallTime(); }
+  // Ends the kernel's caching of a cache group, or of the narrow group of one inode.
+  Task<> RevokeKernelGrants(InodeId group) const;
   // EROFS, or the failure of the mount.
   Status CheckWritable() const;
   // These complete once the earlier changes of one inode, or of all, are committed.

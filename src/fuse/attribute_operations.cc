@@ -5,7 +5,6 @@
 #include "fuse/coherence/own_requests.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/mount_control.h"
-#include "fuse/thread_state.h"
 
 namespace hivefs {
 namespace {
@@ -33,32 +32,27 @@ AttributeChange ConvertToChange(const struct stat& values, int fields) {
 
 Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   if (IsOwnRequest(request)) co_return co_await HandleOwnGetAttributes(request);
-  const bool is_permission_check = !request.context().may_be_stacked &&
-                                   request.filesystem().HasOnlyPermissions(request.inode()) &&
-                                   co_await IsCheckingPermissions(request.thread_id());
-  const auto get_attributes = [&] {
-    return request.context().stale_retries.GetAttributes(request.thread_id(), request.inode(),
-                                                         is_permission_check);
-  };
-  Result<AttributeReply> reply = co_await get_attributes();
-  // A guarded directory refuses a thread once, and the kernel does not repeat an fstat.
-  if (reply.status().ToErrno() == ESTALE && co_await IsInDescriptorStat(request.thread_id())) {
-    reply = co_await get_attributes();
-  }
-  if (reply.ok() && request.filesystem().HasNewPermissions(request.inode())) {
-    const bool is_updated = co_await request.filesystem().UpdateKernelPermissions(request.inode());
-    if (!is_updated && !co_await IsReadingAttributes(request.thread_id())) {
-      co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");
-    }
-    reply = co_await get_attributes();
-  }
-  HIVEFS_CO_TRY(reply.status());
+  NameCoherence& names = request.context().names;
   FileCoherence& files = request.context().files;
+  const KernelNodeId node = request.node();
+  request.context().create_retries.RecordPermissionCheck(request.thread_id(), request.inode());
+  HIVEFS_CO_TRY(co_await names.RemoveOutdatedNames(request.GetHeader()));
+  AttributeReply reply =
+      HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+  // A write or a change of the size makes the kernel discard the reply, and check its old mode. The
+  // GETATTR of a permission check names no handle.
+  bool has_old_permissions = S_ISREG(reply.attributes.mode) && !file.GetHandle() &&
+                             !names.HasPermissions(node, reply.attributes);
+  if (has_old_permissions && co_await files.ReloadPermissions(node, reply.attributes)) {
+    names.ConfirmPermissions(node, reply.attributes);
+    has_old_permissions = false;
+  }
   const bool has_waited =
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
-  if (!files.PrepareAttributeReply(request.node(), reply->attributes, /*is_entry=*/false) ||
-      has_waited) {
-    reply->valid_until = {};
+  if (has_waited) reply.valid_until = {};
+  reply.is_discarded = !files.PrepareAttributeReply(node, reply.attributes, /*is_entry=*/false);
+  if (has_old_permissions && reply.is_discarded) {
+    co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");
   }
   co_return request.ReplyAttributes(reply);
 }
@@ -116,8 +110,11 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
-  co_return co_await request.filesystem().ChangeXattr(
-      request.GetCaller(), request.inode(), std::move(change), request.extras().clears_set_id_bits);
+  HIVEFS_CO_TRY(co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
+                                                          std::move(change),
+                                                          request.extras().clears_set_id_bits));
+  request.context().names.RecordInodeChange(request.node());
+  co_return Status();
 }
 
 Task<Status> HandleSetXattr(FuseRequest& request, const char* name, const char* value, size_t size,
@@ -138,8 +135,6 @@ Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
 Task<Status> HandleGetSpace(FuseRequest& request) {
   constexpr uint64_t kBlockSize = 4096;
   constexpr uint64_t kFreeInodeCount = uint64_t{1} << 32;  // There is no fixed inode table.
-  // overlayfs sends this request for each layer while it is being mounted.
-  if (!co_await IsInStatfs(request.thread_id())) request.context().may_be_stacked = true;
   const FilesystemSpace space = HIVEFS_CO_TRY(co_await request.filesystem().GetSpace());
   struct statvfs reply{};
   reply.f_bsize = reply.f_frsize = kBlockSize;

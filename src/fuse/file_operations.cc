@@ -22,7 +22,7 @@ Task<Status> RemovePrivileges(FuseRequest& request) {
     if (const auto permissions = GetPermissionsWithoutSetId(current.attributes.mode)) {
       HIVEFS_CO_TRY(co_await filesystem.SetAttributes(request.GetCaller(), inode,
                                                       {.permissions = permissions}));
-      request.context().kernel_cache.InvalidateAttributes(inode);
+      request.context().device.InvalidateAttributes(request.node().value);
     }
   }
   if (!(co_await filesystem.GetXattr(inode, kCapabilityName)).ok()) co_return Status();
@@ -61,7 +61,7 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
 
 Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
-  CreateReply reply = HIVEFS_CO_TRY(co_await request.context().stale_retries.Create(
+  CreateReply reply = HIVEFS_CO_TRY(co_await request.context().create_retries.Create(
       request.thread_id(), request.GetCaller(), request.inode(), std::move(name), mode,
       file.info.flags));
   FileCoherence& files = request.context().files;
@@ -241,7 +241,7 @@ Task<Status> HandleFlock(FuseRequest& request, FuseFile file, int operation) {
 
 void AddFileOperations(fuse_lowlevel_ops& operations) {
   operations.open = DispatchRequest<HandleOpen>;
-  operations.create = DispatchRequest<HandleCreate>;
+  operations.create = DispatchRequest<kEntryChange<HandleCreate>>;
   operations.read = DispatchRequest<HandleRead>;
   operations.write = DispatchRequest<HandleWrite>;
   operations.flush = DispatchRequest<HandleFlush>;

@@ -35,7 +35,25 @@ ssize_t ReadRequest(int descriptor, void* buffer, size_t size, void*) {
   return read(descriptor, buffer, size);
 }
 
+// The message of an old kernel ends before `flags2`.
+uint64_t GetOfferedFlags(std::span<const char> message) {
+  const std::span<const char> bytes = message.subspan(sizeof(fuse_in_header));
+  fuse_init_in arguments{};
+  std::memcpy(&arguments, bytes.data(), std::min(bytes.size(), sizeof(arguments)));
+  return arguments.flags | (uint64_t{arguments.flags2} << 32);
+}
+
 }  // namespace
+
+// Without FUSE_HAS_EXPIRE_ONLY, expiring a name would unmount what is below it, and break getcwd.
+Status CheckKernelFeatures(std::span<const char> message) {
+  const uint64_t missing_flags = (FUSE_HAS_EXPIRE_ONLY | kAddedFlags) & ~GetOfferedFlags(message);
+  if (missing_flags == 0) return {};
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "the kernel lacks the FUSE flags {:#x}; a mount needs Linux 6.5 or later, or a "
+                   "kernel with FUSE_HAS_EXPIRE_ONLY backported, such as an updated Linux 6.1",
+                   missing_flags);
+}
 
 void NegotiateFuseCapabilities(void*, fuse_conn_info* connection) {
   connection->want = connection->capable & kCapabilities;
@@ -49,10 +67,7 @@ void RouteRepliesToDevice(fuse_session* session, int descriptor) {
 }
 
 void ProcessFuseInit(fuse_session* session, std::span<char> message) {
-  uint32_t offered_flags = 0;
-  std::memcpy(&offered_flags, &message[sizeof(fuse_in_header) + offsetof(fuse_init_in, flags)],
-              sizeof(offered_flags));
-  pending_init_flags = offered_flags & kAddedFlags;
+  pending_init_flags = kAddedFlags;
   const fuse_buf buffer{.size = message.size(), .mem = message.data()};
   fuse_session_process_buf(session, &buffer);
   pending_init_flags = 0;

@@ -6,12 +6,17 @@
 
 #include <span>
 
+#include "base/status.h"
+
 namespace hivefs {
 
 // The `init` callback of libfuse.
 void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection);
 
-// Processes the INIT `message`, and adds the offered flags that libfuse 3.14 cannot set to the
+// Fails if the INIT `message` lacks a feature that the mount needs.
+Status CheckKernelFeatures(std::span<const char> message);
+
+// Processes the INIT `message`, and adds the flags that libfuse 3.14 cannot set to the
 // reply.
 void ProcessFuseInit(fuse_session* session, std::span<char> message);
 

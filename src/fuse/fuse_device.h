@@ -33,12 +33,17 @@ class FuseDevice {
     static NodeAccess unreachable;
     return unreachable;
   }
+  // Expires the attributes and ACLs of a node, and makes the kernel discard those in the replies to
+  // its earlier requests. Returns false if the kernel lacks the node.
+  bool InvalidateAttributes(uint64_t node_id) {
+    std::string bytes = EncodeAttributeInvalidation(node_id).bytes;
+    const iovec segment{bytes.data(), bytes.size()};
+    return WriteMessage({&segment, 1}) >= 0;
+  }
 
   // Hints for lower latency. RecordRequest precedes each request whose caller awaits the reply.
   virtual void RecordRequest(uint64_t /*request_id*/, pid_t /*thread_id*/, size_t /*size*/) {}
   virtual void RecordReply() {}
-  // True if a reply that WriteMessage has accepted may not have woken `thread_id` yet.
-  virtual bool IsDeliveringReply(pid_t /*thread_id*/) const { return false; }
 };
 
 }  // namespace hivefs

@@ -10,7 +10,6 @@ namespace {
 // The kernel sends one interrupt for the first signal, and none for a later SIGKILL.
 constexpr Duration kCallerCheckInterval = 200ms;
 constexpr Duration kScanDelay = 100ms;
-constexpr Duration kSlowRequestAge = 200ms;
 // Longer than a failover, so that a signal that may be handled causes EINTR only in an outage.
 constexpr Duration kUnknownSignalTimeout = 5s;
 
@@ -50,15 +49,10 @@ void FuseDispatcher::StartHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   if (!is_refusing_) tasks_.Spawn(RunHandler(std::move(request), std::move(handler)));
 }
 
-std::vector<pid_t> FuseDispatcher::ListDelayedCallers() const {
-  std::vector<pid_t> callers;
-  for (const auto& [request_number, running] : running_) {
-    const FuseRequest& request = *running.request;
-    if (!request.IsAnswered() && request.arrival_time() + kSlowRequestAge < GetTime()) {
-      callers.push_back(request.thread_id());
-    }
-  }
-  return callers;
+size_t FuseDispatcher::CountUnansweredRequests(KernelNodeId node) const {
+  return std::ranges::count_if(running_, [node](const auto& item) {
+    return item.second.request->node() == node && !item.second.request->IsAnswered();
+  });
 }
 
 void FuseDispatcher::RefuseRequests() {

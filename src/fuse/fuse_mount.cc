@@ -72,10 +72,9 @@ Task<Status> FuseMount::Mount() {
   }
   const int descriptor = fuse_session_fd(libfuse_session_);
   device_.Attach(options_.mount_point, descriptor);
-  if (!co_await session_.Start(descriptor)) {
+  if (const Status status = co_await session_.Start(descriptor); !status.ok()) {
     co_await Unmount();
-    co_return MakeError(ErrorCode::kUnavailable, "the kernel closed the FUSE connection of {}",
-                        options_.mount_point);
+    co_return status;
   }
   RaiseReadahead(options_.mount_point);
   const Status status = options_.kernel_options.ApplyRemainingFlags(options_.mount_point);

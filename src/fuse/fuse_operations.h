@@ -35,6 +35,17 @@ void DispatchRequest(fuse_req_t raw_request, fuse_ino_t node, Arguments... argum
   dispatcher.StartHandler(std::move(request), std::move(handler));
 }
 
+template <auto Handler, typename... Parameters>
+constexpr auto WrapEntryChange(Task<Status> (* /*handler*/)(FuseRequest&, Parameters...)) {
+  return +[](FuseRequest& request, Parameters... parameters) {
+    return request.context().names.ChangeEntries(request.thread_id(), {request.node()},
+                                                 Handler(request, std::move(parameters)...));
+  };
+}
+// `Handler`, for a request that changes the entries of its node.
+template <auto Handler>
+constexpr auto kEntryChange = WrapEntryChange<Handler>(Handler);
+
 // A copy of the fuse_file_info of a request, which may have none.
 struct FuseFile {
   FuseFile(const fuse_file_info* source) : info(source != nullptr ? *source : fuse_file_info{}) {}

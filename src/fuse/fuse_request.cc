@@ -13,11 +13,6 @@ constexpr blksize_t kPreferredIoBytes = kMiB;
 
 timespec ConvertToTimespec(Timestamp time) { return {time.seconds, time.nanoseconds}; }
 
-double GetRemainingSeconds(TimePoint deadline) {
-  const TimePoint now = GetTime();
-  return deadline <= now ? 0 : std::chrono::duration<double>(deadline - now).count();
-}
-
 int SendData(fuse_req_t request, const BufferList& data) {
   if (data.size() >= IOV_MAX) {
     const Buffer joined = JoinBuffers(data);
@@ -87,21 +82,19 @@ fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) const {
   AttributeReply& target = entry.target;
   KernelNodeId node;
   if (target.inode && !IsAnswered()) {
-    node = filesystem().GetNodeTable().AddLookup(target.inode);
-    if (!context_.files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true)) {
-      target.valid_until = {};
-    }
+    node = context_.names.AddLookup(GetHeader(), entry);
+    target.is_discarded =
+        !context_.files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
   }
   return GrantTimeouts(node, entry);
 }
 
 fuse_entry_param FuseRequest::GrantTimeouts(KernelNodeId node, const EntryReply& entry) const {
   fuse_entry_param parameters{.ino = node.value, .attr = ConvertToStat(entry.target)};
-  // A thread outside this process's PID namespace has no id, so its reply cannot be tracked.
-  if (thread_id_ == 0 || IsAnswered()) return parameters;
-  filesystem().GetReplyTracker().RecordReply(thread_id_, entry);
-  parameters.attr_timeout = GetRemainingSeconds(entry.target.valid_until);
-  parameters.entry_timeout = GetRemainingSeconds(entry.valid_until);
+  if (IsAnswered()) return parameters;
+  const NameCoherence::Timeouts timeouts = context_.names.GrantEntry(GetHeader(), node, entry);
+  parameters.attr_timeout = std::chrono::duration<double>(timeouts.attributes).count();
+  parameters.entry_timeout = std::chrono::duration<double>(timeouts.name).count();
   return parameters;
 }
 

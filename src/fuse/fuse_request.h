@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "client/filesystem.h"
+#include "fuse/coherence/create_retry.h"
 #include "fuse/coherence/file_coherence.h"
-#include "fuse/coherence/kernel_notifier.h"
+#include "fuse/coherence/name_coherence.h"
 #include "fuse/coherence/page_prefetcher.h"
-#include "fuse/coherence/stale_retry.h"
 #include "fuse/fuse_device.h"
 #include "fuse/handle_users.h"
 #include "fuse/write_intake.h"
@@ -22,19 +22,18 @@ struct FuseContext {
   Environment& environment;
   FuseDevice& device;
   Filesystem& filesystem;
-  KernelNotifier& kernel_cache;
-  StaleRetryHandler& stale_retries;
+  NameCoherence& names;
+  CreateRetryHandler& create_retries;
   WriteIntake& write_intake;
   PagePrefetcher& page_prefetcher;
   FileCoherence& files;
   HandleUsers handle_users;
   size_t worker_reply_count = 0;  // Replies in progress, which the libfuse session must outlive.
-  // A filesystem on top of this one can read attributes during any system call.
-  bool may_be_stacked = false;
 };
 
 // The parts of a kernel message that libfuse 3.14 does not pass to its callbacks.
 struct FuseRequestExtras {
+  uint32_t opcode = 0;
   Buffer write_data;
   bool clears_set_id_bits = false;
   bool is_close = false;  // FLUSH or RELEASE.
@@ -60,6 +59,7 @@ class FuseRequest {
   TimePoint arrival_time() const { return arrival_time_; }
   FuseRequestExtras& extras() { return extras_; }
   Caller GetCaller();
+  NameCoherence::Request GetHeader() const { return {extras_.opcode, thread_id_, node_}; }
   FileCoherence::Call GetCall(FileHandleId handle = {}) const {
     return {node_, handle, thread_id_};
   }

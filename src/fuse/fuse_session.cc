@@ -6,7 +6,6 @@
 #include "async/wait.h"
 #include "fuse/fuse_capabilities.h"
 #include "fuse/fuse_operations.h"
-#include "fuse/thread_state.h"
 
 namespace hivefs {
 namespace {
@@ -16,21 +15,17 @@ bool HasWaitingCaller(uint32_t opcode) {
          opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT;
 }
 
-// False for a request that the kernel can send in the background, or while it applies a reply.
-bool FollowsAppliedReply(uint32_t opcode) {
-  return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_RELEASE &&
-         opcode != FUSE_RELEASEDIR && opcode != FUSE_GETXATTR;
-}
-
 }  // namespace
 
 FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseDevice& device,
                          FuseSessionOptions options)
     : options_(std::move(options)),
       device_(device),
-      stale_retries_(filesystem, access_, [this] { return dispatcher_.ListDelayedCallers(); }),
+      names_(filesystem, device,
+             [this](KernelNodeId node) { return dispatcher_.CountUnansweredRequests(node); }),
+      create_retries_(filesystem),
       files_(filesystem, device),
-      dispatcher_({environment, device, filesystem, notifier_, stale_retries_, write_intake_,
+      dispatcher_({environment, device, filesystem, names_, create_retries_, write_intake_,
                    page_prefetcher_, files_},
                   [this] { device_.RecordReply(); }) {}
 
@@ -49,11 +44,13 @@ fuse_session* FuseSession::CreateLibfuseSession(const std::string& mount_options
   return session_.get();
 }
 
-Task<bool> FuseSession::Start(int descriptor) {
+Task<Status> FuseSession::Start(int descriptor) {
   RouteRepliesToDevice(session_.get(), descriptor);
   tasks_.Spawn(ReceiveRequests());
-  while (!is_initialized_ && !is_disconnected_) co_await state_changed_.Wait();
-  co_return !is_disconnected_;
+  while (!init_status_ && !is_disconnected_) co_await state_changed_.Wait();
+  if (!is_disconnected_) co_return *init_status_;
+  co_return MakeError(ErrorCode::kUnavailable, "the kernel closed the FUSE connection of {}",
+                      options_.mount_point);
 }
 
 Task<> FuseSession::WaitUntilDisconnected() {
@@ -62,14 +59,11 @@ Task<> FuseSession::WaitUntilDisconnected() {
 
 void FuseSession::RefuseRequests() {
   dispatcher_.RefuseRequests();
-  dispatcher_.context().filesystem.SetKernelCache(nullptr);
-  notifier_.SetSession(nullptr);
+  names_.Stop();
   files_.Stop();
 }
 
-bool FuseSession::IsIdle() {
-  return notifier_.IsIdle() && dispatcher_.context().worker_reply_count == 0;
-}
+bool FuseSession::IsIdle() { return dispatcher_.context().worker_reply_count == 0; }
 
 Task<> FuseSession::ReceiveRequests() {
   while (!is_disconnected_) {
@@ -90,24 +84,15 @@ bool FuseSession::ProcessMessage() {
     return false;
   }
   if (message->opcode == FUSE_INIT) {
-    ProcessFuseInit(session_.get(), message->bytes);
-    notifier_.SetSession(session_.get());
-    dispatcher_.context().filesystem.SetKernelCache(&notifier_);
-    dispatcher_.context().filesystem.GetReplyTracker().SetThreadProbe([this](pid_t thread_id) {
-      return device_.IsDeliveringReply(thread_id)
-                 ? ThreadProgress{.cpu_time = GetThreadProgress(thread_id).cpu_time}
-                 : GetThreadProgress(thread_id);
-    });
-    is_initialized_ = true;
+    init_status_ = CheckKernelFeatures(message->bytes);
+    if (init_status_->ok()) ProcessFuseInit(session_.get(), message->bytes);
     state_changed_.NotifyAll();
     return true;
   }
   if (HasWaitingCaller(message->opcode)) {
     device_.RecordRequest(message->request_id, message->thread_id, message->bytes.size());
   }
-  if (FollowsAppliedReply(message->opcode)) {
-    dispatcher_.context().filesystem.GetReplyTracker().ConfirmReply(message->thread_id);
-  }
+  names_.RecordRequest({message->opcode, message->thread_id, message->node});
   dispatcher_.SetExtras(std::move(message->extras));
   const fuse_buf buffer{.size = message->bytes.size(), .mem = message->bytes.data()};
   fuse_session_process_buf(session_.get(), &buffer);

@@ -3,7 +3,6 @@
 #include <memory>
 #include <string>
 
-#include "fuse/coherence/kernel_notifier.h"
 #include "fuse/fuse_dispatcher.h"
 #include "fuse/message_reader.h"
 
@@ -24,9 +23,9 @@ class FuseSession {
 
   // Precedes Start. This object owns the result, which is nullptr if `mount_options` are invalid.
   fuse_session* CreateLibfuseSession(const std::string& mount_options);
-  // Returns true once the kernel can send requests, and false if it disconnects first. libfuse
+  // Returns once the kernel can send requests. Fails if it is too old or disconnects first. libfuse
   // owns `descriptor`, but does no I/O on it.
-  Task<bool> Start(int descriptor);
+  Task<Status> Start(int descriptor);
   // Completes when another process unmounts the filesystem or aborts the connection.
   Task<> WaitUntilDisconnected();
   // Fails the unanswered and all later requests, and starts no more notifications.
@@ -43,15 +42,14 @@ class FuseSession {
   const FuseSessionOptions options_;
   FuseDevice& device_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
-  MountAccess access_{options_.mount_point};
-  KernelNotifier notifier_{access_};
-  StaleRetryHandler stale_retries_;
+  NameCoherence names_;
+  CreateRetryHandler create_retries_;
   WriteIntake write_intake_{options_.max_unanswered_write_bytes};
   PagePrefetcher page_prefetcher_{device_.GetNodeAccess(), options_.prefetches_pages};
   FileCoherence files_;
   FuseDispatcher dispatcher_;
   FuseMessageReader reader_;
-  bool is_initialized_ = false;
+  std::optional<Status> init_status_;
   bool is_disconnected_ = false;
   Notifier state_changed_;
   TaskScope tasks_;

@@ -31,7 +31,6 @@ class LinuxFuseDevice final : public FuseDevice {
   NodeAccess& GetNodeAccess() override { return node_access_; }
   void RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) override;
   void RecordReply() override;
-  bool IsDeliveringReply(pid_t thread_id) const override { return relay_.IsDelivering(thread_id); }
 
  private:
   const EventLoop& main_loop_ = EventLoop::GetCurrent();

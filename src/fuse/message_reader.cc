@@ -76,7 +76,9 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(FuseDev
   Message message{.opcode = header.opcode,
                   .request_id = header.unique,
                   .thread_id = static_cast<pid_t>(header.pid),
-                  .bytes = {message_.data(), header.len}};
+                  .node = {header.nodeid},
+                  .bytes = {message_.data(), header.len},
+                  .extras = {.opcode = header.opcode}};
   if (header.opcode == FUSE_WRITE) {
     message.extras.write_data = TakeWriteData(header.len - kWriteHeaderSize);
   } else if (header.len > kWriteHeaderSize) {

@@ -19,6 +19,7 @@ class FuseMessageReader {
     uint32_t opcode = 0;
     uint64_t request_id = 0;
     pid_t thread_id = 0;
+    KernelNodeId node;
     std::span<char> bytes;  // Valid until the next read. A WRITE's data is in `extras` instead.
     FuseRequestExtras extras;
   };

@@ -13,7 +13,7 @@ namespace {
 
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
-  co_return request.ReplyEntry(co_await request.context().stale_retries.Lookup(
+  co_return request.ReplyEntry(co_await request.context().create_retries.Lookup(
       request.thread_id(), request.inode(), std::move(name)));
 }
 
@@ -41,14 +41,12 @@ Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId tar
   co_return request.ReplyEntry(entry);
 }
 
-Task<Status> HandleUnlink(FuseRequest& request, std::string name) {
-  co_return co_await request.filesystem().Unlink(request.inode(), std::move(name),
-                                                 request.GetInterrupt());
-}
-
-Task<Status> HandleRemoveDirectory(FuseRequest& request, std::string name) {
-  co_return co_await request.filesystem().RemoveDirectory(request.inode(), std::move(name),
-                                                          request.GetInterrupt());
+template <auto Remove>
+Task<Status> HandleRemove(FuseRequest& request, std::string name) {
+  HIVEFS_CO_TRY(
+      co_await (request.filesystem().*Remove)(request.inode(), name, request.GetInterrupt()));
+  request.context().names.RecordRemoval({request.node(), name});
+  co_return Status();
 }
 
 Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new_parent,
@@ -59,9 +57,15 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
   RenameMode mode = RenameMode::kReplace;
   if (flags == RENAME_NOREPLACE) mode = RenameMode::kNoReplace;
   if (flags == RENAME_EXCHANGE) mode = RenameMode::kExchange;
-  co_return co_await request.filesystem().Rename(request.inode(), std::move(name),
-                                                 InodeId{new_parent}, std::move(new_name), mode,
-                                                 request.GetInterrupt());
+  Filesystem& filesystem = request.filesystem();
+  NameCoherence& names = request.context().names;
+  const KernelNodeId target{new_parent};
+  HIVEFS_CO_TRY(co_await names.ChangeEntries(
+      request.thread_id(), {request.node(), target},
+      filesystem.Rename(request.inode(), name, filesystem.GetNodeTable().GetInode(target), new_name,
+                        mode, request.GetInterrupt())));
+  names.RecordRename({request.node(), name}, {target, new_name}, mode == RenameMode::kExchange);
+  co_return Status();
 }
 
 // Returns false if `entry` does not fit in `space`, which it otherwise advances.
@@ -114,7 +118,9 @@ Task<Status> HandleSyncDirectory(FuseRequest& request, int /*data_only*/, FuseFi
 void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
   FuseContext& context = static_cast<FuseDispatcher*>(fuse_req_userdata(request))->context();
   const KernelNodeId id{node};
-  context.files.Forget(id, context.filesystem.GetNodeTable().RemoveLookups(id, lookup_count));
+  const bool is_last = context.filesystem.GetNodeTable().RemoveLookups(id, lookup_count);
+  context.files.Forget(id, is_last);
+  if (is_last) context.names.RemoveNode(id);
   fuse_reply_none(request);
 }
 
@@ -124,17 +130,17 @@ void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
 void AddNameOperations(fuse_lowlevel_ops& operations) {
   operations.lookup = DispatchRequest<HandleLookup>;
   operations.forget = ForgetNode;
-  operations.mknod = DispatchRequest<HandleMakeNode>;
-  operations.mkdir = DispatchRequest<HandleMakeDirectory>;
+  operations.mknod = DispatchRequest<kEntryChange<HandleMakeNode>>;
+  operations.mkdir = DispatchRequest<kEntryChange<HandleMakeDirectory>>;
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
                           const char* name) {
-    DispatchRequest<HandleMakeSymlink>(request, parent, name, target);
+    DispatchRequest<kEntryChange<HandleMakeSymlink>>(request, parent, name, target);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t target, fuse_ino_t parent, const char* name) {
-    DispatchRequest<HandleLink>(request, parent, name, KernelNodeId{target});
+    DispatchRequest<kEntryChange<HandleLink>>(request, parent, name, KernelNodeId{target});
   };
-  operations.unlink = DispatchRequest<HandleUnlink>;
-  operations.rmdir = DispatchRequest<HandleRemoveDirectory>;
+  operations.unlink = DispatchRequest<kEntryChange<HandleRemove<&Filesystem::Unlink>>>;
+  operations.rmdir = DispatchRequest<kEntryChange<HandleRemove<&Filesystem::RemoveDirectory>>>;
   operations.rename = DispatchRequest<HandleRename>;
   operations.readdir = DispatchRequest<HandleReadDirectory<false>>;
   operations.readdirplus = DispatchRequest<HandleReadDirectory<true>>;

@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "async/wait.h"
-#include "fuse/thread_state.h"
+#include "fuse/processor_probe.h"
 #include "io/posix_file.h"
 
 namespace hivefs {
@@ -143,10 +143,6 @@ bool ReplyRelay::RelayReply(int descriptor, uint64_t request_id, std::span<const
   is_repeatable_ = true;
   if (monitor_.size() == 0) monitor_.Spawn(MonitorDeliveries());
   return true;
-}
-
-bool ReplyRelay::IsDelivering(pid_t thread_id) const {
-  return channel_ && channel_->state == State::kWriting && channel_->caller == thread_id;
 }
 
 void ReplyRelay::Stop() {

@@ -28,8 +28,6 @@ class ReplyRelay {
   void RecordRequest(uint64_t request_id, pid_t thread_id, bool may_relay);
   // Returns false if the caller must write `segments` to `descriptor` itself.
   bool RelayReply(int descriptor, uint64_t request_id, std::span<const iovec> segments);
-  // True if a relayed reply may not have woken `thread_id` yet.
-  bool IsDelivering(pid_t thread_id) const;
   // Delivers the last reply, and ends the thread.
   void Stop();
 

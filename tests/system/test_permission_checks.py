@@ -10,6 +10,8 @@ import pytest
 
 from harness.commands import run_command
 
+pytestmark = pytest.mark.kernel
+
 OTHER_USER = 65534
 # Each line of input causes one open, as another user.
 OPENER = f"""

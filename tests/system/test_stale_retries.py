@@ -9,6 +9,8 @@ import time
 
 import pytest
 
+pytestmark = pytest.mark.kernel
+
 
 @pytest.mark.parametrize("destination", ["old", "other"])
 def test_rename_of_an_open_directory_that_another_host_has_moved(mounts, destination):
@@ -26,8 +28,8 @@ def test_rename_of_an_open_directory_that_another_host_has_moved(mounts, destina
             "second", "second", src_dir_fd=descriptors["new"], dst_dir_fd=descriptors[destination]
         )
         assert sorted(os.listdir(remote / destination)) == ["first", "second"]
-        link = os.readlink(f"/proc/self/fd/{descriptors['old/second']}")
-        assert link == str(local / destination / "second")
+        os.mkdir("entry", dir_fd=descriptors["old/second"])
+        assert (local / destination / "second/entry").is_dir()
     finally:
         for descriptor in descriptors.values():
             os.close(descriptor)

@@ -103,7 +103,7 @@ Task<Result<EmptyReply>> HostCallbackService::Handle(InvalidateRequest request) 
   std::vector<Task<>> revocations;
   for (const InodeId group : request.groups) {
     host_.leases.RevokeInterest(group);
-    revocations.push_back(host_.kernel.RevokeGroup(group));
+    revocations.push_back(host_.RevokeKernelGrants(group));
   }
   co_await AwaitAll(std::move(revocations));
   co_return EmptyReply{};
@@ -123,11 +123,11 @@ Task<Result<QueryOpenInodesReply>> HostCallbackService::Handle(QueryOpenInodesRe
   for (const InodeId id : request.inodes) {
     const HostInodePointer inode = host_.inodes.Find(id);
     if (inode) inode->is_unreported = false;
-    if (!inode) continue;
-    if (inode->handles.empty()) {
-      inode->interest = nullptr;
-    } else {
+    if ((inode && !inode->handles.empty()) ||
+        (host_.kernel_names != nullptr && host_.kernel_names->MayHaveOpenSpecialFile(id))) {
       reply.open_inodes.push_back(id);
+    } else if (inode) {
+      inode->interest = nullptr;
     }
   }
   co_return reply;

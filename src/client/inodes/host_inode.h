@@ -11,7 +11,6 @@
 #include "client/content/file_content.h"
 #include "client/inodes/directory_cache.h"
 #include "client/inodes/lease_cache.h"
-#include "client/kernel/kernel_grants.h"
 
 namespace hivefs {
 
@@ -52,6 +51,11 @@ struct OpenFile {
   }
 };
 
+struct OwnedName {
+  InodeId parent;
+  std::string name;
+};
+
 struct HostDirectory {
   struct RecentLookup {
     std::string name;
@@ -66,7 +70,6 @@ struct HostDirectory {
   absl::flat_hash_map<std::string, InodeId> owned_names;
   // The latest uncacheable lookups. The kernel looks up each name just before it changes it.
   std::vector<RecentLookup> recent_lookups;
-  std::vector<KernelName> kernel_names;
   uint32_t miss_count = 0;
   bool is_prefetching = false;
   uint32_t first_open_count = 0;  // Of its files.
@@ -97,7 +100,7 @@ struct HostInode {
   bool is_in_transition = false;  // See OwnershipManager::Transition.
   uint32_t pin_count = 0;         // Changes in progress that need the ownership to stay.
   bool has_locks = false;
-  std::unique_ptr<KernelName> owned_name;  // Its key in HostDirectory::owned_names.
+  std::unique_ptr<OwnedName> owned_name;  // Its key in HostDirectory::owned_names.
   TimePoint last_change_time;
   TimePoint last_lookup_time;
   TimePoint last_open_time;
@@ -106,10 +109,6 @@ struct HostInode {
   uint64_t linked_tick = 0;         // The inode still had a name after this tick.
   bool is_unreported = false;       // The host has certainly not reported it as a closed orphan.
   Sequence last_name_sequence;      // Of the last namespace record of this ownership.
-
-  // Set while the kernel may have an older mode or owner. The value is the last thread that was
-  // sent the current ones, or 0.
-  std::optional<pid_t> new_permission_recipient;
 
   std::list<InodeId>::iterator lru_position;
   uint64_t charged_bytes = 0;

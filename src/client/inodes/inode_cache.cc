@@ -98,10 +98,6 @@ void InodeCache::UpdateState(HostInode& inode, Inode state) {
   if (state.version < inode.state.version) return;
   if (state.IsRegularFile() && !HaveEqualBytes(inode.state, state))
     RecordContentChange(inode, state);
-  const bool is_known_to_kernel = inode.last_lookup_time != TimePoint{} || !inode.handles.empty();
-  if (is_known_to_kernel && !state.attributes.HasSamePermissions(inode.state.attributes)) {
-    inode.new_permission_recipient = 0;
-  }
   inode.state = std::move(state);
   if (inode.state.owner.journal) inode.interest = nullptr;
   if (inode.content) inode.content->Refresh(inode.state);
@@ -126,7 +122,7 @@ void InodeCache::RecordContentChange(HostInode& inode, const Inode& newer) {
 }
 
 void InodeCache::ForgetOwnedName(HostInode& file) {
-  const std::unique_ptr<KernelName> owned = std::move(file.owned_name);
+  const std::unique_ptr<OwnedName> owned = std::move(file.owned_name);
   const HostInodePointer parent = owned ? Find(owned->parent) : nullptr;
   if (parent && parent->directory) parent->directory->owned_names.erase(owned->name);
 }

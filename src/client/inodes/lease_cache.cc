@@ -4,8 +4,6 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kSilentOwnerRetention = 10s;
-// The kernel caches a name for the rest of the lease, so a much used lease is renewed early.
-constexpr uint64_t kBusyUseCount = 2000;
 
 }  // namespace
 
@@ -66,9 +64,7 @@ bool LeaseCache::CheckInterest(const InterestPointer& interest) {
 void LeaseCache::RenewAgeingLease(InodeId inode) { RenewIfAgeing(GetShard(inode), inode); }
 
 void LeaseCache::RenewIfAgeing(Shard& shard, InodeId inode) {
-  const Duration max_age = kLeaseDuration / (++shard.use_count < kBusyUseCount ? 2 : 16);
-  if (!shard.is_renewing && shard.expiry + max_age < GetTime() + kLeaseDuration) {
-    shard.use_count = 0;
+  if (!shard.is_renewing && shard.expiry < GetTime() + kLeaseDuration / 2) {
     scope_.Spawn(RenewLease(inode));
   }
 }

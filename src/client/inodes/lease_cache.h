@@ -106,7 +106,6 @@ class LeaseCache {
     TimePoint expiry;
     absl::flat_hash_map<InodeId, std::weak_ptr<Interest>> interests;
     std::list<Read*> reads;
-    uint64_t use_count = 0;  // Since the last renewal.
     bool is_renewing = false;
     Notifier renewed;
   };

@@ -63,13 +63,9 @@ Task<Result<HostInodePointer>> MetadataReader::GetInode(InodeId id) {
 }
 
 Task<Result<HostInodePointer>> MetadataReader::GetPermissions(InodeId id) {
-  if (HasOnlyPermissions(id)) co_return host_.inodes.Find(id);
-  co_return co_await GetInode(id);
-}
-
-bool MetadataReader::HasOnlyPermissions(InodeId id) {
   const HostInodePointer inode = host_.inodes.Find(id);
-  return inode && host_.leases.CheckInterest(inode->permission_interest) && !IsCurrent(*inode);
+  if (inode && host_.leases.CheckInterest(inode->permission_interest)) co_return inode;
+  co_return co_await GetInode(id);
 }
 
 Task<Result<bool>> MetadataReader::RefreshInode(HostInodePointer inode) {
@@ -172,6 +168,41 @@ Task<Result<HostInodePointer>> MetadataReader::FetchEntry(HostInodePointer paren
   const HostInodePointer target = AdoptEntryView(read, entry);
   if (target || !entry.inode) co_return target;
   co_return co_await GetPermissions(entry.inode);
+}
+
+// A listing resolves many names in one request, and recalls no file.
+Task<Result<std::vector<ResolvedName>>> MetadataReader::ResolveNames(
+    HostInodePointer parent, std::vector<std::string> names) {
+  if (!HasCurrentEntries(*parent)) HIVEFS_CO_TRY(co_await PrepareEntryRead(parent));
+  const bool is_cached = HasCurrentEntries(*parent);
+  std::vector<ResolvedName> resolved(names.size());
+  std::multimap<uint64_t, size_t> unresolved;  // The index of each name, by its cookie.
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (const auto entry =
+            is_cached ? parent->directory->entries.Find(names[index]) : std::nullopt) {
+      resolved[index].inode = entry->inode;
+    } else {
+      unresolved.emplace(GetEntryCookie(names[index]), index);
+    }
+  }
+  while (!unresolved.empty()) {
+    const auto page = co_await ListEntries(parent, unresolved.begin()->first - 1,
+                                           unresolved.size() * unresolved.size());
+    if (page.ok() ? page->empty() : page.status().ToErrno() == ENOENT) break;
+    HIVEFS_CO_TRY(page.status());
+    for (const DirectoryEntry& entry : *page) {
+      while (!unresolved.empty() && unresolved.begin()->first <= entry.cookie) {
+        const size_t index = unresolved.extract(unresolved.begin()).mapped();
+        if (names[index] == entry.name) resolved[index].inode = entry.inode;
+      }
+    }
+  }
+  const TimePoint expiry = GetKernelExpiry(*parent, parent->directory->interest);
+  for (size_t index = 0; index < names.size(); ++index) {
+    const std::optional<EntryTarget> entry = parent->directory->entries.Find(names[index]);
+    if (entry && entry->inode == resolved[index].inode) resolved[index].valid_until = expiry;
+  }
+  co_return resolved;
 }
 
 Task<> MetadataReader::PrefetchAfterMiss(HostInodePointer parent, std::string name) {
@@ -296,33 +327,21 @@ AttributeReply MetadataReader::MakeAttributeReply(HostInode& inode) {
   if (inode.IsOwned() && inode.content) {
     inode.state.attributes.mapped_bytes = inode.content->GetMappedBytes();
   }
-  // The revocation of a grant could discard the reply that carries new permissions.
-  const TimePoint expiry =
-      inode.new_permission_recipient
-          ? TimePoint{}
-          : host_.kernel.GrantAttributes(inode.state, GetKernelExpiry(inode, inode.interest));
-  return {inode.id(), inode.state.attributes, expiry, inode.state.cache_group, inode.state.version};
+  return {inode.id(), inode.state.attributes, GetKernelExpiry(inode, inode.interest),
+          inode.state.cache_group, inode.last_lookup_time};
 }
 
 EntryReply MetadataReader::MakeEntryReply(const HostInode& parent, const std::string& name,
                                           HostInode* target) {
-  EntryReply reply{.parent = parent.id(), .name = name};
-  if (target != nullptr) reply.target = MakeAttributeReply(*target);
-  if (target != nullptr && target->directory) {
-    KernelGrants::RecordDirectoryName(target->directory->kernel_names, {parent.id(), name});
-    host_.kernel.replies().RecordMove(target->id(), parent.id(), name);
-  }
+  EntryReply reply{.name = name};
+  reply.target =
+      target != nullptr ? MakeAttributeReply(*target) : AttributeReply{.read_time = GetTime()};
   // The entry may have changed while the caller read its inode.
   const std::optional<EntryTarget> entry = parent.directory->entries.Find(name);
   if (entry && entry->inode == reply.target.inode) {
-    reply.valid_until =
-        host_.kernel.GrantName(parent.id(), name, {entry->inode, GetNameExpiry(parent)});
+    reply.valid_until = GetKernelExpiry(parent, parent.directory->interest);
   }
   return reply;
-}
-
-TimePoint MetadataReader::GetNameExpiry(const HostInode& parent) {
-  return GetKernelExpiry(parent, parent.directory->interest);
 }
 
 }  // namespace hivefs

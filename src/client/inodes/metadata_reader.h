@@ -16,8 +16,6 @@ class MetadataReader {
   Task<Result<HostInodePointer>> GetInode(InodeId id);
   // Like GetInode, but a directory's times and link count may be outdated.
   Task<Result<HostInodePointer>> GetPermissions(InodeId id);
-  // True if GetInode would send a request, and GetPermissions would not.
-  bool HasOnlyPermissions(InodeId id);
   // Returns false if the owner is silent, so that the state may lack its latest changes.
   Task<Result<bool>> RefreshInode(HostInodePointer inode);
   // Fails with ENOTDIR for any other type.
@@ -30,17 +28,17 @@ class MetadataReader {
 
   // Returns nullptr if `name` is absent.
   Task<Result<HostInodePointer>> Lookup(HostInodePointer parent, std::string name);
+  Task<Result<std::vector<ResolvedName>>> ResolveNames(HostInodePointer parent,
+                                                       std::vector<std::string> names);
   // The entries have no views: the inodes go to the cache. An empty result is the end.
   Task<Result<std::vector<DirectoryEntry>>> ListEntries(HostInodePointer parent,
                                                         uint64_t after_cookie, size_t max_count);
   // Caches the start of a listing, unless it is cached or being read.
   Task<> PrefetchFirstPage(HostInodePointer parent, size_t max_count);
 
-  // These also record what the kernel may cache. `target` is nullptr for an absent name.
+  // `target` is nullptr for an absent name.
   AttributeReply MakeAttributeReply(HostInode& inode);
   EntryReply MakeEntryReply(const HostInode& parent, const std::string& name, HostInode* target);
-  // The time until which the kernel may cache the names of `parent`.
-  static TimePoint GetNameExpiry(const HostInode& parent);
 
  private:
   bool IsCurrent(const HostInode& inode);

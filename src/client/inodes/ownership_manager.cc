@@ -81,7 +81,7 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   if (!inode->IsOwned()) co_return true;
   if (!CanRelease(*inode, reason)) co_return false;
   // Changes continue meanwhile, because these wait for requests that the kernel has in progress.
-  co_await host_.kernel.RevokeInode(inode->id());
+  co_await host_.RevokeKernelGrants(GetNarrowGroup(inode->id()));
   if (KernelFileCache* files = host_.inodes.kernel_files();
       files != nullptr && inode->HasWritableHandle()) {
     if (!co_await files->FinishWrites(inode->id())) co_return false;
@@ -141,7 +141,7 @@ void OwnershipManager::AbandonOwnership(const HostInodePointer& inode) {
   inode->state.owner = owner;
   inode->DropInterests();
   FinishRelease(*inode);
-  scope_.Spawn(host_.kernel.RevokeInode(inode->id()));
+  scope_.Spawn(host_.RevokeKernelGrants(GetNarrowGroup(inode->id())));
 }
 
 void OwnershipManager::FinishRelease(HostInode& inode) {
@@ -183,7 +183,6 @@ bool OwnershipManager::IsIdle(const HostInode& inode) const {
 Task<> OwnershipManager::RunMaintenance() {
   while (true) {
     co_await SleepFor(owned_inodes_.empty() ? kIdleTimeout : kMaintenanceInterval);
-    host_.kernel.RemoveExpiredGrants();
     if (!host_.pipeline->GetFailure().ok()) continue;
     std::vector<HostInodePointer> idle_inodes;
     for (const auto& [id, inode] : owned_inodes_) {

@@ -1,149 +1,347 @@
 #include "client/kernel/kernel_grants.h"
 
-#include <algorithm>
-
-#include "async/wait.h"
-#include "protocol/metadata.h"
+#include "base/check.h"
 
 namespace hivefs {
 namespace {
 
-// The kernel starts a timeout when the caller resumes, and rounds it up to a scheduler tick.
-constexpr Duration kExpiryMargin = 25ms;
-constexpr Duration kNameRemovalTimeout = 50ms;
-constexpr size_t kMaxDirectoryNameCount = 8;
+// The leader's margin on a lease covers a reply that is applied within this time.
+constexpr Duration kPromptApplyDelay = 5ms;
+// The kernel rounds a timeout up to scheduler ticks.
+constexpr Duration kRoundingMargin = 25ms;
+// Attributes whose timeout may have started late are invalidated this long before their expiry.
+constexpr Duration kInvalidationLeadTime = 150ms;
+constexpr Duration kMinAttributeTimeout = kInvalidationLeadTime + KernelGrants::kTimerInterval;
+constexpr Duration kNameCheckInterval = 250ms;
+constexpr Duration kRecentChangeAge = 100ms;
+// Each creation begins with the lookup of an absent name, so the first few predict a change.
+constexpr uint32_t kShortAbsentNameCount = 16;
 
-bool IsExpired(TimePoint expiry, TimePoint now) { return expiry + kExpiryMargin <= now; }
+bool IsUsable(const PendingReplies& replies, TimePoint now) {
+  return !replies.IsEmpty() && now < replies.GetUseDeadline() + kRoundingMargin;
+}
+
+bool MayOutlast(const PendingReplies& replies, TimePoint limit, TimePoint now) {
+  return IsUsable(replies, now) && replies.GetUseDeadline() > limit + kPromptApplyDelay;
+}
+
+std::array<uint32_t, 3> GetModeAndOwners(const Attributes& attributes) {
+  return {attributes.mode, attributes.uid, attributes.gid};
+}
 
 }  // namespace
 
-TimePoint KernelGrants::GrantAttributes(const Inode& inode, TimePoint expiry) {
-  if (cache_ == nullptr || expiry < GetTime() + ReplyTracker::kMinGrantDuration ||
-      replies_.IsGuarded(inode.id))
+Duration KernelGrants::GrantAttributes(pid_t thread, KernelNodeId node, KernelNodeId parent,
+                                       InodeId group, TimePoint valid_until, TimePoint now) {
+  if (valid_until < now + kMinAttributeTimeout || late_nodes_.contains(node) ||
+      HasLateNodes(node)) {
     return {};
-  groups_[inode.cache_group].inodes.insert(inode.id);
-  TimePoint& recorded = attribute_expiries_[inode.id];
-  recorded = std::max(recorded, expiry);
-  return expiry;
+  }
+  Node& state = nodes_[node];
+  const TimePoint expiry = std::min(valid_until, GetNameLimit(state, now));
+  if (expiry < now + kMinAttributeTimeout) return {};
+  if (state.group != group) {
+    group_members_.erase({state.group, node});
+    group_members_.emplace(state.group = group, node);
+  }
+  state.replies.AddReply(GetReply(thread, now), expiry - now, now);
+  state.expiry = std::max(state.expiry, expiry);
+  if (parent && std::ranges::count(state.entry_parents, parent) == 0) {
+    state.entry_parents.push_back(parent);
+  }
+  ScheduleCheck(node, state, expiry - kInvalidationLeadTime);
+  return expiry - now;
 }
 
-TimePoint KernelGrants::GrantName(InodeId directory, const std::string& name, NameGrant grant) {
-  const TimePoint now = GetTime();
-  if (cache_ == nullptr || grant.expiry < now + ReplyTracker::kMinGrantDuration) return {};
-  Group& group = groups_[directory];
-  group.last_name_grant_time = now;
-  NameGrant& recorded = group.names[name];
-  recorded = {grant.inode, std::max(recorded.expiry, grant.expiry)};
-  return grant.expiry;
+Duration KernelGrants::GrantName(pid_t thread, const EntryKey& key, const NameGrant& grant,
+                                 TimePoint now) {
+  if (grant.valid_until <= now) return {};
+  Name name;
+  if (Name* old = FindName(key); old != nullptr && IsUsable(old->replies, now)) {
+    // The kernel keeps its old entry until it applies this reply, so that entry stays recorded.
+    if (old->grant.inode != grant.inode) return {};
+    name.replies = std::move(old->replies);
+    name.grant.may_revalidate = old->grant.may_revalidate;
+  }
+  Node& directory = nodes_[key.parent];
+  Duration timeout = grant.valid_until - now;
+  if (now < directory.last_change_time + kRecentChangeAge ||
+      (!grant.inode && ++directory.absent_name_count <= kShortAbsentNameCount)) {
+    timeout = std::min(timeout, kShortNameTimeout);
+  }
+  name.grant = {grant.inode, grant.valid_until, grant.may_revalidate || name.grant.may_revalidate};
+  name.replies.AddReply(GetReply(thread, now), timeout, now);
+  name.expiry = now + timeout;
+  InsertName(key, std::move(name), now);
+  return timeout;
 }
 
-NameGrant KernelGrants::GetNameGrant(InodeId directory, const std::string& name) const {
-  const auto group = groups_.find(directory);
-  if (group == groups_.end()) return {};
-  const auto found = group->second.names.find(name);
-  return found == group->second.names.end() ? NameGrant{} : found->second;
+void KernelGrants::InsertName(const EntryKey& key, Name name, TimePoint now) {
+  Node& directory = nodes_[key.parent];
+  directory.name_limit = std::min(directory.name_limit, name.grant.valid_until);
+  if (name.grant.valid_until < directory.expiry) RevokeAttributes(key.parent, now);
+  name.serial = ++last_serial_;
+  directory.names.insert_or_assign(key.name, std::move(name));
+  ScheduleCheck(key.parent, directory, now + kNameCheckInterval);
 }
 
-void KernelGrants::InheritName(InodeId directory, const std::string& name, NameGrant grant,
-                               TimePoint limit) {
-  if (cache_ == nullptr || IsExpired(grant.expiry, GetTime())) return;
-  Group& group = groups_[directory];
-  group.last_name_grant_time = GetTime();
-  group.names[name] = grant;
-  if (limit < grant.expiry) {
-    replies_.GuardNames(directory, {{name, grant}}, cache_->InvalidateEntries(directory, {name}));
+std::shared_ptr<const SentReply> KernelGrants::GetReply(pid_t thread, TimePoint now) {
+  if (thread == 0) return std::make_shared<SentReply>(now + SentReply::kMaxApplyDelay);
+  std::weak_ptr<SentReply>& last_reply = last_replies_[thread];
+  std::shared_ptr<SentReply> reply = last_reply.lock();
+  if (!reply) last_reply = reply = std::make_shared<SentReply>();
+  reply->apply_deadline = now + SentReply::kMaxApplyDelay;
+  return reply;
+}
+
+void KernelGrants::ConfirmReply(pid_t thread, TimePoint now) {
+  if (const auto last_reply = last_replies_.extract(thread)) {
+    const std::shared_ptr<SentReply> reply = last_reply.mapped().lock();
+    if (reply) reply->apply_deadline = now;
+  }
+  std::ranges::copy(late_nodes_, std::back_inserter(actions_.invalidations));
+}
+
+void KernelGrants::RemoveNode(KernelNodeId node) {
+  permissions_.erase(node);
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return;
+  EndAttributeGrant(node, found->second);
+  found->second.names.clear();
+}
+
+bool KernelGrants::HasPermissions(KernelNodeId node, const Attributes& attributes,
+                                  TimePoint now) const {
+  const auto found = permissions_.find(node);
+  if (found == permissions_.end()) return true;
+  const auto& [mode_and_owners, reply] = found->second;
+  return mode_and_owners == GetModeAndOwners(attributes) &&
+         (!reply || reply->apply_deadline <= now);
+}
+
+void KernelGrants::RecordPermissions(pid_t thread, KernelNodeId node, const Attributes& attributes,
+                                     bool is_discarded, TimePoint now) {
+  const auto current = GetModeAndOwners(attributes);
+  Permissions& sent = permissions_.try_emplace(node, Permissions{current}).first->second;
+  if (HasPermissions(node, attributes, now)) return;
+  const bool is_new = sent.mode_and_owners != current;
+  if (is_discarded) {
+    sent = {{attributes.mode & S_IFMT, UINT32_MAX}};  // No user has this id.
+  } else if (is_new || thread != 0) {
+    // The last recipient may send no further request. No reply to thread 0 is ever confirmed.
+    sent = {current, GetReply(thread, now)};
   }
 }
 
-Task<> KernelGrants::RevokeGroup(InodeId group) {
-  if (cache_ == nullptr) co_return;
-  co_await replies_.WithdrawReplies(GetGroupInode(group));
-  if (IsNarrowGroup(group)) co_return RevokeAttributes(GetGroupInode(group));
-  co_await RevokeNames(group);
-  for (const InodeId inode : std::exchange(groups_[group].inodes, {})) RevokeAttributes(inode);
+void KernelGrants::ConfirmPermissions(KernelNodeId node, const Attributes& attributes) {
+  permissions_[node] = {GetModeAndOwners(attributes)};
 }
 
-Task<> KernelGrants::RevokeInode(InodeId inode) {
-  co_await replies_.WithdrawReplies(inode);
-  co_await RevokeNames(inode);
-  RevokeAttributes(inode);
+uint32_t KernelGrants::GetFileType(KernelNodeId node) const {
+  const auto found = permissions_.find(node);
+  return found == permissions_.end() ? 0 : found->second.mode_and_owners.front() & S_IFMT;
 }
 
-// An invalidation also discards the reply to a permission check in progress, which then uses the
-// kernel's old mode. During a grant, that mode is still current.
-void KernelGrants::RevokeAttributes(InodeId inode) {
-  const auto grant = attribute_expiries_.extract(inode);
-  if (grant && !IsExpired(grant.mapped(), GetTime())) InvalidateAttributes(inode);
+void KernelGrants::RecordChange(KernelNodeId directory, TimePoint now) {
+  Node& node = nodes_[directory];
+  node.last_change_time = now;
+  node.absent_name_count = 0;
+  ScheduleCheck(directory, node, now + kNameCheckInterval);
 }
 
-Task<> KernelGrants::RevokeNames(InodeId directory) {
-  const auto found = groups_.find(directory);
-  if (found == groups_.end()) co_return;
-  // The grants stay recorded meanwhile, so that a concurrent revocation waits too.
-  std::map<std::string, NameGrant> grants(found->second.names.begin(), found->second.names.end());
-  const TimePoint grant_time = found->second.last_name_grant_time;
-  const TimePoint now = GetTime();
-  std::erase_if(grants, [now](const auto& item) { return IsExpired(item.second.expiry, now); });
-  if (cache_ == nullptr || grants.empty()) co_return;
-
-  std::vector<std::string> names;
-  names.reserve(grants.size());
-  for (const auto& [name, grant] : grants) names.push_back(name);
-  // Hosts that change one directory hold its kernel lock while they wait for each other's
-  // revocations, which therefore cannot wait for that lock.
-  const Future<> expired = cache_->InvalidateEntries(directory, std::move(names));
-  if (!co_await AwaitFor(ReplyTracker::kGuardDelay, expired)) {
-    // The grants stay recorded, because the lock holder may be a rename that moves one.
-    co_return replies_.GuardNames(directory, grants, expired);
-  }
-  Group& group = groups_[directory];
-  if (group.last_name_grant_time == grant_time) group.names.clear();
+void KernelGrants::RemoveName(const EntryKey& key) {
+  const auto directory = nodes_.find(key.parent);
+  if (directory != nodes_.end()) directory->second.names.erase(key.name);
 }
 
-void KernelGrants::InvalidateAttributes(InodeId inode) {
-  if (cache_ != nullptr) cache_->InvalidateAttributes(inode);
+void KernelGrants::MoveName(const EntryKey& source, const EntryKey& target, bool is_exchange,
+                            TimePoint now) {
+  const auto take_name = [this](const EntryKey& key) {
+    Name* found = FindName(key);
+    Name name = found != nullptr ? std::move(*found) : Name();
+    RemoveName(key);
+    return name;
+  };
+  const auto put_name = [&](const EntryKey& key, const Name& name) {
+    if (!IsUsable(name.replies, now)) return;
+    Name moved{name.grant, name.replies, name.expiry};
+    // The lease on one directory does not cover another.
+    if (source.parent != target.parent) moved.grant.valid_until = {};
+    InsertName(key, std::move(moved), now);
+    if (name.is_expiring) NotifyName(key, *FindName(key), /*is_outdated=*/false, now);
+  };
+  const Name replaced = take_name(target);
+  put_name(target, take_name(source));
+  if (is_exchange) put_name(source, replaced);
 }
 
-void KernelGrants::RecordDirectoryName(std::vector<KernelName>& names, KernelName name) {
-  std::erase(names, name);
-  if (names.size() == kMaxDirectoryNameCount) names.erase(names.begin());
-  names.push_back(std::move(name));
-}
-
-bool KernelGrants::RemoveOldDirectoryNames(std::vector<KernelName>& names,
-                                           const KernelName& current) {
-  bool has_moved = false;
-  for (const KernelName& old : std::exchange(names, {current})) {
-    if (cache_ == nullptr || old.parent == current.parent) continue;
-    has_moved = true;
-    name_removal_deadline_ = GetTime() + kLeaseDuration;
-    name_removals_.Spawn([this, old]() -> Task<> {
-      co_await cache_->RemoveEntry(old.parent, old.name);
-      name_removed_.NotifyAll();
-    });
-  }
-  return has_moved;
-}
-
-Task<> KernelGrants::WaitForNameRemovals() {
-  const TimePoint deadline = std::min(name_removal_deadline_, GetTime() + kNameRemovalTimeout);
-  while (name_removals_.size() > 0 && GetTime() < deadline) {
-    co_await AwaitUntil(deadline, name_removed_.Wait());
+void KernelGrants::ExpireNames(KernelNodeId directory, TimePoint now) {
+  const auto found = nodes_.find(directory);
+  if (found == nodes_.end()) return;
+  RevokeAttributes(directory, now);
+  for (auto& [text, name] : found->second.names) {
+    NotifyName({directory, text}, name, /*is_outdated=*/false, now);
   }
 }
 
-void KernelGrants::RemoveExpiredGrants() {
-  const TimePoint now = GetTime();
-  absl::erase_if(attribute_expiries_,
-                 [now](const auto& grant) { return IsExpired(grant.second, now); });
-  absl::erase_if(groups_, [&](auto& item) {
-    Group& group = item.second;
-    absl::erase_if(group.inodes,
-                   [this](InodeId inode) { return !attribute_expiries_.contains(inode); });
-    absl::erase_if(group.names,
-                   [now](const auto& name) { return IsExpired(name.second.expiry, now); });
-    return group.inodes.empty() && group.names.empty();
+// Detaching an entry unmounts what is below it and breaks getcwd, so only an outdated one is
+// detached, as the kernel itself would do. It is the only defence against a late revalidation.
+void KernelGrants::NotifyName(const EntryKey& key, Name& name, bool is_outdated, TimePoint now) {
+  const bool is_renewable = name.grant.may_revalidate && !name.replies.AreApplied(now);
+  const bool detaches = is_outdated && (is_renewable || name.is_expired);
+  if (!IsUsable(name.replies, now) || (detaches ? name.is_detaching : name.is_expiring)) return;
+  name.is_expiring = true;
+  name.is_detaching = detaches;
+  actions_.notifications.push_back(
+      {{key, name.grant.inode, name.serial}, detaches, detaches || !is_renewable});
+}
+
+void KernelGrants::CompleteNotification(const NameNotification& notification) {
+  Name* name = FindName(notification.version);
+  if (name == nullptr) return;
+  HIVEFS_CHECK(name->is_expiring);
+  name->is_expired = true;
+  if (notification.is_final) RemoveName(notification.version.key);
+}
+
+void KernelGrants::RevokeNode(KernelNodeId node, TimePoint now) {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return;
+  ExpireNames(node, now);
+  for (auto& [text, name] : found->second.names) name.grant.valid_until = {};
+  found->second.name_limit = {};
+}
+
+void KernelGrants::RevokeGroup(InodeId group, TimePoint now) {
+  for (auto member = group_members_.lower_bound({group, {}});
+       member != group_members_.end() && member->first == group; ++member) {
+    RevokeAttributes(member->second, now);
+  }
+}
+
+void KernelGrants::RevokeAttributes(KernelNodeId id, TimePoint now) {
+  const auto node = nodes_.find(id);
+  if (node != nodes_.end() && IsUsable(node->second.replies, now)) {
+    actions_.invalidations.push_back(id);
+  }
+}
+
+void KernelGrants::CompleteInvalidation(KernelNodeId node, bool is_effective, TimePoint now) {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return;
+  Node& state = found->second;
+  if (is_effective || state.entry_parents.empty() || state.replies.AreApplied(now)) {
+    EndAttributeGrant(node, state);
+  } else if (late_nodes_.insert(node).second) {
+    for (const KernelNodeId parent : state.entry_parents) RevokeAttributes(parent, now);
+  }
+}
+
+void KernelGrants::EndAttributeGrant(KernelNodeId id, Node& node) {
+  group_members_.erase({std::exchange(node.group, {}), id});
+  late_nodes_.erase(id);
+  node.replies = {};
+  node.expiry = {};
+  node.entry_parents.clear();
+}
+
+bool KernelGrants::HasLateNodes(KernelNodeId directory) const {
+  return std::ranges::any_of(late_nodes_, [&](KernelNodeId node) {
+    return std::ranges::count(nodes_.at(node).entry_parents, directory) > 0;
   });
+}
+
+// Returns the latest expiry of the attributes of `directory` that keeps the invariant.
+TimePoint KernelGrants::GetNameLimit(Node& directory, TimePoint now) {
+  if (directory.name_limit >= now + kMinAttributeTimeout) return directory.name_limit;
+  directory.name_limit = kNoDeadline;
+  for (const auto& [text, name] : directory.names) {
+    if (!MayOutlast(name.replies, name.grant.valid_until, now)) continue;
+    directory.name_limit = std::min(directory.name_limit, name.grant.valid_until);
+  }
+  return directory.name_limit;
+}
+
+std::vector<KernelGrants::NameVersion> KernelGrants::ListUnverifiedNames(KernelNodeId directory,
+                                                                         TimePoint now) {
+  const TimePoint horizon = now + kMinAttributeTimeout;
+  const auto found = nodes_.find(directory);
+  if (found == nodes_.end() || GetNameLimit(found->second, now) >= horizon) return {};
+  std::vector<NameVersion> versions;
+  for (const auto& [text, name] : found->second.names) {
+    const TimePoint valid_until = name.grant.valid_until;
+    if (valid_until >= horizon || !MayOutlast(name.replies, valid_until, now)) continue;
+    HIVEFS_CHECK(found->second.expiry <= std::max(valid_until, now) ||
+                 late_nodes_.contains(directory));
+    versions.push_back({{directory, text}, name.grant.inode, name.serial});
+  }
+  return versions;
+}
+
+void KernelGrants::RecordCorrectName(const NameVersion& version, TimePoint valid_until) {
+  Name* name = FindName(version);
+  if (name != nullptr) name->grant.valid_until = std::max(name->grant.valid_until, valid_until);
+}
+
+void KernelGrants::RecordOutdatedName(const NameVersion& version, TimePoint now) {
+  if (Name* name = FindName(version)) NotifyName(version.key, *name, /*is_outdated=*/true, now);
+}
+
+KernelGrants::NameState KernelGrants::GetNameState(const NameVersion& version, TimePoint now) {
+  const Name* name = FindName(version);
+  if (name == nullptr || !IsUsable(name->replies, now)) return NameState::kUnusable;
+  return name->is_expired ? NameState::kRenewable : NameState::kUsable;
+}
+
+KernelGrants::Name* KernelGrants::FindName(const EntryKey& key) {
+  const auto directory = nodes_.find(key.parent);
+  if (directory == nodes_.end()) return nullptr;
+  const auto name = directory->second.names.find(key.name);
+  return name == directory->second.names.end() ? nullptr : &name->second;
+}
+
+KernelGrants::Name* KernelGrants::FindName(const NameVersion& version) {
+  Name* name = FindName(version.key);
+  return name != nullptr && name->serial == version.serial ? name : nullptr;
+}
+
+void KernelGrants::AdvanceTime(TimePoint now) {
+  std::ranges::copy(late_nodes_, std::back_inserter(actions_.invalidations));
+  while (!checks_.empty() && checks_.begin()->first <= now) {
+    CheckNode(checks_.extract(checks_.begin()).value().second, now);
+  }
+  HIVEFS_CHECK(checks_.size() == nodes_.size());
+  absl::erase_if(last_replies_, [](const auto& item) { return item.second.expired(); });
+}
+
+void KernelGrants::ScheduleCheck(KernelNodeId id, Node& node, TimePoint time) {
+  if (time >= node.check_time) return;
+  if (node.check_time != kNoDeadline) checks_.erase({node.check_time, id});
+  checks_.emplace(node.check_time = time, id);
+}
+
+void KernelGrants::CheckNode(KernelNodeId id, TimePoint now) {
+  Node& node = nodes_.at(id);
+  node.check_time = kNoDeadline;
+  std::erase_if(node.names, [&](const auto& item) { return !IsUsable(item.second.replies, now); });
+  if (!IsUsable(node.replies, now)) {
+    EndAttributeGrant(id, node);
+  } else if (now < node.expiry - kInvalidationLeadTime) {
+    ScheduleCheck(id, node, node.expiry - kInvalidationLeadTime);
+    if (node.names.empty()) return;
+  } else if (MayOutlast(node.replies, node.expiry, now)) {
+    RevokeAttributes(id, now);
+  }
+  if (node.replies.IsEmpty() && node.names.empty()) {
+    nodes_.erase(id);
+    return;
+  }
+  // Unless it is renewable, a name with an unconfirmed reply needs no verification after this.
+  for (auto& [text, name] : node.names) {
+    if (name.expiry + kRoundingMargin + kPromptApplyDelay > now) continue;
+    NotifyName({id, text}, name, /*is_outdated=*/false, now);
+  }
+  ScheduleCheck(id, node, now + kNameCheckInterval);
 }
 
 }  // namespace hivefs

@@ -1,77 +1,171 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+#include <sys/types.h>
 
+#include <array>
 #include <map>
 #include <string>
+#include <vector>
 
-#include "async/notifier.h"
-#include "async/task_scope.h"
-#include "client/kernel/reply_tracker.h"
+#include "client/kernel/node_table.h"
+#include "client/kernel/pending_replies.h"
 #include "protocol/inode.h"
 
 namespace hivefs {
 
-// A name under which the kernel may know a directory, also after the entry has expired.
-struct KernelName {
-  InodeId parent;
-  std::string name;
-
-  bool operator==(const KernelName&) const = default;
-};
-
-// Records which names and attributes the kernel may still use without asking, and revokes them.
-// A revocation that a kernel lock blocks guards the directory instead (ReplyTracker).
+// The names and attributes that the kernel may use without a request (docs/kernel.md). This class
+// does no I/O: its owner reports events, and carries out the result of TakeActions after each.
+//
+// Attributes can be invalidated without a kernel lock, and names cannot. But the kernel checks a
+// directory's permissions before it uses any of its names. Hence the invariant: a directory's
+// attributes are granted only until the first `valid_until` that a usable name in it can outlast.
+// Any later path walk sends a GETATTR, whose handler first checks ListUnverifiedNames.
 class KernelGrants {
  public:
-  void SetKernelCache(KernelCache* cache) {
-    cache_ = cache;
-    replies_.SetKernelCache(cache);
-  }
-  ReplyTracker& replies() { return replies_; }
+  // A name's timeout while threads are likely to queue for its directory's lock. It bounds the wait
+  // of a lock holder whose GETATTR finds the name outdated.
+  static constexpr Duration kShortNameTimeout = 30ms;
 
-  // These return the deadline for the reply, which is at most `expiry`.
-  TimePoint GrantAttributes(const Inode& inode, TimePoint expiry);
-  TimePoint GrantName(InodeId directory, const std::string& name, NameGrant grant);
-  // The expiry is in the past if the kernel cannot use the name.
-  NameGrant GetNameGrant(InodeId directory, const std::string& name) const;
-  // A rename moves a kernel entry, with its `grant`, to a name that may be cached until `limit`.
-  void InheritName(InodeId directory, const std::string& name, NameGrant grant, TimePoint limit);
+  struct EntryKey {
+    KernelNodeId parent;
+    std::string name;
 
-  void RevokeAttributes(InodeId inode);
-  Task<> RevokeGroup(InodeId group);
-  // Revokes the attributes of `inode`, and its entries if it is a directory.
-  Task<> RevokeInode(InodeId inode);
-  void InvalidateAttributes(InodeId inode);
-  void RemoveExpiredGrants();
-
-  // The kernel keeps one entry per directory, and cannot move it during a rename: a lookup that
-  // finds the directory under another parent then fails with ESTALE. So the host records each
-  // directory's `names`, and removes the others before it replies with `current`.
-  static void RecordDirectoryName(std::vector<KernelName>& names, KernelName name);
-  // Returns true if there was a name under another parent.
-  bool RemoveOldDirectoryNames(std::vector<KernelName>& names, const KernelName& current);
-  // Bounded, because the rename may hold the old parent's lock. The kernel then repeats the rename,
-  // whose first lookups wait here without that lock.
-  Task<> WaitForNameRemovals();
-
- private:
-  struct Group {
-    absl::btree_set<InodeId> inodes;  // Those whose attributes were granted under this group.
-    absl::flat_hash_map<std::string, NameGrant> names;
-    TimePoint last_name_grant_time;
+    auto operator<=>(const EntryKey&) const = default;
+  };
+  struct NameGrant {
+    InodeId inode;  // 0 for an absent name.
+    TimePoint valid_until;
+    bool may_revalidate = false;  // The kernel may apply the reply without the directory's lock.
+  };
+  // One state of a name. A later grant or local change of the name makes it obsolete.
+  struct NameVersion {
+    EntryKey key;
+    InodeId inode;
+    uint64_t serial = 0;
+  };
+  enum class NameState : uint8_t {
+    kUnusable,
+    kRenewable,  // It has been expired, but a revalidation that is applied late would renew it.
+    kUsable,
+  };
+  struct NameNotification {
+    NameVersion version;
+    bool detaches = false;
+    bool is_final = false;  // No reply can renew the name afterwards.
+  };
+  struct Actions {
+    std::vector<KernelNodeId> invalidations;      // Each is followed by CompleteInvalidation.
+    std::vector<NameNotification> notifications;  // Each is followed by CompleteNotification.
   };
 
-  Task<> RevokeNames(InodeId directory);
+  Actions TakeActions() { return std::exchange(actions_, {}); }
 
-  KernelCache* cache_ = nullptr;
-  ReplyTracker replies_{[this](InodeId directory) { RevokeAttributes(directory); }};
-  absl::flat_hash_map<InodeId, Group> groups_;
-  absl::flat_hash_map<InodeId, TimePoint> attribute_expiries_;
-  TimePoint name_removal_deadline_;  // A removal that is blocked for longer delays no lookup.
-  Notifier name_removed_;
-  TaskScope name_removals_;
+  // These return the timeout for a part of the reply that `thread` is about to get. Threads outside
+  // the mount's PID namespace have id 0. `parent` is set if the attributes are part of an entry.
+  Duration GrantAttributes(pid_t thread, KernelNodeId node, KernelNodeId parent, InodeId group,
+                           TimePoint valid_until, TimePoint now);
+  Duration GrantName(pid_t thread, const EntryKey& key, const NameGrant& grant, TimePoint now);
+  // `thread` has sent another request, and so has applied its last reply.
+  void ConfirmReply(pid_t thread, TimePoint now);
+
+  // The kernel has forgotten `node`.
+  void RemoveNode(KernelNodeId node);
+
+  // A permission check whose reply the kernel discards uses the kernel's old mode and owners. So
+  // attributes must not be granted, and hence invalidated, unless HasPermissions.
+  bool HasPermissions(KernelNodeId node, const Attributes& attributes, TimePoint now) const;
+  // `attributes` are in the reply that `thread` is about to get.
+  void RecordPermissions(pid_t thread, KernelNodeId node, const Attributes& attributes,
+                         bool is_discarded, TimePoint now);
+  // The kernel has the permissions of `attributes`, or gets them in a reply that it cannot discard.
+  void ConfirmPermissions(KernelNodeId node, const Attributes& attributes);
+
+  // Returns the S_IFMT bits, or 0 if the kernel lacks `node`.
+  uint32_t GetFileType(KernelNodeId node) const;
+
+  // A request is about to change the entries of `directory`.
+  void RecordChange(KernelNodeId directory, TimePoint now);
+  // The kernel replaces or removes its entry when it applies the current reply.
+  void RemoveName(const EntryKey& key);
+  // The kernel moves entries together with their timeouts.
+  void MoveName(const EntryKey& source, const EntryKey& target, bool is_exchange, TimePoint now);
+
+  // Starts to expire the names in `directory`, which are still valid.
+  void ExpireNames(KernelNodeId directory, TimePoint now);
+  // After the invalidations of these, the kernel uses nothing of `node`, or no attributes of
+  // `group`, without a request.
+  void RevokeNode(KernelNodeId node, TimePoint now);
+  void RevokeGroup(InodeId group, TimePoint now);
+  void CompleteInvalidation(KernelNodeId node, bool is_effective, TimePoint now);
+  void CompleteNotification(const NameNotification& notification);
+
+  // Returns the usable names that may be outdated, or that would prevent a grant of attributes.
+  std::vector<NameVersion> ListUnverifiedNames(KernelNodeId directory, TimePoint now);
+  // The name was found to be correct, and stays so until `valid_until`, which may be in the past.
+  void RecordCorrectName(const NameVersion& version, TimePoint valid_until);
+  void RecordOutdatedName(const NameVersion& version, TimePoint now);
+  NameState GetNameState(const NameVersion& version, TimePoint now);
+  // True while an unapplied reply can create a node with revoked attributes in `directory`.
+  bool HasLateNodes(KernelNodeId directory) const;
+
+  // Unless IsEmpty, the owner calls AdvanceTime at least this often.
+  static constexpr Duration kTimerInterval = 50ms;
+  void AdvanceTime(TimePoint now);
+  bool IsEmpty() const { return nodes_.empty() && last_replies_.empty(); }
+
+ private:
+  struct Name {
+    NameGrant grant;
+    PendingReplies replies;
+    TimePoint expiry;  // Of the last reply, if it was applied at once.
+    uint64_t serial = 0;
+    bool is_expiring = false;
+    bool is_expired = false;
+    bool is_detaching = false;
+  };
+  struct Node {
+    // The grant of the attributes, unless `replies` is empty.
+    PendingReplies replies;
+    TimePoint expiry;
+    InodeId group;
+    absl::InlinedVector<KernelNodeId, 2> entry_parents;
+
+    std::map<std::string, Name> names;
+    TimePoint name_limit = kNoDeadline;  // A lower bound of the result of GetNameLimit.
+    TimePoint last_change_time;
+    uint32_t absent_name_count = 0;  // Granted since the last change.
+    TimePoint check_time = kNoDeadline;
+  };
+
+  struct Permissions {
+    std::array<uint32_t, 3> mode_and_owners{};
+    std::shared_ptr<const SentReply> reply;  // If set, the kernel lacks them until it is applied.
+  };
+
+  std::shared_ptr<const SentReply> GetReply(pid_t thread, TimePoint now);
+  Name* FindName(const EntryKey& key);
+  Name* FindName(const NameVersion& version);
+  void InsertName(const EntryKey& key, Name name, TimePoint now);
+  static TimePoint GetNameLimit(Node& directory, TimePoint now);
+  void NotifyName(const EntryKey& key, Name& name, bool is_outdated, TimePoint now);
+  void RevokeAttributes(KernelNodeId id, TimePoint now);
+  void EndAttributeGrant(KernelNodeId id, Node& node);
+  void ScheduleCheck(KernelNodeId id, Node& node, TimePoint time);
+  void CheckNode(KernelNodeId id, TimePoint now);
+
+  absl::node_hash_map<KernelNodeId, Node> nodes_;
+  absl::btree_set<std::pair<InodeId, KernelNodeId>> group_members_;
+  absl::btree_set<std::pair<TimePoint, KernelNodeId>> checks_;  // One for each node.
+  // Revoked nodes that the kernel lacked. Their invalidation is repeated until it is effective.
+  absl::btree_set<KernelNodeId> late_nodes_;
+  absl::flat_hash_map<pid_t, std::weak_ptr<SentReply>> last_replies_;
+  absl::flat_hash_map<KernelNodeId, Permissions> permissions_;  // Of each node in the kernel.
+  uint64_t last_serial_ = 0;
+  Actions actions_;
 };
 
 }  // namespace hivefs

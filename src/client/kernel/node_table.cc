@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace hivefs {
 
 InodeId NodeTable::GetInode(KernelNodeId node) const {
@@ -22,7 +24,17 @@ KernelNodeId NodeTable::AddLookup(InodeId inode) {
   const KernelNodeId node = GetCurrentNode(inode);
   const auto [entry, is_new] = nodes_.try_emplace(node, Node{inode});
   ++entry->second.lookup_count;
-  if (is_new && node > kReservedNode) ++replacements_.at(inode).node_count;
+  if (is_new && replacements_.contains(inode)) ++replacements_.at(inode).node_count;
+  return node;
+}
+
+KernelNodeId NodeTable::AddRetiredLookup(InodeId inode, KernelNodeId node) {
+  HIVEFS_CHECK(IsKnown(inode));
+  if (!node) {
+    node.value = ++last_replacement_.value;
+    ++replacements_.try_emplace(inode, Replacement{{inode.value}}).first->second.node_count;
+  }
+  ++nodes_.try_emplace(node, Node{inode}).first->second.lookup_count;
   return node;
 }
 

@@ -25,6 +25,8 @@ class NodeTable {
 
   // For each entry of a reply. Returns the current node.
   KernelNodeId AddLookup(InodeId inode);
+  // The same for a directory below a retired one. `node` is a retired node, or 0 for a new one.
+  KernelNodeId AddRetiredLookup(InodeId inode, KernelNodeId node);
   // For FORGET. Returns true if the kernel no longer has `node`.
   bool RemoveLookups(KernelNodeId node, uint64_t count);
   // Retires the current node of `inode`, if the kernel may have that node.

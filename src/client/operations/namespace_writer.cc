@@ -110,10 +110,10 @@ Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer pa
   }
   const HostInodePointer inode = ownership_.BeginOwnership(*state);
   inode->early_rename_deadline = GetTime() + kMaxEarlyRenameAge;
-  const KernelName name{operation.parent, operation.name};
+  const OwnedName name{operation.parent, operation.name};
   if (!inode->directory && !participants.front()->IsOwned()) {
     participants.front()->directory->owned_names[name.name] = inode->id();
-    inode->owned_name = std::make_unique<KernelName>(name);
+    inode->owned_name = std::make_unique<OwnedName>(name);
   }
   co_return inode;
 }
@@ -215,12 +215,6 @@ Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag
     if (source) HIVEFS_CO_TRY(co_await host_.DrainForNewName(source));
     HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
   }
-  const auto record_move = [this](HostInode& inode, const KernelName& name) {
-    if (inode.directory) inode.directory->kernel_names = {name};
-    host_.kernel.replies().RecordMove(inode.id(), name.parent, name.name);
-  };
-  if (source) record_move(*source, {operation.new_parent, operation.new_name});
-  if (swapped) record_move(*swapped, {operation.parent, operation.name});
   if (!is_record) co_return Status();
   SetOwnedEntry(*parent, operation.name, swapped.get(), operation.time);
   SetOwnedEntry(*new_parent, operation.new_name, source.get(), operation.time);

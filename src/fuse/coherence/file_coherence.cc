@@ -120,10 +120,7 @@ bool FileCoherence::PrepareAttributeReply(KernelNodeId id, Attributes& attribute
   // If the kernel has evicted the node, it takes an entry's size for the new one.
   const KernelSize& bounds = node->file.kernel_size();
   if (is_entry) attributes.size = std::clamp(attributes.size, bounds.min(), bounds.max());
-  // The kernel discards the reply to each request that an invalidation has overlapped.
-  std::string invalidation = EncodeAttributeInvalidation(id.value).bytes;
-  const iovec segment{invalidation.data(), invalidation.size()};
-  device_.WriteMessage({&segment, 1});
+  device_.InvalidateAttributes(id.value);
   return false;
 }
 

@@ -25,9 +25,7 @@ Task<Result<AttributeReply>> SimulatedMount::ResolvePath(std::string path) {
 }
 
 Task<Result<AttributeReply>> SimulatedMount::WalkPath(std::string path) {
-  if (path.size() <= 1) {
-    co_return co_await filesystem_->GetAttributes(kRootInode, 0, /*is_permission_check=*/true);
-  }
+  if (path.size() <= 1) co_return co_await filesystem_->GetAttributes(kRootInode);
   const EntryName entry = HIVEFS_CO_TRY(co_await ResolveParent(path));
   const EntryReply reply = HIVEFS_CO_TRY(co_await filesystem_->Lookup(entry.parent, entry.name));
   if (!reply.target.inode) co_return Status::FromErrno(ENOENT, path);

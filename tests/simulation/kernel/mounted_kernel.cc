@@ -22,7 +22,7 @@ Task<Status> MountedKernel::ServeKernel(SimulatedMount& mount) {
   FuseSession session(host_.process(), mount.filesystem(), device,
                       {.prefetches_pages = false, .max_unanswered_write_bytes = 16 * kMiB});
   HIVEFS_CHECK(session.CreateLibfuseSession("default_permissions") != nullptr);
-  const bool is_connected = co_await session.Start(eventfd(0, 0));
+  const bool is_connected = (co_await session.Start(eventfd(0, 0))).ok();
   HIVEFS_CHECK(is_connected);
   kernel_ = &device.kernel();
   const absl::Cleanup unmount = [this] { kernel_ = nullptr; };

@@ -35,10 +35,10 @@ class NameConflictWorkload final : public Workload {
       context_.ReportViolation("accepted records", "a host has exported files");
     }
     for (const auto& [parent, name] : synced_files_) {
-      const auto names = HIVEFS_CO_TRY(co_await mount.filesystem().GetDirectoryPath(parent));
-      const std::string path = fmt::format("/{}/{}", fmt::join(names, "/"), name);
-      const Result<std::string> content = co_await mount.ReadFile(path);
-      if (!content.ok() || *content != name) context_.ReportViolation("durability", path);
+      const Result<std::string> content = co_await ReadEntry(mount, {parent, name});
+      if (!content.ok() || *content != name) {
+        context_.ReportViolation("durability", fmt::format("{} in directory {}", name, parent));
+      }
     }
     co_return Status();
   }
@@ -52,6 +52,17 @@ class NameConflictWorkload final : public Workload {
     double common_directory_probability = 0;
     double directory_probability = 0;  // Of a creation or a removal.
   };
+
+  static Task<Result<std::string>> ReadEntry(SimulatedMount& mount, EntryName name) {
+    Filesystem& filesystem = mount.filesystem();
+    const EntryReply entry = HIVEFS_CO_TRY(co_await filesystem.Lookup(name.parent, name.name));
+    if (!entry.target.inode) co_return Status::FromErrno(ENOENT);
+    const OpenReply file =
+        HIVEFS_CO_TRY(co_await filesystem.Open({}, entry.target.inode, O_RDONLY));
+    const BufferList data = HIVEFS_CO_TRY(co_await filesystem.Read(file.handle, 0, kMiB));
+    HIVEFS_CO_TRY(co_await mount.Close(file.handle));
+    co_return std::string(JoinBuffers(data).view());
+  }
 
   // What the threads of one host share during one round.
   struct Job {

@@ -8,35 +8,6 @@
 namespace hivefs {
 namespace {
 
-// A kernel whose directory locks are never free.
-class BlockedKernelCache : public KernelCache {
- public:
-  std::set<InodeId> invalidated_inodes;
-
-  void InvalidateAttributes(InodeId inode) override { invalidated_inodes.insert(inode); }
-  Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
-    return Promise<>().GetFuture();
-  }
-  Future<> RemoveEntry(InodeId directory, std::string name) override {
-    return InvalidateEntries(directory, {std::move(name)});
-  }
-};
-
-// A kernel with one entry, which every invalidation affects.
-struct SingleEntryKernelCache final : BlockedKernelCache {
-  Future<> InvalidateEntries(InodeId /*directory*/, std::vector<std::string> /*names*/) override {
-    is_expired = true;
-    return MakeReadyFuture(Unit{});
-  }
-  Future<> RemoveEntry(InodeId /*directory*/, std::string /*name*/) override {
-    is_detached = true;
-    return MakeReadyFuture(Unit{});
-  }
-
-  bool is_expired = false;
-  bool is_detached = false;
-};
-
 class FilesystemTest : public SeededSimulationTest {
  protected:
   static constexpr Duration kReleaseTime = 3s;
@@ -85,8 +56,6 @@ class FilesystemTest : public SeededSimulationTest {
 
   void IsolateHost(size_t index) { simulator_.fabric().Isolate(cluster_.hosts()[index].name()); }
 
-  BlockedKernelCache blocked_kernel_;
-  SingleEntryKernelCache single_entry_kernel_;
   SimulatedCluster cluster_{simulator_,
                             {.metadata_shard_count = 1,
                              .host = {.journal_path = "/journal",
@@ -144,43 +113,6 @@ TEST_P(FilesystemTest, ReopenDuringAnUnansweredReleaseLosesNoWrite) {
   simulator_.RunFor(kReleaseTime);
   EXPECT_EQ(WriteFile(1, "/file", "refused").ToErrno(), EBUSY);
   EXPECT_EQ(ReadFile(1, "/file"), "second");
-}
-
-TEST_P(FilesystemTest, DirectoryIsGuardedUntilADescheduledCallerHasAppliedItsLookup) {
-  ASSERT_OK(WriteFile(0, "/file", "content"));
-  simulator_.RunFor(kReleaseTime);
-  ThreadProgress progress;
-  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
-    Filesystem& filesystem = mount.filesystem();
-    filesystem.SetKernelCache(&single_entry_kernel_);
-    filesystem.GetReplyTracker().SetThreadProbe([&progress](pid_t) { return progress; });
-    const EntryReply reply = HIVEFS_CO_TRY(co_await filesystem.Lookup(kRootInode, "file"));
-    filesystem.GetReplyTracker().RecordReply(/*thread=*/1, reply);
-    co_return Status();
-  }));
-  const auto may_cache_root = [&] {
-    AttributeReply reply;
-    EXPECT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
-      reply = HIVEFS_CO_TRY(co_await mount.filesystem().GetAttributes(kRootInode, /*thread=*/2));
-      co_return Status();
-    }));
-    return reply.valid_until != TimePoint{};
-  };
-  simulator_.RunFor(10s);
-  EXPECT_FALSE(may_cache_root());
-  EXPECT_FALSE(single_entry_kernel_.invalidated_inodes.contains(kRootInode))
-      << "an invalidation without a grant can leave an old mode in a permission check";
-  EXPECT_FALSE(single_entry_kernel_.is_detached);
-
-  ASSERT_OK(RunOnHost(0, [](SimulatedMount& mount) { return mount.Remove("/file"); }));
-  EXPECT_FALSE(may_cache_root());
-  EXPECT_TRUE(single_entry_kernel_.is_detached);
-
-  single_entry_kernel_.is_expired = false;
-  progress.is_idle = true;
-  simulator_.RunFor(kReleaseTime);
-  EXPECT_TRUE(single_entry_kernel_.is_expired);
-  EXPECT_TRUE(may_cache_root());
 }
 
 TEST_P(FilesystemTest, DirectoryOwnerCannotUnlinkAFileThatAnotherHostOwns) {
@@ -288,23 +220,6 @@ TEST_P(FilesystemTest, InterruptedTreeRemovalKeepsExactlyTheRemainingFiles) {
   }
 }
 
-TEST_P(FilesystemTest, RenameCarriesABlockedRevocationToTheNewName) {
-  ASSERT_OK(WriteFile(0, "/old", "content"));
-  simulator_.RunFor(kReleaseTime);
-  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
-    mount.filesystem().SetKernelCache(&blocked_kernel_);
-    co_return (co_await mount.ResolvePath("/old")).status();
-  }));
-  ASSERT_OK(WriteFile(0, "/other", "content"));
-  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
-    HIVEFS_CO_TRY(co_await mount.filesystem().Rename(kRootInode, "old", kRootInode, "new"));
-    const auto entries = mount.filesystem().GetReplyTracker().ListGuardedEntries(kRootInode);
-    EXPECT_TRUE(
-        std::ranges::any_of(entries, [](const auto& entry) { return entry->reply.name == "new"; }));
-    co_return Status();
-  }));
-}
-
 TEST_P(FilesystemTest, NewLeaderWaitsForTheLeasesOfTheOldOne) {
   ASSERT_OK(WriteFile(0, "/file", "old"));
   simulator_.RunFor(kReleaseTime);
@@ -322,30 +237,6 @@ TEST_P(FilesystemTest, MissedInvalidationArrivesWithTheNextLease) {
   ASSERT_OK(WriteFile(0, "/file", "new"));
   simulator_.fabric().HealAll();
   EXPECT_EQ(ReadFile(1, "/file"), "new");
-}
-
-TEST_P(FilesystemTest, PathWalkOutlastsAKernelEntryThatCannotBeRevoked) {
-  TimePoint valid_until;
-  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
-    mount.filesystem().SetKernelCache(&blocked_kernel_);
-    for (int count = 0; count < 10; ++count) {
-      const EntryReply reply =
-          HIVEFS_CO_TRY(co_await mount.filesystem().Lookup(kRootInode, "file"));
-      valid_until = reply.valid_until;
-    }
-    EXPECT_GT(valid_until, GetTime());
-    HIVEFS_CO_TRY(co_await mount.filesystem().GetAttributes(kRootInode));
-    co_return Status();
-  }));
-  ASSERT_OK(WriteFile(0, "/file", "new"));
-  ASSERT_OK(RunOnHost(1, [&](SimulatedMount& mount) -> Task<Status> {
-    EXPECT_GT(valid_until, GetTime()) << "the change has waited for the kernel";
-    EXPECT_TRUE(blocked_kernel_.invalidated_inodes.contains(kRootInode));
-    HIVEFS_CO_TRY(co_await mount.filesystem().GetAttributes(kRootInode, /*thread=*/1,
-                                                            /*is_permission_check=*/true));
-    EXPECT_LT(valid_until, GetTime());
-    co_return Status();
-  }));
 }
 
 TEST_P(FilesystemTest, ReapingOfAnotherFileDoesNotFailTheOpenOfARemovedFile) {

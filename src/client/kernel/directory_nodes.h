@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "client/kernel/kernel_grants.h"
+
+namespace hivefs {
+
+// Chooses the node of each directory in a reply (docs/kernel.md). It does no I/O.
+//
+// The kernel keeps one entry for each directory node, and moves it when a lookup finds the node
+// under another parent. During a rename between two directories that move fails with ESTALE, and
+// the kernel repeats the call once. The repeated call gets a new node, which needs no move. The old
+// node is retired: it serves the processes that hold it, and nothing about it is cached.
+class DirectoryNodes {
+ public:
+  using EntryKey = KernelGrants::EntryKey;
+
+  explicit DirectoryNodes(NodeTable& nodes) : nodes_(nodes) {}
+
+  // True if the kernel may have the current node of `directory` under a parent other than `parent`.
+  bool NeedsMove(InodeId directory, KernelNodeId parent) const;
+  // Like NodeTable::AddLookup, for a reply that gives `thread` the entry `key`.
+  KernelNodeId AddLookup(pid_t thread, InodeId directory, const EntryKey& key, TimePoint now);
+  // A request on `node` shows that the thread's move of that node has succeeded.
+  void RecordRequest(pid_t thread, KernelNodeId node);
+  void RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange);
+  void RemoveNode(KernelNodeId node);
+  // Returns 0 unless `key` is the entry of a directory.
+  KernelNodeId FindNode(const EntryKey& key) const;
+
+ private:
+  struct Location {
+    EntryKey key;
+    bool may_have_moved = false;
+  };
+  struct Move {
+    KernelNodeId node;  // 0 once the move has failed, so that the thread is repeating its call.
+    EntryKey target;
+    TimePoint time;
+  };
+
+  void SetLocation(KernelNodeId node, const EntryKey& key);
+  bool MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) const;
+  bool TryMove(pid_t thread, KernelNodeId node, const EntryKey& target, TimePoint now);
+
+  NodeTable& nodes_;
+  absl::flat_hash_map<KernelNodeId, Location> locations_;
+  std::map<EntryKey, KernelNodeId> entries_;
+  std::map<pid_t, Move> moves_;  // The last of each thread.
+};
+
+}  // namespace hivefs

@@ -1,0 +1,226 @@
+#include "fuse/coherence/name_coherence.h"
+
+#include <linux/fuse.h>
+
+#include "async/wait.h"
+#include "protocol/metadata.h"
+
+namespace hivefs {
+namespace {
+
+using NameState = KernelGrants::NameState;
+
+// Hosts that change one directory hold its kernel lock while they wait for each other's
+// revocations, which therefore cannot wait indefinitely for that lock.
+constexpr Duration kRevocationTimeout = 20ms;
+constexpr size_t kNotificationBatchSize = 64;
+
+// False for a request that the kernel can send in the background, or while it applies a reply.
+bool FollowsAppliedReply(uint32_t opcode) {
+  return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_RELEASE &&
+         opcode != FUSE_RELEASEDIR && opcode != FUSE_GETXATTR && opcode != FUSE_FORGET &&
+         opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT;
+}
+
+}  // namespace
+
+NameCoherence::NameCoherence(Filesystem& filesystem, FuseDevice& device,
+                             std::function<size_t(KernelNodeId)> count_requests)
+    : filesystem_(filesystem), device_(device), count_requests_(std::move(count_requests)) {
+  filesystem_.SetKernelNameCache(this);
+}
+
+void NameCoherence::Stop() {
+  filesystem_.SetKernelNameCache(nullptr);
+  is_stopped_ = true;
+}
+
+Task<> NameCoherence::RevokeGroup(InodeId group) {
+  last_revocation_time_ = GetTime();
+  const KernelNodeId node = nodes_.GetCurrentNode(GetGroupInode(group));
+  // Until the revocation is acknowledged, the names are valid and delay no holder of the lock.
+  grants_.ExpireNames(node, GetTime());
+  RunActions();
+  const TimePoint deadline = GetTime() + kRevocationTimeout;
+  while (co_await WaitForNotification(node, deadline)) {
+  }
+  grants_.RevokeNode(nodes_.GetCurrentNode(GetGroupInode(group)), GetTime());
+  grants_.RevokeGroup(group, GetTime());
+  RunActions();
+}
+
+bool NameCoherence::MayHaveOpenSpecialFile(InodeId inode) const {
+  const uint32_t type = grants_.GetFileType(nodes_.GetCurrentNode(inode));
+  return S_ISFIFO(type) || S_ISCHR(type) || S_ISBLK(type);
+}
+
+void NameCoherence::RecordRequest(const Request& request) {
+  if (request.opcode == FUSE_OPENDIR) open_directories_.insert(request.node);
+  if (request.opcode == FUSE_RELEASEDIR) open_directories_.extract(request.node);
+  if (!FollowsAppliedReply(request.opcode)) return;
+  if (request.opcode != FUSE_GETATTR) outdated_targets_.erase(request.thread);
+  directories_.RecordRequest(request.thread, request.node);
+  grants_.ConfirmReply(request.thread, GetTime());
+  RunActions();
+}
+
+void NameCoherence::RemoveNode(KernelNodeId node) {
+  grants_.RemoveNode(node);
+  directories_.RemoveNode(node);
+}
+
+KernelNodeId NameCoherence::AddLookup(const Request& request, const EntryReply& entry) {
+  const InodeId inode = entry.target.inode;
+  if (!S_ISDIR(entry.target.attributes.mode)) return nodes_.AddLookup(inode);
+  const KernelNodeId old_node = nodes_.GetCurrentNode(inode);
+  const KernelNodeId node =
+      directories_.AddLookup(request.thread, inode, {request.node, entry.name}, GetTime());
+  if (nodes_.IsRetired(old_node)) grants_.RevokeNode(old_node, GetTime());
+  RunActions();
+  return node;
+}
+
+bool NameCoherence::MayListEntry(KernelNodeId parent, const EntryReply& entry) const {
+  return !S_ISDIR(entry.target.attributes.mode) ||
+         !directories_.NeedsMove(entry.target.inode, parent);
+}
+
+NameCoherence::Timeouts NameCoherence::GrantEntry(const Request& request, KernelNodeId node,
+                                                  const EntryReply& entry) {
+  const TimePoint now = GetTime();
+  const AttributeReply& target = entry.target;
+  const EntryKey key{entry.name.empty() ? KernelNodeId{} : request.node, entry.name};
+  const bool is_lookup = request.opcode == FUSE_LOOKUP;
+  const bool is_change =
+      !is_lookup && request.opcode != FUSE_GETATTR && request.opcode != FUSE_READDIRPLUS;
+  if (is_change) {
+    grants_.ConfirmPermissions(node, target.attributes);
+    grants_.RemoveName(key);
+    RecordInodeChange(request.node);
+  } else if (node) {
+    grants_.RecordPermissions(request.thread, node, target.attributes, target.is_discarded, now);
+  }
+  Timeouts timeouts;
+  // A handler can be suspended between its read of `entry` and its reply.
+  if (target.read_time <= last_revocation_time_) return timeouts;
+  // Without a grant, a successful move is confirmed by a request on the directory.
+  if (key.parent && !MayListEntry(key.parent, entry)) return timeouts;
+  // No invalidation makes the kernel discard the reply to a change of a node that it has.
+  const bool is_revocable = request.opcode != FUSE_SETATTR && request.opcode != FUSE_LINK;
+  if (node && is_revocable && !target.is_discarded && !nodes_.IsRetired(node) &&
+      grants_.HasPermissions(node, target.attributes, now)) {
+    timeouts.attributes = grants_.GrantAttributes(request.thread, node, key.parent,
+                                                  target.cache_group, target.valid_until, now);
+  }
+  if (key.parent && !nodes_.IsRetired(key.parent)) {
+    timeouts.name = grants_.GrantName(request.thread, key,
+                                      {target.inode, entry.valid_until, is_lookup && node}, now);
+  }
+  RunActions();
+  return timeouts;
+}
+
+Task<Status> NameCoherence::ChangeEntries(pid_t thread, std::vector<KernelNodeId> directories,
+                                          Task<Status> change) {
+  const auto is_excluded = [this](KernelNodeId node) {
+    const auto other = changing_directories_.find(nodes_.GetInode(node));
+    return other != changing_directories_.end() && other->second != node;
+  };
+  while (std::ranges::any_of(directories, is_excluded)) co_await change_finished_.Wait();
+  std::vector<decltype(changing_directories_)::iterator> positions;
+  for (const KernelNodeId node : directories) {
+    positions.push_back(changing_directories_.emplace(nodes_.GetInode(node), node));
+    grants_.RecordChange(node, GetTime());
+  }
+  RunActions();
+  const Status status = co_await change;
+  for (const auto position : positions) {
+    SetUnlocked(position->second, thread, true);
+    changing_directories_.erase(position);
+  }
+  refusal_times_.erase(thread);
+  if (status.ToErrno() == ESTALE) RecordRefusal(thread);
+  change_finished_.NotifyAll();
+  co_return status;
+}
+
+void NameCoherence::RecordRemoval(const EntryKey& key) {
+  RecordInodeChange(key.parent);
+  RecordInodeChange(directories_.FindNode(key));
+  grants_.RemoveName(key);
+}
+
+void NameCoherence::RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange) {
+  for (const EntryKey* key : {&source, &target}) {
+    RecordInodeChange(key->parent);
+    RecordInodeChange(directories_.FindNode(*key));
+  }
+  directories_.RecordRename(source, target, is_exchange);
+  grants_.MoveName(source, target, is_exchange, GetTime());
+  RunActions();
+}
+
+void NameCoherence::RecordInodeChange(KernelNodeId node) {
+  if (!nodes_.IsRetired(node)) return;
+  last_revocation_time_ = GetTime();
+  grants_.RevokeNode(nodes_.GetCurrentNode(nodes_.GetInode(node)), GetTime());
+  RunActions();
+}
+
+Task<bool> NameCoherence::WaitForNotification(KernelNodeId directory, TimePoint deadline) {
+  const auto queue = queues_.find(directory);
+  if (queue == queues_.end()) co_return false;
+  co_return (co_await AwaitUntil(deadline, queue->second.advanced.Wait())).has_value();
+}
+
+void NameCoherence::RunActions() {
+  while (true) {
+    KernelGrants::Actions actions = grants_.TakeActions();
+    if (actions.invalidations.empty() && actions.notifications.empty()) break;
+    for (const KernelNodeId node : actions.invalidations) {
+      const TimePoint start_time = GetTime();
+      grants_.CompleteInvalidation(node, is_stopped_ || device_.InvalidateAttributes(node.value),
+                                   start_time);
+    }
+    std::vector<KernelNodeId> idle_directories;
+    for (KernelGrants::NameNotification& notification : actions.notifications) {
+      const auto [queue, is_new] = queues_.try_emplace(notification.version.key.parent);
+      if (is_new) idle_directories.push_back(queue->first);
+      queue->second.notifications.push_back(std::move(notification));
+    }
+    for (const KernelNodeId node : idle_directories) tasks_.Spawn(SendNotifications(node));
+  }
+  if (!grants_.IsEmpty() && !std::exchange(is_timer_running_, true)) tasks_.Spawn(RunTimer());
+}
+
+Task<> NameCoherence::RunTimer() {
+  while (!grants_.IsEmpty()) {
+    co_await SleepFor(KernelGrants::kTimerInterval);
+    grants_.AdvanceTime(GetTime());
+    RunActions();
+  }
+  is_timer_running_ = false;
+}
+
+Task<> NameCoherence::SendNotifications(KernelNodeId directory) {
+  NotificationQueue& queue = queues_.at(directory);
+  while (!queue.notifications.empty()) {
+    std::vector<KernelGrants::NameNotification> batch;
+    std::vector<FuseNotification> messages;
+    for (; !queue.notifications.empty() && batch.size() < kNotificationBatchSize;
+         queue.notifications.pop_front()) {
+      KernelGrants::NameNotification& next = queue.notifications.front();
+      if (grants_.GetNameState(next.version, GetTime()) == NameState::kUnusable) continue;
+      messages.push_back(EncodeEntryInvalidation(directory.value, next.version.key.name,
+                                                 /*expires_only=*/!next.detaches));
+      batch.push_back(std::move(next));
+    }
+    if (is_stopped_) co_return;
+    if (!batch.empty()) co_await device_.SendNotifications(std::move(messages));
+    for (const auto& notification : batch) grants_.CompleteNotification(notification);
+    queue.advanced.NotifyAll();
+  }
+  queues_.erase(directory);
+}
+
+}  // namespace hivefs

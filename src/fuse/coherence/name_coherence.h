@@ -1,0 +1,117 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "async/notifier.h"
+#include "async/task_scope.h"
+#include "client/filesystem.h"
+#include "client/kernel/directory_nodes.h"
+#include "client/kernel/kernel_grants.h"
+#include "fuse/fuse_device.h"
+
+namespace hivefs {
+
+// Keeps the kernel's names and attributes coherent: it reports requests, replies and revocations to
+// KernelGrants and DirectoryNodes, and carries out their actions.
+class NameCoherence final : public KernelNameCache {
+ public:
+  using EntryKey = KernelGrants::EntryKey;
+
+  struct Request {
+    uint32_t opcode = 0;
+    pid_t thread = 0;
+    KernelNodeId node;
+  };
+  struct Timeouts {
+    Duration attributes{};
+    Duration name{};
+  };
+
+  // `count_requests` returns the number of unanswered requests on a node.
+  NameCoherence(Filesystem& filesystem, FuseDevice& device,
+                std::function<size_t(KernelNodeId)> count_requests);
+  ~NameCoherence() override { Stop(); }
+  // No further notification starts.
+  void Stop();
+
+  Task<> RevokeGroup(InodeId group) override;
+  bool MayHaveOpenSpecialFile(InodeId inode) const override;
+
+  // Precedes the handler of each request.
+  void RecordRequest(const Request& request);
+  void RemoveNode(KernelNodeId node);
+
+  // Returns the node for `entry` in the reply to `request`, and counts the lookup.
+  KernelNodeId AddLookup(const Request& request, const EntryReply& entry);
+  // False if a listing of `parent` must omit the attributes of `entry`.
+  bool MayListEntry(KernelNodeId parent, const EntryReply& entry) const;
+  // `entry` is part of the reply to `request`. Without a name, it is only attributes.
+  Timeouts GrantEntry(const Request& request, KernelNodeId node, const EntryReply& entry);
+
+  // Runs `change` of the entries of `directories`. The kernel's locks only exclude the changes that
+  // use the same nodes, and this also excludes those through other nodes of the same inodes.
+  Task<Status> ChangeEntries(pid_t thread, std::vector<KernelNodeId> directories,
+                             Task<Status> change);
+  // These directly precede the reply to a successful change.
+  void RecordRemoval(const EntryKey& key);
+  void RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange);
+  // The kernel updates only the node through which it has changed an inode.
+  void RecordInodeChange(KernelNodeId node);
+
+  // Precedes the reply to a GETATTR, after which its caller may use any cached name of the node.
+  Task<Status> RemoveOutdatedNames(Request request);
+  bool HasPermissions(KernelNodeId node, const Attributes& attributes) const {
+    return grants_.HasPermissions(node, attributes, GetTime());
+  }
+  void ConfirmPermissions(KernelNodeId node, const Attributes& attributes) {
+    grants_.ConfirmPermissions(node, attributes);
+  }
+
+ private:
+  using NameVersions = std::vector<KernelGrants::NameVersion>;
+
+  struct NotificationQueue {
+    std::deque<KernelGrants::NameNotification> notifications;
+    Notifier advanced;
+    // These cannot take the directory's lock before the reply to their next GETATTR of it.
+    std::set<pid_t> unlocked_threads;
+  };
+
+  void RunActions();
+  Task<> RunTimer();
+  Task<> SendNotifications(KernelNodeId directory);
+  // Returns false if `directory` has no notification, or none completes by `deadline`.
+  Task<bool> WaitForNotification(KernelNodeId directory, TimePoint deadline);
+  Task<> WaitWhileNotificationsAdvance(KernelNodeId directory);
+  Task<Result<NameVersions>> FindOutdatedNames(KernelNodeId directory, NameVersions names);
+  Task<Status> WaitUntilUnusable(Request request, NameVersions names);
+  bool MayRefuse(const Request& request) const;
+  void RecordRefusal(pid_t thread);
+  bool IsUnlocked(KernelNodeId directory, pid_t thread) const;
+  void SetUnlocked(KernelNodeId directory, pid_t thread, bool is_unlocked);
+
+  Filesystem& filesystem_;
+  FuseDevice& device_;
+  const std::function<size_t(KernelNodeId)> count_requests_;
+  NodeTable& nodes_ = filesystem_.GetNodeTable();
+  KernelGrants grants_;
+  DirectoryNodes directories_{nodes_};
+  std::map<KernelNodeId, NotificationQueue> queues_;
+  std::multimap<InodeId, KernelNodeId> changing_directories_;
+  std::multimap<KernelNodeId, pid_t> waiting_threads_;  // Those in WaitUntilUnusable.
+  std::multiset<KernelNodeId> open_directories_;
+  // The threads that may be repeating a call after ESTALE, which the kernel does only once.
+  std::map<pid_t, TimePoint> refusal_times_;
+  // By thread, the inodes that its next request could reach through an outdated name.
+  std::map<pid_t, std::vector<InodeId>> outdated_targets_;
+  TimePoint last_revocation_time_;
+  bool is_timer_running_ = false;
+  bool is_stopped_ = false;
+  Notifier change_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs
