@@ -217,7 +217,17 @@ Task<Status> LockFile(const Process& process, File& file, LockKind kind, uint32_
 Status MapFile(File& file) {
   if (file.IsDirect()) return Status::FromErrno(ENODEV);
   if ((file.flags & O_ACCMODE) == O_RDWR) file.inode.mapped_files.push_back(file.weak_from_this());
+  ++file.inode.mapping_count;
   return {};
+}
+
+Task<> UnmapFile(File& file) {
+  Inode& inode = file.inode;
+  if (--inode.mapping_count == 0) {
+    for (const auto& [index, page] : inode.pages) page->is_mapped = false;
+  }
+  co_await StartWriteback(inode);
+  if (inode.kernel.IsAtLeast({6, 16})) co_await WaitForWriteback(inode);
 }
 
 Task<Result<std::string>> LoadMappedBytes(const Process& process, File& file, uint64_t offset,

@@ -22,6 +22,7 @@ Task<Status> LockFile(const Process& process, File& file, LockKind kind, uint32_
 
 // The mapping is writable if the file is. Its removal starts the writeback.
 Status MapFile(File& file);
+Task<> UnmapFile(File& file);
 // The range is within one page. EFAULT stands for SIGBUS beyond the end of the file.
 Task<Result<std::string>> LoadMappedBytes(const Process& process, File& file, uint64_t offset,
                                           size_t length);

@@ -17,7 +17,8 @@ File::File(std::shared_ptr<Dentry> opened, int open_flags, const fuse_open_out& 
       flags(open_flags & ~(O_CREAT | O_EXCL | O_TRUNC)),
       handle(reply.fh),
       fuse_flags(reply.open_flags),
-      lock_owner(inode.kernel.AllocateLockOwner()) {
+      lock_owner(inode.kernel.AllocateLockOwner()),
+      readahead_page_count(inode.kernel.options.readahead_page_count) {
   constexpr uint32_t kModelledFlags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
   HIVEFS_CHECK((fuse_flags & ~kModelledFlags) == 0, "open flags {:#x} are not modelled",
                fuse_flags);
@@ -36,8 +37,9 @@ File::~File() {
       [inode_reference = dentry->inode](const Connection::Reply&) {});
 }
 
-Kernel::Kernel(SeededRandom& generator, std::string name, const KernelOptions& kernel_options)
-    : random(generator),
+Kernel::Kernel(Simulator& simulator, std::string name, const KernelOptions& kernel_options)
+    : loop(simulator.driver().main_loop()),
+      random(simulator.random()),
       host_name(std::move(name)),
       options(kernel_options),
       scheduler(random, options.preemption_probability, options.preemption_time),

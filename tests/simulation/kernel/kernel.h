@@ -8,6 +8,7 @@
 #include <set>
 
 #include "async/semaphore.h"
+#include "simulation/environment/simulator.h"
 #include "simulation/kernel/connection.h"
 
 namespace hivefs::kernel_model {
@@ -78,6 +79,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::set<uint64_t> writeback_indexes;  // The pages whose WRITE is queued or unanswered.
   bool blocks_writeback = false;
   Status writeback_error;
+  uint32_t mapping_count = 0;
   std::vector<std::weak_ptr<File>> mapped_files;  // Those with a writable mapping, oldest first.
 };
 
@@ -108,6 +110,7 @@ struct File : std::enable_shared_from_this<File> {
   const uint32_t fuse_flags;
   const uint64_t lock_owner;
   bool has_flock = false;
+  uint64_t readahead_page_count;
 };
 
 // A process with one thread.
@@ -117,14 +120,29 @@ struct Process : Thread {
 };
 
 struct Kernel {
-  Kernel(SeededRandom& generator, std::string name, const KernelOptions& kernel_options);
+  Kernel(Simulator& simulator, std::string name, const KernelOptions& kernel_options);
   ~Kernel() { is_shutting_down = true; }
 
   bool IsAtLeast(LinuxVersion version) const { return options.version >= version; }
   bool HasCapability(uint32_t flag) const { return (capabilities & flag) != 0; }
   // A lock owner is a hash of a kernel address, and the allocator reuses the last one freed.
   uint64_t AllocateLockOwner();
+  // Runs the coroutine `function` like a thread of the mount, and returns its result to the mount.
+  template <typename Function>
+  auto RunMountThread(Function function) {
+    const Promise<typename std::invoke_result_t<Function>::Value> result;
+    const SimulatedLoop::Activation activation(&loop);
+    tasks.Spawn([this, result, function = std::move(function)]() -> Task<> {
+      co_await YieldToLoop();
+      auto value = co_await function();
+      co_await scheduler.AllowPreemption();
+      result.SetValue(std::move(value));
+    });
+    return result.GetFuture();
+  }
 
+  // That of the driver, so the kernel serves its caches while the mount's process is paused.
+  SimulatedLoop& loop;
   SeededRandom& random;
   const std::string host_name;
   const KernelOptions options;

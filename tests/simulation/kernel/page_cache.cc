@@ -23,13 +23,18 @@ void RemovePage(Inode& inode, Page& page) {
   inode.pages.erase(page.index);
 }
 
+Pages ListPages(const Inode& inode, uint64_t first_index, uint64_t last_index) {
+  Pages pages;
+  for (const auto& [index, page] : inode.pages) {
+    if (index >= first_index && index <= last_index) pages.push_back(page);
+  }
+  return pages;
+}
+
 Task<> VisitLockedPages(Inode& inode, uint64_t first_index, uint64_t last_index,
                         std::function<Task<>(Page&)> visit) {
   while (true) {
-    Pages batch;
-    for (const auto& [index, page] : inode.pages) {
-      if (index >= first_index && index <= last_index) batch.push_back(page);
-    }
+    const Pages batch = ListPages(inode, first_index, last_index);
     if (batch.empty()) co_return;
     for (const std::shared_ptr<Page>& page : batch) {
       co_await inode.kernel.scheduler.AllowPreemption();
@@ -73,7 +78,7 @@ void CompleteRead(Inode& inode, const Pages& pages, uint64_t attribute_version,
 Task<> StartReadahead(const Process& process, File& file, uint64_t index) {
   Inode& inode = file.inode;
   Kernel& kernel = inode.kernel;
-  const uint64_t end_index = std::min(index + kernel.options.readahead_page_count,
+  const uint64_t end_index = std::min(index + file.readahead_page_count,
                                       (inode.attributes.size + kPageSize - 1) / kPageSize);
   for (; index < end_index; ++index) {
     Pages pages;
@@ -166,10 +171,11 @@ Task<Result<std::shared_ptr<Page>>> ReadPage(const Process& process, File& file,
   co_return Status::FromErrno(EINTR);
 }
 
-Task<> StartWriteback(Inode& inode) {
-  const auto pages = inode.pages;
-  for (const auto& [index, page] : pages) {
-    if (!page->is_dirty || !co_await LockCachedPage(inode, *page)) continue;
+Task<> StartWriteback(Inode& inode, uint64_t first_index, uint64_t last_index) {
+  Pages pages = ListPages(inode, first_index, last_index);
+  std::erase_if(pages, [](const auto& page) { return !page->is_dirty; });
+  for (const std::shared_ptr<Page>& page : pages) {
+    if (!co_await LockCachedPage(inode, *page)) continue;
     StartPageWriteback(inode, *page);
     UnlockPage(inode, *page);
   }
@@ -205,12 +211,14 @@ Task<> TruncatePages(Inode& inode, uint64_t size) {
       });
 }
 
-void ReclaimPages(Inode& inode) {
-  std::erase_if(inode.pages, [&](const auto& entry) {
-    const auto& [index, page] = entry;
-    return page.use_count() == 1 && !page->is_locked && !page->is_dirty &&
-           inode.kernel.random.GenerateBool();
-  });
+void EvictUnusedPage(Inode& inode, uint64_t index) {
+  const auto found = inode.pages.find(index);
+  if (found == inode.pages.end() || found->second.use_count() > 1) return;
+  const Page& page = *found->second;
+  const bool is_in_writeback =
+      inode.kernel.IsAtLeast({6, 16}) && inode.writeback_indexes.contains(index);
+  if (!page.is_locked && !page.is_mapped && !page.is_dirty && !is_in_writeback)
+    inode.pages.erase(found);
 }
 
 }  // namespace hivefs::kernel_model

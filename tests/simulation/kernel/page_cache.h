@@ -16,7 +16,7 @@ void UnlockPage(Inode& inode, Page& page);
 Task<Result<std::shared_ptr<Page>>> ReadPage(const Process& process, File& file, uint64_t index);
 
 // Queues a WRITE for each dirty page.
-Task<> StartWriteback(Inode& inode);
+Task<> StartWriteback(Inode& inode, uint64_t first_index = 0, uint64_t last_index = UINT64_MAX);
 Task<> WaitForWriteback(Inode& inode);
 Task<> WaitForPageWriteback(Inode& inode, uint64_t index);
 
@@ -24,7 +24,7 @@ Task<> WaitForPageWriteback(Inode& inode, uint64_t index);
 // InvalidatePages writes dirty pages back, and TruncatePages discards them.
 Task<> InvalidatePages(Inode& inode, uint64_t first_index = 0, uint64_t last_index = UINT64_MAX);
 Task<> TruncatePages(Inode& inode, uint64_t size);
-// Evicts some of the unused clean pages.
-void ReclaimPages(Inode& inode);
+// Has no effect on a page that is locked, mapped or dirty, or that a thread has taken.
+void EvictUnusedPage(Inode& inode, uint64_t index);
 
 }  // namespace hivefs::kernel_model

@@ -26,9 +26,8 @@ ssize_t FailWithErrno(int error_number) {
 
 SimulatedFuseDevice::SimulatedFuseDevice(Simulator& simulator, std::string host_name,
                                          const KernelOptions& options)
-    : kernel_loop_(simulator.driver().main_loop()),
-      kernel_(simulator.random(), std::move(host_name), options) {
-  const SimulatedLoop::Activation activation(&kernel_loop_);
+    : kernel_(simulator, std::move(host_name), options) {
+  const SimulatedLoop::Activation activation(&kernel_.loop);
   SendInit();
   kernel_.tasks.Spawn(ReclaimPeriodically());
 }
@@ -69,19 +68,14 @@ ssize_t SimulatedFuseDevice::WriteMessage(std::span<const iovec> segments) {
 }
 
 Future<int> SimulatedFuseDevice::SendNotifications(std::vector<FuseNotification> notifications) {
-  const Promise<int> result;
-  const SimulatedLoop::Activation activation(&kernel_loop_);
-  kernel_.tasks.Spawn([this, result, notifications = std::move(notifications)]() -> Task<> {
-    co_await YieldToLoop();
+  return kernel_.RunMountThread([this, notifications = std::move(notifications)]() -> Task<int> {
     int error_number = 0;
     for (const FuseNotification& notification : notifications) {
       co_await kernel_.scheduler.AllowPreemption();
       error_number = co_await HandleNotification(kernel_, notification.bytes);
     }
-    co_await kernel_.scheduler.AllowPreemption();
-    result.SetValue(error_number);
+    co_return error_number;
   });
-  return result.GetFuture();
 }
 
 void SimulatedFuseDevice::SendInit() {
@@ -111,7 +105,8 @@ Task<> SimulatedFuseDevice::ReclaimPeriodically() {
       return entry.second.use_count() == 1 && kernel_.random.GenerateBool();
     });
     const auto inode = kernel_.random.PickElement(kernel_.inodes).second->shared_from_this();
-    ReclaimPages(*inode);
+    if (!inode->pages.empty())
+      EvictUnusedPage(*inode, kernel_.random.PickElement(inode->pages).first);
     co_await StartWriteback(*inode);
   }
 }

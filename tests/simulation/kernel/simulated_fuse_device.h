@@ -1,13 +1,11 @@
 #pragma once
 
 #include "fuse/fuse_device.h"
-#include "simulation/environment/simulator.h"
-#include "simulation/kernel/kernel.h"
+#include "simulation/kernel/simulated_node_access.h"
 
 namespace hivefs::kernel_model {
 
-// One kernel, and the mount's connection to it. The kernel runs on the driver's loop, so it keeps
-// serving its caches while the mount's process is paused.
+// One kernel, and the mount's connection to it.
 class SimulatedFuseDevice final : public FuseDevice {
  public:
   // Sends INIT.
@@ -15,6 +13,7 @@ class SimulatedFuseDevice final : public FuseDevice {
 
   Kernel& kernel() { return kernel_; }
 
+  NodeAccess& GetNodeAccess() override { return node_access_; }
   CallerProbe GetCallerProbe() override;
   ssize_t ReadMessage(std::span<const iovec> segments) override;
   Future<> WaitUntilReadable() override { return kernel_.connection.WaitForMessage(); }
@@ -26,8 +25,8 @@ class SimulatedFuseDevice final : public FuseDevice {
   // Memory pressure, and the periodic writeback.
   Task<> ReclaimPeriodically();
 
-  SimulatedLoop& kernel_loop_;
   Kernel kernel_;
+  SimulatedNodeAccess node_access_{kernel_};
 };
 
 }  // namespace hivefs::kernel_model

@@ -4,8 +4,6 @@
 
 #include <cerrno>
 
-#include "simulation/kernel/page_cache.h"
-
 namespace hivefs::kernel_model {
 
 UserProcess::UserProcess(Kernel& kernel, UserProcessOptions options)
@@ -90,8 +88,7 @@ Task<Status> UserProcess::CloseDescriptor(File* file) {
 }
 
 Task<Status> UserProcess::RemoveMapping(File* file) {
-  co_await StartWriteback(file->inode);
-  if (process_.kernel.IsAtLeast({6, 16})) co_await WaitForWriteback(file->inode);
+  co_await UnmapFile(*file);
   std::erase(mappings_, file->shared_from_this());
   co_return Status();
 }

@@ -1,0 +1,85 @@
+#include "simulation/kernel/simulated_node_access.h"
+
+#include <fcntl.h>
+
+#include "simulation/kernel/file_calls.h"
+#include "simulation/kernel/name_calls.h"
+#include "simulation/kernel/page_cache.h"
+#include "simulation/kernel/path_walk.h"
+
+namespace hivefs::kernel_model {
+namespace {
+
+std::string GetNodePath(KernelNodeId node, uint32_t mark_count = 0) {
+  return fmt::format("/{}/{}", NodeAccess::GetDirectoryName(),
+                     NodeAccess::FormatNodeName(node, mark_count));
+}
+
+}  // namespace
+
+template <typename Calls>
+auto SimulatedNodeAccess::RunThread(Calls calls) {
+  return kernel_.RunMountThread(
+      [calls, process = Process{{.id = next_thread_id_++}, kernel_}] { return calls(process); });
+}
+
+Future<std::optional<Attributes>> SimulatedNodeAccess::GetAttributes(KernelNodeId node,
+                                                                     uint32_t mark_count) {
+  return RunThread([=](const Process& process) -> Task<std::optional<Attributes>> {
+    const DentryResult dentry =
+        co_await RetryStaleWalk(process, [=](PathWalk walk) -> Task<DentryResult> {
+          co_return co_await walk.ResolvePath(GetNodePath(node, mark_count));
+        });
+    if (!dentry.ok()) co_return std::nullopt;
+    const fuse_attr& cached = (*dentry)->inode->attributes;
+    Attributes attributes{.mode = cached.mode, .uid = cached.uid, .gid = cached.gid};
+    attributes.size = cached.size;
+    co_return attributes;
+  });
+}
+
+Future<> SimulatedNodeAccess::LockNode(KernelNodeId node) {
+  return RunThread([=](const Process& process) -> Task<Unit> {
+    std::ignore = co_await RetryStaleWalk(process, [&](PathWalk walk) -> Task<Connection::Reply> {
+      const auto dentry = HIVEFS_CO_TRY(co_await walk.ResolvePath(GetNodePath(node)));
+      const Semaphore::Permit lock = co_await dentry->inode->lock.Acquire(kExclusiveLock);
+      co_return co_await CallMount(process, FUSE_REMOVEXATTR, *dentry->inode,
+                                   std::string(kLockXattrName) + '\0');
+    });
+    co_return Unit{};
+  });
+}
+
+Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, FileRange page,
+                                                             bool awaits_lock) {
+  return RunThread([=](const Process& process) -> Task<PageState> {
+    const auto opened = co_await OpenPath(process, GetNodePath(node), O_RDONLY | O_NONBLOCK);
+    if (!opened.ok()) co_return PageState::kUnknown;
+    File& file = **opened;
+    const uint64_t index = page.begin / kPageSize;
+    const auto get_state = [&] {
+      const std::shared_ptr<Page> cached = FindPage(file.inode, index);
+      return cached && cached->is_up_to_date ? PageState::kUpToDate : PageState::kNotUpToDate;
+    };
+    if (awaits_lock && get_state() == PageState::kNotUpToDate) {
+      file.readahead_page_count = 1;
+      std::ignore = co_await ReadFile(process, file, page.begin, 1);
+    }
+    co_await process.kernel.scheduler.AllowPreemption();
+    co_await kernel_model::StartWriteback(file.inode, index, index);
+    EvictUnusedPage(file.inode, index);
+    co_await process.kernel.scheduler.AllowPreemption();
+    const PageState state = get_state();
+    std::ignore = co_await FlushFile(process, file);
+    co_return state;
+  });
+}
+
+// The workloads do not use RWF_APPEND, but /proc shows that only for a visible thread.
+Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
+  return kernel_.RunMountThread([thread_id]() -> Task<AppendFlag> {
+    co_return thread_id != 0 ? AppendFlag::kNone : AppendFlag::kMayAppend;
+  });
+}
+
+}  // namespace hivefs::kernel_model

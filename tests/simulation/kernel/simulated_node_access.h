@@ -1,0 +1,30 @@
+#pragma once
+
+#include "fuse/coherence/node_access.h"
+#include "simulation/kernel/kernel.h"
+
+namespace hivefs::kernel_model {
+
+// Makes the system calls of LinuxNodeAccess through the model, each on a thread of its own.
+class SimulatedNodeAccess final : public NodeAccess {
+ public:
+  explicit SimulatedNodeAccess(Kernel& kernel) : kernel_(kernel) {}
+
+  bool IsOwnThread(pid_t thread_id) const override { return thread_id >= kFirstThreadId; }
+  Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
+  Future<> LockNode(KernelNodeId node) override;
+  Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
+  Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
+
+ private:
+  static constexpr pid_t kFirstThreadId = 20'000'000;
+
+  // Returns the result of the coroutine `calls(process)`.
+  template <typename Calls>
+  auto RunThread(Calls calls);
+
+  Kernel& kernel_;
+  pid_t next_thread_id_ = kFirstThreadId;
+};
+
+}  // namespace hivefs::kernel_model
