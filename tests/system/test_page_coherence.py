@@ -36,18 +36,27 @@ def overwrite_file(path, content):
         assert os.write(descriptor, content) == len(content)
 
 
-def test_host_reads_its_own_write_after_readers_refilled_the_pages(mounts):
-    path, remote_path = (mount / "file" for mount in mounts)
-    overwrite_file(path, b"x" * MIB)
-    script = "import sys\nwhile True: open(sys.argv[1], 'rb', buffering=0).read(1 << 20)"
+def test_host_reads_its_own_write_after_readers_refilled_the_pages(start_cluster):
+    """To map a direct descriptor, the kernel drops all pages, also those of a write in progress."""
+    cluster = start_cluster(fault_injection=True)
+    path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
+    path.write_bytes(b"x" * MIB)
     with contextlib.ExitStack() as stack:
-        for _ in range(3):
-            reader = stack.enter_context(subprocess.Popen([sys.executable, "-c", script, path]))
-            stack.callback(reader.kill)
-        for index in range(600):
-            overwrite_file(remote_path, bytes([1 + index % 100]) * MIB)
-            overwrite_file(path, bytes([101 + index % 100]) * MIB)
-            assert path.read_bytes().count(101 + index % 100) == MIB
+        with open(remote_path, "r+b"):
+            direct = stack.enter_context(open_descriptor(path, os.O_RDWR))
+        cached = stack.enter_context(open_descriptor(path, os.O_RDWR))
+        mapping = stack.enter_context(mmap.mmap(cached, MIB))
+        pool = stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+        cluster.partition("host-0", rate="8MiB")  # The host delays each write.
+        for seed in range(24):
+            content = generate_bytes(MIB, seed)
+            write = pool.submit(os.pwrite, cached, content, 0)
+            time.sleep(0.005)
+            mmap.mmap(direct, MIB, mmap.MAP_PRIVATE).close()
+            mapping.find(b"refill")
+            assert write.result() == MIB
+            is_equal = mapping[:] == os.pread(cached, MIB, 0) == content
+            assert is_equal
 
 
 def test_descriptor_and_mapping_follow_a_remote_overwrite(mounts):
@@ -176,6 +185,18 @@ def test_reads_see_no_zeros_while_a_thread_truncates_through_their_descriptor(mo
             for _ in range(1500):
                 os.pwrite(descriptor, b"x" * 8192, 0)
                 os.ftruncate(descriptor, 100)
+
+
+def test_seek_to_the_end_follows_a_truncation_by_another_process(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    run_command("truncate", "-s", "5000", path)
+    with open_descriptor(path, os.O_WRONLY | os.O_TRUNC) as descriptor:
+        assert os.lseek(descriptor, 0, os.SEEK_END) == 0
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        run_command("truncate", "-s", "5000", path)
+        time.sleep(1)
+        os.truncate(remote_path, 10)
+        assert os.lseek(descriptor, 0, os.SEEK_END) == 10
 
 
 def test_appenders_with_held_descriptors_take_turns(start_cluster):

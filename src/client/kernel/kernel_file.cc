@@ -35,7 +35,7 @@ std::optional<uint64_t> KernelFile::GetKnownSize() const {
 }
 
 bool KernelFile::MayBeTruncatedByOpen() const {
-  return HasHandle([](const Handle& handle) { return handle.truncation_epoch.has_value(); });
+  return HasHandle([](const Handle& handle) { return handle.truncation_token.has_value(); });
 }
 
 bool KernelFile::MayBeTruncatingPages() const {
@@ -45,7 +45,7 @@ bool KernelFile::MayBeTruncatingPages() const {
 // The kernel itself drops all pages for an open with O_TRUNC, and to map a direct handle.
 bool KernelFile::MayLackCachedWrite() const {
   return pages_.WasRead() && (pages_.WasDropped() || HasHandle([](const Handle& handle) {
-                                return handle.truncation_epoch ||
+                                return handle.truncation_token ||
                                        (handle.is_direct && handle.is_readable);
                               }));
 }
@@ -53,20 +53,20 @@ bool KernelFile::MayLackCachedWrite() const {
 void KernelFile::SetHandle(uint64_t id, Handle handle) {
   if (handle.WritesPages() && !HasHandle(&Handle::WritesPages)) pages_.ResetWriteRace();
   handles_[id] = handle;
-  if (handle.is_writable && !handle.truncation_epoch) RecordPossibleAppendOffsets();
+  if (handle.is_writable && !handle.truncation_token) RecordPossibleAppendOffsets();
 }
 
 void KernelFile::RecordTruncatingOpen(uint64_t id) {
   RecordPossibleAppendOffsets();
-  CancelLowering();
-  handles_.at(id).truncation_epoch = kernel_size_.RecordTruncatingOpen();
+  RestartLowering();
+  handles_.at(id).truncation_token = kernel_size_.RecordTruncatingOpen();
 }
 
 void KernelFile::ConfirmOpen(uint64_t id) {
   const auto found = handles_.find(id);
   if (found == handles_.end()) return;
-  if (const auto epoch = std::exchange(found->second.truncation_epoch, std::nullopt)) {
-    kernel_size_.ConfirmTruncatingOpen(*epoch);
+  if (const auto token = std::exchange(found->second.truncation_token, std::nullopt)) {
+    kernel_size_.ConfirmTruncatingOpen(*token);
   }
 }
 
@@ -115,7 +115,7 @@ void KernelFile::RecordWriteReply(uint64_t end, bool is_direct) {
 
 void KernelFile::RecordAssignment(uint64_t size) {
   HIVEFS_CHECK(!is_storing_, "a store could undo the assignment of size {}", size);
-  CancelLowering();
+  RestartLowering();
   kernel_size_.RecordAssignment(size);
   outdated_sizes_.clear();
   if (size != size_) AddOutdatedSizes({size, size + 1});

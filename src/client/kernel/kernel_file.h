@@ -31,7 +31,7 @@ class KernelFile {
     bool is_writable = false;
     bool is_direct = false;
     bool is_executable = false;
-    std::optional<uint32_t> truncation_epoch;  // Set until the kernel has applied its O_TRUNC.
+    std::optional<uint32_t> truncation_token;  // Set until the kernel has applied its O_TRUNC.
 
     bool WritesPages() const { return is_writable && !is_direct; }
   };
@@ -44,6 +44,7 @@ class KernelFile {
       kProbeSize,     // Reads the kernel's size.
       kLowerSize,     // The same, after a lookup whose reply has GetLoweredSize.
       kLockInode,     // Causes RecordLockAcquired, and then keeps the lock while HoldsLock.
+      kBackOff,       // Sleeps, for longer with a higher `attempt_count`.
     };
 
     Kind kind;
@@ -163,6 +164,7 @@ class KernelFile {
   Action StartProbe(Action::Kind kind);
   void CompleteProbe(const Action& action, std::optional<uint64_t> observed_size);
   void CancelLowering();
+  void RestartLowering();
   void RefuseUpdate();
   void RecordPossibleAppendOffsets();
   bool MayBeTooLong() const;
@@ -190,6 +192,7 @@ class KernelFile {
   uint32_t failure_count_ = 0;  // Of the attempts that have observed too high a size.
   uint64_t probe_count_ = 0;
   bool is_probing_ = false;
+  bool has_backed_off_ = false;
   bool is_storing_ = false;
   bool has_unconfirmed_direct_write_ = false;
 

@@ -52,6 +52,11 @@ std::optional<KernelFile::Action> KernelFile::TakeLoweringAction() {
     RefuseUpdate();
     return std::nullopt;
   }
+  if (attempt_count_ >= 2 && !std::exchange(has_backed_off_, true)) {
+    is_probing_ = true;
+    return Action{
+        .kind = Kind::kBackOff, .ticket = ++probe_count_, .attempt_count = attempt_count_};
+  }
   if (lowering_) {
     if (!lowering_->is_last_page_dropped) return std::nullopt;
     ++lowering_lookup_count_;
@@ -67,6 +72,7 @@ std::optional<KernelFile::Action> KernelFile::TakeLoweringAction() {
 }
 
 KernelFile::Action KernelFile::StartProbe(Kind kind) {
+  has_backed_off_ = false;
   is_probing_ = true;
   return {.kind = kind,
           .ticket = ++probe_count_,
@@ -76,8 +82,7 @@ KernelFile::Action KernelFile::StartProbe(Kind kind) {
 }
 
 std::optional<KernelFile::Action> KernelFile::TakeRaisingAction() {
-  CancelLowering();
-  attempt_count_ = failure_count_ = 0;
+  RestartLowering();
   if (applied_ticket_ == dropped_ticket_ || kernel_size_.min() >= unpadded_size_ || is_storing_ ||
       lowering_lookup_count_ > 0 || !MayResize()) {
     return std::nullopt;
@@ -133,6 +138,9 @@ void KernelFile::CompleteAction(const Action& action, std::optional<uint64_t> ob
     case Kind::kProbeSize:
       CompleteProbe(action, observed_size);
       break;
+    case Kind::kBackOff:
+      AllowNextProbe(action);
+      break;
     case Kind::kLockInode:
       lock_ = lock_ == LockState::kReleasing ? LockState::kFree : LockState::kFailed;
       break;
@@ -172,6 +180,12 @@ void KernelFile::CancelLowering() {
   lowering_.reset();
 }
 
+void KernelFile::RestartLowering() {
+  CancelLowering();
+  attempt_count_ = failure_count_ = 0;
+  is_probing_ = false;
+}
+
 bool KernelFile::RecordLockAcquired() {
   if (lock_ != LockState::kRequested && lock_ != LockState::kTimedOut) return false;
   lock_ = LockState::kHeld;
@@ -204,7 +218,7 @@ bool KernelFile::MayBeTooLong() const {
 bool KernelFile::NeedsLockToResize() const {
   if (locked_request_count_ > 0 || kernel_size_.GetAwaitedSize() == size_) return false;
   return kernel_size_.MayRevertFrom(size_) || HasHandle(&Handle::WritesPages) ||
-         (failure_count_ > 1 && HasHandle(&Handle::is_writable));
+         (attempt_count_ > 2 && HasHandle(&Handle::is_writable));
 }
 
 bool KernelFile::MayResize() const {

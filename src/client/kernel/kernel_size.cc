@@ -35,12 +35,14 @@ void KernelSize::RecordObservation(uint64_t size) {
 }
 
 void KernelSize::RecordWriteReply(uint64_t end) {
+  ++reply_count_;
   if (end > min_) Include(end);
   unconfirmed_write_end_ = std::max(unconfirmed_write_end_, end);
 }
 
 void KernelSize::RecordAssignment(uint64_t size) {
   Include(size);
+  ++reply_count_;
   assigned_size_ = size;
   is_assignment_unconfirmed_ = true;
   awaited_reply_ = AwaitedReply::kAssignment;
@@ -55,12 +57,16 @@ void KernelSize::ConfirmAssignment() {
 
 uint32_t KernelSize::RecordTruncatingOpen() {
   Include(0);
-  if (!MayRevertFrom(0)) awaited_reply_ = AwaitedReply::kTruncatingOpen;
-  return epoch_;
+  awaited_reply_ = AwaitedReply::kTruncatingOpen;
+  return reply_count_;
 }
 
-void KernelSize::ConfirmTruncatingOpen(uint32_t epoch) {
-  if (epoch == epoch_ && awaited_reply_ == AwaitedReply::kTruncatingOpen) RecordObservation(0);
+void KernelSize::ConfirmTruncatingOpen(uint32_t reply_count) {
+  if (reply_count == reply_count_) {
+    ConfirmWrites();
+    ConfirmAssignment();
+    if (awaited_reply_ == AwaitedReply::kTruncatingOpen) RecordObservation(0);
+  }
   Include(0);
 }
 

@@ -16,7 +16,10 @@ class KernelSize {
   // Changes whenever the size may change. An observation is valid only within one epoch.
   uint32_t epoch() const { return epoch_; }
   bool Equals(uint64_t size) const { return min_ == size && max_ == size; }
-  bool HasUnconfirmedWrite() const { return unconfirmed_write_end_ > 0; }
+  bool HasUnconfirmedAssignment() const { return is_assignment_unconfirmed_; }
+  bool HasUnconfirmedReply() const {
+    return unconfirmed_write_end_ > 0 || is_assignment_unconfirmed_;
+  }
   // True if an unconfirmed reply could undo a change to `size`.
   bool MayRevertFrom(uint64_t size) const;
   // The size that the last reply assigns, if nothing else can have changed the size since.
@@ -36,10 +39,10 @@ class KernelSize {
   void ConfirmWrites() { unconfirmed_write_end_ = 0; }
   void ConfirmAssignment();
 
-  // An open with O_TRUNC assigns 0 without the inode lock. Returns the `epoch` for its
-  // confirmation.
+  // An open with O_TRUNC assigns 0 at once, and again under the inode lock, and so after all
+  // earlier replies. Returns the `reply_count` for its confirmation.
   uint32_t RecordTruncatingOpen();
-  void ConfirmTruncatingOpen(uint32_t epoch);
+  void ConfirmTruncatingOpen(uint32_t reply_count);
 
  private:
   enum class AwaitedReply : uint8_t { kNone, kAssignment, kTruncatingOpen };
@@ -49,6 +52,7 @@ class KernelSize {
   uint64_t unconfirmed_write_end_ = 0;
   uint64_t assigned_size_ = 0;
   uint32_t epoch_ = 0;
+  uint32_t reply_count_ = 0;  // Of writes and assignments.
   bool is_assignment_unconfirmed_ = false;
   AwaitedReply awaited_reply_ = AwaitedReply::kNone;
 };

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRefreshInterval = 3s;
 // A truncation blocks the writeback of a dirty page, and so its drop, until the reply.
 constexpr Duration kDirtyPageTimeout = 250ms;
+constexpr Duration kWritebackTimeout = 5s;
+constexpr Duration kConfirmationDelay = 5ms;
 constexpr Duration kWriteCallTimeout = 1s;
 constexpr int kMaxPermissionReloadCount = 4;
 
@@ -68,8 +70,9 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
 Task<bool> FileCoherence::FinishWrites(InodeId inode) {
   const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
   if (!node) co_return true;
-  if (node->file.HasHandle(&Handle::WritesPages)) co_await updater_.DropPages(node, kWholeFile);
-  if (!node->file.kernel_size().HasUnconfirmedWrite() && !node->file.HasLockedRequest() &&
+  // The holder of the inode lock may be waiting for the end of this release.
+  if (!co_await AwaitFor(kWritebackTimeout, updater_.WriteBackPages(node))) co_return false;
+  if (!node->file.kernel_size().HasUnconfirmedReply() && !node->file.HasLockedRequest() &&
       node->cached_write_count == 0) {
     co_return true;
   }
@@ -179,7 +182,24 @@ Task<> FileCoherence::AssignSize(Call call, AttributeReply& reply, bool is_trunc
   node->unconfirmed_thread = call.thread_id;
   if (!file.handles().empty()) co_await PrepareTruncationReply(node, size);
   updater_.RunActions(node);
+  ScheduleConfirmation(node);
   if (size != file.size() || IsRetired(*node)) reply.valid_until = {};
+}
+
+// An update needs the inode lock to confirm a reply. It cannot get that for the GETATTR of
+// lseek(SEEK_END), so a file that stays open is confirmed in advance.
+void FileCoherence::ScheduleConfirmation(const FileNodePointer& node) {
+  const auto needs_confirmation = [node] {
+    return !node->file.handles().empty() && node->file.kernel_size().HasUnconfirmedAssignment();
+  };
+  if (!needs_confirmation() || std::exchange(node->is_confirming, true)) return;
+  tasks_.Spawn([this, node, needs_confirmation]() -> Task<> {
+    co_await SleepFor(kConfirmationDelay);
+    node->is_confirming = false;
+    if (!needs_confirmation()) co_return;
+    const InodeLockDemand demand(updater_, node);
+    co_await updater_.WaitForLock(node);
+  });
 }
 
 void FileCoherence::RecordTruncation(FileNode& node, uint64_t size) {

@@ -70,6 +70,7 @@ class FileCoherence final : public KernelFileCache {
   static constexpr Duration kRefusedSizeTimeout = 5s;
 
   bool IsRetired(const FileNode& node) const { return table_.IsRetired(node.id); }
+  void ScheduleConfirmation(const FileNodePointer& node);
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
   Task<Result<bool>> IsAppend(WriteCall& write);

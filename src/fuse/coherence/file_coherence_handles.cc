@@ -47,8 +47,9 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
                   .is_writable = (flags & O_ACCMODE) != O_RDONLY,
                   .is_direct = reply.direct_io,
                   .is_executable = is_executable,
-                  .truncation_epoch = file.handles().at(reply.handle.value).truncation_epoch});
+                  .truncation_token = file.handles().at(reply.handle.value).truncation_token});
   updater_.RunActions(node);
+  ScheduleConfirmation(node);
   co_return Status();
 }
 
@@ -106,9 +107,7 @@ Task<Status> FileCoherence::SetLock(Call call, Caller caller, FileLock lock, boo
   // holder's changes.
   if (lock.type != LockType::kExclusive && node->has_exclusive_lock) {
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
-    if (!is_owned && file.HasHandle(&KernelFile::Handle::WritesPages)) {
-      co_await updater_.DropPages(node, kWholeFile);
-    }
+    if (!is_owned) co_await updater_.WriteBackPages(node);
   }
   HIVEFS_CO_TRY(co_await filesystem_.SetLock(std::move(caller), call.handle, lock, wait));
   node->has_exclusive_lock |= lock.type == LockType::kExclusive;

@@ -55,7 +55,9 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   std::optional<LockedRequest> locked_request;
   if (write.path == kDirectHandle) locked_request.emplace(file);
   if (write.path == kCached) ++node->cached_write_count;
+  if (write.path == kWriteback) ++node->writeback_count;
   const absl::Cleanup end_write = [&] {
+    if (write.path == kWriteback && --node->writeback_count == 0) node->changed.NotifyAll();
     if (write.path != kCached) return;
     --node->cached_write_count;
     node->cached_write_time = GetTime();

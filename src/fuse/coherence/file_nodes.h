@@ -17,12 +17,14 @@ struct FileNode {
 
   pid_t unconfirmed_thread = 0;     // The caller of the last request that held the inode lock.
   uint32_t cached_write_count = 0;  // Unanswered.
+  uint32_t writeback_count = 0;     // Unanswered.
   TimePoint cached_write_time;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.
   uint64_t raced_write_count = 0;
   TimePoint forced_drop_time;  // When a padded page may have been dropped under a read call.
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.
+  bool is_confirming = false;
   bool is_refreshing = false;
 
   // `thread_id` has sent a request that is part of no write call or truncation.

@@ -83,6 +83,9 @@ Task<> FileUpdater::RunAction(FileNodePointer node, Action action) {
     case Action::Kind::kLowerSize:
       observed_size = co_await ProbeSize(node, action);
       break;
+    case Action::Kind::kBackOff:
+      co_await SleepBeforeAttempt(action.attempt_count);
+      break;
     case Action::Kind::kLockInode:
       co_await LockInode(node);
       break;
@@ -156,6 +159,14 @@ Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
   co_await finished.GetFuture();
 }
 
+// Linux 6.1 writes back a copy of a page, so a drop does not wait for a writeback that has started.
+Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
+  if (!node->file.HasHandle(&KernelFile::Handle::WritesPages)) co_return;
+  co_await DropPages(node, kWholeFile);
+  if (!is_stopped_) co_await device_.GetNodeAccess().SyncNode(node->id);
+  while (node->writeback_count > 0) co_await node->changed.Wait();
+}
+
 // A read call takes its pages first, and the size afterwards. One that has a padded page at its
 // drop would return the padding once the size has grown. An eviction proves that there is none.
 Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
@@ -202,7 +213,6 @@ Task<bool> FileUpdater::HasSize(FileNodePointer node, uint64_t min_size) {
 }
 
 Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Action action) {
-  co_await SleepBeforeAttempt(action.attempt_count);
   const auto probe = GetKernelAttributes(*node, action.lookup_count);
   auto result = co_await AwaitFor(kBlockedCallDelay, probe);
   if (!result) {

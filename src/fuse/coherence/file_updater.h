@@ -34,6 +34,8 @@ class FileUpdater {
   Task<> DropPages(FileNodePointer node, FileRange range);
   // The same for the request of a cached write, which may have locked the last page.
   Task<> DropWrittenPages(FileNodePointer node, FileRange range);
+  // Waits until the host has answered the writeback of each earlier store to a mapping.
+  Task<> WriteBackPages(FileNodePointer node);
 
  private:
   using Action = KernelFile::Action;

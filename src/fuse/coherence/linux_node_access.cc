@@ -99,6 +99,13 @@ Future<> LinuxNodeAccess::LockNode(KernelNodeId node) {
   });
 }
 
+Future<> LinuxNodeAccess::SyncNode(KernelNodeId node) {
+  return threads_.Submit([this, node] {
+    fsync(OpenNode(node).get());  // Its FSYNC request, which follows the wait, fails.
+    return Unit{};
+  });
+}
+
 Future<NodeAccess::PageState> LinuxNodeAccess::EvictPage(KernelNodeId node, FileRange page,
                                                          bool awaits_lock) {
   return threads_.Submit([this, node, awaits_lock, offset = static_cast<off_t>(page.begin)] {

@@ -19,6 +19,7 @@ class LinuxNodeAccess final : public NodeAccess {
   bool IsOwnThread(pid_t thread_id) const override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
   Future<> LockNode(KernelNodeId node) override;
+  Future<> SyncNode(KernelNodeId node) override;
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   bool StartReadahead(KernelNodeId node, pid_t reader, FileRange range,

@@ -48,6 +48,8 @@ class NodeAccess {
   }
   // Makes the kernel send a request while it holds the inode lock.
   virtual Future<> LockNode(KernelNodeId /*node*/) { return MakeReadyFuture(Unit{}); }
+  // Calls fsync, which takes the inode lock and waits for the replies to all writebacks.
+  virtual Future<> SyncNode(KernelNodeId /*node*/) { return MakeReadyFuture(Unit{}); }
   // Removes `page` unless it is locked, mapped, dirty or used by a call. Returns its state then.
   // With `awaits_lock`, it first waits for a READ reply that is about to fill the page.
   virtual Future<PageState> EvictPage(KernelNodeId /*node*/, FileRange /*page*/,
