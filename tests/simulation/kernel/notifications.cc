@@ -46,8 +46,7 @@ Task<int> InvalidateEntry(Inode& directory, std::string name, uint32_t flags) {
   const std::shared_ptr<Dentry> dentry = parent ? FindDentry(kernel, {parent, name}) : nullptr;
   if (!dentry) co_return ENOENT;
   directory.invalid_attributes = kAllAttributes;
-  if ((flags & FUSE_EXPIRE_ONLY) == 0 || !kernel.IsAtLeast({6, 1}))
-    InvalidateDentry(kernel, dentry);
+  if ((flags & FUSE_EXPIRE_ONLY) == 0) InvalidateDentry(kernel, dentry);
   dentry->expiry = {};
   co_return 0;
 }

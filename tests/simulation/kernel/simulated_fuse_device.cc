@@ -11,9 +11,10 @@ namespace {
 constexpr uint32_t kRequiredCapabilities = FUSE_ASYNC_READ | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS |
                                            FUSE_ATOMIC_O_TRUNC | FUSE_BIG_WRITES | FUSE_POSIX_ACL |
                                            FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
-constexpr uint32_t kOptionalCapabilities =
-    FUSE_DONT_MASK | FUSE_AUTO_INVAL_DATA | FUSE_EXPLICIT_INVAL_DATA | FUSE_DO_READDIRPLUS |
-    FUSE_READDIRPLUS_AUTO | FUSE_ASYNC_DIO | FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS;
+constexpr uint32_t kOptionalCapabilities = FUSE_DONT_MASK | FUSE_AUTO_INVAL_DATA |
+                                           FUSE_EXPLICIT_INVAL_DATA | FUSE_DO_READDIRPLUS |
+                                           FUSE_READDIRPLUS_AUTO | FUSE_ASYNC_DIO | FUSE_MAX_PAGES |
+                                           FUSE_CACHE_SYMLINKS | FUSE_SETXATTR_EXT | FUSE_INIT_EXT;
 // These are offered too, so that the model fails if the mount starts to use one.
 constexpr uint32_t kUnmodelledCapabilities = FUSE_WRITEBACK_CACHE;
 
@@ -79,16 +80,13 @@ Future<int> SimulatedFuseDevice::SendNotifications(std::vector<FuseNotification>
 }
 
 void SimulatedFuseDevice::SendInit() {
-  fuse_init_in arguments{
+  // Rocky's 5.14 has a backport of FUSE_HAS_EXPIRE_ONLY.
+  const fuse_init_in arguments{
       .major = FUSE_KERNEL_VERSION,
-      .minor = 34,
+      .minor = 38,
       .max_readahead = 128 * kKiB,
-      .flags = kRequiredCapabilities | kOptionalCapabilities | kUnmodelledCapabilities};
-  if (kernel_.IsAtLeast({6, 1})) {
-    arguments.minor = 38;
-    arguments.flags |= FUSE_INIT_EXT;
-    arguments.flags2 = FUSE_HAS_EXPIRE_ONLY >> 32;
-  }
+      .flags = kRequiredCapabilities | kOptionalCapabilities | kUnmodelledCapabilities,
+      .flags2 = FUSE_HAS_EXPIRE_ONLY >> 32};
   kernel_.connection.SendBackgroundRequest(
       {}, {FUSE_INIT, 0, EncodeStruct(arguments)}, [this](const Connection::Reply& reply) {
         const uint32_t flags = kernel_.capabilities = DecodeStruct<fuse_init_out>(*reply).flags;
