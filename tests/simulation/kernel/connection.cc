@@ -20,6 +20,11 @@ std::string DescribeWords(std::string_view bytes) {
 
 }  // namespace
 
+bool IsErrorOfRequest(const Status& status, fuse_opcode opcode) {
+  return status.message().find(fmt::format("opcode {}:", static_cast<int>(opcode))) !=
+         std::string::npos;
+}
+
 Task<Connection::Reply> Connection::SendRequest(const Thread& thread, Message message) {
   co_await scheduler_.AllowPreemption();
   const auto reply = std::make_shared<std::optional<Reply>>();

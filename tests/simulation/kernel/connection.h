@@ -29,6 +29,9 @@ struct Message {
   std::string arguments;
 };
 
+// True if `status` is the mount's reply to a request with `opcode`.
+bool IsErrorOfRequest(const Status& status, fuse_opcode opcode);
+
 // The kernel's queues of FUSE requests.
 class Connection {
  public:

@@ -189,7 +189,7 @@ Task<Status> SyncFile(const Process& process, File& file) {
 
 Task<Status> FlushFile(const Process& process, File& file) {
   Inode& inode = file.inode;
-  if ((file.fuse_flags & FOPEN_NOFLUSH) != 0 && inode.kernel.IsAtLeast({5, 16})) co_return Status();
+  if ((file.fuse_flags & FOPEN_NOFLUSH) != 0) co_return Status();
   co_await StartWriteback(inode);
   {
     Semaphore::Permit lock;

@@ -42,10 +42,11 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
                                    std::function<Task<Status>(Job)> program, uint32_t user_id) {
   const MountedKernel& mount = scenario_->mounts[host_index];
   if (mount.kernel() == nullptr) co_return;
+  const bool has_visible_id = !random_.GenerateBool(invisible_id_probability_);
   const Status status = co_await UserProcess::Start(
       *mount.kernel(),
       {.credentials = {user_id, ++last_group_id_},
-       .has_visible_id = !random_.GenerateBool(invisible_id_probability_),
+       .has_visible_id = has_visible_id,
        .kill_probability = kill_probability_,
        .signal_probability = signal_probability_,
        .on_return = std::bind_front(&ProcessWorkload::CheckLatency, this)},
@@ -54,6 +55,10 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
     context_.CountEvent("fault.killed_caller");
   } else if (status.ToErrno() == EINTR && signal_probability_ > 0) {
     context_.CountEvent("error.interrupted");
+  } else if (status.ToErrno() == EINTR && !has_visible_id && IsErrorOfRequest(status, FUSE_WRITE)) {
+    // The mount cannot tell this caller's pwrite at an old size from RWF_APPEND
+    // (docs/semantics.md).
+    context_.CountEvent("error.possible_append");
   } else {
     context_.CheckError(status, name);
   }
