@@ -7,7 +7,7 @@
 #include "async/semaphore.h"
 #include "async/task.h"
 #include "base/buffer.h"
-#include "client/filesystem_types.h"
+#include "client/inodes/filesystem_types.h"
 #include "client/kernel/kernel_file_cache.h"
 #include "client/kernel/kernel_name_cache.h"
 #include "io/environment.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/host_context.h"
+#include "client/inodes/host_context.h"
 
 namespace hivefs {
 

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "async/notifier.h"
-#include "client/filesystem_types.h"
+#include "client/inodes/filesystem_types.h"
 
 namespace hivefs {
 

@@ -3,7 +3,7 @@
 #include <cerrno>
 
 #include "async/wait.h"
-#include "client/filesystem_types.h"
+#include "client/inodes/filesystem_types.h"
 #include "protocol/metadata.h"
 
 namespace hivefs {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "client/host_context.h"
+#include "client/inodes/host_context.h"
 
 namespace hivefs {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/filesystem_types.h"
+#include "client/inodes/filesystem_types.h"
 #include "fuse/coherence/file_nodes.h"
 
 namespace hivefs {

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "client/filesystem_types.h"
+#include "client/inodes/filesystem_types.h"
 #include "fuse/coherence/node_access.h"
 
 namespace hivefs {

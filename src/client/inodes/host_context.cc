@@ -1,4 +1,4 @@
-#include "client/host_context.h"
+#include "client/inodes/host_context.h"
 
 #include <cerrno>
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "client/content/content_store.h"
-#include "client/filesystem_types.h"
+#include "client/inodes/filesystem_types.h"
 #include "client/inodes/inode_cache.h"
 #include "client/inodes/inode_locks.h"
 #include "client/inodes/lease_cache.h"
