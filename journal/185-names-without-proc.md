@@ -45,6 +45,13 @@ A `GETATTR` no longer learns from `/proc` that it is only a permission check, so
 directory asks the hive. The publishing row still rose from 210–689 files in 1.5 s to 481–647; the one run of
 0.1.0 without a stall was the fastest.
 
+## Faults that the kernel model found
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A file's old mode was checked, if the mount could not reach its own nodes | Raising the size discarded the `GETATTR` in progress | That request gets `ESTALE` |
+| A directory's old mode was checked | The reply to an older `GETATTR` discarded a newer one | `ESTALE`, unless the directory is open, since `opendir` calls `fstat`. The rest is a known gap. |
+
 ## Uncontended speed, and early lease renewal
 
 Three alternating runs, in ms, at a load of about 20. The noise exceeds every difference, so the early renewal

@@ -35,10 +35,13 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   NameCoherence& names = request.context().names;
   FileCoherence& files = request.context().files;
   const KernelNodeId node = request.node();
+  const std::optional<uint64_t> initial_size = files.GetKnownSize(node);
   request.context().create_retries.RecordPermissionCheck(request.thread_id(), request.inode());
   HIVEFS_CO_TRY(co_await names.RemoveOutdatedNames(request.GetHeader()));
   AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+  HIVEFS_CO_TRY(
+      names.CheckDirectoryMode(request.GetHeader(), request.arrival_time(), reply.attributes));
   // A write or a change of the size makes the kernel discard the reply, and check its old mode. The
   // GETATTR of a permission check names no handle.
   bool has_old_permissions = S_ISREG(reply.attributes.mode) && !file.GetHandle() &&
@@ -51,7 +54,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
   if (has_waited) reply.valid_until = {};
   reply.is_discarded = !files.PrepareAttributeReply(node, reply.attributes, /*is_entry=*/false);
-  if (has_old_permissions && reply.is_discarded) {
+  if (has_old_permissions && (reply.is_discarded || initial_size != reply.attributes.size)) {
     co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");
   }
   co_return request.ReplyAttributes(reply);

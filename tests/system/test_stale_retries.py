@@ -13,6 +13,7 @@ pytestmark = pytest.mark.kernel
 
 
 @pytest.mark.parametrize("destination", ["old", "other"])
+@pytest.mark.kernel
 def test_rename_of_an_open_directory_that_another_host_has_moved(mounts, destination):
     local, remote = mounts
     descriptors = {}
@@ -36,6 +37,7 @@ def test_rename_of_an_open_directory_that_another_host_has_moved(mounts, destina
 
 
 @pytest.mark.parametrize("path_kind", ["absolute", "relative", "descriptor"])
+@pytest.mark.kernel
 def test_rename_between_two_open_directories_that_another_host_has_moved(
     mounts, path_kind, monkeypatch
 ):
@@ -60,6 +62,7 @@ def test_rename_between_two_open_directories_that_another_host_has_moved(
 
 
 @pytest.mark.parametrize("moves_again", [False, True])
+@pytest.mark.kernel
 def test_lookups_of_a_moved_directory_wait_for_a_slow_rename(start_cluster, moves_again):
     cluster = start_cluster(hosts=3)
     local, owner, remote = map(cluster.get_mount, range(3))
@@ -85,6 +88,7 @@ def test_lookups_of_a_moved_directory_wait_for_a_slow_rename(start_cluster, move
         assert rename.exception().errno == errno.EBUSY
 
 
+@pytest.mark.kernel
 def test_open_directory_that_another_host_has_removed_is_empty(cluster, mounts):
     local, remote = mounts
     (remote / "directory").mkdir()
@@ -101,6 +105,7 @@ def test_open_directory_that_another_host_has_removed_is_empty(cluster, mounts):
         os.close(descriptor)
 
 
+@pytest.mark.kernel
 def test_lookup_of_a_former_ancestor_of_an_open_directory(mounts):
     local, remote = mounts
     (local / "outer/middle/inner").mkdir(parents=True)

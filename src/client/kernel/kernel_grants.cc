@@ -114,22 +114,33 @@ bool KernelGrants::HasPermissions(KernelNodeId node, const Attributes& attribute
                                   TimePoint now) const {
   const auto found = permissions_.find(node);
   if (found == permissions_.end()) return true;
-  const auto& [mode_and_owners, reply] = found->second;
-  return mode_and_owners == GetModeAndOwners(attributes) &&
-         (!reply || reply->apply_deadline <= now);
+  const Permissions& sent = found->second;
+  return sent.mode_and_owners == GetModeAndOwners(attributes) &&
+         (!sent.reply || sent.reply->apply_deadline <= now);
+}
+
+TimePoint KernelGrants::GetOldPermissionTime(KernelNodeId node,
+                                             const Attributes& attributes) const {
+  const auto found = permissions_.find(node);
+  if (found == permissions_.end()) return {};
+  const Permissions& sent = found->second;
+  return sent.mode_and_owners == GetModeAndOwners(attributes) ? sent.old_send_time : sent.send_time;
 }
 
 void KernelGrants::RecordPermissions(pid_t thread, KernelNodeId node, const Attributes& attributes,
                                      bool is_discarded, TimePoint now) {
   const auto current = GetModeAndOwners(attributes);
   Permissions& sent = permissions_.try_emplace(node, Permissions{current}).first->second;
-  if (HasPermissions(node, attributes, now)) return;
   const bool is_new = sent.mode_and_owners != current;
+  if (is_new) sent.old_send_time = sent.send_time;
+  sent.send_time = now;
+  if (HasPermissions(node, attributes, now)) return;
   if (is_discarded) {
-    sent = {{attributes.mode & S_IFMT, UINT32_MAX}};  // No user has this id.
+    sent.mode_and_owners = {attributes.mode & S_IFMT, UINT32_MAX};  // No user has this id.
   } else if (is_new || thread != 0) {
     // The last recipient may send no further request. No reply to thread 0 is ever confirmed.
-    sent = {current, GetReply(thread, now)};
+    sent.mode_and_owners = current;
+    sent.reply = GetReply(thread, now);
   }
 }
 

@@ -78,6 +78,9 @@ class KernelGrants {
   // A permission check whose reply the kernel discards uses the kernel's old mode and owners. So
   // attributes must not be granted, and hence invalidated, unless HasPermissions.
   bool HasPermissions(KernelNodeId node, const Attributes& attributes, TimePoint now) const;
+  // Applying a reply discards those to the requests in progress. Returns when the last reply with
+  // other permissions than those of `attributes` was sent.
+  TimePoint GetOldPermissionTime(KernelNodeId node, const Attributes& attributes) const;
   // `attributes` are in the reply that `thread` is about to get.
   void RecordPermissions(pid_t thread, KernelNodeId node, const Attributes& attributes,
                          bool is_discarded, TimePoint now);
@@ -144,6 +147,8 @@ class KernelGrants {
   struct Permissions {
     std::array<uint32_t, 3> mode_and_owners{};
     std::shared_ptr<const SentReply> reply;  // If set, the kernel lacks them until it is applied.
+    TimePoint send_time;                     // Of the last reply with these permissions.
+    TimePoint old_send_time;                 // Of the last reply with earlier ones.
   };
 
   std::shared_ptr<const SentReply> GetReply(pid_t thread, TimePoint now);

@@ -35,6 +35,10 @@ class FileCoherence final : public KernelFileCache {
   // Precedes each reply with attributes. Returns false if it has made the kernel discard them;
   // the reply may then not be cached.
   bool PrepareAttributeReply(KernelNodeId id, Attributes& attributes, bool is_entry);
+  std::optional<uint64_t> GetKnownSize(KernelNodeId id) {
+    const FileNodePointer node = nodes_.Find(id);
+    return node ? node->file.GetKnownSize() : std::nullopt;
+  }
   // For GETATTR, after the host has read the attributes. Returns true if it had to wait.
   Task<Result<bool>> UpdateSize(Call call);
   // Precedes the reply to SETATTR or LINK, whose size the kernel applies unconditionally. It may

@@ -66,6 +66,10 @@ class NameCoherence final : public KernelNameCache {
   bool HasPermissions(KernelNodeId node, const Attributes& attributes) const {
     return grants_.HasPermissions(node, attributes, GetTime());
   }
+  // Fails with ESTALE if a directory's old mode was sent during the GETATTR `request`, whose reply
+  // the kernel would then discard. It cannot do so while the request may be an fstat.
+  Status CheckDirectoryMode(const Request& request, TimePoint arrival_time,
+                            const Attributes& attributes);
   void ConfirmPermissions(KernelNodeId node, const Attributes& attributes) {
     grants_.ConfirmPermissions(node, attributes);
   }

@@ -49,6 +49,16 @@ Task<Status> NameCoherence::RemoveOutdatedNames(Request request) {
   co_return Status();
 }
 
+Status NameCoherence::CheckDirectoryMode(const Request& request, TimePoint arrival_time,
+                                         const Attributes& attributes) {
+  if (!S_ISDIR(attributes.mode) || open_directories_.contains(request.node) ||
+      grants_.GetOldPermissionTime(request.node, attributes) <= arrival_time) {
+    return {};
+  }
+  RecordRefusal(request.thread);
+  return Status::FromErrno(ESTALE, "the kernel would discard the directory's new permissions");
+}
+
 Task<Result<NameCoherence::NameVersions>> NameCoherence::FindOutdatedNames(KernelNodeId directory,
                                                                            NameVersions names) {
   std::erase_if(names, [this, now = GetTime()](const KernelGrants::NameVersion& name) {

@@ -144,6 +144,14 @@ TEST_F(KernelGrantsTest, NamesAreBriefWhileTheirDirectoryChanges) {
   EXPECT_EQ(GrantName(kThread), 1s);
 }
 
+TEST_F(KernelGrantsTest, RemembersTheLastReplyWithOldPermissions) {
+  const Attributes changed{.mode = S_IFDIR | 0700};
+  grants_.RecordPermissions(kThread, kDirectory, {.mode = S_IFDIR | 0755}, false, now_);
+  EXPECT_EQ(grants_.GetOldPermissionTime(kDirectory, changed), now_);
+  grants_.RecordPermissions(kThread, kDirectory, changed, false, now_ + 1s);
+  EXPECT_EQ(grants_.GetOldPermissionTime(kDirectory, changed), now_);
+}
+
 TEST_F(KernelGrantsTest, NewPermissionsNeedAnAppliedReply) {
   const Attributes changed{.mode = S_IFREG | 0600};
   grants_.RecordPermissions(kThread, kFile, {.mode = S_IFREG | 0644}, false, now_);
