@@ -73,6 +73,7 @@ def test_mount_below_a_directory_survives_revocations_and_a_node_failure(cluster
         cluster.start(f"node-{index}")
 
 
+@pytest.mark.kernel
 def test_dirty_mapped_page_is_written_back_before_the_ownership_moves(mounts):
     (mounts[0] / "file").write_bytes(b"0000")
     with open(mounts[0] / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
@@ -84,6 +85,7 @@ def test_dirty_mapped_page_is_written_back_before_the_ownership_moves(mounts):
     assert [(mount / "file").read_bytes() for mount in mounts] == [b"2100"] * 2
 
 
+@pytest.mark.kernel
 def test_descriptor_without_the_ownership_dirties_no_page_and_blocks_no_reader(mounts):
     owner_path, path = (mount / "file" for mount in mounts)
     owner_path.write_bytes(b"old")

@@ -42,6 +42,7 @@ def get_position(descriptor):
     return os.lseek(descriptor, 0, os.SEEK_CUR)
 
 
+@pytest.mark.kernel
 def test_position_after_a_locked_append_is_the_end_of_the_file(mounts):
     expected = b""
     for flags in (os.O_RDWR | os.O_APPEND, os.O_WRONLY | os.O_APPEND, os.O_RDWR):
@@ -168,6 +169,7 @@ def test_reader_beside_a_local_appender_sees_no_zeros(mounts, writer_count):
         list(pool.map(append_records, paths[:writer_count]))
 
 
+@pytest.mark.kernel
 def test_size_follows_the_owner_while_a_local_truncation_waits(mounts):
     """The kernel discards every reply's size during a truncation."""
     owner_path, path = (mount / "file" for mount in mounts)
@@ -190,6 +192,7 @@ def test_size_follows_the_owner_while_a_local_truncation_waits(mounts):
     assert path.read_bytes() == b"y"
 
 
+@pytest.mark.kernel
 def test_refused_write_leaves_no_bytes_in_the_page_cache(start_cluster):
     cluster = start_cluster(write_wait="1s")
     mounts = [cluster.get_mount(index) for index in range(2)]

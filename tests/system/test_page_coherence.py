@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -11,9 +12,11 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 from harness.commands import run_command, wait_until
 from harness.files import MIB, generate_bytes
-from harness.posix import open_descriptor, requires_root
+from harness.posix import expect_errno, open_descriptor, requires_root
 from harness.threads import repeat_in_threads
 
 VISIBILITY_TIMEOUT = 10
@@ -44,6 +47,8 @@ def test_host_reads_its_own_write_after_readers_refilled_the_pages(start_cluster
     with contextlib.ExitStack() as stack:
         with open(remote_path, "r+b"):
             direct = stack.enter_context(open_descriptor(path, os.O_RDWR))
+        with expect_errno(errno.ENODEV):
+            mmap.mmap(direct, MIB)
         cached = stack.enter_context(open_descriptor(path, os.O_RDWR))
         mapping = stack.enter_context(mmap.mmap(cached, MIB))
         pool = stack.enter_context(concurrent.futures.ThreadPoolExecutor())
@@ -52,13 +57,14 @@ def test_host_reads_its_own_write_after_readers_refilled_the_pages(start_cluster
             content = generate_bytes(MIB, seed)
             write = pool.submit(os.pwrite, cached, content, 0)
             time.sleep(0.005)
-            mmap.mmap(direct, MIB, mmap.MAP_PRIVATE).close()
+            stack.enter_context(mmap.mmap(direct, MIB, mmap.MAP_PRIVATE))
             mapping.find(b"refill")
             assert write.result() == MIB
             is_equal = mapping[:] == os.pread(cached, MIB, 0) == content
             assert is_equal
 
 
+@pytest.mark.kernel
 def test_descriptor_and_mapping_follow_a_remote_overwrite(mounts):
     for name in ("read", "mapped"):
         (mounts[0] / name).write_bytes(b"frame 1")
@@ -76,6 +82,7 @@ def test_descriptor_and_mapping_follow_a_remote_overwrite(mounts):
         )
 
 
+@pytest.mark.kernel
 def test_running_program_keeps_its_version_after_a_remote_overwrite(mounts, tmp_path):
     for version in ("1", "2"):
         command = ["cc", f"-DVERSION={version}", "-x", "c", "-o", tmp_path / version, "-"]
@@ -92,6 +99,7 @@ def test_running_program_keeps_its_version_after_a_remote_overwrite(mounts, tmp_
 
 
 @requires_root
+@pytest.mark.kernel
 def test_bind_mount_follows_truncations_after_the_mount_point_is_gone(mounts, tmp_path):
     bind_path = tmp_path / "bind"
     bind_path.mkdir()
@@ -111,6 +119,7 @@ def test_bind_mount_follows_truncations_after_the_mount_point_is_gone(mounts, tm
     run_command("umount", "-i", bind_path)
 
 
+@pytest.mark.kernel
 def test_outdated_mapped_page_does_not_overwrite_a_remote_write(mounts):
     path, remote_path = (mount / "file" for mount in mounts)
     path.write_bytes(b"0000")
@@ -129,6 +138,7 @@ def test_outdated_mapped_page_does_not_overwrite_a_remote_write(mounts):
     assert [path.read_bytes(), remote_path.read_bytes()] == [expected] * 2
 
 
+@pytest.mark.kernel
 def test_stores_under_a_lock_reach_the_next_holder(mounts):
     (mounts[0] / "counter").write_bytes(b"\0")
     with contextlib.ExitStack() as stack:

@@ -65,6 +65,9 @@ std::optional<KernelFile::Action> KernelFile::TakeLoweringAction() {
   }
   // If the size is in fact lower, a reply with `size_` would raise it over a padded page.
   if (kernel_size_.min() <= size_) return StartProbe(Kind::kProbeSize);
+  // A truncation that has yet to set its size would undo the lower one.
+  const std::optional<uint64_t> awaited_size = kernel_size_.GetAwaitedSize();
+  if (awaited_size && !kernel_size_.Equals(*awaited_size)) return StartProbe(Kind::kProbeSize);
   if (!MayResize()) return std::nullopt;
   kernel_size_.Include(size_);
   lowering_ = {size_, kernel_size_.epoch()};

@@ -28,7 +28,10 @@ void KernelSize::RaiseMin(uint64_t size) {
 }
 
 void KernelSize::RecordObservation(uint64_t size) {
-  const uint64_t assigned_size = is_assignment_unconfirmed_ ? assigned_size_ : size;
+  is_assignment_observed_ |=
+      awaited_reply_ == AwaitedReply::kAssignment && size == assigned_size_ && !Equals(size);
+  const uint64_t assigned_size =
+      is_assignment_unconfirmed_ && !is_assignment_observed_ ? assigned_size_ : size;
   min_ = std::min({size, assigned_size, GetAwaitedSize().value_or(size)});
   max_ = std::max({size, assigned_size, unconfirmed_write_end_});
   ++epoch_;  // A concurrent observation may be older.
@@ -45,6 +48,7 @@ void KernelSize::RecordAssignment(uint64_t size) {
   ++reply_count_;
   assigned_size_ = size;
   is_assignment_unconfirmed_ = true;
+  is_assignment_observed_ = false;
   awaited_reply_ = AwaitedReply::kAssignment;
 }
 

@@ -54,6 +54,8 @@ class KernelSize {
   uint32_t epoch_ = 0;
   uint32_t reply_count_ = 0;  // Of writes and assignments.
   bool is_assignment_unconfirmed_ = false;
+  // The kernel has set `assigned_size_`, but may still be dropping pages.
+  bool is_assignment_observed_ = false;
   AwaitedReply awaited_reply_ = AwaitedReply::kNone;
 };
 

@@ -19,25 +19,6 @@ constexpr int kMaxPermissionReloadCount = 4;
 
 using Handle = KernelFile::Handle;
 
-// Keeps the kernel's inode lock requested, and then held, while it exists.
-class InodeLockDemand {
- public:
-  InodeLockDemand(FileUpdater& updater, FileNodePointer node)
-      : updater_(updater), node_(std::move(node)) {
-    node_->file.ChangeLockDemand(1);
-  }
-  InodeLockDemand(const InodeLockDemand&) = delete;
-  InodeLockDemand& operator=(const InodeLockDemand&) = delete;
-  ~InodeLockDemand() {
-    node_->file.ChangeLockDemand(-1);
-    updater_.RunActions(node_);
-  }
-
- private:
-  FileUpdater& updater_;
-  const FileNodePointer node_;
-};
-
 }  // namespace
 
 FileCoherence::FileCoherence(Filesystem& filesystem, FuseDevice& device)

@@ -34,6 +34,12 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   bool is_updated = true;
   if (truncates) {
     RecordTruncation(*node, HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).size);
+    // The caller will hold the inode lock while it waits for the pages of delayed reads. Those wait
+    // until no earlier reply can raise the size, which only that lock proves.
+    if (file.handles().size() > 1 && file.kernel_size().MayRevertFrom(0)) {
+      const InodeLockDemand demand(updater_, node);
+      co_await updater_.WaitForLock(node);
+    }
     file.RecordTruncatingOpen(reply.handle.value);
   } else {
     do {

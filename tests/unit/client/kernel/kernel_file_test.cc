@@ -87,6 +87,7 @@ TEST_F(KernelFileTest, DelaysAShortReadUntilTheLowerSizeIsObserved) {
 
   const Action blocked_lookup = TakeAction(kLowerSize);
   file_.AllowNextProbe(blocked_lookup);
+  RunAction(kBackOff);
   EXPECT_NE(RunAction(kLowerSize, 100).lookup_count, blocked_lookup.lookup_count);
   EXPECT_TRUE(file_.MayReplyToRead(kFirstPages, 100));
 
@@ -147,6 +148,19 @@ TEST_F(KernelFileTest, RaisesNoSizeThatAnUnappliedReplyWouldUndo) {
   ExpectUpdated(ticket, false);
   file_.ConfirmReplies();
   RunAction(kRaiseSize);
+  ExpectUpdated(ticket);
+}
+
+TEST_F(KernelFileTest, LowersBelowATruncationWhoseCallerIsBlocked) {
+  file_.RecordChange({}, 100);
+  file_.RecordAssignment(100);
+  file_.RecordChange({}, 0);
+  const uint64_t ticket = file_.RequestUpdate();
+  RunAction(kProbeSize, 100);
+  TakeAction(kLockInode);
+  file_.RecordLockTimeout();
+  RunAction(kDropLastPage);
+  RunAction(kLowerSize, 0);
   ExpectUpdated(ticket);
 }
 
