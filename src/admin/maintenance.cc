@@ -1,5 +1,6 @@
 #include "admin/maintenance.h"
 
+#include "admin/pool_warnings.h"
 #include "control/node_requests.h"
 #include "control/placement.h"
 #include "protocol/control.h"
@@ -71,10 +72,19 @@ Task<Result<std::vector<std::string>>> SettlePool(ShardRouter& router, bool scru
 }
 
 Task<Status> WaitForNodeRemoval(ShardRouter& router, NodeId node, StepCallback report_step) {
-  const auto is_removed = [node](const CheckPlacementReply& placement) {
-    return placement.map.FindNode(node) == nullptr;
+  NodeId blocking_node;
+  const auto is_finished = [&](const CheckPlacementReply& placement) {
+    for (const ShardInfo& shard : placement.map.chunk_shards) {
+      const auto move = placement.blocked_moves.find(shard.id);
+      if (move != placement.blocked_moves.end() && shard.HasReplicaOn(node))
+        blocking_node = move->second;
+    }
+    return blocking_node || placement.map.FindNode(node) == nullptr;
   };
-  co_return (co_await WaitForPlacement(router, report_step, is_removed)).status();
+  const ShardMap map = HIVEFS_CO_TRY(co_await WaitForPlacement(router, report_step, is_finished));
+  if (!blocking_node) co_return Status();
+  const PoolWarning warning = DescribeBlockedMove(map.GetNodeName(blocking_node));
+  co_return MakeError(ErrorCode::kFailedPrecondition, "{}. {}", warning.message, warning.action);
 }
 
 }  // namespace hivefs

@@ -125,6 +125,12 @@ void CheckRepair(const PoolStatus& status, Warnings& warnings) {
     warnings.push_back(
         {"repairing", PoolHealth::kDegraded, message, "Wait before you stop another node."});
   }
+  std::set<NodeId> blocking_nodes;
+  for (const ShardInfo& shard : status.map.chunk_shards) {
+    const NodeId node = FindNodeBlockingMove(status.map, shard, status.reports);
+    if (node && blocking_nodes.insert(node).second)
+      warnings.push_back(DescribeBlockedMove(status.map.GetNodeName(node)));
+  }
   if (const uint64_t count = CountMovingShards(status.map); count != 0) {
     warnings.push_back(
         {"moving", PoolHealth::kDegraded,
@@ -218,6 +224,17 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
                         "It retries by itself. If this persists, read the logs of the nodes."});
   }
   return warnings;
+}
+
+PoolWarning DescribeBlockedMove(std::string_view node_name) {
+  return {
+      "move_blocked", PoolHealth::kDegraded,
+      fmt::format("{} may have the only intact copies of some chunks, but is down or has a "
+                  "failed disk",
+                  node_name),
+      fmt::format("Start it with its disks, or give up those chunks with `hivefs node remove {} "
+                  "--accept-data-loss`. `hivefs fsck --deep` names the affected files.",
+                  node_name)};
 }
 
 std::string FormatWarnings(const std::vector<PoolWarning>& warnings) {

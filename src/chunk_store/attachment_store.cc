@@ -154,6 +154,8 @@ void ChunkAttachmentStore::ApplyCommand(uint64_t log_index, const StoreChunksCom
       // Only a snapshot leaves locations and repairs of chunks that are not indexed.
       if (is_new[index] && is_holder && !shard_.copies.NeedsReconciliation()) {
         shard_.copies.EnqueueNewRepair(hash);
+      } else if (shard_.copies.NeedsRepair(hash)) {
+        shard_.copies.ResetVerdicts();  // The replicas that got the attachment have a copy now.
       } else if (!shard_.copies.FindLocation(hash)) {
         shard_.HandleAbsentChunk(hash);
       }

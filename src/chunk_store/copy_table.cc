@@ -43,6 +43,7 @@ CopyTable::CopyTable(ShardStore& store, ChunkTable& table, ContainerTable& conta
     ++repair_count_;
     return true;
   });
+  ResetVerdicts();
   if (has_lost_container) RequestReconciliation();
 }
 
@@ -107,12 +108,12 @@ void CopyTable::EnqueueRepair(const ChunkHash& hash) {
 void CopyTable::EnqueueNewRepair(const ChunkHash& hash) {
   store_.Put(MakeKey(kRepairTag, hash), "");
   ++repair_count_;
-  ++enqueued_count_;
   work_requested_.NotifyAll();
 }
 
 void CopyTable::DequeueRepair(const ChunkHash& hash) {
   if (!NeedsRepair(hash)) return;
+  if (IsUnrepairable(hash)) --unrepairable_count_;
   store_.Delete(MakeKey(kRepairTag, hash));
   listed_repairs_.erase(hash);
   --repair_count_;
@@ -135,6 +136,21 @@ std::vector<ChunkHash> CopyTable::ListRepairs(const std::optional<ChunkHash>& af
   if (listed_repairs_.size() > kMaxListedRepairCount) listed_repairs_.clear();
   listed_repairs_.insert(hashes.begin(), hashes.end());
   return hashes;
+}
+
+bool CopyTable::IsUnrepairable(const ChunkHash& hash) const {
+  return unrepairable_count_ > 0 && store_.Get(MakeKey(kRepairTag, hash)) == verdict_id_;
+}
+
+void CopyTable::SetUnrepairable(const ChunkHash& hash, bool is_unrepairable) {
+  if (IsUnrepairable(hash) == is_unrepairable || !NeedsRepair(hash)) return;
+  store_.Put(MakeKey(kRepairTag, hash), is_unrepairable ? verdict_id_ : "");
+  unrepairable_count_ += is_unrepairable ? 1 : -1;
+}
+
+void CopyTable::ResetVerdicts() {
+  verdict_id_ = EncodeToString(GenerateRandom());
+  unrepairable_count_ = 0;
 }
 
 void CopyTable::MarkSparse() {

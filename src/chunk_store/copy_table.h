@@ -62,6 +62,12 @@ class CopyTable {
   bool NeedsRepair(const ChunkHash& hash) const;
   std::vector<ChunkHash> ListRepairs(const std::optional<ChunkHash>& after_hash,
                                      size_t max_count) const;
+  // Records the verdict of a repair attempt in the row of `hash`, if that is still in the queue.
+  void SetUnrepairable(const ChunkHash& hash, bool is_unrepairable);
+  // Invalidates all verdicts, because a peer may have gained a copy. So does a restart.
+  void ResetVerdicts();
+  // Changes at each ResetVerdicts.
+  const std::string& GetVerdictId() const { return verdict_id_; }
   // Completes when a repair or a reconciliation is next requested.
   Future<> WaitForWork() { return work_requested_.Wait(); }
 
@@ -78,8 +84,7 @@ class CopyTable {
   uint64_t GetCopyCount() const { return copy_count_; }
   uint64_t GetStoredBytes() const { return stored_bytes_; }
   uint64_t GetRepairCount() const { return repair_count_; }
-  // Counts all additions to the repair queue since construction.
-  uint64_t GetEnqueuedCount() const { return enqueued_count_; }
+  uint64_t GetUnrepairableCount() const { return unrepairable_count_; }
 
  private:
   struct Flags {
@@ -89,6 +94,7 @@ class CopyTable {
     bool operator==(const Flags&) const = default;
   };
 
+  bool IsUnrepairable(const ChunkHash& hash) const;
   void InsertLocation(const ChunkHash& hash, const ChunkLocation& location);
   // `sign` is 1 or -1.
   void CountLocation(const ChunkLocation& location, int sign);
@@ -110,7 +116,8 @@ class CopyTable {
   uint64_t copy_count_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t repair_count_ = 0;
-  uint64_t enqueued_count_ = 0;
+  std::string verdict_id_;
+  uint64_t unrepairable_count_ = 0;  // The rows of the repair queue whose value is `verdict_id_`.
   Notifier work_requested_;
 };
 

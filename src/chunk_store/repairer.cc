@@ -84,11 +84,9 @@ Task<Result<ConfirmCopiesReply>> ChunkRepairer::HandleConfirmCopies(ConfirmCopie
   co_return reply;
 }
 
-uint64_t ChunkRepairer::GetUnrepairableCount() const {
-  // Chunks that were enqueued since the last pass began have not been examined.
-  const uint64_t repair_count = shard_.copies.GetRepairCount();
-  const uint64_t unexamined_count = shard_.copies.GetEnqueuedCount() - examined_enqueued_count_;
-  return std::min(unrepairable_count_, repair_count - std::min(repair_count, unexamined_count));
+uint64_t ChunkRepairer::GetUnrepairableCount() {
+  shard_.RefreshPlacement();
+  return shard_.copies.GetUnrepairableCount();
 }
 
 bool ChunkRepairer::IsComplete() {
@@ -127,8 +125,6 @@ std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkH
 }
 
 Task<> ChunkRepairer::DrainRepairQueue() {
-  const uint64_t enqueued_count = shard_.copies.GetEnqueuedCount();
-  uint64_t unrepairable_count = 0;
   std::optional<ChunkHash> cursor;
   const auto repair_batches = [&]() -> Task<> {
     while (shard_.copies.GetRepairCount() > 0) {
@@ -136,38 +132,39 @@ Task<> ChunkRepairer::DrainRepairQueue() {
           shard_.copies.ListRepairs(cursor, kRepairBatchBytes / EstimateRepairBytes(shard_.index));
       if (hashes.empty()) break;
       cursor = hashes.back();
-      const uint64_t failed_count = co_await RepairChunks(std::move(hashes));
-      unrepairable_count += failed_count;
+      co_await RepairChunks(std::move(hashes));
     }
   };
   std::vector<Task<>> tasks;
   while (tasks.size() < std::min(kConcurrentRepairCount, shard_.copies.GetRepairCount()))
     tasks.push_back(repair_batches());
   co_await AwaitAll(std::move(tasks));
-  unrepairable_count_ = unrepairable_count;
-  examined_enqueued_count_ = enqueued_count;
 }
 
-Task<uint64_t> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
+Task<> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
   co_await shard_.table.WaitForMemtableSpace();
   const uint64_t expected_bytes = hashes.size() * EstimateRepairBytes(shard_.index);
   const Result<TransferCredit> credit =
       co_await shard_.node.repair_credits.Acquire({}, expected_bytes, 0);
   std::vector<ContainerRecord> records;
   hashes = co_await SelectChunksToFetch(std::move(hashes), records);
-  if (shard_.node.containers.GetSpace().uploadable_bytes == 0) co_return 0;
+  if (shard_.node.containers.GetSpace().uploadable_bytes == 0) co_return;
 
-  uint64_t unrepairable_count = 0;
-  for (Result<EncodedChunk>& chunk :
-       co_await fetcher_.ReadEncodedChunks(std::move(hashes), GetTime() + kRepairReadTimeout)) {
-    if (chunk.status().code() == ErrorCode::kCorruption) ++unrepairable_count;
+  shard_.RefreshPlacement();
+  const std::string verdict_id = shard_.copies.GetVerdictId();
+  std::vector<Result<EncodedChunk>> chunks =
+      co_await fetcher_.ReadEncodedChunks(hashes, GetTime() + kRepairReadTimeout);
+  const bool are_verdicts_valid = verdict_id == shard_.copies.GetVerdictId();
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    Result<EncodedChunk>& chunk = chunks[index];
+    shard_.copies.SetUnrepairable(
+        hashes[index], are_verdicts_valid && chunk.status().code() == ErrorCode::kCorruption);
     is_waiting_for_peer_ |= chunk.status().code() == ErrorCode::kTimeout;
     if (!chunk.ok() || !shard_.copies.NeedsRepair(chunk->descriptor.hash)) continue;
     const uint32_t checksum = ComputeCrc32c(chunk->bytes.view());
     records.push_back({.shard = shard_.id, .chunk = *std::move(chunk), .checksum = checksum});
   }
   if (!records.empty()) co_await InstallRecords(std::move(records));
-  co_return unrepairable_count;
 }
 
 Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(

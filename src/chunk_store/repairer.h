@@ -23,7 +23,7 @@ class ChunkRepairer {
   Task<> FlushRepairs();
   Task<Result<ConfirmCopiesReply>> HandleConfirmCopies(ConfirmCopiesRequest request);
 
-  uint64_t GetUnrepairableCount() const;
+  uint64_t GetUnrepairableCount();
   bool IsComplete();
 
  private:
@@ -31,8 +31,7 @@ class ChunkRepairer {
   // Returns the last hash that it compared, or nullopt at the end.
   std::optional<ChunkHash> ReconcilePage(const std::optional<ChunkHash>& after_hash);
   Task<> DrainRepairQueue();
-  // Returns the number of chunks of which no replica has an intact copy.
-  Task<uint64_t> RepairChunks(std::vector<ChunkHash> hashes);
+  Task<> RepairChunks(std::vector<ChunkHash> hashes);
   // Dequeues and omits the chunks that need no bytes from a peer. Intact copies on a failed disk
   // are added to `records`.
   Task<std::vector<ChunkHash>> SelectChunksToFetch(std::vector<ChunkHash> hashes,
@@ -48,8 +47,6 @@ class ChunkRepairer {
   bool is_waiting_for_peer_ = false;
   uint64_t installed_batch_count_ = 0;
   uint64_t flushed_batch_count_ = 0;
-  uint64_t unrepairable_count_ = 0;
-  uint64_t examined_enqueued_count_ = 0;  // GetEnqueuedCount at the start of the last pass.
 };
 
 }  // namespace hivefs

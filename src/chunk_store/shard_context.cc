@@ -90,6 +90,12 @@ void ChunkShardContext::RefreshPlacement() {
   info_ = map_->FindShard(id);
   HIVEFS_CHECK(info_ != nullptr, "shard {} is not in the shard map", id);
   holders_ = GetHolderNodes(*map_, *info_);
+  std::vector<NodeId> sources = info_->ListReplicaNodes();
+  std::erase_if(sources,
+                [this](NodeId source) { return map_->HasNodeFlag(source, &NodeInfo::is_lost); });
+  std::ranges::sort(sources);
+  if (!std::ranges::includes(source_nodes_, sources)) copies.ResetVerdicts();
+  source_nodes_ = std::move(sources);
 }
 
 }  // namespace hivefs

@@ -17,6 +17,9 @@ class ChunkShardContext {
   // This shard in the node's current map. Valid until the next call.
   const ShardInfo& GetShardInfo();
   bool IsHolder();
+  // Adopts the node's current map. If that names other sources for repairs, it resets the verdicts
+  // of `copies`.
+  void RefreshPlacement();
   // Fails with kInvalidArgument for too many hashes, or one of another shard.
   Status CheckHashes(const std::vector<ChunkHash>& hashes);
   // Records that an indexed chunk has no copy here.
@@ -35,11 +38,10 @@ class ChunkShardContext {
   CopyTable copies;
 
  private:
-  void RefreshPlacement();
-
   std::shared_ptr<const ShardMap> map_;
   const ShardInfo* info_ = nullptr;
   std::vector<NodeId> holders_;
+  std::vector<NodeId> source_nodes_;  // The replicas whose nodes are not lost.
 };
 
 }  // namespace hivefs

@@ -72,6 +72,7 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
         request.prepare_epoch <= shard_.index.GetSummary().swept_epoch + 2;
     if (!is_prepare_counted) HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
     reply.answers = HIVEFS_CO_TRY(co_await LookUpAndRevive(hashes));
+    co_await ResolveAbsentChunks(hashes, request.has_no_bytes, reply.answers);
   }
   HIVEFS_CO_TRY(co_await ClaimMissingChunks(caller, request, reply.answers));
   shard_.node.AddToCounter(&ChunkStoreCounters::offered_count, hashes.size());
@@ -101,23 +102,35 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploadService::LookUpAndRevive(
     // A sweep may precede the revival in the log, so the entries are read again.
     HIVEFS_CO_TRY(co_await shard_.ProposeCommand(std::move(revival)));
   }
-  if (shard_.copies.IsSparse() && !shard_.IsHolder()) co_await ConfirmAtHolders(hashes, answers);
   co_return answers;
 }
 
-Task<> ChunkUploadService::ConfirmAtHolders(const std::vector<ChunkHash>& hashes,
-                                            std::vector<OfferAnswer>& answers) {
+Task<> ChunkUploadService::ResolveAbsentChunks(const std::vector<ChunkHash>& hashes,
+                                               bool has_no_bytes,
+                                               std::vector<OfferAnswer>& answers) {
   std::vector<ChunkHash> absent;
+  std::vector<size_t> absent_indexes;
   for (size_t index = 0; index < hashes.size(); ++index) {
-    if (answers[index] == OfferAnswer::kRepairing) absent.push_back(hashes[index]);
+    if (answers[index] != OfferAnswer::kRepairing) continue;
+    absent.push_back(hashes[index]);
+    absent_indexes.push_back(index);
   }
   if (absent.empty()) co_return;
-  const std::vector<bool> is_confirmed =
-      co_await shard_.ConfirmHolderCopies(std::move(absent), false);
-  size_t absent_index = 0;
-  for (OfferAnswer& answer : answers) {
-    if (answer == OfferAnswer::kRepairing && is_confirmed[absent_index++])
-      answer = OfferAnswer::kStored;
+  if (has_no_bytes) {
+    // The entry that indexed the chunk made it durable on a majority, and the caller has no copy
+    // to drop. So kStored needs only the evidence that the chunk is still readable.
+    const std::vector<Status> checks = co_await fetcher_.CheckCopies(shard_.id, std::move(absent));
+    for (size_t index = 0; index < checks.size(); ++index) {
+      OfferAnswer& answer = answers[absent_indexes[index]];
+      if (checks[index].ok()) answer = OfferAnswer::kStored;
+      if (checks[index].code() == ErrorCode::kCorruption) answer = OfferAnswer::kLost;
+    }
+  } else if (shard_.copies.IsSparse() && !shard_.IsHolder()) {
+    const std::vector<bool> is_confirmed =
+        co_await shard_.ConfirmHolderCopies(std::move(absent), false);
+    for (size_t index = 0; index < is_confirmed.size(); ++index) {
+      if (is_confirmed[index]) answers[absent_indexes[index]] = OfferAnswer::kStored;
+    }
   }
 }
 
@@ -238,8 +251,8 @@ Task<Status> ChunkUploadService::StoreRecords(std::vector<ContainerRecord> recor
     }
     if (duplicates.empty()) break;
     HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
-    const std::vector<OfferAnswer> answers =
-        HIVEFS_CO_TRY(co_await LookUpAndRevive(duplicate_hashes));
+    std::vector<OfferAnswer> answers = HIVEFS_CO_TRY(co_await LookUpAndRevive(duplicate_hashes));
+    co_await ResolveAbsentChunks(duplicate_hashes, /*has_no_bytes=*/false, answers);
     for (size_t index = 0; index < answers.size(); ++index) {
       if (answers[index] != OfferAnswer::kStored) records.push_back(std::move(duplicates[index]));
     }

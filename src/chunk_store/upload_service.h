@@ -11,6 +11,7 @@
 #include "chunk_store/replication_pacer.h"
 #include "chunk_store/shard_context.h"
 #include "chunk_store/upload_claims.h"
+#include "transfer/chunk_fetcher.h"
 
 namespace hivefs {
 
@@ -34,7 +35,9 @@ class ChunkUploadService {
 
   // Answers from the applied state. It never answers kInFlight.
   Task<Result<std::vector<OfferAnswer>>> LookUpAndRevive(const std::vector<ChunkHash>& hashes);
-  Task<> ConfirmAtHolders(const std::vector<ChunkHash>& hashes, std::vector<OfferAnswer>& answers);
+  // Asks other replicas about the kRepairing answers, unless an upload should repair this one.
+  Task<> ResolveAbsentChunks(const std::vector<ChunkHash>& hashes, bool has_no_bytes,
+                             std::vector<OfferAnswer>& answers);
   Task<Status> ClaimMissingChunks(const Identity& caller, const OfferRequest& request,
                                   std::vector<OfferAnswer>& answers);
 
@@ -44,6 +47,7 @@ class ChunkUploadService {
 
   ChunkShardContext& shard_;
   UploadClaims claims_;
+  ChunkFetcher fetcher_{shard_.node.environment, shard_.node.router};
   Semaphore proposal_slots_;
   ReplicationPacer pacer_{shard_.replica};
   std::shared_ptr<Proposal> open_proposal_;

@@ -55,8 +55,9 @@ Task<Status> AddNode(ShardRouter& router, const NodeArguments& arguments) {
 
 Task<Status> RemoveNode(ShardRouter& router, const NodeArguments& arguments) {
   const NodeInfo node = HIVEFS_CO_TRY(co_await FindNodeByName(router, arguments.node));
-  HIVEFS_CO_TRY(
-      co_await router.Call(kControlShard, RemoveNodeRequest{node.id}, GetTime() + kCommandTimeout));
+  HIVEFS_CO_TRY(co_await router.Call(kControlShard,
+                                     RemoveNodeRequest{node.id, arguments.accept_data_loss},
+                                     GetTime() + kCommandTimeout));
   HIVEFS_CO_TRY(co_await RunWithProgress(router, arguments.timeout, [&](StepCallback report_step) {
     return WaitForNodeRemoval(router, node.id, std::move(report_step));
   }));
@@ -92,6 +93,8 @@ void AddNodeCommand(CLI::App& program) {
       node, "remove", "Move the replicas of a live or dead node to others, and remove it", "n1");
   NodeArguments& remove_arguments = SetPoolAction(remove, RemoveNode);
   remove.add_option("NAME", remove_arguments.node, "The node")->required();
+  remove.add_flag("--accept-data-loss", remove_arguments.accept_data_loss,
+                  "Give up chunks whose only copies cannot be read from the node");
   AddDurationOption(remove, "--timeout", remove_arguments.timeout,
                     "Stop waiting after this time; the removal continues");
 

@@ -46,6 +46,25 @@ bool HasCompleteReplica(const ShardMap& map, const ShardInfo& shard, const NodeR
   return statistics != nullptr && statistics->is_complete;
 }
 
+NodeId FindNodeBlockingMove(const ShardMap& map, const ShardInfo& shard,
+                            const NodeReports& reports) {
+  const bool lacks_chunks = std::ranges::any_of(shard.nodes, [&](NodeId node) {
+    const auto report = reports.find(node);
+    if (report == reports.end()) return false;
+    const ChunkShardStatistics* statistics = report->second.FindChunkShard(shard.id);
+    return statistics != nullptr && statistics->unrepairable_count != 0;
+  });
+  if (!lacks_chunks) return {};
+  for (const NodeId node : shard.leaving_nodes) {
+    const auto report = reports.find(node);
+    const bool is_readable = !map.HasNodeFlag(node, &NodeInfo::is_lost) &&
+                             report != reports.end() &&
+                             report->second.chunks.failed_directories.empty();
+    if (!is_readable && !map.HasNodeFlag(node, &NodeInfo::accepts_data_loss)) return node;
+  }
+  return {};
+}
+
 bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters) {
   return replica.is_membership_final && replica.learners.empty() &&
          std::ranges::is_permutation(replica.voters, voters);

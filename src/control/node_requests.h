@@ -42,6 +42,10 @@ using NodeReports = std::map<NodeId, NodeReport>;
 const NodeReport* FindLeaderReport(const NodeReports& reports, ShardId shard);
 // False if the node of `report` should hold all chunks of `shard`, and does not yet.
 bool HasCompleteReplica(const ShardMap& map, const ShardInfo& shard, const NodeReport& report);
+// Returns a leaving node of `shard` that may have the only intact copy of a chunk, on a disk that
+// cannot be read now, or 0. The move must not finish, because that node would delete the copy.
+NodeId FindNodeBlockingMove(const ShardMap& map, const ShardInfo& shard,
+                            const NodeReports& reports);
 // True if the final membership of a leader consists of `voters`, in any order.
 bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters);
 

@@ -11,6 +11,9 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kPollIntervalDuringMoves = 200ms;
 constexpr Duration kPollTimeout = 5s;
 constexpr uint64_t kMaxNewLeaderLagEntries = 64;
+// In units of dead_node_timeout. Reads of a chunk that only a silent node has wait this long, so
+// that a reboot causes no error.
+constexpr int kLostTimeoutFactor = 10;
 
 // A leader that lacks chunks would make hosts upload duplicates.
 bool IsReadyToLead(const NodeReport& report, const RaftReplicaStatus& leader) {
@@ -70,6 +73,7 @@ Task<Result<ShardMap>> PlacementDriver::HandleRequest(RemoveNodeRequest request)
     const auto node = std::ranges::find(map.nodes, request.node, &NodeInfo::id);
     if (node == map.nodes.end()) return {};
     node->is_removing = true;
+    node->accepts_data_loss |= request.accepts_data_loss;
     const size_t remaining_count = std::ranges::count(map.nodes, false, &NodeInfo::is_removing);
     if (remaining_count >= map.control_shard.nodes.size()) return {};
     return MakeError(ErrorCode::kFailedPrecondition,
@@ -97,7 +101,7 @@ Task<Result<CheckPlacementReply>> PlacementDriver::HandleRequest(
     co_await round_finished_.Wait();
   }
   const auto map = router_.GetShardMap();
-  co_return CheckPlacementReply{*map, settled_map_version_ == map->version};
+  co_return CheckPlacementReply{*map, settled_map_version_ == map->version, blocked_moves_};
 }
 
 Task<> PlacementDriver::RunRounds() {
@@ -122,6 +126,7 @@ Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await AdoptNewestMap());
   MoveLeaders(HIVEFS_CO_TRY(co_await state_.UpdateShardMap([this](ShardMap& map) {
     UpdatePlacement(map);
+    MarkLostNodes(map);  // Last, because `reports_` has the verdicts under the earlier marks.
     return Status();
   })));
   co_return Status();
@@ -147,7 +152,7 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
         return report.second.IsNearlyFull();
       });
   if (std::exchange(was_every_node_usable_, is_every_node_usable) && is_every_node_usable &&
-      settled_map_version_ == map.version) {
+      settled_map_version_ == map.version && blocked_moves_.empty()) {
     return;
   }
   settled_map_version_ = 0;
@@ -162,10 +167,21 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
     return;
   }
   const PlacementConditions worst_case = GetConditions(map, 0s);
-  if (CountMovingShards(map) == 0 &&
+  if (CountMovingShards(map) == blocked_moves_.size() &&
       worst_case.available_shards.size() == map.ListShards().size() &&
       PlanReplicaMoves(map, worst_case) == map) {
     settled_map_version_ = map.version;
+  }
+}
+
+void PlacementDriver::MarkLostNodes(ShardMap& map) const {
+  for (NodeInfo& node : map.nodes) {
+    if (reports_.contains(node.id)) node.is_lost = false;
+    const auto start_time = silence_start_times_.find(node.id);
+    if (start_time == silence_start_times_.end()) continue;
+    node.is_lost |=
+        (GetTime() - start_time->second) / (node.accepts_data_loss ? 1 : kLostTimeoutFactor) >=
+        dead_node_timeout_;
   }
 }
 
@@ -232,12 +248,17 @@ bool PlacementDriver::IsMoveFinished(const ShardMap& map, const ShardInfo& shard
 }
 
 void PlacementDriver::FinishMoves(ShardMap& map) {
+  blocked_moves_.clear();
   std::set<NodeId> occupied_nodes;
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
     for (ShardInfo& shard : shards) {
       if (!shard.leaving_nodes.empty() && IsMoveFinished(map, shard)) {
-        shard.leaving_nodes.clear();
-        shard.substitute_node = {};
+        if (const NodeId node = FindNodeBlockingMove(map, shard, reports_)) {
+          blocked_moves_[shard.id] = node;
+        } else {
+          shard.leaving_nodes.clear();
+          shard.substitute_node = {};
+        }
       }
       occupied_nodes.insert(shard.nodes.begin(), shard.nodes.end());
       occupied_nodes.insert(shard.leaving_nodes.begin(), shard.leaving_nodes.end());

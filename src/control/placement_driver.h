@@ -31,6 +31,7 @@ class PlacementDriver {
   bool IsMoveFinished(const ShardMap& map, const ShardInfo& shard);
   void UpdatePlacement(ShardMap& map);
   void FinishMoves(ShardMap& map);
+  void MarkLostNodes(ShardMap& map) const;
   void MoveLeaders(const ShardMap& map);
 
   ShardRouter& router_;
@@ -41,6 +42,7 @@ class PlacementDriver {
   std::map<NodeId, TimePoint> silence_start_times_;
   // The shards whose preferred node was ready to lead in the last round.
   std::set<ShardId> transferable_shards_;
+  std::map<ShardId, NodeId> blocked_moves_;  // See CheckPlacementReply.
   uint64_t settled_map_version_ = 0;
   bool was_every_node_usable_ = false;  // When the placement was last planned.
   uint64_t started_round_count_ = 0;

@@ -34,6 +34,7 @@ enum class OfferAnswer : uint8_t {
   kMissing,    // Not in the index.
   kInFlight,   // Another upload of the chunk is expected or running.
   kRepairing,  // In the index, but the leader lacks the bytes.
+  kLost,       // In the index, but a read fails because no replica has an intact copy.
 };
 
 struct OfferReply {
@@ -43,7 +44,8 @@ struct OfferReply {
 
 // A linearizable read on the leader, which revives condemned chunks.
 struct OfferRequest {
-  static constexpr Method kMethod{"chunk.Offer", kWriterRoles};
+  static constexpr Method kMethod{
+      .name = "chunk.Offer", .allowed_roles = kWriterRoles, .retries_on_slow_node = true};
   using Reply = OfferReply;
 
   std::vector<ChunkDescriptor> chunks;
@@ -57,6 +59,9 @@ struct OfferRequest {
   // With claim_id: 0, or at least the PrepareReply::gc_epoch of each chunk. It lets the leader
   // answer without confirming its leadership (journal/133-offers-without-a-barrier.md).
   uint64_t prepare_epoch = 0;
+  // The caller cannot upload. A chunk that the leader lacks is then kStored if another replica has
+  // it, kLost if none has, and kRepairing only while a replica that may have it is unreachable.
+  bool has_no_bytes = false;
 };
 
 struct UploadReply {
@@ -69,7 +74,8 @@ struct UploadRequest {
   static constexpr Method kMethod{.name = "chunk.Upload",
                                   .allowed_roles = kWriterRoles,
                                   .channel = Channel::kBulk,
-                                  .min_bulk_bytes = 20 * kKiB};
+                                  .min_bulk_bytes = 20 * kKiB,
+                                  .retries_on_slow_node = true};
   using Reply = UploadReply;
 
   std::vector<EncodedChunk> chunks;

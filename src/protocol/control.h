@@ -20,6 +20,7 @@ struct RemoveNodeRequest {
   using Reply = ShardMap;
 
   NodeId node;
+  bool accepts_data_loss = false;  // See NodeInfo.
 };
 
 // Invalidates the credentials that were issued before `time`, by the issuer's clock.
@@ -34,7 +35,10 @@ struct RevokeCredentialsRequest {
 
 struct CheckPlacementReply {
   ShardMap map;
-  bool is_settled = false;  // No replica is moving, or would move if the silent nodes were dead.
+  // No replica is moving, except in `blocked_moves`, or would move if the silent nodes were dead.
+  bool is_settled = false;
+  // The moves that are complete but for a node that FindNodeBlockingMove returns.
+  std::map<ShardId, NodeId> blocked_moves;
 };
 
 // Answers after the leader has polled all nodes anew and acted on their reports.

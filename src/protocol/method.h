@@ -29,6 +29,8 @@ struct Method {
   size_t control_fallback_bytes = 0;
   // A smaller one always does, and opens no bulk connection.
   size_t min_bulk_bytes = 0;
+  // ShardRouter repeats a call that waits on a slow node, which has probably stopped leading.
+  bool retries_on_slow_node = false;
 
   // The wire identifier: the 32-bit FNV-1a hash of the name.
   constexpr uint32_t GetId() const {

@@ -19,6 +19,12 @@ bool ShardInfo::HasReplicaOn(NodeId node) const {
   return std::ranges::count(nodes, node) + std::ranges::count(leaving_nodes, node) != 0;
 }
 
+std::vector<NodeId> ShardInfo::ListReplicaNodes() const {
+  std::vector<NodeId> replica_nodes = nodes;
+  replica_nodes.insert(replica_nodes.end(), leaving_nodes.begin(), leaving_nodes.end());
+  return replica_nodes;
+}
+
 std::vector<const ShardInfo*> ShardMap::ListShards() const {
   std::vector<const ShardInfo*> shards{&control_shard};
   for (const ShardInfo& shard : metadata_shards) shards.push_back(&shard);
@@ -45,6 +51,11 @@ const ShardInfo* ShardMap::FindShard(ShardId id) const {
     if (shard != shards->end()) return &*shard;
   }
   return nullptr;
+}
+
+bool ShardMap::HasNodeFlag(NodeId id, bool NodeInfo::* flag) const {
+  const NodeInfo* node = FindNode(id);
+  return node != nullptr && node->*flag;
 }
 
 Result<const NodeInfo*> ShardMap::GetNodeByName(std::string_view name) const {

@@ -30,6 +30,12 @@ struct NodeInfo {
   std::string address;
   std::string rack;
   bool is_removing = false;  // It leaves the map once it has no replica.
+  // It has been silent for so long that reads and repairs no longer wait for its copies.
+  bool is_lost = false;
+  // Set with is_removing: its replicas may be dropped although they cannot be read.
+  bool accepts_data_loss = false;
+  // It is far slower than the other nodes, so it leads no shard and no upload waits for it.
+  bool is_slow = false;
 
   bool operator==(const NodeInfo&) const = default;
 };
@@ -49,6 +55,8 @@ struct ShardInfo {
 
   // True for `nodes` and `leaving_nodes`.
   bool HasReplicaOn(NodeId node) const;
+  // Returns `nodes`, followed by `leaving_nodes`.
+  std::vector<NodeId> ListReplicaNodes() const;
   bool operator==(const ShardInfo&) const = default;
 };
 
@@ -72,6 +80,8 @@ struct ShardMap {
   // These return nullptr for an unknown id.
   const ShardInfo* FindShard(ShardId id) const;
   const NodeInfo* FindNode(NodeId id) const;
+  // Returns false for an unknown id.
+  bool HasNodeFlag(NodeId id, bool NodeInfo::* flag) const;
   Result<const NodeInfo*> GetNodeByName(std::string_view name) const;
   // Returns "node id N" for an unknown id.
   std::string GetNodeName(NodeId id) const;

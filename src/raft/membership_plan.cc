@@ -98,8 +98,11 @@ bool AdvanceRaftMembership(RaftCore& core, const RaftMemberSets& target) {
   } else if (!ContainsNode(target.voters, status.leader) &&
              std::ranges::all_of(target.voters,
                                  [&](NodeId node) { return ContainsNode(status.voters, node); })) {
+    // A promoted node is the last of `status.voters`, and may still lack the shard's chunks.
+    std::vector<NodeId> successors = status.voters;
+    std::erase_if(successors, [&](NodeId node) { return !ContainsNode(target.voters, node); });
     // With no ready successor this fails, and the caller's next attempt repeats it.
-    std::ignore = core.StartLeadershipTransfer(SelectRaftSuccessor(status, target.voters));
+    std::ignore = core.StartLeadershipTransfer(SelectRaftSuccessor(status, successors));
   }
   return false;
 }

@@ -16,6 +16,8 @@ constexpr size_t kMaxReadGroupChunkCount = 32;
 constexpr Duration kMinHedgeDelay = 100ms;
 constexpr Duration kDemotionDuration = 3s;
 constexpr Duration kLookupTimeout = 1s;
+// Enough for three rounds that each wait for a silent node.
+constexpr Duration kCheckReadTimeout = 8s;
 constexpr Duration kMaxReadRetryInterval = 500ms;
 
 }  // namespace
@@ -50,7 +52,7 @@ class ChunkFetcher::GroupRead {
   }
 
  private:
-  // Returns true if every replica has answered, and none knows of a newer shard map.
+  // Returns true if every replica has answered or is lost, and none knows of a newer shard map.
   Task<bool> AskReplicas() {
     const uint64_t map_version = fetcher_.router_.GetShardMap()->version;
     const std::vector<NodeInfo> nodes = fetcher_.RankReplicas(shard_);
@@ -63,7 +65,7 @@ class ChunkFetcher::GroupRead {
                                  : GetTime() + std::max(kMinHedgeDelay, 4 * fetcher_.mean_latency_);
       while (!pending_.empty() && requests.size() > 0) {
         if (co_await AwaitUntil(hedge_time, request_ended_.Wait())) continue;
-        DemoteNode(node.id);
+        fetcher_.DemoteNode(node.id);
         break;
       }
       if (pending_.empty()) break;
@@ -73,11 +75,8 @@ class ChunkFetcher::GroupRead {
 
   Task<> AskReplica(NodeInfo node) {
     const Status status = co_await ReadFromNode(node);
-    if (status.ok()) {
-      ++answer_count_;
-    } else {
-      DemoteNode(node.id);
-    }
+    if (status.ok() || node.is_lost) ++answer_count_;
+    if (!status.ok()) fetcher_.DemoteNode(node.id);
     ShardRouter& router = fetcher_.router_;
     // kNotLeader means that the replica has moved, or is not open yet.
     if (status.code() == ErrorCode::kNotLeader ||
@@ -97,7 +96,7 @@ class ChunkFetcher::GroupRead {
           co_await fetcher_.router_.GetEndpoint().Call(node.address, shard_, request));
       fetcher_.mean_latency_ += (GetTime() - start_time - fetcher_.mean_latency_) / 8;
       newest_map_version_ = std::max(newest_map_version_, reply.map_version);
-      has_io_errors_ |= reply.has_io_errors;
+      has_io_errors_ |= reply.has_io_errors && !node.accepts_data_loss;
       const auto count = std::ssize(reply.chunks);
       if (count == 0 || count > std::ssize(request.hashes)) {
         co_return MakeError(ErrorCode::kCorruption, "node {} returned {} chunks for {} hashes",
@@ -166,10 +165,6 @@ class ChunkFetcher::GroupRead {
     return hashes;
   }
 
-  void DemoteNode(NodeId node) {
-    fetcher_.demotion_deadlines_[node] = GetTime() + kDemotionDuration;
-  }
-
   ChunkFetcher& fetcher_;
   const ShardId shard_;
   std::vector<GroupedChunk> pending_;
@@ -203,6 +198,42 @@ Task<std::vector<Result<EncodedChunk>>> ChunkFetcher::ReadEncodedChunks(
                                  : chunk.status());
   }
   co_return results;
+}
+
+Task<std::vector<Status>> ChunkFetcher::CheckCopies(ShardId shard, std::vector<ChunkHash> hashes) {
+  std::vector<Status> results(hashes.size(), Status(ErrorCode::kTimeout, "not examined in time"));
+  for (const NodeInfo& node : RankReplicas(shard)) {
+    const std::optional<Result<LocateChunksReply>> reply = co_await AwaitFor(
+        kLookupTimeout,
+        router_.GetEndpoint().Call(node.address, shard, LocateChunksRequest{hashes}));
+    if (!reply || !reply->ok() || (*reply)->copies.size() != hashes.size()) {
+      DemoteNode(node.id);
+      continue;
+    }
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if ((*reply)->copies[index]) results[index] = Status();
+    }
+    if (std::ranges::all_of(results, &Status::ok)) co_return results;
+  }
+  // A replica does not locate a copy that is staged, or that had a transient read error.
+  const TimePoint deadline = GetTime() + kCheckReadTimeout;
+  for (size_t next_index = 0; next_index < hashes.size() && GetTime() < deadline;) {
+    std::vector<size_t> indexes;
+    std::vector<ChunkHash> batch;
+    for (; next_index < hashes.size() && batch.size() < kMaxReadGroupChunkCount; ++next_index) {
+      if (results[next_index].ok()) continue;
+      indexes.push_back(next_index);
+      batch.push_back(hashes[next_index]);
+    }
+    const std::vector<Result<Buffer>> reads = co_await ReadChunks(std::move(batch), deadline);
+    for (size_t index = 0; index < reads.size(); ++index)
+      results[indexes[index]] = reads[index].status();
+  }
+  co_return results;
+}
+
+void ChunkFetcher::DemoteNode(NodeId node) {
+  demotion_deadlines_[node] = GetTime() + kDemotionDuration;
 }
 
 Task<std::vector<Result<ChunkFetcher::FetchedChunk>>> ChunkFetcher::FetchChunks(
@@ -239,14 +270,20 @@ std::vector<NodeInfo> ChunkFetcher::RankReplicas(ShardId shard) const {
 
   std::vector<NodeInfo> nodes;
   std::vector<NodeInfo> demoted_nodes;
+  std::vector<NodeInfo> marked_nodes;
   for (const NodeId id : ids) {
     const NodeInfo* node = map->FindNode(id);
     if (node == nullptr || id == local_node_) continue;
+    if (node->is_slow || node->is_lost) {
+      marked_nodes.push_back(*node);
+      continue;
+    }
     const auto demotion = demotion_deadlines_.find(id);
     const bool is_demoted = demotion != demotion_deadlines_.end() && GetTime() < demotion->second;
     (is_demoted ? demoted_nodes : nodes).push_back(*node);
   }
   nodes.insert(nodes.end(), demoted_nodes.begin(), demoted_nodes.end());
+  nodes.insert(nodes.end(), marked_nodes.begin(), marked_nodes.end());
   return nodes;
 }
 

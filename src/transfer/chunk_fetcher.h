@@ -15,7 +15,8 @@ namespace hivefs {
 //
 // The errors of a chunk:
 //   kNotFound     The leader confirms that it is not in the index: fetch the file map again.
-//   kCorruption   It is indexed, and every replica answered without an intact copy: EIO.
+//   kCorruption   It is indexed, and every replica answered without an intact copy, or is on a lost
+//                 node (NodeInfo::is_lost): EIO.
 //   kTimeout      Neither a copy nor one of those answers was reachable until `deadline`.
 class ChunkFetcher {
  public:
@@ -32,6 +33,9 @@ class ChunkFetcher {
   // kCorruption includes deleted chunks, and kTimeout, also for an I/O error, may come early.
   Task<std::vector<Result<EncodedChunk>>> ReadEncodedChunks(std::vector<ChunkHash> hashes,
                                                             TimePoint deadline);
+  // Returns for each of `hashes`, all of `shard`, the status that a read would have, as far as the
+  // replicas know of damage. It transfers no bytes of a chunk that some replica has located.
+  Task<std::vector<Status>> CheckCopies(ShardId shard, std::vector<ChunkHash> hashes);
 
  private:
   class GroupRead;
@@ -44,6 +48,7 @@ class ChunkFetcher {
                                                       TimePoint deadline);
   // The replicas of `shard`, in the order in which to ask them.
   std::vector<NodeInfo> RankReplicas(ShardId shard) const;
+  void DemoteNode(NodeId node);
 
   Environment& environment_;
   ShardRouter& router_;

@@ -12,7 +12,6 @@ namespace {
 constexpr int kMaxInFlightWaitCount = 3;
 // Uploading a batch of this size costs less than asking whether it is stored.
 constexpr uint64_t kMaxUnofferedBatchBytes = 16 * kKiB;
-constexpr Duration kCloneRetryInterval = 50ms;
 constexpr Duration kFullPoolPollInterval = 250ms;
 
 OfferRequest MakeOfferRequest(const std::vector<GroupedChunk>& chunks) {
@@ -45,12 +44,10 @@ class ChunkUploader::ShardUpload {
         deadline_(deadline) {}
 
   Task<Status> Run(bool is_batch_small) {
-    const bool has_bytes = batch_.load_chunks != nullptr;
     // After a failure, such as kNoSpace, an Offer may still find the chunks stored.
-    if (has_bytes && is_batch_small && (co_await UploadChunks(pending_)).ok()) co_return Status();
-    const uint64_t claim_id = has_bytes ? GenerateRandom() | 1 : 0;
+    if (is_batch_small && (co_await UploadChunks(pending_)).ok()) co_return Status();
+    const uint64_t claim_id = GenerateRandom() | 1;
     for (int wait_count = 0; !pending_.empty(); ++wait_count) {
-      if (!has_bytes && wait_count > 0) co_await SleepFor(kCloneRetryInterval);
       OfferRequest request = MakeOfferRequest(pending_);
       request.claim_id = claim_id;
       request.prepare_epoch = uploader_.prepare_epoch_;
@@ -60,12 +57,7 @@ class ChunkUploader::ShardUpload {
       const std::vector<OfferAnswer> answers =
           HIVEFS_CO_TRY(co_await uploader_.SendOffer(shard_, std::move(request), deadline_));
       const std::vector<GroupedChunk> missing = TakeMissingChunks(answers, wait_count);
-      if (missing.empty()) continue;
-      if (!has_bytes) {
-        co_return MakeError(ErrorCode::kNotFound, "chunk {} is not stored",
-                            missing.front().descriptor.hash.ToHex());
-      }
-      HIVEFS_CO_TRY(co_await UploadChunks(missing));
+      if (!missing.empty()) HIVEFS_CO_TRY(co_await UploadChunks(missing));
     }
     co_return Status();
   }
@@ -82,9 +74,7 @@ class ChunkUploader::ShardUpload {
         ReportStored(offered[index], false);
         continue;
       }
-      const bool waits = batch_.load_chunks ? answer == OfferAnswer::kInFlight &&
-                                                  wait_count < kMaxInFlightWaitCount
-                                            : answer != OfferAnswer::kMissing;
+      const bool waits = answer == OfferAnswer::kInFlight && wait_count < kMaxInFlightWaitCount;
       (waits ? pending_ : missing).push_back(std::move(offered[index]));
     }
     return missing;
@@ -142,7 +132,9 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploader::OfferChunks(
   std::vector<Task<Result<std::vector<OfferAnswer>>>> offers;
   offers.reserve(groups.size());
   for (const ChunkShardGroup& group : groups) {
-    offers.push_back(SendOffer(group.shard, MakeOfferRequest(group.chunks), deadline));
+    OfferRequest request = MakeOfferRequest(group.chunks);
+    request.has_no_bytes = true;
+    offers.push_back(SendOffer(group.shard, std::move(request), deadline));
   }
   const auto replies = co_await AwaitAll(std::move(offers));
 

@@ -18,8 +18,7 @@ struct ChunkUploadBatch {
   // Optional: when the chunks were written. Old chunks overtake others in the nodes' queues.
   TimePoint start_time = kNoDeadline;
   // Returns the uncompressed bytes of chunks that the hive lacks. Calls run concurrently, one for
-  // each shard. If it is empty, as for a clone, StoreChunks waits for chunks that are in flight or
-  // repairing, and fails with kNotFound for a missing one.
+  // each shard.
   std::function<Task<Result<std::vector<Buffer>>>(std::vector<size_t> indexes)> load_chunks;
   // Optional. Called once for each index as soon as that chunk is stored.
   std::function<void(size_t index, bool was_uploaded)> on_stored;
@@ -45,7 +44,8 @@ class ChunkUploader {
   // before it stores those chunks.
   void RecordPrepareEpoch(uint64_t epoch) { prepare_epoch_ = std::max(prepare_epoch_, epoch); }
 
-  // Returns one answer for each chunk, and announces no upload.
+  // For a caller that cannot upload, as for a clone. Returns one answer for each chunk: see
+  // OfferRequest::has_no_bytes.
   Task<Result<std::vector<OfferAnswer>>> OfferChunks(std::vector<ChunkDescriptor> chunks,
                                                      TimePoint deadline = kNoDeadline);
 

@@ -65,7 +65,7 @@ TEST_F(ChunkRepairTest, UploadHealsAChunkWhoseCopiesAreAllDamaged) {
   ASSERT_OK(StoreChunks(chunks));
   for (size_t index = 0; index < 3; ++index) DamageCopy(index, chunks[0]);
   EXPECT_EQ(GetReadError(chunks[0]), ErrorCode::kCorruption);
-  EXPECT_THAT(OfferChunks(chunks), Each(OfferAnswer::kRepairing));
+  EXPECT_THAT(OfferChunks(chunks), Each(OfferAnswer::kLost));
   SettleNodes();
   EXPECT_EQ(GetNodeStatistics(0).shards.at(0).unrepairable_count, 1);
   ASSERT_OK(StoreChunks(chunks));
@@ -125,7 +125,7 @@ TEST_F(ChunkRepairTest, ReadHedgesAroundAPausedReplicaAndTimesOutWithNone) {
   EXPECT_EQ(GetReadError(chunks[0]), ErrorCode::kTimeout);
 }
 
-TEST_F(ChunkRepairTest, LeaderThatLacksTheBytesDoesNotAnswerStored) {
+TEST_F(ChunkRepairTest, LeaderThatLacksTheBytesAnswersStoredOnlyForAClone) {
   StartPool();
   const TestChunks chunks = MakeChunks(4);
   const size_t lagging_node = (FindLeader() + 1) % 3;
@@ -135,9 +135,9 @@ TEST_F(ChunkRepairTest, LeaderThatLacksTheBytesDoesNotAnswerStored) {
   MoveLeader(lagging_node);
   EXPECT_THAT(CallNode(lagging_node, GetShard(), OfferRequest{GetDescriptors(chunks)})->answers,
               Each(OfferAnswer::kRepairing));
+  EXPECT_THAT(OfferChunks(chunks), Each(OfferAnswer::kStored)) << "a clone must not wait";
   EXPECT_FALSE(GetNodeStatistics(lagging_node).shards.at(0).is_complete);
   nodes_[lagging_node]->disk().options().inject_error = nullptr;
-  ASSERT_OK(Await(uploader_->StoreChunks({.chunks = GetDescriptors(chunks)})));  // A clone waits.
   ExpectExactReplicas(chunks);
 }
 

@@ -105,9 +105,8 @@ TEST_F(ChunkUploadTest, CloneNeedsStoredChunks) {
   StartPool();
   const TestChunks chunks = MakeChunks(2);
   ASSERT_OK(StoreChunks({chunks[0]}));
-  EXPECT_OK(Await(uploader_->StoreChunks({.chunks = {chunks[0].descriptor}})));
-  EXPECT_EQ(Await(uploader_->StoreChunks({.chunks = GetDescriptors(chunks)})).code(),
-            ErrorCode::kNotFound);
+  EXPECT_THAT(OfferChunks(chunks),
+              testing::ElementsAre(OfferAnswer::kStored, OfferAnswer::kMissing));
 }
 
 TEST_F(ChunkUploadTest, CompressesWhereItPays) {

@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "admin/pool_status.h"
+#include "unit/chunk_store/chunk_pool_fixture.h"
+
+namespace hivefs {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::Field;
+
+class LostChunkTest : public ChunkPoolTest {
+ protected:
+  ErrorCode RemoveNode(size_t index, bool accepts_data_loss = false) {
+    const NodeId node = map_.nodes[index].id;
+    EXPECT_OK(Await(router_->Call(kControlShard, RemoveNodeRequest{node, accepts_data_loss})));
+    const std::optional<Status> status =
+        Await(AwaitFor(60s, WaitForNodeRemoval(*router_, node, [](const std::string&) {})));
+    return status ? status->code() : ErrorCode::kTimeout;
+  }
+
+  size_t GetHolder(size_t rank) const {
+    return GetHolderNodes(map_, map_.chunk_shards.front()).at(rank).value - 1;
+  }
+};
+
+TEST_F(LostChunkTest, DeletedUnrepairableChunksDoNotEndAMoveThatLacksAnother) {
+  StartPool({.node_count = 4, .replica_count = 1});
+  const size_t source = GetHolder(0);
+  const TestChunks damaged = MakeChunks(100);
+  ASSERT_OK(StoreChunks(damaged));
+  SettleNodes();
+  ASSERT_OK(CallNode(source, {}, CompactNodeRequest{}));
+  RestartAllNodesAfterPowerCut();  // The next chunk gets another container.
+  const TestChunks intact = MakeChunks(1);
+  ReferenceAndStore(intact);
+  for (const EncodedChunk& chunk : damaged) DamageCopy(source, chunk);
+  const std::string path = LocateCopy(source, intact[0]).value_or(ChunkCopy()).path;
+  nodes_[source]->disk().options().inject_error = [&](SimulatedFileOperation operation,
+                                                      const std::string& accessed_path) {
+    return operation == SimulatedFileOperation::kRead && accessed_path == path ? EIO : 0;
+  };
+  EXPECT_EQ(RemoveNode(source), ErrorCode::kTimeout);
+  RunEpochs(3);
+  ASSERT_EQ(LookUpEntry(damaged[0]).size, 0);
+  EXPECT_EQ(RemoveNode(source), ErrorCode::kTimeout);
+
+  nodes_[source]->disk().options().inject_error = nullptr;
+  EXPECT_EQ(RemoveNode(source), ErrorCode::kOk);
+  nodes_[source]->Kill();
+  ExpectReadable(intact);
+}
+
+TEST_F(LostChunkTest, AcceptedDataLossEndsAMoveFromAnUnreadableDisk) {
+  StartPool({.node_count = 4, .replica_count = 1});
+  const TestChunks chunks = MakeChunks(1);
+  ReferenceAndStore(chunks);
+  nodes_[GetHolder(0)]->disk().options().inject_error = [](SimulatedFileOperation operation,
+                                                           const std::string& path) {
+    return operation == SimulatedFileOperation::kRead && path.ends_with(".chunks") ? EIO : 0;
+  };
+  EXPECT_EQ(RemoveNode(GetHolder(0), /*accepts_data_loss=*/true), ErrorCode::kOk);
+  EXPECT_EQ(GetReadError(chunks[0]), ErrorCode::kCorruption);
+}
+
+// One of two holders is dead, and the other's copy is damaged.
+class DeadHolderTest : public LostChunkTest {
+ protected:
+  DeadHolderTest() {
+    StartPool({.node_count = 4, .replica_count = 2, .dead_node_timeout = 3s});
+    ReferenceAndStore(chunks_);
+    ExpectExactReplicas(chunks_);
+    DamageCopy(GetHolder(0), chunks_[0]);
+    nodes_[GetHolder(1)]->CutPower();
+  }
+
+  const TestChunks chunks_ = MakeChunks(1);
+};
+
+TEST_F(DeadHolderTest, ReadsWaitForARebootAndThenFail) {
+  EXPECT_EQ(GetReadError(chunks_[0]), ErrorCode::kTimeout);
+  EXPECT_THAT(OfferChunks(chunks_), Each(OfferAnswer::kRepairing));
+  simulator_.RunFor(20s);
+  EXPECT_EQ(GetReadError(chunks_[0]), ErrorCode::kCorruption);
+  EXPECT_THAT(OfferChunks(chunks_), Each(OfferAnswer::kLost));
+  const PoolStatus status = Await(CollectPoolStatus(*router_));
+  EXPECT_THAT(status.warnings, Contains(Field(&PoolWarning::code, "unrepairable")));
+  EXPECT_THAT(status.warnings, Contains(Field(&PoolWarning::code, "move_blocked")));
+  EXPECT_OK(Await(SettlePool(*router_, false, [](const std::string&) {})));
+}
+
+TEST_F(DeadHolderTest, RemovalKeepsTheOnlyIntactCopy) {
+  EXPECT_EQ(RemoveNode(GetHolder(1)), ErrorCode::kFailedPrecondition);
+  simulator_.RunFor(10s);
+  StartNode(GetHolder(1));
+  simulator_.RunFor(10s);
+  EXPECT_EQ(RemoveNode(GetHolder(1)), ErrorCode::kOk);
+  nodes_[GetHolder(1)]->Kill();
+  ExpectReadable(chunks_);
+}
+
+TEST_F(DeadHolderTest, RemovalEndsOnceTheLossIsAccepted) {
+  EXPECT_EQ(RemoveNode(GetHolder(1), /*accepts_data_loss=*/true), ErrorCode::kOk);
+  EXPECT_EQ(GetReadError(chunks_[0]), ErrorCode::kCorruption);
+  ASSERT_OK(StoreChunks(chunks_));
+  ExpectReadable(chunks_);
+}
+
+}  // namespace
+}  // namespace hivefs
