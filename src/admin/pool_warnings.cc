@@ -44,6 +44,19 @@ void CheckAvailability(const PoolStatus& status, Warnings& warnings) {
   }
 }
 
+void CheckSlowNodes(const ShardMap& map, Warnings& warnings) {
+  for (const NodeInfo& node : map.nodes) {
+    if (!node.is_slow) continue;
+    warnings.push_back(
+        {"node_slow", PoolHealth::kDegraded,
+         fmt::format("{} is far slower than the other nodes, or stalls, so it receives its copies "
+                     "of new chunks late",
+                     node.name),
+         fmt::format("Check its network, disks and processors, or run `hivefs node remove {}`.",
+                     node.name)});
+  }
+}
+
 void CheckLostMajorities(const PoolStatus& status, Warnings& warnings) {
   std::set<NodeId> nodes;
   for (const auto& [node, report] : status.reports) {
@@ -212,6 +225,7 @@ void CheckHosts(const std::vector<HostSummary>& hosts, Warnings& warnings) {
 std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   Warnings warnings;
   CheckAvailability(status, warnings);
+  CheckSlowNodes(status.map, warnings);
   CheckLostMajorities(status, warnings);
   CheckRestartWaits(status, warnings);
   CheckReplication(status, warnings);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "async/wait.h"
@@ -63,6 +64,8 @@ class ChunkNodeContext {
   NodeReadCache cache{options.memory_bytes / 4};
   SpaceMonitor space{router, options.node, containers};
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
+  // The size of a repair batch while this node is marked as slow. ChunkRepairer adapts it.
+  std::atomic<uint64_t> slow_repair_batch_bytes = 0;
 
  private:
   std::mutex counters_mutex_;

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kScanPageCount = 512;
 constexpr size_t kReconcilePageCount = 2048;
 constexpr uint64_t kRepairBatchBytes = 2 * kMiB;
+constexpr uint64_t kMinRepairBatchBytes = 128 * kKiB;
+constexpr Duration kSlowRepairBatchDuration = 200ms;
 // Stands for the CPU time of a chunk besides its bytes, so that a batch holds the loop only
 // briefly.
 constexpr uint64_t kRepairOverheadBytes = 8 * kKiB;
@@ -128,8 +130,22 @@ Task<> ChunkRepairer::DrainRepairQueue() {
   std::optional<ChunkHash> cursor;
   const auto repair_batches = [&]() -> Task<> {
     while (shard_.copies.GetRepairCount() > 0) {
-      std::vector<ChunkHash> hashes =
-          shard_.copies.ListRepairs(cursor, kRepairBatchBytes / EstimateRepairBytes(shard_.index));
+      co_await shard_.table.WaitForMemtableSpace();
+      // Repaired bytes share their connections with the log. So a slow node takes all credits for
+      // each batch, and an entry waits behind one short batch at most.
+      ChunkNodeContext& node = shard_.node;
+      const bool is_slow =
+          node.router.GetShardMap()->HasNodeFlag(node.options.node, &NodeInfo::is_slow);
+      const Result<TransferCredit> credit = co_await node.repair_credits.Acquire(
+          {},
+          is_slow ? node.options.memory_bytes
+                  : std::min(kRepairBatchBytes,
+                             shard_.copies.GetRepairCount() * EstimateRepairBytes(shard_.index)),
+          0);
+      const uint64_t batch_bytes =
+          is_slow ? node.slow_repair_batch_bytes.load() : kRepairBatchBytes;
+      std::vector<ChunkHash> hashes = shard_.copies.ListRepairs(
+          cursor, std::max<uint64_t>(batch_bytes / EstimateRepairBytes(shard_.index), 1));
       if (hashes.empty()) break;
       cursor = hashes.back();
       co_await RepairChunks(std::move(hashes));
@@ -142,18 +158,19 @@ Task<> ChunkRepairer::DrainRepairQueue() {
 }
 
 Task<> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
-  co_await shard_.table.WaitForMemtableSpace();
-  const uint64_t expected_bytes = hashes.size() * EstimateRepairBytes(shard_.index);
-  const Result<TransferCredit> credit =
-      co_await shard_.node.repair_credits.Acquire({}, expected_bytes, 0);
   std::vector<ContainerRecord> records;
   hashes = co_await SelectChunksToFetch(std::move(hashes), records);
   if (shard_.node.containers.GetSpace().uploadable_bytes == 0) co_return;
 
   shard_.RefreshPlacement();
   const std::string verdict_id = shard_.copies.GetVerdictId();
+  const TimePoint start_time = GetTime();
   std::vector<Result<EncodedChunk>> chunks =
-      co_await fetcher_.ReadEncodedChunks(hashes, GetTime() + kRepairReadTimeout);
+      co_await fetcher_.ReadEncodedChunks(hashes, start_time + kRepairReadTimeout);
+  std::atomic<uint64_t>& batch_bytes = shard_.node.slow_repair_batch_bytes;
+  batch_bytes = std::clamp(
+      GetTime() - start_time < kSlowRepairBatchDuration ? batch_bytes * 2 : batch_bytes / 2,
+      kMinRepairBatchBytes, kRepairBatchBytes);
   const bool are_verdicts_valid = verdict_id == shard_.copies.GetVerdictId();
   for (size_t index = 0; index < hashes.size(); ++index) {
     Result<EncodedChunk>& chunk = chunks[index];

@@ -16,12 +16,13 @@ constexpr uint64_t kMaxNewLeaderLagEntries = 64;
 constexpr int kLostTimeoutFactor = 10;
 
 // A leader that lacks chunks would make hosts upload duplicates.
-bool IsReadyToLead(const NodeReport& report, const RaftReplicaStatus& leader) {
-  const ChunkShardStatistics* statistics = report.FindChunkShard(leader.shard);
-  if (statistics != nullptr && statistics->repair_count > statistics->unrepairable_count) {
-    return false;
-  }
-  const auto follower = std::ranges::find(leader.followers, report.node, &RaftFollowerStatus::node);
+bool LacksChunks(const NodeReport& report, ShardId shard) {
+  const ChunkShardStatistics* statistics = report.FindChunkShard(shard);
+  return statistics != nullptr && statistics->repair_count > statistics->unrepairable_count;
+}
+
+bool IsCurrentFollower(NodeId node, const RaftReplicaStatus& leader) {
+  const auto follower = std::ranges::find(leader.followers, node, &RaftFollowerStatus::node);
   return follower != leader.followers.end() && follower->is_responsive &&
          !follower->is_recovering && !follower->is_receiving_snapshot &&
          follower->lag_entries <= kMaxNewLeaderLagEntries;
@@ -108,12 +109,15 @@ Task<> PlacementDriver::RunRounds() {
   co_await YieldToLoop();
   while (true) {
     ++started_round_count_;
+    const auto earlier_map = router_.GetShardMap();
     if (const Status outcome = co_await RunRound(); outcome.ok()) {
       last_successful_round_ = started_round_count_;
       round_finished_.NotifyAll();
     } else {
       spdlog::debug("placement round failed: {}", outcome.message());
     }
+    // The next poll distributes the marks.
+    if (router_.GetShardMap()->nodes != earlier_map->nodes) continue;
     const bool is_moving = CountMovingShards(*router_.GetShardMap()) != 0;
     co_await AwaitFor(is_moving ? kPollIntervalDuringMoves : kPollInterval,
                       round_requested_.Wait());
@@ -124,11 +128,13 @@ Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   reports_ = co_await PollNodes();
   HIVEFS_CO_TRY(co_await AdoptNewestMap());
-  MoveLeaders(HIVEFS_CO_TRY(co_await state_.UpdateShardMap([this](ShardMap& map) {
+  const ShardMap updated_map = HIVEFS_CO_TRY(co_await state_.UpdateShardMap([this](ShardMap& map) {
     UpdatePlacement(map);
-    MarkLostNodes(map);  // Last, because `reports_` has the verdicts under the earlier marks.
+    MarkNodes(map);  // Last, because `reports_` has the repair verdicts under the earlier marks.
     return Status();
-  })));
+  }));
+  MoveLeadersFromSlowNodes(updated_map);
+  MoveLeadersToPreferredNodes(updated_map);
   co_return Status();
 }
 
@@ -174,8 +180,12 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
   }
 }
 
-void PlacementDriver::MarkLostNodes(ShardMap& map) const {
+void PlacementDriver::MarkNodes(ShardMap& map) const {
   for (NodeInfo& node : map.nodes) {
+    if (node.is_slow != slow_nodes_.IsSlow(node.id)) {
+      node.is_slow = !node.is_slow;
+      spdlog::warn("{} is {} marked as slow", node.name, node.is_slow ? "now" : "no longer");
+    }
     if (reports_.contains(node.id)) node.is_lost = false;
     const auto start_time = silence_start_times_.find(node.id);
     if (start_time == silence_start_times_.end()) continue;
@@ -269,22 +279,53 @@ void PlacementDriver::FinishMoves(ShardMap& map) {
   });
 }
 
-void PlacementDriver::MoveLeaders(const ShardMap& map) {
+void PlacementDriver::MoveLeadersFromSlowNodes(const ShardMap& map) {
+  std::map<NodeId, uint64_t> moved_counts;
+  for (const ShardInfo* shard : map.ListShards()) {
+    const NodeReport* leader_report = FindLeaderReport(reports_, shard->id);
+    if (leader_report == nullptr || !map.HasNodeFlag(leader_report->node, &NodeInfo::is_slow))
+      continue;
+    const RaftReplicaStatus& leader = *leader_report->FindReplica(shard->id);
+    std::vector<std::tuple<bool, uint64_t, NodeId>> costs;
+    for (const NodeId node : leader.voters) {
+      const auto report = reports_.find(node);
+      if (report == reports_.end() || map.HasNodeFlag(node, &NodeInfo::is_slow) ||
+          !IsCurrentFollower(node, leader)) {
+        continue;
+      }
+      costs.emplace_back(LacksChunks(report->second, shard->id),
+                         report->second.CountLeaderships() + moved_counts[node], node);
+    }
+    if (costs.empty()) continue;
+    const NodeId target = std::get<NodeId>(std::ranges::min(costs));
+    ++moved_counts[target];
+    MoveLeader(map, leader_report->node, {shard->id, target});
+  }
+}
+
+void PlacementDriver::MoveLeadersToPreferredNodes(const ShardMap& map) {
   const std::set<ShardId> previous_shards = std::exchange(transferable_shards_, {});
   for (const ShardInfo* shard : map.ListShards()) {
     const NodeReport* leader_report = FindLeaderReport(reports_, shard->id);
     const auto preferred = reports_.find(shard->nodes.front());
     if (leader_report == nullptr || preferred == reports_.end() || !shard->leaving_nodes.empty() ||
-        !IsReadyToLead(preferred->second, *leader_report->FindReplica(shard->id))) {
+        map.HasNodeFlag(preferred->first, &NodeInfo::is_slow) ||
+        LacksChunks(preferred->second, shard->id) ||
+        !IsCurrentFollower(preferred->first, *leader_report->FindReplica(shard->id))) {
       continue;
     }
     if (!previous_shards.contains(shard->id)) {
       transferable_shards_.insert(shard->id);
-    } else if (const NodeInfo* leader = map.FindNode(leader_report->node)) {
-      router_.GetEndpoint().Send(leader->address, ShardId{},
-                                 MoveLeaderRequest{shard->id, preferred->first});
+    } else {
+      MoveLeader(map, leader_report->node, {shard->id, preferred->first});
     }
   }
+}
+
+void PlacementDriver::MoveLeader(const ShardMap& map, NodeId leader,
+                                 const MoveLeaderRequest& request) {
+  if (const NodeInfo* node = map.FindNode(leader))
+    router_.GetEndpoint().Send(node->address, ShardId{}, request);
 }
 
 }  // namespace hivefs

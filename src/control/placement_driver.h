@@ -7,11 +7,13 @@
 #include "control/control_state.h"
 #include "control/node_requests.h"
 #include "control/placement.h"
+#include "control/slow_node_detector.h"
 
 namespace hivefs {
 
 // Polls all nodes, for as long as this node leads the control group. It distributes the shard map,
-// starts and finishes replica moves, and returns leaderships to their preferred nodes.
+// starts and finishes replica moves, marks lost and slow nodes, and moves leaderships from slow
+// nodes and to preferred ones.
 class PlacementDriver {
  public:
   PlacementDriver(ShardRouter& router, Replica& replica, ControlState& state,
@@ -31,8 +33,10 @@ class PlacementDriver {
   bool IsMoveFinished(const ShardMap& map, const ShardInfo& shard);
   void UpdatePlacement(ShardMap& map);
   void FinishMoves(ShardMap& map);
-  void MarkLostNodes(ShardMap& map) const;
-  void MoveLeaders(const ShardMap& map);
+  void MarkNodes(ShardMap& map) const;
+  void MoveLeadersFromSlowNodes(const ShardMap& map);
+  void MoveLeadersToPreferredNodes(const ShardMap& map);
+  void MoveLeader(const ShardMap& map, NodeId leader, const MoveLeaderRequest& request);
 
   ShardRouter& router_;
   Replica& replica_;
@@ -49,6 +53,7 @@ class PlacementDriver {
   uint64_t last_successful_round_ = 0;
   Notifier round_requested_;
   Notifier round_finished_;
+  SlowNodeDetector slow_nodes_{router_, [this] { round_requested_.NotifyAll(); }};
   TaskScope tasks_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/node_requests.h"
+#include "control/probe_service.h"
 #include "node/data_loss_reporter.h"
 #include "node/reconciler.h"
 
@@ -31,6 +32,8 @@ class NodeService {
   TimePoint repair_sample_time_ = start_time_;
   uint64_t sampled_repaired_bytes_ = 0;
   uint64_t repair_bytes_per_second_ = 0;
+  ProbeService probes_{components_.environment, *components_.router,
+                       components_.options.data_directories};
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };
 

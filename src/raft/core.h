@@ -31,6 +31,8 @@ class RaftCoreContext {
   virtual TimePoint GetTime() = 0;
   virtual uint64_t GenerateRandom() = 0;
   virtual RaftPeerLink GetPeerLink(NodeId node, uint64_t term) = 0;
+  // See NodeInfo::is_slow. It affects only timing, so replicas need not agree on it.
+  virtual bool IsNodeSlow(NodeId node) = 0;
 };
 
 // The actions that a core asks of its driver. They may all start at once.
@@ -214,6 +216,7 @@ class RaftCore {
   void UpdateFollowerSet();
   void RunLeaderTick();
   bool HasSlowDisk() const;
+  bool IsTransferDue() const;
   bool IsMembershipFinal() const;
   bool IsResponsive(NodeId node, const Progress& progress) const;
   bool IsSilent(NodeId node, const Progress& progress) const;
@@ -229,6 +232,9 @@ class RaftCore {
   void StartReadRound();
   void SendHeartbeats();
   void SendEntries(NodeId node, Progress& progress);
+  // The last index that may be sent to `node` now.
+  uint64_t GetSendLimit(NodeId node, const Progress& progress) const;
+  bool CanCommitWithoutSlowNodes() const;
   void SendProbe(NodeId node, Progress& progress);
   void SendAppendRequest(NodeId node, Progress& progress, std::vector<RaftEntry> entries);
   // Requests the attachment and returns false if the entry cannot be sent yet.
@@ -287,6 +293,7 @@ class RaftCore {
   std::set<uint64_t> loading_indexes_;
   TimePoint step_down_time_ = kNoDeadline;
   LagTimer own_lag_timer_;
+  LagTimer commit_lag_timer_;  // For how long an entry has been uncommitted.
   NodeId transfer_target_;
   TimePoint transfer_deadline_;
   bool is_campaign_requested_ = false;

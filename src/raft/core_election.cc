@@ -10,6 +10,8 @@ constexpr Duration kSilentLeaderTimeout = 300ms;
 constexpr Duration kPreVoteTimeout = 100ms;
 constexpr Duration kBaseVoteTimeout = 250ms;
 constexpr int kMaxVoteTimeoutDoublings = 4;
+// A slow former leader has the most recent log, and would otherwise win the next election.
+constexpr Duration kSlowNodeElectionDelay = 1s;
 
 }  // namespace
 
@@ -47,7 +49,8 @@ Duration RaftCore::GetVoteTimeout() {
 void RaftCore::RunElectionTick() {
   if (HasResponsiveLeader()) return;
   if (leader_) ForgetLeader();
-  if (context_.GetTime() >= election_time_) StartCampaign(RaftRole::kPreCandidate);
+  const Duration delay = context_.IsNodeSlow(self_) ? kSlowNodeElectionDelay : 0s;
+  if (context_.GetTime() >= election_time_ + delay) StartCampaign(RaftRole::kPreCandidate);
 }
 
 void RaftCore::StartCampaign(RaftRole role) {

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kQuorumLossTimeout = 700ms;
 constexpr Duration kTransferTimeout = 1s;
+constexpr Duration kSlowLeaderDrainTimeout = 200ms;
 // A leader whose disk is this far behind a majority transfers leadership.
 constexpr Duration kMaxLeaderLag = 2s;
 constexpr Duration kMaxTransferTargetLag = 500ms;
@@ -38,7 +39,7 @@ void RaftCore::ClearLeaderState() {
   output_.attachment_loads.clear();
   requested_read_round_ = sent_read_round_ = 0;
   step_down_time_ = kNoDeadline;
-  own_lag_timer_ = {};
+  own_lag_timer_ = commit_lag_timer_ = {};
   transfer_target_ = {};
 }
 
@@ -98,7 +99,9 @@ Status RaftCore::StartLeadershipTransfer(NodeId target) {
     return MakeError(ErrorCode::kUnavailable, "node {} is not a responsive voter", target);
   }
   const Progress& progress = follower->second;
-  if (progress.match_index < commit_index_ && progress.lag_timer.lag > kMaxTransferTargetLag) {
+  // The followers of a slow leader lag because of it. If `target` loses, another one is elected.
+  if (progress.match_index < commit_index_ && progress.lag_timer.lag > kMaxTransferTargetLag &&
+      !context_.IsNodeSlow(self_)) {
     return MakeError(ErrorCode::kUnavailable, "node {} lags by {} ms", target,
                      progress.lag_timer.lag / 1ms);
   }
@@ -169,6 +172,16 @@ bool RaftCore::IsMembershipFinal() const {
 
 bool RaftCore::HasSlowDisk() const { return own_lag_timer_.lag > kMaxLeaderLag; }
 
+// Pending proposals get their results first, unless they wait for a slow disk or a slow node.
+bool RaftCore::IsTransferDue() const {
+  const uint64_t finished_index =
+      HasSlowDisk() ? commit_index_ : std::min(commit_index_, durable_index_);
+  const TimePoint start_time = transfer_deadline_ - kTransferTimeout;
+  return std::min(finished_index, followers_.at(transfer_target_).match_index) ==
+             log_.GetLastIndex() ||
+         (context_.IsNodeSlow(self_) && context_.GetTime() >= start_time + kSlowLeaderDrainTimeout);
+}
+
 void RaftCore::RunLeaderTick() {
   const TimePoint now = context_.GetTime();
   const bool has_quorum = GetQuorumValue(1, [this](NodeId node, const Progress& progress) {
@@ -185,6 +198,7 @@ void RaftCore::RunLeaderTick() {
   is_campaign_requested_ = false;
   if (GetConfirmedRound() < sent_read_round_) SendHeartbeats();
   own_lag_timer_.Update(durable_index_, commit_index_, now);
+  commit_lag_timer_.Update(commit_index_, log_.GetLastIndex(), now);
   for (auto& [node, progress] : followers_) {
     progress.is_in_read_quorum = false;
     progress.lag_timer.Update(progress.match_index, commit_index_, now);

@@ -19,6 +19,10 @@ constexpr Duration kLaggingDuration = 1s;
 constexpr uint64_t kLaggingUnappliedCount = 64;
 // A follower that acknowledges no entry for this long has failed, and does not merely lag.
 constexpr Duration kAdvanceTimeout = 3s;
+// A slow node receives uncommitted entries once the other voters lag by this much.
+constexpr Duration kMaxLagWithoutSlowNodes = 500ms;
+// No proposal waits for a slow node, so this bounds the entries in its memory.
+constexpr uint64_t kMaxSlowNodeUnappliedCount = 1024;
 
 }  // namespace
 
@@ -42,12 +46,7 @@ void RaftCore::SendLeaderMessages() {
       SendProbe(node, progress);
     }
   }
-  // Pending proposals get their results first, unless they wait for a slow disk.
-  const uint64_t finished_index =
-      HasSlowDisk() ? commit_index_ : std::min(commit_index_, durable_index_);
-  if (transfer_target_ && !is_campaign_requested_ &&
-      std::min(finished_index, followers_.at(transfer_target_).match_index) ==
-          log_.GetLastIndex()) {
+  if (transfer_target_ && !is_campaign_requested_ && IsTransferDue()) {
     is_campaign_requested_ = true;
     SendMessage(transfer_target_, round_, RaftCampaignRequest{});
   }
@@ -80,12 +79,14 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
     StartProbing(progress, log_.GetLastIndex() + 1);
     return;
   }
+  if (progress.next_index > log_.GetLastIndex()) return;
+  const uint64_t last_index = GetSendLimit(node, progress);
   while (progress.in_flight_bytes < kWindowBytes &&
          progress.in_flight.size() < kWindowRequestCount) {
     std::vector<RaftEntry> entries;
     uint64_t size = 0;
     for (uint64_t index = progress.next_index;
-         index <= log_.GetLastIndex() && size < kRequestBytes && PrepareEntry(index); ++index) {
+         index <= last_index && size < kRequestBytes && PrepareEntry(index); ++index) {
       const RaftEntry& entry = entries.emplace_back(log_.GetEntry(index));
       size += sizeof(entry) + entry.command.size() + GetTotalSize(entry.attachment);
       if (entry.has_attachment && entry.attachment.empty())
@@ -96,6 +97,22 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
     progress.in_flight.emplace_back(progress.next_index - 1, size);
     progress.in_flight_bytes += size;
   }
+}
+
+// Committed entries have no attachments, so a slow node's link and disk carry only the log.
+uint64_t RaftCore::GetSendLimit(NodeId node, const Progress& progress) const {
+  if (!context_.IsNodeSlow(node) || !CanCommitWithoutSlowNodes()) return log_.GetLastIndex();
+  return progress.unapplied_count > kMaxSlowNodeUnappliedCount ? 0 : commit_index_;
+}
+
+bool RaftCore::CanCommitWithoutSlowNodes() const {
+  const auto is_prompt = [](const LagTimer& timer) { return timer.lag <= kMaxLagWithoutSlowNodes; };
+  const auto can_acknowledge = [&](NodeId node, const Progress& progress) {
+    return static_cast<uint64_t>(progress.mode == ReplicationMode::kStreaming &&
+                                 is_prompt(progress.lag_timer) && !context_.IsNodeSlow(node));
+  };
+  return is_prompt(commit_lag_timer_) &&
+         GetQuorumValue(static_cast<uint64_t>(is_prompt(own_lag_timer_)), can_acknowledge) == 1;
 }
 
 NodeId RaftCore::FindLaggingFollower() const {
@@ -111,7 +128,8 @@ NodeId RaftCore::FindLaggingFollower() const {
     const bool is_working = now < progress.advance_time + kAdvanceTimeout &&
                             (has_omissions || IsResponsive(node, progress));
     if ((is_behind || progress.unapplied_count > kLaggingUnappliedCount) && is_working &&
-        membership().HasVoter(node)) {
+        membership().HasVoter(node) &&
+        !(context_.IsNodeSlow(node) && CanCommitWithoutSlowNodes())) {
       return node;
     }
   }

@@ -64,6 +64,9 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   RaftPeerLink GetPeerLink(NodeId node, uint64_t term) override {
     return services_.monitor.GetPeerLink(node, shard_, term);
   }
+  bool IsNodeSlow(NodeId node) override {
+    return services_.router.GetShardMap()->HasNodeFlag(node, &NodeInfo::is_slow);
+  }
 
   template <typename Request>
   void ServeMessages();

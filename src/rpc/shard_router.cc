@@ -15,6 +15,8 @@ namespace {
 // For this long after a failed call, a node is tried only if another node names it as the leader.
 constexpr Duration kFailureRetention = 2s;
 constexpr int kImmediateRetryCount = 2;
+constexpr Duration kSlowNodePollInterval = 250ms;
+constexpr Duration kSlowNodeTimeout = 500ms;  // Enough for the transfer of a leadership.
 
 // Stays short for as long as an election takes, and then grows to limit the load of an outage.
 Duration ComputeRetryDelay(Duration failure_duration) {
@@ -62,12 +64,17 @@ class CachingShardRouter final : public ShardRouter {
     bool may_be_executed = false;
     TimePoint first_failure_time;
     absl::flat_hash_set<NodeId> refusing_nodes;
+    Duration slow_node_timeout = kSlowNodeTimeout;
     for (int64_t failure_count = 0;; ++failure_count) {
       bool is_redirected = false;
       if (Result<Target> target = SelectTarget(shard); target.ok()) {
         if (!may_be_executed) HIVEFS_CO_TRY(BeginCommit(interrupt));
-        Result<Buffer> reply =
-            co_await endpoint_.CallRaw(std::move(target->address), shard, method, request);
+        Task<Result<Buffer>> call =
+            endpoint_.CallRaw(std::move(target->address), shard, method, request);
+        Result<Buffer> reply = co_await (
+            method.retries_on_slow_node
+                ? AbandonOnSlowNode(std::move(call), shard, target->node, slow_node_timeout)
+                : std::move(call));
         if (reply.ok()) co_return reply;
         // One node may have an expired credential, a wrong clock or another version. Its refusal is
         // final when it is selected again: as the named leader, or because all replicas failed.
@@ -91,6 +98,29 @@ class CachingShardRouter final : public ShardRouter {
       map_cache_.RequestRefresh();
       co_await SleepFor(ComputeRetryDelay(GetTime() - first_failure_time));
     }
+  }
+
+  // Fails once `node` has been marked as slow for `timeout`, which then doubles, because the node
+  // may be unable to transfer its leadership.
+  Task<Result<Buffer>> AbandonOnSlowNode(Task<Result<Buffer>> call, ShardId shard, NodeId node,
+                                         Duration& timeout) {
+    const auto is_replaceable = [&] {
+      const auto map = GetShardMap();
+      const ShardInfo* info = map->FindShard(shard);
+      return map->HasNodeFlag(node, &NodeInfo::is_slow) && info != nullptr &&
+             info->nodes.size() > 1;
+    };
+    const Promise<Result<Buffer>> outcome;
+    TaskScope scope;
+    scope.Spawn([&]() -> Task<> { outcome.SetValue(co_await call); });
+    scope.Spawn([&]() -> Task<> {
+      co_await SleepFor(kSlowNodePollInterval);
+      while (!is_replaceable()) co_await SleepFor(kSlowNodePollInterval);
+      co_await SleepFor(timeout);
+      timeout *= 2;
+      outcome.SetValue(MakeError(ErrorCode::kOutcomeUnknown, "node {} is slow", node));
+    });
+    co_return co_await outcome.GetFuture();
   }
 
   Result<Target> SelectTarget(ShardId shard) {

@@ -2,6 +2,7 @@
 #include "chunk_store/chunk_commands.h"
 #include "client/push/record_payload.h"
 #include "control/node_requests.h"
+#include "control/probe_service.h"
 #include "fuzz/fuzz_target.h"
 #include "metadata/leader/read_service.h"
 #include "metadata/state/commands.h"
@@ -48,7 +49,7 @@ constexpr auto kChecks = MakeChecks<
     GetNodeReportRequest, metadata::GetParentRequest, GetShardMapRequest, HoldGcRequest,
     InspectInodesRequest, InvalidateRequest, ListChunkIndexRequest, ListDirectoriesRequest,
     ListJournalsRequest, ListReplicaRecordsRequest, LocateChunksRequest, LookupChunksRequest,
-    LookupRequest, MoveLeaderRequest, OfferRequest, PrepareRequest, PullDeltasRequest,
+    LookupRequest, MoveLeaderRequest, OfferRequest, PrepareRequest, ProbePeersRequest, ProbeRequest, PullDeltasRequest,
     PullRecountRequest, QueryHostsRequest, QueryOpenInodesRequest, RaftBulkRequest,
     RaftControlRequest, RaftNodeHeartbeatRequest, RaftSnapshotPageRequest, ReadChunksRequest,
     ReadDirectoryRequest, ReapOrphansRequest, RecallRequest, RechunkFilesRequest, RegisterRequest,

@@ -30,6 +30,8 @@ class SimulatedFabric {
     limited_links_[name].bytes_per_second = bytes_per_second;
   }
 
+  void RemoveReceiveRateLimit(const std::string& name) { limited_links_.erase(name); }
+
   // Blocks one direction.
   void BlockLink(const std::string& source, const std::string& destination) {
     blocked_links_.emplace(source, destination);

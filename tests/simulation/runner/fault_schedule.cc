@@ -29,7 +29,7 @@ FaultSchedule::FaultSchedule(WorkloadContext& context)
         &Self::CrashRack, &Self::PauseProcess, &Self::PartitionNetwork, &Self::PartitionNetwork,
         &Self::ResetConnections, &Self::JumpClock, &Self::SlowDisk, &Self::DamageNodeDisk,
         &Self::ChangeMembership, &Self::ConfirmDisk, &Self::RunMaintenance,
-        &Self::CrashHostAfterConfirmation, &Self::HideAllFirstDisks}) {
+        &Self::CrashHostAfterConfirmation, &Self::HideAllFirstDisks, &Self::SlowNode}) {
     if (random_.GenerateBool(probability)) enabled_faults_.push_back(fault);
   }
 }
@@ -190,6 +190,40 @@ Task<> FaultSchedule::SlowDisk() {
   latency.tail_maximum = random_.PickValue({50ms, 500ms});
   co_await SleepFor(random_.GenerateDuration(1s, 10s));
   latency.tail_probability = 0;
+}
+
+// No process counts as disconnected, so synced changes must still become visible in time.
+Task<> FaultSchedule::SlowNode() {
+  if (cluster_.options().replica_count == 1 || std::exchange(has_slow_node_, true)) co_return;
+  SimulatedProcess& process = PickNode().process();
+  const TimePoint end_time = GetTime() + random_.GenerateDuration(5s, 30s);
+  const uint64_t kind = random_.GenerateBelow(3);
+  if (kind == 0) {
+    RecordFault("slow_node_link", process.name());
+    SimulatedFabric& fabric = context_.simulator().fabric();
+    fabric.LimitReceiveRate(process.name(), random_.PickValue({64 * kKiB, 256 * kKiB, kMiB}));
+    co_await SleepUntil(end_time);
+    fabric.RemoveReceiveRateLimit(process.name());
+  } else if (kind == 1) {
+    RecordFault("slow_node_disk", process.name());
+    LatencyModel& latency = process.disk().options().sync_latency;
+    const auto delay = random_.PickValue<Duration>({150ms, 400ms, 1s});
+    const Duration minimum = std::exchange(latency.minimum, delay);
+    const Duration maximum = std::exchange(latency.maximum, delay);
+    co_await SleepUntil(end_time);
+    latency.minimum = minimum;
+    latency.maximum = maximum;
+  } else if (stopped_names_.insert(process.name()).second) {
+    RecordFault("stalling_node", process.name());
+    while (GetTime() < end_time) {
+      process.Pause();
+      co_await SleepFor(random_.GenerateDuration(300ms, 1s));
+      process.Resume();
+      co_await SleepFor(random_.GenerateDuration(300ms, 2s));
+    }
+    stopped_names_.erase(process.name());
+  }
+  has_slow_node_ = false;
 }
 
 Task<> FaultSchedule::ChangeMembership() {

@@ -40,6 +40,7 @@ class FaultSchedule {
   Task<> ResetConnections();
   Task<> JumpClock();
   Task<> SlowDisk();
+  Task<> SlowNode();
   Task<> ChangeMembership();
   Task<> RunMaintenance();
 
@@ -76,6 +77,7 @@ class FaultSchedule {
   std::set<std::string> stopped_names_;  // Down or paused.
   SimulatedNode* damaged_node_ = nullptr;
   bool is_partitioned_ = false;
+  bool has_slow_node_ = false;
   bool is_changing_membership_ = false;
   bool is_running_maintenance_ = false;
   TaskScope faults_;

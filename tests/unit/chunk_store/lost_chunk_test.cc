@@ -71,7 +71,7 @@ class DeadHolderTest : public LostChunkTest {
   DeadHolderTest() {
     StartPool({.node_count = 4, .replica_count = 2, .dead_node_timeout = 3s});
     ReferenceAndStore(chunks_);
-    ExpectExactReplicas(chunks_);
+    SettleNodes();
     DamageCopy(GetHolder(0), chunks_[0]);
     nodes_[GetHolder(1)]->CutPower();
   }

@@ -24,6 +24,7 @@ class RaftCoreCluster::Node final : public RaftCoreContext {
 
   TimePoint GetTime() override { return cluster.now_; }
   uint64_t GenerateRandom() override { return cluster.random_(); }
+  bool IsNodeSlow(NodeId /*node*/) override { return false; }
   RaftPeerLink GetPeerLink(NodeId node, uint64_t term) override {
     if (!cluster.IsRunning(node.value) || !cluster.CanReach(node.value, id.value)) {
       return RaftPeerLink::kSilent;

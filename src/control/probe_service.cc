@@ -1,0 +1,110 @@
+#include "control/probe_service.h"
+
+#include "async/wait.h"
+#include "chunking/hash.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kStallTimerInterval = 100ms;
+// A larger probe file is truncated after the write.
+constexpr uint64_t kMaxRetainedProbeBytes = 16 * kKiB;
+
+Status CheckProbeSize(uint64_t byte_count) {
+  if (byte_count <= kMaxProbeBytes && byte_count % kDiskBlockSize == 0) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the probe has {} bytes; expected a multiple of {}, up to {}", byte_count,
+                   kDiskBlockSize, kMaxProbeBytes);
+}
+
+Task<Status> WriteProbeFile(Disk& disk, std::string path, Buffer bytes) {
+  const std::shared_ptr<File> file =
+      HIVEFS_CO_TRY(co_await disk.OpenFile(std::move(path), {.create = true, .direct = true}));
+  HIVEFS_CO_TRY(co_await file->WriteAndSync(0, BufferList(1, bytes)));
+  if (bytes.size() <= kMaxRetainedProbeBytes) co_return Status();
+  co_return co_await file->Truncate(kMaxRetainedProbeBytes);
+}
+
+}  // namespace
+
+ProbeService::ProbeService(Environment& environment, ShardRouter& router,
+                           std::vector<std::string> directories)
+    : environment_(environment), router_(router), directories_(std::move(directories)) {
+  RpcEndpoint& endpoint = router.GetEndpoint();
+  registrations_.push_back(
+      endpoint.Serve<ProbeRequest>(ShardId{}, std::bind_front(&ProbeService::HandleProbe, this)));
+  registrations_.push_back(endpoint.Serve<ProbePeersRequest>(
+      ShardId{}, std::bind_front(&ProbeService::HandleProbePeers, this)));
+  tasks_.Spawn(MeasureStalls());
+}
+
+Task<Result<Buffer>> ProbeService::HandleProbe(const Identity& /*caller*/, ProbeRequest request) {
+  HIVEFS_CO_TRY(CheckProbeSize(request.bytes.size()));
+  std::vector<Future<>> turns;
+  for (EventLoop* loop : environment_.GetLoops()) {
+    const Promise<> turn;
+    turns.push_back(turn.GetFuture());
+    loop->Post([turn] { turn.SetValue(); });
+  }
+  for (const Future<>& turn : turns) co_await turn;
+  co_await environment_.RunOnWorker(
+      [bytes = request.bytes] { return ComputeChunkHash(bytes.view()); });
+  std::vector<Task<Status>> writes;
+  writes.reserve(directories_.size());
+  for (const std::string& directory : directories_) {
+    writes.push_back(
+        WriteProbeFile(environment_.GetDisk(), directory + "/latency-probe", request.bytes));
+  }
+  // Only the duration matters. The chunk store detects disks that fail or are full.
+  co_await AwaitAll(std::move(writes));
+  co_return std::move(request.bytes);
+}
+
+Task<Result<ProbePeersReply>> ProbeService::HandleProbePeers(const Identity& /*caller*/,
+                                                             ProbePeersRequest request) {
+  HIVEFS_CO_TRY(CheckProbeSize(request.byte_count));
+  const Buffer bytes = Buffer::FromString(std::string(request.byte_count, 'p'));
+  const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+  ProbePeersReply reply;
+  std::vector<Task<>> probes;
+  for (const NodeId target : request.targets) {
+    if (const NodeInfo* node = map->FindNode(target))
+      probes.push_back(MeasureLatency(*node, bytes, reply));
+  }
+  co_await AwaitAll(std::move(probes));
+  reply.stall_us = std::exchange(longest_stall_, {}) / 1us;
+  co_return reply;
+}
+
+Task<> ProbeService::MeasureLatency(NodeInfo target, Buffer bytes, ProbePeersReply& reply) {
+  const TimePoint start_time = GetTime();
+  const std::optional<bool> has_succeeded =
+      co_await AwaitFor(kProbeTimeout, SendProbe(target, std::move(bytes)));
+  if (has_succeeded.value_or(true))
+    reply.latencies_us[target.id] = std::min(GetTime() - start_time, kProbeTimeout) / 1us;
+}
+
+// The call outlives a timeout and delays the next, so that probes do not accumulate on a slow link.
+Task<bool> ProbeService::SendProbe(NodeInfo target, Buffer bytes) {
+  while (!probed_nodes_.insert(target.id).second) co_await probe_ended_.Wait();
+  const Promise<bool> has_succeeded;
+  tasks_.Spawn([this, target, bytes, has_succeeded]() -> Task<> {
+    const Result<Buffer> reply =
+        co_await router_.GetEndpoint().Call(target.address, ShardId{}, ProbeRequest{bytes});
+    has_succeeded.SetValue(reply.ok());
+    probed_nodes_.erase(target.id);
+    probe_ended_.NotifyAll();
+  });
+  co_return co_await has_succeeded.GetFuture();
+}
+
+// Probes miss most short stalls, and all those of the node that starts the rounds.
+Task<> ProbeService::MeasureStalls() {
+  while (true) {
+    const TimePoint due_time = GetTime() + kStallTimerInterval;
+    co_await SleepUntil(due_time);
+    longest_stall_ = std::max(longest_stall_, GetTime() - due_time);
+  }
+}
+
+}  // namespace hivefs

@@ -1,0 +1,67 @@
+#pragma once
+
+// A node's part in the detection of slow nodes. Requests go to the node itself (ShardId 0).
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "async/notifier.h"
+#include "async/task_scope.h"
+#include "rpc/shard_router.h"
+
+namespace hivefs {
+
+inline constexpr Duration kProbeTimeout = 1s;
+inline constexpr uint32_t kMaxProbeBytes = kMiB;
+
+// Uses what an upload uses: the link in both directions, the event loops, a worker thread and a
+// synced write to each disk. It needs no credits and no bulk connection, because queues form there
+// at the slowest node of a saturated pool, however little slower that is.
+struct ProbeRequest {
+  static constexpr Method kMethod{"node.Probe"};
+  using Reply = Buffer;
+
+  Buffer bytes;  // A multiple of kDiskBlockSize, up to kMaxProbeBytes. The reply repeats them.
+};
+
+struct ProbePeersReply {
+  // At most kProbeTimeout. A target whose probe failed is absent.
+  std::map<NodeId, uint64_t> latencies_us;
+  uint64_t stall_us = 0;  // The longest delay of this node's own timer since the previous request.
+};
+
+// Sends one ProbeRequest to each of `targets`, concurrently.
+struct ProbePeersRequest {
+  static constexpr Method kMethod{"node.ProbePeers"};
+  using Reply = ProbePeersReply;
+
+  std::vector<NodeId> targets;
+  uint32_t byte_count = 0;
+};
+
+// Serves both requests on the constructing loop.
+class ProbeService {
+ public:
+  // `directories` has one for each disk.
+  ProbeService(Environment& environment, ShardRouter& router, std::vector<std::string> directories);
+
+ private:
+  Task<Result<Buffer>> HandleProbe(const Identity& caller, ProbeRequest request);
+  Task<Result<ProbePeersReply>> HandleProbePeers(const Identity& caller, ProbePeersRequest request);
+  Task<> MeasureLatency(NodeInfo target, Buffer bytes, ProbePeersReply& reply);
+  Task<bool> SendProbe(NodeInfo target, Buffer bytes);
+  Task<> MeasureStalls();
+
+  Environment& environment_;
+  ShardRouter& router_;
+  const std::vector<std::string> directories_;
+  std::set<NodeId> probed_nodes_;  // Each has one probe in flight, which may have timed out.
+  Notifier probe_ended_;
+  Duration longest_stall_{};
+  std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs

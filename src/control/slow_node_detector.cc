@@ -1,0 +1,171 @@
+#include "control/slow_node_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/probe_service.h"
+#include "rpc/fan_out.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kRoundInterval = 500ms;
+constexpr size_t kProberCount = 3;
+constexpr uint32_t kRoutineProbeBytes = 16 * kKiB;
+// A probe delays other control messages by at most this multiple of kMinSlowLatency.
+constexpr uint32_t kProbeGrowthFactor = 4;
+// A call to a node that sends no bytes at all fails sooner, and not with kTimeout.
+constexpr Duration kProberTimeout = kProbeTimeout + 500ms;
+// A node that answers a probe of kMaxProbeBytes sooner is not slow, however fast the others are.
+constexpr Duration kMinSlowLatency = 100ms;
+constexpr Duration kMinStallDuration = 300ms;
+// A marked node has less load than the others, so a smaller factor keeps its mark.
+constexpr int kMarkedNodeFactor = 2;
+// A node that has passed the larger probes gets none for this long.
+constexpr Duration kConfirmationInterval = 2s;
+// A marked node gets the larger probes only this long before its mark would end.
+constexpr Duration kRenewalPeriod = 20s;
+
+// A node that answers a probe of `byte_count` sooner would also pass the largest.
+Duration ScaleMinSlowLatency(uint32_t byte_count) {
+  return kMinSlowLatency * byte_count / kMaxProbeBytes;
+}
+
+// `durations` is not empty.
+std::pair<NodeId, Duration> FindMedian(const std::map<NodeId, Duration>& durations) {
+  std::vector<std::pair<NodeId, Duration>> sorted(durations.begin(), durations.end());
+  std::ranges::sort(sorted, {}, &std::pair<NodeId, Duration>::second);
+  return sorted[sorted.size() / 2];
+}
+
+}  // namespace
+
+SlowNodeDetector::SlowNodeDetector(ShardRouter& router, std::function<void()> on_mark)
+    : router_(router), on_mark_(std::move(on_mark)), marks_(*router.GetShardMap(), GetTime()) {
+  tasks_.Spawn(RunRounds());
+}
+
+Task<> SlowNodeDetector::RunRounds() {
+  for (TimePoint start_time = GetTime();;) {
+    co_await SleepUntil(start_time + kRoundInterval);
+    const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
+    start_time = GetTime();
+    const std::map<NodeId, ProbeVerdict> verdicts = co_await RunRound(*map);
+    if (marks_.RecordRound(verdicts, start_time, GetTime())) on_mark_();
+  }
+}
+
+Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& map) {
+  std::map<NodeId, ProbeVerdict> verdicts;
+  std::set<NodeId> nodes;
+  for (const NodeInfo& node : map.nodes) {
+    verdicts[node.id] = {};
+    nodes.insert(node.id);
+  }
+  const NodeDurations latencies = co_await ProbeNodes(map, nodes, kRoutineProbeBytes);
+  if (latencies.empty()) co_return verdicts;
+  const Duration min_outlier_latency = std::max(ScaleMinSlowLatency(kRoutineProbeBytes),
+                                                kSlowNodeFactor * FindMedian(latencies).second);
+  std::set<NodeId> suspects;
+  for (const auto& [node, latency] : latencies) {
+    verdicts[node].has_stalled = latency >= kMinStallDuration;
+    const bool is_outlier = latency >= min_outlier_latency;
+    const bool is_suspect =
+        IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod) : is_outlier;
+    if (is_outlier && latency >= kMinSlowLatency) {
+      verdicts[node].is_slow = true;
+    } else if (is_suspect && GetTime() >= next_confirmation_times_[node]) {
+      suspects.insert(node);
+    }
+  }
+  NodeDurations references = latencies;
+  std::erase_if(references, [&](const auto& node) { return suspects.contains(node.first); });
+  if (!references.empty()) {
+    for (const NodeId node : co_await ConfirmSuspects(map, suspects, FindMedian(references).first))
+      verdicts[node].is_slow = true;
+  }
+  for (const auto& [node, duration] : std::exchange(timer_stalls_, {}))
+    verdicts[node].has_stalled |= duration >= kMinStallDuration;
+  co_return verdicts;
+}
+
+// The size grows in steps, so that a very slow node never receives the largest.
+Task<std::set<NodeId>> SlowNodeDetector::ConfirmSuspects(const ShardMap& map,
+                                                         std::set<NodeId> suspects,
+                                                         NodeId reference) {
+  std::set<NodeId> slow_nodes;
+  for (uint32_t size = kRoutineProbeBytes * kProbeGrowthFactor; !suspects.empty();
+       size *= kProbeGrowthFactor) {
+    std::set<NodeId> targets = std::exchange(suspects, {});
+    targets.insert(reference);
+    NodeDurations latencies = co_await ProbeNodes(map, targets, size);
+    const auto reference_latency = latencies.extract(reference);
+    if (!reference_latency) break;
+    for (const auto& [node, latency] : latencies) {
+      const int factor = IsSlow(node) ? kMarkedNodeFactor : kSlowNodeFactor;
+      if (latency >= std::max(kMinSlowLatency, factor * reference_latency.mapped())) {
+        slow_nodes.insert(node);
+      } else if (latency < kMinSlowLatency && size < kMaxProbeBytes &&
+                 (IsSlow(node) || latency >= ScaleMinSlowLatency(size))) {
+        suspects.insert(node);
+      } else {
+        next_confirmation_times_[node] = GetTime() + kConfirmationInterval;
+      }
+    }
+  }
+  co_return slow_nodes;
+}
+
+// The lowest of several latencies excludes a slow prober, and a queue in one connection.
+Task<SlowNodeDetector::NodeDurations> SlowNodeDetector::ProbeNodes(const ShardMap& map,
+                                                                   const std::set<NodeId>& targets,
+                                                                   uint32_t byte_count) {
+  // The probers of a node follow it in the map, so the number of connections stays linear.
+  std::map<NodeId, std::vector<NodeId>> targets_by_prober;
+  for (size_t index = 0; index < map.nodes.size(); ++index) {
+    const NodeId target = map.nodes[index].id;
+    if (!targets.contains(target)) continue;
+    targets_by_prober.try_emplace(target);  // Its own reply shows that it is slow, and not down.
+    for (size_t offset = 1, count = 0; offset < map.nodes.size() && count < kProberCount;
+         ++offset) {
+      const NodeId prober = map.nodes[(index + offset) % map.nodes.size()].id;
+      if (silent_nodes_.contains(prober) || IsSlow(prober)) continue;
+      targets_by_prober[prober].push_back(target);
+      ++count;
+    }
+  }
+  std::vector<Task<Result<ProbePeersReply>>> calls;
+  calls.reserve(targets_by_prober.size());
+  for (const auto& [prober, prober_targets] : targets_by_prober) {
+    calls.push_back(CallNode(router_.GetEndpoint(), *map.FindNode(prober),
+                             ProbePeersRequest{prober_targets, byte_count},
+                             GetTime() + kProberTimeout));
+  }
+  const std::vector<Result<ProbePeersReply>> replies = co_await AwaitAll(std::move(calls));
+  NodeDurations latencies;
+  for (size_t index = 0; const auto& [prober, prober_targets] : targets_by_prober) {
+    const Result<ProbePeersReply>& reply = replies[index++];
+    if (!reply.ok()) {
+      silent_nodes_.insert(prober);
+      continue;
+    }
+    silent_nodes_.erase(prober);
+    timer_stalls_[prober] = std::max<Duration>(timer_stalls_[prober], reply->stall_us * 1us);
+    for (const auto& [target, latency_us] : reply->latencies_us) {
+      spdlog::trace("probe of {} bytes from node {} to node {}: {} us", byte_count, prober, target,
+                    latency_us);
+      Duration& latency = latencies.try_emplace(target, kProbeTimeout).first->second;
+      latency = std::min<Duration>(latency, latency_us * 1us);
+    }
+  }
+  for (size_t index = 0; const auto& [node, prober_targets] : targets_by_prober) {
+    const Status& status = replies[index++].status();
+    if (status.code() == ErrorCode::kTimeout && targets.contains(node)) {
+      latencies.try_emplace(node, kProbeTimeout);
+    } else if (!status.ok()) {
+      latencies.erase(node);
+    }
+  }
+  co_return latencies;
+}
+
+}  // namespace hivefs

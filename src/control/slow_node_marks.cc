@@ -1,0 +1,74 @@
+#include "control/slow_node_marks.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kMinSlowDuration = 2s;
+constexpr Duration kStallWindow = 1min;
+constexpr size_t kMinEventCount = 2;  // Stalls, or consecutive slow rounds.
+constexpr size_t kNodesPerMark = 3;
+constexpr Duration kMinMarkDuration = 30s;
+constexpr Duration kMaxMarkDuration = 8min;
+constexpr Duration kRecurrenceWindow = 1h;
+
+}  // namespace
+
+SlowNodeMarks::SlowNodeMarks(const ShardMap& map, TimePoint now) {
+  for (const NodeInfo& node : map.nodes) {
+    if (!node.is_slow) continue;
+    nodes_[node.id] = {.mark_duration = kMinMarkDuration, .mark_end_time = now + kMinMarkDuration};
+  }
+}
+
+bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
+                                TimePoint start_time, TimePoint end_time) {
+  std::erase_if(nodes_, [&](const auto& node) { return !verdicts.contains(node.first); });
+  std::vector<size_t> stall_counts;
+  for (const auto& [id, verdict] : verdicts) {
+    NodeHistory& node = nodes_[id];
+    if (node.slow_round_count == 0) node.slow_start_time = start_time;
+    node.slow_round_count = verdict.is_slow ? node.slow_round_count + 1 : 0;
+    std::erase_if(node.stall_times, [&](TimePoint time) { return time + kStallWindow < end_time; });
+    // One stall can show in two consecutive rounds.
+    node.has_new_stall = verdict.has_stalled && !node.has_new_stall;
+    if (node.has_new_stall) node.stall_times.push_back(end_time);
+    stall_counts.push_back(node.stall_times.size());
+  }
+  std::ranges::sort(stall_counts);
+  // Where most nodes stall, one of them is often slower than the others for a few rounds.
+  const size_t min_count =
+      std::max(kMinEventCount, kSlowNodeFactor * stall_counts[stall_counts.size() / 2]);
+
+  bool has_new_mark = false;
+  for (auto& [id, node] : nodes_) {
+    const bool is_persistently_slow =
+        node.slow_round_count >= min_count && end_time - node.slow_start_time >= kMinSlowDuration;
+    const bool stalls_repeatedly = node.has_new_stall && node.stall_times.size() >= min_count;
+    if (is_persistently_slow || stalls_repeatedly) has_new_mark |= MarkNode(node, end_time);
+  }
+  return has_new_mark;
+}
+
+bool SlowNodeMarks::IsMarked(NodeId node, TimePoint time) const {
+  const auto history = nodes_.find(node);
+  return history != nodes_.end() && time < history->second.mark_end_time;
+}
+
+bool SlowNodeMarks::MarkNode(NodeHistory& node, TimePoint now) {
+  const bool is_new = now >= node.mark_end_time;
+  if (is_new) {
+    const size_t marked_count = std::ranges::count_if(
+        nodes_, [&](const auto& other) { return IsMarked(other.first, now); });
+    if (marked_count >= nodes_.size() / kNodesPerMark) return false;
+    node.mark_duration = now < node.mark_end_time + kRecurrenceWindow
+                             ? std::min(2 * node.mark_duration, kMaxMarkDuration)
+                             : kMinMarkDuration;
+  }
+  node.mark_end_time = now + node.mark_duration;
+  return is_new;
+}
+
+}  // namespace hivefs

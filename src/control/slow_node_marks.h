@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/units.h"
+#include "protocol/shard_map.h"
+
+namespace hivefs {
+
+// A node is slow at this multiple of the pool's median.
+inline constexpr int kSlowNodeFactor = 4;
+
+// What one round of probes has shown about a node.
+struct ProbeVerdict {
+  bool is_slow = false;  // Compared with the other nodes.
+  bool has_stalled = false;
+};
+
+// Decides from the rounds of probes which nodes are marked as slow (docs/control-plane.md).
+// Performs no I/O.
+class SlowNodeMarks {
+ public:
+  // Keeps the marks that an earlier control leader has put in `map`.
+  SlowNodeMarks(const ShardMap& map, TimePoint now);
+
+  // `verdicts` has every node of the pool. Returns true if a mark has started.
+  bool RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts, TimePoint start_time,
+                   TimePoint end_time);
+  bool IsMarked(NodeId node, TimePoint time) const;
+
+ private:
+  struct NodeHistory {
+    size_t slow_round_count = 0;  // Consecutive rounds, since `slow_start_time`.
+    TimePoint slow_start_time;
+    bool has_new_stall = false;  // In the last round.
+    std::deque<TimePoint> stall_times;
+    Duration mark_duration{};
+    TimePoint mark_end_time = TimePoint::min();
+  };
+
+  // Returns true if the mark is new.
+  bool MarkNode(NodeHistory& node, TimePoint now);
+
+  std::map<NodeId, NodeHistory> nodes_;
+};
+
+}  // namespace hivefs

@@ -1,0 +1,59 @@
+#include "control/slow_node_marks.h"
+
+#include <gtest/gtest.h>
+
+namespace hivefs {
+namespace {
+
+class SlowNodeMarksTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kNodeCount = 9;
+
+  // The nodes with ids up to `node_count` get `verdict` in rounds of half a second.
+  void RunRounds(Duration duration, uint32_t node_count = 0, ProbeVerdict verdict = {}) {
+    std::map<NodeId, ProbeVerdict> verdicts;
+    for (uint32_t id = 1; id <= kNodeCount; ++id)
+      verdicts[{id}] = id <= node_count ? verdict : ProbeVerdict();
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 500ms)
+      marks_.RecordRound(verdicts, now_, now_ + 500ms);
+  }
+
+  int CountMarks() const {
+    int count = 0;
+    for (uint32_t id = 1; id <= kNodeCount; ++id) count += marks_.IsMarked({id}, now_) ? 1 : 0;
+    return count;
+  }
+
+  TimePoint now_;
+  SlowNodeMarks marks_{ShardMap(), now_};
+};
+
+TEST_F(SlowNodeMarksTest, AMarkNeedsTwoSecondsAndLastsTwiceAsLongAtEachRecurrence) {
+  for (const Duration expected_duration : {30s, 60s, 120s}) {
+    RunRounds(1500ms, 1, {.is_slow = true});
+    EXPECT_EQ(CountMarks(), 0);
+    RunRounds(500ms, 1, {.is_slow = true});
+    RunRounds(expected_duration - 500ms);
+    EXPECT_EQ(CountMarks(), 1);
+    RunRounds(500ms);
+    EXPECT_EQ(CountMarks(), 0);
+  }
+}
+
+TEST_F(SlowNodeMarksTest, AtMostAThirdOfTheNodesAreMarked) {
+  RunRounds(5s, 4, {.is_slow = true});
+  EXPECT_EQ(CountMarks(), 3);
+}
+
+TEST_F(SlowNodeMarksTest, TwoStallsCountOnlyWithinAMinute) {
+  for (const Duration pause : {61s, 50s}) {
+    RunRounds(1s, 1, {.has_stalled = true});
+    EXPECT_EQ(CountMarks(), 0);
+    RunRounds(pause);
+  }
+  RunRounds(500ms, 1, {.has_stalled = true});
+  EXPECT_EQ(CountMarks(), 1);
+}
+
+}  // namespace
+}  // namespace hivefs

@@ -1,0 +1,160 @@
+#include <gmock/gmock.h>
+
+#include "admin/pool_status.h"
+#include "unit/chunking/test_bytes.h"
+#include "unit/client/open_file_fixture.h"
+
+namespace hivefs {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::Field;
+using testing::HasSubstr;
+
+enum class Slowness : uint8_t { kLink, kVerySlowLink, kDisk, kStalls };
+
+// Two hosts write new data as fast as the nodes' links allow.
+class SlowNodeTest : public OpenFileFixture<SimulationTest> {
+ protected:
+  static constexpr uint64_t kLinkRate = 8 * kMiB;
+
+  SlowNodeTest()
+      : OpenFileFixture({.node_count = 3,
+                         .host_count = 2,
+                         .chunk_shard_count = 3,
+                         .host = {.journal_path = "/journal", .journal_size = 64 * kMiB}}) {
+    for (SimulatedNode& node : cluster_.nodes()) SetLinkRate(node, kLinkRate);
+    for (size_t index = 0; index < 2; ++index) {
+      tasks_.Spawn([this, file = OpenPath(index, fmt::format("/{}", index))]() -> Task<> {
+        EXPECT_OK(co_await cluster_.hosts()[file.host_index].RunApplication(
+            std::bind_front(&SlowNodeTest::WriteUntilStopped, this, file.handle)));
+      });
+    }
+    simulator_.RunFor(2s);
+  }
+
+  Task<Status> WriteUntilStopped(FileHandleId handle, SimulatedMount& mount) {
+    for (uint64_t offset = 0; !is_stopped_; offset += kMiB, written_bytes_ += kMiB) {
+      HIVEFS_CO_TRY(co_await mount.filesystem().Write(
+          handle, offset, Buffer::FromString(DrawBytes(generator_, kMiB))));
+    }
+    co_return Status();
+  }
+
+  void SetLinkRate(const SimulatedNode& node, uint64_t bytes_per_second) {
+    simulator_.fabric().LimitReceiveRate(node.name(), bytes_per_second);
+  }
+
+  Task<> StallUntilStopped(SimulatedProcess& process) {
+    while (!is_stopped_) {
+      process.Pause();
+      co_await SleepFor(700ms);
+      process.Resume();
+      co_await SleepFor(random_.GenerateDuration(500ms, 1s));
+    }
+  }
+
+  void SlowDownNode(SimulatedNode& node, Slowness slowness) {
+    if (slowness == Slowness::kDisk) {
+      node.process().disk().options().sync_latency = {.minimum = 900ms, .maximum = 1s};
+    } else if (slowness == Slowness::kStalls) {
+      tasks_.Spawn(StallUntilStopped(node.process()));
+    } else {
+      SetLinkRate(node, kLinkRate / (slowness == Slowness::kLink ? 10 : 100));
+    }
+  }
+
+  uint64_t MeasureWriteRate(Duration duration) {
+    const uint64_t initial_bytes = written_bytes_;
+    for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time;) {
+      simulator_.RunFor(200ms);
+      for (size_t index = 0; index < 2; ++index)
+        max_lag_ms_ = std::max(max_lag_ms_, GetHostStatus(index).backlog_age_ms);
+    }
+    return (written_bytes_ - initial_bytes) / (duration / 1s);
+  }
+
+  PoolStatus GetPoolStatus() { return Await(CollectPoolStatus(cluster_.router())); }
+
+  // The control leader runs the detection, so it is a case of its own.
+  SimulatedNode& FindNode(bool is_control_leader) {
+    const NodeId leader = FindLeaderReport(GetPoolStatus().reports, kControlShard)->node;
+    return cluster_.nodes()[(leader.value - (is_control_leader ? 1 : 0)) % 3];
+  }
+
+  std::mt19937_64 generator_{random_.Generate()};
+  bool is_stopped_ = false;
+  uint64_t written_bytes_ = 0;
+  uint64_t max_lag_ms_ = 0;
+  TaskScope tasks_;
+};
+
+class OneSlowNodeTest : public SlowNodeTest,
+                        public testing::WithParamInterface<std::tuple<Slowness, bool>> {};
+
+TEST_P(OneSlowNodeTest, IsReportedAndBypassedUntilItRecovers) {
+  const auto [slowness, is_control_leader] = GetParam();
+  SimulatedNode& node = FindNode(is_control_leader);
+  const NodeId id = node.GetInfo().id;
+  SlowDownNode(node, slowness);
+  MeasureWriteRate(12s);
+  EXPECT_GT(MeasureWriteRate(4s), kLinkRate * 3 / 4);
+  EXPECT_LT(max_lag_ms_, 10'000);
+  PoolStatus status = GetPoolStatus();
+  EXPECT_EQ(status.health, PoolHealth::kDegraded);
+  EXPECT_THAT(status.warnings,
+              Contains(AllOf(Field(&PoolWarning::code, "node_slow"),
+                             Field(&PoolWarning::message, HasSubstr(node.name())))));
+  EXPECT_EQ(status.reports.at(id).CountLeaderships(), 0);
+
+  is_stopped_ = true;
+  SetLinkRate(node, kLinkRate);
+  node.process().disk().options() = {};
+  simulator_.RunFor(60s);
+  status = GetPoolStatus();
+  EXPECT_EQ(status.health, PoolHealth::kOk);
+  EXPECT_GT(status.reports.at(id).CountLeaderships(), 0);
+  EXPECT_EQ(3 * status.reports.at(id).chunks.stored_bytes, status.totals.stored_bytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, OneSlowNodeTest,
+                         testing::Combine(testing::Values(Slowness::kLink, Slowness::kVerySlowLink,
+                                                          Slowness::kDisk, Slowness::kStalls),
+                                          testing::Bool()));
+
+TEST_F(SlowNodeTest, RepairsDoNotStarveTheLogOfASlowNode) {
+  SimulatedNode& node = FindNode(/*is_control_leader=*/false);
+  SlowDownNode(node, Slowness::kLink);
+  simulator_.RunFor(25s);
+  const PoolStatus earlier = GetPoolStatus();
+  simulator_.RunFor(2s);
+  const NodeReport report = GetPoolStatus().reports.at(node.GetInfo().id);
+  EXPECT_GE(report.SumChunkShards(&ChunkShardStatistics::chunk_count), earlier.totals.chunk_count);
+  EXPECT_GT(report.chunks.counters.repaired_bytes,
+            earlier.reports.at(report.node).chunks.counters.repaired_bytes + (kLinkRate / 10));
+}
+
+TEST_F(SlowNodeTest, ASlowNodeStoresChunksWhenAnotherNodeFails) {
+  SimulatedNode& other_node = FindNode(/*is_control_leader=*/true);
+  SlowDownNode(FindNode(/*is_control_leader=*/false), Slowness::kLink);
+  simulator_.RunFor(12s);
+  other_node.process().disk().options().sync_latency = {.minimum = 1h, .maximum = 1h};
+  simulator_.RunFor(20s);
+  EXPECT_GT(MeasureWriteRate(20s), kLinkRate / 40);
+}
+
+class OverloadedPoolTest : public SlowNodeTest, public testing::WithParamInterface<Slowness> {};
+
+TEST_P(OverloadedPoolTest, HasNoSlowNode) {
+  const uint64_t map_version = GetPoolStatus().map.version;
+  for (SimulatedNode& node : cluster_.nodes()) SlowDownNode(node, GetParam());
+  simulator_.RunFor(40s);
+  EXPECT_EQ(GetPoolStatus().map.version, map_version);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, OverloadedPoolTest,
+                         testing::Values(Slowness::kLink, Slowness::kDisk, Slowness::kStalls));
+
+}  // namespace
+}  // namespace hivefs
