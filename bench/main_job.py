@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs the data rows of docs/performance.md, and prints one JSON object for each.
 
-Each row gets a new hivefs cluster of 3 nodes and 4 hosts on default settings, unless --mounts names
-the mount points of any filesystem.
+Each row gets a new hivefs cluster with 4 hosts and default settings, unless --mounts names the mount
+points of any filesystem.
 """
 
 import argparse
@@ -14,6 +14,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from killed_jobs import run_killed_jobs
 from local_cluster import (
     BUILD_DIRECTORY,
     COMMAND_TIMEOUT_SECONDS,
@@ -22,6 +23,7 @@ from local_cluster import (
     start_cluster,
 )
 
+REPLICA_COUNT = 3
 ROW_FLAGS = {
     "write-0": "--size={size}",
     "write-50": "--size={size} --duplicates=50",
@@ -54,12 +56,11 @@ class Target:
 
 
 def wait_until_replicated(cluster: LocalCluster) -> None:
-    """Requires a cluster in which every node is a replica of every chunk."""
     deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
         status = cluster.query_admin("status", check=False)
-        chunk_counts = {node["chunk_count"] for node in status["nodes"]}
-        if len(chunk_counts) == 1 and status["repair_count"] == 0:
+        copy_count = sum(node["chunk_count"] for node in status["nodes"])
+        if copy_count == REPLICA_COUNT * status["chunk_count"] and status["repair_count"] == 0:
             return
     raise TimeoutError(f"the replicas differ after {COMMAND_TIMEOUT_SECONDS} s")
 
@@ -100,6 +101,27 @@ def run_row(flags: list[str], target: Target) -> Report:
     return report
 
 
+def run_row_on_new_cluster(flags: list[str], arguments: argparse.Namespace) -> Report:
+    cluster_flags = [f"--nodes={arguments.nodes}", "--hosts=4"]
+    if arguments.slow_link:
+        cluster_flags.append("--fault-injection")
+    with start_cluster(arguments.directory, *cluster_flags) as cluster:
+        pids = cluster.list_pids("node"), cluster.list_pids("host")
+        target = Target(cluster.list_mounts(), *pids, cluster.directory, cluster)
+        if arguments.slow_link:
+            cluster.run_cluster_command("partition", "node-1", "--rate", arguments.slow_link)
+            target.cluster = None  # The reads start while the slow node lacks its copies.
+        with run_killed_jobs(target.mounts if arguments.kill_jobs else []) as job_report:
+            report = run_row(flags, target)
+        if arguments.slow_link:
+            warnings = cluster.query_admin("status", check=False)["warnings"]
+            report["warnings"] = [warning["message"] for warning in warnings]
+            cluster.run_cluster_command("heal", "node-1")
+        if arguments.slow_link or arguments.kill_jobs:
+            report |= job_report | cluster.check_consistency()
+        return report
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", nargs="+", choices=ROW_FLAGS, default=list(ROW_FLAGS))
@@ -107,6 +129,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--file-size", default="1GiB", help="bytes in the single-file rows")
     parser.add_argument("--small-size", default="128MiB", help="bytes in write-4k and mmap")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
+    parser.add_argument("--nodes", type=int, default=REPLICA_COUNT, help="three or more")
+    parser.add_argument("--slow-link", metavar="RATE", help="bytes per second of one node's link")
+    parser.add_argument(
+        "--kill-jobs", action="store_true", help="also run jobs that are killed at random"
+    )
     parser.add_argument("--mounts", nargs="+", type=Path, help="two or more; one stream each")
     parser.add_argument("--server-pids", nargs="*", type=int, default=[], help="with --mounts")
     parser.add_argument("--client-pids", nargs="*", type=int, default=[], help="with --mounts")
@@ -124,10 +151,7 @@ def main() -> None:
             pids = arguments.server_pids, arguments.client_pids
             report = run_row(flags, Target(arguments.mounts, *pids, arguments.server_directory))
         else:
-            with start_cluster(arguments.directory, "--hosts=4") as cluster:
-                pids = cluster.list_pids("node"), cluster.list_pids("host")
-                target = Target(cluster.list_mounts(), *pids, cluster.directory, cluster)
-                report = run_row(flags, target)
+            report = run_row_on_new_cluster(flags, arguments)
         print(json.dumps({"row": row} | report), flush=True)
 
 

@@ -14,7 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bystanders import BASELINE_SECONDS, compare_phases, run_bystanders
+from killed_jobs import run_killed_jobs
 from local_cluster import HIVEFS, LocalCluster, Report, run_command, run_mount_benchmark
+from pool_member import combine_reports
 from replay_storm import Storm, add_data_arguments
 from stamped_files import compute_percentiles
 
@@ -76,8 +78,9 @@ class Machine:
         start_time = int(self.pass_barrier("mounted", {})[0]) + self.arguments.setup_seconds
         flags = [f"--start-time={start_time}", f"--max-seconds={self.arguments.seconds}", "--keep"]
         flags.append(f"--verify-time={start_time + self.arguments.seconds * 5 // 4}")
-        own_report = run_mount_benchmark(self.mounts, *flags, *self.arguments.flags)
-        _, reports = self.pass_barrier("verified", own_report)
+        with run_killed_jobs(self.mounts if self.arguments.kill_jobs else []) as job_report:
+            own_report = run_mount_benchmark(self.mounts, *flags, *self.arguments.flags)
+        _, reports = self.pass_barrier("verified", own_report | {"jobs": job_report})
         if not reports:
             return {}
         end_time = max(report["start_unix_seconds"] + report["seconds"] for report in reports)
@@ -95,7 +98,10 @@ class Machine:
                 max(report["start_unix_seconds"] for report in reports) - start_time, 2
             ),
             "max_visibility_lag_ms": max(report["visibility_lag_ms"]["max"] for report in reports),
-        }
+            "verified_read_gb_per_second": round(
+                sum(report["verified_read_gb_per_second"] for report in reports), 2
+            ),
+        } | combine_reports([report["jobs"] for report in reports])
 
     def run_storm(self) -> Report:
         arguments = self.arguments
@@ -188,6 +194,7 @@ def main() -> None:
     write = commands.add_parser("write", parents=[common], help="write for a fixed time")
     write.add_argument("--seconds", type=int, default=20)
     write.add_argument("--setup-seconds", type=int, default=5, help="to store the library")
+    write.add_argument("--kill-jobs", action="store_true", help="as in main_job.py")
     write.add_argument("flags", nargs="*", help="for mount_benchmark, after --")
     write.set_defaults(run_machine=Machine.run_write)
 
