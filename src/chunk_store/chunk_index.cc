@@ -219,8 +219,13 @@ void ChunkIndex::PushCandidates(CandidateQueue& queue, const std::vector<ChunkHa
 void ChunkIndex::PopBatch(CandidateQueue& queue, std::vector<ChunkHash>* hashes) {
   const std::string key = MakeBatchKey(queue, queue.begin++);
   if (hashes != nullptr) {
-    const auto batch = *Decode<std::vector<ChunkHash>>(store_.Get(key).value_or(""));
-    hashes->insert(hashes->end(), batch.begin(), batch.end());
+    const auto batch = Decode<std::vector<ChunkHash>>(store_.Get(key).value_or(""));
+    if (batch.ok()) {
+      hashes->insert(hashes->end(), batch->begin(), batch->end());
+    } else {  // Its chunks are kept.
+      spdlog::error("sweep skips candidate batch {}: {}", queue.begin - 1,
+                    batch.status().message());
+    }
   }
   store_.Delete(key);
 }

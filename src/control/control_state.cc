@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "base/codec.h"
+#include "protocol/shard_map_validation.h"
 
 namespace hivefs {
 namespace {
@@ -29,7 +30,9 @@ ControlState::ControlState(ShardRouter& router, Replica& replica)
 
 bool ControlState::ApplyCommand(const ControlCommand& command) {
   if (const auto* map = std::get_if<ShardMap>(&command)) {
-    if (map->version <= map_version_) return false;
+    // The validation compares only what all valid maps share, so every replica gets one result.
+    if (map->version <= map_version_ || !ValidateNextShardMap(*router_.GetShardMap(), *map).ok())
+      return false;
     replica_.GetStore().Put(kShardMapKey, EncodeToString(*map));
   } else {
     replica_.GetStore().Put(kGcProgressKey, EncodeToString(std::get<GcProgress>(command)));
@@ -57,6 +60,7 @@ Task<Result<ShardMap>> ControlState::UpdateShardMap(std::function<Status(ShardMa
   HIVEFS_CO_TRY(modify(map));
   if (map != *current_map) {
     ++map.version;
+    HIVEFS_CO_TRY(ValidateNextShardMap(*current_map, map));
     HIVEFS_CO_TRY(co_await CommitCommand(replica_, map));
   }
   co_return map;

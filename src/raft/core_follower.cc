@@ -1,10 +1,15 @@
 // RaftCore: receiving entries and snapshots from the leader.
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
 #include "raft/core.h"
 
 namespace hivefs {
 namespace {
+
+// No later index can overflow.
+constexpr uint64_t kMaxSnapshotIndex = INT64_MAX;
 
 bool IsWellFormed(const RaftAppendRequest& request, uint64_t leader_term) {
   RaftPosition position = request.previous;
@@ -21,10 +26,14 @@ bool IsWellFormed(const RaftAppendRequest& request, uint64_t leader_term) {
 }  // namespace
 
 bool RaftCore::AcceptLeader(NodeId leader, uint64_t term) {
-  if (term < hard_state_.term) return false;
+  if (term < hard_state_.term || !leader || leader == self_) return false;
   if (term > hard_state_.term) BecomeFollower(term);
-  HIVEFS_CHECK(!leader_ || leader_ == leader, "nodes {} and {} both lead term {}", leader_, leader,
-               term);
+  if (leader_ && leader_ != leader) {
+    // A voter has forgotten its vote, as after a wrong ConfirmDisk. The next term deposes both.
+    spdlog::error("nodes {} and {} both lead term {}", leader_, leader, term);
+    BecomeFollower(term + 1);
+    return false;
+  }
   role_ = RaftRole::kFollower;
   leader_ = leader;
   leader_contact_time_ = context_.GetTime();
@@ -33,8 +42,7 @@ bool RaftCore::AcceptLeader(NodeId leader, uint64_t term) {
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendRequest request) {
-  if (!IsWellFormed(request, header.term)) return;
-  AcceptLeader(header.sender, header.term);
+  if (!IsWellFormed(request, header.term) || !AcceptLeader(header.sender, header.term)) return;
   leader_round_ = header.round;
   leader_replicated_index_ = request.replicated_index;
   // The leader has every committed entry, so those match without a comparison.
@@ -71,7 +79,7 @@ void RaftCore::RemoveLogSuffix(uint64_t first_index) {
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftHeartbeatRequest request) {
-  AcceptLeader(header.sender, header.term);
+  if (!AcceptLeader(header.sender, header.term)) return;
   // A log that ends in the leader's term is a prefix of the leader's log.
   if (log_.GetLastPosition().term == header.term) {
     AdvanceCommitIndex(std::min(request.commit_index, log_.GetLastIndex()));
@@ -80,12 +88,12 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftHeartbeatReque
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftCampaignRequest /*request*/) {
-  AcceptLeader(header.sender, header.term);
-  StartCampaign(RaftRole::kCandidate);
+  if (AcceptLeader(header.sender, header.term)) StartCampaign(RaftRole::kCandidate);
 }
 
 std::optional<RaftWrite> RaftCore::InstallSnapshot(const RaftAppliedState& snapshot) {
   const RaftPosition position = snapshot.position;
+  if (position.term > term() || position.index > kMaxSnapshotIndex) return std::nullopt;
   if (position.index <= commit_index_ || log_.Contains(position)) {
     AdvanceCommitIndex(position.index);
     return std::nullopt;

@@ -1,6 +1,9 @@
 #include "rpc/shard_map_cache.h"
 
+#include <spdlog/spdlog.h>
+
 #include "async/wait.h"
+#include "protocol/shard_map_validation.h"
 
 namespace hivefs {
 namespace {
@@ -42,6 +45,10 @@ std::shared_ptr<const ShardMap> ShardMapCache::GetMap() const {
 void ShardMapCache::UpdateMap(ShardMap map) {
   const std::lock_guard lock(mutex_);
   if (map.version <= map_->version) return;
+  if (const Status status = ValidateNextShardMap(*map_, map); !status.ok()) {
+    spdlog::error("ignoring a shard map: {}", status.message());
+    return;
+  }
   const auto previous = std::exchange(map_, std::make_shared<const ShardMap>(std::move(map)));
   UpdateEndpoint();
   if (!keeps_nodes_connected_) return;

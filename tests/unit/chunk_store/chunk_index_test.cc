@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/key.h"
 #include "raft/replica_stores.h"
 #include "simulation/simulation_test.h"
 
@@ -51,6 +52,14 @@ TEST_F(ChunkIndexTest, DelayedDuplicateOfASweepCondemnsNothing) {
   EXPECT_THAT(RunEpoch(3, {{kFirstHash, 1}}), IsEmpty());
   EXPECT_EQ(index_.GetEntry(kFirstHash).condemned_epoch, 0);
   EXPECT_EQ(index_.GetSummary().condemned_bytes, 0);
+}
+
+TEST_F(ChunkIndexTest, SweepKeepsTheChunksOfAMissingBatch) {
+  StoreChunk(kFirstHash);
+  stores_.replicated().Delete(MakeKey('n', index_.GetSummary().uploaded.begin));
+  StoreChunk(kSecondHash);
+  RunEpoch(1);
+  EXPECT_THAT(RunEpoch(2), ElementsAre(kSecondHash));
 }
 
 TEST_F(ChunkIndexTest, SweepWaitsForTheLastDeltaPage) {

@@ -55,6 +55,22 @@ TEST_P(ControlShardTest, EpochsRunOnlyWhileThereIsWork) {
   EXPECT_EQ(GetGcProgress().finished_epoch, 1);
 }
 
+TEST_P(ControlShardTest, NodesIgnoreAnInconsistentShardMap) {
+  StartCluster({.host_count = 1});
+  std::vector<ShardMap> maps(3, *cluster_->router().GetShardMap());
+  maps[0].chunk_shards.pop_back();
+  maps[1].nodes.pop_back();
+  maps[2].control_shard.nodes.clear();
+  for (ShardMap& map : maps) {
+    map.version = 100;
+    const SyncNodeRequest request{.map_version = map.version, .map = map};
+    EXPECT_OK(Await(cluster_->router().GetEndpoint().Call(map.nodes[0].address, {}, request)));
+    simulator_.RunFor(2s);
+    EXPECT_EQ(CallControl(CheckPlacementRequest{}).map.version, 1);
+  }
+  WriteFile();
+}
+
 TEST_P(ControlShardTest, HoldDelaysTheNextEpochUntilItExpires) {
   StartCluster({.host_count = 0});
   const HoldGcRequest hold{.holder_id = 1, .duration_ms = 10'000};

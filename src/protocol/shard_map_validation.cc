@@ -1,0 +1,32 @@
+#include "protocol/shard_map_validation.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+namespace hivefs {
+
+Status ValidateNextShardMap(const ShardMap& current, const ShardMap& next) {
+  const auto get_range = [](const ShardInfo* shard) {
+    return std::tuple(shard->id, shard->range_begin, shard->range_end);
+  };
+  if (next.replica_count != current.replica_count ||
+      next.chunk_shards.size() != current.chunk_shards.size() ||
+      !std::ranges::equal(next.ListShards(), current.ListShards(), {}, get_range, get_range)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "shard map version {} differs from version {} in its shards or replica_count",
+                     next.version, current.version);
+  }
+  for (const ShardInfo* shard : next.ListShards()) {
+    const std::vector<NodeId> nodes = shard->ListReplicaNodes();
+    if (shard->nodes.empty() || std::set(nodes.begin(), nodes.end()).size() != nodes.size() ||
+        std::ranges::any_of(nodes, [&](NodeId node) { return next.FindNode(node) == nullptr; })) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "shard map version {} puts shard {} on [{}]; expected distinct, known nodes",
+                       next.version, shard->id, fmt::join(nodes, ", "));
+    }
+  }
+  return {};
+}
+
+}  // namespace hivefs
