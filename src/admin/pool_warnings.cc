@@ -69,8 +69,23 @@ void CheckLostMajorities(const PoolStatus& status, Warnings& warnings) {
       {"majority_lost", PoolHealth::kUnavailable,
        "committed data may be gone, because a majority of some shard has empty or damaged disks: " +
            SummarizeNodes(status.map, nodes),
-       "Bring back one of the disks, or continue from the remaining replicas with `hivefs node "
+       "Check that the disks are mounted. Bring back one of the disks, or continue from the "
+       "remaining replicas with `hivefs node "
        "confirm-disk NAME --accept-data-loss`."});
+}
+
+void CheckDivergence(const NodeReports& reports, Warnings& warnings) {
+  for (const auto& [node, report] : reports) {
+    for (const RaftReplicaStatus& replica : report.replicas) {
+      if (!replica.has_diverged) continue;
+      warnings.push_back(
+          {"replicas_differ", PoolHealth::kDegraded,
+           fmt::format("the replicas of shard {} have different rows, and no majority agrees",
+                       replica.shard),
+           "Start the nodes that are down. If none is, see \"Replicas that differ\" in the "
+           "runbook."});
+    }
+  }
 }
 
 void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
@@ -227,6 +242,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   CheckAvailability(status, warnings);
   CheckSlowNodes(status.map, warnings);
   CheckLostMajorities(status, warnings);
+  CheckDivergence(status.reports, warnings);
   CheckRestartWaits(status, warnings);
   CheckReplication(status, warnings);
   CheckRepair(status, warnings);

@@ -136,6 +136,14 @@ Status DataDirectories::TolerateDiskFailure(size_t index, Status status) {
 }
 
 // Nodes of several pools may share a state directory.
+std::vector<std::string> DataDirectories::ListUsablePaths() const {
+  std::vector<std::string> paths;
+  for (size_t index = 0; index < options_.data_directories.size(); ++index) {
+    if (!errors_.contains(index)) paths.push_back(GetPath(index));
+  }
+  return paths;
+}
+
 std::string DataDirectories::GetRecordName() const {
   return fmt::format("/{:016x}-{}.disks", options_.seed_map.pool.value, options_.id);
 }

@@ -21,6 +21,8 @@ class DataDirectories {
 
   // Why a directory must not be used, by its index.
   const std::map<size_t, Status>& errors() const { return errors_; }
+  // The directories without an error.
+  std::vector<std::string> ListUsablePaths() const;
   // If true, a first replica of a shard that the store lacks has been lost, and is not new.
   bool has_held_replicas() const { return has_held_replicas_; }
   // Makes has_held_replicas true, also for later starts with any one of the directories.

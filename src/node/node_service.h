@@ -33,7 +33,7 @@ class NodeService {
   uint64_t sampled_repaired_bytes_ = 0;
   uint64_t repair_bytes_per_second_ = 0;
   ProbeService probes_{components_.environment, *components_.router,
-                       components_.options.data_directories};
+                       components_.directories.ListUsablePaths()};
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };
 
