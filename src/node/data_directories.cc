@@ -149,11 +149,8 @@ std::string DataDirectories::GetRecordName() const {
 }
 
 std::vector<std::string> DataDirectories::ListRecordDirectories() const {
-  std::vector<std::string> paths;
-  if (!options_.state_directory.empty()) paths.push_back(options_.state_directory);
-  for (size_t index = 0; index < options_.data_directories.size(); ++index) {
-    if (!errors_.contains(index)) paths.push_back(GetPath(index));
-  }
+  std::vector<std::string> paths = ListUsablePaths();
+  if (!options_.state_directory.empty()) paths.insert(paths.begin(), options_.state_directory);
   return paths;
 }
 

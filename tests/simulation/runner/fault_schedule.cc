@@ -187,7 +187,7 @@ Task<> FaultSchedule::SlowDisk() {
   SimulatedDiskOptions& options = process.disk().options();
   LatencyModel& latency = random_.GenerateBool() ? options.sync_latency : options.access_latency;
   latency.tail_probability = 0.5;
-  latency.tail_maximum = random_.PickValue({50ms, 500ms});
+  latency.tail_maximum = std::max(latency.minimum, random_.PickValue<Duration>({50ms, 500ms}));
   co_await SleepFor(random_.GenerateDuration(1s, 10s));
   latency.tail_probability = 0;
 }
@@ -210,6 +210,7 @@ Task<> FaultSchedule::SlowNode() {
     const auto delay = random_.PickValue<Duration>({150ms, 400ms, 1s});
     const Duration minimum = std::exchange(latency.minimum, delay);
     const Duration maximum = std::exchange(latency.maximum, delay);
+    latency.tail_maximum = std::max(latency.tail_maximum, delay);
     co_await SleepUntil(end_time);
     latency.minimum = minimum;
     latency.maximum = maximum;
