@@ -109,15 +109,12 @@ Task<> PlacementDriver::RunRounds() {
   co_await YieldToLoop();
   while (true) {
     ++started_round_count_;
-    const auto earlier_map = router_.GetShardMap();
     if (const Status outcome = co_await RunRound(); outcome.ok()) {
       last_successful_round_ = started_round_count_;
       round_finished_.NotifyAll();
     } else {
       spdlog::debug("placement round failed: {}", outcome.message());
     }
-    // The next poll distributes the marks.
-    if (router_.GetShardMap()->nodes != earlier_map->nodes) continue;
     const bool is_moving = CountMovingShards(*router_.GetShardMap()) != 0;
     co_await AwaitFor(is_moving ? kPollIntervalDuringMoves : kPollInterval,
                       round_requested_.Wait());
@@ -130,7 +127,8 @@ Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await AdoptNewestMap());
   const ShardMap updated_map = HIVEFS_CO_TRY(co_await state_.UpdateShardMap([this](ShardMap& map) {
     UpdatePlacement(map);
-    MarkNodes(map);  // Last, because `reports_` has the repair verdicts under the earlier marks.
+    MarkSlowNodes(map);
+    MarkLostNodes(map);  // Last, because `reports_` has the verdicts under the earlier marks.
     return Status();
   }));
   MoveLeadersFromSlowNodes(updated_map);
@@ -180,12 +178,29 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
   }
 }
 
-void PlacementDriver::MarkNodes(ShardMap& map) const {
+// A round would first wait for the report of the slow node.
+Task<> PlacementDriver::PublishSlowMarks() {
+  const Result<ShardMap> map = co_await state_.UpdateShardMap([this](ShardMap& next_map) {
+    MarkSlowNodes(next_map);
+    return Status();
+  });
+  if (!map.ok()) co_return;
+  for (const NodeInfo& node : map->nodes)
+    router_.GetEndpoint().Send(node.address, ShardId{}, SyncNodeRequest{map->version, *map});
+  MoveLeadersFromSlowNodes(*map);
+}
+
+void PlacementDriver::MarkSlowNodes(ShardMap& map) const {
   for (NodeInfo& node : map.nodes) {
     if (node.is_slow != slow_nodes_.IsSlow(node.id)) {
       node.is_slow = !node.is_slow;
       spdlog::warn("{} is {} marked as slow", node.name, node.is_slow ? "now" : "no longer");
     }
+  }
+}
+
+void PlacementDriver::MarkLostNodes(ShardMap& map) const {
+  for (NodeInfo& node : map.nodes) {
     if (reports_.contains(node.id)) node.is_lost = false;
     const auto start_time = silence_start_times_.find(node.id);
     if (start_time == silence_start_times_.end()) continue;

@@ -33,7 +33,9 @@ class PlacementDriver {
   bool IsMoveFinished(const ShardMap& map, const ShardInfo& shard);
   void UpdatePlacement(ShardMap& map);
   void FinishMoves(ShardMap& map);
-  void MarkNodes(ShardMap& map) const;
+  void MarkLostNodes(ShardMap& map) const;
+  void MarkSlowNodes(ShardMap& map) const;
+  Task<> PublishSlowMarks();
   void MoveLeadersFromSlowNodes(const ShardMap& map);
   void MoveLeadersToPreferredNodes(const ShardMap& map);
   void MoveLeader(const ShardMap& map, NodeId leader, const MoveLeaderRequest& request);
@@ -53,7 +55,7 @@ class PlacementDriver {
   uint64_t last_successful_round_ = 0;
   Notifier round_requested_;
   Notifier round_finished_;
-  SlowNodeDetector slow_nodes_{router_, [this] { round_requested_.NotifyAll(); }};
+  SlowNodeDetector slow_nodes_{router_, [this] { tasks_.Spawn(PublishSlowMarks()); }};
   TaskScope tasks_;
 };
 

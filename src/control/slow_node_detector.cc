@@ -37,6 +37,28 @@ std::pair<NodeId, Duration> FindMedian(const std::map<NodeId, Duration>& duratio
   return sorted[sorted.size() / 2];
 }
 
+// After kProberTimeout, calls fail with kTimeout once most have ended. If most are late, the link
+// of this node is slow, which only their replies can show.
+Task<std::vector<Result<ProbePeersReply>>> AwaitReplies(
+    std::vector<Task<Result<ProbePeersReply>>> calls) {
+  std::vector<Result<ProbePeersReply>> replies(calls.size(),
+                                               Status(ErrorCode::kTimeout, "no reply"));
+  const TimePoint deadline = GetTime() + kProberTimeout;
+  Notifier call_ended;
+  TaskScope tasks;
+  for (size_t index = 0; index < calls.size(); ++index) {
+    tasks.Spawn([&, index]() -> Task<> {
+      replies[index] = co_await calls[index];
+      call_ended.NotifyAll();
+    });
+  }
+  while (tasks.size() > 0) {
+    const bool have_most_ended = 2 * tasks.size() < calls.size();
+    if (!co_await AwaitUntil(have_most_ended ? deadline : kNoDeadline, call_ended.Wait())) break;
+  }
+  co_return replies;
+}
+
 }  // namespace
 
 SlowNodeDetector::SlowNodeDetector(ShardRouter& router, std::function<void()> on_mark)
@@ -136,11 +158,10 @@ Task<SlowNodeDetector::NodeDurations> SlowNodeDetector::ProbeNodes(const ShardMa
   std::vector<Task<Result<ProbePeersReply>>> calls;
   calls.reserve(targets_by_prober.size());
   for (const auto& [prober, prober_targets] : targets_by_prober) {
-    calls.push_back(CallNode(router_.GetEndpoint(), *map.FindNode(prober),
-                             ProbePeersRequest{prober_targets, byte_count},
-                             GetTime() + kProberTimeout));
+    calls.push_back(router_.GetEndpoint().Call(map.FindNode(prober)->address, ShardId{},
+                                               ProbePeersRequest{prober_targets, byte_count}));
   }
-  const std::vector<Result<ProbePeersReply>> replies = co_await AwaitAll(std::move(calls));
+  const std::vector<Result<ProbePeersReply>> replies = co_await AwaitReplies(std::move(calls));
   NodeDurations latencies;
   for (size_t index = 0; const auto& [prober, prober_targets] : targets_by_prober) {
     const Result<ProbePeersReply>& reply = replies[index++];

@@ -198,7 +198,7 @@ void RaftCore::RunLeaderTick() {
   is_campaign_requested_ = false;
   if (GetConfirmedRound() < sent_read_round_) SendHeartbeats();
   own_lag_timer_.Update(durable_index_, commit_index_, now);
-  commit_lag_timer_.Update(commit_index_, log_.GetLastIndex(), now);
+  commit_lag_timer_.Update(commit_index_, std::min(commit_index_ + 1, log_.GetLastIndex()), now);
   for (auto& [node, progress] : followers_) {
     progress.is_in_read_quorum = false;
     progress.lag_timer.Update(progress.match_index, commit_index_, now);

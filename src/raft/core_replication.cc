@@ -19,8 +19,9 @@ constexpr Duration kLaggingDuration = 1s;
 constexpr uint64_t kLaggingUnappliedCount = 64;
 // A follower that acknowledges no entry for this long has failed, and does not merely lag.
 constexpr Duration kAdvanceTimeout = 3s;
-// A slow node receives uncommitted entries once the other voters lag by this much.
-constexpr Duration kMaxLagWithoutSlowNodes = 500ms;
+// A slow node receives uncommitted entries once the other voters make no progress for this long.
+// Their lag is no criterion, because it is long in every saturated pool.
+constexpr Duration kProgressTimeout = 2s;
 // No proposal waits for a slow node, so this bounds the entries in its memory.
 constexpr uint64_t kMaxSlowNodeUnappliedCount = 1024;
 
@@ -106,13 +107,14 @@ uint64_t RaftCore::GetSendLimit(NodeId node, const Progress& progress) const {
 }
 
 bool RaftCore::CanCommitWithoutSlowNodes() const {
-  const auto is_prompt = [](const LagTimer& timer) { return timer.lag <= kMaxLagWithoutSlowNodes; };
-  const auto can_acknowledge = [&](NodeId node, const Progress& progress) {
-    return static_cast<uint64_t>(progress.mode == ReplicationMode::kStreaming &&
-                                 is_prompt(progress.lag_timer) && !context_.IsNodeSlow(node));
+  const auto can_acknowledge = [this](NodeId node, const Progress& progress) {
+    const bool makes_progress = progress.lag_timer.lag < kRetryInterval ||
+                                context_.GetTime() < progress.advance_time + kProgressTimeout;
+    return static_cast<uint64_t>(progress.mode == ReplicationMode::kStreaming && makes_progress &&
+                                 !context_.IsNodeSlow(node));
   };
-  return is_prompt(commit_lag_timer_) &&
-         GetQuorumValue(static_cast<uint64_t>(is_prompt(own_lag_timer_)), can_acknowledge) == 1;
+  return commit_lag_timer_.lag < kProgressTimeout &&
+         GetQuorumValue(static_cast<uint64_t>(!HasSlowDisk()), can_acknowledge) == 1;
 }
 
 NodeId RaftCore::FindLaggingFollower() const {
@@ -128,8 +130,7 @@ NodeId RaftCore::FindLaggingFollower() const {
     const bool is_working = now < progress.advance_time + kAdvanceTimeout &&
                             (has_omissions || IsResponsive(node, progress));
     if ((is_behind || progress.unapplied_count > kLaggingUnappliedCount) && is_working &&
-        membership().HasVoter(node) &&
-        !(context_.IsNodeSlow(node) && CanCommitWithoutSlowNodes())) {
+        membership().HasVoter(node) && !context_.IsNodeSlow(node)) {
       return node;
     }
   }

@@ -145,15 +145,22 @@ void SimulatedSocket::DeliverSegments() {
   ScheduleDelivery();
 }
 
-// Each connection queues one packet at a time, so they share the link equally.
+// Each connection queues one packet at a time, so they share the link equally. As in TCP, small
+// writes that are waiting share a packet.
 void SimulatedSocket::QueuePacketOnLink() {
-  Buffer& bytes = outgoing_.front().bytes;
-  Buffer packet = bytes.Slice(0, std::min(bytes.size(), kPacketBytes));
-  bytes = bytes.Slice(packet.size());
-  if (bytes.empty()) outgoing_.pop_front();
-  outgoing_.push_front({.arrival_time = fabric_.ReserveLink(remote_.name(), packet.size()),
+  BufferList parts;
+  size_t size = 0;
+  do {
+    Buffer& bytes = outgoing_.front().bytes;
+    parts.push_back(bytes.Slice(0, std::min(bytes.size(), kPacketBytes - size)));
+    size += parts.back().size();
+    bytes = bytes.Slice(parts.back().size());
+    if (bytes.empty()) outgoing_.pop_front();
+  } while (size < kPacketBytes && !outgoing_.empty() && !outgoing_.front().bytes.empty() &&
+           outgoing_.front().arrival_time <= fabric_.scheduler_.elapsed_time());
+  outgoing_.push_front({.arrival_time = fabric_.ReserveLink(remote_.name(), size),
                         .has_passed_link = true,
-                        .bytes = std::move(packet)});
+                        .bytes = JoinBuffers(parts)});
 }
 
 void SimulatedSocket::ReceiveSegment(Buffer bytes) {
