@@ -103,6 +103,20 @@ TEST_F(RefusedRecordsTest, AChunkThatIsDamagedAfterTheRecoveryCostsOnlyItsFile) 
   CommitFile(0, "/file", "rewritten");
 }
 
+TEST_F(RefusedRecordsTest, ACloneOfALostChunkFailsAndBlocksNothing) {
+  CommitFile(1, "/source", content_);
+  DamageAllReplicas();
+  const TestFile source = OpenPath(0, "/source", O_RDONLY);
+  const TestFile copy = OpenPath(0, "/copy");
+  EXPECT_EQ(GetErrno([&](SimulatedMount& mount) {
+              return mount.filesystem().CopyFileRange(
+                  {.source = source.handle, .destination = copy.handle, .length = kMiB});
+            }),
+            EIO);
+  WriteDurably(copy, 0, "written");
+  EXPECT_EQ(ReadPath(1, "/copy"), "written");
+}
+
 TEST_F(RefusedRecordsTest, AnOmittedChunkWithNoIntactCopyDoesNotBlockTheReplay) {
   CommitFile(1, "/source", content_);
   const TestFile copy = OpenPath(0, "/copy");
