@@ -30,11 +30,11 @@ Duration ScaleMinSlowLatency(uint32_t byte_count) {
   return kMinSlowLatency * byte_count / kMaxProbeBytes;
 }
 
-// `durations` is not empty.
+// Returns the lower median. `durations` is not empty.
 std::pair<NodeId, Duration> FindMedian(const std::map<NodeId, Duration>& durations) {
   std::vector<std::pair<NodeId, Duration>> sorted(durations.begin(), durations.end());
   std::ranges::sort(sorted, {}, &std::pair<NodeId, Duration>::second);
-  return sorted[sorted.size() / 2];
+  return sorted[(sorted.size() - 1) / 2];
 }
 
 // After kProberTimeout, calls fail with kTimeout once most have ended. If most are late, the link

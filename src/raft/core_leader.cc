@@ -202,12 +202,17 @@ void RaftCore::RunLeaderTick() {
   for (auto& [node, progress] : followers_) {
     progress.is_in_read_quorum = false;
     progress.lag_timer.Update(progress.match_index, commit_index_, now);
-    if (HasSlowDisk()) std::ignore = StartLeadershipTransfer(node);
     if (progress.mode == ReplicationMode::kSnapshot || IsSynchronized(node, progress)) continue;
     if (IsSilent(node, progress)) {
       if (progress.mode == ReplicationMode::kStreaming) StartProbing(progress, progress.next_index);
     } else if (now >= progress.next_probe_time || progress.sent_commit_index < commit_index_) {
       SendProbe(node, progress);
+    }
+  }
+  if (!HasSlowDisk()) return;
+  for (const bool is_slow : {false, true}) {  // Only the first transfer starts.
+    for (const auto& [node, progress] : followers_) {
+      if (context_.IsNodeSlow(node) == is_slow) std::ignore = StartLeadershipTransfer(node);
     }
   }
 }
