@@ -50,6 +50,7 @@ directory asks the hive. The publishing row still rose from 210–689 files in 1
 | Fault | Cause | Fix |
 |---|---|---|
 | A file's old mode was checked, if the mount could not reach its own nodes | Raising the size discarded the `GETATTR` in progress | That request gets `ESTALE` |
+| `ESTALE` after two quick `chmod` calls | The reload compared the kernel's mode with the first | It is repeated with the newer mode |
 | A directory's old mode was checked | The reply to an older `GETATTR` discarded a newer one | `ESTALE`, unless the directory is open, since `opendir` calls `fstat`. The rest is a known gap. |
 
 ## Uncontended speed, and early lease renewal

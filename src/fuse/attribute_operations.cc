@@ -46,9 +46,16 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   // GETATTR of a permission check names no handle.
   bool has_old_permissions = S_ISREG(reply.attributes.mode) && !file.GetHandle() &&
                              !names.HasPermissions(node, reply.attributes);
-  if (has_old_permissions && co_await files.ReloadPermissions(node, reply.attributes)) {
-    names.ConfirmPermissions(node, reply.attributes);
-    has_old_permissions = false;
+  while (has_old_permissions) {
+    const Attributes expected = reply.attributes;
+    if (co_await files.ReloadPermissions(node, expected)) {
+      names.ConfirmPermissions(node, expected);
+      has_old_permissions = false;
+    } else {
+      // The reload also fails if the permissions have changed again meanwhile.
+      reply = HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+      if (reply.attributes.HasSamePermissions(expected)) break;
+    }
   }
   const bool has_waited =
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
