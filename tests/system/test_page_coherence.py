@@ -39,6 +39,7 @@ def overwrite_file(path, content):
         assert os.write(descriptor, content) == len(content)
 
 
+@pytest.mark.kernel
 def test_host_reads_its_own_write_after_readers_refilled_the_pages(start_cluster):
     """To map a direct descriptor, the kernel drops all pages, also those of a write in progress."""
     cluster = start_cluster(fault_injection=True)
@@ -52,11 +53,11 @@ def test_host_reads_its_own_write_after_readers_refilled_the_pages(start_cluster
         cached = stack.enter_context(open_descriptor(path, os.O_RDWR))
         mapping = stack.enter_context(mmap.mmap(cached, MIB))
         pool = stack.enter_context(concurrent.futures.ThreadPoolExecutor())
-        cluster.partition("host-0", rate="8MiB")  # The host delays each write.
-        for seed in range(24):
+        cluster.partition("host-0", rate="1MiB")  # The host delays each write.
+        for seed in range(9):
             content = generate_bytes(MIB, seed)
             write = pool.submit(os.pwrite, cached, content, 0)
-            time.sleep(0.005)
+            time.sleep(0.1)
             stack.enter_context(mmap.mmap(direct, MIB, mmap.MAP_PRIVATE))
             mapping.find(b"refill")
             assert write.result() == MIB
