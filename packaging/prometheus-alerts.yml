@@ -12,7 +12,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: The pool has less redundancy than configured. Run `hivefs status`.
+          summary: Redundancy is reduced, or some writes or GC cannot proceed. Run `hivefs status`.
       - alert: HivefsNodeDown
         expr: min(hivefs_pool_down_nodes) > 0
         for: 2m
@@ -53,6 +53,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot commit its writes. Check its log and network."
+      - alert: HivefsWritesFailing
+        expr: hivefs_mount_writes_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "All writes fail on {{ $labels.instance }}. Check its log and journal disk."
       - alert: HivefsCredentialExpiring
         expr: hivefs_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

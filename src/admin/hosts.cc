@@ -8,25 +8,35 @@
 namespace hivefs {
 namespace {
 
-// Every mount is connected to every node; a few relays cover nodes that are down or just started.
-constexpr size_t kRelayNodeCount = 3;
+// A mount normally has a connection to every node, so a few relays reach all connected hosts.
+constexpr size_t kFirstRelayCount = 3;
 
+// Asks the `hosts` that have no status yet.
+Task<> QueryHostsThroughNodes(ShardRouter& router, std::vector<NodeInfo> relays,
+                              std::map<JournalId, HostSummary>& hosts, TimePoint deadline) {
+  QueryHostsRequest request;
+  for (const auto& [journal, host] : hosts) {
+    if (!host.status) request.journals.push_back(journal);
+  }
+  if (request.journals.empty()) co_return;
+  for (const auto& reply : co_await CallNodes(router.GetEndpoint(), relays, request, deadline)) {
+    if (!reply.ok()) continue;
+    for (const auto& [journal, status] : reply->statuses) hosts[journal].status = status;
+  }
+}
+
+// A host is offline only if no node reaches it: it may not have connected to a node that has just
+// been added or restarted.
 Task<> QueryHostStatuses(ShardRouter& router, std::map<JournalId, HostSummary>& hosts,
                          TimePoint deadline) {
-  QueryHostsRequest request;
-  for (const auto& [journal, host] : hosts) request.journals.push_back(journal);
-  std::vector<NodeInfo> nodes = router.GetShardMap()->nodes;
-  for (bool has_reply = false; !has_reply && !nodes.empty();) {
-    std::vector<NodeInfo> relays;
-    for (; relays.size() < kRelayNodeCount && !nodes.empty(); nodes.pop_back()) {
-      relays.push_back(nodes.back());
-    }
-    for (const auto& reply : co_await CallNodes(router.GetEndpoint(), relays, request, deadline)) {
-      if (!reply.ok()) continue;
-      has_reply = true;
-      for (const auto& [journal, status] : reply->statuses) hosts[journal].status = status;
-    }
+  std::vector<NodeInfo> first_relays;
+  std::vector<NodeInfo> other_relays;
+  const auto map = router.GetShardMap();
+  for (const NodeInfo& node : map->nodes) {
+    (first_relays.size() < kFirstRelayCount ? first_relays : other_relays).push_back(node);
   }
+  co_await QueryHostsThroughNodes(router, std::move(first_relays), hosts, deadline);
+  co_await QueryHostsThroughNodes(router, std::move(other_relays), hosts, deadline);
 }
 
 }  // namespace

@@ -1,9 +1,40 @@
 #include "admin/metrics.h"
 
+#include <cstring>
+
+#include "base/request_metrics.h"
 #include "control/placement.h"
 
 namespace hivefs {
 namespace {
+
+std::string GetErrorName(RequestProtocol protocol, size_t error_code) {
+  constexpr std::array kErrorCodeNames{"ok",
+                                       "errno",
+                                       "invalid_argument",
+                                       "not_found",
+                                       "already_exists",
+                                       "permission_denied",
+                                       "failed_precondition",
+                                       "corruption",
+                                       "unsupported_version",
+                                       "no_space",
+                                       "busy",
+                                       "not_leader",
+                                       "unavailable",
+                                       "outcome_unknown",
+                                       "timeout",
+                                       "fenced",
+                                       "conflict",
+                                       "internal"};
+  static_assert(kErrorCodeNames.size() == static_cast<size_t>(ErrorCode::kInternal) + 1);
+  if (protocol == RequestProtocol::kFuse) {
+    if (const char* name = strerrorname_np(static_cast<int>(error_code))) return name;
+  } else if (error_code < kErrorCodeNames.size()) {
+    return kErrorCodeNames[error_code];
+  }
+  return std::to_string(error_code);
+}
 
 class MetricWriter {
  public:
@@ -11,13 +42,60 @@ class MetricWriter {
 
   // A name that ends in "_total" is a counter; any other is a gauge.
   void AddMetric(std::string_view name, auto value, std::string_view help) {
-    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0} {3}\n",
-                         fmt::format("hivefs_{}_{}", subsystem_, name), help,
-                         name.ends_with("_total") ? "counter" : "gauge", value);
+    const std::string family =
+        AddFamily(name, name.ends_with("_total") ? "counter" : "gauge", help);
+    text_ += fmt::format("{} {}\n", family, value);
   }
+
+  // Omits the operations and errors that have not occurred.
+  void AddRequestMetrics(RequestProtocol protocol) {
+    const auto operations = ListRequestMetrics(protocol);
+    const std::string latency_family = AddFamily("request_duration_seconds", "histogram",
+                                                 "Time from a request's arrival to its reply.");
+    for (const auto& [operation, metrics] : operations)
+      AddHistogram(latency_family, operation, *metrics);
+    const std::string error_family =
+        AddFamily("request_errors_total", "counter", "Requests that were answered with an error.");
+    for (const auto& [operation, metrics] : operations) {
+      for (size_t code = 0; code < metrics->error_counts.size(); ++code) {
+        const uint64_t count = metrics->error_counts[code];
+        if (count == 0) continue;
+        text_ += fmt::format("{}{{operation=\"{}\",error=\"{}\"}} {}\n", error_family, operation,
+                             GetErrorName(protocol, code), count);
+      }
+    }
+  }
+
   const std::string& text() const { return text_; }
 
  private:
+  // Returns the full name.
+  std::string AddFamily(std::string_view name, std::string_view type, std::string_view help) {
+    std::string family = fmt::format("hivefs_{}_{}", subsystem_, name);
+    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", family, help, type);
+    return family;
+  }
+
+  void AddHistogram(std::string_view family, std::string_view operation,
+                    const RequestMetrics& metrics) {
+    std::string buckets;
+    uint64_t count = 0;
+    for (size_t index = 0; index < metrics.bucket_counts.size(); ++index) {
+      count += metrics.bucket_counts[index];
+      const std::string bound =
+          index < kLatencyBucketBounds.size()
+              ? fmt::format("{}",
+                            std::chrono::duration<double>(kLatencyBucketBounds[index]).count())
+              : "+Inf";
+      buckets += fmt::format("{}_bucket{{operation=\"{}\",le=\"{}\"}} {}\n", family, operation,
+                             bound, count);
+    }
+    if (count == 0) return;
+    text_ += fmt::format(
+        "{0}{1}_sum{{operation=\"{2}\"}} {3}\n{1}_count{{operation=\"{2}\"}} {4}\n", buckets,
+        family, operation, static_cast<double>(metrics.latency_sum_ns) / 1e9, count);
+  }
+
   std::string_view subsystem_;
   std::string text_;
 };
@@ -63,6 +141,7 @@ std::string FormatNodeMetrics(const NodeReport& report) {
   writer.AddMetric("log_syncs_total", raft.log_sync_count, "Syncs of the Raft log.");
   writer.AddMetric("log_written_bytes_total", raft.log_written_bytes, "Raft log bytes written.");
   AddChunkMetrics(report, writer);
+  writer.AddRequestMetrics(RequestProtocol::kRpc);
   return writer.text();
 }
 
@@ -78,6 +157,7 @@ std::string FormatPoolMetrics(const PoolStatus& status) {
   writer.AddMetric("logical_bytes", status.metadata.logical_bytes, "The sizes of all files.");
   writer.AddMetric("distinct_bytes", status.totals.distinct_bytes, "One copy of each chunk.");
   writer.AddMetric("stored_bytes", status.totals.stored_bytes, "All replicas, after compression.");
+  writer.AddMetric("available_bytes", status.totals.space.available_bytes, "Free space, as in df.");
   writer.AddMetric("condemned_bytes", status.totals.condemned_bytes, "Chunks that await GC.");
   writer.AddMetric("chunks", status.totals.chunk_count, "Distinct chunks.");
   if (status.control) {
@@ -107,6 +187,9 @@ std::string FormatHostMetrics(const HostStatus& status) {
   writer.AddMetric("uploaded_bytes_total", status.uploaded_bytes, "Chunk bytes sent.");
   writer.AddMetric("downloaded_bytes_total", status.downloaded_bytes, "Chunk bytes received.");
   writer.AddMetric("operations_total", status.operation_count, "Filesystem operations.");
+  writer.AddMetric("writes_failing", status.write_error.empty() ? 0 : 1,
+                   "1 while all writes fail.");
+  writer.AddRequestMetrics(RequestProtocol::kFuse);
   return writer.text();
 }
 

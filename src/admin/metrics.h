@@ -8,9 +8,11 @@
 
 namespace hivefs {
 
+// These two include the request metrics of the calling process.
 std::string FormatNodeMetrics(const NodeReport& report);
-std::string FormatPoolMetrics(const PoolStatus& status);
 std::string FormatHostMetrics(const HostStatus& status);
+
+std::string FormatPoolMetrics(const PoolStatus& status);
 std::string FormatCredentialMetrics(Timestamp expiry_time);
 
 }  // namespace hivefs

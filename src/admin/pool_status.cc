@@ -37,11 +37,13 @@ void ComputeTotals(PoolStatus& status) {
     totals.distinct_bytes += statistics->distinct_bytes;
     totals.condemned_bytes += statistics->condemned_bytes;
   }
+  std::map<NodeId, StorageSpace> node_spaces;
   for (const auto& [node, report] : status.reports) {
+    node_spaces[node] = {report.chunks.capacity_bytes, report.chunks.available_bytes};
     totals.stored_bytes += report.chunks.stored_bytes;
     totals.container_bytes += report.chunks.container_bytes;
-    totals.capacity_bytes += report.chunks.capacity_bytes;
-    totals.available_bytes += report.chunks.available_bytes;
+    totals.raw_space.capacity_bytes += report.chunks.capacity_bytes;
+    totals.raw_space.available_bytes += report.chunks.available_bytes;
     totals.uploaded_bytes += report.chunks.counters.uploaded_bytes;
     totals.read_bytes += report.chunks.counters.read_bytes;
     totals.unrepairable_count += report.SumChunkShards(&ChunkShardStatistics::unrepairable_count);
@@ -55,6 +57,7 @@ void ComputeTotals(PoolStatus& status) {
         std::chrono::seconds(1 + (repair_bytes / report.repair_bytes_per_second));
     status.remaining_repair_time = std::max(remaining, status.remaining_repair_time.value_or(0s));
   }
+  totals.space = ComputePoolSpace(status.map, node_spaces);
 }
 
 Task<> CollectControlStatus(ShardRouter& router, PoolStatus& status) {
@@ -93,7 +96,11 @@ Task<> CollectMetadataStatus(ShardRouter& router, PoolStatus& status) {
   }
   if (missing_count != 0) co_return;
   auto hosts = co_await ListHosts(router, kMaxOwnedPathCount, GetTime() + kRequestTimeout);
-  if (hosts.ok()) status.hosts = *std::move(hosts);
+  if (hosts.ok()) {
+    status.hosts = *std::move(hosts);
+  } else if (hosts.status().code() != ErrorCode::kPermissionDenied) {
+    status.host_error = hosts.status().message();
+  }
 }
 
 }  // namespace

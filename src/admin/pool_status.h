@@ -9,14 +9,15 @@
 #include "control/node_requests.h"
 #include "protocol/control.h"
 #include "protocol/metadata_admin.h"
+#include "protocol/pool_space.h"
 
 namespace hivefs {
 
 // In order of severity.
 enum class PoolHealth : uint8_t {
   kOk,
-  kDegraded,     // Everything works, with less redundancy than configured.
-  kUnavailable,  // Some shard has no leader.
+  kDegraded,     // Redundancy is reduced, or some writes or GC cannot proceed.
+  kUnavailable,  // Some shard serves no request.
 };
 
 std::string_view GetHealthName(PoolHealth health);
@@ -35,8 +36,8 @@ struct PoolTotals {
   uint64_t condemned_bytes = 0;
   uint64_t stored_bytes = 0;
   uint64_t container_bytes = 0;
-  uint64_t capacity_bytes = 0;
-  uint64_t available_bytes = 0;
+  StorageSpace raw_space;
+  StorageSpace space;  // See ComputePoolSpace.
   uint64_t repair_count = 0;
   uint64_t unrepairable_count = 0;
   uint64_t uploaded_bytes = 0;
@@ -56,6 +57,7 @@ struct PoolStatus {
   std::optional<ControlStatus> control;
   MetadataStatistics metadata;
   std::optional<std::vector<HostSummary>> hosts;  // Also needs an administrator's credential.
+  std::string host_error;                         // Why `hosts` is absent despite that.
 };
 
 // Asks every node directly, so it answers within seconds also when no shard has a leader.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "admin/formatting.h"
+#include "admin/host_warnings.h"
 #include "config/quantity.h"
 #include "control/placement.h"
 
@@ -20,6 +21,50 @@ std::string SummarizeNodes(const ShardMap& map, const std::set<NodeId>& nodes) {
   return SummarizeNames(names);
 }
 
+bool HasLeader(const PoolStatus& status, ShardId shard) {
+  return std::ranges::count(status.leaderless_shards, shard) == 0;
+}
+
+// `gc --wait` and `fsck` each need a GC epoch.
+bool CanRunGc(const PoolStatus& status) {
+  return status.leaderless_shards.empty() && status.control && status.control->gc_error.empty();
+}
+
+// A move finishes only when all nodes of the shard answer, so each one that is down needs a
+// replacement too.
+bool HasReplacementNodes(const PoolStatus& status, const ShardInfo& shard, NodeId removed_node) {
+  const auto needs_replacement = [&](NodeId node) {
+    return node == removed_node || !status.reports.contains(node);
+  };
+  const auto is_replacement = [&](const NodeInfo& node) {
+    const auto report = status.reports.find(node.id);
+    return report != status.reports.end() && !report->second.IsNearlyFull() && !node.is_removing &&
+           std::ranges::count(shard.nodes, node.id) == 0;
+  };
+  return std::ranges::count_if(status.map.nodes, is_replacement) >=
+         std::ranges::count_if(shard.nodes, needs_replacement);
+}
+
+// Returns a sentence that names `node remove` only if that command can finish.
+std::string AdviseRemoval(const PoolStatus& status, NodeId node) {
+  bool has_leaders = HasLeader(status, kControlShard);
+  bool has_replacements = true;
+  for (const ShardInfo* shard : status.map.ListShards()) {
+    if (!shard->HasReplicaOn(node)) continue;
+    has_leaders &= HasLeader(status, shard->id);
+    has_replacements &= HasReplacementNodes(status, *shard, node);
+    if (FindNodeBlockingMove(status.map, *shard, status.reports))
+      return "To remove it, first resolve move_blocked.";
+  }
+  if (!has_leaders) return "It cannot be removed while shards have no leader.";
+  if (!has_replacements) {
+    return "No other node can take its replicas, so to replace it, first run `hivefs node add "
+           "NAME=HOST:PORT@RACK` and start that node.";
+  }
+  return fmt::format("To do without it, run `hivefs node remove {}`.",
+                     status.map.GetNodeName(node));
+}
+
 void CheckAvailability(const PoolStatus& status, Warnings& warnings) {
   if (!status.leaderless_shards.empty()) {
     warnings.push_back(
@@ -30,9 +75,9 @@ void CheckAvailability(const PoolStatus& status, Warnings& warnings) {
   }
   for (const auto& [node, error] : status.node_errors) {
     const std::string name = status.map.GetNodeName(node);
-    warnings.push_back(
-        {"node_down", PoolHealth::kDegraded, fmt::format("{} is down: {}", name, error),
-         fmt::format("Start it, or if it is lost, run `hivefs node remove {}`.", name)});
+    warnings.push_back({"node_down", PoolHealth::kDegraded,
+                        fmt::format("{} is down: {}", name, error),
+                        "Start it. " + AdviseRemoval(status, node)});
   }
   for (const auto& [node, report] : status.reports) {
     if (report.relayed_peers.empty()) continue;
@@ -44,16 +89,15 @@ void CheckAvailability(const PoolStatus& status, Warnings& warnings) {
   }
 }
 
-void CheckSlowNodes(const ShardMap& map, Warnings& warnings) {
-  for (const NodeInfo& node : map.nodes) {
+void CheckSlowNodes(const PoolStatus& status, Warnings& warnings) {
+  for (const NodeInfo& node : status.map.nodes) {
     if (!node.is_slow) continue;
     warnings.push_back(
         {"node_slow", PoolHealth::kDegraded,
          fmt::format("{} is far slower than the other nodes, or stalls, so it receives its copies "
                      "of new chunks late",
                      node.name),
-         fmt::format("Check its network, disks and processors, or run `hivefs node remove {}`.",
-                     node.name)});
+         "Check its network, disks and processors. " + AdviseRemoval(status, node.id)});
   }
 }
 
@@ -88,11 +132,40 @@ void CheckDivergence(const NodeReports& reports, Warnings& warnings) {
   }
 }
 
+void CheckUndecodableEntries(const PoolStatus& status, Warnings& warnings) {
+  std::set<NodeId> nodes;
+  PoolHealth health = PoolHealth::kDegraded;
+  for (const auto& [node, report] : status.reports) {
+    for (const RaftReplicaStatus& replica : report.replicas) {
+      if (!replica.has_undecodable_entry) continue;
+      nodes.insert(node);
+      if (replica.role == RaftRole::kLeader) health = PoolHealth::kUnavailable;
+    }
+  }
+  if (nodes.empty()) return;
+  warnings.push_back({"upgrade_required", health,
+                      "replicas have stopped before a log entry of a later version on " +
+                          SummarizeNodes(status.map, nodes),
+                      "Upgrade and restart these nodes. `hivefs node list` shows the versions."});
+}
+
+void CheckRacks(const ShardMap& map, Warnings& warnings) {
+  const uint64_t shard_count = CountRackDependentShards(map);
+  if (shard_count == 0) return;
+  warnings.push_back({"rack_shared", PoolHealth::kDegraded,
+                      fmt::format("{} shards would stop with the loss of one rack", shard_count),
+                      fmt::format("Their replicas spread by themselves once the other racks have "
+                                  "nodes that are up and {}% free.",
+                                  kLowSpacePercent)});
+}
+
 void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
   for (const auto& [node, report] : status.reports) {
     std::set<NodeId> awaited_nodes;
+    bool has_lost_state = false;
     for (const RaftReplicaStatus& replica : report.replicas) {
       if (std::ranges::count(replica.voters, node) == 0) continue;  // It is only joining.
+      has_lost_state |= replica.has_lost_state && !replica.awaited_nodes.empty();
       for (const NodeId awaited : replica.awaited_nodes) {
         if (!status.reports.contains(awaited)) awaited_nodes.insert(awaited);
       }
@@ -100,13 +173,17 @@ void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
     if (awaited_nodes.empty()) continue;
     const std::string name = status.map.GetNodeName(node);
     const std::string awaited_names = SummarizeNodes(status.map, awaited_nodes);
-    warnings.push_back(
-        {"restart_wait", PoolHealth::kDegraded,
-         fmt::format("{} has restarted, and does not vote until it hears from {}", name,
-                     awaited_names),
-         fmt::format("Start {1}. If you cannot, and the disk of {0} is not a restored copy, run "
-                     "`hivefs node confirm-disk {0}`.",
-                     name, awaited_names)});
+    const std::string alternative =
+        has_lost_state
+            ? fmt::format("{} has an empty or damaged disk, and may lack committed data.", name)
+            : fmt::format(
+                  "If you cannot, and the disk of {0} is not a restored copy, run `hivefs node "
+                  "confirm-disk {0}`.",
+                  name);
+    warnings.push_back({"restart_wait", PoolHealth::kDegraded,
+                        fmt::format("{} has restarted, and does not vote until it hears from {}",
+                                    name, awaited_names),
+                        fmt::format("Start {}. {}", awaited_names, alternative)});
   }
 }
 
@@ -143,7 +220,8 @@ void CheckRepair(const PoolStatus& status, Warnings& warnings) {
         {"unrepairable", PoolHealth::kDegraded,
          fmt::format("{} chunk replicas have no reachable intact copy",
                      status.totals.unrepairable_count),
-         "Start the nodes that are down. `hivefs fsck --deep` names the affected files."});
+         fmt::format("Start the nodes that are down.{}",
+                     CanRunGc(status) ? " `hivefs fsck --deep` names the affected files." : "")});
   }
   if (status.totals.repair_count != 0) {
     std::string message = fmt::format("{} chunk replicas await repair", status.totals.repair_count);
@@ -156,14 +234,14 @@ void CheckRepair(const PoolStatus& status, Warnings& warnings) {
   std::set<NodeId> blocking_nodes;
   for (const ShardInfo& shard : status.map.chunk_shards) {
     const NodeId node = FindNodeBlockingMove(status.map, shard, status.reports);
-    if (node && blocking_nodes.insert(node).second)
-      warnings.push_back(DescribeBlockedMove(status.map.GetNodeName(node)));
+    if (!node || !blocking_nodes.insert(node).second) continue;
+    warnings.push_back(DescribeBlockedMove(status.map.GetNodeName(node)));
+    if (!status.leaderless_shards.empty()) warnings.back().action = "Start it with its disks.";
   }
   if (const uint64_t count = CountMovingShards(status.map); count != 0) {
-    warnings.push_back(
-        {"moving", PoolHealth::kDegraded,
-         fmt::format("{} shards are moving a replica to another node", count),
-         "Wait before you stop a node; `hivefs gc --wait` returns when they have moved."});
+    warnings.push_back({"moving", PoolHealth::kDegraded,
+                        fmt::format("{} shards are moving a replica to another node", count),
+                        "Wait before you stop a node."});
   }
 }
 
@@ -176,7 +254,7 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
       warnings.push_back(
           {"disk_failed", PoolHealth::kDegraded,
            fmt::format("{} cannot use {}", status.map.GetNodeName(node), EscapeName(directory)),
-           "Mount an empty disk at the same path, and restart the node."});
+           "Mount its disk again, or an empty one instead, and restart the node."});
     }
     if (chunks.available_bytes == 0) {
       full_nodes.insert(node);
@@ -184,10 +262,11 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
       nearly_full_nodes.insert(node);
     }
   }
-  const std::string action = "Delete files and run `hivefs gc --wait`, or run `hivefs node add`.";
+  const std::string action = fmt::format("Delete files{}, or add disks or nodes.",
+                                         CanRunGc(status) ? " and run `hivefs gc --wait`" : "");
   if (!full_nodes.empty()) {
     warnings.push_back(
-        {"pool_full", PoolHealth::kOk,
+        {"pool_full", PoolHealth::kDegraded,
          "writers get ENOSPC because no space is left on " + SummarizeNodes(status.map, full_nodes),
          action});
   } else if (!nearly_full_nodes.empty()) {
@@ -198,61 +277,35 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
   }
 }
 
-void CheckHosts(const std::vector<HostSummary>& hosts, Warnings& warnings) {
-  constexpr uint64_t kVisibilityLimitMs = 10'000;
-  std::vector<std::string> offline_names;
-  std::vector<std::string> evicted_names;
-  std::vector<std::string> lagging_names;
-  for (const HostSummary& host : hosts) {
-    if (!host.MayHoldUncommittedData()) continue;
-    if (host.is_evicted) {
-      evicted_names.push_back(host.name);
-    } else if (!host.status) {
-      offline_names.push_back(host.name);
-    } else if (host.status->backlog_age_ms > kVisibilityLimitMs) {
-      lagging_names.push_back(host.name);
-    }
-  }
-  if (!offline_names.empty()) {
-    warnings.push_back(
-        {"host_offline", PoolHealth::kOk,
-         "offline hosts may hold uncommitted writes, and keep their files locked: " +
-             SummarizeNames(offline_names),
-         "Mount them again with the same journals. `hivefs host list` shows the files; "
-         "`hivefs host evict NAME` unlocks them."});
-  }
-  if (!evicted_names.empty()) {
-    warnings.push_back({"host_evicted", PoolHealth::kOk,
-                        "space is held for evicted hosts: " + SummarizeNames(evicted_names),
-                        "Mount them again to export their writes to lost+found, or run `hivefs "
-                        "host forget NAME`."});
-  }
-  if (!lagging_names.empty()) {
-    warnings.push_back(
-        {"host_backlog", PoolHealth::kOk,
-         "writes older than 10 s are uncommitted on " + SummarizeNames(lagging_names),
-         "Check the logs and the network of these hosts."});
-  }
-}
-
 }  // namespace
 
 std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   Warnings warnings;
   CheckAvailability(status, warnings);
-  CheckSlowNodes(status.map, warnings);
+  CheckSlowNodes(status, warnings);
   CheckLostMajorities(status, warnings);
   CheckDivergence(status.reports, warnings);
+  CheckUndecodableEntries(status, warnings);
   CheckRestartWaits(status, warnings);
   CheckReplication(status, warnings);
   CheckRepair(status, warnings);
+  CheckRacks(status.map, warnings);
   CheckDisks(status, warnings);
   if (status.hosts) CheckHosts(*status.hosts, warnings);
+  if (!status.host_error.empty()) {
+    warnings.push_back({"hosts_unknown", PoolHealth::kDegraded,
+                        "the hosts cannot be listed: " + status.host_error,
+                        "If this persists, read the logs of the nodes."});
+  }
   if (status.control && !status.control->gc_error.empty()) {
-    warnings.push_back({"gc_delayed", PoolHealth::kOk,
+    warnings.push_back({"gc_delayed", PoolHealth::kDegraded,
                         "garbage collection is delayed: " + status.control->gc_error,
                         "It retries by itself. If this persists, read the logs of the nodes."});
   }
+  std::ranges::sort(warnings, [](const PoolWarning& left, const PoolWarning& right) {
+    return std::tie(right.health, left.code, left.message) <
+           std::tie(left.health, right.code, right.message);
+  });
   return warnings;
 }
 

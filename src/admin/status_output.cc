@@ -14,8 +14,14 @@ std::string GetNodeStateName(const PoolStatus& status, const NodeInfo& node) {
   return node.is_removing ? "removing" : "up";
 }
 
-double ComputeDeduplicationRatio(const PoolStatus& status) {
-  if (status.totals.distinct_bytes == 0) return 1;
+// Garbage counts in distinct_bytes until GC deletes it, so the ratio is a lower bound. Returns
+// nullopt if that bound is below 1, or if the sums are partial.
+std::optional<double> ComputeDeduplicationRatio(const PoolStatus& status) {
+  if (status.totals.distinct_bytes == 0 ||
+      status.totals.distinct_bytes > status.metadata.mapped_bytes ||
+      !status.leaderless_shards.empty()) {
+    return std::nullopt;
+  }
   return static_cast<double>(status.metadata.mapped_bytes) /
          static_cast<double>(status.totals.distinct_bytes);
 }
@@ -49,6 +55,19 @@ JsonValue ConvertReportToJson(const NodeReport& report) {
           {"read_bytes", chunks.counters.read_bytes}};
 }
 
+std::string DescribeDeduplication(const PoolStatus& status) {
+  const uint64_t mapped_bytes = status.metadata.mapped_bytes;
+  const uint64_t distinct_bytes = status.totals.distinct_bytes;
+  if (const auto ratio = ComputeDeduplicationRatio(status)) {
+    return fmt::format("{:.2f}x deduplication ({} / {})", *ratio, FormatSize(mapped_bytes),
+                       FormatSize(distinct_bytes));
+  }
+  if (!status.leaderless_shards.empty()) return "unknown; the sums omit unavailable shards";
+  if (distinct_bytes == 0) return "none";
+  return fmt::format("unknown; at least {} is garbage or uncommitted",
+                     FormatSize(distinct_bytes - mapped_bytes));
+}
+
 std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
   const PoolTotals& totals = status.totals;
   const MetadataStatistics& metadata = status.metadata;
@@ -59,12 +78,13 @@ std::vector<TableRow> DescribeSpace(const PoolStatus& status) {
        fmt::format("{} in {} inodes ({} without holes)", FormatSize(metadata.logical_bytes),
                    metadata.inode_count, FormatSize(metadata.mapped_bytes))},
       {"Distinct:",
-       fmt::format("{} in {} chunks ({:.2f}x deduplication)", FormatSize(totals.distinct_bytes),
-                   totals.chunk_count, ComputeDeduplicationRatio(status))},
-      {"Stored:",
-       fmt::format("{} in {} replicas, compressed; {} of {} available",
-                   FormatSize(totals.stored_bytes), status.map.replica_count,
-                   FormatSize(totals.available_bytes), FormatSize(totals.capacity_bytes))},
+       fmt::format("{} in {} chunks", FormatSize(totals.distinct_bytes), totals.chunk_count)},
+      {"Savings:", DescribeDeduplication(status)},
+      {"Stored:", fmt::format("{} in {} replicas, compressed", FormatSize(totals.stored_bytes),
+                              status.map.replica_count)},
+      {"Available:", fmt::format("{} of {} for new distinct data, as in df",
+                                 FormatSize(totals.space.available_bytes),
+                                 FormatSize(totals.space.capacity_bytes))},
       {"Pending:", fmt::format("{} awaits GC; {} is unused in containers",
                                FormatSize(totals.condemned_bytes), FormatSize(unused_bytes))},
       {"Held:",
@@ -105,6 +125,7 @@ JsonValue ConvertHostsToJson(const std::vector<HostSummary>& hosts) {
     entries.back().update({{"backlog_bytes", host.status->backlog_bytes},
                            {"backlog_record_count", host.status->backlog_record_count},
                            {"backlog_age_ms", host.status->backlog_age_ms},
+                           {"write_error", EscapeName(host.status->write_error)},
                            {"written_bytes", host.status->written_bytes},
                            {"read_bytes", host.status->read_bytes},
                            {"uploaded_bytes", host.status->uploaded_bytes},
@@ -121,6 +142,7 @@ JsonValue ConvertStatusToJson(const PoolStatus& status) {
   }
   const PoolTotals& totals = status.totals;
   const std::optional<Duration>& repair_time = status.remaining_repair_time;
+  const std::optional<double> ratio = ComputeDeduplicationRatio(status);
   return {{"health", GetHealthName(status.health)},
           {"warnings", warnings},
           {"pool", fmt::format("{:016x}", status.map.pool.value)},
@@ -131,11 +153,13 @@ JsonValue ConvertStatusToJson(const PoolStatus& status) {
           {"distinct_bytes", totals.distinct_bytes},
           {"stored_bytes", totals.stored_bytes},
           {"chunk_count", totals.chunk_count},
-          {"deduplication_ratio", ComputeDeduplicationRatio(status)},
+          {"deduplication_ratio", ratio ? JsonValue(*ratio) : JsonValue()},
           {"condemned_bytes", totals.condemned_bytes},
           {"container_bytes", totals.container_bytes},
-          {"capacity_bytes", totals.capacity_bytes},
-          {"available_bytes", totals.available_bytes},
+          {"capacity_bytes", totals.space.capacity_bytes},
+          {"available_bytes", totals.space.available_bytes},
+          {"raw_capacity_bytes", totals.raw_space.capacity_bytes},
+          {"raw_available_bytes", totals.raw_space.available_bytes},
           {"prepared_reference_count", status.metadata.prepared_reference_count},
           {"estimated_prepared_bytes", EstimatePreparedBytes(status)},
           {"orphan_count", status.metadata.orphan_count},
@@ -153,8 +177,8 @@ JsonValue ConvertStatusToJson(const PoolStatus& status) {
 }
 
 std::string FormatNodeTable(const PoolStatus& status) {
-  std::vector<TableRow> rows{{"NAME", "ADDRESS", "RACK", "STATE", "UPTIME", "REPLICAS", "LEADERS",
-                              "STORED", "AVAILABLE", "REPAIRS"}};
+  std::vector<TableRow> rows{{"NAME", "ADDRESS", "RACK", "STATE", "VERSION", "UPTIME", "REPLICAS",
+                              "LEADERS", "STORED", "AVAILABLE", "REPAIRS"}};
   for (const NodeInfo& node : status.map.nodes) {
     rows.push_back({node.name, node.address, node.rack.empty() ? "-" : node.rack,
                     GetNodeStateName(status, node)});
@@ -162,9 +186,9 @@ std::string FormatNodeTable(const PoolStatus& status) {
     const NodeReport& report = status.reports.at(node.id);
     rows.back().insert(
         rows.back().end(),
-        {FormatDuration(report.uptime_ms * 1ms), std::to_string(report.replicas.size()),
-         std::to_string(report.CountLeaderships()), FormatSize(report.chunks.stored_bytes),
-         FormatSize(report.chunks.available_bytes),
+        {report.program_version, FormatDuration(report.uptime_ms * 1ms),
+         std::to_string(report.replicas.size()), std::to_string(report.CountLeaderships()),
+         FormatSize(report.chunks.stored_bytes), FormatSize(report.chunks.available_bytes),
          std::to_string(report.SumChunkShards(&ChunkShardStatistics::repair_count))});
   }
   return FormatTable(rows);

@@ -112,8 +112,9 @@ function renderStatus(status) {
       createElement("li", createElement("strong", warning.message), ". ", warning.action)));
   document.getElementById("space").replaceChildren(...[
     ["Logical", formatSize(status.logical_bytes)],
+    ["Without holes", formatSize(status.mapped_bytes)],
     ["Distinct", formatSize(status.distinct_bytes)],
-    ["Deduplication", `${status.deduplication_ratio.toFixed(2)}x`],
+    ["Deduplication", status.deduplication_ratio?.toFixed(2).concat("x") ?? "unknown"],
     [`Stored, ${status.replica_count} replicas`, formatSize(status.stored_bytes)],
     ["Available", formatSize(status.available_bytes)],
   ].map(([label, value]) => createElement("div", label, createElement("strong", value))));

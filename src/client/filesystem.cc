@@ -80,7 +80,9 @@ Task<Status> Filesystem::Shutdown() {
 
 HostStatus Filesystem::GetHostStatus() {
   HostStatus status{.operation_count = host_->operation_count,
-                    .is_read_only = host_->context.options.read_only};
+                    .is_read_only = host_->context.options.read_only,
+                    .write_error = host_->context.pipeline->GetFailure().message(),
+                    .has_unreported_loss = host_->context.has_unreported_loss};
   host_->context.pipeline->FillStatus(status);
   host_->context.contents.FillStatus(status);
   return status;

@@ -22,22 +22,8 @@ Task<FilesystemSpace> SpaceReporter::GetSpace() {
     co_await AwaitFor(kQueryTimeout, AwaitAll(std::move(queries)));
     expiry_ = GetTime() + kResultLifetime;
   }
-  std::map<NodeId, uint32_t> prefix_counts;
-  for (const ShardInfo& shard : map->chunk_shards) {
-    for (const NodeId node : GetHolderNodes(*map, shard))
-      prefix_counts[node] += shard.range_end - shard.range_begin;
-  }
-  // Hashes spread new data evenly, so writers get ENOSPC when the first node is full.
-  FilesystemSpace space;
-  bool is_first = true;
-  for (const auto& [node, prefix_count] : prefix_counts) {
-    if (!node_spaces_.contains(node)) continue;
-    for (const auto field : {&FilesystemSpace::total_bytes, &FilesystemSpace::available_bytes}) {
-      const uint64_t pool_bytes = node_spaces_[node].*field / prefix_count * kHashPrefixCount;
-      space.*field = is_first ? pool_bytes : std::min(space.*field, pool_bytes);
-    }
-    is_first = false;
-  }
+  const StorageSpace pool_space = ComputePoolSpace(*map, node_spaces_);
+  FilesystemSpace space{pool_space.capacity_bytes, pool_space.available_bytes};
   for (const ShardInfo& shard : map->metadata_shards) space.inode_count += inode_counts_[shard.id];
   co_return space;
 }

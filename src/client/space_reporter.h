@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/inodes/host_context.h"
+#include "protocol/pool_space.h"
 
 namespace hivefs {
 
@@ -17,7 +18,7 @@ class SpaceReporter {
   Task<> QueryShard(ShardId shard);
 
   HostContext& host_;
-  std::map<NodeId, FilesystemSpace> node_spaces_;
+  std::map<NodeId, StorageSpace> node_spaces_;
   std::map<ShardId, uint64_t> inode_counts_;
   TimePoint expiry_;
 };

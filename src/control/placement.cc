@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <ranges>
 #include <tuple>
 
 #include "config/config.h"
@@ -197,6 +198,17 @@ Status CheckLayout(const PoolLayout& layout) {
   return {};
 }
 
+// A node with no rack counts as a rack of its own.
+std::vector<size_t> CountNodesPerRack(const ShardMap& map, const std::vector<NodeId>& nodes) {
+  std::map<std::pair<std::string, NodeId>, size_t> counts_by_rack;
+  for (const NodeId node : nodes) {
+    const std::string& rack = map.FindNode(node)->rack;
+    ++counts_by_rack[{rack, rack.empty() ? node : NodeId{}}];
+  }
+  const auto counts = std::views::values(counts_by_rack);
+  return {counts.begin(), counts.end()};
+}
+
 void EvacuateNodes(ShardMap& map, const PlacementConditions& conditions,
                    const std::set<NodeId>& candidates) {
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
@@ -223,6 +235,21 @@ std::array<std::span<ShardInfo>, 3> GetShardsByKind(ShardMap& map) {
 uint64_t CountMovingShards(const ShardMap& map) {
   return std::ranges::count_if(
       map.ListShards(), [](const ShardInfo* shard) { return !shard->leaving_nodes.empty(); });
+}
+
+uint64_t CountRackDependentShards(const ShardMap& map) {
+  std::vector<NodeId> remaining_nodes;
+  for (const NodeInfo& node : map.nodes) {
+    if (!node.is_removing) remaining_nodes.push_back(node.id);
+  }
+  const std::vector<size_t> rack_sizes = CountNodesPerRack(map, remaining_nodes);
+  return std::ranges::count_if(map.ListShards(), [&](const ShardInfo* shard) {
+    const size_t max_per_rack = std::ranges::max(CountNodesPerRack(map, shard->nodes));
+    size_t placeable_count = 0;  // With fewer than max_per_rack replicas in each rack.
+    for (const size_t rack_size : rack_sizes)
+      placeable_count += std::min(rack_size, max_per_rack - 1);
+    return 2 * max_per_rack >= shard->nodes.size() && placeable_count >= shard->nodes.size();
+  });
 }
 
 Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nodes) {

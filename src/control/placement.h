@@ -42,6 +42,9 @@ ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions);
 // The control shard, the metadata shards and the chunk shards.
 std::array<std::span<ShardInfo>, 3> GetShardsByKind(ShardMap& map);
 uint64_t CountMovingShards(const ShardMap& map);
+// Counts the shards that would lose their majority with one rack, and that the pool's racks allow
+// to spread more widely.
+uint64_t CountRackDependentShards(const ShardMap& map);
 
 // Fails if `node` is malformed, or shares its name or address with one of `existing_nodes`.
 Status CheckNewNode(const NodeInfo& node, std::span<const NodeInfo> existing_nodes);

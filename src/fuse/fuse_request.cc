@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "fuse/fuse_metrics.h"
+
 namespace hivefs {
 namespace {
 
@@ -59,7 +61,8 @@ FuseRequest::FuseRequest(FuseContext& context, fuse_req_t request, KernelNodeId 
 }
 
 FuseRequest::~FuseRequest() {
-  ReplyErrno(ENOTCONN);
+  // BeginReply reads the clock of the event loop, which may have stopped.
+  if (!IsAnswered()) fuse_reply_err(request_, ENOTCONN);
   for (const FileHandleId handle : handles_) context_.handle_users.RemoveUser(handle);
 }
 
@@ -76,6 +79,16 @@ const InterruptFlag& FuseRequest::GetInterrupt() {
 void FuseRequest::UseHandle(FileHandleId handle) {
   handles_.push_back(handle);
   context_.handle_users.AddUser(handle);
+}
+
+fuse_req_t FuseRequest::BeginReply(int error_number) {
+  GetFuseMetrics(extras_.opcode)
+      .RecordRequest(GetTime() - arrival_time_, static_cast<uint8_t>(error_number));
+  return std::exchange(request_, nullptr);
+}
+
+void FuseRequest::ReplyErrno(int error_number) {
+  if (!IsAnswered()) fuse_reply_err(BeginReply(error_number), error_number);
 }
 
 fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) const {
@@ -114,7 +127,7 @@ Status FuseRequest::ReplyAttributes(const Result<AttributeReply>& attributes) {
 
 Task<> FuseRequest::ReplyData(BufferList data) {
   if (IsAnswered()) co_return;
-  fuse_req_t request = std::exchange(request_, nullptr);
+  fuse_req_t request = BeginReply(0);
   if (GetTotalSize(data) <= kMaxInlineReplyBytes) {
     SendData(request, data);
     co_return;

@@ -74,9 +74,9 @@ class FuseRequest {
   // Calls the libfuse function `reply`. Returns true if the kernel accepted the reply.
   template <typename Function, typename... Arguments>
   bool SendReply(Function reply, Arguments... arguments) {
-    return !IsAnswered() && reply(std::exchange(request_, nullptr), arguments...) == 0;
+    return !IsAnswered() && reply(BeginReply(0), arguments...) == 0;
   }
-  void ReplyErrno(int error_number) { SendReply(fuse_reply_err, error_number); }
+  void ReplyErrno(int error_number);
   // Converts an entry of this request's reply, which the caller sends at once.
   fuse_entry_param GrantEntry(EntryReply entry) const;
   Status ReplyEntry(const Result<EntryReply>& entry);
@@ -85,6 +85,8 @@ class FuseRequest {
   Task<> ReplyData(BufferList data);
 
  private:
+  // Marks the request as answered, records its metrics, and returns its libfuse handle.
+  fuse_req_t BeginReply(int error_number);
   fuse_entry_param GrantTimeouts(KernelNodeId node, const EntryReply& entry) const;
 
   FuseContext& context_;

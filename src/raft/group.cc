@@ -118,6 +118,7 @@ RaftReplicaStatus RaftGroup::GetStatus() const {
   status.shard = shard_;
   status.applied_index = GetAppliedIndex();
   status.has_undecodable_entry = has_undecodable_entry_;
+  status.has_lost_state = core_.disk_condition() != RaftDiskCondition::kIntact;
   status.has_diverged = is_leading_ && comparer_->has_diverged();
   return status;
 }

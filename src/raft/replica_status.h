@@ -48,6 +48,8 @@ struct RaftReplicaStatus {
   bool has_undecodable_entry = false;
   // Only on the leader: the replicas have different rows, and no majority agrees.
   bool has_diverged = false;
+  // The replica started from an empty or damaged disk, and has not caught up since.
+  bool has_lost_state = false;
 };
 
 }  // namespace hivefs

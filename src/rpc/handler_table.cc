@@ -1,5 +1,7 @@
 #include "rpc/handler_table.h"
 
+#include "base/request_metrics.h"
+
 namespace hivefs {
 namespace {
 
@@ -20,6 +22,7 @@ class Responder {
   }
 
   const Identity& GetCaller() const { return connection_->peer(); }
+  TimePoint arrival_time() const { return arrival_time_; }
 
   void SendReply(Result<BufferList> reply) {
     std::exchange(connection_, nullptr)->SendReply(call_id_, std::move(reply));
@@ -29,10 +32,15 @@ class Responder {
   std::shared_ptr<RpcConnection> connection_;
   uint64_t call_id_;
   RpcMemoryCharge memory_charge_;
+  TimePoint arrival_time_ = GetTime();
 };
 
-Task<> RunHandler(const RpcEndpoint::RawHandler* function, Buffer request, Responder responder) {
-  responder.SendReply(co_await (*function)(responder.GetCaller(), std::move(request)));
+Task<> RunHandler(const RpcEndpoint::RawHandler* function, RequestMetrics* metrics, Buffer request,
+                  Responder responder) {
+  Result<BufferList> reply = co_await (*function)(responder.GetCaller(), std::move(request));
+  const ErrorCode code = reply.ok() ? ErrorCode::kOk : reply.status().code();
+  responder.SendReply(std::move(reply));
+  metrics->RecordRequest(GetTime() - responder.arrival_time(), static_cast<uint8_t>(code));
 }
 
 Status MakeNoHandlerError(ShardId shard) {
@@ -55,7 +63,8 @@ class RpcHandlerTable::Registration final : public HandlerRegistration {
       : table_(std::move(table)),
         key_(shard, method.GetId()),
         handler_(std::make_shared<Handler>(Handler{method, &EventLoop::GetCurrent(), this})),
-        function_(std::move(function)) {
+        function_(std::move(function)),
+        metrics_(RegisterRequestMetrics(RequestProtocol::kRpc, method.name)) {
     const std::lock_guard lock(table_->mutex_);
     std::shared_ptr<Handler>& entry = table_->handlers_[key_];
     HIVEFS_CHECK(!entry || entry->method.name == method.name, "methods {} and {} have the same id",
@@ -72,7 +81,7 @@ class RpcHandlerTable::Registration final : public HandlerRegistration {
   }
 
   void StartHandler(Buffer request, Responder responder) {
-    tasks_.Spawn(RunHandler(&function_, std::move(request), std::move(responder)));
+    tasks_.Spawn(RunHandler(&function_, &metrics_, std::move(request), std::move(responder)));
   }
 
  private:
@@ -80,6 +89,7 @@ class RpcHandlerTable::Registration final : public HandlerRegistration {
   const Key key_;
   const std::shared_ptr<Handler> handler_;
   const RpcEndpoint::RawHandler function_;
+  RequestMetrics& metrics_;
   TaskScope tasks_;
 };
 

@@ -80,7 +80,7 @@ def test_file_with_crlf_byte_order_mark_and_spaced_size_is_accepted(stopped_clus
         text = f'{path.read_text()}capacity = "{size}"\n'
         path.write_text(text, encoding="utf-8-sig", newline="\r\n")
     stopped_cluster.up()
-    assert stopped_cluster.get_status()["capacity_bytes"] == 2 << 30
+    assert stopped_cluster.get_status()["raw_capacity_bytes"] == 2 << 30
 
 
 def test_node_refuses_a_data_directory_in_use(start_cluster):

@@ -103,6 +103,24 @@ def test_prometheus_scrapes_every_metric_of_the_alert_rules(cluster, query_prome
     wait_until(lambda: query_prometheus(alerts) == [1, 1])
 
 
+def test_mounts_and_nodes_export_latencies_and_errors(cluster, mounts, query_prometheus):
+    (mounts[0] / "parent/child").mkdir(parents=True)
+    for _ in range(3):
+        with pytest.raises(OSError, match="not empty"):
+            (mounts[0] / "parent").rmdir()
+    assert cluster.run_admin("node", "remove", "node-0", check=False).returncode == 1
+    for subsystem, operation, error, count in (
+        ("mount", "rmdir", "ENOTEMPTY", 3),
+        ("node", "control.RemoveNode", "failed_precondition", 1),
+    ):
+        prefix, label = f"hivefs_{subsystem}_request", f'operation="{operation}"'
+        errors = f'{prefix}_errors_total{{{label},error="{error}"}} == {count}'
+        wait_until(lambda errors=errors: query_prometheus(errors), 60, errors)
+        buckets = f"sum by (le) ({prefix}_duration_seconds_bucket{{{label}}})"
+        (median_seconds,) = query_prometheus(f"histogram_quantile(0.5, {buckets})")
+        assert 0 < median_seconds < 30
+
+
 @pytest.fixture
 def browser(tmp_path):
     options = webdriver.ChromeOptions()

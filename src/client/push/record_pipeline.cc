@@ -31,6 +31,7 @@ RecordPipeline::~RecordPipeline() = default;
 void RecordPipeline::ReplaceSession(std::unique_ptr<PushSession> session,
                                     uint64_t salvaged_record_count) {
   HIVEFS_CHECK(sessions_.empty() || !GetFailure().ok());
+  if (!HasUnsalvagedRecords()) salvage_start_time_ = GetTime();
   mount_ = sessions_.emplace_back(std::move(session))->mount();
   salvaged_record_count_ = salvaged_record_count;
 }
@@ -65,7 +66,7 @@ void RecordPipeline::ReportEviction() const {
 void RecordPipeline::FillStatus(HostStatus& status) const {
   status.backlog_bytes = session().throttle().GetBacklogBytes();
   status.backlog_record_count = HasUnsalvagedRecords() ? salvaged_record_count_ : 0;
-  status.backlog_age_ms = 0;
+  status.backlog_age_ms = HasUnsalvagedRecords() ? (GetTime() - salvage_start_time_) / 1ms : 0;
   for (const auto& [id, shard] : session().shards()) shard.AddBacklog(status);
   status.journal_used_bytes = journal_->GetUsedBytes();
   status.journal_capacity_bytes = journal_->GetCapacityBytes();

@@ -109,6 +109,7 @@ class RecordPipeline {
   std::vector<std::unique_ptr<PushSession>> sessions_;
   MountId mount_;
   uint64_t salvaged_record_count_ = 0;
+  TimePoint salvage_start_time_;
 };
 
 }  // namespace hivefs

@@ -292,7 +292,12 @@ void FaultSchedule::RecordFault(std::string_view kind, std::string_view target) 
 Task<> WaitUntilHealthy(ShardRouter& router) {
   while (true) {
     const PoolStatus status = co_await CollectPoolStatus(router);
-    if (status.health == PoolHealth::kOk) co_return;
+    if (std::ranges::all_of(status.warnings, [](const PoolWarning& warning) {
+          return warning.health == PoolHealth::kOk || warning.code == "pool_full" ||
+                 warning.code.starts_with("host_");
+        })) {
+      co_return;
+    }
     for (const PoolWarning& warning : status.warnings) spdlog::debug("status: {}", warning.message);
     co_await SleepFor(500ms);
   }

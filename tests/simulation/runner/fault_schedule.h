@@ -83,7 +83,8 @@ class FaultSchedule {
   TaskScope faults_;
 };
 
-// Returns once `hivefs status` would report no degradation.
+// Returns once `hivefs status` would report no degradation of the nodes or of GC. Workloads and
+// host faults keep the pool full, or a host from committing, while node faults continue.
 Task<> WaitUntilHealthy(ShardRouter& router);
 std::string DescribeFindings(const AuditFindings& findings);
 

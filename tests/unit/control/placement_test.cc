@@ -149,5 +149,22 @@ TEST(PlacementTest, AddedNodeReceivesItsShareWithFewOtherMoves) {
   ExpectDistinctRacks(map);
 }
 
+TEST(PlacementTest, ShardsDependOnOneRackOnlyWhileAMoveCanEndThat) {
+  for (uint32_t replica_count = 1; replica_count <= kMaxReplicaCount; ++replica_count) {
+    for (uint32_t rack_count = 0; rack_count <= 6; ++rack_count) {
+      SCOPED_TRACE(fmt::format("{} replicas, {} racks", replica_count, rack_count));
+      ShardMap map = *CreateInitialShardMap(CreateLayout(13, rack_count, replica_count));
+      EXPECT_EQ(CountRackDependentShards(map), 0);
+
+      // Nodes 1, 1 + rack_count and 1 + 2 * rack_count share a rack.
+      const uint32_t stride = std::max(rack_count, 1U);
+      map.metadata_shards.front().nodes = {NodeId{1}, NodeId{1 + stride}, NodeId{1 + (2 * stride)}};
+      EXPECT_EQ(CountRackDependentShards(map) > 0, rack_count > 1);
+      RunMoves(map);
+      EXPECT_EQ(CountRackDependentShards(map), 0);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace hivefs

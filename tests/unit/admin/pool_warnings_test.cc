@@ -1,0 +1,76 @@
+#include "admin/pool_warnings.h"
+
+#include <gmock/gmock.h>
+
+#include "control/placement.h"
+
+namespace hivefs {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+// Starts with the status of a healthy pool of four nodes.
+class PoolWarningsTest : public testing::Test {
+ protected:
+  PoolWarningsTest() {
+    PoolLayout layout{.pool = PoolId{1}};
+    for (uint32_t id = 1; id <= 4; ++id) {
+      layout.nodes.push_back({NodeId{id}, fmt::format("n{}", id), fmt::format("n{}:7400", id)});
+    }
+    status_.map = *CreateInitialShardMap(layout);
+    status_.control.emplace();
+    for (const ShardInfo* shard : status_.map.ListShards()) {
+      for (const NodeId node : shard->nodes) {
+        NodeReport& report = status_.reports[node];
+        report.node = node;
+        report.replicas.push_back({.shard = shard->id, .voters = shard->nodes});
+        report.chunks.capacity_bytes = report.chunks.available_bytes = kGiB;
+        report.chunks.shards.push_back({.shard = shard->id, .is_complete = true});
+      }
+    }
+    EXPECT_EQ(FormatWarnings(ListPoolWarnings(status_)), "");
+  }
+
+  void StopNode(uint32_t id) {
+    status_.reports.erase(NodeId{id});
+    status_.node_errors[NodeId{id}] = "connection refused";
+  }
+  NodeReport& GetReport(uint32_t id) { return status_.reports.at(NodeId{id}); }
+  // Returns an empty warning if there is none with `code`.
+  PoolWarning FindWarning(std::string_view code) const {
+    const std::vector<PoolWarning> warnings = ListPoolWarnings(status_);
+    const auto warning = std::ranges::find(warnings, code, &PoolWarning::code);
+    return warning == warnings.end() ? PoolWarning{} : *warning;
+  }
+
+  PoolStatus status_;
+};
+
+TEST_F(PoolWarningsTest, GcErrorDegradesHealthAndEndsTheAdviceToRunGc) {
+  GetReport(1).chunks.available_bytes = kMiB;
+  EXPECT_THAT(FindWarning("low_space").action, HasSubstr("hivefs gc"));
+  status_.control = ControlStatus{.gc_error = "committed entries are lost"};
+  EXPECT_EQ(FindWarning("gc_delayed").health, PoolHealth::kDegraded);
+  EXPECT_EQ(FindWarning("low_space").action, "Delete files, or add disks or nodes.");
+}
+
+TEST_F(PoolWarningsTest, UndecodableEntryDegradesHealthAndOnALeaderStopsTheShard) {
+  RaftReplicaStatus& replica = GetReport(2).replicas.front();
+  replica.has_undecodable_entry = true;
+  EXPECT_EQ(FindWarning("upgrade_required").health, PoolHealth::kDegraded);
+  EXPECT_THAT(FindWarning("upgrade_required").message, HasSubstr("n2"));
+  replica.role = RaftRole::kLeader;
+  EXPECT_EQ(FindWarning("upgrade_required").health, PoolHealth::kUnavailable);
+}
+
+TEST_F(PoolWarningsTest, RemovalIsAdvisedOnlyIfAnotherNodeHasSpace) {
+  StopNode(1);
+  EXPECT_THAT(FindWarning("node_down").action, HasSubstr("`hivefs node remove n1`"));
+  for (auto& [node, report] : status_.reports) report.chunks.available_bytes = kMiB;
+  EXPECT_THAT(FindWarning("node_down").action,
+              testing::AllOf(HasSubstr("node add"), Not(HasSubstr("node remove"))));
+}
+
+}  // namespace
+}  // namespace hivefs
