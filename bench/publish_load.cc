@@ -95,7 +95,7 @@ class LibraryPublisher final : public Publisher {
   Task<Result<EntryReply>> WalkPath(std::string name) {
     const InodeId directory =
         HIVEFS_CO_TRY(co_await filesystem_.Lookup(kRootInode, options_.directory)).target.inode;
-    HIVEFS_CO_TRY(co_await filesystem_.GetAttributes(directory, 0, /*is_permission_check=*/true));
+    HIVEFS_CO_TRY(co_await filesystem_.GetAttributes(directory));
     co_return co_await filesystem_.Lookup(directory, std::move(name));
   }
 
