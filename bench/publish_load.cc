@@ -68,7 +68,8 @@ class LibraryPublisher final : public Publisher {
       : filesystem_(filesystem), options_(options) {}
 
   Task<Status> PublishFile(std::string temporary_name, std::string name, Buffer bytes) override {
-    const InodeId directory = HIVEFS_CO_TRY(co_await WalkPath(temporary_name)).parent;
+    const InodeId directory = HIVEFS_CO_TRY(co_await WalkToDirectory());
+    HIVEFS_CO_TRY(co_await filesystem_.Lookup(directory, temporary_name));
     const CreateReply created = HIVEFS_CO_TRY(co_await filesystem_.Create(
         caller_, directory, temporary_name, 0644, O_WRONLY | O_CREAT | O_EXCL));
     const WriteFlags flags;
@@ -92,10 +93,15 @@ class LibraryPublisher final : public Publisher {
   Task<Status> Drain() override { return filesystem_.Drain(); }
 
  private:
-  Task<Result<EntryReply>> WalkPath(std::string name) {
+  Task<Result<InodeId>> WalkToDirectory() {
     const InodeId directory =
         HIVEFS_CO_TRY(co_await filesystem_.Lookup(kRootInode, options_.directory)).target.inode;
     HIVEFS_CO_TRY(co_await filesystem_.GetAttributes(directory));
+    co_return directory;
+  }
+
+  Task<Result<EntryReply>> WalkPath(std::string name) {
+    const InodeId directory = HIVEFS_CO_TRY(co_await WalkToDirectory());
     co_return co_await filesystem_.Lookup(directory, std::move(name));
   }
 
