@@ -35,7 +35,7 @@ others for the hosts that are still missing.
 | Advice | Failed when | Now |
 |---|---|---|
 | `node remove` | A shard had no leader, or no node could take the replicas | Given only otherwise |
-| `node confirm-disk` | The disk was known to be empty | Omitted then |
+| `node confirm-disk` | The disk was known to be empty | Then has `--accept-data-loss`, and states the risk. Omitting it left no way out. |
 | `gc --wait`, `fsck --deep` | A shard had no leader, or GC had an error | Omitted then |
 | `host forget NAME` | Always: it lacked `--accept-data-loss`. With it, it would revoke a host that runs under a new journal. | Has the flag, the name and `--journal` |
 
@@ -48,5 +48,7 @@ condemned chunks would not keep it above 1, because garbage is unknown until an 
 ## Request metrics
 
 Each reply costs a search of 13 bounds and two relaxed atomic additions, plus one clock read on a mount and two on a
-node. The registry is global to the process, so that no interface between the HTTP server and the handlers changes.
+node. With one clock read, a loop on one thread of a busy machine took 40 to 41 ns of CPU time in three runs; a FUSE round
+trip takes at least 12 µs. Contention between threads was not measured.
+The registry is global to the process, so that no interface between the HTTP server and the handlers changes.
 Buckets grow about threefold, and unused operations are omitted, because 800 mounts multiply every series.

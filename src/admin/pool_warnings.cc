@@ -175,7 +175,10 @@ void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
     const std::string awaited_names = SummarizeNodes(status.map, awaited_nodes);
     const std::string alternative =
         has_lost_state
-            ? fmt::format("{} has an empty or damaged disk, and may lack committed data.", name)
+            ? fmt::format(
+                  "{0} has an empty or damaged disk, so continuing instead, with `hivefs node "
+                  "confirm-disk {0} --accept-data-loss`, can lose committed writes.",
+                  name)
             : fmt::format(
                   "If you cannot, and the disk of {0} is not a restored copy, run `hivefs node "
                   "confirm-disk {0}`.",

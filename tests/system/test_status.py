@@ -99,12 +99,15 @@ def test_node_removal_is_advised_only_where_it_finishes(
         cluster.wait_until_healthy()
 
 
-def test_confirm_disk_is_not_advised_for_an_empty_disk(start_cluster):
+def test_advised_command_ends_the_wait_of_an_empty_disk(start_cluster):
     cluster = start_cluster(hosts=0)
     cluster.kill("node-0", "node-1")
     shutil.rmtree(cluster.directory / "node-1")
     cluster.start("node-1")
-    assert wait_for_advised_commands(cluster, "restart_wait") == []
+    wait_until(lambda: cluster.get_status()["health"] == "unavailable")
+    (command,) = wait_for_advised_commands(cluster, "restart_wait")
+    cluster.run_admin(*command)
+    wait_until(lambda: cluster.get_status()["health"] == "degraded")
 
 
 def test_advised_commands_evict_and_forget_a_dead_host(start_cluster):
