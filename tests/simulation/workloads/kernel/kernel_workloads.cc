@@ -29,6 +29,12 @@ std::vector<std::unique_ptr<Workload>> CreateKernelWorkloads(WorkloadContext& co
     const kernel_model::KernelOptions options = GenerateKernelOptions(random, is_fault_free);
     spdlog::info("{} runs Linux {}.{}", host.name(), options.version.first, options.version.second);
     scenario->mounts.emplace_back(context.simulator(), host, options);
+    // The mount answers a killed process's close while such a sync continues.
+    if (!is_fault_free && random.GenerateBool(0.25)) {
+      LatencyModel& latency = host.process().disk().options().sync_latency;
+      latency.tail_probability = 0.3;
+      latency.tail_maximum = 700ms;
+    }
   }
   std::vector<std::unique_ptr<Workload>> workloads;
   do {

@@ -53,6 +53,11 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
       [&](UserProcess& process) { return program({process, mount.host()}); });
   if (status.code() == ErrorCode::kOutcomeUnknown) {
     context_.CountEvent("fault.killed_caller");
+    // A successor conflicts with what remains of the killed process's calls.
+    if (processes_.size() <= kMaxProcessCount && random_.GenerateBool(0.7)) {
+      processes_.Spawn(RunRandomProcess(
+          random_.GenerateBool() ? host_index : random_.GenerateBelow(scenario_->mounts.size())));
+    }
   } else if (status.ToErrno() == EINTR && signal_probability_ > 0) {
     context_.CountEvent("error.interrupted");
   } else if (status.ToErrno() == EINTR && !has_visible_id && IsErrorOfRequest(status, FUSE_WRITE)) {
@@ -65,9 +70,10 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
 }
 
 Task<> ProcessWorkload::SleepBriefly() {
-  const bool is_long = !scenario_->is_fault_free && random_.GenerateBool(0.02);
+  const bool is_long = !scenario_->is_fault_free && random_.GenerateBool(long_pause_probability_);
   co_await SleepFor(
-      random_.GenerateDuration(0s, is_long ? 3s : random_.PickValue<Duration>({10us, 10us, 2ms})));
+      random_.GenerateDuration(0s, is_long ? random_.PickValue<Duration>({500ms, 3s})
+                                           : random_.PickValue<Duration>({10us, 10us, 2ms})));
 }
 
 void ProcessWorkload::CheckLatency(const std::string& call, Duration duration) {

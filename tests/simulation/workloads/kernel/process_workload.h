@@ -44,6 +44,7 @@ class ProcessWorkload : public Workload {
                     uint32_t user_id = 1000);
   // A pause of a process that others may be waiting for.
   Task<> SleepBriefly();
+  bool IsFaultFree() const { return scenario_->is_fault_free; }
 
  private:
   void CheckLatency(const std::string& call, Duration duration);
@@ -52,6 +53,7 @@ class ProcessWorkload : public Workload {
   const double kill_probability_ = random_.PickValue({0.0, 0.02, 0.1});
   const double signal_probability_ = random_.PickValue({0.0, 0.0, 0.05});
   const double invisible_id_probability_ = random_.PickValue({0.0, 0.0, 0.0, 0.5});
+  const double long_pause_probability_ = random_.PickValue({0.02, 0.02, 0.3});
   uint32_t last_group_id_ = 1000;
   TaskScope processes_;
 };

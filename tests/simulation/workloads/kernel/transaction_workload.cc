@@ -21,12 +21,39 @@ class TransactionWorkload final : public ProcessWorkload {
 
  private:
   Task<> RunRandomProcess(size_t host_index) override {
+    if (!IsFaultFree() && random_.GenerateBool(0.1)) return RestartKilledHolder(host_index);
     if (random_.GenerateBool(unlocked_read_probability_)) {
       return RunProcess(host_index, "unlocked_read",
                         std::bind_front(&TransactionWorkload::ReadWithoutLock, this));
     }
     return RunProcess(host_index, "transactions",
                       std::bind_front(&TransactionWorkload::RunTransactions, this));
+  }
+
+  // A slow journal makes the killed holder's close continue after its exit. The successor takes the
+  // lock meanwhile, and keeps it until that close has ended.
+  Task<> RestartKilledHolder(size_t host_index) {
+    SimulatedDiskOptions& disk = context_.cluster().hosts()[host_index].process().disk().options();
+    for (const bool is_killed : {true, false}) {
+      co_await RunProcess(host_index, "restarted_holder", [&](Job job) -> Task<Status> {
+        CheckedFile file(history_, job);
+        HIVEFS_CO_TRY(co_await file.Open(O_RDWR));
+        HIVEFS_CO_TRY(co_await job.process.Call(kWaitingLockCall, LockFile, file.file(), kind_,
+                                                F_WRLCK, true));
+        AddHolder(job, file, /*is_exclusive=*/true);
+        const absl::Cleanup remove_holder = [&] { holders_.erase(&job.process); };
+        if (!is_killed) {
+          co_await SleepFor(1s);
+          co_return co_await file.ReadRandomly();
+        }
+        HIVEFS_CO_TRY(co_await file.WriteRandomly(history_.GetMinBlockCount()));
+        disk.sync_latency.tail_probability = 1;
+        disk.sync_latency.tail_maximum = 700ms;
+        const absl::Cleanup end_slow_syncs = [&] { disk.sync_latency.tail_probability = 0; };
+        job.process.SendSignal(/*is_fatal=*/true);
+        co_return co_await file.Close();
+      });
+    }
   }
 
   // Refills the pages while other processes wait for a lock or for the ownership.
@@ -62,15 +89,19 @@ class TransactionWorkload final : public ProcessWorkload {
     co_return co_await file.Close();
   }
 
-  Task<Status> UseLock(Job job, CheckedFile& file, bool is_exclusive, bool writes) {
+  void AddHolder(Job job, CheckedFile& file, bool is_exclusive) {
     for (const auto& [holder, is_holder_exclusive] : holders_) {
       if (!holder->IsKilled() && (is_exclusive || is_holder_exclusive)) {
         context_.ReportViolation("lock exclusion", "two processes have locked " + history_.path);
       }
     }
     holders_[&job.process] = is_exclusive;
-    const absl::Cleanup remove_holder = [&] { holders_.erase(&job.process); };
     file.RecordLock();
+  }
+
+  Task<Status> UseLock(Job job, CheckedFile& file, bool is_exclusive, bool writes) {
+    AddHolder(job, file, is_exclusive);
+    const absl::Cleanup remove_holder = [&] { holders_.erase(&job.process); };
     if (random_.GenerateBool(0.7)) HIVEFS_CO_TRY(co_await file.ReadRandomly());
     co_await SleepBriefly();
     if (!writes) co_return Status();
@@ -85,8 +116,8 @@ class TransactionWorkload final : public ProcessWorkload {
   }
 
   BlockHistory history_{context_, directory_ + "/database", /*may_have_holes=*/false};
-  const LockKind kind_ =
-      random_.PickValue({LockKind::kFlock, LockKind::kProcess, LockKind::kOpenFile});
+  const LockKind kind_ = random_.PickValue(
+      {LockKind::kFlock, LockKind::kProcess, LockKind::kProcess, LockKind::kOpenFile});
   const double unlocked_read_probability_ = random_.PickValue({0.0, 0.4});
   const double store_probability_ = random_.PickValue({0.0, 0.3});
   std::map<const UserProcess*, bool> holders_;  // True for an exclusive lock.
