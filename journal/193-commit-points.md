@@ -64,7 +64,8 @@ a waiter stays a second at the leader, and would delay the local holder's unlock
 
 "A conversion cannot be undone" made a non-blocking upgrade wait for a dead owner. It can: the host knows the
 previous type of each part, and restoring a weaker type never conflicts. Only a downgrade is irrevocable, so it is
-sent last, after the commit point. A cancelled request can still hold its lock in the hive for one round trip.
+sent last, and each attempt to send it is a commit point. With one commit point before all attempts, a killed
+caller stayed for a whole outage, although nothing had been sent. A cancelled request can still hold its lock in the hive for one round trip.
 
 A read-only credential may now call `Execute`, for shared locks and unlocks only.
 

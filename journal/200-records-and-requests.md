@@ -46,6 +46,10 @@ free. A coordinator now aborts such a transaction. A participant cannot, so it q
 of a reaped file is removed, and a file that was moved into a reaped directory gets the name `/recovered-INODE`.
 Recreating the reaped file as an empty one would have passed `fsck` too, but with wrong content.
 
+A new leader repeats these steps. We first relied on their preconditions, but one holds again once a user has
+renamed the recovered file. The repetition then added an entry with no link, whose removal would have deleted the
+file. Each applied step now leaves a row.
+
 ## Arbitrary commands
 
 Reading every check that `Apply` reaches found three aborts: the absent inode, two attribute steps that invalidate

@@ -11,6 +11,8 @@ slept 60 ms for each. After 2,000 mounts with new journals, freeing space took 1
 
 A host that dies never unregisters, so a journal also departs after an hour with no connection, if it holds nothing
 that an operator must see. The leader lists it again once it connects, because an idle host can have a file open.
+That takes up to 10 s, in which the first version reaped an orphan that the host had open. So the reaper also asks
+connected hosts that are not listed yet.
 
 A revocation stays in the shard map. It can go only when the credentials that it covers have expired, which takes ten
 years by default, and the pool does not record their lifetimes. There is one for each forgotten host name, not for each

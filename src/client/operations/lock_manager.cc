@@ -136,8 +136,10 @@ Task<Result<bool>> LockManager::TryLock(OpenFilePointer file, SetLockOperation o
     change.RecordGrant();
     status = co_await RefreshFile(file, /*needs_owner=*/!weaker_parts.empty(), wait, interrupt);
   }
+  if (status.ok() && is_downgrade) {
+    status = co_await SendLocks(inode->id(), {lock}, /*wait=*/false, interrupt);
+  }
   if (status.ok()) status = BeginCommit(interrupt);
-  if (status.ok() && is_downgrade) status = co_await SendLocks(inode->id(), {lock});
   if (status.ok()) {
     change.held().SetLock({lock, file.get(), ++last_grant_number_});
     co_return true;
@@ -157,9 +159,11 @@ Task<Status> LockManager::RefreshFile(OpenFilePointer file, bool needs_owner, bo
   co_return Status();
 }
 
-Task<Status> LockManager::SendLocks(InodeId inode, std::vector<FileLock> locks, bool wait) {
+Task<Status> LockManager::SendLocks(InodeId inode, std::vector<FileLock> locks, bool wait,
+                                    InterruptFlag interrupt) {
   for (const FileLock& lock : locks) {
-    HIVEFS_CO_TRY(co_await executor_.Execute(inode, SetLockOperation{inode, lock, wait}));
+    HIVEFS_CO_TRY(
+        co_await executor_.Execute(inode, SetLockOperation{inode, lock, wait}, {}, interrupt));
   }
   co_return Status();
 }

@@ -49,7 +49,8 @@ class LockManager {
   // With `needs_owner`, a version that lacks the writes of a silent owner does not suffice.
   Task<Status> RefreshFile(OpenFilePointer file, bool needs_owner, bool wait,
                            InterruptFlag interrupt);
-  Task<Status> SendLocks(InodeId inode, std::vector<FileLock> locks, bool wait = false);
+  Task<Status> SendLocks(InodeId inode, std::vector<FileLock> locks, bool wait = false,
+                         InterruptFlag interrupt = nullptr);
   // Ends the locks of the holder of `unlock` that `filter` selects. Unless it selects all, the
   // range of `unlock` is the whole file.
   Task<Status> Unlock(HostInodePointer inode, FileLock unlock, LockFilter filter);

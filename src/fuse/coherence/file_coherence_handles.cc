@@ -114,6 +114,8 @@ Task<Status> FileCoherence::SetLock(Call call, Caller caller, FileLock lock, boo
   if (lock.type != LockType::kExclusive && node->has_exclusive_lock) {
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
     if (!is_owned) co_await updater_.WriteBackPages(node);
+    // After a cancellation, `lock.lock_owner` can belong to a new process.
+    HIVEFS_CO_TRY(CheckCancelled(caller.interrupt));
   }
   HIVEFS_CO_TRY(co_await filesystem_.SetLock(std::move(caller), call.handle, lock, wait));
   node->has_exclusive_lock |= lock.type == LockType::kExclusive;

@@ -78,12 +78,13 @@ Task<Result<bool>> Reaper::RunPass(bool is_requested) {
 Task<Status> Reaper::SendRepairs() {
   const std::string prefix = MakeKey(kRepairTag);
   for (const std::string& key : context_.tables.ListKeys(prefix, GetPrefixEnd(prefix))) {
+    RepairId id{context_.replica.GetShardId(), ParseKeyPart<uint64_t>(key, kFirstPartOffset)};
     for (const Step& step : context_.tables.Find<Steps>(key).value_or(Steps())) {
-      const RepairRequest request{step};
+      const RepairRequest request{id, step};
       HIVEFS_CO_TRY(co_await context_.router.Call(context_.GetShardOf(GetSubject(step)), request));
+      ++id.step_index;
     }
-    HIVEFS_CO_TRY(
-        co_await context_.Propose(EndRepairCommand{ParseKeyPart<uint64_t>(key, kFirstPartOffset)}));
+    HIVEFS_CO_TRY(co_await context_.Propose(EndRepairCommand{id.log_index}));
   }
   co_return Status();
 }
@@ -141,7 +142,13 @@ Task<Reaper::HolderMap> Reaper::FindHolders(const std::vector<InodeId>& orphans,
   std::vector<Task<std::optional<QueryOpenInodesReply>>> calls;
   const std::set<JournalId> connected = context_.router.GetEndpoint().ListConnectedJournals();
   auto earlier_start_times = std::exchange(silence_start_times_, {});
-  for (const auto& [id, journal] : context_.tables.ListHostJournals()) {
+  auto candidates = context_.tables.ListHostJournals();
+  // A host that has reconnected can open files before PresenceMonitor lists it again.
+  for (const JournalId id : connected) {
+    const JournalState& journal = context_.tables.GetJournal(id);
+    if (journal.presence == JournalPresence::kDisconnected) candidates.emplace_back(id, journal);
+  }
+  for (const auto& [id, journal] : candidates) {
     if (journal.is_evicted) continue;
     const bool was_silent = silence_start_times_.insert(earlier_start_times.extract(id)).inserted;
     if (was_silent && !connected.contains(id)) continue;

@@ -161,11 +161,18 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const SetPresenceCommand& com
 // Repairs (repair_commands.cc). Under RuleVersion::k1 the reaper could remove the inode of an
 // intent. If that transaction commits, its steps on the other shards must be compensated.
 
-// Applies `step` for no host. It has no effect if its precondition no longer holds.
+struct RepairId {
+  ShardId shard;  // It has queued the step at `log_index`.
+  uint64_t log_index = 0;
+  uint64_t step_index = 0;
+};
+
+// Applies `step` for no host, once for each `id`, unless its precondition no longer holds.
 struct RepairRequest {
   static constexpr Method kMethod{"metadata.Repair"};
   using Reply = EmptyReply;
 
+  RepairId id;
   Step step;
 };
 

@@ -22,11 +22,16 @@ void QueueRepairs(Tables& tables, const Steps& steps) {
 }
 
 Result<EmptyReply> ApplyCommand(ShardState& state, const RepairRequest& command) {
+  // If a user has since moved or removed the recovered entry, the precondition holds again.
+  const RepairId& id = command.id;
+  const std::string key = MakeKey(kRepairedTag, id.shard, id.log_index, id.step_index);
+  if (state.tables.Find<std::monostate>(key)) return EmptyReply{};
   const Steps steps{command.step};
   HIVEFS_TRY(state.intents.CheckConflicts(steps));
   const Status status = CheckSteps(state.tables, {}, steps);
   if (status.code() == ErrorCode::kBusy) return status;
   if (status.ok()) ApplySteps(state.tables, {}, steps);
+  state.tables.Put(key, std::monostate{});
   return EmptyReply{};
 }
 

@@ -20,6 +20,7 @@ enum class Change : uint8_t {
   kRename,
   kTruncatingOpen,
   kChangeMode,
+  kChangeDirectoryOwner,
   kWrite,
   kAllocate,
   kClone,
@@ -46,6 +47,8 @@ Task<Status> ApplyChange(Filesystem& filesystem, Change change, Target target,
       co_return (co_await filesystem.Open(caller, file, O_WRONLY | O_TRUNC)).status();
     case Change::kChangeMode:
       co_return (co_await filesystem.SetAttributes(caller, file, {.permissions = 0600})).status();
+    case Change::kChangeDirectoryOwner:
+      co_return (co_await filesystem.SetAttributes(caller, directory, {.uid = 1})).status();
     case Change::kWrite:
       co_return co_await filesystem.Write(handle, 0, Buffer::CopyFrom("new"),
                                           {.interrupt = interrupt});
@@ -59,7 +62,7 @@ Task<Status> ApplyChange(Filesystem& filesystem, Change change, Target target,
 Task<Result<bool>> IsChanged(SimulatedMount& mount, std::string path) {
   const AttributeReply directory = HIVEFS_CO_TRY(co_await mount.ResolvePath(path));
   const auto names = HIVEFS_CO_TRY(co_await mount.ListDirectory(directory.inode));
-  if (names != std::vector<std::string>{"file"}) co_return true;
+  if (names != std::vector<std::string>{"file"} || directory.attributes.uid == 1) co_return true;
   const AttributeReply file = HIVEFS_CO_TRY(co_await mount.ResolvePath(path + "/file"));
   const std::string content = HIVEFS_CO_TRY(co_await mount.ReadFile(path + "/file"));
   co_return file.attributes.mode != (S_IFREG | 0644) || content != "old";
@@ -152,6 +155,22 @@ TEST_P(CancellationTest, RequestThatReachesNoNodeIsCancelledWithoutTheHive) {
   simulator_.RunFor(1s);
   interrupt->RequestCancellation();
   EXPECT_EQ(Await(result, 2s).ToErrno(), EINTR);
+}
+
+TEST_P(CancellationTest, DowngradeThatReachesNoNodeIsCancelledWithoutTheHive) {
+  const TestFile file = OpenPath(0, "/file");
+  ASSERT_OK(Await(StartLock(file, {.type = LockType::kExclusive})));
+  simulator_.fabric().Isolate(GetProcess(0).name());
+  simulator_.RunFor(10s);
+  const auto interrupt = std::make_shared<InterruptState>();
+  const Future<Status> result = StartLock(file, {.type = LockType::kShared}, interrupt);
+  simulator_.RunFor(1s);
+  interrupt->RequestCancellation();
+  simulator_.RunFor(2s);
+  EXPECT_TRUE(interrupt->IsCancelled());
+  simulator_.fabric().HealAll();
+  EXPECT_EQ(Await(result).ToErrno(), EINTR);
+  EXPECT_EQ(DescribeLocks(OpenPath(1, "/file"), 1), "x");
 }
 
 TEST_P(CancellationTest, CancelledLockRestoresThePreviousRanges) {

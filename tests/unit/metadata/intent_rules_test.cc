@@ -24,16 +24,23 @@ class IntentRulesTest : public ShardStateTest {
     TakeValue(Apply(ReapCommand{{{id, {}}}}));
   }
 
-  // Repeats each step, as a new leader may.
   void CommitAndRepair() {
     TakeValue(Apply(kCommit));
-    for (const Step& step :
-         tables_.Find<Steps>(MakeKey(kRepairTag, tables_.log_index())).value_or(Steps())) {
-      TakeValue(Apply(RepairRequest{step}));
-      TakeValue(Apply(RepairRequest{step}));
+    commit_index_ = tables_.log_index();
+    SendRepairs();
+  }
+
+  // Repeats each step, as a new leader may.
+  void SendRepairs() {
+    const Steps steps = tables_.Find<Steps>(MakeKey(kRepairTag, commit_index_)).value_or(Steps());
+    for (size_t index = 0; index < steps.size(); ++index) {
+      const RepairRequest request{{ShardId{1}, commit_index_, index}, steps[index]};
+      TakeValue(Apply(request));
+      TakeValue(Apply(request));
     }
   }
 
+  uint64_t commit_index_ = 0;
   const InodeId directory_ = CreateInode("directory", S_IFDIR);
   const InodeId file_ = CreateInode("file", S_IFREG, directory_);
   const InodeId empty_directory_ = CreateInode("empty", S_IFDIR, directory_);
@@ -71,7 +78,7 @@ TEST_F(IntentRulesTest, OldLinkToAReapedFileIsRemoved) {
   EXPECT_FALSE(tables_.FindEntry(kRootInode, "link"));
 }
 
-TEST_F(IntentRulesTest, OldMoveIntoAReapedDirectoryEndsInTheRoot) {
+TEST_F(IntentRulesTest, OldMoveIntoAReapedDirectoryEndsInTheRootOnce) {
   UseRules(RuleVersion::k1);
   Vote(EntryStep{empty_directory_, "moved", {}, file_, S_IFREG});
   RemoveAndReap(empty_directory_);
@@ -79,6 +86,12 @@ TEST_F(IntentRulesTest, OldMoveIntoAReapedDirectoryEndsInTheRoot) {
   CommitAndRepair();
   EXPECT_EQ(GetInode(file_).parent, kRootInode);
   EXPECT_EQ(ResolveEntryName(tables_, {kRootInode, GetInode(file_).name}).inode, file_);
+
+  // A second entry would have no link, and its removal would delete the file.
+  const std::string name = GetInode(file_).name;
+  TakeValue(Execute(kMountA, RenameOperation{kRootInode, name, directory_, "restored"}));
+  SendRepairs();
+  EXPECT_FALSE(tables_.FindEntry(kRootInode, name));
 }
 
 TEST_F(IntentRulesTest, CoordinatorAbortsAnOldTransactionInAReapedDirectory) {

@@ -8,10 +8,12 @@ class DepartureTest : public MountedPoolTest {
  protected:
   DepartureTest() { StartPoolAndHost(); }
 
-  size_t CountListedJournals() {
-    const ShardId shard = map_.GetMetadataShard(kRootInode).id;
-    return Await(router_->Call(shard, ListJournalsRequest{}))->journals.size();
+  template <typename Request>
+  typename Request::Reply CallRootShard(const Request& request) {
+    return TakeValue(Await(router_->Call(map_.GetMetadataShard(kRootInode).id, request)));
   }
+
+  size_t CountListedJournals() { return CallRootShard(ListJournalsRequest{}).journals.size(); }
 };
 
 TEST_F(DepartureTest, UnmountedJournalIsUnlistedUntilItsNextMount) {
@@ -35,6 +37,23 @@ TEST_F(DepartureTest, DisconnectedJournalIsUnlistedUntilItConnects) {
   simulator_.fabric().HealAll();
   simulator_.RunFor(1min);
   EXPECT_EQ(CountListedJournals(), 1);
+}
+
+TEST_F(DepartureTest, ReconnectedHostKeepsAnOpenOrphanAtOnce) {
+  simulator_.fabric().Isolate("host");
+  simulator_.RunFor(62min);
+  ASSERT_EQ(CountListedJournals(), 0);
+  constexpr MountId kOtherMount{JournalId{0xa}, 1};
+  CallRootShard(RegisterRequest{kOtherMount});
+  const CreateOperation create{
+      .parent = kRootInode, .name = "file", .mode = S_IFREG, .acquire = false};
+  const InodeId inode = CallRootShard(ExecuteRequest{kOtherMount, 1, 1, create}).target;
+
+  simulator_.fabric().HealAll();
+  RunOnHost([&] { return host_->Open({}, inode, O_RDONLY); });
+  CallRootShard(ExecuteRequest{kOtherMount, 2, 2, UnlinkOperation{kRootInode, "file"}});
+  CallRootShard(ReapOrphansRequest{});
+  EXPECT_EQ(CallRootShard(InspectInodesRequest{{inode}}).inodes.size(), 1);
 }
 
 TEST_F(DepartureTest, DisconnectedOwnerStaysListed) {
