@@ -55,6 +55,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [005](005-audit-and-rechunking.md) Online fsck and re-chunking
 - [154](154-counting-and-fsck-at-scale.md) Reference counting, restart and fsck at 2 billion chunks
 - [216](216-gc-after-data-loss.md) GC after an accepted data loss
+- [217](217-review-of-rebuilds.md) Review of rebuilds, quarantines and accepted losses
 
 ## Disks and space
 

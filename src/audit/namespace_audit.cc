@@ -3,6 +3,7 @@
 #include <set>
 
 #include "audit/tally_join.h"
+#include "metadata/state/commands.h"
 #include "protocol/metadata_admin.h"
 #include "rpc/fan_out.h"
 
@@ -80,6 +81,10 @@ Task<Status> CheckDirectories(ShardRouter& router, const std::vector<DirectorySu
   co_return Status();
 }
 
+size_t GetExpectedEntryCount(const Inode& inode) {
+  return inode.IsDirectory() ? 1 : inode.attributes.link_count;
+}
+
 void CheckLinks(InodeId id, const Inode& inode, const std::vector<FoundEntry>& entries,
                 AuditFindings& findings) {
   const uint32_t link_count = inode.attributes.link_count;
@@ -94,15 +99,41 @@ void CheckLinks(InodeId id, const Inode& inode, const std::vector<FoundEntry>& e
            fmt::format("has the entry {}, whose inode has another type or parent", entry.name)});
     }
   }
-  if (link_count > 0 && entries.size() != (inode.IsDirectory() ? 1 : link_count)) {
+  if (link_count > 0 && entries.size() != GetExpectedEntryCount(inode)) {
     findings.AddInodeProblem(
         {id, fmt::format("has link count {}, but {} entries", link_count, entries.size())});
   }
 }
 
+// Removes dangling entries, and adds missing ones to the root. No step changes a link count, so a
+// repeated or interrupted repair frees nothing.
+Task<Status> RepairLinks(ShardRouter& router, const Inode& inode,
+                         const std::vector<FoundEntry>& entries, Timestamp time) {
+  using metadata::EntryStep;
+  metadata::Steps steps;
+  if (inode.attributes.link_count == 0) {
+    for (const FoundEntry& entry : entries) {
+      steps.emplace_back(EntryStep{entry.directory, entry.name, entry.inode, {}, 0, time});
+    }
+  } else if (inode.id != kRootInode) {
+    for (size_t index = entries.size(); index < GetExpectedEntryCount(inode); ++index) {
+      std::string name = fmt::format("recovered-{}", inode.id);
+      if (index > 0) name += fmt::format("-{}", index);
+      steps.emplace_back(metadata::LinkStep{inode.id, 0, kRootInode, name, time});
+      steps.emplace_back(
+          EntryStep{kRootInode, name, {}, inode.id, inode.attributes.mode & S_IFMT, time});
+    }
+  }
+  for (const metadata::Step& step : steps) {
+    const ShardId shard = router.GetShardMap()->GetMetadataShard(metadata::GetSubject(step)).id;
+    HIVEFS_CO_TRY(co_await router.Call(shard, metadata::RepairRequest{step}));
+  }
+  co_return Status();
+}
+
 // Every change to an inode's links changes its version.
 Task<Status> ConfirmBatch(ShardRouter& router, const std::set<InodeId>& ids,
-                          AuditFindings& findings) {
+                          AuditFindings& findings, std::optional<Timestamp> repair_time) {
   const auto map = router.GetShardMap();
   const InodeMap before = HIVEFS_CO_TRY(co_await ReadInodes(router, ids));
   const auto replies = HIVEFS_CO_TRY(CollectValues(co_await CallShards(
@@ -113,7 +144,9 @@ Task<Status> ConfirmBatch(ShardRouter& router, const std::set<InodeId>& ids,
     for (const FoundEntry& entry : reply) entries[entry.inode].push_back(entry);
   }
   for (const auto& [id, inode] : after) {
-    if (inode.version == before.at(id).version) CheckLinks(id, inode, entries[id], findings);
+    if (inode.version != before.at(id).version) continue;
+    CheckLinks(id, inode, entries[id], findings);
+    if (repair_time) HIVEFS_CO_TRY(co_await RepairLinks(router, inode, entries[id], *repair_time));
   }
   co_return Status();
 }
@@ -146,7 +179,8 @@ Task<Result<AuditFindings>> AuditMetadataShard(ShardRouter& router, ShardInfo sh
   }
 }
 
-Task<Status> ConfirmSuspectInodes(ShardRouter& router, AuditFindings& findings) {
+Task<Status> ConfirmSuspectInodes(ShardRouter& router, AuditFindings& findings,
+                                  std::optional<Timestamp> repair_time) {
   std::set suspects(findings.suspect_inodes.begin(), findings.suspect_inodes.end());
   findings.suspect_inodes.clear();
   while (!suspects.empty()) {
@@ -154,7 +188,7 @@ Task<Status> ConfirmSuspectInodes(ShardRouter& router, AuditFindings& findings) 
     while (!suspects.empty() && batch.size() < kMaxSuspectCount) {
       batch.insert(suspects.extract(suspects.begin()));
     }
-    HIVEFS_CO_TRY(co_await ConfirmBatch(router, batch, findings));
+    HIVEFS_CO_TRY(co_await ConfirmBatch(router, batch, findings, repair_time));
   }
   co_return Status();
 }

@@ -9,6 +9,8 @@ namespace hivefs::audit {
 Task<Result<AuditFindings>> AuditMetadataShard(ShardRouter& router, ShardInfo shard, AuditId audit);
 
 // Examines findings.suspect_inodes again, and reports those that no concurrent change explains.
-Task<Status> ConfirmSuspectInodes(ShardRouter& router, AuditFindings& findings);
+// With `repair_time`, it also repairs their entries, and stamps the changes with that time.
+Task<Status> ConfirmSuspectInodes(ShardRouter& router, AuditFindings& findings,
+                                  std::optional<Timestamp> repair_time);
 
 }  // namespace hivefs::audit

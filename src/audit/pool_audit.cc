@@ -113,7 +113,8 @@ Task<Result<std::vector<std::string>>> CompareMetadataReplicas(ShardRouter& rout
 }  // namespace
 
 Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
-                                  std::function<void(std::string)> report_step) {
+                                  std::function<void(std::string)> report_step,
+                                  std::optional<Timestamp> repair_time) {
   std::vector<std::string> replica_problems;
   if (is_deep) {
     report_step("comparing the metadata replicas");
@@ -128,7 +129,7 @@ Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
   PoolAudit result{HIVEFS_CO_TRY(std::move(findings))};
   result.findings.replica_problems = std::move(replica_problems);
   report_step("finding the affected paths");
-  HIVEFS_CO_TRY(co_await audit::ConfirmSuspectInodes(router, result.findings));
+  HIVEFS_CO_TRY(co_await audit::ConfirmSuspectInodes(router, result.findings, repair_time));
   result.damaged_files =
       HIVEFS_CO_TRY(co_await FindFiles(router, result.findings, /*only_data_loss=*/true));
   result.affected_files =

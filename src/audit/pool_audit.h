@@ -14,8 +14,9 @@ struct PoolAudit {
 };
 
 // Audits all that was committed before the call, while the pool keeps serving. The nodes do the
-// work. It needs a leader for every shard.
+// work. It needs a leader for every shard. For `repair_time`, see ConfirmSuspectInodes.
 Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
-                                  std::function<void(std::string)> report_step);
+                                  std::function<void(std::string)> report_step,
+                                  std::optional<Timestamp> repair_time = std::nullopt);
 
 }  // namespace hivefs

@@ -156,7 +156,7 @@ bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_liv
 
 Task<> ContainerCompactor::VerifyContainers(std::vector<ContainerSummary> containers,
                                             bool is_urgent) {
-  auto query = is_urgent ? verifier_.WaitForEvidence() : verifier_.GetEvidence();
+  auto query = is_urgent ? verifier_.WaitForEvidence() : verifier_.RequestEvidence();
   const ContainerVerifier::Evidence evidence = co_await query;
   for (const ContainerSummary& container : containers) {
     const Status status = co_await verifier_.VerifyContainer(container.id, evidence);

@@ -17,6 +17,7 @@ constexpr Duration kEvidenceTimeout = 10s;
 constexpr Duration kUploadTimeout = 10s;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kStatusRetryInterval = 1s;
+constexpr Duration kEpochRequestInterval = 30s;
 
 std::vector<ChunkHash> GetRecordHashes(const Records& records) {
   std::vector<ChunkHash> hashes(records.size());
@@ -124,6 +125,17 @@ Task<Evidence> ContainerVerifier::GetEvidence() {
   }
   if (is_current) co_return Evidence::kGarbage;
   co_return lacks_copies ? Evidence::kNeededChunks : Evidence::kNone;
+}
+
+Task<Evidence> ContainerVerifier::RequestEvidence() {
+  const Evidence evidence = co_await GetEvidence();
+  if (evidence != Evidence::kGarbage && required_epoch_ != UINT64_MAX &&
+      GetTime() >= next_request_time_) {
+    next_request_time_ = GetTime() + kEpochRequestInterval;
+    std::ignore = co_await node_.router.Call(kControlShard, StartGcRequest{.is_deferred = true},
+                                             GetTime() + kEvidenceTimeout);
+  }
+  co_return evidence;
 }
 
 Task<Evidence> ContainerVerifier::WaitForEvidence() {

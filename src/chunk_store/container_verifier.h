@@ -30,20 +30,23 @@ class ContainerVerifier {
   void ConfirmPlacement() { is_placement_confirmed_ = true; }
 
   bool IsVerified(ContainerId container) const { return !unverified_.contains(container); }
-  Task<Evidence> GetEvidence();
-  // Starts a GC epoch if kGarbage needs one, and waits a few seconds for it.
+  // Requests a GC epoch if kGarbage needs one, because an idle or full pool starts none.
+  Task<Evidence> RequestEvidence();
+  // Also waits a few seconds for that epoch.
   Task<Evidence> WaitForEvidence();
   // Adopts the needed records, unless that was done with the same evidence. Success with kGarbage
   // makes the container verified. It must not be compacted during the call.
   Task<Status> VerifyContainer(ContainerId container, Evidence evidence);
 
  private:
+  Task<Evidence> GetEvidence();
   Task<Status> AdoptRecords(ContainerId container, Evidence evidence);
 
   ChunkNodeContext& node_;
   ChunkShardRegistry& registry_;
   std::map<ContainerId, Evidence> unverified_;  // With the evidence of the last comparison.
   uint64_t required_epoch_ = UINT64_MAX;
+  TimePoint next_request_time_;
   bool is_placement_confirmed_ = false;
 };
 

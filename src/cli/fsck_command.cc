@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "admin/formatting.h"
 #include "audit/pool_audit.h"
 #include "cli/pool_command.h"
@@ -10,6 +12,7 @@ namespace {
 struct FsckArguments {
   std::string config_path;
   bool is_deep = false;
+  bool repairs_entries = false;
   bool use_json = false;
   std::optional<Duration> timeout;
 };
@@ -61,6 +64,10 @@ Task<Status> CheckPool(ShardRouter& router, const FsckArguments& arguments) {
   PoolAudit audit;
   HIVEFS_CO_TRY(co_await RunWithProgress(
       router, arguments.timeout, [&](StepCallback report_step) -> Task<Status> {
+        if (arguments.repairs_entries) {
+          const Timestamp time{.seconds = std::time(nullptr)};
+          HIVEFS_CO_TRY(co_await AuditPool(router, /*is_deep=*/false, report_step, time));
+        }
         audit = HIVEFS_CO_TRY(co_await AuditPool(router, arguments.is_deep, report_step));
         co_return Status();
       }));
@@ -82,6 +89,8 @@ void AddFsckCommand(CLI::App& program) {
   FsckArguments& arguments = SetPoolAction(command, CheckPool);
   command.add_flag("--deep", arguments.is_deep,
                    "Also hash every chunk, and compare the metadata replicas");
+  command.add_flag("--repair", arguments.repairs_entries,
+                   "First link unreachable inodes as /recovered-N, and remove dangling entries");
   AddDurationOption(command, "--timeout", arguments.timeout, "Stop waiting after this time");
   AddJsonFlag(command, arguments.use_json);
 }

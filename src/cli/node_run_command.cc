@@ -1,5 +1,6 @@
 #include "cli/node_run_command.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -20,17 +21,17 @@
 namespace hivefs {
 namespace {
 
-// Returns the root of the filesystem on which `directory` is, or would be created.
+// Returns the root of the mount on which `directory` is, or would be created. A bind mount may have
+// the device number of its parent.
 std::string FindMountPoint(const std::string& directory) {
   std::error_code error;
   std::filesystem::path prefix;
   std::string mount_point;
-  std::optional<dev_t> device;
   for (const auto& component : std::filesystem::weakly_canonical(directory, error)) {
     prefix /= component;
-    struct stat attributes{};
-    if (stat(prefix.c_str(), &attributes) != 0) break;
-    if (std::exchange(device, attributes.st_dev) != attributes.st_dev) mount_point = prefix;
+    struct statx attributes{};
+    if (statx(AT_FDCWD, prefix.c_str(), 0, 0, &attributes) != 0) break;
+    if ((attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) mount_point = prefix;
   }
   return mount_point;
 }

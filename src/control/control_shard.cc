@@ -33,6 +33,10 @@ class ControlShard final : public StateMachine {
     ServeRequests();
   }
 
+  std::string NormalizeRow(std::string_view key, std::string_view value) const override {
+    return ControlState::NormalizeRow(key, value);
+  }
+
   void ReloadState() override { state_.LoadFromStore(); }
 
  private:

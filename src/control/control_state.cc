@@ -8,8 +8,6 @@
 namespace hivefs {
 namespace {
 
-// A map takes effect only if it is newer than the stored one. It may skip versions after the group
-// has lost its majority's disks, because it is derived from the leader's cached map.
 constexpr std::string_view kShardMapKey = "map";
 constexpr std::string_view kGcProgressKey = "gc";
 // Every initial node has this version as its seed, so it is not stored.
@@ -50,6 +48,13 @@ void ControlState::LoadFromStore() {
   }
   const auto value = replica_.GetStore().Get(kGcProgressKey);
   gc_progress_ = value ? *Decode<GcProgress>(*value) : GcProgress{};
+}
+
+std::string ControlState::NormalizeRow(std::string_view key, std::string_view value) {
+  const auto encode = [value](const auto& decoded) {
+    return decoded.ok() ? EncodeToString(*decoded) : std::string(value);
+  };
+  return key == kShardMapKey ? encode(Decode<ShardMap>(value)) : encode(Decode<GcProgress>(value));
 }
 
 Task<Result<ShardMap>> ControlState::UpdateShardMap(std::function<Status(ShardMap&)> modify) {

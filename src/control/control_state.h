@@ -9,6 +9,8 @@
 
 namespace hivefs {
 
+// A map takes effect only if it is newer than the stored one. It may skip versions after the group
+// has lost its majority's disks, because it is derived from the leader's cached map.
 using ControlCommand = std::variant<ShardMap, GcProgress>;
 
 // The replicated state of the control group: the shard map and the GC epoch. Each applied map goes
@@ -20,6 +22,8 @@ class ControlState {
   // Returns whether the command took effect.
   bool ApplyCommand(const ControlCommand& command);
   void LoadFromStore();
+  // See StateMachine::NormalizeRow.
+  static std::string NormalizeRow(std::string_view key, std::string_view value);
   const GcProgress& gc_progress() const { return gc_progress_; }
 
   // On the leader: commits what `modify` makes of the current map, and returns the result.

@@ -82,8 +82,12 @@ Task<Result<GcProgress>> GcDriver::HandleRequest(RunGcRequest /*request*/) {
   co_return state_.gc_progress();
 }
 
-Task<Result<GcProgress>> GcDriver::HandleRequest(StartGcRequest /*request*/) {
-  RequestEpoch();
+Task<Result<GcProgress>> GcDriver::HandleRequest(StartGcRequest request) {
+  if (request.is_deferred) {
+    has_deferred_request_ = true;
+  } else {
+    RequestEpoch();
+  }
   co_return state_.gc_progress();
 }
 
@@ -115,7 +119,8 @@ Task<> GcDriver::RequestPeriodicEpochs(Duration interval) {
   while (true) {
     co_await SleepFor(std::max(interval, kMinInterval));
     const Result<bool> has_work = co_await HasPendingWork();
-    if (!has_work.ok() || *has_work) std::ignore = co_await RunFreshEpoch();
+    const bool is_requested = std::exchange(has_deferred_request_, false);
+    if (is_requested || !has_work.ok() || *has_work) std::ignore = co_await RunFreshEpoch();
   }
 }
 

@@ -40,6 +40,7 @@ class GcDriver {
   ControlState& state_;
   uint64_t requested_epoch_ = 0;
   uint64_t proposed_epoch_;  // The last one whose start may have been committed.
+  bool has_deferred_request_ = false;
   uint64_t requested_recount_count_ = 0;
   uint64_t finished_recount_count_ = 0;
   std::map<uint64_t, TimePoint> hold_deadlines_;

@@ -69,8 +69,9 @@ Task<Result<DataDirectories>> DataDirectories::Open(Disk& disk, const NodeOption
     HIVEFS_CO_TRY(directories.TolerateDiskFailure(index, is_stamped.status()));
     if (!is_stamped.ok()) continue;
     if (*is_stamped) {
+      if (index == 0) directories.has_first_stamp_ = true;
       // The first directory is always stamped first.
-      has_lost_first_disk = !unstamped_indexes.empty() && unstamped_indexes.front() == 0;
+      has_lost_first_disk = !directories.has_first_stamp_;
     } else {
       unstamped_indexes.push_back(index);
     }
@@ -115,6 +116,16 @@ Task<Status> DataDirectories::CheckUnstampedDirectory(std::string path) const {
         ENODEV, fmt::format("the disk of the data directory {} is not mounted; mount it, or an "
                             "empty replacement, at {}",
                             path, recorded->second));
+  }
+  // Its filesystem still has the first directory, so this is no replacement disk.
+  if (has_first_stamp_ && recorded != record_.mount_points.end() &&
+      current != options_.mount_points.end() &&
+      current->second == options_.mount_points.at(GetPath(0)) &&
+      (co_await disk_->ListDirectory(path)).ok()) {
+    co_return Status::FromErrno(
+        ENODEV, fmt::format("the data directory {} has been emptied; restore its files, or remove "
+                            "the directory to continue without them",
+                            path));
   }
   for (const char* name : kDataSubdirectories) {
     const auto files = co_await disk_->ListDirectory(path + name);

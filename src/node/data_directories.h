@@ -53,6 +53,7 @@ class DataDirectories {
   NodeOptions options_;
   DiskRecord record_;
   bool has_held_replicas_ = false;
+  bool has_first_stamp_ = false;  // An earlier process has stamped the first directory.
   std::map<size_t, Status> errors_;
   std::vector<std::shared_ptr<File>> lock_files_;
 };

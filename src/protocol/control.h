@@ -73,6 +73,8 @@ struct RunGcRequest {
 struct StartGcRequest {
   static constexpr Method kMethod{"control.StartGc", kAdminRoles};
   using Reply = GcProgress;
+
+  bool is_deferred = false;  // The epoch starts only at the end of the current gc_interval.
 };
 
 // States that an operator has accepted the loss of committed entries. Returns after an epoch that

@@ -87,9 +87,12 @@ bool RaftCore::CanConfirmDisk() const {
 
 bool RaftCore::ConfirmDisk() {
   if (!CanConfirmDisk()) return false;
+  const uint64_t highest_term = std::max(term(), recovery_ ? recovery_->highest_term() : 0);
+  if (disk_condition() != RaftDiskCondition::kIntact) {
+    BecomeFollower(((highest_term / kRaftTermsPerDataLoss) + 1) * kRaftTermsPerDataLoss);
+  }
   // The peers that did respond still protect their entries.
-  FinishRecovery(recovery_ ? recovery_->highest_term() : 0,
-                 recovery_ ? recovery_->GetVoteFloor() : RaftPosition{});
+  FinishRecovery(highest_term, recovery_ ? recovery_->GetVoteFloor() : RaftPosition{});
   return true;
 }
 

@@ -31,6 +31,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   Task<> FlushStores() override;
   uint64_t GetAppliedIndex() const override { return stores_.applied().position.index; }
   uint64_t GetLastIndex() const override { return core_.log().GetLastIndex(); }
+  uint64_t GetDataLossCount() const override { return core_.term() / kRaftTermsPerDataLoss; }
   bool IsLeader() const override { return is_leading_; }
   Status CheckLeader() const override;
   NodeId FindLaggingFollower() const override { return core_.FindLaggingFollower(); }

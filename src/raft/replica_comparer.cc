@@ -45,6 +45,10 @@ RaftReplicaComparer::RaftReplicaComparer(const RaftServices& services, Replica& 
       shard, [this](const Identity&, RaftDiscardRequest request) {
         return HandleDiscardRequest(request.marker_index);
       }));
+  registrations_.push_back(endpoint.Serve<RaftMarkVerifiedRequest>(
+      shard, [this](const Identity&, RaftMarkVerifiedRequest request) {
+        return HandleMarkVerifiedRequest(request.marker_index);
+      }));
 }
 
 template <typename Request>
@@ -111,7 +115,7 @@ Task<Result<RaftStateView>> RaftReplicaComparer::CommitMarker() {
 
 Task<RaftStateDigest> RaftReplicaComparer::ComputeDigest(RaftStateView view) {
   first_digest_index_ = std::min(first_digest_index_, view.applied.position.index);
-  RaftStateDigest digest;
+  RaftStateDigest digest{.is_verified = view.applied.unverified_index == 0};
   for (YieldBudget budget; view.cursor->IsValid(); view.cursor->Next()) {
     digest.AddRow(state_machine_, view.cursor->key(), view.cursor->value());
     co_await budget.ChargeWork(kRowCost);
@@ -152,6 +156,7 @@ Task<Result<CompareReplicasReply>> RaftReplicaComparer::CompareReplicas() {
   HIVEFS_CO_TRY(replica_.CheckLeader());
 
   CompareReplicasReply reply = FindDifferingReplicas(digests);
+  if (reply.differing_nodes.empty()) co_await MarkReplicasVerified(digests, index);
   for (const NodeId node : reply.differing_nodes) {
     spdlog::error(
         "the replica of shard {} on node {} differs at index {}: {} rows, checksum {:08x}",
@@ -166,6 +171,24 @@ Task<Result<CompareReplicasReply>> RaftReplicaComparer::CompareReplicas() {
     tasks_.Spawn(RepeatComparisons());
   }
   co_return reply;
+}
+
+Task<> RaftReplicaComparer::MarkReplicasVerified(RaftStateDigests digests, uint64_t marker_index) {
+  const std::vector<NodeId> voters = core_.GetStatus().voters;
+  if (!std::ranges::all_of(voters, [&](NodeId node) { return digests.contains(node); })) co_return;
+  for (const auto& [node, digest] : digests) {
+    if (digest.is_verified) continue;
+    auto request = node == services_.options.node
+                       ? HandleMarkVerifiedRequest(marker_index)
+                       : CallReplica(node, RaftMarkVerifiedRequest{marker_index});
+    std::ignore = co_await request;  // The next comparison repeats it.
+  }
+}
+
+Task<Result<EmptyReply>> RaftReplicaComparer::HandleMarkVerifiedRequest(uint64_t marker_index) {
+  stores_.MarkVerified(marker_index);
+  co_await replica_.FlushStores();
+  co_return EmptyReply{};
 }
 
 // The difference may have been a read error, or an absent replica may return and decide it.
@@ -190,9 +213,9 @@ CompareReplicasReply RaftReplicaComparer::FindDifferingReplicas(
     CompareReplicasReply reply;
     size_t agreeing_count = 0;
     for (const auto& [node, digest] : digests) {
-      if (digest != candidate_digest) {
+      if (!digest.HasSameRows(candidate_digest)) {
         reply.differing_nodes.push_back(node);
-      } else if (ContainsNode(intact_voters, node)) {
+      } else if (digest.is_verified && ContainsNode(intact_voters, node)) {
         ++agreeing_count;
       }
     }

@@ -12,9 +12,12 @@ namespace hivefs {
 struct RaftStateDigest {
   uint64_t row_count = 0;
   uint32_t checksum = 0;
+  bool is_verified = false;  // See RaftAppliedState::unverified_index.
 
   void AddRow(const StateMachine& state_machine, std::string_view key, std::string_view value);
-  bool operator==(const RaftStateDigest&) const = default;
+  bool HasSameRows(const RaftStateDigest& other) const {
+    return row_count == other.row_count && checksum == other.checksum;
+  }
 };
 
 using RaftStateDigests = std::map<NodeId, RaftStateDigest>;
@@ -60,6 +63,9 @@ class RaftReplicaComparer {
   Task<RaftStateDigest> ComputeDigest(RaftStateView view);
   Task<Result<RaftStateDigest>> HandleDigestRequest(uint64_t marker_index);
   Task<Result<EmptyReply>> HandleDiscardRequest(uint64_t marker_index);
+  Task<Result<EmptyReply>> HandleMarkVerifiedRequest(uint64_t marker_index);
+  // Requires equal `digests`. Does nothing if they lack a voter.
+  Task<> MarkReplicasVerified(RaftStateDigests digests, uint64_t marker_index);
   Task<> RepeatComparisons();
   CompareReplicasReply FindDifferingReplicas(const RaftStateDigests& digests) const;
 

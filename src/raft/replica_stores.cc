@@ -163,4 +163,10 @@ void RaftReplicaStores::ActivateSnapshot(RaftAppliedState state) {
   replicated_.SetSpace(applied_.replicated_space);
 }
 
+void RaftReplicaStores::MarkVerified(uint64_t marker_index) {
+  if (marker_index <= applied_.state.unverified_index) return;
+  applied_.state.unverified_index = 0;
+  must_write_applied_ = true;
+}
+
 }  // namespace hivefs

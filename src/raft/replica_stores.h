@@ -44,6 +44,8 @@ class RaftReplicaStores {
   void StageSnapshotRows(RaftSnapshotRows rows);
   // Starts a new batch.
   void ActivateSnapshot(RaftAppliedState state);
+  // All voters had equal rows at `marker_index`.
+  void MarkVerified(uint64_t marker_index);
 
  private:
   class PrefixedStore final : public ShardStore {

@@ -56,6 +56,13 @@ struct RaftDiscardRequest {
   uint64_t marker_index = 0;
 };
 
+// The callee's digest equals that of every voter. See RaftAppliedState::unverified_index.
+struct RaftMarkVerifiedRequest {
+  static constexpr Method kMethod{"raft.MarkVerified"};
+  using Reply = EmptyReply;
+  uint64_t marker_index = 0;
+};
+
 // Sorted (shard, term) pairs in which one of two nodes leads the other.
 using RaftLinks = std::vector<std::pair<ShardId, uint64_t>>;
 

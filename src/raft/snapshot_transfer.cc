@@ -36,12 +36,18 @@ Task<Status> SendPage(const RaftServices& services, ShardId shard, NodeId target
   }
 }
 
-Status CheckDigest(const RaftStateDigest& digest, const RaftStateDigests& peer_digests) {
-  const auto is_equal = [&](const auto& peer) { return peer.second == digest; };
-  if (peer_digests.empty() || std::ranges::any_of(peer_digests, is_equal)) return {};
-  const auto& [node, peer_digest] = *peer_digests.begin();
-  return MakeError(ErrorCode::kCorruption, "its {} rows differ from the {} rows of node {}",
-                   digest.row_count, peer_digest.row_count, node);
+// Returns whether two verified replicas have the rows of `digest`. If not, no peer may differ.
+Result<bool> CheckDigest(const RaftStateDigest& digest, const RaftStateDigests& peer_digests) {
+  const auto confirmation_count = std::ranges::count_if(peer_digests, [&](const auto& peer) {
+    return peer.second.is_verified && peer.second.HasSameRows(digest);
+  });
+  if (confirmation_count + (digest.is_verified ? 1 : 0) >= 2) return true;
+  for (const auto& [node, peer_digest] : peer_digests) {
+    if (peer_digest.HasSameRows(digest)) continue;
+    return MakeError(ErrorCode::kCorruption, "its {} rows differ from the {} rows of node {}",
+                     digest.row_count, peer_digest.row_count, node);
+  }
+  return false;
 }
 
 }  // namespace
@@ -65,7 +71,7 @@ Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId sh
     }
   }
   KeyValueIterator& cursor = *view.cursor;
-  RaftStateDigest digest;
+  RaftStateDigest digest{.is_verified = view.applied.unverified_index == 0};
   RaftSnapshotPageRequest page{
       .leader = services.options.node, .term = term, .transfer_id = GenerateRandom()};
   for (; !page.snapshot_state; ++page.page_index) {
@@ -78,7 +84,8 @@ Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId sh
     }
     if (page.part ? page.part->is_last : !cursor.IsValid()) {
       const RaftStateDigests digests = co_await peer_digests;
-      HIVEFS_CO_TRY(CheckDigest(digest, digests));
+      const bool is_verified = HIVEFS_CO_TRY(CheckDigest(digest, digests));
+      view.applied.unverified_index = is_verified ? 0 : view.applied.position.index;
       page.snapshot_state = view.applied;
     }
     HIVEFS_CO_TRY(co_await SendPage(services, shard, target, page));

@@ -63,6 +63,8 @@ class Replica {
   virtual uint64_t GetAppliedIndex() const = 0;
   // The end of the log, durable or not.
   virtual uint64_t GetLastIndex() const = 0;
+  // On the leader: how often an operator has accepted that the group may have lost entries.
+  virtual uint64_t GetDataLossCount() const = 0;
   // True between StartLeading and StopLeading.
   virtual bool IsLeader() const = 0;
   // Success on the leader, or else kNotLeader with the leader's NodeId.

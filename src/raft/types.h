@@ -24,6 +24,10 @@ struct RaftPosition {
 // replica starts before it, and so receives the membership with a snapshot.
 inline constexpr RaftPosition kRaftBootstrapPosition{.term = 1, .index = 1};
 
+// An accepted data loss raises the term to the next multiple of this. So the terms of lost entries
+// are not used again, and each later leader knows of the loss.
+inline constexpr uint64_t kRaftTermsPerDataLoss = uint64_t{1} << 32;
+
 inline bool ContainsNode(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }
@@ -79,6 +83,9 @@ struct RaftWrite {
 struct RaftAppliedState {
   RaftPosition position;
   RaftMembership membership;
+  // Unless 0, the rows derive from a snapshot at this index that no second replica has confirmed.
+  // They share any damage of its sender, so they count in no majority of a comparison.
+  uint64_t unverified_index = 0;
 };
 
 }  // namespace hivefs

@@ -57,7 +57,7 @@ constexpr auto kChecks = MakeChecks<
     metadata::ResolveRequest, RevokeCredentialsRequest, RunGcRequest, SealRequest,
     SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest, UploadRequest,
     metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest, RaftDiscardRequest,
-    RecountReferencesRequest>();
+    RaftMarkVerifiedRequest, RecountReferencesRequest>();
 
 }  // namespace
 

@@ -105,3 +105,27 @@ def test_reports_a_dangling_entry(cluster):
     counts, report = run_failing_fsck(cluster)
     assert counts == {"namespace_errors": 1}
     assert report["problems"] == [f"/ has the dangling entry empty to inode {inode}"]
+    cluster.run_admin("fsck", "--repair")
+    assert not os.listdir(cluster.get_mount(0))
+
+
+def test_repair_links_an_unreachable_directory_into_the_root(cluster):
+    root = cluster.get_mount(0)
+    (root / "unreachable").mkdir()
+    write_file(root / "unreachable/file", b"content")
+    name = f"recovered-{(root / 'unreachable').stat().st_ino}"
+    (root / "parent").mkdir()
+    (root / "unreachable").rename(root / "parent/unreachable")
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.assert_consistent()
+    cluster.down()
+    for node in NODES:
+        [key] = [key for key, row in list_stored_rows(cluster, node, b"E") if b"unreachable" in row]
+        run_ldb(cluster, node, "delete", key)
+    cluster.up()
+    (root / "parent").rmdir()
+    assert run_failing_fsck(cluster)[0] == {"namespace_errors": 1}
+    assert not os.listdir(root)
+    cluster.run_admin("fsck", "--repair")
+    assert os.listdir(root) == [name]
+    assert (root / name / "file").read_bytes() == b"content"

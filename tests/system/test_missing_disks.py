@@ -115,3 +115,50 @@ def test_node_writes_nothing_under_an_unused_mount_point(start_cluster, disk):
 
     run_command("mount", "-t", "tmpfs", "replacement", mount_point)
     assert_intact(cluster, hashes)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a bind mount")
+def test_absent_bind_mount_of_the_same_filesystem_counts_as_unmounted(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=0)
+    cluster.kill("node-0")
+    mount_point = cluster.directory / "node-0"
+    source = mount_point.rename(tmp_path / "source")
+    mount_point.mkdir()
+    run_command("mount", "--bind", source, mount_point)
+    cluster.start("node-0")
+    cluster.kill("node-0")
+    run_command("umount", "--lazy", mount_point)
+    start = run_hivefs("cluster", "start", cluster.directory, "node-0", check=False)
+    assert "is not mounted" in start.stderr
+    assert not list(mount_point.iterdir())
+
+
+def test_emptied_directories_take_no_writes_until_they_are_removed(start_cluster):
+    cluster, hashes = start_filled_cluster(start_cluster, disks=2)
+    directories = [cluster.directory / node / "disk-1" for node in NODES]
+    with hide_directories(directories):
+        cluster.start(*NODES, "host-0")
+        hashes["new"] = write_file(cluster.get_mount(0) / "new", generate_bytes(4096 * KIB, 100))
+        cluster.drain(0)
+        cluster.down()
+        assert not any(list(directory.iterdir()) for directory in directories)
+        assert "has been emptied" in cluster.read_log("node-0")
+    assert_intact(cluster, hashes)
+
+    cluster.kill("node-0")
+    shutil.rmtree(directories[0])
+    assert_intact(cluster, hashes)
+
+
+def test_idle_pool_frees_the_containers_of_a_restarted_node(start_cluster):
+    cluster, hashes = start_filled_cluster(start_cluster)
+    cluster.up()
+    cluster.wait_until_healthy()
+    cluster.kill("node-2")
+    for name in hashes:
+        (cluster.get_mount(0) / name).unlink()
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.run_admin("gc", "--wait", check=False)  # Reports that node-2 is down.
+    assert not list_containers(cluster.directory / "node-0")
+    cluster.start("node-2")
+    wait_until(lambda: not list_containers(cluster.directory / "node-2"), timeout=60)

@@ -82,3 +82,35 @@ def test_new_disk_gets_no_snapshot_while_the_other_two_replicas_differ(cluster, 
     cluster.start("host-0")
     assert_all_replicas_complete(cluster)
     assert "shard 2 on node 3 installed" in cluster.read_log("node-2")
+
+
+def copy_replica_without_comparison(cluster):
+    """Sends node-2 a snapshot of node-0 while node-1 is down, and then starts node-1."""
+    shutil.rmtree(cluster.directory / "node-2")
+    cluster.start("node-0", "node-2")
+    for node in ("node-0", "node-2"):
+        cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
+    wait_until(lambda: "shard 2 on node 3 installed" in cluster.read_log("node-2"))
+    cluster.down()
+    cluster.up()
+    cluster.wait_until_healthy()
+
+
+def test_damaged_replica_and_its_copy_do_not_outvote_the_intact_one(cluster):
+    delete_entry(cluster, "node-0")
+    copy_replica_without_comparison(cluster)
+    report = cluster.query_admin("fsck", "--deep", check=False)
+    assert report["differing_metadata_replicas"] == 3
+    cluster.down()
+    assert len(list_stored_rows(cluster, "node-1", b"E")) == len(NAMES)
+
+
+def test_copy_joins_majorities_once_all_replicas_have_agreed(cluster):
+    copy_replica_without_comparison(cluster)
+    assert_all_replicas_complete(cluster)
+    delete_entry(cluster, "node-1")
+    cluster.up()
+    cluster.wait_until_healthy()
+    cluster.run_admin("gc", "--wait", "--scrub")
+    wait_for_rebuild(cluster, "node-1")
+    assert_all_replicas_complete(cluster)

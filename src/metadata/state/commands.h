@@ -119,6 +119,7 @@ Result<uint64_t> ApplyCommand(ShardState& state, const AllocateSerialsRequest& c
 struct StartTermCommand {
   std::optional<Timestamp> root_time;  // On the root's shard: creates the root if it is absent.
   RuleVersion rule_version = RuleVersion::k1;
+  uint64_t data_loss_count = 0;  // See Replica::GetDataLossCount.
 };
 
 // Records which hosts have each orphan open, and removes the unowned ones that none has.
@@ -169,7 +170,7 @@ struct RepairId {
 
 // Applies `step` for no host, once for each `id`, unless its precondition no longer holds.
 struct RepairRequest {
-  static constexpr Method kMethod{"metadata.Repair"};
+  static constexpr Method kMethod{"metadata.Repair", kAdminRoles};
   using Reply = EmptyReply;
 
   RepairId id;

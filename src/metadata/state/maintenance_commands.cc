@@ -28,6 +28,7 @@ bool HasGarbage(Tables& tables) {
 
 Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command) {
   state.tables.set_rule_version(command.rule_version);
+  state.tables.SkipLostSerials(command.data_loss_count);
   if (command.root_time && !state.tables.FindInode(kRootInode)) {
     state.tables.PutInode(MakeInode(
         {.parent = kRootInode, .mode = kRootMode, .time = *command.root_time, .acquire = false},

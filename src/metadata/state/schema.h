@@ -57,6 +57,7 @@ struct ShardSummary {
   MetadataStatistics statistics;
   OutboxBounds outbox;
   RuleVersion rule_version = RuleVersion::k1;
+  uint64_t data_loss_count = 0;
 };
 
 struct StoredEntry {

@@ -12,6 +12,7 @@ constexpr size_t kMaxCachedInodeCount = 2048;
 // The cache is bounded by count, and extended attributes can be large.
 constexpr size_t kMaxCachedXattrBytes = 512;
 constexpr size_t kMaxCachedJournalCount = 4096;
+constexpr uint64_t kMaxLostSerialCount = uint64_t{1} << 36;
 
 // An Inode with id 0 stands for an absent one.
 bool IsOrphan(const Inode& inode) { return inode.id && inode.attributes.link_count == 0; }
@@ -219,6 +220,12 @@ std::vector<std::pair<JournalId, JournalState>> Tables::ListHostJournals() {
 
 uint64_t Tables::AllocateSerials(uint32_t count) {
   return std::exchange(summary_.next_serial, summary_.next_serial + count);
+}
+
+void Tables::SkipLostSerials(uint64_t data_loss_count) {
+  if (data_loss_count <= summary_.data_loss_count) return;
+  summary_.next_serial += (data_loss_count - summary_.data_loss_count) * kMaxLostSerialCount;
+  summary_.data_loss_count = data_loss_count;
 }
 
 }  // namespace hivefs::metadata
