@@ -47,5 +47,9 @@ The first 2,000 seeds on the redesigned client had 47 failures, at 0.3 CPU-secon
 
 Three of the seeds with zeros were traced. In one, the mount saw that a reader held the padded page, gave up after 164 ms,
 and raised the size. In two, a direct write made the kernel or the mount drop that page under a reader that had
-found it cached, so the later eviction proved nothing; a delay of 2.5 ms was enough. These seeds become part of the
-default mix once they pass.
+found it cached, so the later eviction proved nothing; a delay of 2.5 ms was enough.
+
+One of 1,500 later seeds lost a confirmed write. A mapping read and dirtied a page between its drop for a direct write
+and that write, and the page's writeback then undid the write.
+
+The kernel seeds become part of the default mix once they pass.

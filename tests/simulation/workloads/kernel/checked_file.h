@@ -27,6 +27,22 @@ struct BlockHistory {
   uint32_t last_tag = 0;
 };
 
+// A workload on one such file, which may have holes with `hole_probability`.
+class BlockWorkload : public ProcessWorkload {
+ public:
+  BlockWorkload(std::shared_ptr<Scenario> scenario, std::string directory, double hole_probability)
+      : ProcessWorkload(std::move(scenario), std::move(directory)),
+        history_(context_, directory_ + "/file", random_.GenerateBool(hole_probability)) {}
+
+  Task<Status> CreateFiles(SimulatedMount& mount) override {
+    return CreatePublicFile(mount, history_.path);
+  }
+  Task<Status> VerifyFiles(SimulatedMount& mount) override { return history_.VerifyFile(mount); }
+
+ protected:
+  BlockHistory history_;
+};
+
 // One descriptor of that file. It records its changes, and checks its reads. Positions and sizes
 // count blocks.
 class CheckedFile {

@@ -7,14 +7,9 @@
 namespace hivefs::kernel_model {
 namespace {
 
-class PageWorkload final : public ProcessWorkload {
+class PageWorkload final : public BlockWorkload {
  public:
-  using ProcessWorkload::ProcessWorkload;
-
-  Task<Status> CreateFiles(SimulatedMount& mount) override {
-    return CreatePublicFile(mount, history_.path);
-  }
-  Task<Status> VerifyFiles(SimulatedMount& mount) override { return history_.VerifyFile(mount); }
+  using BlockWorkload::BlockWorkload;
 
  private:
   Task<> RunRandomProcess(size_t host_index) override {
@@ -112,7 +107,6 @@ class PageWorkload final : public ProcessWorkload {
     return history_.allows_holes ? kMaxBlockCount : history_.GetMinBlockCount();
   }
 
-  BlockHistory history_{context_, directory_ + "/file", random_.GenerateBool(0.3)};
   const double write_probability_ = random_.PickValue({0.15, 0.4, 0.6});
   const double truncation_probability_ = random_.PickValue({0.0, 0.2, 0.6});
   const double store_probability_ = random_.PickValue({0.0, 0.3});
@@ -127,7 +121,8 @@ class PageWorkload final : public ProcessWorkload {
 
 std::unique_ptr<Workload> CreatePageWorkload(std::shared_ptr<Scenario> scenario,
                                              std::string directory) {
-  return std::make_unique<PageWorkload>(std::move(scenario), std::move(directory));
+  return std::make_unique<PageWorkload>(std::move(scenario), std::move(directory),
+                                        /*hole_probability=*/0.3);
 }
 
 }  // namespace hivefs::kernel_model

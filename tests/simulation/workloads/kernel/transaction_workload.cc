@@ -10,14 +10,9 @@
 namespace hivefs::kernel_model {
 namespace {
 
-class TransactionWorkload final : public ProcessWorkload {
+class TransactionWorkload final : public BlockWorkload {
  public:
-  using ProcessWorkload::ProcessWorkload;
-
-  Task<Status> CreateFiles(SimulatedMount& mount) override {
-    return CreatePublicFile(mount, history_.path);
-  }
-  Task<Status> VerifyFiles(SimulatedMount& mount) override { return history_.VerifyFile(mount); }
+  using BlockWorkload::BlockWorkload;
 
  private:
   Task<> RunRandomProcess(size_t host_index) override {
@@ -115,7 +110,6 @@ class TransactionWorkload final : public ProcessWorkload {
     co_return co_await file.ReadRandomly();
   }
 
-  BlockHistory history_{context_, directory_ + "/database", /*may_have_holes=*/false};
   const LockKind kind_ = random_.PickValue(
       {LockKind::kFlock, LockKind::kProcess, LockKind::kProcess, LockKind::kOpenFile});
   const double unlocked_read_probability_ = random_.PickValue({0.0, 0.4});
@@ -127,7 +121,8 @@ class TransactionWorkload final : public ProcessWorkload {
 
 std::unique_ptr<Workload> CreateTransactionWorkload(std::shared_ptr<Scenario> scenario,
                                                     std::string directory) {
-  return std::make_unique<TransactionWorkload>(std::move(scenario), std::move(directory));
+  return std::make_unique<TransactionWorkload>(std::move(scenario), std::move(directory),
+                                               /*hole_probability=*/0.0);
 }
 
 }  // namespace hivefs::kernel_model
