@@ -83,8 +83,15 @@ class Cluster:
     def get_status(self):
         return self.query_admin("status", check=False)
 
-    def wait_until_healthy(self, timeout=60):
-        wait_until(lambda: self.get_status()["health"] == "ok", timeout, "health is ok", 0.2)
+    def wait_until_healthy(self, timeout=60, ignored_codes=()):
+        """Waits until health is ok, or all warnings have one of `ignored_codes`."""
+
+        def is_healthy():
+            status = self.get_status()
+            codes = {warning["code"] for warning in status["warnings"]}
+            return status["health"] == "ok" or codes <= set(ignored_codes)
+
+        wait_until(is_healthy, timeout, "health is ok", 0.2)
 
     def collect_garbage(self):
         self.run_admin("gc", "--wait")

@@ -43,7 +43,7 @@ class Schedule:
                 path = filler.fill_pool()
             time.sleep(self._random.uniform(1, 3))
             self._add_other_faults([])
-            self._cluster.wait_until_healthy()
+            self._cluster.wait_until_healthy(ignored_codes=("pool_full", "link_down"))
             for host in self._faults.hosts:
                 self._audit.drain_host(host)
             with self._audit.enter_workload(PoolFiller, remover) as filler:
