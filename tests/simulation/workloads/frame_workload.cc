@@ -2,6 +2,8 @@
 // upload. A frame is whole or absent, and absent only until it is seen or its visibility is
 // promised.
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <deque>
@@ -46,6 +48,7 @@ class FrameWorkload final : public Workload {
     Duration start_time{};
     Duration confirm_time = Duration::max();
     Duration first_seen_time = Duration::max();  // By another host.
+    bool is_being_renamed = false;
   };
 
   Task<Status> PublishFrame(SimulatedHost& host, SimulatedMount& mount) {
@@ -56,6 +59,8 @@ class FrameWorkload final : public Workload {
                                         random_.GenerateBytes(size), context_.GetElapsedTime());
     const std::string path = directory_ + "/" + frame.name;
     HIVEFS_CO_TRY(co_await mount.WriteFile(path + ".tmp", frame.content));
+    frame.is_being_renamed = true;
+    const absl::Cleanup cleanup = [&] { frame.is_being_renamed = false; };
     HIVEFS_CO_TRY(co_await mount.Rename(path + ".tmp", path));
     frame.confirm_time = context_.GetElapsedTime();
     context_.ReportConfirmation(host);
@@ -77,6 +82,8 @@ class FrameWorkload final : public Workload {
     const InodeId directory = HIVEFS_CO_TRY(co_await mount.ResolvePath(directory_)).inode;
     const auto names = HIVEFS_CO_TRY(co_await mount.ListDirectory(directory));
     for (Frame& frame : frames_) {
+      // The kernel's directory lock would have delayed this listing until the rename's end.
+      if (reader == frame.host && frame.is_being_renamed) continue;
       CheckPresence(reader, frame, std::ranges::binary_search(names, frame.name), start_time);
     }
     co_return Status();
