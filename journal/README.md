@@ -55,7 +55,6 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [005](005-audit-and-rechunking.md) Online fsck and re-chunking
 - [154](154-counting-and-fsck-at-scale.md) Reference counting, restart and fsck at 2 billion chunks
 - [216](216-gc-after-data-loss.md) GC after an accepted data loss
-- [217](217-review-of-rebuilds.md) Review of rebuilds, quarantines and accepted losses
 
 ## Disks and space
 
@@ -64,6 +63,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [152](152-rocksdb-review.md) What the code assumes about RocksDB
 - [213](213-missing-disks.md) Missing disks, and evidence for deletion
 - [214](214-damaged-stores.md) Short scans, and rebuilding a damaged store
+- [217](217-review-of-rebuilds.md) Review of rebuilds, quarantines and accepted losses
 
 ## Metadata, ownership and locks
 
@@ -159,6 +159,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [171](171-audit-findings.md) What the history audit found
 - [172](172-audit-review.md) A second review of the audit
 - [173](173-second-audit-findings.md) What the stricter audit found
+- [190](190-kernel-model.md) A model of the kernel in the simulator
 - [194](194-review-of-allowances.md) Review of the remaining allowances
 - [226](226-emulated-machine.md) Testing on Debian's kernel, under systemd and autofs
 
