@@ -126,7 +126,8 @@ Task<Status> RepairLinks(ShardRouter& router, const Inode& inode,
   }
   for (const metadata::Step& step : steps) {
     const ShardId shard = router.GetShardMap()->GetMetadataShard(metadata::GetSubject(step)).id;
-    HIVEFS_CO_TRY(co_await router.Call(shard, metadata::RepairRequest{step}));
+    const metadata::RepairId id{.log_index = GenerateRandom()};  // No shard has queued the step.
+    HIVEFS_CO_TRY(co_await router.Call(shard, metadata::RepairRequest{id, step}));
   }
   co_return Status();
 }
