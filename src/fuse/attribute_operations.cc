@@ -40,8 +40,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   HIVEFS_CO_TRY(co_await names.RemoveOutdatedNames(request.GetHeader()));
   AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
-  HIVEFS_CO_TRY(
-      names.CheckDirectoryMode(request.GetHeader(), request.arrival_time(), reply.attributes));
+  HIVEFS_CO_TRY(names.CheckDirectoryMode(request.GetHeader(), reply.attributes));
   // A write or a change of the size makes the kernel discard the reply, and check its old mode. The
   // GETATTR of a permission check names no handle.
   bool has_old_permissions = S_ISREG(reply.attributes.mode) && !file.GetHandle() &&
@@ -64,7 +63,10 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   if (has_old_permissions && (reply.is_discarded || initial_size != reply.attributes.size)) {
     co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");
   }
-  co_return request.ReplyAttributes(reply);
+  const bool is_unverified = has_old_permissions && !request.IsAnswered();
+  HIVEFS_CO_TRY(request.ReplyAttributes(reply));
+  if (is_unverified) names.AssumePermissions(request.GetHeader(), reply.attributes);
+  co_return Status();
 }
 
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {

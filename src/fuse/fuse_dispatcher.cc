@@ -71,6 +71,10 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   if (NeedsCallerCheck(*request)) StartRequestScan();
   const Status status = co_await handler;
   if (status.ToErrno() == EIO) spdlog::error("inode {}: {}", request->inode(), status.message());
+  if (status.ToErrno() == ESTALE) {
+    spdlog::debug("opcode {} of thread {} on inode {}: {}", request->extras().opcode,
+                  request->thread_id(), request->inode(), status.message());
+  }
   request->ReplyErrno(status.ToErrno());
   on_reply_();
   context_.write_intake.EndWrite(write_size);

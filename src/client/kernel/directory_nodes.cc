@@ -33,9 +33,9 @@ KernelNodeId DirectoryNodes::AddLookup(pid_t thread, InodeId directory, const En
 
 bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& target,
                              TimePoint now) {
-  std::erase_if(moves_, [now](const auto& item) { return item.second.time + kMoveLifetime < now; });
-  const auto last = moves_.find(thread);
-  if (last != moves_.end() && (!last->second.node || last->second.node == node)) {
+  RemoveExpiredMoves(now);
+  // A repeated call can find another directory under the same name.
+  if (const auto last = moves_.find(thread); last != moves_.end()) {
     last->second.node = {};
     return false;
   }
@@ -61,6 +61,26 @@ void DirectoryNodes::RecordRequest(pid_t thread, KernelNodeId node) {
   if (!node || move == moves_.end() || move->second.node != node) return;
   SetLocation(node, move->second.target);
   moves_.erase(move);
+}
+
+void DirectoryNodes::RecordRefusal(pid_t thread, TimePoint now) {
+  RemoveExpiredMoves(now);
+  moves_[thread] = {.time = now};
+}
+
+bool DirectoryNodes::MayBeRepeatingCall(pid_t thread, TimePoint now) const {
+  const auto move = moves_.find(thread);
+  return move != moves_.end() && !move->second.has_call_ended &&
+         now <= move->second.time + kMoveLifetime;
+}
+
+void DirectoryNodes::RecordCallEnd(pid_t thread) {
+  const auto move = moves_.find(thread);
+  if (move != moves_.end()) move->second.has_call_ended = true;
+}
+
+void DirectoryNodes::RemoveExpiredMoves(TimePoint now) {
+  std::erase_if(moves_, [now](const auto& item) { return item.second.time + kMoveLifetime < now; });
 }
 
 void DirectoryNodes::RecordRename(const EntryKey& source, const EntryKey& target,

@@ -26,6 +26,11 @@ class DirectoryNodes {
   KernelNodeId AddLookup(pid_t thread, InodeId directory, const EntryKey& key, TimePoint now);
   // A request on `node` shows that the thread's move of that node has succeeded.
   void RecordRequest(pid_t thread, KernelNodeId node);
+  // The thread's call gets ESTALE, so its only repetition must not try a move.
+  void RecordRefusal(pid_t thread, TimePoint now);
+  // True if the thread's call may have got ESTALE, from the mount or from a move.
+  bool MayBeRepeatingCall(pid_t thread, TimePoint now) const;
+  void RecordCallEnd(pid_t thread);
   void RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange);
   void RemoveNode(KernelNodeId node);
   // Returns 0 unless `key` is the entry of a directory.
@@ -37,11 +42,13 @@ class DirectoryNodes {
     bool may_have_moved = false;
   };
   struct Move {
-    KernelNodeId node;  // 0 once the move has failed, so that the thread is repeating its call.
+    KernelNodeId node;  // 0 once the thread's call has got ESTALE.
     EntryKey target;
     TimePoint time;
+    bool has_call_ended = false;
   };
 
+  void RemoveExpiredMoves(TimePoint now);
   void SetLocation(KernelNodeId node, const EntryKey& key);
   bool MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) const;
   bool TryMove(pid_t thread, KernelNodeId node, const EntryKey& target, TimePoint now);
@@ -49,7 +56,7 @@ class DirectoryNodes {
   NodeTable& nodes_;
   absl::flat_hash_map<KernelNodeId, Location> locations_;
   std::map<EntryKey, KernelNodeId> entries_;
-  std::map<pid_t, Move> moves_;  // The last of each thread.
+  std::map<pid_t, Move> moves_;  // The last of each thread, which tries no other meanwhile.
 };
 
 }  // namespace hivefs

@@ -128,18 +128,18 @@ TimePoint KernelGrants::GetOldPermissionTime(KernelNodeId node,
 }
 
 void KernelGrants::RecordPermissions(pid_t thread, KernelNodeId node, const Attributes& attributes,
-                                     bool is_discarded, TimePoint now) {
+                                     bool may_be_discarded, TimePoint now) {
   const auto current = GetModeAndOwners(attributes);
   Permissions& sent = permissions_.try_emplace(node, Permissions{current}).first->second;
   const bool is_new = sent.mode_and_owners != current;
   if (is_new) sent.old_send_time = sent.send_time;
   sent.send_time = now;
   if (HasPermissions(node, attributes, now)) return;
-  if (is_discarded) {
-    sent.mode_and_owners = {attributes.mode & S_IFMT, UINT32_MAX};  // No user has this id.
-  } else if (is_new || thread != 0) {
+  sent.mode_and_owners = current;
+  if (may_be_discarded) {
+    sent.reply = std::make_shared<SentReply>(kNoDeadline);
+  } else if (is_new || thread != 0 || sent.reply->apply_deadline == kNoDeadline) {
     // The last recipient may send no further request. No reply to thread 0 is ever confirmed.
-    sent.mode_and_owners = current;
     sent.reply = GetReply(thread, now);
   }
 }

@@ -83,7 +83,7 @@ class KernelGrants {
   TimePoint GetOldPermissionTime(KernelNodeId node, const Attributes& attributes) const;
   // `attributes` are in the reply that `thread` is about to get.
   void RecordPermissions(pid_t thread, KernelNodeId node, const Attributes& attributes,
-                         bool is_discarded, TimePoint now);
+                         bool may_be_discarded, TimePoint now);
   // The kernel has the permissions of `attributes`, or gets them in a reply that it cannot discard.
   void ConfirmPermissions(KernelNodeId node, const Attributes& attributes);
 

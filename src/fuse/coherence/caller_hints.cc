@@ -6,6 +6,7 @@
 
 #include <array>
 #include <filesystem>
+#include <optional>
 #include <sstream>
 #include <thread>
 
@@ -20,11 +21,13 @@ bool IsProcOfOwnNamespace() {
   return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
 }
 
-}  // namespace
+struct SystemCall {
+  int64_t number = -1;
+  std::array<uint64_t, 6> arguments{};
+};
 
-AppendFlag ReadAppendFlag(pid_t thread_id) {
+std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
   constexpr int kMaxAttemptCount = 1000;
-  constexpr uint64_t kNoAppendBit = 0x20;  // RWF_NOAPPEND of Linux 6.9.
   std::string line;
   // The thread has sent its request, but may not be asleep yet.
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
@@ -35,11 +38,48 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
     std::this_thread::sleep_for(100us);
   }
   std::istringstream fields(line);
-  int64_t number = -1;
-  std::array<uint64_t, 6> arguments{};
-  fields >> number >> std::hex;
-  for (uint64_t& argument : arguments) fields >> argument;
-  if (!fields || !IsProcOfOwnNamespace()) return AppendFlag::kMayAppend;
+  SystemCall call;
+  fields >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) fields >> argument;
+  return fields && IsProcOfOwnNamespace() ? std::optional(call) : std::nullopt;
+}
+
+}  // namespace
+
+CallKind ReadCallKind(pid_t thread_id) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return CallKind::kUnknown;
+  switch (call->number) {
+#ifdef SYS_open
+    case SYS_open:
+    case SYS_creat:
+    case SYS_mkdir:
+    case SYS_rmdir:
+    case SYS_link:
+    case SYS_symlink:
+    case SYS_unlink:
+    case SYS_rename:
+#endif
+    case SYS_openat:
+    case SYS_openat2:
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_linkat:
+    case SYS_symlinkat:
+    case SYS_unlinkat:
+    case SYS_renameat:
+    case SYS_renameat2:
+      return CallKind::kEntryChange;
+    default:
+      return CallKind::kOther;
+  }
+}
+
+AppendFlag ReadAppendFlag(pid_t thread_id) {
+  constexpr uint64_t kNoAppendBit = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return AppendFlag::kMayAppend;
+  const auto& [number, arguments] = *call;
   if (number == SYS_pwritev2) {
     if ((arguments[5] & kNoAppendBit) != 0) return AppendFlag::kNoAppend;
     return (arguments[5] & RWF_APPEND) != 0 ? AppendFlag::kMayAppend : AppendFlag::kNone;

@@ -9,6 +9,8 @@ namespace hivefs {
 
 // For a thread that awaits the reply to a write, as the caller of an append always does.
 AppendFlag ReadAppendFlag(pid_t thread_id);
+// For a thread that awaits a reply.
+CallKind ReadCallKind(pid_t thread_id);
 // False if none of the thread's descriptors has a lease from F_SETLEASE.
 bool MayHoldLease(pid_t thread_id);
 

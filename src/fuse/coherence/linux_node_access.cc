@@ -124,6 +124,10 @@ Future<AppendFlag> LinuxNodeAccess::GetAppendFlag(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadAppendFlag(thread_id); });
 }
 
+Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return ReadCallKind(thread_id); });
+}
+
 bool LinuxNodeAccess::StartFileJob(KernelNodeId node, pid_t reader,
                                    std::function<void(int descriptor)> job) {
   if (readahead_threads_.GetWorkCount() >= kMaxFileJobCount) return false;

@@ -4,6 +4,7 @@
 
 #include "async/wait.h"
 #include "protocol/metadata.h"
+#include "protocol/shard_map.h"
 
 namespace hivefs {
 namespace {
@@ -14,6 +15,7 @@ using NameState = KernelGrants::NameState;
 // revocations, which therefore cannot wait indefinitely for that lock.
 constexpr Duration kRevocationTimeout = 20ms;
 constexpr size_t kNotificationBatchSize = 64;
+constexpr KernelNodeId kRootNode{kRootInode.value};
 
 // False for a request that the kernel can send in the background, or while it applies a reply.
 bool FollowsAppliedReply(uint32_t opcode) {
@@ -57,6 +59,7 @@ bool NameCoherence::MayHaveOpenSpecialFile(InodeId inode) const {
 void NameCoherence::RecordRequest(const Request& request) {
   if (request.opcode == FUSE_OPENDIR) open_directories_.insert(request.node);
   if (request.opcode == FUSE_RELEASEDIR) open_directories_.extract(request.node);
+  if (request.opcode == FUSE_LOOKUP && request.node == kRootNode) has_root_permissions_ = true;
   if (!FollowsAppliedReply(request.opcode)) return;
   if (request.opcode != FUSE_GETATTR) outdated_targets_.erase(request.thread);
   directories_.RecordRequest(request.thread, request.node);
@@ -73,6 +76,8 @@ KernelNodeId NameCoherence::AddLookup(const Request& request, const EntryReply& 
   const InodeId inode = entry.target.inode;
   if (!S_ISDIR(entry.target.attributes.mode)) return nodes_.AddLookup(inode);
   const KernelNodeId old_node = nodes_.GetCurrentNode(inode);
+  // After a failed move, the kernel would repeat a mkdir that has taken effect.
+  if (request.opcode == FUSE_MKDIR && !MayListEntry(request.node, entry)) nodes_.Retire(inode);
   const KernelNodeId node =
       directories_.AddLookup(request.thread, inode, {request.node, entry.name}, GetTime());
   if (nodes_.IsRetired(old_node)) grants_.RevokeNode(old_node, GetTime());
@@ -98,7 +103,12 @@ NameCoherence::Timeouts NameCoherence::GrantEntry(const Request& request, Kernel
     grants_.RemoveName(key);
     RecordInodeChange(request.node);
   } else if (node) {
-    grants_.RecordPermissions(request.thread, node, target.attributes, target.is_discarded, now);
+    // The kernel discards a reply that a write or another reply has overtaken. No request shows
+    // whether a write has, so a file's new permissions need ConfirmPermissions.
+    const bool may_be_discarded =
+        S_ISREG(target.attributes.mode) ||
+        grants_.GetOldPermissionTime(node, target.attributes) > request.arrival_time;
+    grants_.RecordPermissions(request.thread, node, target.attributes, may_be_discarded, now);
   }
   Timeouts timeouts;
   // A handler can be suspended between its read of `entry` and its reply.
@@ -108,6 +118,7 @@ NameCoherence::Timeouts NameCoherence::GrantEntry(const Request& request, Kernel
   // No invalidation makes the kernel discard the reply to a change of a node that it has.
   const bool is_revocable = request.opcode != FUSE_SETATTR && request.opcode != FUSE_LINK;
   if (node && is_revocable && !target.is_discarded && !nodes_.IsRetired(node) &&
+      (node != kRootNode || has_root_permissions_) &&
       grants_.HasPermissions(node, target.attributes, now)) {
     timeouts.attributes = grants_.GrantAttributes(request.thread, node, key.parent,
                                                   target.cache_group, target.valid_until, now);
@@ -138,8 +149,8 @@ Task<Status> NameCoherence::ChangeEntries(pid_t thread, std::vector<KernelNodeId
     SetUnlocked(position->second, thread, true);
     changing_directories_.erase(position);
   }
-  refusal_times_.erase(thread);
-  if (status.ToErrno() == ESTALE) RecordRefusal(thread);
+  directories_.RecordCallEnd(thread);
+  if (status.ToErrno() == ESTALE) directories_.RecordRefusal(thread, GetTime());
   change_finished_.NotifyAll();
   co_return status;
 }

@@ -24,6 +24,7 @@ class NameCoherence final : public KernelNameCache {
     uint32_t opcode = 0;
     pid_t thread = 0;
     KernelNodeId node;
+    TimePoint arrival_time;
   };
   struct Timeouts {
     Duration attributes{};
@@ -68,10 +69,14 @@ class NameCoherence final : public KernelNameCache {
   }
   // Fails with ESTALE if a directory's old mode was sent during the GETATTR `request`, whose reply
   // the kernel would then discard. It cannot do so while the request may be an fstat.
-  Status CheckDirectoryMode(const Request& request, TimePoint arrival_time,
-                            const Attributes& attributes);
+  Status CheckDirectoryMode(const Request& request, const Attributes& attributes);
   void ConfirmPermissions(KernelNodeId node, const Attributes& attributes) {
     grants_.ConfirmPermissions(node, attributes);
+  }
+  // Follows the reply to `request`, if the mount cannot verify that the kernel applies it.
+  void AssumePermissions(const Request& request, const Attributes& attributes) {
+    grants_.RecordPermissions(request.thread, request.node, attributes,
+                              /*may_be_discarded=*/false, GetTime());
   }
 
  private:
@@ -93,7 +98,7 @@ class NameCoherence final : public KernelNameCache {
   Task<Result<NameVersions>> FindOutdatedNames(KernelNodeId directory, NameVersions names);
   Task<Status> WaitUntilUnusable(Request request, NameVersions names);
   bool MayRefuse(const Request& request) const;
-  void RecordRefusal(pid_t thread);
+  bool IsRepeatable(const Request& request, CallKind kind) const;
   bool IsUnlocked(KernelNodeId directory, pid_t thread) const;
   void SetUnlocked(KernelNodeId directory, pid_t thread, bool is_unlocked);
 
@@ -107,11 +112,11 @@ class NameCoherence final : public KernelNameCache {
   std::multimap<InodeId, KernelNodeId> changing_directories_;
   std::multimap<KernelNodeId, pid_t> waiting_threads_;  // Those in WaitUntilUnusable.
   std::multiset<KernelNodeId> open_directories_;
-  // The threads that may be repeating a call after ESTALE, which the kernel does only once.
-  std::map<pid_t, TimePoint> refusal_times_;
   // By thread, the inodes that its next request could reach through an outdated name.
   std::map<pid_t, std::vector<InodeId>> outdated_targets_;
   TimePoint last_revocation_time_;
+  // The root's initial mode in the kernel is 0. Its first lookup follows an applied GETATTR.
+  bool has_root_permissions_ = false;
   bool is_timer_running_ = false;
   bool is_stopped_ = false;
   Notifier change_finished_;

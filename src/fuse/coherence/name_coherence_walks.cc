@@ -17,7 +17,8 @@ constexpr Duration kNotificationTimeout = 5ms;
 constexpr Duration kLockHolderDelay = 25ms;
 constexpr Duration kDetachTimeout = 50ms;
 constexpr Duration kMaxKernelTimeout = kLeaseDuration + 30ms;
-constexpr Duration kRetryLifetime = 10s;
+// The query of a caller in execve can wait for the reply to that caller.
+constexpr Duration kCallKindTimeout = 100ms;
 constexpr size_t kMaxOutdatedTargetCount = 1024;
 
 }  // namespace
@@ -26,7 +27,7 @@ Task<Status> NameCoherence::RemoveOutdatedNames(Request request) {
   const InodeId inode = nodes_.GetInode(request.node);
   if (const auto targets = outdated_targets_.extract(request.thread);
       targets && std::ranges::count(targets.mapped(), inode) > 0) {
-    RecordRefusal(request.thread);
+    directories_.RecordRefusal(request.thread, GetTime());
     co_return Status::FromErrno(ESTALE, "the path walk may have used an outdated name");
   }
   // A name that becomes outdated after this was current during the caller's system call.
@@ -49,13 +50,12 @@ Task<Status> NameCoherence::RemoveOutdatedNames(Request request) {
   co_return Status();
 }
 
-Status NameCoherence::CheckDirectoryMode(const Request& request, TimePoint arrival_time,
-                                         const Attributes& attributes) {
+Status NameCoherence::CheckDirectoryMode(const Request& request, const Attributes& attributes) {
   if (!S_ISDIR(attributes.mode) || open_directories_.contains(request.node) ||
-      grants_.GetOldPermissionTime(request.node, attributes) <= arrival_time) {
+      grants_.GetOldPermissionTime(request.node, attributes) <= request.arrival_time) {
     return {};
   }
-  RecordRefusal(request.thread);
+  directories_.RecordRefusal(request.thread, GetTime());
   return Status::FromErrno(ESTALE, "the kernel would discard the directory's new permissions");
 }
 
@@ -88,6 +88,7 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   const absl::Cleanup end_wait = [&] { waiting_threads_.erase(position); };
   const TimePoint start_time = GetTime();
   TimePoint refusal_time = kNoDeadline;
+  std::optional<CallKind> call_kind;
   while (true) {
     const TimePoint now = GetTime();
     Duration timeout = kDetachTimeout;
@@ -113,9 +114,15 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
     HIVEFS_CHECK(queues_.contains(request.node));
     refusal_time =
         MayRefuse(request) ? std::min(refusal_time, now + kLockHolderDelay) : kNoDeadline;
-    if (now >= refusal_time) {
+    if (now >= refusal_time && !call_kind) {
+      const std::optional<CallKind> hint =
+          co_await AwaitFor(kCallKindTimeout, device_.GetNodeAccess().GetCallKind(request.thread));
+      call_kind = hint.value_or(CallKind::kUnknown);
+      continue;
+    }
+    if (now >= refusal_time && IsRepeatable(request, *call_kind)) {
       // The kernel releases the lock, and repeats the call from its path walk.
-      RecordRefusal(request.thread);
+      directories_.RecordRefusal(request.thread, GetTime());
       SetUnlocked(request.node, request.thread, true);
       co_return Status::FromErrno(ESTALE,
                                   "the caller's lock blocks the expiry of an outdated name");
@@ -126,26 +133,23 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   co_return Status();
 }
 
-// True if only a waiting GETATTR can hold the lock, and the kernel would repeat the call of
-// `request`. It repeats no fstat, so with open descriptors `request` must be the only candidate.
+// True if only a waiting GETATTR can hold the lock, and `request` may be that one, in the first
+// attempt of its call.
 bool NameCoherence::MayRefuse(const Request& request) const {
+  return request.thread != 0 && !IsUnlocked(request.node, request.thread) &&
+         !directories_.MayBeRepeatingCall(request.thread, GetTime()) &&
+         count_requests_(request.node) == waiting_threads_.count(request.node);
+}
+
+// The kernel repeats no fstat. So if `kind` is unknown and the directory is open, `request` must be
+// the only possible holder of the lock.
+bool NameCoherence::IsRepeatable(const Request& request, CallKind kind) const {
+  if (kind != CallKind::kUnknown) return kind == CallKind::kEntryChange;
   const auto [begin, end] = waiting_threads_.equal_range(request.node);
   const auto may_hold_lock = [&](const auto& waiter) {
     return !IsUnlocked(request.node, waiter.second);
   };
-  const auto refusal = refusal_times_.find(request.thread);
-  return request.thread != 0 && !IsUnlocked(request.node, request.thread) &&
-         (refusal == refusal_times_.end() || refusal->second + kRetryLifetime < GetTime()) &&
-         (!open_directories_.contains(request.node) ||
-          std::count_if(begin, end, may_hold_lock) == 1) &&
-         count_requests_(request.node) == waiting_threads_.count(request.node);
-}
-
-void NameCoherence::RecordRefusal(pid_t thread) {
-  const TimePoint now = GetTime();
-  std::erase_if(refusal_times_,
-                [now](const auto& item) { return item.second + kRetryLifetime < now; });
-  refusal_times_[thread] = now;
+  return !open_directories_.contains(request.node) || std::count_if(begin, end, may_hold_lock) == 1;
 }
 
 bool NameCoherence::IsUnlocked(KernelNodeId directory, pid_t thread) const {

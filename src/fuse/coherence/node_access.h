@@ -16,6 +16,10 @@ namespace hivefs {
 // Which of RWF_APPEND and RWF_NOAPPEND a write call has. Its request does not say.
 enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
 
+// A thread's system call. The kernel repeats a kEntryChange after ESTALE. That includes each
+// open, which can hold a directory's lock too.
+enum class CallKind : uint8_t { kUnknown, kEntryChange, kOther };
+
 // System calls of the mount's process on its own nodes, for effects that no notification has. Each
 // looks its node up in the directory NodeTable::kReservedNode, under the result of FormatNodeName.
 // Any of them may fail; this class itself reaches no node. Methods do not block.
@@ -59,6 +63,9 @@ class NodeAccess {
   // A hint about the caller of a WRITE request, which saves it a repeated call.
   virtual Future<AppendFlag> GetAppendFlag(pid_t /*thread_id*/) {
     return MakeReadyFuture(AppendFlag::kMayAppend);
+  }
+  virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
+    return MakeReadyFuture(CallKind::kUnknown);
   }
   // These return false if they start nothing. They must not break a lease of the thread `reader`.
   // `step_bytes` is at most the kernel's readahead limit.

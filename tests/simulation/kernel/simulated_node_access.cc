@@ -82,4 +82,9 @@ Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
   });
 }
 
+// The model repeats each call that checks a directory, so none needs to be told apart.
+Future<CallKind> SimulatedNodeAccess::GetCallKind(pid_t /*thread_id*/) {
+  return kernel_.RunMountThread([]() -> Task<CallKind> { co_return CallKind::kEntryChange; });
+}
+
 }  // namespace hivefs::kernel_model

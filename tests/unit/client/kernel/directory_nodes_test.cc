@@ -38,6 +38,22 @@ TEST_F(DirectoryNodesTest, RepeatedCallGetsNewNodesForAllMovedDirectories) {
   EXPECT_EQ(AddLookup(10, kNewParent), replacement);
 }
 
+TEST_F(DirectoryNodesTest, RefusedCallTriesNoMove) {
+  const KernelNodeId node = AddLookup(10, kOldParent);
+  directories_.RecordRefusal(kThread, {});
+  EXPECT_NE(AddLookup(10, kNewParent), node);
+}
+
+TEST_F(DirectoryNodesTest, CallWithAnUnconfirmedMoveTriesNoOther) {
+  const KernelNodeId first = AddLookup(10, kOldParent);
+  const KernelNodeId second = AddLookup(11, kOldParent);
+  EXPECT_EQ(AddLookup(10, kNewParent), first);
+  EXPECT_TRUE(directories_.MayBeRepeatingCall(kThread, {}));
+  EXPECT_NE(AddLookup(11, kNewParent), second);
+  directories_.RecordCallEnd(kThread);
+  EXPECT_FALSE(directories_.MayBeRepeatingCall(kThread, {}));
+}
+
 TEST_F(DirectoryNodesTest, FormerAncestorGetsANewNodeAtOnce) {
   const KernelNodeId outer = AddLookup(10, kOldParent);
   EXPECT_NE(AddLookup(10, AddLookup(11, outer)), outer);
