@@ -52,6 +52,21 @@ directory asks the hive. The publishing row still rose from 210–689 files in 1
 | A file's old mode was checked, if the mount could not reach its own nodes | Raising the size discarded the `GETATTR` in progress | That request gets `ESTALE` |
 | `ESTALE` after two quick `chmod` calls | The reload compared the kernel's mode with the first | It is repeated with the newer mode |
 | A directory's old mode was checked | The reply to an older `GETATTR` discarded a newer one | `ESTALE`, unless the directory is open, since `opendir` calls `fstat`. The rest is a known gap. |
+| A file's old mode was checked | The recipient's next request was taken as proof of the new mode, but a write or an older reply had discarded it | Only a reload confirms a file's mode |
+| `EACCES` on a new mount | The root's mode is 0 until its first `GETATTR` is applied, and an invalidation discarded that | No grant before the root's first lookup |
+| `ESTALE` from the `rename` of a moved directory | A refusal had used the call's one repetition | `DirectoryNodes` records both causes |
+| A stall while a listing had the directory open | No candidate was refused, for fear of `fstat` | `/proc/TID/syscall`, read on a worker after 25 ms, as a hint |
+
+Three findings remain, and are known gaps: a lock holder without a thread id, which cannot be told from a call
+that is being repeated; a directory's old mode, applied by a descheduled thread; and two overlapping `chmod` calls.
+Refusing a `GETATTR` after each unconfirmed old reply would trade the second for more of the third.
+
+We first let a thread try a directory move again as soon as its call had ended. Six threads that changed four names
+through two nodes then got 11 to 28 `ESTALE` in 6 s, against 0 to 3 before. With no further move for 10 s, three
+runs had none.
+
+Readers that were suspended for up to 12 s, by `SIGSTOP` or by the cgroup v2 freezer, saw no outdated name in
+eight suspensions each. Both take effect only when the call returns, after its reply is applied.
 
 ## Uncontended speed, and early lease renewal
 
