@@ -79,6 +79,11 @@ version failed wrongly: a listing lacked a dead owner's entries. After that corr
 inferred that the one worker for the repetitions was waiting for the cut-off owner of another job, and gave each job a worker.
 The one complete run on 0.1.0 since then found a late `mkdir`. That still needs a job at the start of a partition.
 
+In a review, a further run on 0.1.0 passed, and so did two runs with three partitions each that were timed for the jobs' calls.
+In the one that we examined, no job ran at those moments: on a busy machine a host skipped about 40% of its seconds.
+So the audit rarely finds a late change, and the directed test is the evidence. The review also found that a rerun on
+the cut-off host delayed the recorded end of the other jobs, which excused their late changes. Reruns now come last.
+
 The new workload also caused one stale read under `flock`. A cancelled open counted as proof that the kernel had dropped
 the file's pages, which it does only on the reply. The records were not kept, so that cause is inferred, but a directed
 test shows it on 0.1.0. Three attempts at that test passed, until the reading host was the file's creator.

@@ -151,6 +151,10 @@ class JobKiller(JobWorkload):
                 select.select([process_descriptor], [], [], 10 ** self.random.uniform(-4, -1))
                 signal_number = self.random.choice([signal.SIGKILL, signal.SIGTERM])
                 signal.pidfd_send_signal(process_descriptor, signal_number)
+        # A rerun can wait for a whole fault, so it follows the end of every job's record.
+        for directory in directories:
+            if self.random.random() < 0.3:
+                self.rerun_job(directory)
 
     def _prepare_job(self, directory):
         with self.record_run("prepare_job", directory):
@@ -179,8 +183,6 @@ class JobKiller(JobWorkload):
             result["details"] = {"call": get_call_name(directory), "exit_code": exit_code}
             if exit_code > 0 and exit_code not in CONFLICT_ERRORS:
                 result["error"] = errno.errorcode[exit_code]
-        if self.random.random() < 0.3:
-            self.call_guarded(lambda: self.rerun_job(directory))
 
 
 class JobRestarter(JobWorkload):
