@@ -117,6 +117,9 @@ struct HostInode {
   bool IsOwned() const {
     return ownership == OwnershipState::kOwned || ownership == OwnershipState::kDraining;
   }
+  void MarkHandlesStale() const {
+    for (OpenFile* handle : handles) handle->is_stale = true;
+  }
   void DropInterests() { interest = permission_interest = nullptr; }
   bool AcceptsRecords() const { return ownership == OwnershipState::kOwned; }
   bool HasWritableHandle() const { return std::ranges::any_of(handles, &OpenFile::is_writable); }

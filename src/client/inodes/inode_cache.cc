@@ -136,15 +136,16 @@ void InodeCache::RecordContentLoss(HostInode& file) {
     return;
   }
   // The version that a running program needs no longer exists.
-  for (OpenFile* handle : file.handles) handle->is_stale = true;
+  file.MarkHandlesStale();
 }
 
-std::vector<HostInodePointer> InodeCache::ListOpenInodes() const {
-  std::vector<HostInodePointer> open_inodes;
+std::vector<HostInodePointer> InodeCache::ListLockedInodes() const {
+  std::vector<HostInodePointer> locked_inodes;
   for (const auto& [id, inode] : inodes_) {
-    if (!inode->handles.empty()) open_inodes.push_back(inode);
+    if (inode->has_locks) locked_inodes.push_back(inode);
   }
-  return open_inodes;
+  std::ranges::sort(locked_inodes, {}, &HostInode::id);
+  return locked_inodes;
 }
 
 void InodeCache::UpdateCharge(HostInode& inode) {

@@ -35,8 +35,8 @@ class InodeCache {
   void ForgetOwnedName(HostInode& file);
   // The uncommitted changes of `file` are lost, so any state from the hive has different bytes.
   void RecordContentLoss(HostInode& file);
-  // Those with handles, in no particular order.
-  std::vector<HostInodePointer> ListOpenInodes() const;
+  // Those on which the host holds locks, sorted by id.
+  std::vector<HostInodePointer> ListLockedInodes() const;
 
   // Call after the memory use of `inode` has changed.
   void UpdateCharge(HostInode& inode);

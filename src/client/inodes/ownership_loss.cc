@@ -4,29 +4,41 @@ namespace hivefs {
 namespace {
 
 // The rename of any ancestor may be the one that publishes the inode.
-void RecordLostChanges(HostContext& host, HostInodePointer inode) {
-  host.has_unreported_loss = true;
-  while (inode && host.inodes_with_lost_changes.insert(inode->id()).second) {
-    inode = host.inodes.Find(inode->state.parent);
+void RecordLostChanges(HostContext& host, InodeId id) {
+  std::set<InodeId> ids;
+  while (ids.insert(id).second) {
+    if (const HostInodePointer inode = host.inodes.Find(id)) id = inode->state.parent;
   }
+  host.inodes_with_lost_changes.merge(ids);
+  host.has_unreported_loss = true;
+}
+
+// All mappings of a node share its pages, and the kernel writes those back through any writable
+// handle. So a stale mapping must not share its node with later handles.
+void IsolateStaleMappings(HostContext& host, HostInode& inode) {
+  KernelFileCache* files = host.inodes.kernel_files();
+  if (files != nullptr && files->RetireMappedNode(inode.id())) inode.MarkHandlesStale();
 }
 
 }  // namespace
 
 void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const OwnershipLoss& loss) {
+  // The records may be those of an earlier mount, whose inodes this one does not own.
+  for (const InodeId id : loss.inodes) RecordLostChanges(host, id);
+  for (const InodeId id : loss.parents) RecordLostChanges(host, id);
   for (const HostInodePointer& inode : ownership.ListOwnedInodes()) {
     if (loss.parents.contains(inode->id())) {
       ownership.StartRelease(inode, ReleaseReason::kRemoteRead);
     } else if (inode->IsOwned() && (loss.is_total || loss.inodes.contains(inode->id()))) {
-      if (ownership.HasUncommittedChanges(*inode)) RecordLostChanges(host, inode);
+      if (ownership.HasUncommittedChanges(*inode)) RecordLostChanges(host, inode->id());
       ownership.AbandonOwnership(inode);
+      IsolateStaleMappings(host, *inode);
     }
   }
   if (!loss.is_total) return;
-  for (const HostInodePointer& inode : host.inodes.ListOpenInodes()) {
-    for (OpenFile* handle : inode->handles) {
-      if (inode->has_locks) handle->is_stale = true;
-    }
+  for (const HostInodePointer& inode : host.inodes.ListLockedInodes()) {
+    inode->MarkHandlesStale();
+    IsolateStaleMappings(host, *inode);
   }
 }
 

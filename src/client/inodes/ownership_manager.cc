@@ -50,7 +50,6 @@ Task<Status> OwnershipManager::Acquire(HostInodePointer inode, bool for_append) 
 HostInodePointer OwnershipManager::BeginOwnership(const Inode& state) {
   HostInodePointer inode = host_.inodes.FindOrInsert(state.id);
   host_.inodes.UpdateState(*inode, state);
-  host_.inodes_with_lost_changes.erase(state.id);
   inode->ownership = OwnershipState::kOwned;
   inode->last_change_time = GetTime();
   if (inode->directory) {

@@ -14,6 +14,9 @@ class KernelFileCache {
   // The bytes may have changed without a request of the kernel. With `is_rewritten`, the times or
   // the size show that they have. Returns false if the open handles must keep the old version.
   virtual bool RecordRemoteChange(InodeId inode, uint64_t size, bool is_rewritten) = 0;
+  // If a handle may have a writable mapping, drops the pages, gives later opens a new node, and
+  // returns true. The pages of the old node then no longer follow the file.
+  virtual bool RetireMappedNode(InodeId inode) = 0;
   // Writes back the mapped pages. Returns true at a time when no write call is partly applied.
   virtual Task<bool> FinishWrites(InodeId inode) = 0;
   // Returns true once the kernel is known to have the mode and the owners of `expected`.

@@ -21,6 +21,7 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
     if (!is_applied.ok()) {
       HIVEFS_CO_TRY(co_await retry.WaitAfter(is_applied.status()));
     } else if (*is_applied) {
+      if (operation.size == 0U) host_.inodes_with_lost_changes.erase(inode->id());
       co_return Status();
     }
   }

@@ -136,6 +136,7 @@ Task<Result<bool>> LockManager::TryLock(OpenFilePointer file, SetLockOperation o
     change.RecordGrant();
     status = co_await RefreshFile(file, /*needs_owner=*/!weaker_parts.empty(), wait, interrupt);
   }
+  if (status.ok()) status = file->CheckNotStale();
   if (status.ok() && is_downgrade) {
     status = co_await SendLocks(inode->id(), {lock}, /*wait=*/false, interrupt);
   }

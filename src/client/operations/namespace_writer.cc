@@ -127,6 +127,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
   HIVEFS_CO_TRY(CheckOperation(operation));
   InodeLocks::Guard guard(locks_);
   co_await guard.LockInodes(ListInodeIds(participants));
+  HIVEFS_CO_TRY(host_.ReportLostChanges(inode->id()));
   bool is_record = !inode->directory && IsKnownEntry(*parent, operation.name, nullptr);
   if (is_record)
     is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
@@ -197,9 +198,9 @@ Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag
   // A tree or a file gets its new name only after its content is committed.
   if ((source && source->directory) || (swapped && swapped->directory)) {
     HIVEFS_CO_TRY(co_await host_.DrainAll());
-    for (const HostInodePointer& moved : {source, swapped}) {
-      if (moved) HIVEFS_CO_TRY(host_.ReportLostChanges(moved->id()));
-    }
+  }
+  for (const HostInodePointer& moved : {source, swapped}) {
+    if (moved) HIVEFS_CO_TRY(host_.ReportLostChanges(moved->id()));
   }
   bool is_record = IsSimpleRename(operation, source.get(), replaced.get()) &&
                    IsKnownEntry(*parent, operation.name, source.get()) &&

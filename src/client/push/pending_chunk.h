@@ -42,8 +42,7 @@ struct PendingChunk {
 
 // True if a host that has no bytes of the chunk must not reference it.
 inline bool IsChunkLost(OfferAnswer answer) {
-  return answer != OfferAnswer::kStored && answer != OfferAnswer::kInFlight &&
-         answer != OfferAnswer::kRepairing;
+  return answer == OfferAnswer::kMissing || answer == OfferAnswer::kLost;
 }
 
 using PendingChunkList = std::vector<std::shared_ptr<PendingChunk>>;

@@ -47,6 +47,14 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
   return true;
 }
 
+bool FileCoherence::RetireMappedNode(InodeId inode) {
+  const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
+  if (!node || !node->file.HasHandle(&Handle::WritesPages)) return false;
+  RecordRemoteChange(inode, node->file.size(), /*is_rewritten=*/true);
+  table_.Retire(inode);
+  return true;
+}
+
 // A large write call holds the inode lock from its first request to its last.
 Task<bool> FileCoherence::FinishWrites(InodeId inode) {
   const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));

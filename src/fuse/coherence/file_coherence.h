@@ -25,6 +25,7 @@ class FileCoherence final : public KernelFileCache {
   void Stop();
 
   bool RecordRemoteChange(InodeId inode, uint64_t size, bool is_rewritten) override;
+  bool RetireMappedNode(InodeId inode) override;
   Task<bool> FinishWrites(InodeId inode) override;
   Task<bool> ReloadPermissions(KernelNodeId id, Attributes expected) override;
 
