@@ -21,3 +21,12 @@ the upload window for ever; those chunks now wait outside it.
 
 Records still commit in order on each metadata shard. A chunk on an unavailable shard therefore delays the
 visibility, though not the fsync, of the host's later files on that metadata shard.
+
+## A timeout does not show an outage
+
+The claim about overload was wrong. With four nodes on links of 2 MiB/s, three saturating writers and one node
+paused at a time for 2 s, flow control ended, and the hosts confirmed about 200 MiB in seconds (one run). A queue
+delays a probe as an outage does. The verdict after 1 s now also needs failed calls to most of the shard's nodes.
+Those come from the failure detector, which counts any received byte and scales with the round-trip time.
+Without them the timeout is 5 s. The older probe of the whole hive had the same fault, and follows the same rule.
+Three repeats, at 1 and 2 MiB/s, then showed no burst.

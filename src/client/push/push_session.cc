@@ -3,29 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
-#include "protocol/metadata_admin.h"
 
 namespace hivefs {
 namespace {
 
 constexpr Duration kProgressCheckInterval = 250ms;
-constexpr Duration kProbeTimeout = 1s;
-
-// True if any of a few nodes answers, so that one failed node does not end flow control.
-Task<bool> IsHiveReachable(ShardRouter& router) {
-  const auto map = router.GetShardMap();
-  const ShardInfo& shard = map->GetMetadataShard(kRootInode);
-  const Promise<> answered;
-  TaskScope probes;
-  for (const NodeId node : shard.nodes) {
-    probes.Spawn([&, node]() -> Task<> {
-      const auto reply = co_await router.GetEndpoint().Call(map->FindNode(node)->address, shard.id,
-                                                            InspectInodesRequest{});
-      if (reply.ok() || reply.status().code() == ErrorCode::kNotLeader) answered.SetValue();
-    });
-  }
-  co_return (co_await AwaitFor(kProbeTimeout, answered.GetFuture())).has_value();
-}
 
 }  // namespace
 
@@ -122,7 +104,7 @@ Task<> PushSession::MonitorProgress() {
   const TimePoint progress_time = throttle().GetProgressTime();
   co_await SleepFor(kProgressCheckInterval);
   const auto is_stalled = [&] { return throttle().GetProgressTime() == progress_time; };
-  if (is_stalled() && !co_await IsHiveReachable(router_) && is_stalled())
+  if (is_stalled() && !co_await monitor_.IsHiveReachable() && is_stalled())
     throttle().RecordDisconnection();
   is_monitoring_ = false;
   backlog_.capacity_changed().NotifyAll();

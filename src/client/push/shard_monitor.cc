@@ -7,8 +7,11 @@
 namespace hivefs {
 namespace {
 
-// Longer than an election. A probe is an empty request, which waits for no upload credits.
+// A probe is an empty request, which waits for no upload credits. Overload or an election can
+// exceed the first timeout, so that one counts only if calls to the shard's nodes fail too.
 constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kConnectedProbeTimeout = 5s;
+constexpr Duration kNodeProbeInterval = 100ms;
 // Calls to a silent node fail only once in each connection timeout.
 constexpr Duration kMaxRetryAge = 10s;
 
@@ -18,15 +21,57 @@ template <typename Request>
 Task<> ShardMonitor::RunProbe(ShardId shard) {
   if (router_.GetLastRetryTime() + kMaxRetryAge < GetTime()) co_return;
   if (!probed_shards_.insert(shard).second) co_return;
-  if (!co_await AwaitFor(kProbeTimeout, router_.Call(shard, Request{}))) {
+  TaskScope verdict;
+  verdict.Spawn([&]() -> Task<> {
+    co_await AwaitFor(kConnectedProbeTimeout, WaitForMajorityLoss(shard));
     unavailable_shards_.insert(shard);
     on_changed_();
-    // An error is an answer too.
-    std::ignore = co_await router_.Call(shard, Request{});
-    unavailable_shards_.erase(shard);
-    on_changed_();
-  }
+  });
+  // An error is an answer too.
+  std::ignore = co_await router_.Call(shard, Request{});
+  verdict.CancelAll();
   probed_shards_.erase(shard);
+  if (unavailable_shards_.erase(shard) > 0) on_changed_();
+}
+
+Task<> ShardMonitor::WaitForMajorityLoss(ShardId shard) {
+  const TimePoint min_time = GetTime() + kProbeTimeout;
+  while (true) {
+    co_await SleepFor(kNodeProbeInterval);
+    const bool has_majority = co_await ProbeNodes(shard, /*needs_majority=*/true);
+    if (!has_majority && GetTime() >= min_time) co_return;
+  }
+}
+
+// Only the endpoint's failure detector tells a silent node from a slow one, so this has no timeout.
+Task<bool> ShardMonitor::ProbeNodes(ShardId shard, bool needs_majority) {
+  const auto map = router_.GetShardMap();
+  const auto& nodes = map->FindShard(shard)->nodes;
+  const size_t min_count = needs_majority ? (nodes.size() / 2) + 1 : 1;
+  size_t answer_count = 0;
+  size_t failure_count = 0;
+  const Promise<bool> result;
+  TaskScope probes;
+  for (const NodeId node : nodes) {
+    probes.Spawn([&, node]() -> Task<> {
+      // The process itself refuses the request, whatever the state of its shards.
+      const auto reply = co_await router_.GetEndpoint().Call(map->FindNode(node)->address,
+                                                             ShardId{}, InspectInodesRequest{});
+      const ErrorCode code = reply.status().code();
+      if (code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown) {
+        if (++failure_count + min_count > nodes.size()) result.SetValue(false);
+      } else if (++answer_count == min_count) {
+        result.SetValue(true);
+      }
+    });
+  }
+  co_return co_await result.GetFuture();
+}
+
+Task<bool> ShardMonitor::IsHiveReachable() {
+  const ShardId shard = router_.GetShardMap()->GetMetadataShard(kRootInode).id;
+  co_return (co_await AwaitFor(kConnectedProbeTimeout, ProbeNodes(shard, /*needs_majority=*/false)))
+      .value_or(false);
 }
 
 void ShardMonitor::ProbeMetadataShard(ShardId shard) {

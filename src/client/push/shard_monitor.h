@@ -19,6 +19,8 @@ class ShardMonitor {
   // Call these for a shard that delays the push. They send nothing unless calls have been failing.
   void ProbeMetadataShard(ShardId shard);
   void ProbeChunkShard(const ChunkHash& hash);
+  // True if any of a few nodes answers, so that one failed node does not end flow control.
+  Task<bool> IsHiveReachable();
 
   // True from a probe's timeout until the shard answers.
   bool IsUnavailable(ShardId shard) const { return unavailable_shards_.contains(shard); }
@@ -28,6 +30,9 @@ class ShardMonitor {
  private:
   template <typename Request>
   Task<> RunProbe(ShardId shard);
+  Task<> WaitForMajorityLoss(ShardId shard);
+  // Returns true if one node of `shard` answers or, with `needs_majority`, most of them do.
+  Task<bool> ProbeNodes(ShardId shard, bool needs_majority);
 
   ShardRouter& router_;
   const std::function<void()> on_changed_;
