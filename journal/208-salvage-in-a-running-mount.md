@@ -37,3 +37,11 @@ An idle host learns of its eviction from any lease grant; repeating a fenced req
 
 An image of the current mount with no later commit remains undetectable: it is exactly what a power cut
 at that instant leaves. Only state outside the disk, or a round trip in each fsync, could tell them apart.
+
+## What the review found on real mounts
+
+| Fault | Cause | Change |
+|---|---|---|
+| A mapping that had lost its lock changed the file under the next holder's lock. | The kernel writes a page back through any writable handle of its node, so a flag on the handle is not enough. | The node is retired. Its read-only descriptors become stale too. |
+| `>>` after the eviction, then `mv`, published a file without its first part. | Any new ownership cleared the pending error. | Only a truncation to size 0 clears it. |
+| `drain` and `rename` succeeded after a refusal in a replay. | Only the inodes that the current mount owned were recorded. | All refused inodes are. |

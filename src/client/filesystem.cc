@@ -55,6 +55,8 @@ void Filesystem::SetKernelFileCache(KernelFileCache* cache) {
 
 NodeTable& Filesystem::GetNodeTable() { return host_->context.nodes; }
 
+uint64_t Filesystem::GetLossCount() const { return host_->loss_count; }
+
 Task<Status> Filesystem::Drain() {
   HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
   HIVEFS_CO_TRY(co_await host_->context.pipeline->Drain());

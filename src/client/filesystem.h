@@ -48,6 +48,8 @@ class Filesystem {
   // Closes all handles, drains, and releases all ownerships and locks. The caller bounds the wait.
   Task<Status> Shutdown();
   HostStatus GetHostStatus();
+  // How often an eviction or a refusal has cost this mount some ownerships.
+  uint64_t GetLossCount() const;
   Task<Result<FilesystemSpace>> GetSpace();
 
   // Names.

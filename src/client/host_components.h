@@ -24,10 +24,13 @@ struct HostComponents {
   LockManager locks{context, reader, executor};
   SpaceReporter space{context};
   HostCallbackService callbacks{context, executor, ownership};
-  JournalSupervisor supervisor{
-      context.environment, *context.router, *context.pipeline,
-      context.options.memory_bytes / kPipelineMemoryDivisor,
-      [this](const OwnershipLoss& loss) { ApplyOwnershipLoss(context, ownership, loss); }};
+  JournalSupervisor supervisor{context.environment, *context.router, *context.pipeline,
+                               context.options.memory_bytes / kPipelineMemoryDivisor,
+                               [this](const OwnershipLoss& loss) {
+                                 ++loss_count;
+                                 ApplyOwnershipLoss(context, ownership, loss);
+                               }};
+  uint64_t loss_count = 0;
   uint64_t operation_count = 0;
   std::unique_ptr<HandlerRegistration> status_handler;
 

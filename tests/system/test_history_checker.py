@@ -173,6 +173,24 @@ def build_log(options):
     return make_log(**options)
 
 
+@plant_violation("exclusive writes", (True, True), (True, False), (False, True))
+def build_overlapping_appenders(append_modes):
+    for index, has_append_mode in enumerate(append_modes):
+        details = {"has_append_mode": has_append_mode, "open_time": index}
+        yield make_call("open", index, index, details=details)
+        yield make_call("hold_ownership", index, index + 0.5, end=3, details=details)
+
+
+@plant_violation("exclusive writes", (True, True), (True, False), (False, True))
+def build_interleaved_appends(append_modes):
+    record_ids = ["a/0", "b/0", "a/1"]
+    for index, record_id in enumerate(record_ids):
+        details = {"id": record_id, "has_append_mode": append_modes[index % 2], "open_time": 0}
+        yield make_call("append", index % 2, index, details=details)
+    details = {"ids": record_ids, "remainder": None}
+    yield make_call("read_log", 2, 9, promise="durability", details=details)
+
+
 @plant_violation("integrity", "ENOTCONN", None)
 def build_append_of_one_page(error):
     yield make_fault("kill", 1, 2)

@@ -49,7 +49,10 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
 
 bool FileCoherence::RetireMappedNode(InodeId inode) {
   const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
-  if (!node || !node->file.HasHandle(&Handle::WritesPages)) return false;
+  const auto is_mappable = [](const Handle& handle) {
+    return handle.is_readable && handle.WritesPages();
+  };
+  if (!node || !node->file.HasHandle(is_mappable)) return false;
   RecordRemoteChange(inode, node->file.size(), /*is_rewritten=*/true);
   table_.Retire(inode);
   return true;

@@ -22,10 +22,18 @@ class SalvageWorkload final : public Workload {
   void StartActors() override {
     for (SimulatedHost& host : context_.cluster().hosts()) {
       context_.StartActor([this, &host]() -> Task<> {
-        const Status status = co_await host.RunApplication(
-            std::bind_front(&SalvageWorkload::WriteFiles, this, std::ref(host)));
+        bool may_have_lost_names = false;
+        const auto application = [&](SimulatedMount& mount) -> Task<Status> {
+          const uint64_t loss_count = mount.filesystem().GetLossCount();
+          const Status status = co_await WriteFiles(host, mount);
+          may_have_lost_names = loss_count != mount.filesystem().GetLossCount();
+          co_return status;
+        };
+        const Status status = co_await host.RunApplication(application);
+        const int error = status.ToErrno();
         // The disk may have failed, or the host has lost a file or a directory of this application.
-        if (std::set{EIO, ENOENT, ESTALE}.contains(status.ToErrno())) co_return;
+        if (error == EIO || (may_have_lost_names && (error == ENOENT || error == ESTALE)))
+          co_return;
         context_.CheckError(status, "salvageable_write");
       });
     }
@@ -56,6 +64,7 @@ class SalvageWorkload final : public Workload {
       spdlog::debug("found {} with {} of {} bytes", path, content.size(),
                     file->second.content.size());
       if (name.ends_with(".incomplete")) {
+        CheckIncompleteExport(path, content, file->second);
         // The host cannot know that no other host has changed a file whose ownership it had lost.
         if (file->second.was_released && file->second.content == content)
           complete_names.insert(file->first);
@@ -88,6 +97,19 @@ class SalvageWorkload final : public Workload {
     bool was_released = false;
     bool is_published_by_rename = false;
   };
+
+  void CheckIncompleteExport(const std::string& path, std::string_view content,
+                             const WrittenFile& file) {
+    if (context_.GetJournalLossCount(*file.host) == 0 && !refused_hosts_.contains(file.host)) {
+      context_.ReportViolation("durability", path + " follows no journal loss and no refusal");
+    }
+    const auto is_written_or_zero = [](char actual, char written) {
+      return actual == written || actual == '\0';
+    };
+    if (!std::ranges::equal(content, file.content.substr(0, content.size()), is_written_or_zero)) {
+      context_.ReportViolation("integrity", path + " has bytes that were never written");
+    }
+  }
 
   Task<Status> WriteFiles(SimulatedHost& host, SimulatedMount& mount) {
     std::string directory = directory_;
@@ -124,6 +146,7 @@ class SalvageWorkload final : public Workload {
   Task<Status> CauseRefusal(SimulatedMount& mount, WrittenFile& file, std::string path) {
     HIVEFS_CO_TRY(co_await mount.WriteFile(path, ""));
     HIVEFS_CO_TRY(co_await mount.filesystem().Drain());
+    refused_hosts_.insert(file.host);
     file.was_released = random_.GenerateBool();
     if (!file.was_released) path.erase(path.rfind('/'));
     const InodeId inode = HIVEFS_CO_TRY(co_await mount.ResolvePath(path)).inode;
@@ -135,6 +158,7 @@ class SalvageWorkload final : public Workload {
 
   const double refusal_probability_ = random_.PickValue({0.0, 0.1});
   std::map<std::string, WrittenFile> files_;
+  std::set<const SimulatedHost*> refused_hosts_;
   TaskScope releases_;
 };
 

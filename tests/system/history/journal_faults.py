@@ -44,6 +44,8 @@ class JournalFaults:
             with self._faults.crash([host], self._random.choice(["kill", "power_cut"])):
                 self._faults.start_mount(host)
                 eviction.close()
+                # The id of an export that the crash has interrupted owns its partial files.
+                self._forget_journals(host, "offline")
                 self._record_salvage(host)
 
     def _fail_journal_disk(self, host):
@@ -88,7 +90,10 @@ class JournalFaults:
             # The old id is listed only while it holds something.
             if self._list_journals(host, "offline"):
                 self._evict_host(host)
-        for old_id in self._list_journals(host, "evicted"):
+        self._forget_journals(host, "evicted")
+
+    def _forget_journals(self, host, state):
+        for old_id in self._list_journals(host, state):
             flags = (f"--journal={old_id}", "--accept-data-loss")
             self._cluster.run_admin("host", "forget", host, *flags)
 

@@ -47,6 +47,8 @@ def record_salvage(recorder, host, log):
     with recorder.record_call("salvage", host=host) as result:
         exports, record_ids, committed_digests = [], [], []
         for path in list_regular_files(EXPORT_DIRECTORY):
+            if path.suffix == ".partial":
+                continue
             exports.append([resolve_image_link("/".join(path.parts[2:])), describe_content(path)])
             if path.parent.name == "logs":
                 record_ids += decode_log(path.read_bytes(), is_final=True)["ids"]

@@ -50,6 +50,8 @@ def is_error_allowed(call, history):
     if call.error in (*DEAD_MOUNT_ERRORS, "SIGBUS") or (call.kind, call.error) == ("rm", "EISDIR"):
         return timeline.failures[call.host].overlaps(call.end, call.end)
     if call.error == "ESTALE":
+        if timeline.is_evicted(call.host, call.end):
+            return True
         if call.kind == "rm" and not may_have_lost_tree(call, history):
             return False
         open_time = call.details.get("open_time", call.begin)

@@ -29,6 +29,18 @@ def find_release_time(hold, history):
     return min([*times, math.inf if has_died else hold.end])
 
 
+def may_have_yielded(call, end, history):
+    """A descriptor with O_APPEND yields the ownership, but only to another host's such one."""
+    return call.details.get("has_append_mode") and any(
+        other.path == call.path
+        and other.host != call.host
+        and other.details.get("has_append_mode")
+        and other.begin < end + history.clock_error
+        and (not other.has_succeeded or other.end + history.clock_error > call.details["open_time"])
+        for other in history.by_kind["open"] + history.by_kind["append"]
+    )
+
+
 def check_holders(history, report):
     for kind, promise in PROMISES.items():
         grants = history.list_successes("take_ownership") if kind == "hold_ownership" else []
@@ -45,6 +57,7 @@ def check_holders(history, report):
                     and end > granted_time + history.clock_error
                     and hold.begin + history.clock_error < operation.begin
                     and not (hold.details.get("is_shared") and operation.details["is_shared"])
+                    and not may_have_yielded(hold, granted_time, history)
                 ]
                 report.require(not conflicts, promise, "two holders at once", *conflicts, operation)
                 if operation.kind == kind:

@@ -3,6 +3,7 @@
 import itertools
 import math
 
+from history.checks.exclusion import may_have_yielded
 from history.checks.report import group_by_path
 from history.records import Operation
 
@@ -78,9 +79,13 @@ def check_completeness(read, appends_by_id, observed_times, history, report):
 
 def check_order(final_read, appends_by_id, history, report):
     record_ids = final_read.details["ids"]
-    sessions = [key for key, _ in itertools.groupby(each.split("/")[0] for each in record_ids)]
-    description = "the appends of two open descriptors interleave"
-    report.require(len(set(sessions)) == len(sessions), "exclusive writes", description, final_read)
+    sessions = set()
+    for session, session_ids in itertools.groupby(record_ids, lambda each: each.split("/")[0]):
+        append = appends_by_id.get(next(session_ids), final_read)
+        is_exclusive = session not in sessions or may_have_yielded(append, append.end, history)
+        description = "the appends of two open descriptors interleave"
+        report.require(is_exclusive, "exclusive writes", description, append, final_read)
+        sessions.add(session)
     for first, second in itertools.pairwise(filter(None, map(appends_by_id.get, record_ids))):
         is_ordered = first.begin < second.end + history.clock_error
         report.require(is_ordered, "appends", "a record precedes an earlier one", first, second)

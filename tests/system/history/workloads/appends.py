@@ -24,18 +24,20 @@ class Appender(Workload):
         open_flag, write_flag = self.random.choice(2 * [(os.O_APPEND, 0)] + [(0, os.RWF_APPEND)])
         flags = os.O_WRONLY | os.O_CREAT | open_flag | sync_flag | self.pick_direct_flag()
         session = next(self.unique_names)
+        mode = {"has_append_mode": open_flag == os.O_APPEND, "open_time": time.time()}
         with contextlib.ExitStack() as stack:
-            descriptor = stack.enter_context(self.open_file(path, flags, unconfirmed_ids))
+            opened_file = self.open_file(path, flags, unconfirmed_ids, details=mode)
+            descriptor = stack.enter_context(opened_file)
             for index in range(self.random.randint(1, 3)):
                 record_id = pick_record_id(self.random, f"{session}/{index}", 0.08)
-                record, details = encode_record(record_id), {"id": record_id}
+                record, details = encode_record(record_id), {"id": record_id, **mode}
                 with self.record_call("append", path, unconfirmed_ids, details=details) as result:
                     size = os.pwritev(descriptor, [record], -1, write_flag)
                     if size < len(record):
                         result["details"] = {**details, "partial_value": size}
                         write_fully(descriptor, record[size:], write_flag)
                 if index == 0:
-                    stack.enter_context(self.record_call("hold_ownership", path))
+                    stack.enter_context(self.record_call("hold_ownership", path, details=mode))
                 self.sync_randomly(descriptor, path, sync_flag, unconfirmed_ids)
 
 
