@@ -31,6 +31,8 @@ A new fault releases a file or its directory behind the owner's back. The first 
 - The hive accepted an early rename of a file that the journal no longer owned. Only an owner hides the
   entry, so the partial file was published. Such a rename is now refused.
 - A directory that was no longer owned cost one export for each entry. It now joins the set at once.
+- An eviction before a skip record had committed took that record for damage, and marked intact files of its
+  directory as incomplete. The salvage now ignores such records.
 
 ## Omitted chunks
 

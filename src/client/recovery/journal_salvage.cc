@@ -92,6 +92,10 @@ class JournalSalvage {
 
   Task<Status> SalvageShard(ShardId shard, RegisterReply registration) {
     std::vector<PendingRecord> chain = CopyShardRecords(shard, {});
+    // Without damage, a skip record replaces a refused one. All that depends on it is exported.
+    if (registration.outcome == RegisterOutcome::kEvicted && contents_.damage.empty()) {
+      std::erase_if(chain, std::mem_fn(&PendingRecord::IsSkipRecord));
+    }
     HIVEFS_CO_TRY(co_await MarkLostChunks(chain));
     // After an eviction, the retained files are the ones that unidentified damage may affect.
     for (const RetainedFile& file : registration.retained_files) {

@@ -68,6 +68,30 @@ TEST_F(RefusedRecordsTest, DoNotBlockAReplayOrPublishTheirFile) {
   CommitFile(0, "/shot/frame", "again");
 }
 
+TEST_F(RefusedRecordsTest, DoNotMarkOtherFilesAsIncompleteAfterAnEviction) {
+  const TestFile second = OpenRefusedFile("/second");
+  MakeDirectory(0, "/shot");
+  const TestFile first = OpenPath(0, "/shot/temporary");
+  DrainHost(0);
+  ASSERT_OK(
+      Await(ReleaseWithoutOwner(cluster_, cluster_.hosts()[0], GetInodeId("/shot/temporary"))));
+  IsolateHost();
+  WriteDurably(first, 0, "frame");
+  WriteDurably(second, 0, "next");
+  ASSERT_EQ(TryRename("/shot/temporary", "/shot/frame"), 0);
+  WritePath("/shot/later", "later");
+  const uint64_t record_count = GetHostStatus(0).backlog_record_count;
+  simulator_.fabric().HealAll();
+  // The skip record of the rename then waits for the export of the second file.
+  while (GetHostStatus(0).backlog_record_count == record_count) simulator_.RunFor(100us);
+  IsolateHost();
+  EvictHost();
+  ReconnectHost();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/second.incomplete", "next"},
+                                           {"/shot/frame.incomplete", "frame"},
+                                           {"/shot/later", "later"}}));
+}
+
 TEST_F(RefusedRecordsTest, DoNotAffectANewOwnershipThatBeginsDuringTheReplay) {
   const TestFile file = OpenRefusedFile("/file");
   const InodeId inode = GetInodeId("/file");
