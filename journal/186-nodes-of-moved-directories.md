@@ -17,7 +17,8 @@ deadlocked the main loop on Linux 6.1.
 | A temporary node for the repeated call, then the old one again | A process that enters through the temporary node loses its path later. |
 | **Let the kernel try; a repeated lookup gets a new node for good** | Chosen. |
 
-A request on the node by the same thread shows that the move has succeeded. A second lookup without one is
+The move has succeeded if the thread's next request is on the node. We first accepted any later request; in the
+kernel model, one that followed a `rename` then recorded the wrong parent. A second lookup without that proof is
 taken for the repeated call. That guess is wrong after `mkdir` fails with `EEXIST`, for example, and then costs
 what a failed move costs: processes that were already in the directory keep its old path. The old code updated
 that path in the case of a `rename`, and a test asserted so; it now checks that the old descriptor still works.

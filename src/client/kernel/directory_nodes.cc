@@ -58,7 +58,12 @@ bool DirectoryNodes::MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) con
 
 void DirectoryNodes::RecordRequest(pid_t thread, KernelNodeId node) {
   const auto move = moves_.find(thread);
-  if (!node || move == moves_.end() || move->second.node != node) return;
+  if (!node || move == moves_.end()) return;
+  if (move->second.node != node) {
+    // A later request could reach the node at any other location.
+    move->second.node = {};
+    return;
+  }
   SetLocation(node, move->second.target);
   moves_.erase(move);
 }

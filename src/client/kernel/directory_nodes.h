@@ -24,7 +24,7 @@ class DirectoryNodes {
   bool NeedsMove(InodeId directory, KernelNodeId parent) const;
   // Like NodeTable::AddLookup, for a reply that gives `thread` the entry `key`.
   KernelNodeId AddLookup(pid_t thread, InodeId directory, const EntryKey& key, TimePoint now);
-  // A request on `node` shows that the thread's move of that node has succeeded.
+  // A thread's move has succeeded if its next request is on the moved node.
   void RecordRequest(pid_t thread, KernelNodeId node);
   // The thread's call gets ESTALE, so its only repetition must not try a move.
   void RecordRefusal(pid_t thread, TimePoint now);
@@ -42,7 +42,7 @@ class DirectoryNodes {
     bool may_have_moved = false;
   };
   struct Move {
-    KernelNodeId node;  // 0 once the thread's call has got ESTALE.
+    KernelNodeId node;  // 0 once no request can confirm a move.
     EntryKey target;
     TimePoint time;
     bool has_call_ended = false;

@@ -38,6 +38,15 @@ TEST_F(DirectoryNodesTest, RepeatedCallGetsNewNodesForAllMovedDirectories) {
   EXPECT_EQ(AddLookup(10, kNewParent), replacement);
 }
 
+TEST_F(DirectoryNodesTest, RequestAfterARenameConfirmsNoEarlierMove) {
+  const KernelNodeId node = AddLookup(10, kOldParent);
+  AddLookup(10, kNewParent);
+  directories_.RecordRequest(kThread, kNewParent);
+  directories_.RecordRename({kNewParent, "10"}, {kOldParent, "10"}, /*is_exchange=*/false);
+  directories_.RecordRequest(kThread, node);
+  EXPECT_TRUE(directories_.NeedsMove(InodeId{10}, kNewParent));
+}
+
 TEST_F(DirectoryNodesTest, RefusedCallTriesNoMove) {
   const KernelNodeId node = AddLookup(10, kOldParent);
   directories_.RecordRefusal(kThread, {});
