@@ -59,6 +59,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   const bool has_waited =
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
   if (has_waited) reply.valid_until = {};
+  files.RecordReader(request.GetCall(file.GetHandle()));
   reply.is_discarded = !files.PrepareAttributeReply(node, reply.attributes, /*is_entry=*/false);
   if (has_old_permissions && (reply.is_discarded || initial_size != reply.attributes.size)) {
     co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");

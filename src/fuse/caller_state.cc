@@ -54,12 +54,16 @@ bool HasSignalExitCode(const std::string& directory) {
          WIFSIGNALED(exit_code);
 }
 
-// If /proc belongs to an outer PID namespace, a request's thread id names another thread there.
+}  // namespace
+
 bool IsProcOfOwnNamespace() {
-  return ReadStatusFields("/proc/self")["NStgid"].find('\t') == std::string::npos;
+  return ReadStatusFields("/proc/self")["NStgid"] == std::to_string(getpid());
 }
 
-}  // namespace
+std::string ReadSchedulerState(pid_t thread_id) {
+  if (!IsProcOfOwnNamespace()) return "";
+  return ReadStatusFields(fmt::format("/proc/{0}/task/{0}", thread_id))["State"];
+}
 
 CallerState ReadCallerState(pid_t thread_id) {
   const std::string directory = fmt::format("/proc/{0}/task/{0}", thread_id);

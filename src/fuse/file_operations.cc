@@ -48,6 +48,10 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
   if (filesystem.GetNodeTable().IsRetired(request.node())) co_return Status::FromErrno(ESTALE);
   const int flags = file.info.flags;
+  TaskScope scope;
+  if ((flags & O_TRUNC) != 0) {
+    co_await request.context().files.PrepareTruncatingOpen(request.node(), scope);
+  }
   OpenReply reply =
       HIVEFS_CO_TRY(co_await filesystem.Open(request.GetCaller(), request.inode(), flags));
   Status status = co_await request.context().files.AddHandle(request.node(), reply, flags);

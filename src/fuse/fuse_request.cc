@@ -106,7 +106,9 @@ fuse_entry_param FuseRequest::GrantTimeouts(KernelNodeId node, const EntryReply&
   fuse_entry_param parameters{.ino = node.value, .attr = ConvertToStat(entry.target)};
   if (IsAnswered()) return parameters;
   const NameCoherence::Timeouts timeouts = context_.names.GrantEntry(GetHeader(), node, entry);
-  parameters.attr_timeout = std::chrono::duration<double>(timeouts.attributes).count();
+  if (!context_.files.TracksReaders(node)) {
+    parameters.attr_timeout = std::chrono::duration<double>(timeouts.attributes).count();
+  }
   parameters.entry_timeout = std::chrono::duration<double>(timeouts.name).count();
   return parameters;
 }

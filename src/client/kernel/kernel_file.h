@@ -33,6 +33,7 @@ class KernelFile {
     bool is_executable = false;
     std::optional<uint32_t> truncation_token;  // Set until the kernel has applied its O_TRUNC.
 
+    bool ReadsPages() const { return is_readable && !is_direct; }
     bool WritesPages() const { return is_writable && !is_direct; }
   };
 

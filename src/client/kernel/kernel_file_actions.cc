@@ -39,7 +39,7 @@ std::optional<KernelFile::Action> KernelFile::TakePageAction() {
   const FileRange range = pages_.TakeOutdatedRange();
   return Action{.kind = Kind::kRemovePages,
                 .range = range,
-                .padded_page = pages_.TakePaddedPage(range),
+                .padded_page = pages_.BeginPaddingRemoval(range),
                 .ticket = requested_ticket_};
 }
 
@@ -119,6 +119,7 @@ void KernelFile::CompleteAction(const Action& action, std::optional<uint64_t> ob
     case Kind::kRemovePages:
       HIVEFS_CHECK(removal_size_.has_value(), "kRemovePages is not in progress");
       pages_.EndDrop();
+      pages_.EndPaddingRemoval();
       dropped_ticket_ = action.ticket;
       unpadded_size_ = *std::exchange(removal_size_, std::nullopt);
       break;

@@ -57,6 +57,12 @@ std::optional<FileRange> KernelPages::TakePaddedPage(FileRange range) {
   return std::exchange(padded_page_, std::nullopt);
 }
 
+std::optional<FileRange> KernelPages::BeginPaddingRemoval(FileRange range) {
+  const std::optional<FileRange> page = TakePaddedPage(range);
+  is_removing_padding_ = page.has_value();
+  return page;
+}
+
 void KernelPages::BeginDrop() {
   ++drop_count_;
   was_dropped_ = true;

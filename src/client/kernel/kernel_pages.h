@@ -56,6 +56,11 @@ class KernelPages {
 
   // Returns and forgets the page that the kernel has last padded with zeros, if it is in `range`.
   std::optional<FileRange> TakePaddedPage(FileRange range);
+  // The same for a caller that removes the result, and then calls EndPaddingRemoval.
+  std::optional<FileRange> BeginPaddingRemoval(FileRange range);
+  void EndPaddingRemoval() { is_removing_padding_ = false; }
+  bool MayHavePadding() const { return padded_page_ || is_removing_padding_; }
+  const std::optional<FileRange>& padded_page() const { return padded_page_; }
 
   // These enclose anything that removes pages although a write call may be using them.
   void BeginDrop();
@@ -72,6 +77,7 @@ class KernelPages {
   std::vector<FileRange> reads_;
   std::optional<FileRange> padded_page_;
   uint32_t drop_count_ = 0;
+  bool is_removing_padding_ = false;
   bool was_dropped_ = false;  // Both since ResetWriteRace.
   bool was_read_ = false;
 };

@@ -5,21 +5,17 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <filesystem>
 #include <optional>
 #include <sstream>
 #include <thread>
 
+#include "fuse/caller_state.h"
 #include "io/posix_file.h"
 
 namespace hivefs {
 namespace {
-
-// In the /proc of another PID namespace, a request's thread id names another thread.
-bool IsProcOfOwnNamespace() {
-  std::error_code error;
-  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
-}
 
 struct SystemCall {
   int64_t number = -1;
@@ -88,6 +84,28 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
                                           SYS_pwritev, SYS_sendfile, SYS_splice};
   return std::ranges::count(kCallsWithoutFlags, number) > 0 ? AppendFlag::kNone
                                                             : AppendFlag::kMayAppend;
+}
+
+// Between its pages and the size, a read call has no interruptible sleep and cannot be stopped.
+std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
+  if (kill(thread_id, 0) != 0 && errno == ESRCH) return ReaderState{.may_be_reading = false};
+  const std::string state = ReadSchedulerState(thread_id);
+  if (state.empty()) return std::nullopt;
+  if (state.find_first_of("STtZX") == 0) return ReaderState{.may_be_reading = false};
+  const auto read_first_number = [thread_id](const char* file_name) -> std::optional<int64_t> {
+    const Result<std::string> contents =
+        ReadFileContents(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, file_name));
+    int64_t number = 0;
+    if (contents.ok() && std::istringstream(*contents) >> number) return number;
+    return std::nullopt;
+  };
+  // Any other call may be waiting for the inode lock, whose holder is waiting for this result.
+  constexpr std::array kReadingCalls{
+      SYS_read,     SYS_readv,  SYS_pread64,         SYS_preadv,    SYS_preadv2,
+      SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_io_submit, SYS_io_uring_enter};
+  const auto call = state.starts_with('D') ? read_first_number("syscall") : std::nullopt;
+  return ReaderState{!call || std::ranges::count(kReadingCalls, *call) > 0,
+                     read_first_number("schedstat").value_or(0) * 1ns};
 }
 
 bool MayHoldLease(pid_t thread_id) {

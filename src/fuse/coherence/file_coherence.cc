@@ -42,6 +42,7 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
     table_.Retire(inode);
     return false;
   }
+  updater_.TrackReaders(*node);
   file.RecordRemoteChange(size, is_rewritten);
   updater_.RunActions(node);
   return true;
@@ -117,6 +118,19 @@ bool FileCoherence::PrepareAttributeReply(KernelNodeId id, Attributes& attribute
   if (is_entry) attributes.size = std::clamp(attributes.size, bounds.min(), bounds.max());
   device_.InvalidateAttributes(id.value);
   return false;
+}
+
+bool FileCoherence::TracksReaders(KernelNodeId id) const {
+  const auto found = open_nodes_.find(id);
+  return found != open_nodes_.end() && found->second->tracks_readers;
+}
+
+void FileCoherence::RecordReader(const Call& call) {
+  if (!TracksReaders(call.node)) return;
+  FileNode& node = *open_nodes_.at(call.node);
+  const auto found = node.file.handles().find(call.handle.value);
+  if (found == node.file.handles().end() || !found->second.ReadsPages()) return;
+  updater_.readers().Add(node, call.handle, call.thread_id);
 }
 
 // Reads end at the kernel's size, and Linux 7.3 reports no higher one after a discarded reply.
@@ -197,7 +211,7 @@ void FileCoherence::ScheduleConfirmation(const FileNodePointer& node) {
 void FileCoherence::RecordTruncation(FileNode& node, uint64_t size) {
   if (IsRetired(node)) RecordRemoteChange(node.inode, size, /*is_rewritten=*/false);
   node.file.RecordChange({}, size);
-  node.forced_drop_time = GetTime();
+  updater_.readers().RecordForcedDrop(node.id);
 }
 
 // The kernel assigns `size` first. Only then does it zero the rest of that page, and drop the

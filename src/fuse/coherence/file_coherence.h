@@ -40,6 +40,10 @@ class FileCoherence final : public KernelFileCache {
     const FileNodePointer node = nodes_.Find(id);
     return node ? node->file.GetKnownSize() : std::nullopt;
   }
+  // True if the kernel must not cache the node's attributes.
+  bool TracksReaders(KernelNodeId id) const;
+  // Precedes the reply to a GETATTR request, which may be part of a read call.
+  void RecordReader(const Call& call);
   // For GETATTR, after the host has read the attributes. Returns true if it had to wait.
   Task<Result<bool>> UpdateSize(Call call);
   // Precedes the reply to SETATTR or LINK, whose size the kernel applies unconditionally. It may
@@ -48,6 +52,8 @@ class FileCoherence final : public KernelFileCache {
 
   // Precedes the reply to CREATE, which assigns a size without the inode lock.
   Status PrepareCreatedNode(InodeId inode);
+  // Precedes the truncation of an open with O_TRUNC. `scope` lasts until the reply.
+  Task<> PrepareTruncatingOpen(KernelNodeId id, TaskScope& scope);
   // Precedes the reply to OPEN or CREATE. It may change `reply`. RemoveHandle also follows an
   // error.
   Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags);

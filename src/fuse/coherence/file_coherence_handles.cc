@@ -12,6 +12,8 @@ constexpr Duration kReadRetryInterval = 100ms;
 // Longer than a write waits for the ownership by default.
 constexpr Duration kDelayedReadTimeout = 60s;
 constexpr Duration kOutdatedAppendTimeout = 250ms;
+// The holder of the inode lock, or the open itself, may be waiting for another host.
+constexpr Duration kTruncationLockTimeout = 500ms;
 
 }  // namespace
 
@@ -22,12 +24,33 @@ Status FileCoherence::PrepareCreatedNode(InodeId inode) {
   return {};
 }
 
+// The holder of the inode lock may be waiting for a page whose READ request the truncation would
+// delay, until that holder has applied its reply.
+Task<> FileCoherence::PrepareTruncatingOpen(KernelNodeId id, TaskScope& scope) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node || node->file.handles().empty()) co_return;
+  const Promise<> locked;
+  scope.Spawn([this, node, locked]() -> Task<> {
+    const InodeLockDemand demand(updater_, node);
+    co_await AwaitFor(kTruncationLockTimeout, updater_.WaitForLock(node));
+    locked.SetValue();
+    co_await SleepFor(kTruncationLockTimeout);
+  });
+  co_await locked.GetFuture();
+}
+
 Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int flags) {
   const FileNodePointer node = nodes_.Find(id);
   if (!node) co_return Status::FromErrno(ESTALE);
   KernelFile& file = node->file;
   const bool truncates = (flags & O_TRUNC) != 0;
   const bool is_executable = (flags & kExecuteFlag) != 0;
+  const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
+  if (is_writable) {
+    updater_.TrackReaders(*node);
+    // An eviction now saves the first write its wait for the page's readers.
+    if (const auto page = file.pages().padded_page()) file.RecordChange(*page, file.size());
+  }
   // It counts as a reader from now on, so that a direct write drops the pages that it replaces.
   file.SetHandle(reply.handle.value, {});
   open_nodes_.emplace(id, node);
@@ -50,10 +73,13 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   reply.direct_io |= !is_updated;
   file.SetHandle(reply.handle.value,
                  {.is_readable = (flags & O_ACCMODE) != O_WRONLY,
-                  .is_writable = (flags & O_ACCMODE) != O_RDONLY,
+                  .is_writable = is_writable,
                   .is_direct = reply.direct_io,
                   .is_executable = is_executable,
                   .truncation_token = file.handles().at(reply.handle.value).truncation_token});
+  if (file.handles().size() > 1 && file.HasHandle(&KernelFile::Handle::is_writable)) {
+    updater_.TrackReaders(*node);
+  }
   updater_.RunActions(node);
   ScheduleConfirmation(node);
   co_return Status();
@@ -84,10 +110,16 @@ Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
     const uint64_t data_end = range.begin + GetTotalSize(data);
     if (file.MayReplyToRead(range, data_end)) {
       reply_end = data_end;
-      if (data_end < range.end && range == GetPageRange(range.begin)) {
-        updater_.readers().Add(call.node, call.handle, call.thread_id);
+      PaddedPageReaders& readers = updater_.readers();
+      const bool is_padded = data_end < range.end && !GetPaddingRange(data_end).IsEmpty();
+      if ((node->tracks_readers || (is_padded && range == GetPageRange(range.begin))) &&
+          !device_.GetNodeAccess().IsOwnThread(call.thread_id)) {
+        readers.Add(*node, call.handle, call.thread_id);
+      }
+      if (is_padded) {
+        readers.RecordPaddedPage(call.node);
         // The thread that lowered the size may still be dropping pages.
-        if (ticket || file.MayBeTruncatingPages()) node->forced_drop_time = GetTime();
+        if (ticket || file.MayBeTruncatingPages()) readers.RecordForcedDrop(call.node);
       }
       co_return data;
     }

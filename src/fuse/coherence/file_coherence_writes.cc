@@ -52,6 +52,10 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (flags.is_writeback) write.path = kWriteback;
 
   if (write.path == kCached || write.path == kDirectHandle) file.ConfirmAssignment();
+  // Since Linux 6.6, the kernel has dropped the pages of an uncached write.
+  if (write.path == kDirectHandle || write.path == kDirectFlag) {
+    updater_.readers().RecordForcedDrop(call.node);
+  }
   std::optional<LockedRequest> locked_request;
   if (write.path == kDirectHandle) locked_request.emplace(file);
   if (write.path == kCached) ++node->cached_write_count;
@@ -142,7 +146,7 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
       co_await updater_.DropWrittenPages(node, write.range);
       co_await updater_.DropPages(node, {old_kernel_size, GetPageRange(offset).begin});
     }
-    if (extends) co_await updater_.readers().Wait(node);
+    if (extends) co_await updater_.WaitForReaders(*node);
   }
   file.RecordWriteReply(end, write.path != kCached);
   node->unconfirmed_thread = write.path == kDirectFlag ? 0 : write.thread_id;
@@ -191,9 +195,10 @@ Task<> FileCoherence::FinishUncachedChange(FileNodePointer node, FileRange range
   KernelFile& file = node->file;
   file.RecordChange(range, file.size());
   if (!file.HasHandle(&Handle::is_readable)) co_return;
-  node->forced_drop_time = GetTime();  // Since Linux 6.6, the kernel has dropped these pages.
   co_await updater_.UpdatePages(node);
-  if (file.size() > old_size) co_await updater_.readers().Wait(node);
+  if (file.size() > old_size || range.end > file.kernel_size().min()) {
+    co_await updater_.WaitForReaders(*node);
+  }
 }
 
 }  // namespace hivefs

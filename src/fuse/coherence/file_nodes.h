@@ -21,7 +21,8 @@ struct FileNode {
   TimePoint cached_write_time;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.
   uint64_t raced_write_count = 0;
-  TimePoint forced_drop_time;  // When a padded page may have been dropped under a read call.
+  // The attributes are not cached, so each read call beyond the size sends a GETATTR request.
+  bool tracks_readers = false;
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.
   bool is_confirming = false;

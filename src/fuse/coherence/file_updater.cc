@@ -33,6 +33,19 @@ void FileUpdater::Stop() {
   tasks_.CancelAll();
 }
 
+void FileUpdater::TrackReaders(FileNode& node) {
+  if (node.tracks_readers || !node.file.HasHandle(&KernelFile::Handle::ReadsPages)) return;
+  node.tracks_readers = true;
+  device_.InvalidateAttributes(node.id.value);
+  for (const auto& [id, handle] : node.file.handles()) {
+    if (handle.ReadsPages()) readers_.AddUntracked(node, {id});
+  }
+}
+
+Task<> FileUpdater::WaitForReaders(const FileNode& node) {
+  return readers_.Wait(node.id, device_.GetNodeAccess());
+}
+
 void FileUpdater::StartUpdate(const FileNodePointer& node) {
   if (!node->file.IsCurrent()) node->file.RequestUpdate();
   RunActions(node);
@@ -114,9 +127,10 @@ Future<> FileUpdater::StartDrop(const FileNodePointer& node, std::vector<FileRan
   if (is_stopped_) return finished.GetFuture();
   tasks_.Spawn([this, node, finished, ranges = std::move(ranges)]() -> Task<> {
     node->file.pages().BeginDrop();
+    readers_.RecordForcedDrop(node->id);
     co_await InvalidatePages(*node, ranges);
     node->file.pages().EndDrop();
-    node->forced_drop_time = GetTime();
+    readers_.RecordForcedDrop(node->id);
     finished.SetValue();
   });
   return finished.GetFuture();
@@ -173,10 +187,21 @@ Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
   std::vector<FileRange> ranges{action.range};
   const std::optional<FileRange> page = action.padded_page;
   bool is_evicted = false;
+  KernelFile& file = node->file;
+  // An absent page proves nothing if a write or a truncation may have dropped it.
+  const auto may_drop_page = [&] {
+    return file.HasHandle(&KernelFile::Handle::is_writable) || file.MayBeTruncatingPages();
+  };
+  const bool may_have_dropped_page = may_drop_page();
   if (page) is_evicted = co_await WaitUntilEvicted(node, *page, true, kMaxEvictionCount);
   if (is_evicted) ranges = ExcludeRange(ranges, *page);
   co_await InvalidatePages(*node, ranges);
-  if (page && !is_evicted) node->forced_drop_time = GetTime();
+  if (!page) co_return;
+  if (!is_evicted || may_have_dropped_page || may_drop_page()) {
+    readers_.RecordForcedDrop(node->id);
+  } else if (!file.pages().padded_page()) {
+    readers_.RecordEviction(node->id);
+  }
 }
 
 Task<bool> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page, bool awaits_lock,
@@ -193,7 +218,7 @@ Task<bool> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page, b
 
 // The kernel sets the size, and then waits for the lock of the last page.
 Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
-  co_await readers_.Wait(node);
+  co_await WaitForReaders(*node);
   if (action.may_have_size) {
     if (co_await HasSize(node, action.size)) co_return;
   }
@@ -220,7 +245,7 @@ Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Actio
     RunActions(node);
     result = co_await probe;
   }
-  node->forced_drop_time = GetTime();
+  readers_.RecordForcedDrop(node->id);
   node->is_unreachable = !result->has_value();
   co_return node->is_unreachable ? std::nullopt : std::optional((*result)->size);
 }

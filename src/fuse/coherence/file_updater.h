@@ -16,6 +16,10 @@ class FileUpdater {
   // No further notification or system call starts, and no wait completes.
   void Stop();
   PaddedPageReaders& readers() { return readers_; }
+  // Call before the size may grow while the node is open.
+  void TrackReaders(FileNode& node);
+  // Precedes a higher size, and follows the drop of the padded page.
+  Task<> WaitForReaders(const FileNode& node);
 
   void StartUpdate(const FileNodePointer& node);
   // Waits until the kernel has all earlier changes. Returns false if it keeps too high a size. This

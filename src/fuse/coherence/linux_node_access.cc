@@ -128,6 +128,10 @@ Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadCallKind(thread_id); });
 }
 
+Future<std::optional<ReaderState>> LinuxNodeAccess::GetReaderState(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return ReadReaderState(thread_id); });
+}
+
 bool LinuxNodeAccess::StartFileJob(KernelNodeId node, pid_t reader,
                                    std::function<void(int descriptor)> job) {
   if (readahead_threads_.GetWorkCount() >= kMaxFileJobCount) return false;

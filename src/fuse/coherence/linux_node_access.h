@@ -23,6 +23,7 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
+  Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
   bool StartReadahead(KernelNodeId node, pid_t reader, FileRange range,
                       uint64_t step_bytes) override;
   bool StartWriteback(KernelNodeId node, pid_t reader, FileRange range) override;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "async/future.h"
+#include "base/units.h"
 #include "client/kernel/kernel_pages.h"
 #include "client/kernel/node_table.h"
 #include "protocol/inode.h"
@@ -19,6 +20,11 @@ enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
 // A thread's system call. The kernel repeats a kEntryChange after ESTALE. That includes each
 // open, which can hold a directory's lock too.
 enum class CallKind : uint8_t { kUnknown, kEntryChange, kOther };
+
+struct ReaderState {
+  bool may_be_reading = true;  // The thread may have taken pages, but not yet the file's size.
+  Duration cpu_time{};
+};
 
 // System calls of the mount's process on its own nodes, for effects that no notification has. Each
 // looks its node up in the directory NodeTable::kReservedNode, under the result of FormatNodeName.
@@ -66,6 +72,10 @@ class NodeAccess {
   }
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
+  }
+  // A hint that shortens the wait for a read call. It is absent if /proc hides the thread.
+  virtual Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) {
+    return MakeReadyFuture(std::optional<ReaderState>());
   }
   // These return false if they start nothing. They must not break a lease of the thread `reader`.
   // `step_bytes` is at most the kernel's readahead limit.

@@ -5,14 +5,34 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kReaderTimeout = 100ms;
+// Shorter than the time after which a call that needs another size fails.
+constexpr Duration kReaderTimeout = 4s;
+// An idle thread that /proc does not show always costs the whole timeout.
+constexpr Duration kUnknownReaderTimeout = 250ms;
+constexpr Duration kMaxProbeInterval = 16ms;
+// Far more than a read call uses between taking its pages and the size.
+constexpr Duration kMaxCpuTime = 10ms;
 
 }  // namespace
 
-void PaddedPageReaders::Add(KernelNodeId node, FileHandleId handle, pid_t thread_id) {
+void PaddedPageReaders::Add(FileNode& node, FileHandleId handle, pid_t thread_id) {
   const TimePoint now = GetTime();
-  RemoveIf([now](const Reader& reader) { return reader.deadline <= now; });
-  readers_.push_back({node, handle, thread_id, now + kReaderTimeout});
+  RemoveIf([&](const Reader& reader) {
+    return reader.deadline <= now || (reader.handle == handle && reader.thread_id == thread_id &&
+                                      reader.page_use != PageUse::kMayHaveDroppedPage);
+  });
+  readers_.push_back(
+      {node.id, handle, thread_id, now + (thread_id != 0 ? kReaderTimeout : kUnknownReaderTimeout),
+       node.file.pages().MayHavePadding() ? PageUse::kMayHaveCachedPage : PageUse::kNone});
+}
+
+void PaddedPageReaders::AddUntracked(FileNode& node, FileHandleId handle) {
+  if (!node.file.pages().MayHavePadding()) return;
+  readers_.push_back({.node = node.id,
+                      .handle = handle,
+                      .deadline = GetTime() + kUnknownReaderTimeout,
+                      .page_use = PageUse::kMayHaveCachedPage,
+                      .is_untracked = true});
 }
 
 // All threads outside the mount's PID namespace have the id 0.
@@ -24,15 +44,54 @@ void PaddedPageReaders::RemoveHandle(FileHandleId handle) {
   RemoveIf([handle](const Reader& reader) { return reader.handle == handle; });
 }
 
-Task<> PaddedPageReaders::Wait(FileNodePointer node) {
-  const TimePoint last_deadline = node->forced_drop_time + kReaderTimeout;
+void PaddedPageReaders::RecordPaddedPage(KernelNodeId node) {
+  ChangePageUse(node, PageUse::kNone, PageUse::kMayHaveCachedPage);
+}
+
+void PaddedPageReaders::RecordForcedDrop(KernelNodeId node) {
+  ChangePageUse(node, PageUse::kMayHaveCachedPage, PageUse::kMayHaveDroppedPage);
+}
+
+void PaddedPageReaders::RecordEviction(KernelNodeId node) {
+  ChangePageUse(node, PageUse::kMayHaveCachedPage, PageUse::kNone);
+  RemoveIf([](const Reader& reader) {
+    return reader.is_untracked && reader.page_use == PageUse::kNone;
+  });
+}
+
+void PaddedPageReaders::ChangePageUse(KernelNodeId node, PageUse old_use, PageUse new_use) {
+  for (Reader& reader : readers_) {
+    if (reader.node == node && reader.page_use == old_use) reader.page_use = new_use;
+  }
+}
+
+Task<> PaddedPageReaders::Wait(KernelNodeId node, NodeAccess& access) {
   while (true) {
     const auto found = std::ranges::find_if(readers_, [&](const Reader& reader) {
-      return reader.node == node->id && reader.deadline <= last_deadline &&
+      return reader.node == node && reader.page_use == PageUse::kMayHaveDroppedPage &&
              GetTime() < reader.deadline;
     });
     if (found == readers_.end()) break;
-    co_await AwaitUntil(found->deadline, removed_.Wait());
+    const Reader awaited = *found;
+    co_await AwaitUntil(awaited.deadline, WaitForReader(awaited, access));
+    RemoveIf([&](const Reader& reader) { return reader == awaited; });
+  }
+}
+
+Task<> PaddedPageReaders::WaitForReader(Reader reader, NodeAccess& access) {
+  std::optional<Duration> initial_cpu_time;
+  for (Duration interval = 1ms; std::ranges::count(readers_, reader) > 0;
+       interval = std::min(2 * interval, kMaxProbeInterval)) {
+    if (reader.thread_id != 0) {
+      const std::optional<ReaderState> state = co_await access.GetReaderState(reader.thread_id);
+      if (state) {
+        if (!initial_cpu_time) initial_cpu_time = state->cpu_time;
+        if (!state->may_be_reading || state->cpu_time > *initial_cpu_time + kMaxCpuTime) break;
+      } else if (GetTime() >= reader.deadline - kReaderTimeout + kUnknownReaderTimeout) {
+        break;
+      }
+    }
+    co_await AwaitFor(interval, removed_.Wait());
   }
 }
 

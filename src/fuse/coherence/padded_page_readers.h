@@ -2,28 +2,45 @@
 
 #include "client/inodes/filesystem_types.h"
 #include "fuse/coherence/file_nodes.h"
+#include "fuse/coherence/node_access.h"
 
 namespace hivefs {
 
-// A read call that has sent a READ request for a single page may sleep on that page's lock after
-// the reply, and only then takes the file's size. If the kernel has dropped the page meanwhile,
-// nothing shows that the call still has it. So the size does not grow until such a caller has sent
-// another request or closed its handle, or has had some time for that.
+// A read call takes its pages, and only then the file's size. If the kernel drops a padded page in
+// between, nothing shows that the call still has it. So the size does not grow until each caller
+// that may have that page has sent another request, closed its handle, or left the call.
 class PaddedPageReaders {
  public:
-  void Add(KernelNodeId node, FileHandleId handle, pid_t thread_id);
+  // Precedes a reply to a read call. A `thread_id` of 0 stands for any thread.
+  void Add(FileNode& node, FileHandleId handle, pid_t thread_id);
+  // Stands for the calls in progress that have sent no request.
+  void AddUntracked(FileNode& node, FileHandleId handle);
   void RemoveThread(pid_t thread_id);
   void RemoveHandle(FileHandleId handle);
-  Task<> Wait(FileNodePointer node);
+
+  void RecordPaddedPage(KernelNodeId node);
+  // The padded page may have been dropped although a call was using it.
+  void RecordForcedDrop(KernelNodeId node);
+  // The padded page is gone, and no call was using it.
+  void RecordEviction(KernelNodeId node);
+  Task<> Wait(KernelNodeId node, NodeAccess& access);
 
  private:
+  enum class PageUse : uint8_t { kNone, kMayHaveCachedPage, kMayHaveDroppedPage };
+
   struct Reader {
     KernelNodeId node;
     FileHandleId handle;
     pid_t thread_id = 0;
     TimePoint deadline;
+    PageUse page_use = PageUse::kNone;
+    bool is_untracked = false;
+
+    bool operator==(const Reader&) const = default;
   };
 
+  Task<> WaitForReader(Reader reader, NodeAccess& access);
+  void ChangePageUse(KernelNodeId node, PageUse old_use, PageUse new_use);
   template <typename Predicate>
   void RemoveIf(Predicate predicate) {
     if (std::erase_if(readers_, predicate) > 0) removed_.NotifyAll();

@@ -156,6 +156,7 @@ struct Kernel {
   // The ids exceed those of all real threads, so that no probe of /proc finds one.
   pid_t last_thread_id = 10'000'000;
   std::map<pid_t, const Thread*> threads;
+  std::multiset<pid_t> page_reader_ids;  // Of the threads in the page loop of a cached read.
 
   ThreadScheduler scheduler;
   std::map<uint64_t, Inode*> inodes;  // By node id.

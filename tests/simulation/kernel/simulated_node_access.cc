@@ -75,6 +75,13 @@ Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, 
   });
 }
 
+// The workloads sleep between their calls.
+Future<std::optional<ReaderState>> SimulatedNodeAccess::GetReaderState(pid_t thread_id) {
+  return kernel_.RunMountThread([this, thread_id]() -> Task<std::optional<ReaderState>> {
+    co_return ReaderState{kernel_.page_reader_ids.contains(thread_id)};
+  });
+}
+
 // The workloads do not use RWF_APPEND, but /proc shows that only for a visible thread.
 Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
   return kernel_.RunMountThread([thread_id]() -> Task<AppendFlag> {

@@ -16,6 +16,7 @@ class SimulatedNodeAccess final : public NodeAccess {
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
+  Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
 
  private:
   static constexpr pid_t kFirstThreadId = 20'000'000;
