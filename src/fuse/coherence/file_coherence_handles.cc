@@ -15,6 +15,8 @@ constexpr Duration kOutdatedAppendTimeout = 250ms;
 // The holder of the inode lock, or the open itself, may be waiting for another host.
 constexpr Duration kTruncationLockTimeout = 500ms;
 
+using Handle = KernelFile::Handle;
+
 }  // namespace
 
 Status FileCoherence::PrepareCreatedNode(InodeId inode) {
@@ -52,8 +54,13 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
     if (const auto page = file.pages().padded_page()) file.RecordChange(*page, file.size());
   }
   // It counts as a reader from now on, so that a direct write drops the pages that it replaces.
-  file.SetHandle(reply.handle.value, {});
+  // A handle that can dirty pages also waits for the direct writes that have not seen it.
+  const bool may_undo_write =
+      is_writable && !reply.direct_io &&
+      file.HasHandle([](const Handle& handle) { return handle.is_writable && handle.is_direct; });
+  file.SetHandle(reply.handle.value, {.is_writable = may_undo_write});
   open_nodes_.emplace(id, node);
+  while (may_undo_write && !node->pending_direct_writes.empty()) co_await node->changed.Wait();
   bool is_updated = true;
   if (truncates) {
     RecordTruncation(*node, HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).size);
@@ -77,7 +84,7 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
                   .is_direct = reply.direct_io,
                   .is_executable = is_executable,
                   .truncation_token = file.handles().at(reply.handle.value).truncation_token});
-  if (file.handles().size() > 1 && file.HasHandle(&KernelFile::Handle::is_writable)) {
+  if (file.handles().size() > 1 && file.HasHandle(&Handle::is_writable)) {
     updater_.TrackReaders(*node);
   }
   updater_.RunActions(node);
@@ -106,6 +113,11 @@ Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
     const uint64_t raced_write_count = node->raced_write_count;
     BufferList data =
         HIVEFS_CO_TRY(co_await filesystem_.Read(call.handle, range.begin, range.end - range.begin));
+    while (file.HasHandle(&Handle::WritesPages) &&
+           std::ranges::any_of(node->pending_direct_writes,
+                               [range](FileRange write) { return write.Overlaps(range); })) {
+      co_await node->changed.Wait();
+    }
     if (raced_write_count != node->raced_write_count) continue;
     const uint64_t data_end = range.begin + GetTotalSize(data);
     if (file.MayReplyToRead(range, data_end)) {

@@ -13,6 +13,25 @@ constexpr Duration kThrottledWriteDelay = 150ms;
 
 using Handle = KernelFile::Handle;
 
+// Keeps `range` in the node's `pending_direct_writes` while it exists.
+class PendingDirectWrite {
+ public:
+  PendingDirectWrite(FileNode& node, FileRange range) : node_(node), range_(range) {
+    node_.pending_direct_writes.push_back(range_);
+  }
+  PendingDirectWrite(const PendingDirectWrite&) = delete;
+  PendingDirectWrite& operator=(const PendingDirectWrite&) = delete;
+  ~PendingDirectWrite() {
+    node_.pending_direct_writes.erase(std::ranges::find(node_.pending_direct_writes, range_));
+    if (node_.file.HasHandle(&Handle::WritesPages)) ++node_.raced_write_count;
+    node_.changed.NotifyAll();
+  }
+
+ private:
+  FileNode& node_;
+  const FileRange range_;
+};
+
 }  // namespace
 
 struct FileCoherence::WriteCall {
@@ -67,6 +86,8 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
     node->cached_write_time = GetTime();
     file.pages().ResetWriteRace();
   };
+  std::optional<PendingDirectWrite> pending_write;
+  if (has_direct_handle && !flags.is_writeback) pending_write.emplace(*node, write.range);
   std::optional<TaskScope> scope;
   if (write.path == kCached) {
     // Readers must not see the bytes while the write waits, because it may be refused or cancelled.
@@ -87,6 +108,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   Status status;
   if (!flags.is_writeback) status = co_await prepare();
   if (status.ok()) status = co_await filesystem_.Write(call.handle, offset, std::move(data), flags);
+  pending_write.reset();
   co_await (status.ok() ? FinishWrite(write) : FinishRefusedWrite(write));
   if (!status.ok() || !is_synchronous) co_return status;
   const Status sync_status = co_await filesystem_.Sync(call.handle);

@@ -23,6 +23,9 @@ struct FileNode {
   uint64_t raced_write_count = 0;
   // The attributes are not cached, so each read call beyond the size sends a GETATTR request.
   bool tracks_readers = false;
+  // Direct writes that the host has not applied. A mapping could dirty a page that is read
+  // meanwhile, and its writeback would undo the write.
+  std::vector<FileRange> pending_direct_writes;
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.
   bool is_confirming = false;
