@@ -52,6 +52,10 @@ std::vector<FileRange> KernelPages::ExcludeReads(std::vector<FileRange> ranges) 
   return ranges;
 }
 
+void KernelPages::AssumePadding(uint64_t size) {
+  if (MayExist() && !padded_page_ && size % kKernelPageSize != 0) padded_page_ = GetPageRange(size);
+}
+
 std::optional<FileRange> KernelPages::TakePaddedPage(FileRange range) {
   if (!padded_page_ || !padded_page_->Overlaps(range)) return std::nullopt;
   return std::exchange(padded_page_, std::nullopt);

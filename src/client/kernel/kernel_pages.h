@@ -54,6 +54,8 @@ class KernelPages {
   bool IsBeingRead(FileRange range) const;
   std::vector<FileRange> ExcludeReads(std::vector<FileRange> ranges) const;
 
+  // The last page of a file of `size` bytes may remain from the reads of closed handles.
+  void AssumePadding(uint64_t size);
   // Returns and forgets the page that the kernel has last padded with zeros, if it is in `range`.
   std::optional<FileRange> TakePaddedPage(FileRange range);
   // The same for a caller that removes the result, and then calls EndPaddingRemoval.

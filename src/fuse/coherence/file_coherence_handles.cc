@@ -84,6 +84,9 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
                   .is_direct = reply.direct_io,
                   .is_executable = is_executable,
                   .truncation_token = file.handles().at(reply.handle.value).truncation_token});
+  if (file.handles().at(reply.handle.value).ReadsPages()) {
+    file.pages().AssumePadding(file.kernel_size().min());
+  }
   if (file.handles().size() > 1 && file.HasHandle(&Handle::is_writable)) {
     updater_.TrackReaders(*node);
   }

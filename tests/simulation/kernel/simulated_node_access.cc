@@ -78,7 +78,8 @@ Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, 
 // The workloads sleep between their calls.
 Future<std::optional<ReaderState>> SimulatedNodeAccess::GetReaderState(pid_t thread_id) {
   return kernel_.RunMountThread([this, thread_id]() -> Task<std::optional<ReaderState>> {
-    co_return ReaderState{kernel_.page_reader_ids.contains(thread_id)};
+    co_return ReaderState{kernel_.page_reader_ids.contains(thread_id) &&
+                          !kernel_.page_waiter_ids.contains(thread_id)};
   });
 }
 
