@@ -54,7 +54,8 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   }
   OpenReply reply =
       HIVEFS_CO_TRY(co_await filesystem.Open(request.GetCaller(), request.inode(), flags));
-  Status status = co_await request.context().files.AddHandle(request.node(), reply, flags);
+  Status status =
+      co_await request.context().files.AddHandle(request.node(), reply, flags, request.thread_id());
   if (status.ok() && (flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);
   const fuse_file_info info = BuildFileInfo(reply);
   if (!status.ok() || !request.SendReply(fuse_reply_open, &info)) {
@@ -66,16 +67,18 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
 Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
   CreateReply reply = HIVEFS_CO_TRY(co_await request.context().create_retries.Create(
-      request.thread_id(), request.GetCaller(), request.inode(), std::move(name), mode,
-      file.info.flags));
+      request.thread_id(), request.GetCaller(), request.inode(), name, mode, file.info.flags));
   FileCoherence& files = request.context().files;
   if (const Status status = files.PrepareCreatedNode(reply.entry.target.inode); !status.ok()) {
+    request.context().create_retries.RecordExistingFile(
+        request.thread_id(), {request.inode(), name, reply.entry.target.inode});
     co_await filesystem.Release(reply.file.handle);
     co_return status;
   }
   const fuse_entry_param entry = request.GrantEntry(reply.entry);
   const KernelNodeId node{entry.ino};
-  const Status status = co_await files.AddHandle(node, reply.file, file.info.flags);
+  const Status status =
+      co_await files.AddHandle(node, reply.file, file.info.flags, request.thread_id());
   const fuse_file_info info = BuildFileInfo(reply.file);
   if (!status.ok() || !request.SendReply(fuse_reply_create, &entry, &info)) {
     co_await ReleaseHandle(request.context(), node, reply.file.handle);

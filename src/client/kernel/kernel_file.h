@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <map>
 
 #include "client/kernel/kernel_pages.h"
@@ -32,6 +34,7 @@ class KernelFile {
     bool is_direct = false;
     bool is_executable = false;
     std::optional<uint32_t> truncation_token;  // Set until the kernel has applied its O_TRUNC.
+    std::optional<pid_t> opener_id;            // Of a thread. Set once the open is answered.
 
     bool ReadsPages() const { return is_readable && !is_direct; }
     bool WritesPages() const { return is_writable && !is_direct; }

@@ -21,7 +21,6 @@ class CreateRetryHandler {
   // For each GETATTR. The permission check of the file ends the lookups of the second attempt.
   void RecordPermissionCheck(pid_t thread_id, InodeId inode);
 
- private:
   struct ExistingFile {
     InodeId parent;
     std::string name;
@@ -30,8 +29,10 @@ class CreateRetryHandler {
     TimePoint time = GetTime();
   };
 
+  // Precedes an ESTALE reply to CREATE. The repeated call then opens `file`.
   void RecordExistingFile(pid_t thread_id, ExistingFile file);
 
+ private:
   Filesystem& filesystem_;
   std::map<pid_t, ExistingFile> existing_files_;  // What made each thread's create fail.
 };

@@ -126,7 +126,7 @@ bool FileCoherence::TracksReaders(KernelNodeId id) const {
 }
 
 void FileCoherence::RecordReader(const Call& call) {
-  if (!TracksReaders(call.node)) return;
+  if (!call.handle || !open_nodes_.contains(call.node)) return;
   FileNode& node = *open_nodes_.at(call.node);
   const auto found = node.file.handles().find(call.handle.value);
   if (found == node.file.handles().end() || !found->second.ReadsPages()) return;

@@ -56,7 +56,7 @@ class FileCoherence final : public KernelFileCache {
   Task<> PrepareTruncatingOpen(KernelNodeId id, TaskScope& scope);
   // Precedes the reply to OPEN or CREATE. It may change `reply`. RemoveHandle also follows an
   // error.
-  Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags);
+  Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags, pid_t thread_id);
   void RemoveHandle(const Call& call);
   // For a READ request that fills pages.
   Task<Result<BufferList>> ReadPages(Call call, FileRange range);

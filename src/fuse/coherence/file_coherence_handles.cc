@@ -41,7 +41,8 @@ Task<> FileCoherence::PrepareTruncatingOpen(KernelNodeId id, TaskScope& scope) {
   co_await locked.GetFuture();
 }
 
-Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int flags) {
+Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int flags,
+                                      pid_t thread_id) {
   const FileNodePointer node = nodes_.Find(id);
   if (!node) co_return Status::FromErrno(ESTALE);
   KernelFile& file = node->file;
@@ -78,18 +79,18 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   }
   if (IsRetired(*node) || (is_executable && !is_updated)) co_return Status::FromErrno(ESTALE);
   reply.direct_io |= !is_updated;
-  file.SetHandle(reply.handle.value,
-                 {.is_readable = (flags & O_ACCMODE) != O_WRONLY,
-                  .is_writable = is_writable,
-                  .is_direct = reply.direct_io,
-                  .is_executable = is_executable,
-                  .truncation_token = file.handles().at(reply.handle.value).truncation_token});
-  if (file.handles().at(reply.handle.value).ReadsPages()) {
-    file.pages().AssumePadding(file.kernel_size().min());
-  }
+  Handle handle{.is_readable = (flags & O_ACCMODE) != O_WRONLY,
+                .is_writable = is_writable,
+                .is_direct = reply.direct_io,
+                .is_executable = is_executable,
+                .truncation_token = file.handles().at(reply.handle.value).truncation_token};
+  file.SetHandle(reply.handle.value, handle);
+  if (handle.ReadsPages()) file.pages().AssumePadding(file.kernel_size().min());
   if (file.handles().size() > 1 && file.HasHandle(&Handle::is_writable)) {
     updater_.TrackReaders(*node);
   }
+  handle.opener_id = thread_id;
+  file.SetHandle(reply.handle.value, handle);
   updater_.RunActions(node);
   ScheduleConfirmation(node);
   co_return Status();
@@ -127,8 +128,7 @@ Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
       reply_end = data_end;
       PaddedPageReaders& readers = updater_.readers();
       const bool is_padded = data_end < range.end && !GetPaddingRange(data_end).IsEmpty();
-      if ((node->tracks_readers || (is_padded && range == GetPageRange(range.begin))) &&
-          !device_.GetNodeAccess().IsOwnThread(call.thread_id)) {
+      if (!device_.GetNodeAccess().IsOwnThread(call.thread_id)) {
         readers.Add(*node, call.handle, call.thread_id);
       }
       if (is_padded) {

@@ -38,7 +38,9 @@ void FileUpdater::TrackReaders(FileNode& node) {
   node.tracks_readers = true;
   device_.InvalidateAttributes(node.id.value);
   for (const auto& [id, handle] : node.file.handles()) {
-    if (handle.ReadsPages()) readers_.AddUntracked(node, {id});
+    if (!handle.ReadsPages() || !handle.opener_id) continue;
+    readers_.Add(node, {id}, *handle.opener_id);
+    readers_.AddUntracked(node, {id});
   }
 }
 
@@ -196,11 +198,11 @@ Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
   if (page) is_evicted = co_await WaitUntilEvicted(node, *page, true, kMaxEvictionCount);
   if (is_evicted) ranges = ExcludeRange(ranges, *page);
   co_await InvalidatePages(*node, ranges);
-  if (!page) co_return;
-  if (!is_evicted || may_have_dropped_page || may_drop_page()) {
-    readers_.RecordForcedDrop(node->id);
-  } else if (!file.pages().padded_page()) {
+  // A READ reply may have padded the page again, before the invalidation reached it.
+  if (is_evicted && !may_have_dropped_page && !may_drop_page() && !file.pages().padded_page()) {
     readers_.RecordEviction(node->id);
+  } else {
+    readers_.RecordForcedDrop(node->id);
   }
 }
 
