@@ -24,6 +24,10 @@ class WorkloadContext {
   SimulatedCluster& cluster() { return cluster_; }
   SeededRandom& random() { return simulator_.random(); }
   Duration GetElapsedTime() const { return simulator_.scheduler().elapsed_time(); }
+  // Exceeds all its earlier results, so it also orders the events of one instant.
+  Duration GenerateUniqueTime() {
+    return last_unique_time_ = std::max(last_unique_time_ + 1ns, GetElapsedTime());
+  }
   void CountEvent(const std::string& name) { ++event_counts_[name]; }
 
   // Keeps the first violation. `checker` names the broken promise.
@@ -86,6 +90,7 @@ class WorkloadContext {
   std::map<std::string, Connectivity> connectivity_;
   std::map<std::string, uint64_t> journal_loss_counts_;
   std::optional<Promise<SimulatedHost*>> confirmation_waiter_;
+  Duration last_unique_time_{};
   bool is_stopping_ = false;
   TaskScope actors_;
 };

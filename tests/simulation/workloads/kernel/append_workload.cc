@@ -61,7 +61,7 @@ class AppendWorkload final : public ProcessWorkload {
       HIVEFS_CO_TRY(status);
     }
     HIVEFS_CO_TRY(co_await job.process.Close(file));
-    for (const auto& change : changes) change->durable_time = context_.GetElapsedTime();
+    for (const auto& change : changes) change->durable_time = context_.GenerateUniqueTime();
     co_return Status();
   }
 
@@ -81,7 +81,7 @@ class AppendWorkload final : public ProcessWorkload {
   }
 
   Task<Status> ReadLog(Job job) {
-    const Reader reader{&job.host, context_.GetElapsedTime()};
+    const Reader reader{&job.host, context_.GenerateUniqueTime()};
     File* file = HIVEFS_CO_TRY(co_await job.process.Open(path_, O_RDONLY));
     std::string bytes;
     // Like `tail -f`, it reads on after the end.

@@ -64,7 +64,7 @@ Task<Status> BlockHistory::VerifyFile(SimulatedMount& mount) {
 }
 
 Task<Status> CheckedFile::Open(int flags) {
-  open_time_ = context_.GetElapsedTime();
+  open_time_ = context_.GenerateUniqueTime();
   const auto truncation = (flags & O_TRUNC) != 0 ? BeginChange(0, kMaxBlockCount, 0) : nullptr;
   const Result<File*> file = co_await job_.process.Open(history_.path, flags);
   if (truncation) truncation->RecordResult(context_, file.status(), /*is_durable=*/false);
@@ -149,7 +149,7 @@ Task<Status> CheckedFile::StoreBlock(uint64_t index) {
 }
 
 Task<Status> CheckedFile::ReadSize() {
-  if (file_ == nullptr) open_time_ = context_.GetElapsedTime();
+  if (file_ == nullptr) open_time_ = context_.GenerateUniqueTime();
   const Reader reader = BeginRead();
   Task<Result<fuse_attr>> call =
       file_ != nullptr
@@ -177,7 +177,7 @@ Task<Status> CheckedFile::Truncate(uint64_t block_count) {
 }
 
 Reader CheckedFile::BeginRead() const {
-  return {&job_.host, context_.GetElapsedTime(), open_time_, lock_time_};
+  return {&job_.host, context_.GenerateUniqueTime(), open_time_, lock_time_};
 }
 
 std::shared_ptr<Change> CheckedFile::BeginChange(uint64_t begin, uint64_t end, uint32_t tag) {
@@ -189,7 +189,7 @@ std::shared_ptr<Change> CheckedFile::BeginChange(uint64_t begin, uint64_t end, u
 
 void CheckedFile::ConfirmDurable() {
   for (const auto& change : std::exchange(unsynced_changes_, {})) {
-    change->durable_time = context_.GetElapsedTime();
+    change->durable_time = context_.GenerateUniqueTime();
   }
 }
 

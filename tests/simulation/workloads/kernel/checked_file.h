@@ -55,7 +55,7 @@ class CheckedFile {
   Task<Status> Open(int flags);
   Task<Status> Close();
   Task<Status> Sync();
-  void RecordLock() { lock_time_ = context_.GetElapsedTime(); }
+  void RecordLock() { lock_time_ = context_.GenerateUniqueTime(); }
 
   // Reads random blocks, or the size.
   Task<Status> ReadRandomly();

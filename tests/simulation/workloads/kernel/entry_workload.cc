@@ -45,6 +45,8 @@ class EntryWorkload final : public ProcessWorkload {
  private:
   using Program = Task<Status> (EntryWorkload::*)(Job);
 
+  bool ChangesEntries() const override { return true; }
+
   Task<> RunRandomProcess(size_t host_index) override {
     if (!random_.GenerateBool(change_probability_)) {
       return RunProcess(host_index, "read_entries",
@@ -192,7 +194,7 @@ class EntryWorkload final : public ProcessWorkload {
                                    [=](uint64_t value) { return (value != 0) == is_present; });
   }
 
-  Reader BeginRead(Job job) { return {&job.host, context_.GetElapsedTime()}; }
+  Reader BeginRead(Job job) { return {&job.host, context_.GenerateUniqueTime()}; }
   std::string PickPath(std::initializer_list<const char*> names) {
     const std::string& parent = parents_[random_.GenerateBool(0.2) ? 1 : 0];
     return parent + random_.PickValue(names);

@@ -43,14 +43,26 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
   const MountedKernel& mount = scenario_->mounts[host_index];
   if (mount.kernel() == nullptr) co_return;
   const bool has_visible_id = !random_.GenerateBool(invisible_id_probability_);
+  Duration call_begin_time{};
+  Duration call_end_time{};
+  const auto record_call = [&](const std::string& call, Duration duration) {
+    call_end_time = context_.GenerateUniqueTime();
+    call_begin_time = call_end_time - duration;
+    CheckLatency(call, duration);
+  };
+  if (!has_visible_id) ++invisible_process_count_;
   const Status status = co_await UserProcess::Start(
       *mount.kernel(),
       {.credentials = {user_id, ++last_group_id_},
        .has_visible_id = has_visible_id,
        .kill_probability = kill_probability_,
        .signal_probability = signal_probability_,
-       .on_return = std::bind_front(&ProcessWorkload::CheckLatency, this)},
+       .on_return = record_call},
       [&](UserProcess& process) { return program({process, mount.host()}); });
+  if (!has_visible_id) {
+    --invisible_process_count_;
+    last_invisible_exit_time_ = context_.GenerateUniqueTime();
+  }
   if (status.code() == ErrorCode::kOutcomeUnknown) {
     context_.CountEvent("fault.killed_caller");
     // A successor conflicts with what remains of the killed process's calls.
@@ -64,6 +76,8 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
     // The mount cannot tell this caller's pwrite at an old size from RWF_APPEND
     // (docs/semantics.md).
     context_.CountEvent("error.possible_append");
+  } else if (IsDocumentedError(status, call_begin_time, call_end_time)) {
+    context_.CountEvent("error.documented_gap");
   } else {
     context_.CheckError(status, name);
   }
@@ -78,7 +92,14 @@ Task<> ProcessWorkload::SleepBriefly() {
 
 void ProcessWorkload::CheckLatency(const std::string& call, Duration duration) {
   context_.CountEvent("workload.system_call");
-  if (scenario_->is_fault_free && duration > kMaxFaultFreeLatency && call != kWaitingLockCall) {
+  Duration limit = kMaxFaultFreeLatency;
+  // The mount cannot restart the holder of a directory lock that has no thread id, so calls in that
+  // directory wait for a name's timeout (docs/semantics.md).
+  if (ChangesEntries() && (invisible_process_count_ > 0 ||
+                           last_invisible_exit_time_ > context_.GenerateUniqueTime() - duration)) {
+    limit += 1s;
+  }
+  if (scenario_->is_fault_free && duration > limit && call != kWaitingLockCall) {
     context_.ReportViolation("no stall", fmt::format("{} took {} ms", call, duration / 1ms));
   }
 }

@@ -39,6 +39,12 @@ class ProcessWorkload : public Workload {
 
   // Selects a program for the host `host_index`, and calls RunProcess.
   virtual Task<> RunRandomProcess(size_t host_index) = 0;
+  // True if docs/semantics.md permits `status` for a call from `begin_time` to `end_time`.
+  virtual bool IsDocumentedError(const Status& /*status*/, Duration /*begin_time*/,
+                                 Duration /*end_time*/) const {
+    return false;
+  }
+  virtual bool ChangesEntries() const { return false; }
   // Completes when the process has exited or its host has crashed.
   Task<> RunProcess(size_t host_index, std::string name, std::function<Task<Status>(Job)> program,
                     uint32_t user_id = 1000);
@@ -54,6 +60,8 @@ class ProcessWorkload : public Workload {
   const double signal_probability_ = random_.PickValue({0.0, 0.0, 0.05});
   const double invisible_id_probability_ = random_.PickValue({0.0, 0.0, 0.0, 0.5});
   const double long_pause_probability_ = random_.PickValue({0.02, 0.02, 0.3});
+  size_t invisible_process_count_ = 0;
+  Duration last_invisible_exit_time_{};
   uint32_t last_group_id_ = 1000;
   TaskScope processes_;
 };

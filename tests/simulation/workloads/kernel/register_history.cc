@@ -16,10 +16,12 @@ std::string DescribeChange(const Change& change) {
 }  // namespace
 
 Change::Change(WorkloadContext& context, const SimulatedHost& writer)
-    : host(writer), exit_count(host.process().exit_count()), begin_time(context.GetElapsedTime()) {}
+    : host(writer),
+      exit_count(host.process().exit_count()),
+      begin_time(context.GenerateUniqueTime()) {}
 
 void Change::RecordResult(WorkloadContext& context, const Status& status, bool is_durable) {
-  end_time = context.GetElapsedTime();
+  end_time = context.GenerateUniqueTime();
   if (status.code() == ErrorCode::kOutcomeUnknown) return;
   outcome = status.ok() ? Outcome::kConfirmed : Outcome::kFailed;
   if (is_durable) durable_time = end_time;
@@ -73,7 +75,7 @@ void RegisterHistory::CheckPredicate(const Reader& reader, std::string_view desc
     const Change& change = *write.change;
     if (change.outcome == Outcome::kUnconfirmed && *source_end_time < change.begin_time &&
         !FindPromise(change, reader).empty()) {
-      write.refuted_time = std::min(write.refuted_time, context_.GetElapsedTime());
+      write.refuted_time = std::min(write.refuted_time, context_.GenerateUniqueTime());
     }
   }
 }
