@@ -8,11 +8,14 @@ namespace {
 
 constexpr Duration kMinSlowDuration = 2s;
 constexpr Duration kStallWindow = 1min;
+// Rarer stalls cost less than a mark, during which new chunks have one copy fewer.
+constexpr Duration kMaxStallInterval = 10s;
 constexpr size_t kMinEventCount = 2;  // Stalls, or consecutive slow rounds.
 constexpr size_t kNodesPerMark = 3;
 constexpr Duration kMinMarkDuration = 30s;
 constexpr Duration kMaxMarkDuration = 8min;
-constexpr Duration kRecurrenceWindow = 1h;
+// A node that is slow this soon after its mark is slow only under load, so its next mark is longer.
+constexpr Duration kRecurrenceWindow = 15s;
 
 }  // namespace
 
@@ -46,8 +49,10 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
   for (auto& [id, node] : nodes_) {
     const bool is_persistently_slow =
         node.slow_round_count >= min_count && end_time - node.slow_start_time >= kMinSlowDuration;
-    const bool stalls_repeatedly = node.has_new_stall && node.stall_times.size() >= min_count;
-    if (is_persistently_slow || stalls_repeatedly) has_new_mark |= MarkNode(node, end_time);
+    const bool stalls_repeatedly = node.has_new_stall && node.stall_times.size() >= min_count &&
+                                   end_time - node.stall_times.rbegin()[1] <= kMaxStallInterval;
+    if (is_persistently_slow || stalls_repeatedly)
+      has_new_mark |= MarkNode(node, end_time, is_persistently_slow);
   }
   return has_new_mark;
 }
@@ -57,13 +62,13 @@ bool SlowNodeMarks::IsMarked(NodeId node, TimePoint time) const {
   return history != nodes_.end() && time < history->second.mark_end_time;
 }
 
-bool SlowNodeMarks::MarkNode(NodeHistory& node, TimePoint now) {
+bool SlowNodeMarks::MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow) {
   const bool is_new = now >= node.mark_end_time;
   if (is_new) {
     const size_t marked_count = std::ranges::count_if(
         nodes_, [&](const auto& other) { return IsMarked(other.first, now); });
     if (marked_count >= nodes_.size() / kNodesPerMark) return false;
-    node.mark_duration = now < node.mark_end_time + kRecurrenceWindow
+    node.mark_duration = is_persistently_slow && now < node.mark_end_time + kRecurrenceWindow
                              ? std::min(2 * node.mark_duration, kMaxMarkDuration)
                              : kMinMarkDuration;
   }

@@ -40,7 +40,7 @@ class SlowNodeMarks {
   };
 
   // Returns true if the mark is new.
-  bool MarkNode(NodeHistory& node, TimePoint now);
+  bool MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow);
 
   std::map<NodeId, NodeHistory> nodes_;
 };

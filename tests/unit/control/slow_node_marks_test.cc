@@ -45,8 +45,30 @@ TEST_F(SlowNodeMarksTest, AtMostAThirdOfTheNodesAreMarked) {
   EXPECT_EQ(CountMarks(), 3);
 }
 
-TEST_F(SlowNodeMarksTest, TwoStallsCountOnlyWithinAMinute) {
-  for (const Duration pause : {61s, 50s}) {
+TEST_F(SlowNodeMarksTest, OnlySlownessRightAfterAMarkLengthensTheNext) {
+  const auto expect_shortest_mark = [this](ProbeVerdict verdict) {
+    RunRounds(2s, 1, verdict);
+    EXPECT_EQ(CountMarks(), 1);
+    RunRounds(30s);
+    EXPECT_EQ(CountMarks(), 0);
+  };
+  expect_shortest_mark({.is_slow = true});
+  expect_shortest_mark({.has_stalled = true});
+  RunRounds(15s);
+  expect_shortest_mark({.is_slow = true});
+}
+
+TEST_F(SlowNodeMarksTest, AnIsolatedStallDoesNotRenewAMark) {
+  RunRounds(2s, 1, {.has_stalled = true});
+  RunRounds(25s);
+  RunRounds(500ms, 1, {.has_stalled = true});
+  EXPECT_EQ(CountMarks(), 1);
+  RunRounds(5s);
+  EXPECT_EQ(CountMarks(), 0);
+}
+
+TEST_F(SlowNodeMarksTest, TwoStallsCountOnlyWithinTenSeconds) {
+  for (const Duration pause : {61s, 10s, 8s}) {
     RunRounds(1s, 1, {.has_stalled = true});
     EXPECT_EQ(CountMarks(), 0);
     RunRounds(pause);
