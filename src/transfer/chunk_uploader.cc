@@ -152,9 +152,8 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploader::OfferChunks(
 
 Task<Status> ChunkUploader::StoreChunks(ChunkUploadBatch batch, TimePoint deadline) {
   std::vector<ShardUpload> uploads;
-  for (ChunkShardGroup& group :
-       GroupChunksByShard(*router_.GetShardMap(), batch.chunks, kMaxRequestChunkCount,
-                          batch.load_chunks ? kMaxRequestChunkBytes : UINT64_MAX)) {
+  for (ChunkShardGroup& group : GroupChunksByShard(*router_.GetShardMap(), batch.chunks,
+                                                   kMaxRequestChunkCount, kMaxRequestChunkBytes)) {
     uploads.emplace_back(*this, batch, std::move(group), deadline);
   }
   uint64_t byte_count = 0;

@@ -34,6 +34,15 @@ struct SnapshotRows {
   std::string rows;
 };
 
+// A row of a snapshot has an entry and no location.
+bool StartsWithSnapshotRow(std::string_view rows) {
+  if (rows.size() < TableRow::kHeaderSize) return false;
+  const auto entry_size = static_cast<uint8_t>(rows[sizeof(ChunkHash) + kEntryColumn]);
+  const auto location_size = static_cast<uint8_t>(rows[sizeof(ChunkHash) + kLocationColumn]);
+  return entry_size != TableRow::kUnchangedSize && location_size == TableRow::kUnchangedSize &&
+         TableRow::kHeaderSize + entry_size <= rows.size();
+}
+
 }  // namespace
 
 // A run that is being written. Unless it is taken, its file becomes garbage.
@@ -382,7 +391,15 @@ Task<Status> ChunkTable::StageSnapshotPart(SnapshotPart part) {
   if (part.is_first) {
     staged_run_ = std::make_shared<NewRun>(directory_, shard_, received.max_row_count);
   }
+  if (!staged_run_) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a snapshot of shard {} has no first part",
+                        shard_);
+  }
   for (std::string_view rows = received.rows; !rows.empty();) {
+    if (!StartsWithSnapshotRow(rows)) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "a snapshot of shard {} has a malformed row",
+                          shard_);
+    }
     staged_run_->GetWriter()->AddRow(PopTableRow(rows));
   }
   if (part.is_last) co_return co_await staged_run_->FinishRun();

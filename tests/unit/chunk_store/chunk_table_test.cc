@@ -152,6 +152,23 @@ TEST_P(ChunkTableTest, SnapshotReplacesEntriesAndKeepsLocations) {
   }
 }
 
+TEST_P(ChunkTableTest, RefusesMalformedSnapshotParts) {
+  struct SnapshotRows {
+    uint64_t max_row_count = 0;
+    std::string rows;
+  };
+  const auto stage_rows = [this](std::string rows, bool is_first) {
+    return Await(table_->StageSnapshotPart(
+        {.bytes = EncodeToBuffer(SnapshotRows{1, std::move(rows)}), .is_first = is_first}));
+  };
+  std::string row;
+  AppendTableRow({MakeHash(1), {"entry"}}, row);
+  EXPECT_EQ(stage_rows(row, false).code(), ErrorCode::kInvalidArgument);
+  for (size_t size = 1; size < row.size(); ++size)
+    EXPECT_EQ(stage_rows(row.substr(0, size), true).code(), ErrorCode::kInvalidArgument);
+  EXPECT_OK(stage_rows(row, true));
+}
+
 TEST_P(ChunkTableTest, WriteErrorsOnlyDelayFlushesAndMerges) {
   disk_.options().inject_error = [this](SimulatedFileOperation, const std::string& /*path*/) {
     return random_.GenerateBool(0.1) ? ENOSPC : 0;
