@@ -57,11 +57,30 @@ The cause of the spread is not known. Only the slow node was ever marked. Single
 Both marks came under 3 s after the fault. The parts of the change were not measured separately. On one busy machine, with
 three nodes and a link of 1 MiB/s, the longest lag was 3.5 s.
 
+## A link of 80 KiB/s
+
+The simulated lag was 16 s. Control messages took seconds, so the request to transfer arrived late, and a control leader
+on that link did not mark itself in time.
+
+| Option | Verdict |
+|---|---|
+| Probes of 4 KiB | Fixed only the late transfer. |
+| Followers replace a marked leader | Rejected on paper: a slow control leader needs two slow round trips to commit its own mark. |
+| The control leader resigns once it finds itself slow | Rejected on paper: that took 6 s, and its successor needs 3.5 s more. |
+| Heartbeats echo the last received sequence, and followers replace a leader whose round trip is long | Built. New leaders came 1.7 s after the fault, and the mark after 3.2 s, or 5.2 s for the control leader. |
+
+That alone left a lag of 13.3 s. A host's probe of a metadata shard waited on the former leader for over 1 s, so the shard
+counted as unavailable, and flow control ended ([209](209-partial-outages.md)). With both corrected, the lag is under 10 s.
+
+## The length of marks
+
+At first two stalls of 300 ms in a minute started a mark, one more renewed it, and any recurrence within an hour doubled
+it. So a few unrelated pauses could degrade the pool, and delay a rolling restart, for up to 8 minutes. The doubling is
+only for a node that is slow under load, which shows right after its mark. Stalls no longer double a mark, and count only
+if they are at most 10 s apart.
+
 ## Costs and open faults
 
-- **A link of 80 KiB/s still gives a lag of 16 s** in the simulator. Control messages then take seconds, so the request
-  to transfer arrives late, and a control leader on that link does not mark itself in time. Probes of 4 KiB fixed only the
-  first case. Its test is disabled; 256 KiB/s passes. Followers should depose such a leader without its help.
 - Chunks that are written during a mark have one copy fewer until the node repairs them. It repairs one batch at a time
   until the mark ends, also after it has recovered: the final `gc --wait` took 25 to 39 s instead of 4.
 - An idle node writes 96 KiB/s of probes to each disk.

@@ -58,7 +58,7 @@ bool RaftCore::AcceptTerm(const RaftMessage& message) {
     return false;
   }
   const auto* vote_request = std::get_if<RaftVoteRequest>(&message.body);
-  if (vote_request != nullptr && vote_request->is_pre_vote && HasResponsiveLeader()) return false;
+  if (vote_request != nullptr && vote_request->is_pre_vote && HasHealthyLeader()) return false;
   if (header.term > term()) BecomeFollower(header.term);
   return true;
 }
@@ -96,7 +96,10 @@ void RaftCore::RunTick() {
 
 bool RaftCore::IsQuiescent() const {
   if (recovery_) return false;
-  if (!IsLeader()) return leader_ && GetLink(leader_) == RaftPeerLink::kLinked;
+  if (!IsLeader()) {
+    return role_ == RaftRole::kFollower && leader_ && GetLink(leader_) == RaftPeerLink::kLinked &&
+           !context_.IsPeerCongested(leader_);
+  }
   return step_down_time_ == kNoDeadline && !transfer_target_ && durable_index_ >= commit_index_ &&
          GetConfirmedRound() >= requested_read_round_ &&
          std::ranges::all_of(followers_, [this](const auto& follower) {

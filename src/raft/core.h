@@ -31,6 +31,8 @@ class RaftCoreContext {
   virtual TimePoint GetTime() = 0;
   virtual uint64_t GenerateRandom() = 0;
   virtual RaftPeerLink GetPeerLink(NodeId node, uint64_t term) = 0;
+  // See RaftPeerMonitor::IsPeerCongested.
+  virtual bool IsPeerCongested(NodeId node) = 0;
   // See NodeInfo::is_slow. It affects only timing, so replicas need not agree on it.
   virtual bool IsNodeSlow(NodeId node) = 0;
 };
@@ -190,6 +192,7 @@ class RaftCore {
   void HandleMessage(const RaftMessageHeader& header, RaftVoteResponse response);
   void RunElectionTick();
   bool HasResponsiveLeader() const;
+  bool HasHealthyLeader() const;
   void ForgetLeader();
   // `base` plus a random duration of up to the same length.
   Duration RandomizeTimeout(Duration base);

@@ -22,6 +22,12 @@ bool RaftCore::HasResponsiveLeader() const {
   return link == RaftPeerLink::kLinked || context_.GetTime() < leader_contact_time_ + timeout;
 }
 
+// A request to transfer would reach a congested leader late, so its followers replace it. They
+// follow it during their pre-votes, because they may have no majority without it.
+bool RaftCore::HasHealthyLeader() const {
+  return HasResponsiveLeader() && (IsLeader() || !context_.IsPeerCongested(leader_));
+}
+
 void RaftCore::ForgetLeader() {
   election_time_ = context_.GetTime() + (GetElectionRank() * kRaftTickInterval);
   leader_ = {};
@@ -47,8 +53,11 @@ Duration RaftCore::GetVoteTimeout() {
 }
 
 void RaftCore::RunElectionTick() {
-  if (HasResponsiveLeader()) return;
-  if (leader_) ForgetLeader();
+  if (HasHealthyLeader()) {
+    role_ = RaftRole::kFollower;
+    return;
+  }
+  if (leader_ && !HasResponsiveLeader()) ForgetLeader();
   const Duration delay = context_.IsNodeSlow(self_) ? kSlowNodeElectionDelay : 0s;
   if (context_.GetTime() >= election_time_ + delay) StartCampaign(RaftRole::kPreCandidate);
 }
@@ -90,7 +99,7 @@ void RaftCore::CountVotes() {
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftVoteRequest request) {
-  if (is_recovering_ || HasResponsiveLeader()) return;
+  if (is_recovering_ || HasHealthyLeader()) return;
   if (leader_) ForgetLeader();
   const TimePoint now = context_.GetTime();
   if (request.last < std::max(log_.GetLastPosition(), vote_floor_)) {

@@ -65,6 +65,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   RaftPeerLink GetPeerLink(NodeId node, uint64_t term) override {
     return services_.monitor.GetPeerLink(node, shard_, term);
   }
+  bool IsPeerCongested(NodeId node) override { return services_.monitor.IsPeerCongested(node); }
   bool IsNodeSlow(NodeId node) override {
     return services_.router.GetShardMap()->HasNodeFlag(node, &NodeInfo::is_slow);
   }

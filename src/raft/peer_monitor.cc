@@ -14,6 +14,10 @@ constexpr int64_t kSilentIntervalCount = 5;
 // The limit for a peer that is known to be running, but whose heartbeats do not arrive.
 constexpr int64_t kMaxSilentIntervalCount = 12;
 constexpr size_t kWitnessCount = 4;
+// A round trip includes up to one interval until the peer sends its next heartbeat.
+constexpr uint64_t kShortRoundTripIntervalCount = 2;
+constexpr uint64_t kLongRoundTripIntervalCount = 4;
+constexpr int64_t kCongestedIntervalCount = 5;
 
 }  // namespace
 
@@ -41,6 +45,12 @@ RaftPeerLink RaftPeerMonitor::GetPeerLink(NodeId node, ShardId shard, uint64_t t
              : RaftPeerLink::kAlive;
 }
 
+bool RaftPeerMonitor::IsPeerCongested(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() && peer->second.congested_interval_count >= kCongestedIntervalCount;
+}
+
 Duration RaftPeerMonitor::GetSilenceDuration(NodeId node) const {
   const std::scoped_lock lock(mutex_);
   const auto peer = peers_.find(node);
@@ -63,14 +73,18 @@ Task<> RaftPeerMonitor::SendHeartbeats() {
       router_.GetEndpoint().Send(node.address, ShardId{}, MakeHeartbeat(node.id));
       CountSilentInterval(*map, node);
     }
+    CountCongestedIntervals();
     co_await SleepFor(kHeartbeatInterval);
   }
 }
 
 RaftNodeHeartbeatRequest RaftPeerMonitor::MakeHeartbeat(NodeId receiver) {
   const std::scoped_lock lock(mutex_);
-  const auto& links = peers_[receiver].announced_links;
-  return {.sender = self_, .sequence = sequence_, .links = RaftLinks(links.begin(), links.end())};
+  const Peer& peer = peers_[receiver];
+  return {.sender = self_,
+          .sequence = sequence_,
+          .links = RaftLinks(peer.announced_links.begin(), peer.announced_links.end()),
+          .echoed_sequence = peer.received_sequence};
 }
 
 void RaftPeerMonitor::CountSilentInterval(const ShardMap& map, const NodeInfo& node) {
@@ -89,6 +103,31 @@ void RaftPeerMonitor::CountSilentInterval(const ShardMap& map, const NodeInfo& n
   for (const NodeInfo& witness : SelectWitnesses(map)) {
     scope_.Spawn(AskForSequence(witness, node.id));
   }
+}
+
+void RaftPeerMonitor::CountCongestedIntervals() {
+  std::unique_lock lock(mutex_);
+  size_t alive_count = 0;
+  size_t short_round_trip_count = 0;
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.is_alive) continue;
+    ++alive_count;
+    if (peer.round_trip_interval_count <= kShortRoundTripIntervalCount &&
+        peer.silent_interval_count <= kOverdueIntervalCount) {
+      ++short_round_trip_count;
+    }
+  }
+  bool has_new_congestion = false;
+  for (auto& [node, peer] : peers_) {
+    const bool is_congested = peer.round_trip_interval_count >= kLongRoundTripIntervalCount &&
+                              2 * short_round_trip_count >= std::max<size_t>(alive_count, 1);
+    // A silent peer is replaced anyway, and its last round trip says nothing about its return.
+    peer.congested_interval_count =
+        is_congested && peer.is_alive ? peer.congested_interval_count + 1 : 0;
+    has_new_congestion |= peer.congested_interval_count == kCongestedIntervalCount;
+  }
+  lock.unlock();
+  if (has_new_congestion) on_change_();
 }
 
 std::vector<NodeInfo> RaftPeerMonitor::SelectWitnesses(const ShardMap& map) const {
@@ -146,6 +185,7 @@ void RaftPeerMonitor::ReceiveHeartbeat(RaftNodeHeartbeatRequest request) {
     peer.silent_interval_count = 0;
     peer.received_sequence = request.sequence;
     peer.delayed_heartbeat_count = 0;
+    peer.round_trip_interval_count = sequence_ - request.echoed_sequence;
     if (std::exchange(peer.is_alive, true) && peer.received_links == request.links) return;
     peer.received_links = std::move(request.links);
   }

@@ -21,10 +21,12 @@ namespace hivefs {
 // therefore detected no later (journal/160-elections-under-load.md).
 class RaftPeerMonitor {
  public:
-  // `on_change` runs on the constructing loop after a result of GetPeerLink may have changed.
+  // `on_change` runs on the constructing loop after GetPeerLink or IsPeerCongested has changed.
   RaftPeerMonitor(ShardRouter& router, NodeId self, std::function<void()> on_change);
 
   RaftPeerLink GetPeerLink(NodeId node, ShardId shard, uint64_t term) const;
+  // True if heartbeats have had a long round trip to `node`, and a short one to most other peers.
+  bool IsPeerCongested(NodeId node) const;
   Duration GetSilenceDuration(NodeId node) const;
   // Replaces the links that this node announces for `shard`.
   void SetLinks(ShardId shard, uint64_t term, const std::vector<NodeId>& nodes);
@@ -36,6 +38,8 @@ class RaftPeerMonitor {
     uint64_t received_sequence = 0;
     // The number of later heartbeats that are known to have been sent.
     int64_t delayed_heartbeat_count = 0;
+    int64_t congested_interval_count = 0;
+    uint64_t round_trip_interval_count = 0;  // Huge until the peer has heard this process.
     bool is_alive = false;
     RaftLinks received_links;
     absl::btree_map<ShardId, uint64_t> announced_links;
@@ -44,6 +48,7 @@ class RaftPeerMonitor {
   Task<> SendHeartbeats();
   RaftNodeHeartbeatRequest MakeHeartbeat(NodeId receiver);
   void CountSilentInterval(const ShardMap& map, const NodeInfo& node);
+  void CountCongestedIntervals();
   std::vector<NodeInfo> SelectWitnesses(const ShardMap& map) const;
   Task<> AskForSequence(NodeInfo witness, NodeId node);
   uint64_t GetSequence(NodeId node) const;

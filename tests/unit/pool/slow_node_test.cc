@@ -125,9 +125,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, OneSlowNodeTest,
                                                           Slowness::kDisk, Slowness::kStalls),
                                           testing::Bool()));
 
-// Fails: control messages to the node take seconds, and the lag reaches 16 s
-// (journal/220-slow-nodes.md).
-INSTANTIATE_TEST_SUITE_P(DISABLED_KnownGap, OneSlowNodeTest,
+// Control messages to the node take seconds.
+INSTANTIATE_TEST_SUITE_P(Congestion, OneSlowNodeTest,
                          testing::Combine(testing::Values(Slowness::kNearlyDeadLink),
                                           testing::Bool()));
 

@@ -24,6 +24,7 @@ class RaftCoreCluster::Node final : public RaftCoreContext {
 
   TimePoint GetTime() override { return cluster.now_; }
   uint64_t GenerateRandom() override { return cluster.random_(); }
+  bool IsPeerCongested(NodeId node) override { return cluster.congested_node_ == node.value; }
   bool IsNodeSlow(NodeId /*node*/) override { return false; }
   RaftPeerLink GetPeerLink(NodeId node, uint64_t term) override {
     if (!cluster.IsRunning(node.value) || !cluster.CanReach(node.value, id.value)) {

@@ -48,6 +48,7 @@ class RaftCoreCluster {
   void IsolateNode(uint32_t node);
   void HealLinks() { cut_links_.clear(); }
   void SetDiskStalled(uint32_t node, bool is_stalled);
+  void SetCongestedNode(uint32_t node) { congested_node_ = node; }  // 0 for none.
 
   uint64_t ProposeCommand(uint32_t node, bool has_attachment = false);
   void StartRead(uint32_t node);
@@ -96,6 +97,7 @@ class RaftCoreCluster {
   std::map<uint32_t, std::unique_ptr<Node>> nodes_;
   std::deque<RaftMessage> messages_;
   std::set<std::pair<uint32_t, uint32_t>> cut_links_;
+  uint32_t congested_node_ = 0;
   uint64_t proposal_count_ = 0;
   std::map<uint64_t, NodeId> leaders_by_term_;
   std::map<uint64_t, RaftEntry> committed_;

@@ -96,6 +96,27 @@ TEST_F(RaftCoreTest, LeaderThatReceivesNothingIsReplaced) {
   EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() > 1; }, 3s));
 }
 
+TEST_F(RaftCoreTest, FollowersReplaceACongestedLeaderOnce) {
+  const uint64_t term = cluster_.GetCore(1).term();
+  cluster_.SetCongestedNode(1);
+  EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() > 1; }, 200ms));
+  cluster_.RunFor(10s);
+  EXPECT_EQ(cluster_.GetCore(1).term(), term + 1);
+}
+
+TEST_F(RaftCoreTest, CongestedLeaderStaysIfNoMajorityExistsWithoutIt) {
+  cluster_.CrashNode(3);
+  cluster_.SetCongestedNode(1);
+  cluster_.RunFor(10s);
+  ASSERT_EQ(cluster_.FindLeader(), 1U);
+  const uint64_t index = cluster_.ProposeCommand(1);
+  cluster_.RunFor(1s);
+  EXPECT_TRUE(cluster_.HasApplied(2, index));
+  cluster_.SetCongestedNode(0);
+  cluster_.RunFor(1s);
+  EXPECT_TRUE(cluster_.GetCore(2).IsQuiescent());
+}
+
 TEST_F(RaftCoreTest, ConcurrentReadsShareRounds) {
   const uint64_t message_count = cluster_.counters().message_count;
   for (int read = 0; read < 100; ++read) cluster_.StartRead(1);

@@ -14,6 +14,7 @@ class RaftInconsistentMessageTest : public testing::Test, public RaftCoreContext
   RaftPeerLink GetPeerLink(NodeId /*node*/, uint64_t /*term*/) override {
     return RaftPeerLink::kAlive;
   }
+  bool IsPeerCongested(NodeId /*node*/) override { return random_() % 4 == 0; }
   bool IsNodeSlow(NodeId /*node*/) override { return random_() % 4 == 0; }
 
  protected:
