@@ -11,6 +11,16 @@ constexpr Duration kElectionTimeout = 2s;
 constexpr Duration kAvailabilityPollInterval = 50ms;
 constexpr uint32_t kMaxOwnedPathCount = 3;
 
+// A slow link can delay a request for so long that the call fails, although the node is up.
+Task<Result<NodeReport>> FetchNodeReport(RpcEndpoint& endpoint, NodeInfo node) {
+  for (const TimePoint deadline = GetTime() + kRequestTimeout;;) {
+    auto report = co_await CallNode(endpoint, node, GetNodeReportRequest{}, deadline);
+    if (report.ok() || !node.is_slow || GetTime() + kAvailabilityPollInterval >= deadline)
+      co_return report;
+    co_await SleepFor(kAvailabilityPollInterval);
+  }
+}
+
 bool HasQuorum(const NodeReports& reports, ShardId shard, const std::vector<NodeId>& voters) {
   const size_t live_count = std::ranges::count_if(voters, [&](NodeId node) {
     return reports.contains(node) && reports.at(node).FindReplica(shard) != nullptr;
@@ -113,9 +123,12 @@ std::string_view GetHealthName(PoolHealth health) {
 Task<PoolStatus> CollectNodeReports(ShardRouter& router) {
   while (true) {
     PoolStatus status{.map = *router.GetShardMap()};
+    std::vector<Task<Result<NodeReport>>> calls;
+    calls.reserve(status.map.nodes.size());
+    for (const NodeInfo& node : status.map.nodes)
+      calls.push_back(FetchNodeReport(router.GetEndpoint(), node));
+    auto replies = co_await AwaitAll(std::move(calls));
     const TimePoint deadline = GetTime() + kRequestTimeout;
-    auto replies = co_await CallNodes(router.GetEndpoint(), status.map.nodes,
-                                      GetNodeReportRequest{}, deadline);
     for (size_t index = 0; index < replies.size(); ++index) {
       const NodeInfo& node = status.map.nodes[index];
       if (!replies[index].ok()) {

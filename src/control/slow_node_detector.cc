@@ -85,15 +85,20 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
   }
   const NodeDurations latencies = co_await ProbeNodes(map, nodes, kRoutineProbeBytes);
   if (latencies.empty()) co_return verdicts;
-  const Duration min_outlier_latency = std::max(ScaleMinSlowLatency(kRoutineProbeBytes),
-                                                kSlowNodeFactor * FindMedian(latencies).second);
+  const Duration median_latency = FindMedian(latencies).second;
+  const Duration min_outlier_latency =
+      std::max(ScaleMinSlowLatency(kRoutineProbeBytes), kSlowNodeFactor * median_latency);
+  // Larger probes would take much of such a link from the repairs of a marked node.
+  const Duration min_renewal_latency =
+      std::max(kMinSlowLatency / kMarkedNodeFactor, kMarkedNodeFactor * median_latency);
   std::set<NodeId> suspects;
   for (const auto& [node, latency] : latencies) {
     verdicts[node].has_stalled = latency >= kMinStallDuration;
     const bool is_outlier = latency >= min_outlier_latency;
     const bool is_suspect =
         IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod) : is_outlier;
-    if (is_outlier && latency >= kMinSlowLatency) {
+    const bool renews_mark = is_suspect && IsSlow(node) && latency >= min_renewal_latency;
+    if (renews_mark || (is_outlier && latency >= kMinSlowLatency)) {
       verdicts[node].is_slow = true;
     } else if (is_suspect && GetTime() >= next_confirmation_times_[node]) {
       suspects.insert(node);
