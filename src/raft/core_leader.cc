@@ -95,7 +95,7 @@ Status RaftCore::StartLeadershipTransfer(NodeId target) {
   const auto follower = followers_.find(target);
   if (follower == followers_.end() || !membership().HasVoter(target) ||
       follower->second.is_recovering || follower->second.mode != ReplicationMode::kStreaming ||
-      !IsResponsive(target, follower->second)) {
+      !IsResponsive(target, follower->second) || context_.IsPeerCongested(target)) {
     return MakeError(ErrorCode::kUnavailable, "node {} is not a responsive voter", target);
   }
   const Progress& progress = follower->second;

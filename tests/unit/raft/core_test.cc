@@ -102,6 +102,7 @@ TEST_F(RaftCoreTest, FollowersReplaceACongestedLeaderOnce) {
   EXPECT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() > 1; }, 200ms));
   cluster_.RunFor(10s);
   EXPECT_EQ(cluster_.GetCore(1).term(), term + 1);
+  EXPECT_FALSE(cluster_.GetCore(cluster_.FindLeader()).StartLeadershipTransfer({1}).ok());
 }
 
 TEST_F(RaftCoreTest, CongestedLeaderStaysIfNoMajorityExistsWithoutIt) {
