@@ -70,7 +70,16 @@ on that link did not mark itself in time.
 | Heartbeats echo the last received sequence, and followers replace a leader whose round trip is long | Built. New leaders came 1.7 s after the fault, and the mark after 3.2 s, or 5.2 s for the control leader. |
 
 That alone left a lag of 13.3 s. A host's probe of a metadata shard waited on the former leader for over 1 s, so the shard
-counted as unavailable, and flow control ended ([209](209-partial-outages.md)). With both corrected, the lag is under 10 s.
+counted as unavailable, and flow control ended ([209](209-partial-outages.md)).
+
+Three more faults then showed:
+
+- The new control leader gave the leaderships back to their preferred node before it had marked it: lags of 11 and 14 s
+  at 2 of 7 fault times. No transfer now goes to a congested node, and 9 of 9 stay under 10 s.
+- `status` reported the node as down, because its one call failed. It now repeats the call to a marked node.
+- The probes that renewed a mark took 40% of a link of 800 KiB/s from the repairs. The small probe now suffices there.
+
+On one busy machine, before these three corrections, a single run with three nodes had a longest lag of 6.7 s.
 
 ## The length of marks
 
