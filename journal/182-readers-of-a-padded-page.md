@@ -22,7 +22,7 @@ request exists, and a reader of that page sends none. Only direct I/O for every 
 | Never mix direct writers and cached readers | Not built. A reader beside any `O_WRONLY` descriptor would lose shared mappings, and a writer without the ownership would show refused bytes. Mapped pages stay unproven. |
 | Never raise the size of a node with such a page | Not built. Each database that maps its file would get `ESTALE`. |
 | A longer eviction | Not built. It costs its timeout for each mapped page, and misses the kernel's own drops. |
-| **Track each read call, and wait for those that overlap an unproven drop** | Chosen. `/proc` only shortens the wait. No zeros in the first 1,000 seeds, whose preemptions last up to 2.5 s. |
+| **Track each read call, and wait for those that overlap an unproven drop** | Chosen. `/proc` only shortens the wait. No zeros in 2,000 seeds, whose preemptions last up to 2.5 s. Two with hidden threads stall for 0.9 s, and one gets `ESTALE`. |
 
 ## What went wrong on the way
 
