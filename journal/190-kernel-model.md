@@ -52,4 +52,9 @@ found it cached, so the later eviction proved nothing; a delay of 2.5 ms was eno
 One of 1,500 later seeds lost a confirmed write. A mapping read and dirtied a page between its drop for a direct write
 and that write, and the page's writeback then undid the write.
 
-The kernel seeds become part of the default mix once they pass.
+After the fixes, seeds 10,001 to 11,200 passed. Seed 963 still stalls for 2.1 s in a directory, and a late reply can restore
+a directory's old mode. So the kernel seeds are not in the default mix.
+
+The checkers gained two allowances, for gaps that give no wrong answer (docs/testing.md). They also had one false
+alarm: a read that began just before a change returned, in the same simulated instant, counted as later. Their times
+are now unique.
