@@ -55,6 +55,9 @@ and that write, and the page's writeback then undid the write.
 After the fixes, seeds 10,001 to 11,200 passed. Seed 963 still stalls for 2.1 s in a directory, and a late reply can restore
 a directory's old mode. So the kernel seeds are not in the default mix.
 
+Removing the rule that no READ reply ends below the kernel's size gave zeros at seed 9 before those fixes, and no
+`integrity` violation in 100 s of seeds after them. That mutation was replaced by one of the wait for a padded page's readers.
+
 The checkers gained two allowances, for gaps that give no wrong answer (docs/testing.md). They also had one false
 alarm: a read that began just before a change returned, in the same simulated instant, counted as later. Their times
 are now unique.
