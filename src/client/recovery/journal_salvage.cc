@@ -38,10 +38,16 @@ class JournalSalvage {
       if (registration.outcome == RegisterOutcome::kOutdated) continue;
       HIVEFS_CO_TRY(co_await SalvageShard(shard, registration));
     }
-    HIVEFS_CO_TRY(co_await journal_.ResetIdentity(successor.journal));
     // The current copy of an outdated journal still needs what the eviction has retained.
-    if (!is_outdated_) co_await ForgetEvictedIdentity(registrations);
-    co_return Status();
+    if (is_outdated_ || !HasOutcome(registrations, RegisterOutcome::kEvicted)) {
+      HIVEFS_CO_TRY(co_await journal_.AdvanceMountEpoch());  // Both branches use one epoch.
+    } else {
+      // The records are discarded before the retained versions that their export needs. The id
+      // changes last, so that a mount after a crash repeats the request to drop those versions.
+      HIVEFS_CO_TRY(co_await journal_.ResetIdentity(old_id_));
+      co_await ForgetEvictedIdentity(registrations);
+    }
+    co_return co_await journal_.ResetIdentity(successor.journal);
   }
 
  private:

@@ -17,7 +17,8 @@ struct JournalContents {
 // /lost+found. The old id keeps the inodes that damage affects or, if it is outdated, all of them.
 //
 // `request` registers the journal's current mount epoch, which has no records. Needs all metadata
-// shards. After an error or a crash the journal is unchanged, and the salvage can start again.
+// shards. After an error or a crash the journal has its old id, and all its records unless they are
+// all salvaged, so the salvage can start again. Success advances the mount epoch by 2.
 Task<Status> SalvageJournal(Environment& environment, ShardRouter& router, Journal& journal,
                             const JournalContents& contents, RegisterRequest request,
                             JournalId successor);

@@ -140,9 +140,9 @@ Task<> JournalSupervisor::Salvage(JournalContents contents, bool delays_reads) {
   }
 
   for (int attempt_index = 0;; ++attempt_index) {
-    // A new epoch of the old id makes the shards report all that the id holds. Another follows
-    // with the change of the id.
-    const MountId successor{GenerateJournalId(), journal_.GetMountEpoch() + 2};
+    // A new epoch of the old id makes the shards report all that the id holds. SalvageJournal
+    // starts two more.
+    const MountId successor{GenerateJournalId(), journal_.GetMountEpoch() + 3};
     pipeline_.SetMountId(successor);
     router_.GetEndpoint().AnnounceJournal(successor.journal);
     Status status = co_await journal_.AdvanceMountEpoch();

@@ -70,6 +70,60 @@ TEST_F(ExportTest, AnOlderImageOfAnEvictedJournalKeepsTheRetainedVersions) {
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file", "base synced"}}));
 }
 
+TEST_F(ExportTest, ACrashAtAnyTimeOfASalvageLosesNoExportAndRetainsNothing) {
+  const auto count_retained_files = [&] {
+    uint64_t file_count = 0;
+    for (const HostSummary& host : TakeValue(Await(ListHosts(cluster_.router(), 0, kNoDeadline))))
+      file_count += host.retained_file_count;
+    return file_count;
+  };
+  // The last shard is the last to drop its retained files.
+  const auto map = cluster_.router().GetShardMap();
+  std::string directory_path = "/";
+  while (map->GetMetadataShard(GetInodeId(directory_path)) != map->metadata_shards.back()) {
+    directory_path += 'd';
+    MakeDirectory(1, directory_path);
+  }
+  CommitFile(1, directory_path + "/owned", "base");
+  std::vector<std::string> paths;
+  for (bool was_interrupted = true; was_interrupted;) {
+    const Duration crash_delay = std::ssize(paths) * 500us;
+    const std::string& path = paths.emplace_back(fmt::format("/file-{}", paths.size()));
+    CommitFile(1, path, "base");
+    WriteDurably(OpenPath(0, directory_path + "/owned"), 0, "next");
+    const TestFile file = OpenPath(0, path);
+    const auto hosts = TakeValue(Await(ListHosts(cluster_.router(), 0, GetTime() + 5s)));
+    const auto host = std::ranges::find_if(hosts, [&](const HostSummary& summary) {
+      return summary.name == GetProcess(0).name() && summary.status;
+    });
+    ASSERT_NE(host, hosts.end());
+    IsolateHost();
+    WriteDurably(file, 4, " synced");
+    StopHost();
+    ASSERT_OK(Await(EvictJournalOnAllShards(cluster_.router(), host->journal, kNoDeadline)));
+    cluster_.hosts()[0].Start();
+    simulator_.RunFor(crash_delay);
+    StopHost();
+    was_interrupted = count_retained_files() > 0;
+    StartHost();
+    ASSERT_EQ(count_retained_files(), 0U) << path;
+  }
+  EXPECT_GT(paths.size(), 1U);
+  ContentsByPath exports = ReadExports();
+  for (const std::string& name :
+       RunOnHost(1, [&](auto& mount) { return mount.ListDirectory(kRootInode); })) {
+    if (!name.starts_with("lost+found-")) continue;
+    const InodeId directory = GetInodeId("/" + name);
+    for (const std::string& entry :
+         RunOnHost(1, [&](auto& mount) { return mount.ListDirectory(directory); }))
+      exports["/" + entry] = ReadPath(1, fmt::format("/{}/{}", name, entry));
+  }
+  for (const std::string& path : paths) {
+    EXPECT_EQ(exports[path], "base synced") << path;
+    EXPECT_FALSE(exports.contains(path + ".incomplete")) << path;
+  }
+}
+
 TEST_F(ExportTest, AFileAndADirectoryWithTheSamePathAreBothExported) {
   const auto get_shard = [&](InodeId inode) {
     return cluster_.router().GetShardMap()->GetMetadataShard(inode).id;
