@@ -371,6 +371,25 @@ def build_stale_removal(removed_path):
     yield make_call("rm", 0, 0, "tree", error="ESTALE", end=6)
 
 
+@plant_violation("no spurious errors", {}, {"host": 1}, {"end": 2.5}, {"end": 6})
+@plant_violation("no spurious errors", {}, {"drain_time": 1.5}, {"key": "tree|10"}, {"creator": 1})
+@plant_violation("no spurious errors", {"kind": "tar"}, {"kind": "tar", "end": 6})
+def build_missing_name_during_eviction(changes):
+    fields = {"kind": "unlink", "host": 0, "end": 4, "key": "tree|1/2"} | changes
+    yield make_call("drain", 0, changes.get("drain_time", 0))
+    yield make_call("mkdir", changes.get("creator", 0), 1, writes={"tree|1": "directory"})
+    yield from (make_fault("eviction", 3, 5), make_call("journal_loss", 0, 3, "evicted", end=5))
+    result = {"end": fields["end"], "error": "ENOENT", "writes": {fields["key"]: None}}
+    yield make_call(fields["kind"], fields["host"], 2, **result)
+
+
+@plant_violation("no spurious errors", "temporary", "other")
+def build_missing_source_during_eviction(source):
+    yield from (make_fault("eviction", 3, 5), make_call("journal_loss", 0, 3, "evicted", end=5))
+    yield make_call("open", 0, 1, "temporary")
+    yield make_call("publish_file", 0, 4, error="ENOENT", details={"source": source})
+
+
 @plant_violation("integrity", 100, 100 + PAGE_SIZE)
 def build_short_append(written_size):
     yield make_call("full_pool", 0, 0)

@@ -18,6 +18,7 @@ STALE_HANDLE_KINDS = (
     *("read_published", "read_retained", "clone_record", "read_frame"),
     *("scan_tree", "scan_stream", "scan_archive", "rm"),
 )
+NAME_CREATION_KINDS = ("create", "mkdir", "symlink", "link", "rename", "publish_tree")
 # A call waits about a second, or for --write-wait, for a file that a connected host has open.
 MIN_BUSY_SECONDS = 0.5
 # Hosts learn within this time that a pool is no longer full.
@@ -44,6 +45,32 @@ def may_have_lost_tree(removal, history):
     return any(each is not removal and each.begin < latest_begin for each in causes)
 
 
+def may_use_discarded_name(call, history):
+    """An eviction discards names that the host has created since its last drain, and no others."""
+    if not history.timeline.is_evicted(call.host, call.end):
+        return False
+    # tar creates the whole tree in which it works.
+    if call.kind == "tar":
+        return True
+    changes = [
+        change
+        for loss, revoked_calls in history.journal_losses.items()
+        if loss.host == call.host and loss.begin <= call.end <= loss.end
+        for change in revoked_calls
+        if change.end <= call.begin
+    ]
+    if call.kind == "publish_file":
+        return any((each.kind, each.path) == ("open", call.details["source"]) for each in changes)
+    created_prefixes = tuple(
+        f"{key}/"
+        for change in changes
+        if change.kind in NAME_CREATION_KINDS
+        for key, value in change.writes.items()
+        if value is not None
+    )
+    return any(f"{key}/".startswith(created_prefixes) for key in call.writes)
+
+
 def is_error_allowed(call, history):
     timeline = history.timeline
     # A store to a mapping of a dead mount raises SIGBUS, and rm unlinks what it cannot examine.
@@ -57,6 +84,8 @@ def is_error_allowed(call, history):
         open_time = call.details.get("open_time", call.begin)
         is_cut_off = not timeline.is_connected(call.host, open_time, call.end)
         return is_cut_off and call.kind in STALE_HANDLE_KINDS
+    if call.error == "ENOENT":
+        return may_use_discarded_name(call, history)
     if call.error == "ENOTEMPTY":
         # The listing of an absent owner's directory lacks its uncommitted entries.
         return call.kind == "rm" and is_other_host_away(call, timeline)

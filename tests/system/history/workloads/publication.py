@@ -48,7 +48,8 @@ class Publisher(Workload):
             # The rename must also order writes that neither fsync nor close has confirmed.
             if self.random.random() < 0.7:
                 stack.close()
-            with self.record_call("publish_file", path, writes={path: record_id}):
+            details = {"source": temporary_path}
+            with self.record_call("publish_file", path, writes={path: record_id}, details=details):
                 os.rename(temporary_path, path)
 
     def _write_record(self, descriptor, name, is_frame):
