@@ -78,6 +78,13 @@ def build_late_directory_removal(exit_time):
     yield make_call("rerun_job", 0, 2, details={"conflict": "ENOENT"})
 
 
+@plant_violation("killed callers", ("other", 4), ("file", 4), ("other", 6))
+def build_rerun_during_eviction(case):
+    prepared_path, end = case
+    yield from (make_call("prepare_job", 1, 0, prepared_path), make_fault("eviction", 3, 5))
+    yield make_call("rerun_job", 0, 2, end=end, details={"conflict": "ENOENT"})
+
+
 @plant_violation("monotonic reads", "first page", None)
 def build_observed_partial_write(value):
     yield make_write(0, 0, "whole", end=5, details={"partial_value": "first page"})
@@ -381,6 +388,13 @@ def build_missing_name_during_eviction(changes):
     yield from (make_fault("eviction", 3, 5), make_call("journal_loss", 0, 3, "evicted", end=5))
     result = {"end": fields["end"], "error": "ENOENT", "writes": {fields["key"]: None}}
     yield make_call(fields["kind"], fields["host"], 2, **result)
+
+
+@plant_violation("no spurious errors", "tree|1", "tree|2")
+def build_failed_truncation_during_eviction(key):
+    yield from (make_fault("eviction", 3, 5), make_call("journal_loss", 0, 3, "evicted", end=5))
+    yield make_call("create", 0, 1, writes={"tree|1": "empty"})
+    yield make_call("truncate", 0, 4, error="ENOENT", details={"keys": [key]})
 
 
 @plant_violation("no spurious errors", "temporary", "other")

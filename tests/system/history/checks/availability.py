@@ -68,7 +68,8 @@ def may_use_discarded_name(call, history):
         for key, value in change.writes.items()
         if value is not None
     )
-    return any(f"{key}/".startswith(created_prefixes) for key in call.writes)
+    keys = call.details.get("keys", call.writes)
+    return any(f"{key}/".startswith(created_prefixes) for key in keys)
 
 
 def is_error_allowed(call, history):

@@ -22,6 +22,12 @@ def has_other_run(rerun, end, runs, history):
     )
 
 
+def has_lost_own_directory(rerun, runs, timeline):
+    """The first of `runs` creates the job's directory, which an eviction can discard."""
+    is_missing = rerun.details["conflict"] == "ENOENT"
+    return is_missing and rerun is runs[0] and timeline.is_evicted(rerun.host, rerun.end)
+
+
 def check_killed_jobs(history, report):
     runs = group_by_path(each for each in history.operations if each.kind in RUN_KINDS)
     scans = group_by_path(history.list_successes("scan_job"))
@@ -29,6 +35,7 @@ def check_killed_jobs(history, report):
         job_runs = runs[rerun.path]
         if "conflict" in rerun.details:
             has_cause = has_other_run(rerun, rerun.end, job_runs, history)
+            has_cause |= has_lost_own_directory(rerun, job_runs, history.timeline)
             report.require(has_cause, "killed callers", "a conflict with no live job", *job_runs)
             continue
         for scan in scans[rerun.path]:

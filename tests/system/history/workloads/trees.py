@@ -121,7 +121,10 @@ class Tree:
         self._apply_change(os.rename, source, target, kind=kind)
 
     def _apply_change(self, function, *arguments, kind=None):
-        with self._record_change(kind or function.__name__):
+        with self._record_change(kind or function.__name__) as result:
+            # These may leave the value unchanged, and `writes` is then empty.
+            if function in (os.chmod, os.truncate):
+                result["details"] = {"keys": [get_tree_key(self._name, arguments[0])]}
             function(*arguments)
 
     def _record_change(self, kind, unconfirmed_ids=None):
