@@ -71,6 +71,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
 }
 
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
+  request.context().files.ConfirmEarlierReplies(request.node());
   Filesystem& filesystem = request.filesystem();
   if (request.extras().clears_set_id_bits && !change.permissions) {
     const AttributeReply current =
@@ -123,6 +124,7 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
+  request.context().files.ConfirmEarlierReplies(request.node());
   HIVEFS_CO_TRY(co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
                                                           std::move(change),
                                                           request.extras().clears_set_id_bits));

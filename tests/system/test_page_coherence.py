@@ -210,6 +210,25 @@ def test_seek_to_the_end_follows_a_truncation_by_another_process(mounts):
         assert os.lseek(descriptor, 0, os.SEEK_END) == 10
 
 
+@pytest.mark.parametrize(
+    "function, arguments", [(os.setxattr, ("user.name", b"value")), (os.chmod, (0o600,))]
+)
+def test_read_of_a_truncated_file_overtakes_a_blocked_change(start_cluster, function, arguments):
+    """The change holds the inode lock, and fails with EBUSY if the read waits for that lock."""
+    cluster = start_cluster(write_wait="10s")
+    path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
+    remote_path.write_bytes(b"x" * 5000)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        pool.submit(os.utime, path, (1, 1)).result()  # Its reply assigns the size 5000.
+        with open_descriptor(remote_path, os.O_WRONLY) as descriptor:
+            change = pool.submit(function, path, *arguments)
+            time.sleep(0.5)
+            os.ftruncate(descriptor, 10)
+            assert path.read_bytes() == b"x" * 10
+            assert not change.done()
+        change.result()
+
+
 def test_appenders_with_held_descriptors_take_turns(start_cluster):
     cluster = start_cluster(write_wait="10s")
     paths = [cluster.get_mount(index) / "log" for index in range(2)]

@@ -95,6 +95,14 @@ void FileCoherence::RecordRequest(const Call& call) {
     node->file.ConfirmOpen(call.handle.value);
 }
 
+// No update can take the inode lock to confirm those replies until the request is answered.
+void FileCoherence::ConfirmEarlierReplies(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node || !node->file.kernel_size().HasUnconfirmedReply()) return;
+  node->file.ConfirmReplies();
+  updater_.RunActions(node);
+}
+
 void FileCoherence::Forget(KernelNodeId id, bool is_last) {
   if (is_last) {
     nodes_.Forget(id);
