@@ -38,6 +38,7 @@ class KernelFile {
 
     bool ReadsPages() const { return is_readable && !is_direct; }
     bool WritesPages() const { return is_writable && !is_direct; }
+    bool WritesDirectly() const { return is_writable && is_direct; }
   };
 
   struct Action {

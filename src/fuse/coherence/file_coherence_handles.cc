@@ -57,8 +57,7 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   // It counts as a reader from now on, so that a direct write drops the pages that it replaces.
   // A handle that can dirty pages also waits for the direct writes that have not seen it.
   const bool may_undo_write =
-      is_writable && !reply.direct_io &&
-      file.HasHandle([](const Handle& handle) { return handle.is_writable && handle.is_direct; });
+      is_writable && !reply.direct_io && file.HasHandle(&Handle::WritesDirectly);
   file.SetHandle(reply.handle.value, {.is_writable = may_undo_write});
   open_nodes_.emplace(id, node);
   while (may_undo_write && !node->pending_direct_writes.empty()) co_await node->changed.Wait();
@@ -99,6 +98,8 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
 void FileCoherence::RemoveHandle(const Call& call) {
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) return;
+  // A killed caller's direct write may have dropped the padded page without a request.
+  if (node->file.HasHandle(&Handle::WritesDirectly)) updater_.readers().RecordForcedDrop(call.node);
   node->file.RemoveHandle(call.handle.value);
   if (node->file.handles().empty()) open_nodes_.erase(call.node);
   updater_.readers().RemoveHandle(call.handle);

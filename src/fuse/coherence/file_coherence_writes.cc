@@ -168,6 +168,10 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
       co_await updater_.DropWrittenPages(node, write.range);
       co_await updater_.DropPages(node, {old_kernel_size, GetPageRange(offset).begin});
     }
+    // A direct write whose caller is killed can drop the padded page and send no request.
+    if (file.HasHandle(&Handle::WritesDirectly)) {
+      updater_.readers().RecordForcedDrop(node->id);
+    }
     if (extends) co_await updater_.WaitForReaders(*node);
   }
   file.RecordWriteReply(end, write.path != kCached);

@@ -186,7 +186,6 @@ Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
 // A read call takes its pages first, and the size afterwards. One that has a padded page at its
 // drop would return the padding once the size has grown. An eviction proves that there is none.
 Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
-  std::vector<FileRange> ranges{action.range};
   const std::optional<FileRange> page = action.padded_page;
   bool is_evicted = false;
   KernelFile& file = node->file;
@@ -196,7 +195,8 @@ Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
   };
   const bool may_have_dropped_page = may_drop_page();
   if (page) is_evicted = co_await WaitUntilEvicted(node, *page, true, kMaxEvictionCount);
-  if (is_evicted) ranges = ExcludeRange(ranges, *page);
+  // After a failed write, a page that is still mapped is not up to date, and so appears evicted.
+  const std::vector<FileRange> ranges{action.range};
   co_await InvalidatePages(*node, ranges);
   // A READ reply may have padded the page again, before the invalidation reached it.
   if (is_evicted && !may_have_dropped_page && !may_drop_page() && !file.pages().padded_page()) {
