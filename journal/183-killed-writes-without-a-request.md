@@ -23,3 +23,9 @@ The other four are the gap of [182](182-readers-of-a-padded-page.md): a reader i
 | 20449 | Hidden | 250 ms | 250 ms | 380 ms |
 
 Neither fix has a directed test: the kill must arrive before the mount reads the request.
+Both seeds now pass, but a fix can also change a seed's schedule. So we enabled the first fix only from the faulty
+invalidation on: the log of 13431 is identical up to there, and the seed passes.
+
+With both fixes, 3 of the first 1,200 kernel seeds fail. 963 (a stall) and 1103 (a directory's old mode) fail alike
+without them. 147 passes without them, and now meets the gap: a hidden reader is descheduled for 2.3 s, and the file
+grows after the wait of 250 ms. Of the seeds 601 to 1,200, four failed before, and two do now.
