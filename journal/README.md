@@ -164,6 +164,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [190](190-kernel-model.md) A model of the kernel in the simulator
 - [194](194-review-of-allowances.md) Review of the remaining allowances
 - [226](226-emulated-machine.md) Testing on Debian's kernel, under systemd and autofs
+- [227](227-build-time.md) Build time
+- [228](228-verification-after-the-fault-fixes.md) Verification after the fault fixes
 
 ## Operation
 
