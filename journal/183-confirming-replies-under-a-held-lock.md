@@ -21,7 +21,16 @@ which the file did not change.
 
 `link`, `unlink` and `rename` hold that lock too, but wait only 1 s for an owner.
 
+A stall of 10.4 s then recurred in one of 50 runs. `setxattr` checks permissions under the inode lock, so its
+`GETATTR` waited for the same confirmation before any `SETXATTR` arrived. `chown`, a remote truncation and `setxattr`
+reproduce it each time, for 7.5 s, or 14 s after a remote `chown` too. Confirming by the thread before the reload of
+permissions fixed only the case of an open file, because a closed file's state does not keep the thread. So probes
+that lack only the lock now count as failures, and the update is refused after 14 of them instead of 64. A refusal
+is safe: the reply is discarded, and new handles use direct I/O.
+
 ## What remains
+
+That call still waits for over a second.
 
 One run of the simulator showed a different lock holder. An open with `O_TRUNC` is answered while a write is in
 progress. The opener then takes the inode lock and waits for a page, whose `READ` waits for the confirmation of the

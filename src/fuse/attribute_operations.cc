@@ -45,6 +45,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   // GETATTR of a permission check names no handle.
   bool has_old_permissions = S_ISREG(reply.attributes.mode) && !file.GetHandle() &&
                              !names.HasPermissions(node, reply.attributes);
+  if (has_old_permissions) files.ConfirmCaller(request.GetCall());
   while (has_old_permissions) {
     const Attributes expected = reply.attributes;
     if (co_await files.ReloadPermissions(node, expected)) {

@@ -229,6 +229,17 @@ def test_read_of_a_truncated_file_overtakes_a_blocked_change(start_cluster, func
         change.result()
 
 
+def test_xattr_change_after_a_remote_truncation_does_not_await_its_own_lock(mounts):
+    """The reply to chown assigns the old size, and setxattr checks permissions under the lock."""
+    path, remote_path = (mount / "file" for mount in mounts)
+    remote_path.write_bytes(b"x" * 5000)
+    os.chown(path, -1, 5)
+    os.truncate(remote_path, 10)
+    os.chown(remote_path, -1, 6)
+    run_command("setfattr", "--name=user.name", "--value=value", path, timeout=10)
+    assert path.read_bytes() == b"x" * 10
+
+
 def test_appenders_with_held_descriptors_take_turns(start_cluster):
     cluster = start_cluster(write_wait="10s")
     paths = [cluster.get_mount(index) / "log" for index in range(2)]

@@ -157,7 +157,10 @@ void KernelFile::CompleteProbe(const Action& action, std::optional<uint64_t> obs
     if (MayBeTooLong()) RefuseUpdate();
     return;
   }
-  if (*observed_size > size_) ++failure_count_;
+  // Only the inode lock can confirm an assignment, and its holder may be waiting for this update.
+  const bool lacks_only_lock = *observed_size == size_ && lock_ == LockState::kTimedOut &&
+                               kernel_size_.HasUnconfirmedAssignment();
+  if (*observed_size > size_ || lacks_only_lock) ++failure_count_;
   // Another lookup may yet apply the lower size.
   if (action.epoch != kernel_size_.epoch() || (lowering_ && *observed_size > lowering_->size)) {
     return;

@@ -103,6 +103,10 @@ void FileCoherence::ConfirmEarlierReplies(KernelNodeId id) {
   updater_.RunActions(node);
 }
 
+void FileCoherence::ConfirmCaller(const Call& call) {
+  if (const FileNodePointer node = nodes_.Find(call.node)) node->ConfirmCaller(call.thread_id);
+}
+
 void FileCoherence::Forget(KernelNodeId id, bool is_last) {
   if (is_last) {
     nodes_.Forget(id);

@@ -33,6 +33,8 @@ class FileCoherence final : public KernelFileCache {
   void RecordRequest(const Call& call);
   // For a request whose caller holds the inode lock of `id`, before it waits for the ownership.
   void ConfirmEarlierReplies(KernelNodeId id);
+  // For a GETATTR, whose caller has applied its last reply and may hold the inode lock.
+  void ConfirmCaller(const Call& call);
   // Follows NodeTable::RemoveLookups, which has returned `is_last`.
   void Forget(KernelNodeId id, bool is_last);
   // Precedes each reply with attributes. Returns false if it has made the kernel discard them;
