@@ -413,6 +413,30 @@ def build_short_append(written_size):
     yield make_call("read_log", 1, 20, promise="durability", details=details)
 
 
+@plant_violation("integrity", {}, {"confirmed": 1.5}, {"fault": "pause"}, {"target": "host-1"})
+@plant_violation("integrity", {}, {"next_append_time": 1.5}, {"reader": 1})
+def build_append_cut_by_crash(changes):
+    confirmed = changes.get("confirmed", math.inf)
+    yield make_call("append", 0, 1, confirmed=confirmed, details={"id": "a/0"})
+    details = {"ids": ["a/0"], "remainder": None}
+    yield make_call("read_log", changes.get("reader", 0), 1.2, details=details)
+    yield make_fault(changes.get("fault", "power_cut"), 2, 3, changes.get("target", "host-0"))
+    yield make_call("append", 0, changes.get("next_append_time", 4), details={"id": "b/0"})
+    details = {"ids": ["a/0", "b/0"], "remainder": None, "cut_sizes": {"a/0": 100}}
+    yield make_call("read_log", 1, 20, promise="durability", details=details)
+
+
+@plant_violation("no spurious errors", {}, {"modes": (True, False)}, {"modes": (False, True)})
+@plant_violation("no spurious errors", {}, {"fault_end": 1}, {"target": "host-0"}, {"end": 5.4})
+def build_append_timeout_after_yielding(changes):
+    modes = changes.get("modes", (True, True))
+    own_details, other_details = ({"has_append_mode": mode, "open_time": 5} for mode in modes)
+    yield make_fault("partition", 0, changes.get("fault_end", 9), changes.get("target", "node-0"))
+    end = changes.get("end", 6)
+    yield make_call("hold_ownership", 0, 5, end=end, error="EBUSY", details=own_details)
+    yield make_call("open", 1, 5.2, details=other_details)
+
+
 @plant_violation("progress", 3, 12, math.inf)
 def build_read_of_dead_owner(end):
     return [make_fault("kill", 0, 50), make_call("read_name", 1, 1, end=end)]

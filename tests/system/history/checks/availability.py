@@ -2,6 +2,7 @@
 
 import math
 
+from history.checks.exclusion import may_have_yielded
 from history.checks.timeline import VISIBILITY_SECONDS, IntervalSet
 from history.records import DEAD_MOUNT_ERRORS
 
@@ -72,6 +73,17 @@ def may_use_discarded_name(call, history):
     return any(f"{key}/".startswith(created_prefixes) for key in keys)
 
 
+def may_fail_to_reacquire(hold, history):
+    """A descriptor that has yielded times out only if another machine's fault delays its turn."""
+    timeline = history.timeline
+    others = (name for name in timeline.outages if name != hold.host)
+    return (
+        hold.end - hold.begin >= MIN_BUSY_SECONDS
+        and may_have_yielded(hold, hold.end, history)
+        and not all(timeline.is_connected(name, hold.begin, hold.end) for name in others)
+    )
+
+
 def is_error_allowed(call, history):
     timeline = history.timeline
     # A store to a mapping of a dead mount raises SIGBUS, and rm unlinks what it cannot examine.
@@ -90,6 +102,8 @@ def is_error_allowed(call, history):
     if call.error == "ENOTEMPTY":
         # The listing of an absent owner's directory lacks its uncommitted entries.
         return call.kind == "rm" and is_other_host_away(call, timeline)
+    if (call.kind, call.error) == ("hold_ownership", "EBUSY"):
+        return may_fail_to_reacquire(call, history)
     if call.error != "EBUSY" or is_read(call) or call.kind in OWNER_KINDS:
         return False
     return call.end - call.begin >= MIN_BUSY_SECONDS or is_other_host_away(call, timeline)

@@ -32,6 +32,21 @@ def may_be_cut(append, size, read, timeline):
     return not append.has_succeeded and size >= min_size
 
 
+def may_be_cut_by_crash(append, read, appends_by_id, history):
+    """A crash may cut the last surviving write, unless it was durable or read by another host."""
+    record_id, record_ids = append.details["id"], read.details["ids"]
+    later_appends = map(appends_by_id.get, record_ids[record_ids.index(record_id) + 1 :])
+    latest_crash_time = min(each.end for each in (read, *later_appends) if each)
+    was_committed = any(
+        other.host != append.host
+        and record_id in other.details["ids"]
+        and record_id not in other.details.get("cut_sizes", {})
+        for other in history.list_successes("read_log")
+    )
+    has_crashed = history.timeline.crashes[append.host].overlaps(append.end, latest_crash_time)
+    return has_crashed and append.confirmed == math.inf and not was_committed
+
+
 def get_written_size(append):
     return append.details.get("partial_value", 0)
 
@@ -45,6 +60,7 @@ def check_records(read, appends_by_id, history, report):
     for record_id, size in read.details.get("cut_sizes", {}).items():
         if append := appends_by_id.get(record_id):
             is_valid = may_be_cut(append, size, read, history.timeline)
+            is_valid = is_valid or may_be_cut_by_crash(append, read, appends_by_id, history)
             report.require(is_valid, "integrity", "a record is cut short", append, read)
     latest_begin = read.end + history.clock_error
     are_known = all(
