@@ -53,7 +53,7 @@ Task<Status> RingJournal::StartEpoch(std::optional<JournalId> new_id) {
   while (error_.ok() && is_syncing_) co_await progress_.Wait();
   HIVEFS_CO_TRY(error_);
   is_syncing_ = true;
-  // One superblock both drops the records and changes the id, so the old id never loses records.
+  // One superblock both drops the records and sets the id, so no record gets another id.
   if (new_id) tail_position_ = head_.position;
   JournalSuperblock superblock = BuildSuperblock();
   if (new_id) {
