@@ -45,6 +45,9 @@ class ChunkFetcher::GroupRead {
       const bool have_all_answered = co_await AskReplicas();
       if (pending_.empty()) co_return;
       const Status lookup_status = co_await FailDeletedChunks();
+      // While the shard has no leader, its nodes may be running without their disks. A round at the
+      // end of such an outage looks complete, so rounds must not accumulate across outages.
+      if (!lookup_status.ok()) complete_round_count = 0;
       if (have_all_answered && lookup_status.ok() && ++complete_round_count == 3) FailAsDamaged();
       if (pending_.empty()) co_return;
       co_await SleepFor(interval);

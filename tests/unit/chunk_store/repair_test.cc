@@ -103,6 +103,28 @@ TEST_F(ChunkRepairTest, ListingFindsDamageAmongMoreCopiesThanFitInMemory) {
   }
 }
 
+TEST_F(ChunkRepairTest, FailedReadRoundsDoNotAccumulateAcrossAnOutage) {
+  StartPool({.node_count = 1, .replica_count = 1});
+  const TestChunks chunks = MakeChunks(1);
+  ASSERT_OK(StoreChunks(chunks));
+  FailContainerOperations(0, SimulatedFileOperation::kRead);
+  TaskScope scope;
+  auto read =
+      scope.Submit([&] { return fetcher_->ReadChunk(chunks[0].descriptor.hash, kNoDeadline); });
+  simulator_.RunFor(45ms);  // Two rounds.
+  nodes_[0]->Kill();
+  nodes_[0]->disk().options().inject_error = nullptr;
+  simulator_.RunFor(10s);
+
+  // The node can read its containers during recovery, but not in the next round.
+  StartNode(0);
+  LookUpEntry(chunks[0]);
+  FailContainerOperations(0, SimulatedFileOperation::kRead);
+  simulator_.RunFor(700ms);
+  nodes_[0]->disk().options().inject_error = nullptr;
+  EXPECT_OK(simulator_.Run(std::move(read)).status());
+}
+
 TEST_F(ChunkRepairTest, TransientReadErrorKeepsTheOnlyCopy) {
   StartPool({.node_count = 1, .replica_count = 1});
   const TestChunks chunks = MakeChunks(2);
