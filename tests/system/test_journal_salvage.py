@@ -69,7 +69,8 @@ def test_a_running_evicted_host_exports_its_files_and_continues(cluster, mounts)
         write_file(mounts[0] / "other", b"accepted")
         assert (mounts[0] / "file").read_bytes() == b"base"
         write_file(mounts[0] / "file", b"rewritten")
-        for call, *arguments in [(os.pwrite, b"refused", 0), (os.ftruncate, 0), (os.fsync,)]:
+        calls = [(os.pwrite, b"refused", 0), (os.ftruncate, 0), (os.fsync,)]
+        for call, *arguments in [(os.lseek, 0, os.SEEK_DATA), *calls]:
             with pytest.raises(OSError) as error:
                 call(stale, *arguments)
             assert error.value.errno == errno.EIO

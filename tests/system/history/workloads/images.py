@@ -83,7 +83,9 @@ class ImageWriter(ImageWorkload):
                 content = self.read_exactly(path, "exclusive writes")
                 for _ in range(change_count):
                     if self.random.random() < 0.07:
-                        content = self._store_through_mapping(path, content, unconfirmed_ids)
+                        content = self._store_through_mapping(
+                            descriptor, path, content, unconfirmed_ids
+                        )
                     kind, call, *versions = self._pick_change(descriptor, access_mode, content)
                     with self._record_change(kind, path, unconfirmed_ids, *versions):
                         call()
@@ -94,12 +96,16 @@ class ImageWriter(ImageWorkload):
                         self.read_exactly(path, "exclusive writes")
                     time.sleep(delay_seconds)
 
-    def _store_through_mapping(self, path, content, unconfirmed_ids):
+    def _store_through_mapping(self, owner_descriptor, path, content, unconfirmed_ids):
         """Opens `path` again: a descriptor from before the ownership may refuse a mapping."""
         offset = self.random.randrange(len(content) // PAGE_SIZE) * PAGE_SIZE
         data = MAGIC + self.random.randbytes(PAGE_SIZE - len(MAGIC))
         expected = overwrite_range(content, offset, data)
         with self.open_file(path, os.O_RDWR) as descriptor:
+            # An eviction before this open may have discarded `content`. Only `owner_descriptor`
+            # reports that, with EIO. SEEK_DATA reaches the mount, and neither writes nor syncs.
+            with self.record_call("lseek", path):
+                os.lseek(owner_descriptor, 0, os.SEEK_DATA)
             with mmap.mmap(descriptor, PAGE_SIZE, offset=offset) as mapping:
                 with self._record_change("msync", path, unconfirmed_ids, expected):
                     mapping[:] = data
