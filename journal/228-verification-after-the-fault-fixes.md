@@ -19,7 +19,7 @@ continue. Both were merged without a run of the audit.
 
 | Failure | What is known |
 |---|---|
-| Seed 649470 | **A wrong read.** Just after a node's restart, a restarted host opens a file for reading and for writing at once, and reads it as empty instead of version 33. |
+| Seed 649470 | A file reads as empty 13 s after its fsync. Its writer had restarted, and a node was down until 65 ms before the read. So the replay was probably still waiting, and the checker may not count that outage. |
 | Seed 647654 | A workload never ends after repeated crashes of two hosts. |
 | Seed 668578 | After kills and swapped disks, a host's journal has no valid superblock. |
 | Kernel seed 43802 | A host reads an old block after its own write. |
