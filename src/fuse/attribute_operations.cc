@@ -45,7 +45,6 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   // GETATTR of a permission check names no handle.
   bool has_old_permissions = S_ISREG(reply.attributes.mode) && !file.GetHandle() &&
                              !names.HasPermissions(node, reply.attributes);
-  if (has_old_permissions) files.ConfirmCaller(request.GetCall());
   while (has_old_permissions) {
     const Attributes expected = reply.attributes;
     if (co_await files.ReloadPermissions(node, expected)) {
@@ -72,7 +71,6 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
 }
 
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
-  request.context().files.ConfirmEarlierReplies(request.node());
   Filesystem& filesystem = request.filesystem();
   if (request.extras().clears_set_id_bits && !change.permissions) {
     const AttributeReply current =
@@ -125,7 +123,6 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
-  request.context().files.ConfirmEarlierReplies(request.node());
   HIVEFS_CO_TRY(co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
                                                           std::move(change),
                                                           request.extras().clears_set_id_bits));

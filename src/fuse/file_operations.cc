@@ -127,7 +127,9 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
 }
 
 Task<Status> HandleFlush(FuseRequest& request, FuseFile file) {
-  co_return co_await request.filesystem().Flush(file.GetHandle(), file.info.lock_owner);
+  HIVEFS_CO_TRY(co_await request.filesystem().Flush(file.GetHandle(), file.info.lock_owner));
+  co_return request.context().files.writeback_errors().ReportToClose(request.node(),
+                                                                     file.GetHandle());
 }
 
 Task<Status> HandleRelease(FuseRequest& request, FuseFile file) {
@@ -141,7 +143,11 @@ Task<Status> HandleRelease(FuseRequest& request, FuseFile file) {
 }
 
 Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) {
-  co_return co_await request.filesystem().Sync(file.GetHandle());
+  HIVEFS_CO_TRY(co_await request.filesystem().Sync(file.GetHandle()));
+  // A cancelled request has had its reply, and so must not clear an error.
+  HIVEFS_CO_TRY(CheckCancelled(request.GetInterrupt()));
+  co_return request.context().files.writeback_errors().ReportToSync(request.node(),
+                                                                    file.GetHandle());
 }
 
 Task<Status> HandleAllocate(FuseRequest& request, int mode, uint64_t offset, uint64_t length,

@@ -30,7 +30,7 @@ void DispatchRequest(fuse_req_t raw_request, fuse_ino_t node, Arguments... argum
     }
   };
   (use_handle(arguments), ...);
-  dispatcher.context().files.RecordRequest(request->GetCall(handle));
+  dispatcher.context().files.RecordRequest(request->GetCall(handle), request->extras().opcode);
   Task<Status> handler = Handler(*request, std::move(arguments)...);
   dispatcher.StartHandler(std::move(request), std::move(handler));
 }

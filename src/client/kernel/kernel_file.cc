@@ -16,10 +16,12 @@ constexpr size_t kMaxOutdatedRangeCount = 64;
 KernelFile::KernelFile(const Summary& summary)
     : size_(summary.size),
       kernel_size_(summary.kernel_size),
-      pages_(summary.may_have_pages, summary.has_outdated_pages) {}
+      pages_(summary.may_have_pages, summary.has_outdated_pages),
+      unconfirmed_thread_id_(summary.unconfirmed_thread_id) {}
 
 KernelFile::Summary KernelFile::Summarize() const {
-  return {size_, kernel_size_, pages_.MayExist(), pages_.HasOutdatedRange()};
+  return {size_, kernel_size_, pages_.MayExist(), pages_.HasOutdatedRange(),
+          unconfirmed_thread_id_};
 }
 
 uint64_t KernelFile::RequestUpdate() {

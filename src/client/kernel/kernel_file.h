@@ -26,6 +26,7 @@ class KernelFile {
     KernelSize kernel_size{size};
     bool may_have_pages = false;
     bool has_outdated_pages = false;
+    pid_t unconfirmed_thread_id = 0;
   };
 
   struct Handle {
@@ -38,6 +39,7 @@ class KernelFile {
 
     bool ReadsPages() const { return is_readable && !is_direct; }
     bool WritesPages() const { return is_writable && !is_direct; }
+    bool MayDirtyPages() const { return is_readable && WritesPages(); }  // Through a mapping.
     bool WritesDirectly() const { return is_writable && is_direct; }
   };
 
@@ -126,6 +128,9 @@ class KernelFile {
   bool MayLackCachedWrite() const;
   // Precedes a reply whose `size` the kernel applies unconditionally.
   void RecordAssignment(uint64_t size);
+  // `thread_id` receives the last such reply. It is 0 if unknown, or if its call is asynchronous.
+  void SetUnconfirmedThread(pid_t thread_id) { unconfirmed_thread_id_ = thread_id; }
+  bool IsUnconfirmedThread(pid_t id) const { return id != 0 && id == unconfirmed_thread_id_; }
   // The threads that received those two kinds of replies have released the inode lock.
   void ConfirmReplies();
   // The same for a WRITE request, whose call may have sent earlier ones.
@@ -179,6 +184,7 @@ class KernelFile {
   uint64_t size_;  // The true one.
   KernelSize kernel_size_;
   KernelPages pages_;
+  pid_t unconfirmed_thread_id_;
   std::map<uint64_t, Handle> handles_;
   std::vector<FileRange> outdated_sizes_;
 

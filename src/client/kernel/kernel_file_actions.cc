@@ -157,10 +157,13 @@ void KernelFile::CompleteProbe(const Action& action, std::optional<uint64_t> obs
     if (MayBeTooLong()) RefuseUpdate();
     return;
   }
-  // Only the inode lock can confirm an assignment, and its holder may be waiting for this update.
-  const bool lacks_only_lock = *observed_size == size_ && lock_ == LockState::kTimedOut &&
-                               kernel_size_.HasUnconfirmedAssignment();
-  if (*observed_size > size_ || lacks_only_lock) ++failure_count_;
+  if (*observed_size > size_) ++failure_count_;
+  // No further probe can confirm an assignment. That needs the inode lock, whose holder may be
+  // waiting for this update.
+  if (*observed_size == size_ && lock_ == LockState::kTimedOut &&
+      kernel_size_.HasUnconfirmedAssignment()) {
+    failure_count_ = kMaxLoweringFailureCount;
+  }
   // Another lookup may yet apply the lower size.
   if (action.epoch != kernel_size_.epoch() || (lowering_ && *observed_size > lowering_->size)) {
     return;

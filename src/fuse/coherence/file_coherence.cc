@@ -3,6 +3,8 @@
 
 #include "fuse/coherence/file_coherence.h"
 
+#include <linux/fuse.h>
+
 #include "async/wait.h"
 
 namespace hivefs {
@@ -18,6 +20,15 @@ constexpr Duration kWriteCallTimeout = 1s;
 constexpr int kMaxPermissionReloadCount = 4;
 
 using Handle = KernelFile::Handle;
+
+// True if the caller has the lock, and its call has had no reply that changes the size.
+bool HoldsInodeLock(uint32_t opcode) {
+  return opcode == FUSE_SETATTR || opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR ||
+         opcode == FUSE_FALLOCATE;
+}
+
+// A write call sets the size after its last request. It sends a READ if its buffer is a mapping.
+bool MayContinueWrite(uint32_t opcode) { return opcode == FUSE_WRITE || opcode == FUSE_READ; }
 
 }  // namespace
 
@@ -50,10 +61,7 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
 
 bool FileCoherence::RetireMappedNode(InodeId inode) {
   const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
-  const auto is_mappable = [](const Handle& handle) {
-    return handle.is_readable && handle.WritesPages();
-  };
-  if (!node || !node->file.HasHandle(is_mappable)) return false;
+  if (!node || !node->file.HasHandle(&Handle::MayDirtyPages)) return false;
   RecordRemoteChange(inode, node->file.size(), /*is_rewritten=*/true);
   table_.Retire(inode);
   return true;
@@ -88,28 +96,26 @@ Task<> FileCoherence::RefreshOpenFiles() {
   }
 }
 
-void FileCoherence::RecordRequest(const Call& call) {
+// An update confirms replies by taking the inode lock. It cannot while the lock's holder waits for
+// the mount, so each request also confirms what its arrival proves.
+void FileCoherence::RecordRequest(const Call& call, uint32_t opcode) {
   updater_.readers().RemoveThread(call.thread_id);
-  if (!call.handle) return;
-  if (const FileNodePointer node = nodes_.Find(call.node))
-    node->file.ConfirmOpen(call.handle.value);
-}
-
-// No update can take the inode lock to confirm those replies until the request is answered.
-void FileCoherence::ConfirmEarlierReplies(KernelNodeId id) {
-  const FileNodePointer node = nodes_.Find(id);
-  if (!node || !node->file.kernel_size().HasUnconfirmedReply()) return;
-  node->file.ConfirmReplies();
-  updater_.RunActions(node);
-}
-
-void FileCoherence::ConfirmCaller(const Call& call) {
-  if (const FileNodePointer node = nodes_.Find(call.node)) node->ConfirmCaller(call.thread_id);
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node) return;
+  KernelFile& file = node->file;
+  file.ConfirmOpen(call.handle.value);
+  const bool has_returned = file.IsUnconfirmedThread(call.thread_id) && !MayContinueWrite(opcode) &&
+                            !file.HasLockedRequest() && node->cached_write_count == 0;
+  if (file.kernel_size().HasUnconfirmedReply() && (has_returned || HoldsInodeLock(opcode))) {
+    file.ConfirmReplies();
+    updater_.RunActions(node);
+  }
 }
 
 void FileCoherence::Forget(KernelNodeId id, bool is_last) {
   if (is_last) {
     nodes_.Forget(id);
+    writeback_errors_.RemoveNode(id);
   } else if (const FileNodePointer node = nodes_.Find(id)) {
     node->file.RecordRecreation();
   }
@@ -150,7 +156,6 @@ Task<Result<bool>> FileCoherence::UpdateSize(Call call) {
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) co_return false;
   if (IsRetired(*node)) co_return Status::FromErrno(ESTALE);
-  node->ConfirmCaller(call.thread_id);
   if (node->file.GetKnownSize() == node->file.size()) co_return false;
   // The GETATTR of a read or a seek names a handle, and its caller uses the kernel's size.
   const TimePoint deadline = GetTime() + kRefusedSizeTimeout;
@@ -197,7 +202,7 @@ Task<> FileCoherence::AssignSize(Call call, AttributeReply& reply, bool is_trunc
   // A call that does not change the size leaves the kernel's size to an update.
   if (!is_truncation) size = file.GetKnownSize().value_or(file.size());
   file.RecordAssignment(size);
-  node->unconfirmed_thread = call.thread_id;
+  file.SetUnconfirmedThread(call.thread_id);
   if (!file.handles().empty()) co_await PrepareTruncationReply(node, size);
   updater_.RunActions(node);
   ScheduleConfirmation(node);

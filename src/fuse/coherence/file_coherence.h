@@ -4,6 +4,7 @@
 
 #include "client/filesystem.h"
 #include "fuse/coherence/file_updater.h"
+#include "fuse/coherence/writeback_errors.h"
 
 namespace hivefs {
 
@@ -30,11 +31,7 @@ class FileCoherence final : public KernelFileCache {
   Task<bool> ReloadPermissions(KernelNodeId id, Attributes expected) override;
 
   // For each request, before its handler.
-  void RecordRequest(const Call& call);
-  // For a request whose caller holds the inode lock of `id`, before it waits for the ownership.
-  void ConfirmEarlierReplies(KernelNodeId id);
-  // For a GETATTR, whose caller has applied its last reply and may hold the inode lock.
-  void ConfirmCaller(const Call& call);
+  void RecordRequest(const Call& call, uint32_t opcode);
   // Follows NodeTable::RemoveLookups, which has returned `is_last`.
   void Forget(KernelNodeId id, bool is_last);
   // Precedes each reply with attributes. Returns false if it has made the kernel discard them;
@@ -73,6 +70,7 @@ class FileCoherence final : public KernelFileCache {
                      std::function<Task<Status>()> prepare);
   // Precedes the reply to FALLOCATE or COPY_FILE_RANGE, which has changed the bytes of `range`.
   Task<> FinishRangeChange(Call call, FileRange range, bool may_extend);
+  WritebackErrors& writeback_errors() { return writeback_errors_; }
 
   // For the requests of NodeAccess.
   std::optional<uint64_t> GetLoweredSize(KernelNodeId id);
@@ -99,6 +97,7 @@ class FileCoherence final : public KernelFileCache {
   NodeTable& table_ = filesystem_.GetNodeTable();
   FileNodes nodes_{table_};
   std::map<KernelNodeId, FileNodePointer> open_nodes_;
+  WritebackErrors writeback_errors_;
   FileUpdater updater_{device_};
   TaskScope tasks_;
 };

@@ -96,6 +96,7 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
 }
 
 void FileCoherence::RemoveHandle(const Call& call) {
+  writeback_errors_.RemoveHandle(call.handle);
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) return;
   // A killed caller's direct write may have dropped the padded page without a request.
@@ -156,7 +157,6 @@ Task<Status> FileCoherence::SetLock(Call call, Caller caller, FileLock lock, boo
   const bool is_unlock = lock.type == LockType::kUnlock;
   if (!node || (IsRetired(*node) && !is_unlock)) co_return Status::FromErrno(ESTALE);
   KernelFile& file = node->file;
-  node->ConfirmCaller(call.thread_id);
   // Stores to a mapping acquire no ownership, so nothing else would write them back before the next
   // holder's changes.
   if (lock.type != LockType::kExclusive && node->has_exclusive_lock) {

@@ -110,6 +110,10 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (status.ok()) status = co_await filesystem_.Write(call.handle, offset, std::move(data), flags);
   pending_write.reset();
   co_await (status.ok() ? FinishWrite(write) : FinishRefusedWrite(write));
+  if (!status.ok() && flags.is_writeback) {
+    writeback_errors_.RecordError(*node, status);
+    co_return Status();
+  }
   if (!status.ok() || !is_synchronous) co_return status;
   const Status sync_status = co_await filesystem_.Sync(call.handle);
   if (!sync_status.ok()) file.RecordFailedWriteReply();
@@ -175,7 +179,7 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
     if (extends) co_await updater_.WaitForReaders(*node);
   }
   file.RecordWriteReply(end, write.path != kCached);
-  node->unconfirmed_thread = write.path == kDirectFlag ? 0 : write.thread_id;
+  file.SetUnconfirmedThread(write.path == kDirectFlag ? 0 : write.thread_id);
   if (file.HasOutdatedSizes()) file.RequestUpdate();
   updater_.RunActions(node);
 }
@@ -211,7 +215,7 @@ Task<> FileCoherence::FinishRangeChange(Call call, FileRange range, bool may_ext
   if (state.ok() && state->size != file.size()) file.RecordRemoteChange(state->size, false);
   co_await FinishUncachedChange(node, range, old_size);
   if (may_extend) file.RecordWriteReply(range.end, /*is_direct=*/false);
-  node->unconfirmed_thread = call.thread_id;
+  file.SetUnconfirmedThread(call.thread_id);
   updater_.RunActions(node);
 }
 

@@ -15,7 +15,6 @@ struct FileNode {
   KernelFile file;
   Notifier changed;
 
-  pid_t unconfirmed_thread = 0;     // The caller of the last request that held the inode lock.
   uint32_t cached_write_count = 0;  // Unanswered.
   uint32_t writeback_count = 0;     // Unanswered.
   TimePoint cached_write_time;
@@ -30,14 +29,6 @@ struct FileNode {
   bool is_unreachable = false;  // For NodeAccess.
   bool is_confirming = false;
   bool is_refreshing = false;
-
-  // `thread_id` has sent a request that is part of no write call or truncation.
-  void ConfirmCaller(pid_t thread_id) {
-    if (thread_id != 0 && thread_id == unconfirmed_thread && !file.HasLockedRequest() &&
-        cached_write_count == 0) {
-      file.ConfirmReplies();
-    }
-  }
 };
 
 // Marks a request whose caller holds the inode lock, while it exists.

@@ -164,6 +164,24 @@ TEST_F(KernelFileTest, LowersBelowATruncationWhoseCallerIsBlocked) {
   ExpectUpdated(ticket);
 }
 
+TEST_F(KernelFileTest, RefusesAtOnceIfOnlyAHeldLockCanConfirmAHigherAssignment) {
+  file_.RecordAssignment(kOldSize);
+  file_.RecordChange({}, 10);
+  const uint64_t ticket = file_.RequestUpdate();
+  TakeAction(kLockInode);
+  file_.RecordLockTimeout();
+  RunAction(kDropLastPage);
+  RunAction(kLowerSize, 10);
+  ExpectUpdated(ticket, false);
+  EXPECT_TRUE(file_.IsRefused(ticket));
+}
+
+TEST_F(KernelFileTest, SummaryKeepsTheUnconfirmedThread) {
+  EXPECT_FALSE(file_.IsUnconfirmedThread(0));
+  file_.SetUnconfirmedThread(7);
+  EXPECT_TRUE(KernelFile(file_.Summarize()).IsUnconfirmedThread(7));
+}
+
 TEST_F(KernelFileTest, LocalWritesAndTruncationsNeedNoAction) {
   file_.SetHandle(kWriter, {.is_writable = true});
   file_.RecordChange({}, 0);
