@@ -167,6 +167,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [226](226-emulated-machine.md) Testing on Debian's kernel, under systemd and autofs
 - [227](227-build-time.md) Build time
 - [228](228-verification-after-the-fault-fixes.md) Verification after the fault fixes
+- [252](252-calls-by-path-after-an-eviction.md) Calls by path after an eviction
 
 ## Operation
 

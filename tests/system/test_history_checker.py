@@ -1,6 +1,7 @@
 """The history checker accepts each correct history, and rejects it with a planted violation."""
 
 import math
+import stat
 
 import pytest
 
@@ -11,6 +12,8 @@ from history.content import PAGE_SIZE, compute_digest, decode_log, decode_record
 from history.content import describe_difference, encode_record
 from history.heartbeats import merge_machines
 from history.records import PRESENT, Operation
+from history.workloads.rewrites import CONTENT, describe_wrong_reads
+from history.workloads.trees import describe_path
 
 CASES = []
 
@@ -335,6 +338,61 @@ def build_power_cut_during_rename(reads):
     yield make_fault("power_cut", 1, 2)
     fields = {"promise": "durability", "details": {"stayed_finished": "tree|finished" in reads}}
     yield make_call("scan_tree", 1, 3, "tree", scope="tree", reads=reads, **fields)
+
+
+TREE_RECORD_ID = "tree~2"
+TREE_RECORD = encode_record(TREE_RECORD_ID)
+
+
+def describe_file(content, mode=0o666, link_count=1):
+    return describe_path(stat.S_IFREG | mode, link_count, len(content), content)
+
+
+def make_running_eviction(exports):
+    yield from (make_fault("eviction", 3, 6), make_call("journal_loss", 0, 3, "evicted", end=6))
+    details = {"exports": exports, "ids": [], "digests": [], "damaged_paths": []}
+    yield make_call("salvage", 0, 7, details=details)
+
+
+@plant_violation("integrity", {}, {"drain_time": 2}, {"time": 2}, {"content": bytes(9)})
+@plant_violation("integrity", {"content": TREE_RECORD[:10]}, {"content": b"tree" + bytes(6)})
+@plant_violation("integrity", {"mode": 0o666}, {"mode": 0o600}, {"link_count": 3})
+def build_change_of_reverted_file(changes):
+    def make_change(kind, begin, value, keys=("tree|1", "tree|2"), **details):
+        return make_call(kind, 0, begin, "tree", writes=dict.fromkeys(keys, value), details=details)
+
+    fields = {"content": bytes(10), "mode": 0o40, "link_count": 1} | changes
+    begin, prefix = fields.pop("time", 4), TREE_RECORD[:10]
+    yield make_change("create", 0, describe_file(b"", link_count=2))
+    yield make_call("drain", 0, fields.pop("drain_time", 0.5))
+    yield make_change("write", 1, describe_file(TREE_RECORD, link_count=2), id=TREE_RECORD_ID)
+    value = describe_file(prefix, link_count=2)
+    yield make_change("truncate", begin, value, target="tree|1", argument=10)
+    writes = {"tree|1": describe_file(prefix), "tree|2": None}
+    yield make_call("unlink", 0, 4.2, "tree", writes=writes, details={"target": "tree|2"})
+    value = describe_file(prefix, 0o40)
+    yield make_change("chmod", 4.4, value, ["tree|1"], target="tree|1", argument=0o40)
+    yield from make_running_eviction([["tree/1", compute_digest(TREE_RECORD)]])
+    yield make_read(1, 30, describe_file(**fields), "tree|1")
+
+
+@plant_violation("integrity", {}, {"time": 2}, {"time": 8}, {"size": 9}, {"exports": []})
+@plant_violation("integrity", {"reset_time": 40}, {"reset_time": 10}, {"data": b"\0wrong"})
+def build_truncation_of_reverted_rewrite(changes):
+    yield from make_running_eviction(changes.get("exports", [["file", compute_digest(CONTENT)]]))
+    details = {"argument": changes.get("size", 10)}
+    yield make_call("truncate", 0, changes.get("time", 4), details=details)
+    yield make_call("open", 0, changes.get("reset_time", 1), details={"empties": "file"})
+    details = describe_wrong_reads([(changes.get("data", CONTENT[2:5] + bytes(5)), 2)])
+    yield make_call("read_rewritten", 1, 30, details=details)
+
+
+@plant_violation("killed callers", (0, 0), (0, 2), (1, 0))
+def build_rerun_in_discarded_directory(case):
+    creator, drain_time = case
+    yield from (make_call("drain", 0, drain_time), make_call("prepare_job", creator, 1))
+    yield from make_running_eviction([])
+    yield make_call("rerun_job", 0, 2.5, end=4, details={"conflict": "ENOENT"})
 
 
 @plant_violation("atomic publication", ("read_published", None), ("read_published", 0))

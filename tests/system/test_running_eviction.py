@@ -165,3 +165,16 @@ def test_an_append_does_not_hide_lost_changes(cluster, mounts, publish):
             file.write(b"second part")
     assert_io_error(publish, paths[0], mounts[0] / "frame")
     publish(paths[1], mounts[0] / "frame")
+
+
+def test_a_truncation_applies_to_the_committed_version(cluster, mounts):
+    path = mounts[0] / "file"
+    file = open(path, "wb")
+    with partition_until_salvage(cluster):
+        with file:
+            file.write(BASE)
+        evict_host(cluster)
+    os.truncate(path, 10)
+    assert [(mount / "file").read_bytes() for mount in mounts[:2]] == 2 * [bytes(10)]
+    assert_io_error(os.rename, path, mounts[0] / "frame")
+    assert [each.read_bytes() for each in mounts[1].glob("lost+found/*/file")] == [BASE]

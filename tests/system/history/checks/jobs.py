@@ -1,5 +1,7 @@
 """The call of a killed job takes effect before its process ends, or never."""
 
+import math
+
 from history.checks.report import group_by_path
 
 RUN_KINDS = ("prepare_job", "kill_job", "rerun_job")
@@ -25,7 +27,8 @@ def has_other_run(rerun, end, runs, history):
 def has_lost_own_directory(rerun, runs, timeline):
     """The first of `runs` creates the job's directory, which an eviction can discard."""
     is_missing = rerun.details["conflict"] == "ENOENT"
-    return is_missing and rerun is runs[0] and timeline.is_evicted(rerun.host, rerun.end)
+    is_discardable = rerun is runs[0] or (runs[0].host, runs[0].confirmed) == (rerun.host, math.inf)
+    return is_missing and is_discardable and timeline.is_evicted(rerun.host, rerun.end)
 
 
 def check_killed_jobs(history, report):

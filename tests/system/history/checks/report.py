@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict, namedtuple
 
+from history.checks.reverted_files import derive_tree_changes
 from history.checks.timeline import Timeline
 
 PROMISES = (
@@ -38,6 +39,20 @@ class History:
         self.journal_losses = {
             loss: self._revoke_confirmations(loss) for loss in self.by_kind["journal_loss"]
         }
+        self._add_derived_changes()
+
+    def _add_derived_changes(self):
+        for loss, revoked_calls in self.journal_losses.items():
+            calls = group_by_path(
+                call
+                for call in self.operations
+                if call.host == loss.host and call.begin < loss.end and not call.is_refused
+            )
+            for tree_calls in calls.values() if loss.path == "evicted" else ():
+                if any("target" in call.details and loss.begin < call.end for call in tree_calls):
+                    changes = [each for each in tree_calls if each.kind != "scan_tree"]
+                    self.operations += derive_tree_changes(changes, loss, revoked_calls)
+        self.operations.sort(key=lambda operation: operation.begin)
 
     def _mark_unlinked_writes(self):
         """A host may unlink a file that it has open. No name then has to show the file's write."""

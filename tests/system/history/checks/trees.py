@@ -3,14 +3,7 @@
 import math
 
 from history.checks.report import group_by_path
-
-
-def list_states(changes):
-    states = [{}]
-    for change in changes:
-        values = {**states[-1], **change.writes}
-        states.append({key: value for key, value in values.items() if value is not None})
-    return states
+from history.checks.reverted_files import list_states
 
 
 def select_finished(values):

@@ -7,11 +7,28 @@ import os
 import random
 import time
 
-from history.content import PAGE_SIZE, describe_difference
+from history.content import PAGE_SIZE, compute_digest, describe_difference
 from history.workloads.workload import Workload, write_fully
 
 CONTENT = random.Random(0).randbytes(96 * PAGE_SIZE).replace(b"\0", b"\1")
 READS_PER_OPEN = 10
+
+
+def describe_wrong_reads(reads):
+    """Takes (data, offset) pairs. The details have `zeros_end` if every wrong byte is zero."""
+    if not reads:
+        return {"difference": None}
+    data, offset = reads[0]
+    details = {"difference": describe_difference(data, CONTENT[offset:], offset)}
+    wrong_bytes = [
+        (index, byte)
+        for data, offset in reads
+        for index, byte in enumerate(data, offset)
+        if index >= len(CONTENT) or byte != CONTENT[index]
+    ]
+    if not any(byte for _, byte in wrong_bytes):
+        details.update(zeros_end=max(wrong_bytes)[0] + 1, whole_digest=compute_digest(CONTENT))
+    return details
 
 
 class Rewriter(Workload):
@@ -25,12 +42,15 @@ class Rewriter(Workload):
 
     def run_step(self):
         path, flags = f"rewritten/{self.host}", self.random.choice([0, os.O_TRUNC])
-        with self.open_file(path, os.O_WRONLY | flags) as descriptor:
+        details = {"empties": path} if flags else {}
+        # Only the close makes the truncation durable.
+        with self.open_file(path, os.O_WRONLY | flags, [], details=details) as descriptor:
             with self.record_call("rewrite", path):
                 write_fully(descriptor, CONTENT[os.lseek(descriptor, 0, os.SEEK_END) :])
         time.sleep(self.random.choice([0, 0.005]))
-        with self.record_call("truncate", path):
-            os.truncate(path, int(len(CONTENT) ** self.random.uniform(0.5, 1)))
+        size = int(len(CONTENT) ** self.random.uniform(0.5, 1))
+        with self.record_call("truncate", path, details={"argument": size}):
+            os.truncate(path, size)
 
 
 class RewriteReader(Workload):
@@ -38,12 +58,13 @@ class RewriteReader(Workload):
     mean_delay_seconds = 0.001
 
     def run_step(self):
-        path, difference = f"rewritten/{self.random.choice(self.hosts)}", None
+        path, wrong_reads = f"rewritten/{self.random.choice(self.hosts)}", []
         with self.record_call("read_rewritten", path) as result, open(path, "rb", 0) as file:
             for _ in range(self.random.choice([1, READS_PER_OPEN])):
                 offset = self.random.choice([0, self.random.randrange(len(CONTENT))])
                 if self.random.random() < 0.5:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 data = os.pread(file.fileno(), len(CONTENT), offset)
-                difference = difference or describe_difference(data, CONTENT[offset:], offset)
-            result["details"] = {"difference": difference}
+                if not CONTENT.startswith(data, offset):
+                    wrong_reads.append((data, offset))
+            result["details"] = describe_wrong_reads(wrong_reads)

@@ -106,28 +106,33 @@ class Tree:
         with self._record_change("create", unconfirmed_ids):
             file = open(path, self._random.choice(["xb", "wb"]), buffering=0)
         with file:
-            data = inode.content = encode_record(pick_record_id(self._random, "tree", 0.15))
-            with self._record_change("write", unconfirmed_ids):
+            record_id = pick_record_id(self._random, "tree", 0.15)
+            data = inode.content = encode_record(record_id)
+            with self._record_change("write", unconfirmed_ids, id=record_id):
                 write_fully(file.fileno(), data)
         self._workload.recorder.confirm_operations(unconfirmed_ids)
 
     def _remove_path(self, path):
         is_directory = stat.S_ISDIR(self._inodes.pop(path).mode)
-        self._apply_change(os.rmdir if is_directory else os.unlink, path)
+        details = {} if is_directory else {"target": get_tree_key(self._name, path)}
+        self._apply_change(os.rmdir if is_directory else os.unlink, path, **details)
 
     def _rename_path(self, source, target, kind=None):
+        details = {"target": get_tree_key(self._name, target)} if target in self._inodes else {}
         for path in [path for path in self._inodes if f"{path}/".startswith(f"{source}/")]:
             self._inodes[target + path.removeprefix(source)] = self._inodes.pop(path)
-        self._apply_change(os.rename, source, target, kind=kind)
+        self._apply_change(os.rename, source, target, kind=kind, **details)
 
-    def _apply_change(self, function, *arguments, kind=None):
-        with self._record_change(kind or function.__name__) as result:
-            # These may leave the value unchanged, and `writes` is then empty.
-            if function in (os.chmod, os.truncate):
-                result["details"] = {"keys": [get_tree_key(self._name, arguments[0])]}
+    def _apply_change(self, function, *arguments, kind=None, **details):
+        """The detail `target` is the key of an existing file that the call changes or removes."""
+        if function in (os.chmod, os.truncate):
+            key = get_tree_key(self._name, arguments[0])
+            # These may leave the value unchanged, and `writes` then lacks the key.
+            details = {"keys": [key], "target": key, "argument": arguments[1]}
+        with self._record_change(kind or function.__name__, **details):
             function(*arguments)
 
-    def _record_change(self, kind, unconfirmed_ids=None):
+    def _record_change(self, kind, unconfirmed_ids=None, **details):
         inodes, old_values = list(self._inodes.values()), self._values
         self._values = {
             get_tree_key(self._name, path): describe_path(
@@ -137,10 +142,9 @@ class Tree:
         }
         keys = {key for key, _ in old_values.items() ^ self._values.items()}
         writes = {key: self._values.get(key) for key in keys}
-        details = {}
         # The kernel drops a file's last link before it drops the name.
         for inode in self._recorded_inodes - set(inodes):
-            details = describe_unlinking(inode.mode, inode.content)
+            details |= describe_unlinking(inode.mode, inode.content)
         self._recorded_inodes = set(inodes)
         fields = {"writes": writes, "details": details}
         return self._workload.record_call(kind, self._name, unconfirmed_ids, **fields)
