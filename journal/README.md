@@ -127,6 +127,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [182](182-readers-of-a-padded-page.md) Waiting for the readers of a padded page
 - [184](184-killed-writes-without-a-request.md) Killed writes that send no request
 - [245](245-writeback-errors.md) Reporting failed writebacks from the mount
+- [246](246-truncating-opens.md) Truncating an open file only under the inode lock
 - [185](185-names-without-proc.md) The kernel's names and attributes, without /proc
 - [186](186-nodes-of-moved-directories.md) A second node for a moved directory
 - [193](193-commit-points.md) A killed caller's request: cancelled or completed, never abandoned

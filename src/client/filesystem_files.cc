@@ -6,13 +6,15 @@
 
 namespace hivefs {
 
-Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags) {
+Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags,
+                                         std::function<Task<>()> prepare_truncation) {
   if ((flags & O_ACCMODE) == O_RDONLY) {
     PrefetchSiblingFiles(host_->context, inode);
     host_->tree_prefetcher.RecordOpen(inode);
   }
   return BeginOperation().handles.Open(std::move(caller), inode, flags,
-                                       host_->context.options.write_wait);
+                                       host_->context.options.write_wait,
+                                       std::move(prepare_truncation));
 }
 
 Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {

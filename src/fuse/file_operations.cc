@@ -48,12 +48,12 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
   if (filesystem.GetNodeTable().IsRetired(request.node())) co_return Status::FromErrno(ESTALE);
   const int flags = file.info.flags;
-  TaskScope scope;
-  if ((flags & O_TRUNC) != 0) {
-    co_await request.context().files.PrepareTruncatingOpen(request.node(), scope);
-  }
-  OpenReply reply =
-      HIVEFS_CO_TRY(co_await filesystem.Open(request.GetCaller(), request.inode(), flags));
+  std::optional<InodeLockDemand> lock_demand;
+  const auto prepare_truncation = [&] {
+    return request.context().files.PrepareTruncatingOpen(request.node(), lock_demand);
+  };
+  OpenReply reply = HIVEFS_CO_TRY(
+      co_await filesystem.Open(request.GetCaller(), request.inode(), flags, prepare_truncation));
   Status status =
       co_await request.context().files.AddHandle(request.node(), reply, flags, request.thread_id());
   if (status.ok() && (flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);

@@ -198,6 +198,26 @@ def test_reads_see_no_zeros_while_a_thread_truncates_through_their_descriptor(mo
                 os.ftruncate(descriptor, 100)
 
 
+@pytest.mark.kernel
+def test_truncating_open_waits_for_all_requests_of_a_write(start_cluster):
+    cluster = start_cluster(fault_injection=True)
+    path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
+    content = generate_bytes(96 * MIB)
+    with (
+        open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        cluster.partition("host-0", rate="1MiB")  # The journal has no space for all of `content`.
+        write = pool.submit(os.write, descriptor, content)
+        wait_until(lambda: os.fstat(descriptor).st_size > 0)
+        truncation = pool.submit(path.write_bytes, b"")
+        time.sleep(2)
+        cluster.heal("host-0")
+        assert write.result() == len(content)
+        truncation.result()
+    assert [path.stat().st_size, remote_path.stat().st_size] == [0, 0]
+
+
 def test_seek_to_the_end_follows_a_truncation_by_another_process(mounts):
     path, remote_path = (mount / "file" for mount in mounts)
     run_command("truncate", "-s", "5000", path)

@@ -14,11 +14,14 @@ constexpr Duration kAppendOwnerTimeout = 1s;
 }  // namespace
 
 Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flags,
-                                          Duration write_wait) {
+                                          Duration write_wait,
+                                          std::function<Task<>()> prepare_truncation) {
   // The handle exists from the start, so that neither a recall nor the reaper takes the inode.
   const FileHandleId handle = AddHandle(host_.inodes.FindOrInsert(inode), flags);
   const OpenFilePointer file = files_.at(handle);
-  if (const Status status = co_await PrepareFile(caller, file, flags, write_wait); !status.ok()) {
+  const Status status =
+      co_await PrepareFile(caller, file, flags, write_wait, std::move(prepare_truncation));
+  if (!status.ok()) {
     Close(handle);
     co_return status;
   }
@@ -48,7 +51,8 @@ FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
 }
 
 Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int flags,
-                                      Duration write_wait) {
+                                      Duration write_wait,
+                                      std::function<Task<>()> prepare_truncation) {
   const HostInodePointer inode = file->inode;
   const bool may_be_reported_closed =
       inode->linked_tick < host_.open_report_tick && !inode->is_unreported && !inode->content;
@@ -64,6 +68,7 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   }
   if ((flags & O_TRUNC) == 0 || (file->is_writable && !file->holds_ownership)) co_return Status();
 
+  if (prepare_truncation) co_await prepare_truncation();
   const Timestamp now = host_.GetWallTime();
   SetAttributesOperation truncation{
       .inode = inode->id(), .size = 0, .modify_time = now, .time = now};

@@ -16,7 +16,8 @@ class HandleTable {
               AttributeWriter& attributes)
       : host_(host), reader_(reader), ownership_(ownership), attributes_(attributes) {}
 
-  Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags, Duration write_wait);
+  Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags, Duration write_wait,
+                               std::function<Task<>()> prepare_truncation = {});
   // For a file that this host has just created.
   OpenReply OpenNewFile(const HostInodePointer& inode, int flags);
   void Close(FileHandleId handle);
@@ -27,7 +28,8 @@ class HandleTable {
 
  private:
   FileHandleId AddHandle(const HostInodePointer& inode, int flags);
-  Task<Status> PrepareFile(Caller caller, OpenFilePointer file, int flags, Duration write_wait);
+  Task<Status> PrepareFile(Caller caller, OpenFilePointer file, int flags, Duration write_wait,
+                           std::function<Task<>()> prepare_truncation);
   Task<Status> AcquireAtOpen(Caller caller, OpenFilePointer file, int flags, Duration write_wait);
   OpenReply ChooseCaching(FileHandleId handle, OpenFile& file, int flags);
 

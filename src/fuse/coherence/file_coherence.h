@@ -53,8 +53,8 @@ class FileCoherence final : public KernelFileCache {
 
   // Precedes the reply to CREATE, which assigns a size without the inode lock.
   Status PrepareCreatedNode(InodeId inode);
-  // Precedes the truncation of an open with O_TRUNC. `scope` lasts until the reply.
-  Task<> PrepareTruncatingOpen(KernelNodeId id, TaskScope& scope);
+  // Precedes the truncation of an open with O_TRUNC. `demand` lasts until the reply.
+  Task<> PrepareTruncatingOpen(KernelNodeId id, std::optional<InodeLockDemand>& demand);
   // Precedes the reply to OPEN or CREATE. It may change `reply`. RemoveHandle also follows an
   // error.
   Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags, pid_t thread_id);

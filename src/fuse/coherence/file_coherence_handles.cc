@@ -12,8 +12,6 @@ constexpr Duration kReadRetryInterval = 100ms;
 // Longer than a write waits for the ownership by default.
 constexpr Duration kDelayedReadTimeout = 60s;
 constexpr Duration kOutdatedAppendTimeout = 250ms;
-// The holder of the inode lock, or the open itself, may be waiting for another host.
-constexpr Duration kTruncationLockTimeout = 500ms;
 
 using Handle = KernelFile::Handle;
 
@@ -26,19 +24,15 @@ Status FileCoherence::PrepareCreatedNode(InodeId inode) {
   return {};
 }
 
-// The holder of the inode lock may be waiting for a page whose READ request the truncation would
-// delay, until that holder has applied its reply.
-Task<> FileCoherence::PrepareTruncatingOpen(KernelNodeId id, TaskScope& scope) {
+// The kernel sends this open without the inode lock. Its holder may be between the requests of a
+// write. It may also be waiting for a page, whose READ request the truncation would delay until
+// that holder lets the size fall.
+Task<> FileCoherence::PrepareTruncatingOpen(KernelNodeId id,
+                                            std::optional<InodeLockDemand>& demand) {
   const FileNodePointer node = nodes_.Find(id);
   if (!node || node->file.handles().empty()) co_return;
-  const Promise<> locked;
-  scope.Spawn([this, node, locked]() -> Task<> {
-    const InodeLockDemand demand(updater_, node);
-    co_await AwaitFor(kTruncationLockTimeout, updater_.WaitForLock(node));
-    locked.SetValue();
-    co_await SleepFor(kTruncationLockTimeout);
-  });
-  co_await locked.GetFuture();
+  demand.emplace(updater_, node);
+  co_await updater_.WaitForLock(node);
 }
 
 Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int flags,
