@@ -14,12 +14,13 @@ all: configure
 	ninja -C build -j$(JOBS) hivefs
 
 quick: configure
-	cmake -G Ninja -S . -B build-quick -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS=-DNDEBUG
+	cmake -G Ninja -S . -B build-quick -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS=-DNDEBUG -DCMAKE_UNITY_BUILD=OFF
 	ninja -C build-quick -j$(JOBS) hivefs
 
+# CMake always runs, because the unity batches depend on the content of the sources.
 configure:
 	@scripts/install-packages scripts/packages.txt
-	@test -f build/build.ninja || cmake -G Ninja -S . -B build
+	@cmake -G Ninja -S . -B build >/dev/null
 
 demo: all
 	@scripts/demo

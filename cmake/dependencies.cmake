@@ -23,6 +23,7 @@ elseif(CMAKE_SYSTEM_PROCESSOR STREQUAL "aarch64")
 endif()
 list(TRANSFORM blake3_sources PREPEND ${blake3_directory}/)
 add_library(blake3 STATIC ${blake3_sources})
+set_target_properties(blake3 PROPERTIES UNITY_BUILD OFF)
 target_include_directories(blake3 SYSTEM PUBLIC ${blake3_directory})
 
 add_library(hivefs_dependencies INTERFACE)

@@ -163,7 +163,7 @@ void AddClusterCommand(CLI::App& program) {
   AddClusterFaultCommands(cluster);
 }
 
-const CommandRegistration kRegistration(AddClusterCommand);
+const CommandRegistration kClusterRegistration(AddClusterCommand);
 
 }  // namespace
 }  // namespace hivefs

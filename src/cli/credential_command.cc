@@ -108,7 +108,7 @@ void AddCredentialCommand(CLI::App& program) {
   SetAction(renew, [arguments] { return RenewCredentials(*arguments); });
 }
 
-const CommandRegistration kRegistration(AddCredentialCommand);
+const CommandRegistration kCredentialRegistration(AddCredentialCommand);
 
 }  // namespace
 }  // namespace hivefs

@@ -70,7 +70,7 @@ void AddGcCommand(CLI::App& program) {
   AddJsonFlag(command, arguments.use_json);
 }
 
-const CommandRegistration kRegistration(AddGcCommand);
+const CommandRegistration kGcRegistration(AddGcCommand);
 
 }  // namespace
 }  // namespace hivefs

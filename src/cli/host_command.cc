@@ -166,7 +166,7 @@ void AddHostCommand(CLI::App& program) {
   forget.add_flag("--force", forget_arguments.force, "Also if the name is unknown");
 }
 
-const CommandRegistration kRegistration(AddHostCommand);
+const CommandRegistration kHostRegistration(AddHostCommand);
 
 }  // namespace
 }  // namespace hivefs

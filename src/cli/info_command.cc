@@ -117,7 +117,7 @@ void AddInfoCommand(CLI::App& program) {
   AddJsonFlag(command, arguments.use_json);
 }
 
-const CommandRegistration kRegistration(AddInfoCommand);
+const CommandRegistration kInfoRegistration(AddInfoCommand);
 
 }  // namespace
 }  // namespace hivefs

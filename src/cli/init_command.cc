@@ -63,7 +63,7 @@ void AddInitCommand(CLI::App& program) {
   SetAction(command, [arguments] { return InitializePool(*arguments); });
 }
 
-const CommandRegistration kRegistration(AddInitCommand);
+const CommandRegistration kInitRegistration(AddInitCommand);
 
 }  // namespace
 }  // namespace hivefs

@@ -108,7 +108,7 @@ void AddNodeCommand(CLI::App& program) {
                    "Proceed although the disk is known to have been empty or damaged");
 }
 
-const CommandRegistration kRegistration(AddNodeCommand);
+const CommandRegistration kNodeRegistration(AddNodeCommand);
 
 }  // namespace
 }  // namespace hivefs

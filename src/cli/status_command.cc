@@ -41,7 +41,7 @@ void AddStatusCommand(CLI::App& program) {
   SetAction(command, [arguments] { return PrintStatus(*arguments); });
 }
 
-const CommandRegistration kRegistration(AddStatusCommand);
+const CommandRegistration kStatusRegistration(AddStatusCommand);
 
 }  // namespace
 }  // namespace hivefs

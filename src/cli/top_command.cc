@@ -117,7 +117,7 @@ void AddTopCommand(CLI::App& program) {
   AddJsonFlag(command, arguments.use_json);
 }
 
-const CommandRegistration kRegistration(AddTopCommand);
+const CommandRegistration kTopRegistration(AddTopCommand);
 
 }  // namespace
 }  // namespace hivefs
