@@ -17,7 +17,19 @@ different bad shards would then have taken the majority of every shard that they
 Wrong guess: that equal states have equal bytes. After an upgrade, one replica may hold a row that the old program
 wrote, and another the same row replayed with appended fields. Rows are decoded and encoded before hashing.
 
-Chunk shards are not compared. Their indexes are outside RocksDB, and `fsck` checks the leader's against a recount.
+## Chunk indexes
+
+At first they were not compared: they are outside RocksDB, and `fsck` checks the leader's against a recount. But the
+table's log and manifest are rows of RocksDB, and a follower with a wrong count deletes its copy of a live chunk.
+The digest now continues over the entries that a snapshot would carry, and these snapshots are taken at a marker too.
+
+| Rebuilding an outvoted replica | Result |
+|---|---|
+| Delete both key spaces, as for metadata | Rejected. Without locations its containers are garbage, although they may have the only intact copy. |
+| Delete the entries, keep the locations | Rejected. A reconciliation before the snapshot would erase every location as unindexed. |
+| Keep the local key space, with the old entries | Chosen. The replica is then like any outdated one, and the snapshot replaces the entries. |
+
+A replica can now close while its shard stays on the node. The verifier of containers had taken that for a move.
 
 ## Snapshots under load
 

@@ -17,6 +17,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [134](134-loop-scheduler.md) A scheduler for a node's loops
 - [221](221-checks-that-peers-reach.md) Checks that a peer or a log entry can reach
 - [225](225-format-evolution.md) Golden schemas and mixed versions
+- [264](264-revocation-limit.md) Revocations are bounded, not deleted
 
 ## Consensus
 

@@ -1,10 +1,10 @@
 #include "admin/maintenance.h"
 
 #include "admin/pool_warnings.h"
+#include "audit/pool_audit.h"
 #include "control/node_requests.h"
 #include "control/placement.h"
 #include "protocol/control.h"
-#include "protocol/replica_comparison.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -37,10 +37,8 @@ Task<Status> SettleNode(RpcEndpoint& endpoint, NodeInfo node, bool scrubs) {
 Task<Result<std::vector<std::string>>> SettlePool(ShardRouter& router, bool scrubs,
                                                   StepCallback report_step) {
   if (scrubs) {
-    report_step("comparing the metadata replicas");
-    const auto map = router.GetShardMap();
-    HIVEFS_CO_TRY(
-        CollectValues(co_await CallShards(router, map->metadata_shards, CompareReplicasRequest{})));
+    report_step("comparing the replicas");
+    HIVEFS_CO_TRY(co_await CompareAllReplicas(router));
   }
   report_step("re-chunking files and collecting garbage");
   HIVEFS_CO_TRY(co_await router.Call(kControlShard, RunGcRequest{}));

@@ -94,31 +94,32 @@ Task<Result<std::vector<InodeId>>> FindFiles(ShardRouter& router, const AuditFin
   co_return files;
 }
 
-Task<Result<std::vector<std::string>>> CompareMetadataReplicas(ShardRouter& router) {
+}  // namespace
+
+Task<Result<std::vector<std::string>>> CompareAllReplicas(ShardRouter& router) {
   const auto map = router.GetShardMap();
-  const auto replies = HIVEFS_CO_TRY(
-      CollectValues(co_await CallShards(router, map->metadata_shards, CompareReplicasRequest{})));
+  std::vector<ShardInfo> shards;
+  for (const ShardInfo* shard : map->ListShards()) shards.push_back(*shard);
+  const auto replies =
+      HIVEFS_CO_TRY(CollectValues(co_await CallShards(router, shards, CompareReplicasRequest{})));
   std::vector<std::string> problems;
   for (size_t index = 0; index < replies.size(); ++index) {
     for (const NodeId node : replies[index].differing_nodes) {
       problems.push_back(fmt::format(
-          "metadata shard {}: the replica on {} differs from {}", map->metadata_shards[index].id,
-          map->GetNodeName(node),
+          "shard {}: the replica on {} differs from {}", shards[index].id, map->GetNodeName(node),
           replies[index].is_rebuilding ? "the majority, and is being rebuilt" : "another"));
     }
   }
   co_return problems;
 }
 
-}  // namespace
-
 Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
                                   std::function<void(std::string)> report_step,
                                   std::optional<Timestamp> repair_time) {
   std::vector<std::string> replica_problems;
   if (is_deep) {
-    report_step("comparing the metadata replicas");
-    replica_problems = HIVEFS_CO_TRY(co_await CompareMetadataReplicas(router));
+    report_step("comparing the replicas");
+    replica_problems = HIVEFS_CO_TRY(co_await CompareAllReplicas(router));
   }
   Result<AuditFindings> findings = co_await AuditOneEpoch(router, is_deep, report_step);
   for (int attempt = 1;

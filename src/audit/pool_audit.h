@@ -13,6 +13,9 @@ struct PoolAudit {
   std::vector<InodeId> affected_files;  // They use a chunk with any problem.
 };
 
+// Sends a CompareReplicasRequest to every shard, and describes each replica that differs.
+Task<Result<std::vector<std::string>>> CompareAllReplicas(ShardRouter& router);
+
 // Audits all that was committed before the call, while the pool keeps serving. The nodes do the
 // work. It needs a leader for every shard. For `repair_time`, see ConfirmSuspectInodes.
 Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,

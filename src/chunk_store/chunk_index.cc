@@ -16,14 +16,26 @@ constexpr size_t kPrefetchDistance = 4;
 constexpr size_t kMaxTrackedBatchCount = 100'000;
 constexpr std::string_view kSummaryKey = "s";
 
+Status ValidateSummary(const ChunkIndexSummary& summary) {
+  if (summary.format_version == ChunkIndexSummary().format_version) return {};
+  return MakeError(ErrorCode::kUnsupportedVersion,
+                   "the chunk index has the unsupported format version {}", summary.format_version);
+}
+
 }  // namespace
 
 void ChunkIndex::Reload() {
   cache_.Clear();
   uncounted_chunk_counts_.clear();
   summary_ = FindStoredValue<ChunkIndexSummary>(store_, kSummaryKey).value_or(ChunkIndexSummary());
-  HIVEFS_CHECK(summary_.format_version == ChunkIndexSummary().format_version,
-               "the chunk index has the unsupported format version {}", summary_.format_version);
+  TakeValue(ValidateSummary(summary_));
+}
+
+Result<std::string> ChunkIndex::NormalizeRow(std::string_view key, std::string_view value) {
+  if (key != kSummaryKey) return std::string(value);  // PopBatch skips a malformed batch.
+  const auto summary = HIVEFS_TRY(Decode<ChunkIndexSummary>(value));
+  HIVEFS_TRY(ValidateSummary(summary));
+  return EncodeToString(summary);
 }
 
 Task<> ChunkIndex::PrefetchEntries(std::vector<ChunkHash> hashes) const {

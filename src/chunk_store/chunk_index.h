@@ -47,6 +47,8 @@ class ChunkIndex {
 
   // Call it after the content of the store and the table has been replaced.
   void Reload();
+  // See StateMachine::NormalizeRow.
+  static Result<std::string> NormalizeRow(std::string_view key, std::string_view value);
 
   const ChunkIndexSummary& GetSummary() const { return summary_; }
   // Lookups block the loop, so a request first brings its entries into memory.

@@ -81,6 +81,14 @@ Task<Result<BufferList>> ChunkShard::LoadAttachment(uint64_t log_index, Buffer c
   return attachments_.LoadAttachment(log_index, std::move(command));
 }
 
+Status ChunkShard::VisitNormalizedRows(const SnapshotPart& part, RowVisitor visitor) const {
+  return ChunkTable::VisitSnapshotRows(part, [visitor](const TableRow& row) -> Status {
+    const auto entry = HIVEFS_TRY(Decode<ChunkIndexEntry>(row.values[kEntryColumn].value_or("")));
+    visitor(row.hash.view(), EncodeToString(entry));
+    return {};
+  });
+}
+
 void ChunkShard::ReloadState() {
   context_.copies.RequestReconciliation();
   context_.table.ActivateSnapshot();

@@ -26,10 +26,15 @@ class ChunkShard final : public StateMachine {
   Task<Result<BufferList>> LoadAttachment(uint64_t log_index, Buffer command) override;
   void StartLeading() override {}
   void StopLeading() override {}
+  Result<std::string> NormalizeRow(std::string_view key, std::string_view value) const override {
+    return ChunkIndex::NormalizeRow(key, value);
+  }
+  Status VisitNormalizedRows(const SnapshotPart& part, RowVisitor visitor) const override;
   SnapshotPartSource OpenSnapshotParts() override { return context_.table.OpenSnapshotParts(); }
   Task<Status> StageSnapshotPart(SnapshotPart part) override {
     return context_.table.StageSnapshotPart(std::move(part));
   }
+  bool LacksSnapshotPart() const override { return !context_.table.HasStagedSnapshot(); }
   void ReloadState() override;
 
   ChunkShardStatistics GetStatistics();

@@ -167,20 +167,22 @@ Task<Status> ContainerVerifier::AdoptRecords(ContainerId container, Evidence evi
   std::map<ShardId, Records> shard_records;
   for (const ScannedRecord& record : contents.records)
     shard_records[record.shard].push_back(record);
-  std::vector<Future<std::optional<Result<uint64_t>>>> adoptions;
-  adoptions.reserve(shard_records.size());
+  std::map<ShardId, Future<std::optional<Result<uint64_t>>>> adoptions;
   for (auto& [id, records] : shard_records) {
-    adoptions.push_back(
-        registry_.RunOnShard(id, [evidence, records = std::move(records)](ChunkShard& shard) {
+    adoptions.emplace(
+        id, registry_.RunOnShard(id, [evidence, records = std::move(records)](ChunkShard& shard) {
           return AdoptShardRecords(shard, records, evidence);
         }));
   }
   Status status;
   uint64_t adopted_count = 0;
-  for (const auto& adoption : adoptions) {
+  for (const auto& [id, adoption] : adoptions) {
     const std::optional<Result<uint64_t>> count = co_await adoption;
-    if (!count) continue;  // The shard has moved to other nodes.
-    if (count->ok()) {
+    if (!count) {
+      // A shard that has moved to other nodes is no longer listed.
+      if (std::ranges::binary_search(registry_.ListShards(), id))
+        status = MakeError(ErrorCode::kUnavailable, "the replica of shard {} has closed", id);
+    } else if (count->ok()) {
       adopted_count += **count;
     } else {
       status = count->status();

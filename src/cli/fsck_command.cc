@@ -42,7 +42,7 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit) {
                       {"over_replicated_chunks", findings.over_replicated_chunks},
                       {"reference_count_mismatches", findings.reference_count_mismatches},
                       {"namespace_errors", findings.namespace_errors},
-                      {"differing_metadata_replicas", findings.replica_problems.size()},
+                      {"differing_replicas", findings.replica_problems.size()},
                       {"problems", problems},
                       {"affected_paths", list_paths(audit.affected_files)},
                       {"damaged_paths", list_paths(audit.damaged_files)}};
@@ -88,14 +88,14 @@ void AddFsckCommand(CLI::App& program) {
       AddCommand(program, "fsck", "Audit references, replicas and the namespace online", "--deep");
   FsckArguments& arguments = SetPoolAction(command, CheckPool);
   command.add_flag("--deep", arguments.is_deep,
-                   "Also hash every chunk, and compare the metadata replicas");
+                   "Also hash every chunk, and compare the replicas of every shard");
   command.add_flag("--repair", arguments.repairs_entries,
                    "First link unreachable inodes as /recovered-N, and remove dangling entries");
   AddDurationOption(command, "--timeout", arguments.timeout, "Stop waiting after this time");
   AddJsonFlag(command, arguments.use_json);
 }
 
-const CommandRegistration kRegistration(AddFsckCommand);
+const CommandRegistration kFsckRegistration(AddFsckCommand);
 
 }  // namespace
 }  // namespace hivefs

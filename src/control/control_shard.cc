@@ -33,7 +33,7 @@ class ControlShard final : public StateMachine {
     ServeRequests();
   }
 
-  std::string NormalizeRow(std::string_view key, std::string_view value) const override {
+  Result<std::string> NormalizeRow(std::string_view key, std::string_view value) const override {
     return ControlState::NormalizeRow(key, value);
   }
 

@@ -19,6 +19,22 @@ Task<Status> CommitCommand(Replica& replica, ControlCommand command) {
   co_return MakeError(ErrorCode::kUnavailable, "the shard map changed concurrently");
 }
 
+// Adds the revocations of `current` to `next`, which has only the new ones.
+Status MergeRevocations(const ShardMap& current, ShardMap& next) {
+  for (const auto& [key, time] : std::exchange(next.revocation_times, current.revocation_times)) {
+    const auto [entry, is_new] = next.revocation_times.emplace(key, time);
+    entry->second = std::max(entry->second, time);
+    const bool is_host = key.find('/') == std::string::npos;  // See Identity::GetRevocationKey.
+    if (is_new && is_host && next.revocation_times.size() > kMaxRevokedNameCount) {
+      return MakeError(ErrorCode::kFailedPrecondition,
+                       "the pool has reached its limit of {} revoked names; `hivefs host forget {} "
+                       "--journal ID` drops a journal without a revocation",
+                       kMaxRevokedNameCount, key);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 ControlState::ControlState(ShardRouter& router, Replica& replica)
@@ -50,25 +66,31 @@ void ControlState::LoadFromStore() {
   gc_progress_ = value ? *Decode<GcProgress>(*value) : GcProgress{};
 }
 
-std::string ControlState::NormalizeRow(std::string_view key, std::string_view value) {
-  const auto encode = [value](const auto& decoded) {
-    return decoded.ok() ? EncodeToString(*decoded) : std::string(value);
-  };
-  return key == kShardMapKey ? encode(Decode<ShardMap>(value)) : encode(Decode<GcProgress>(value));
+Result<std::string> ControlState::NormalizeRow(std::string_view key, std::string_view value) {
+  if (key == kShardMapKey) return EncodeToString(HIVEFS_TRY(Decode<ShardMap>(value)));
+  return EncodeToString(HIVEFS_TRY(Decode<GcProgress>(value)));
 }
 
-Task<Result<ShardMap>> ControlState::UpdateShardMap(std::function<Status(ShardMap&)> modify) {
+Task<Status> ControlState::ModifyShardMap(std::function<Status(ShardMap&)> modify) {
   const Semaphore::Permit permit = co_await map_update_mutex_.Acquire();
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   const std::shared_ptr<const ShardMap> current_map = router_.GetShardMap();
-  ShardMap map = *current_map;
-  HIVEFS_CO_TRY(modify(map));
-  if (map != *current_map) {
-    ++map.version;
-    HIVEFS_CO_TRY(ValidateNextShardMap(*current_map, map));
-    HIVEFS_CO_TRY(co_await CommitCommand(replica_, map));
+  if (map_without_revocations_.version != current_map->version) {
+    map_without_revocations_ = *current_map;
+    map_without_revocations_.revocation_times.clear();
   }
-  co_return map;
+  ShardMap map = map_without_revocations_;
+  HIVEFS_CO_TRY(modify(map));
+  if (map == map_without_revocations_) co_return Status();
+  ++map.version;
+  HIVEFS_CO_TRY(MergeRevocations(*current_map, map));
+  HIVEFS_CO_TRY(ValidateNextShardMap(*current_map, map));
+  co_return co_await CommitCommand(replica_, std::move(map));
+}
+
+Task<Result<ShardMap>> ControlState::UpdateShardMap(std::function<Status(ShardMap&)> modify) {
+  HIVEFS_CO_TRY(co_await ModifyShardMap(std::move(modify)));
+  co_return *router_.GetShardMap();
 }
 
 Task<Status> ControlState::CommitGcProgress(GcProgress progress) {

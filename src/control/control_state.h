@@ -9,6 +9,9 @@
 
 namespace hivefs {
 
+// Bounds the shard map, which every process fetches after each change.
+inline constexpr size_t kMaxRevokedNameCount = 16384;
+
 // A map takes effect only if it is newer than the stored one. It may skip versions after the group
 // has lost its majority's disks, because it is derived from the leader's cached map.
 using ControlCommand = std::variant<ShardMap, GcProgress>;
@@ -23,10 +26,13 @@ class ControlState {
   bool ApplyCommand(const ControlCommand& command);
   void LoadFromStore();
   // See StateMachine::NormalizeRow.
-  static std::string NormalizeRow(std::string_view key, std::string_view value);
+  static Result<std::string> NormalizeRow(std::string_view key, std::string_view value);
   const GcProgress& gc_progress() const { return gc_progress_; }
 
-  // On the leader: commits what `modify` makes of the current map, and returns the result.
+  // On the leader: commits what `modify` makes of the current map. It gets the map without the
+  // revocations, so a call that changes nothing does not copy them. Those that it adds are merged.
+  Task<Status> ModifyShardMap(std::function<Status(ShardMap&)> modify);
+  // The same, and returns the whole map.
   Task<Result<ShardMap>> UpdateShardMap(std::function<Status(ShardMap&)> modify);
   // On the leader.
   Task<Status> CommitGcProgress(GcProgress progress);
@@ -35,6 +41,7 @@ class ControlState {
   ShardRouter& router_;
   Replica& replica_;
   uint64_t map_version_ = 0;
+  ShardMap map_without_revocations_;
   GcProgress gc_progress_;
   Semaphore map_update_mutex_{1};
 };

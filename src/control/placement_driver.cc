@@ -125,14 +125,15 @@ Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   reports_ = co_await PollNodes();
   HIVEFS_CO_TRY(co_await AdoptNewestMap());
-  const ShardMap updated_map = HIVEFS_CO_TRY(co_await state_.UpdateShardMap([this](ShardMap& map) {
+  HIVEFS_CO_TRY(co_await state_.ModifyShardMap([this](ShardMap& map) {
     UpdatePlacement(map);
     MarkSlowNodes(map);
     MarkLostNodes(map);  // Last, because `reports_` has the verdicts under the earlier marks.
     return Status();
   }));
-  MoveLeadersFromSlowNodes(updated_map);
-  MoveLeadersToPreferredNodes(updated_map);
+  const auto updated_map = router_.GetShardMap();
+  MoveLeadersFromSlowNodes(*updated_map);
+  MoveLeadersToPreferredNodes(*updated_map);
   co_return Status();
 }
 

@@ -36,7 +36,7 @@ class MetadataShard final : public StateMachine {
     ServeRequests();
   }
 
-  std::string NormalizeRow(std::string_view key, std::string_view value) const override {
+  Result<std::string> NormalizeRow(std::string_view key, std::string_view value) const override {
     return metadata::NormalizeRow(key, value);
   }
 

@@ -4,8 +4,8 @@
 
 #include "io/spill_file.h"
 #include "node/damaged_store.h"
-#include "node/metadata_scrub.h"
 #include "node/node_service.h"
+#include "node/replica_scrub.h"
 #include "rpc/frame.h"
 
 namespace hivefs {
@@ -47,7 +47,7 @@ class HiveNode final : public Node {
       co_await components_.raft->Stop();
       co_return started;
     }
-    tasks_.Spawn(ScrubMetadataShards(*components_.router, components_.options));
+    tasks_.Spawn(ScrubReplicas(*components_.router, components_.options));
     service_ = std::make_unique<NodeService>(components_, *reconciler_);
     co_return Status();
   }

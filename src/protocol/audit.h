@@ -97,7 +97,7 @@ struct AuditFindings {
   // At most kMaxAuditExampleCount each; lost data comes first.
   std::vector<ChunkProblem> chunk_problems;
   std::vector<InodeProblem> inode_problems;
-  std::vector<std::string> replica_problems;  // One for each metadata replica that differs.
+  std::vector<std::string> replica_problems;  // One for each replica that differs.
   // Inodes whose links did not add up, which a concurrent operation may explain.
   std::vector<InodeId> suspect_inodes;
 

@@ -14,7 +14,7 @@ struct CompareReplicasReply {
   bool is_rebuilding = false;  // They have been told to discard their state.
 };
 
-// To the leader of a metadata shard. Compares the rows of the reachable replicas at one log index.
+// To the leader of a shard. Compares the rows of the reachable replicas at one log index.
 struct CompareReplicasRequest {
   static constexpr Method kMethod{"raft.CompareReplicas", kAdminRoles};
   using Reply = CompareReplicasReply;

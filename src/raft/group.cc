@@ -344,8 +344,8 @@ Task<> RaftGroup::SendSnapshot(NodeId target) {
   const absl::Cleanup release_entries = [&] { catch_up_indexes_.erase(catch_up_index); };
   std::optional slot = co_await services_.snapshot_slots.Acquire();
   *catch_up_index = GetAppliedIndex();
-  const Result<uint64_t> index = co_await SendRaftSnapshot(
-      services_, shard_, stores_, *state_machine_, *comparer_, target, core_.term());
+  const Result<uint64_t> index = co_await SendRaftSnapshot(services_, shard_, *state_machine_,
+                                                           *comparer_, target, core_.term());
   slot.reset();
   if (!index.ok()) {
     spdlog::warn("shard {} cannot send a snapshot to node {}: {}", shard_, target,

@@ -1,9 +1,11 @@
 #include "raft/replica_comparer.h"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include "async/yield_budget.h"
 #include "base/checksum.h"
+#include "base/units.h"
 
 namespace hivefs {
 namespace {
@@ -14,20 +16,38 @@ constexpr Duration kViewRetention = 3 * kMarkerTimeout;
 constexpr Duration kRepeatInterval = 30s;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kRowCost = 2us;
+constexpr uint64_t kDigestPartBytes = 16 * kKiB;
+constexpr Duration kDigestPartCost = 100us;
 // Lets the replies leave before the replica's handlers are cancelled.
 constexpr Duration kDiscardDelay = 10ms;
 
+void AddNormalizedRow(RaftStateDigest& digest, std::string_view key, std::string_view value) {
+  ++digest.row_count;
+  digest.checksum = ComputeCrc32c(value, ComputeCrc32c(key, digest.checksum));
+}
+
 }  // namespace
 
-void RaftStateDigest::AddRow(const StateMachine& state_machine, std::string_view key,
-                             std::string_view value) {
-  ++row_count;
-  checksum = ComputeCrc32c(state_machine.NormalizeRow(key, value), ComputeCrc32c(key, checksum));
+Status RaftStateDigest::AddRow(const StateMachine& state_machine, std::string_view key,
+                               std::string_view value) {
+  const Result<std::string> normalized = state_machine.NormalizeRow(key, value);
+  AddNormalizedRow(*this, key, normalized.ok() ? *normalized : value);
+  if (normalized.ok()) return {};
+  return MakeError(ErrorCode::kCorruption, "the row with key {} is malformed: {}",
+                   absl::BytesToHexString({key.data(), key.size()}), normalized.status().message());
+}
+
+Status RaftStateDigest::AddPart(const StateMachine& state_machine, const SnapshotPart& part) {
+  const Status status =
+      state_machine.VisitNormalizedRows(part, std::bind_front(AddNormalizedRow, std::ref(*this)));
+  if (status.ok()) return {};
+  AddNormalizedRow(*this, {}, part.bytes.view());
+  return MakeError(ErrorCode::kCorruption, "a snapshot part is malformed: {}", status.message());
 }
 
 RaftReplicaComparer::RaftReplicaComparer(const RaftServices& services, Replica& replica,
                                          const RaftCore& core, RaftReplicaStores& stores,
-                                         const StateMachine& state_machine)
+                                         StateMachine& state_machine)
     : services_(services),
       replica_(replica),
       core_(core),
@@ -62,9 +82,14 @@ Task<Result<typename Request::Reply>> RaftReplicaComparer::CallReplica(NodeId no
                                                          request);
 }
 
+RaftStateView RaftReplicaComparer::OpenView() {
+  return {stores_.applied(), stores_.replicated().OpenIterator("", ""),
+          state_machine_.OpenSnapshotParts()};
+}
+
 std::any RaftReplicaComparer::CaptureView() {
   const uint64_t index = replica_.GetAppliedIndex();
-  views_[index] = {stores_.applied(), stores_.replicated().OpenIterator("", "")};
+  views_[index] = OpenView();
   tasks_.Spawn([this, index]() -> Task<> {
     co_await SleepFor(kViewRetention);
     views_.erase(index);
@@ -116,9 +141,15 @@ Task<Result<RaftStateView>> RaftReplicaComparer::CommitMarker() {
 Task<RaftStateDigest> RaftReplicaComparer::ComputeDigest(RaftStateView view) {
   first_digest_index_ = std::min(first_digest_index_, view.applied.position.index);
   RaftStateDigest digest{.is_verified = view.applied.unverified_index == 0};
-  for (YieldBudget budget; view.cursor->IsValid(); view.cursor->Next()) {
-    digest.AddRow(state_machine_, view.cursor->key(), view.cursor->value());
+  YieldBudget budget;
+  for (; view.cursor->IsValid(); view.cursor->Next()) {
+    std::ignore = digest.AddRow(state_machine_, view.cursor->key(), view.cursor->value());
     co_await budget.ChargeWork(kRowCost);
+  }
+  for (SnapshotPart part; view.read_part && !part.is_last;) {
+    part = view.read_part(kDigestPartBytes);
+    std::ignore = digest.AddPart(state_machine_, part);
+    co_await budget.ChargeWork(kDigestPartCost);
   }
   co_return digest;
 }

@@ -14,7 +14,9 @@ struct RaftStateDigest {
   uint32_t checksum = 0;
   bool is_verified = false;  // See RaftAppliedState::unverified_index.
 
-  void AddRow(const StateMachine& state_machine, std::string_view key, std::string_view value);
+  // These fail for a malformed row, which still changes the digest.
+  Status AddRow(const StateMachine& state_machine, std::string_view key, std::string_view value);
+  Status AddPart(const StateMachine& state_machine, const SnapshotPart& part);
   bool HasSameRows(const RaftStateDigest& other) const {
     return row_count == other.row_count && checksum == other.checksum;
   }
@@ -22,22 +24,24 @@ struct RaftStateDigest {
 
 using RaftStateDigests = std::map<NodeId, RaftStateDigest>;
 
-// The replicated store as of one applied entry.
+// The replicated state as of one applied entry.
 struct RaftStateView {
   RaftAppliedState applied;
   std::unique_ptr<KeyValueIterator> cursor;
+  SnapshotPartSource read_part;
 };
 
-// Compares the replicated stores of a group's replicas. The leader commits a marker, which is an
-// entry with an empty command, and each replica keeps a view of its store as of that entry.
+// Compares the replicated states of a group's replicas. The leader commits a marker, which is an
+// entry with an empty command, and each replica keeps a view of its state as of that entry.
 class RaftReplicaComparer {
  public:
   RaftReplicaComparer(const RaftServices& services, Replica& replica, const RaftCore& core,
-                      RaftReplicaStores& stores, const StateMachine& state_machine);
+                      RaftReplicaStores& stores, StateMachine& state_machine);
 
   static bool IsMarker(const RaftEntry& entry) {
     return entry.type == RaftEntryType::kCommand && entry.command.empty();
   }
+  RaftStateView OpenView();
   // Call it after applying a marker. Returns the result of the marker's proposal.
   std::any CaptureView();
   // The last comparison on this replica found differences that it could not repair.
@@ -73,7 +77,7 @@ class RaftReplicaComparer {
   Replica& replica_;
   const RaftCore& core_;
   RaftReplicaStores& stores_;
-  const StateMachine& state_machine_;
+  StateMachine& state_machine_;
   std::map<uint64_t, RaftStateView> views_;  // By marker index.
   uint64_t first_digest_index_ = UINT64_MAX;
   uint64_t overdue_marker_index_ = 0;

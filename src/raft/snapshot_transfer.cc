@@ -36,6 +36,12 @@ Task<Status> SendPage(const RaftServices& services, ShardId shard, NodeId target
   }
 }
 
+Status AddPageToDigest(const RaftSnapshotPageRequest& page, const StateMachine& state_machine,
+                       RaftStateDigest& digest) {
+  for (const auto& [key, value] : page.rows) HIVEFS_TRY(digest.AddRow(state_machine, key, value));
+  return page.part ? digest.AddPart(state_machine, *page.part) : Status();
+}
+
 // Returns whether two verified replicas have the rows of `digest`. If not, no peer may differ.
 Result<bool> CheckDigest(const RaftStateDigest& digest, const RaftStateDigests& peer_digests) {
   const auto confirmation_count = std::ranges::count_if(peer_digests, [&](const auto& peer) {
@@ -53,35 +59,30 @@ Result<bool> CheckDigest(const RaftStateDigest& digest, const RaftStateDigests& 
 }  // namespace
 
 Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId shard,
-                                        RaftReplicaStores& stores, StateMachine& state_machine,
+                                        const StateMachine& state_machine,
                                         RaftReplicaComparer& comparer, NodeId target,
                                         uint64_t term) {
-  RaftStateView view{stores.applied(), stores.replicated().OpenIterator("", "")};
-  SnapshotPartSource read_part = state_machine.OpenSnapshotParts();
-  Future<RaftStateDigests> peer_digests = MakeReadyFuture(RaftStateDigests());
+  Result<RaftStateView> marked_view = co_await comparer.CommitMarker();
+  const bool has_marker = marked_view.ok();
+  // A group that has no quorum without `target` cannot commit a marker.
+  if (!has_marker && comparer.CanCommitMarker()) co_return marked_view.status();
+  RaftStateView view = has_marker ? *std::move(marked_view) : comparer.OpenView();
   TaskScope scope;
-  if (!read_part) {
-    Result<RaftStateView> marked_view = co_await comparer.CommitMarker();
-    if (marked_view.ok()) {
-      view = *std::move(marked_view);
-      peer_digests =
-          scope.Submit([&] { return comparer.FetchDigests(view.applied.position.index); });
-    } else if (comparer.CanCommitMarker()) {  // Otherwise the group has no quorum without `target`.
-      co_return marked_view.status();
-    }
-  }
+  const Future<RaftStateDigests> peer_digests =
+      has_marker ? scope.Submit([&] { return comparer.FetchDigests(view.applied.position.index); })
+                 : MakeReadyFuture(RaftStateDigests());
   KeyValueIterator& cursor = *view.cursor;
   RaftStateDigest digest{.is_verified = view.applied.unverified_index == 0};
   RaftSnapshotPageRequest page{
       .leader = services.options.node, .term = term, .transfer_id = GenerateRandom()};
   for (; !page.snapshot_state; ++page.page_index) {
     page.rows = ReadPage(cursor, services.options.snapshot_page_bytes);
-    for (const auto& [key, value] : page.rows) digest.AddRow(state_machine, key, value);
-    if (!cursor.IsValid() && read_part) {
+    if (!cursor.IsValid() && view.read_part) {
       const bool is_first = !page.part;
-      page.part = read_part(services.options.snapshot_page_bytes);
+      page.part = view.read_part(services.options.snapshot_page_bytes);
       page.part->is_first = is_first;
     }
+    HIVEFS_CO_TRY(AddPageToDigest(page, state_machine, digest));
     if (page.part ? page.part->is_last : !cursor.IsValid()) {
       const RaftStateDigests digests = co_await peer_digests;
       const bool is_verified = HIVEFS_CO_TRY(CheckDigest(digest, digests));
@@ -106,12 +107,17 @@ Task<Result<bool>> RaftSnapshotReceiver::StagePage(RaftSnapshotPageRequest& page
                         page.page_index);
   }
   if (page.page_index < next_page_index_) co_return false;
+  RaftStateDigest digest;  // Computing it validates the rows.
+  HIVEFS_CO_TRY(AddPageToDigest(page, state_machine, digest));
   ++next_page_index_;
   stores.StageSnapshotRows(std::move(page.rows));
   if (page.part) {
     transfer_id_ = 0;  // A failure or a cancellation ends the transfer.
     HIVEFS_CO_TRY(co_await state_machine.StageSnapshotPart(*page.part));
     transfer_id_ = page.transfer_id;
+  }
+  if (page.snapshot_state && state_machine.LacksSnapshotPart()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the snapshot lacks its last part");
   }
   co_return page.snapshot_state.has_value();
 }

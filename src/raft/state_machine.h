@@ -128,15 +128,23 @@ class StateMachine {
   // Never called from inside a call to Replica.
   virtual void StopLeading() = 0;
   // Returns a row of GetStore in the form in which replicas are compared. Two versions of the
-  // program may have encoded one value differently.
-  virtual std::string NormalizeRow(std::string_view /*key*/, std::string_view value) const {
+  // program may have encoded one value differently. Fails for a row that the service cannot read,
+  // so that a snapshot with that row is refused.
+  virtual Result<std::string> NormalizeRow(std::string_view /*key*/, std::string_view value) const {
     return std::string(value);
+  }
+  // The same for each row of `part`.
+  using RowVisitor = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
+  virtual Status VisitNormalizedRows(const SnapshotPart& /*part*/, RowVisitor /*visitor*/) const {
+    return {};
   }
   // Returns the parts as of this call, or nullptr if GetStore has the whole replicated state.
   virtual SnapshotPartSource OpenSnapshotParts() { return nullptr; }
   // Stores the next part beside the state; the last makes all durable. Calls do not overlap, and
   // after a failed or cancelled one comes a first part.
   virtual Task<Status> StageSnapshotPart(SnapshotPart /*part*/) { co_return Status(); }
+  // True if ReloadState needs a part that is not staged.
+  virtual bool LacksSnapshotPart() const { return false; }
   // A snapshot has replaced the content of GetStore, and the staged parts take effect. Writes to
   // the local store in this call, up to any OpenIterator or CommitStoreWrites, reach the disk
   // atomically with the snapshot.

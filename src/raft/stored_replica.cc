@@ -31,11 +31,6 @@ Result<RaftStoredReplica> DecodeReplica(std::string_view checkpoint, std::string
                                RaftDiskCondition::kDamaged);
 }
 
-KeyValueBatch MakeDataDeletion(ShardId shard) {
-  const std::string data_prefix = MakeRaftKey(RaftKeyType::kData, shard);
-  return {.deleted_ranges = {{data_prefix, GetPrefixEnd(data_prefix)}}};
-}
-
 }  // namespace
 
 Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
@@ -63,7 +58,8 @@ Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
 Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard) {
   const uint64_t term = HIVEFS_TRY(LoadRaftReplica(store, shard, {})).state.hard_state.term;
   RaftStoredReplica replica = MakeReplicaWithoutLog({}, term, RaftDiskCondition::kDamaged);
-  KeyValueBatch batch = MakeDataDeletion(shard);
+  KeyValueBatch batch{.deleted_ranges = {{MakeRaftDataPrefix(shard, RaftKeySpace::kReplicatedEven),
+                                          MakeRaftDataPrefix(shard, RaftKeySpace::kLocal)}}};
   batch.values[MakeRaftKey(RaftKeyType::kCheckpoint, shard)] = replica.state.EncodeCheckpoint();
   batch.values[MakeRaftKey(RaftKeyType::kApplied, shard)] = EncodeToString(replica.applied);
   store.Write(batch);
@@ -75,7 +71,8 @@ Status DeleteRaftReplica(KeyValueStore& store, ShardId shard) {
   const RaftMemberships memberships = state.log.GetLastIndex() == 0
                                           ? state.memberships_at_removal
                                           : state.FindMemberships(applied.state);
-  KeyValueBatch batch = MakeDataDeletion(shard);
+  const std::string data_prefix = MakeRaftKey(RaftKeyType::kData, shard);
+  KeyValueBatch batch{.deleted_ranges = {{data_prefix, GetPrefixEnd(data_prefix)}}};
   batch.values[MakeRaftKey(RaftKeyType::kCheckpoint, shard)] = std::nullopt;
   batch.values[MakeRaftKey(RaftKeyType::kApplied, shard)] = std::nullopt;
   batch.values[MakeRaftKey(RaftKeyType::kTombstone, shard)] =

@@ -19,7 +19,8 @@ struct RaftStoredReplica {
 Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
                                           std::vector<NodeId> initial_voters);
 
-// Deletes the log and both stores, and returns what remains: a replica that knows of its loss.
+// Deletes the log and the replicated store, and returns a replica that knows of its loss and needs
+// a snapshot. The local store stays, because it may locate the only copy of a chunk.
 Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard);
 
 // Leaves a tombstone, so that a later replica of `shard` can only join the existing group.

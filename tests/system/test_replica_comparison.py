@@ -1,4 +1,4 @@
-"""One replica of a metadata shard has lost a row, and its store's checksums are intact."""
+"""One replica of a shard has lost a row, and its store's checksums are intact."""
 
 import os
 import re
@@ -15,7 +15,7 @@ NAMES = ["a", "b", "c"]
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(hosts=1, metadata_shards=1)
+    cluster = start_cluster(hosts=1, metadata_shards=1, chunk_shards=1)
     for name in NAMES:
         write_file(cluster.get_mount(0) / name, name.encode())
     cluster.run_cluster_command("stop", "host-0")
@@ -26,6 +26,18 @@ def cluster(start_cluster):
 
 def delete_entry(cluster, node):
     run_ldb(cluster, node, "delete", list_stored_rows(cluster, node, b"E")[0][0])
+
+
+def delete_chunk_entries(cluster, node):
+    """Rewrites the chunk table's log (docs/formats/chunk-index.md), and keeps the locations."""
+    for key, log in list_stored_rows(cluster, node, b"w"):
+        damaged_log = b""
+        while log:
+            entry_size, location_size = (size % 255 for size in log[32:34])
+            row_size = 34 + entry_size + location_size
+            damaged_log += log[:32] + b"\0" + log[33:34] + log[34 + entry_size:row_size]
+            log = log[row_size:]
+        run_ldb(cluster, node, "put", key, damaged_log)
 
 
 def assert_all_replicas_complete(cluster):
@@ -47,14 +59,33 @@ def test_deep_fsck_reports_and_rebuilds_a_leader_or_follower(cluster, node):
     cluster.up()
     cluster.wait_until_healthy()
     report = cluster.query_admin("fsck", "--deep", check=False)
-    assert report["differing_metadata_replicas"] == 1
+    assert report["differing_replicas"] == 1
     assert f"on {node} differs from the majority" in report["problems"][0]
     wait_for_rebuild(cluster, node)
     assert_all_replicas_complete(cluster)
 
 
-def test_scrub_rebuilds_a_replica_with_no_command(cluster):
-    delete_entry(cluster, "node-1")
+@pytest.mark.parametrize("node", ["node-0", "node-1", "node-2"])
+def test_rebuilt_chunk_index_keeps_the_only_copies(cluster, node):
+    delete_chunk_entries(cluster, node)
+    for other_node in {"node-0", "node-1", "node-2"} - {node}:
+        containers = list((cluster.directory / other_node).rglob("*.chunks"))
+        assert containers
+        for path in containers:
+            path.unlink()
+    cluster.up()
+    report = cluster.query_admin("fsck", "--deep", check=False)
+    assert report["differing_replicas"] == 1
+    assert f"on {node} differs from the majority" in report["problems"][0]
+    wait_for_rebuild(cluster, node)
+    assert [(cluster.get_mount(0) / name).read_text() for name in NAMES] == NAMES
+    assert_all_replicas_complete(cluster)
+    assert "adopted" not in cluster.read_log(node)
+
+
+@pytest.mark.parametrize("damage_replica", [delete_entry, delete_chunk_entries])
+def test_scrub_rebuilds_a_replica_with_no_command(cluster, damage_replica):
+    damage_replica(cluster, "node-1")
     for index in range(3):
         path = cluster.get_config_path(f"node-{index}")
         path.write_text(path.read_text().replace("[node]\n", '[node]\nscrub_period = "1s"\n'))
@@ -63,13 +94,18 @@ def test_scrub_rebuilds_a_replica_with_no_command(cluster):
     assert_all_replicas_complete(cluster)
 
 
-@pytest.mark.parametrize("node", ["node-0", "node-1"])
-def test_new_disk_gets_no_snapshot_while_the_other_two_replicas_differ(cluster, node):
-    delete_entry(cluster, node)
+@pytest.mark.parametrize(
+    "node, damage_replica, shard",
+    [("node-0", delete_entry, 2), ("node-1", delete_entry, 2), ("node-0", delete_chunk_entries, 3)],
+)
+def test_new_disk_gets_no_snapshot_while_the_other_two_replicas_differ(
+    cluster, node, damage_replica, shard
+):
+    damage_replica(cluster, node)
     shutil.rmtree(cluster.directory / "node-2")
     cluster.start("node-*")
     wait_until(lambda: any("differs at index" in log for log in cluster.read_logs().values()))
-    assert "shard 2 on node 3 installed" not in cluster.read_log("node-2")
+    assert f"shard {shard} on node 3 installed" not in cluster.read_log("node-2")
 
     # The runbook's procedure.
     cluster.kill(node)
@@ -81,7 +117,7 @@ def test_new_disk_gets_no_snapshot_while_the_other_two_replicas_differ(cluster, 
     cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
     cluster.start("host-0")
     assert_all_replicas_complete(cluster)
-    assert "shard 2 on node 3 installed" in cluster.read_log("node-2")
+    assert f"shard {shard} on node 3 installed" in cluster.read_log("node-2")
 
 
 def copy_replica_without_comparison(cluster):
@@ -100,7 +136,7 @@ def test_damaged_replica_and_its_copy_do_not_outvote_the_intact_one(cluster):
     delete_entry(cluster, "node-0")
     copy_replica_without_comparison(cluster)
     report = cluster.query_admin("fsck", "--deep", check=False)
-    assert report["differing_metadata_replicas"] == 3
+    assert report["differing_replicas"] == 3
     cluster.down()
     assert len(list_stored_rows(cluster, "node-1", b"E")) == len(NAMES)
 

@@ -15,6 +15,8 @@ constexpr char kLogTag = 'w';
 
 constexpr size_t kRowsPerMergeStep = 16384;  // About a millisecond of a worker.
 constexpr size_t kRowsPerSnapshotStep = 16;
+// Bounds the filter that a peer can request to 512 MiB. More rows only make it less selective.
+constexpr uint64_t kMaxSnapshotFilterRowCount = 1 << 28;
 constexpr size_t kLogDeletionsPerYield = 256;
 constexpr uint64_t kMaxCompactBytesPerRow = 100;  // A row takes about 70.
 constexpr uint64_t kMinMemtableLimitBytes = 256 * kKiB;
@@ -41,6 +43,13 @@ bool StartsWithSnapshotRow(std::string_view rows) {
   const auto location_size = static_cast<uint8_t>(rows[sizeof(ChunkHash) + kLocationColumn]);
   return entry_size != TableRow::kUnchangedSize && location_size == TableRow::kUnchangedSize &&
          TableRow::kHeaderSize + entry_size <= rows.size();
+}
+
+Status VisitEncodedRows(std::string_view rows, absl::FunctionRef<Status(const TableRow&)> visitor) {
+  while (StartsWithSnapshotRow(rows)) HIVEFS_TRY(visitor(PopTableRow(rows)));
+  if (rows.empty()) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "the last {} bytes are no snapshot rows",
+                   rows.size());
 }
 
 }  // namespace
@@ -386,24 +395,37 @@ SnapshotPartSource ChunkTable::OpenSnapshotParts() const {
   };
 }
 
+Status ChunkTable::VisitSnapshotRows(const SnapshotPart& part,
+                                     absl::FunctionRef<Status(const TableRow&)> visitor) {
+  return VisitEncodedRows(HIVEFS_TRY(Decode<SnapshotRows>(part.bytes)).rows, visitor);
+}
+
 Task<Status> ChunkTable::StageSnapshotPart(SnapshotPart part) {
   const SnapshotRows received = HIVEFS_CO_TRY(Decode<SnapshotRows>(part.bytes));
   if (part.is_first) {
-    staged_run_ = std::make_shared<NewRun>(directory_, shard_, received.max_row_count);
+    staged_run_.reset();
+    last_staged_hash_.reset();
+    staging_run_ = std::make_shared<NewRun>(
+        directory_, shard_, std::min(received.max_row_count, kMaxSnapshotFilterRowCount));
   }
-  if (!staged_run_) {
+  if (!staging_run_) {
     co_return MakeError(ErrorCode::kInvalidArgument, "a snapshot of shard {} has no first part",
                         shard_);
   }
-  for (std::string_view rows = received.rows; !rows.empty();) {
-    if (!StartsWithSnapshotRow(rows)) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "a snapshot of shard {} has a malformed row",
-                          shard_);
+  const auto add_row = [this](const TableRow& row) {
+    if (std::exchange(last_staged_hash_, row.hash) >= row.hash) {
+      return MakeError(ErrorCode::kInvalidArgument, "snapshot row {} is out of order",
+                       row.hash.ToHex());
     }
-    staged_run_->GetWriter()->AddRow(PopTableRow(rows));
-  }
-  if (part.is_last) co_return co_await staged_run_->FinishRun();
-  co_return co_await staged_run_->GetWriter()->WriteFullPages();
+    staging_run_->GetWriter()->AddRow(row);
+    return Status();
+  };
+  HIVEFS_CO_TRY(VisitEncodedRows(received.rows, add_row));
+  if (!part.is_last) co_return co_await staging_run_->GetWriter()->WriteFullPages();
+  const std::shared_ptr<NewRun> run = std::move(staging_run_);
+  HIVEFS_CO_TRY(co_await run->FinishRun());
+  staged_run_ = run;
+  co_return Status();
 }
 
 void ChunkTable::ActivateSnapshot() {

@@ -91,7 +91,11 @@ class ChunkTable {
 
   // kEntryColumn in a Raft snapshot; see StateMachine.
   SnapshotPartSource OpenSnapshotParts() const;
+  // Stops at the first malformed row or error of `visitor`.
+  static Status VisitSnapshotRows(const SnapshotPart& part,
+                                  absl::FunctionRef<Status(const TableRow&)> visitor);
   Task<Status> StageSnapshotPart(SnapshotPart part);
+  bool HasStagedSnapshot() const { return staged_run_ != nullptr; }
   // Replaces all entries with the staged ones, and keeps the locations.
   void ActivateSnapshot();
 
@@ -137,6 +141,8 @@ class ChunkTable {
   std::vector<RunLayer> runs_;  // From the oldest to the newest.
   std::shared_ptr<const Memtable> flushing_memtable_;
   std::shared_ptr<Memtable> memtable_ = std::make_shared<Memtable>();
+  std::shared_ptr<NewRun> staging_run_;  // The last part makes it staged_run_.
+  std::optional<ChunkHash> last_staged_hash_;
   std::shared_ptr<NewRun> staged_run_;
   uint64_t snapshot_count_ = 0;
   bool flushing_memtable_has_entries_ = true;

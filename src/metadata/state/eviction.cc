@@ -44,15 +44,14 @@ bool ExtendCopy(Tables& tables, const Inode& inode, size_t& cost) {
   return offset == inode.attributes.size;
 }
 
-Inode GetOwnedInode(Tables& tables, InodeId id) {
-  std::optional<Inode> inode = tables.FindInode(id);
-  HIVEFS_CHECK(inode.has_value(), "owned inode {} is absent", id);
-  return *std::move(inode);
-}
-
-void ReleaseInode(Tables& tables, Inode inode) {
-  inode.owner.journal = {};
-  tables.PutInode(std::move(inode));
+// A damaged snapshot may have brought an ownership row without its inode.
+void ReleaseInode(Tables& tables, JournalId journal, InodeId id) {
+  if (std::optional<Inode> inode = tables.FindInode(id)) {
+    inode->owner.journal = {};
+    tables.PutInode(*std::move(inode));
+  } else {
+    tables.Delete(MakeKey(kOwnerTag, journal, id));
+  }
 }
 
 }  // namespace
@@ -69,19 +68,19 @@ bool ContinueEviction(Tables& tables, JournalId journal) {
   size_t cost = 0;
   for (const InodeId id : ids) {
     if (cost >= kMaxCommandCost) return false;
-    Inode inode = GetOwnedInode(tables, id);
+    Inode inode = tables.FindInode(id).value_or(Inode());
     const bool needs_copy = inode.IsRegularFile() && inode.attributes.link_count > 0;
     if (needs_copy && !ExtendCopy(tables, inode, cost)) return false;
     cost += kInodeCost;
     if (needs_copy) RemoveIncompleteEntry(tables, inode);
-    ReleaseInode(tables, GetOwnedInode(tables, id));
+    ReleaseInode(tables, journal, id);
   }
   return true;
 }
 
 void DropRetainedCopies(Tables& tables, JournalId journal) {
   for (const InodeId id : tables.ListInodes(MakeKey(kOwnerTag, journal))) {
-    ReleaseInode(tables, GetOwnedInode(tables, id));
+    ReleaseInode(tables, journal, id);
   }
   for (const InodeId id : tables.ListInodes(MakeKey(kRetainedTag, journal))) {
     tables.Delete(MakeKey(kRetainedTag, journal, id));

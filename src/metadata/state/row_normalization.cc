@@ -13,45 +13,70 @@ void RemoveMessages(Outcome& outcome) {
 void RemoveMessages(Transaction& transaction) { RemoveMessages(transaction.outcome); }
 void RemoveMessages(auto& /*value*/) {}
 
+bool IsValueValid(const ExtentPage& page) {
+  return !page.empty() && std::ranges::count(page, 0U, &ExtentRun::count) == 0;
+}
+bool IsValueValid(const auto& /*value*/) { return true; }
+
+// The key must have at least `part_count` parts of 8 bytes.
 template <typename Value>
-std::string ReencodeValue(std::string_view bytes) {
-  Result<Value> value = Decode<Value>(bytes);
-  if (!value.ok()) return std::string(bytes);
-  RemoveMessages(*value);
-  return EncodeToString(*value);
+Result<std::string> ReencodeRow(std::string_view key, size_t part_count, std::string_view bytes) {
+  if (key.size() < kFirstPartOffset + (part_count * sizeof(uint64_t))) {
+    return MakeError(ErrorCode::kCorruption, "the key has fewer than {} parts", part_count);
+  }
+  if constexpr (std::is_void_v<Value>) {
+    return std::string(bytes);
+  } else {
+    Value value = HIVEFS_TRY(Decode<Value>(bytes));
+    if (!IsValueValid(value)) return MakeError(ErrorCode::kCorruption, "the value is invalid");
+    RemoveMessages(value);
+    return EncodeToString(value);
+  }
 }
 
 }  // namespace
 
-std::string NormalizeRow(std::string_view key, std::string_view value) {
+Result<std::string> NormalizeRow(std::string_view key, std::string_view value) {
   switch (key.empty() ? '\0' : key.front()) {
+    case kRechunkTag:
+      return ReencodeRow<void>(key, 1, value);
+    case kDeltaTag:
+      return ReencodeRow<std::vector<ReferenceDelta>>(key, 1, value);
     case kEntryTag:
-      return ReencodeValue<StoredEntry>(value);
+      return ReencodeRow<StoredEntry>(key, 2, value);
     case kFinishedTag:
-      return ReencodeValue<FinishedTransactions>(value);
+      return ReencodeRow<FinishedTransactions>(key, 0, value);
+    case kGarbageTag:
+      return ReencodeRow<uint64_t>(key, 3, value);
     case kInodeTag:
-      return ReencodeValue<Inode>(value);
-    case kRepairTag:
-      return ReencodeValue<Steps>(value);
+      return ReencodeRow<Inode>(key, 1, value);
     case kDepartedTag:
     case kJournalTag:
-      return ReencodeValue<JournalState>(value);
+      return ReencodeRow<JournalState>(key, 1, value);
+    case kLockHolderTag:
+      return ReencodeRow<void>(key, 2, value);
     case kLockTag:
-      return ReencodeValue<std::vector<FileLock>>(value);
+      return ReencodeRow<std::vector<FileLock>>(key, 1, value);
     case kIntentTag:
-      return ReencodeValue<Intent>(value);
+      return ReencodeRow<Intent>(key, 1, value);
     case kOwnerTag:
-      return ReencodeValue<OwnershipGrant>(value);
+      return ReencodeRow<OwnershipGrant>(key, 2, value);
+    case kPrepareTag:
+      return ReencodeRow<std::vector<ChunkHash>>(key, 3, value);
+    case kRepairTag:
+      return ReencodeRow<Steps>(key, 1, value);
     case kOutcomeTag:
-      return ReencodeValue<Outcome>(value);
+      return ReencodeRow<Outcome>(key, 2, value);
     case kSummaryTag:
-      return ReencodeValue<ShardSummary>(value);
+      return ReencodeRow<ShardSummary>(key, 0, value);
     case kTransactionTag:
-      return ReencodeValue<Transaction>(value);
-    case kDeltaTag:
-      return ReencodeValue<std::vector<ReferenceDelta>>(value);
+      return ReencodeRow<Transaction>(key, 1, value);
+    case kOrphanTag:
+      return ReencodeRow<std::vector<JournalId>>(key, 1, value);
+    case kRetainedTag:
+      return ReencodeRow<InodeId>(key, 2, value);
     case kExtentTag:
-      return ReencodeValue<ExtentPage>(value);
+      return ReencodeRow<ExtentPage>(key, 3, value);
     default:
       return std::string(value);
   }

@@ -1,6 +1,7 @@
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
 #include "audit/pool_audit.h"
+#include "control/control_state.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/simulation_test.h"
 
@@ -202,6 +203,28 @@ TEST_P(ControlShardTest, MapChangesContinueFromACachedMapAfterAllVotersLostTheir
         map.FindNode(voter)->address, {}, ConfirmDiskRequest{.accept_data_loss = true})));
   }
   EXPECT_EQ(CallControl(RevokeCredentialsRequest{"second", {1}}).revocation_times.size(), 2);
+}
+
+TEST_P(ControlShardTest, RevocationsSurviveMapChangesAndHaveALimitForNewHosts) {
+  StartCluster({.node_count = 4, .host_count = 0});
+  ShardMap map = *cluster_->router().GetShardMap();
+  map.version = 100;
+  while (map.revocation_times.size() + 1 < kMaxRevokedNameCount)
+    map.revocation_times[fmt::format("departed-{}", map.revocation_times.size())] = {1};
+  ASSERT_OK(Await(cluster_->router().GetEndpoint().Call(map.nodes[0].address, {},
+                                                        SyncNodeRequest{map.version, map})));
+  simulator_.RunFor(2s);
+  CallControl(RevokeCredentialsRequest{"last", {2}});
+  const auto refusal =
+      Await(cluster_->router().Call(kControlShard, RevokeCredentialsRequest{"excess", {1}}));
+  EXPECT_EQ(refusal.status().code(), ErrorCode::kFailedPrecondition);
+  CallControl(RevokeCredentialsRequest{"last", {3}});
+  CallControl(RevokeCredentialsRequest{"last", {1}});
+  CallControl(RevokeCredentialsRequest{"admin/departed", {1}});
+  CallControl(RemoveNodeRequest{map.nodes.back().id});
+  WaitUntilSettled();
+  map.revocation_times.insert({{"last", {3}}, {"admin/departed", {1}}});
+  EXPECT_TRUE(CallControl(CheckPlacementRequest{}).map.revocation_times == map.revocation_times);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ControlShardTest, testing::Range<uint64_t>(0, 5));

@@ -15,7 +15,7 @@ struct EarlierOwnershipGrant {
 
 TEST(RowNormalizationTest, IgnoresAppendedFieldsOnlyWhileTheyHaveTheirDefaults) {
   const auto normalize_grant = [](const auto& grant) {
-    return NormalizeRow(MakeKey(kOwnerTag), EncodeToString(grant));
+    return *NormalizeRow(MakeKey(kOwnerTag, JournalId{1}, InodeId{2}), EncodeToString(grant));
   };
   EXPECT_EQ(normalize_grant(EarlierOwnershipGrant{7}), normalize_grant(OwnershipGrant{7, 0}));
   EXPECT_NE(normalize_grant(EarlierOwnershipGrant{7}), normalize_grant(OwnershipGrant{7, 1}));
