@@ -132,6 +132,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [185](185-names-without-proc.md) The kernel's names and attributes, without /proc
 - [186](186-nodes-of-moved-directories.md) A second node for a moved directory
 - [193](193-commit-points.md) A killed caller's request: cancelled or completed, never abandoned
+- [253](253-exit-of-a-killed-mount.md) The exit of a killed mount
 
 ## Performance
 

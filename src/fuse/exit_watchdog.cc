@@ -2,37 +2,19 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/mount.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <fstream>
 
-#include "base/check.h"
+#include "fuse/orphaned_connection.h"
 
 namespace hivefs {
 namespace {
 
 constexpr int kExitTimeoutMs = 500;
-
-// Sends no request to the filesystem.
-bool IsOnHivefs(int descriptor) {
-  struct statx attributes{};
-  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &attributes) != 0)
-    return false;
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    if (line.starts_with(fmt::format("{} ", attributes.stx_mnt_id))) {
-      return line.find(" - fuse.hivefs ") != std::string::npos;
-    }
-  }
-  return false;
-}
 
 void WatchParent(pid_t parent_id, const std::string& mount_point) {
   prctl(PR_SET_NAME, "fuse-watchdog");
@@ -48,11 +30,8 @@ void WatchParent(pid_t parent_id, const std::string& mount_point) {
   sigaddset(&signals, SIGRTMIN);
   if (parent.fd < 0 || getppid() != parent_id) return;
   TEMP_FAILURE_RETRY(sigwaitinfo(&signals, nullptr));
-  if (poll(&parent, 1, kExitTimeoutMs) != 0) return;
-
-  // The descriptor keeps the mount busy, so it stays and gives ENOTCONN like any other dead mount.
-  const int root = open(mount_point.c_str(), O_PATH);
-  if (IsOnHivefs(root)) umount2(fmt::format("/proc/self/fd/{}", root).c_str(), MNT_FORCE);
+  if (poll(&parent, 1, kExitTimeoutMs) == 0)
+    AbortConnection(FileDescriptor(open(mount_point.c_str(), O_PATH)));
 }
 
 }  // namespace

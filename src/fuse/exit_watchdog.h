@@ -8,8 +8,8 @@ namespace hivefs {
 
 // A child process that aborts the FUSE connection if this process is killed and cannot exit.
 //
-// An invalidation waits uninterruptibly for kernel locks that unanswered requests hold. Those
-// requests end only when the device is closed, and that needs the exit of the invalidating thread.
+// An invalidation waits uninterruptibly for kernel locks that unanswered requests hold. Unread
+// requests end only when all clones of the device are closed, which needs that thread's exit.
 class ExitWatchdog {
  public:
   // Call on the main thread, before any other thread exists.

@@ -10,6 +10,7 @@
 
 #include "async/wait.h"
 #include "fuse/mount_control.h"
+#include "fuse/orphaned_connection.h"
 
 namespace hivefs {
 namespace {
@@ -36,11 +37,18 @@ void RaiseReadahead(const std::string& mount_point) {
   }
 }
 
+Status ProbeMountPoint(const std::string& path) {
+  AbortOrphanedConnection(path);
+  const Status status = QueryMountStatus(path).status();
+  // The process may have been killed during the query.
+  return AbortOrphanedConnection(path) ? QueryMountStatus(path).status() : status;
+}
+
 }  // namespace
 
 Result<std::string> PrepareMountPoint(const std::string& path) {
-  Status status = QueryMountStatus(path).status();
-  for (; status.code() == ErrorCode::kUnavailable; status = QueryMountStatus(path).status()) {
+  Status status = ProbeMountPoint(path);
+  for (; status.code() == ErrorCode::kUnavailable; status = ProbeMountPoint(path)) {
     if (umount2(path.c_str(), MNT_DETACH) != 0) {
       return Status::FromErrno(
           errno, fmt::format("{0} is a disconnected mount; run `fusermount3 -uz {0}`", path));
@@ -71,13 +79,12 @@ Task<Status> FuseMount::Mount() {
                         options_.mount_point);
   }
   const int descriptor = fuse_session_fd(libfuse_session_);
-  device_.Attach(options_.mount_point, descriptor);
-  if (const Status status = co_await session_.Start(descriptor); !status.ok()) {
-    co_await Unmount();
-    co_return status;
+  Status status = device_.Attach(options_.mount_point, descriptor);
+  if (status.ok()) status = co_await session_.Start(descriptor);
+  if (status.ok()) {
+    RaiseReadahead(options_.mount_point);
+    status = options_.kernel_options.ApplyRemainingFlags(options_.mount_point);
   }
-  RaiseReadahead(options_.mount_point);
-  const Status status = options_.kernel_options.ApplyRemainingFlags(options_.mount_point);
   if (!status.ok()) co_await Unmount();
   co_return status;
 }

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "fuse/orphaned_connection.h"
 #include "io/linux_event_loop.h"
 
 namespace hivefs {
@@ -12,15 +13,21 @@ namespace hivefs {
 LinuxFuseDevice::LinuxFuseDevice(bool allows_polling)
     : polling_([allows_polling] { return allows_polling && HasIdleProcessors(); }) {}
 
-void LinuxFuseDevice::Attach(std::string mount_point, int descriptor) {
-  node_access_.Attach(std::move(mount_point), descriptor);
+Status LinuxFuseDevice::Attach(std::string mount_point, int descriptor) {
+  clone_ = HIVEFS_TRY(CloneFuseDevice(descriptor, mount_point));
+  notifier_threads_.Attach(clone_.get());
+  node_access_.Attach(std::move(mount_point), clone_.get());
   HIVEFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   descriptor_ = descriptor;
   watcher_.emplace(descriptor);
+  return {};
 }
 
 void LinuxFuseDevice::Detach() {
   relay_.Stop();
+  notifier_threads_.Stop();
+  node_access_.Detach();
+  clone_ = {};
   watcher_.reset();
   descriptor_ = -1;
 }
@@ -40,7 +47,7 @@ ssize_t LinuxFuseDevice::WriteMessage(std::span<const iovec> segments) {
 
 Future<int> LinuxFuseDevice::SendNotifications(std::vector<FuseNotification> notifications) {
   return notifier_threads_.Submit(
-      [descriptor = descriptor_, notifications = std::move(notifications)]() mutable {
+      [descriptor = clone_.get(), notifications = std::move(notifications)]() mutable {
         int error_number = 0;
         for (auto& [bytes, unreadable_byte_count] : notifications) {
           const std::array<iovec, 2> segments{

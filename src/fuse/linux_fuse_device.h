@@ -4,10 +4,10 @@
 
 #include "fuse/coherence/linux_node_access.h"
 #include "fuse/fuse_device.h"
+#include "fuse/isolated_thread_pool.h"
 #include "fuse/polling_policy.h"
 #include "fuse/reply_relay.h"
 #include "io/descriptor_watcher.h"
-#include "io/thread_pool.h"
 
 namespace hivefs {
 
@@ -17,7 +17,7 @@ class LinuxFuseDevice final : public FuseDevice {
   explicit LinuxFuseDevice(bool allows_polling);
 
   // `descriptor` stays open until Detach.
-  void Attach(std::string mount_point, int descriptor);
+  Status Attach(std::string mount_point, int descriptor);
   // Requires IsIdle.
   void Detach();
   // True if no call of SendNotifications or NodeAccess is in progress.
@@ -35,11 +35,12 @@ class LinuxFuseDevice final : public FuseDevice {
  private:
   const EventLoop& main_loop_ = EventLoop::GetCurrent();
   int descriptor_ = -1;
+  FileDescriptor clone_;                      // For the threads that can block in the kernel.
   std::optional<DescriptorWatcher> watcher_;  // Set from Attach until Detach.
   PollingPolicy polling_;
   ReplyRelay relay_;
   LinuxNodeAccess node_access_;
-  ThreadPool notifier_threads_{"fuse-notifier", 16, ThreadPool::StallPolicy::kAddThread};
+  IsolatedThreadPool notifier_threads_{"fuse-notifier", 16};
 };
 
 }  // namespace hivefs

@@ -80,7 +80,8 @@ template <typename Reply>
 Result<Reply> CallMount(const std::string& path, const std::string& name,
                         std::optional<Duration> timeout) {
   const auto [size, error_number, value] = HIVEFS_TRY(ReadXattrInChild(path, name, timeout));
-  if (size >= 0) return Decode<Reply>(std::string_view(value.data(), size));
+  if (size >= 0)
+    return DecodeMessage<Reply>(Buffer::CopyFrom(std::string_view(value.data(), size)));
   if (error_number == EOPNOTSUPP || error_number == ENODATA) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is not on a hivefs mount", path);
   }

@@ -25,6 +25,8 @@ class Epoll {
 
   // It is readable while an event is pending.
   int descriptor() const { return epoll_.get(); }
+  // The only one that InterruptWait uses.
+  int interrupt_descriptor() const { return interrupt_event_.get(); }
   // `key` becomes the `data.u64` of the descriptor's events.
   void AddDescriptor(int descriptor, uint32_t events, uint64_t key);
   void RemoveDescriptor(int descriptor);

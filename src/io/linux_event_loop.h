@@ -44,8 +44,11 @@ class LinuxEventLoop final : public EventLoop {
 
   // For a scheduler, in place of Run. After kIdle, the loop needs no slice until it calls
   // `handler`, on any thread, or its descriptor has an edge, which the next slice is told with
-  // `has_events`.
-  void SetWakeupHandler(Callback handler) { wakeup_handler_ = std::move(handler); }
+  // `has_events`. `handler` uses no descriptor but `wakeup_descriptor`.
+  void SetWakeupHandler(Callback handler, int wakeup_descriptor) {
+    wakeup_handler_ = std::move(handler);
+    wakeup_descriptor_ = wakeup_descriptor;
+  }
   int GetDescriptor() const { return epoll_.descriptor(); }
   SliceOutcome RunSlice(bool has_events);
 
@@ -55,6 +58,8 @@ class LinuxEventLoop final : public EventLoop {
   void CancelTimer(TimerId timer) override;
   uint64_t GenerateRandom() override { return random_(); }
 
+  // The only descriptor that another thread needs for Post.
+  int GetWakeupDescriptor() const { return wakeup_descriptor_; }
   // Until `deadline` the loop polls instead of sleeping, which saves the latency of a wakeup.
   void PollUntil(TimePoint deadline) { poll_deadline_ = deadline; }
 
@@ -76,6 +81,7 @@ class LinuxEventLoop final : public EventLoop {
   Epoll epoll_;
   TimerDescriptor timer_;
   Callback wakeup_handler_ = [this] { epoll_.InterruptWait(); };
+  int wakeup_descriptor_ = epoll_.interrupt_descriptor();
 
   std::vector<Callback> callbacks_;
   std::vector<Callback> running_callbacks_;

@@ -21,7 +21,8 @@ LoopScheduler::LoopScheduler(std::span<LinuxEventLoop> loops)
     : loops_(loops.size()), threads_(loops.size()) {
   for (size_t index = 0; index < loops.size(); ++index) {
     loops_[index].loop = &loops[index];
-    loops[index].SetWakeupHandler([this, index] { HandlePost(loops_[index]); });
+    loops[index].SetWakeupHandler([this, index] { HandlePost(loops_[index]); },
+                                  epoll_.interrupt_descriptor());
     epoll_.AddDescriptor(loops[index].GetDescriptor(), EPOLLIN | EPOLLET, index);
   }
   for (Thread& thread : threads_) thread.thread = std::thread([&] { RunThread(thread); });

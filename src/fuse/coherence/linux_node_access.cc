@@ -54,6 +54,13 @@ NodeAccess::PageState GetPageState(const FileDescriptor& file, off_t offset) {
 void LinuxNodeAccess::Attach(std::string mount_point, int descriptor) {
   mount_point_ = std::move(mount_point);
   descriptor_ = descriptor;
+  threads_.Attach(descriptor);
+  readahead_threads_.Attach(descriptor);
+}
+
+void LinuxNodeAccess::Detach() {
+  threads_.Stop();
+  readahead_threads_.Stop();
 }
 
 bool LinuxNodeAccess::IsOwnThread(pid_t thread_id) const {

@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "fuse/coherence/node_access.h"
+#include "fuse/isolated_thread_pool.h"
 #include "io/posix_file.h"
-#include "io/thread_pool.h"
 
 namespace hivefs {
 
@@ -12,8 +12,9 @@ namespace hivefs {
 // makes a detached mount of the FUSE connection, which needs CAP_SYS_ADMIN and Linux 5.15.
 class LinuxNodeAccess final : public NodeAccess {
  public:
-  // `descriptor` is /dev/fuse, and stays open until IsIdle.
+  // `descriptor` is a clone of /dev/fuse, and stays open until Detach.
   void Attach(std::string mount_point, int descriptor);
+  void Detach();
   bool IsIdle() { return threads_.GetWorkCount() + readahead_threads_.GetWorkCount() == 0; }
 
   bool IsOwnThread(pid_t thread_id) const override;
@@ -37,8 +38,8 @@ class LinuxNodeAccess final : public NodeAccess {
 
   std::string mount_point_;
   int descriptor_ = -1;
-  ThreadPool threads_{"fuse-access", 16, ThreadPool::StallPolicy::kAddThread};
-  ThreadPool readahead_threads_{"fuse-readahead", 2, ThreadPool::StallPolicy::kAddThread};
+  IsolatedThreadPool threads_{"fuse-access", 16};
+  IsolatedThreadPool readahead_threads_{"fuse-readahead", 2};
 };
 
 }  // namespace hivefs
