@@ -15,5 +15,6 @@ second model had examined them. For each, a model that wrote none of them asked 
 | A failed node may cost 12 KiB of traffic in 100 s, not 6 | The search runs every 2 s by design, so the bound allows about 240 bytes for each. Without the backoff there would be up to 16 times as many. This is computed, not measured. | Kept |
 | The refusal of a newer format uses version 1000, not 2 | A node that accepts exactly the next version. | Kept: the code compares for equality, so one value covers all. |
 | The simulator drains before it checks the reclaimed space | None: a journaled removal has not reached the hive before. | Kept |
+| `EINTR` from a `pwrite` outside the mount's PID namespace | It covered any write of such a process, also with `O_APPEND` or to a new file, and ended the process. So a call that failed for ever would pass. | Tightened: only a `pwrite` to a shared file may fail, and it is repeated up to 32 times. In 800 seeds, 18 calls were repeated. One needed four attempts, because growth waited 250 ms for a hidden reader. |
 
 The "set-up fixes in new tests" could not be reviewed. No list names them, and no commit was found that shows them.

@@ -27,6 +27,7 @@ class UserProcess {
   static Future<Status> Start(Kernel& kernel, UserProcessOptions options, Program program);
 
   bool IsKilled() const { return process_.is_killed; }
+  bool HasVisibleId() const { return options_.has_visible_id; }
   const Credentials& credentials() const { return process_.credentials; }
   void SendSignal(bool is_fatal);
 

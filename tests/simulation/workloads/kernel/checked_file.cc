@@ -121,6 +121,12 @@ Task<Result<uint64_t>> CheckedFile::WriteRandomly(uint64_t max_begin) {
   uint64_t begin = std::min(max_begin, kMaxBlockCount - 1);
   if (random.GenerateBool(0.7)) begin = random.GenerateBetween(0, begin);
   const uint64_t end = std::min(begin + random.PickValue({1, 1, 2, 4, 9}), kMaxBlockCount);
+  HIVEFS_CO_TRY(
+      co_await RepeatPossibleAppend(context_, job_, [&] { return WriteBlocks(begin, end); }));
+  co_return end;
+}
+
+Task<Status> CheckedFile::WriteBlocks(uint64_t begin, uint64_t end) {
   const uint32_t tag = ++history_.last_tag;
   std::string bytes;
   for (uint64_t index = begin; index < end; ++index) bytes += BuildBlock(index, tag);
@@ -130,8 +136,7 @@ Task<Result<uint64_t>> CheckedFile::WriteRandomly(uint64_t max_begin) {
                                  WriteFile, *file_, begin * kBlockSize, bytes);
   const Status status = CheckWriteCount(count, bytes.size());
   change->RecordResult(context_, status, /*is_durable=*/false);
-  HIVEFS_CO_TRY(status);
-  co_return end;
+  co_return status;
 }
 
 Task<Status> CheckedFile::StoreBlock(uint64_t index) {

@@ -71,6 +71,7 @@ class CheckedFile {
   Task<Status> Truncate(uint64_t block_count);
 
  private:
+  Task<Status> WriteBlocks(uint64_t begin, uint64_t end);
   Reader BeginRead() const;
   std::shared_ptr<Change> BeginChange(uint64_t begin, uint64_t end, uint32_t tag);
   void ConfirmDurable();

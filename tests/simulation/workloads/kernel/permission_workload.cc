@@ -86,7 +86,10 @@ class PermissionWorkload final : public ProcessWorkload {
     File* file =
         HIVEFS_CO_TRY(co_await job.process.Open(file_.path, random_.PickValue({O_RDWR, O_WRONLY})));
     for (uint64_t count = random_.GenerateBetween(1, 6); count > 0; --count) {
-      HIVEFS_CO_TRY(co_await job.process.Call("write", WriteFile, *file, file_size_++, "x"));
+      const auto write = [&, offset = file_size_++]() -> Task<Status> {
+        co_return (co_await job.process.Call("write", WriteFile, *file, offset, "x")).status();
+      };
+      HIVEFS_CO_TRY(co_await RepeatPossibleAppend(context_, job, write));
     }
     co_return co_await job.process.Close(file);
   }

@@ -10,6 +10,19 @@ constexpr Duration kMaxFaultFreeLatency = 800ms;  // A lease lasts 1 s, and is r
 
 }  // namespace
 
+Task<Status> RepeatPossibleAppend(WorkloadContext& context, Job job,
+                                  std::function<Task<Status>()> write) {
+  // Each attempt awaits the new size for 100 ms, and a preemption can delay that for 2.5 s.
+  constexpr int kMaxAttemptCount = 32;
+  for (int attempt = 1;; ++attempt) {
+    const Status status = co_await write();
+    if (status.ToErrno() != EINTR || job.process.HasVisibleId() ||
+        !IsErrorOfRequest(status, FUSE_WRITE) || attempt == kMaxAttemptCount)
+      co_return status;
+    context.CountEvent("error.possible_append");
+  }
+}
+
 void ProcessWorkload::StartActors() {
   for (MountedKernel& mount : scenario_->mounts) mount.Start();
   context_.StartActor([this]() -> Task<> {
@@ -72,10 +85,6 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
     }
   } else if (status.ToErrno() == EINTR && signal_probability_ > 0) {
     context_.CountEvent("error.interrupted");
-  } else if (status.ToErrno() == EINTR && !has_visible_id && IsErrorOfRequest(status, FUSE_WRITE)) {
-    // The mount cannot tell this caller's pwrite at an old size from RWF_APPEND
-    // (docs/semantics.md).
-    context_.CountEvent("error.possible_append");
   } else if (IsDocumentedError(status, call_begin_time, call_end_time)) {
     context_.CountEvent("error.documented_gap");
   } else {

@@ -19,6 +19,11 @@ struct Job {
   const SimulatedHost& host;
 };
 
+// Runs `write`, which makes one pwrite. The mount cannot tell a hidden caller's pwrite at an old
+// size from RWF_APPEND, so that call is repeated after EINTR (docs/semantics.md).
+Task<Status> RepeatPossibleAppend(WorkloadContext& context, Job job,
+                                  std::function<Task<Status>()> write);
+
 // Starts short-lived processes on random hosts, in bursts, so that their calls overlap. Some are
 // killed, and some get a signal that they handle. Each has a group id of its own.
 class ProcessWorkload : public Workload {
