@@ -100,11 +100,26 @@ bool ChunkRepairer::IsComplete() {
 
 Task<> ChunkRepairer::Reconcile() {
   shard_.copies.BeginReconciliation();
+  co_await CancelUnindexedRepairs();
   for (auto cursor = ReconcilePage(std::nullopt); cursor; cursor = ReconcilePage(cursor)) {
     co_await YieldToLoop();
     co_await shard_.table.WaitForMemtableSpace();
   }
   shard_.copies.FinishReconciliation();
+}
+
+// A queued chunk that a snapshot has deleted may have no table row, so ReconcilePage misses it.
+// EnqueueNewRepair would count it a second time if it were stored again.
+Task<> ChunkRepairer::CancelUnindexedRepairs() {
+  for (auto hashes = shard_.copies.ListRepairs(std::nullopt, kScanPageCount); !hashes.empty();
+       hashes = shard_.copies.ListRepairs(hashes.back(), kScanPageCount)) {
+    co_await shard_.table.WaitForMemtableSpace();
+    co_await shard_.index.PrefetchEntries(hashes);
+    for (const ChunkHash& hash : hashes) {
+      if (shard_.index.GetEntry(hash).size == 0) shard_.copies.EraseChunk(hash);
+    }
+    co_await YieldToLoop();
+  }
 }
 
 std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkHash>& after_hash) {

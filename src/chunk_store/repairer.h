@@ -28,6 +28,7 @@ class ChunkRepairer {
 
  private:
   Task<> Reconcile();
+  Task<> CancelUnindexedRepairs();
   // Returns the last hash that it compared, or nullopt at the end.
   std::optional<ChunkHash> ReconcilePage(const std::optional<ChunkHash>& after_hash);
   Task<> DrainRepairQueue();

@@ -278,6 +278,43 @@ TEST_F(ChunkRepairTest, NodeCatchesUpWithAnIntactAnOldAndAnEmptyDisk) {
   }
 }
 
+TEST_F(ChunkRepairTest, QueuedChunkIsCountedOnceIfASnapshotDeletesItAndItIsStoredAgain) {
+  StartPool({.memory_bytes = 16 * kMiB});
+  const auto flush_and_kill_node = [&] {
+    ASSERT_OK(CallNode(2, {}, CompactNodeRequest{}));
+    nodes_[2]->Kill();
+    simulator_.fabric().RemoveReceiveRateLimit(nodes_[2]->name());
+    simulator_.RunFor(2s);
+  };
+  // Node 2 updates its index, and then its link is too slow for the repairs.
+  const auto catch_up_without_repairs = [&](uint64_t chunk_count) {
+    StartNode(2);
+    const TimePoint deadline = GetTime() + 30s;
+    while (GetNodeStatistics(2).shards.at(0).chunk_count != chunk_count)
+      ASSERT_LT(GetTime(), deadline);
+    simulator_.fabric().LimitReceiveRate(nodes_[2]->name(), 256 * kKiB);
+    simulator_.RunFor(3s);
+    EXPECT_GT(GetNodeStatistics(2).shards.at(0).repair_count, 0);
+    flush_and_kill_node();
+  };
+  SettleNodes();
+  flush_and_kill_node();
+  const TestChunks deleted = MakeChunks(1500);
+  const uint64_t prepare_id = ReferenceAndStore(deleted);
+  catch_up_without_repairs(deleted.size());
+
+  ReleaseReferences(prepare_id);
+  RunEpochs(2);
+  TestChunks chunks = MakeChunks(25'000, 256);  // Too many for the retained log.
+  ReferenceAndStore(chunks);
+  catch_up_without_repairs(chunks.size());
+
+  ReferenceAndStore(deleted);
+  chunks.insert(chunks.end(), deleted.begin(), deleted.end());
+  StartNode(2);
+  ExpectExactReplicas(chunks);
+}
+
 TEST_F(ChunkRepairTest, NodeRepairsTheContainersOfAReplacedDisk) {
   StartPool({.chunk_shard_count = 2, .disk_count = 2});
   const TestChunks chunks = MakeChunks(40);
