@@ -54,6 +54,7 @@ class SimulatedHost final : public SimulatedDaemon {
   // Waits until the host is mounted, and runs `application` there. If the process ends first, the
   // application is cancelled and the result is ENOTCONN.
   Task<Status> RunApplication(Application application);
+  bool IsMounted() const { return mount_ != nullptr; }
 
  private:
   Task<Status> RunStartup() override;

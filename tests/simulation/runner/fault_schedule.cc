@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
 #include "audit/pool_audit.h"
@@ -106,10 +108,22 @@ Task<> FaultSchedule::CrashDaemons(Daemons daemons, std::function<void()> while_
       daemon->Start();
     }
   }
-  for (SimulatedDaemon* daemon : daemons) {
-    stopped_names_.erase(daemon->name());
-    context_.EndDisconnection(daemon->name());
+  for (const SimulatedDaemon* daemon : daemons) EndOutage(daemon->name());
+}
+
+// A starting host has only the addresses of the first nodes. So it is not connected while all of
+// those are stopped, even if an added node serves other hosts.
+void FaultSchedule::EndOutage(const std::string& name) {
+  const bool are_first_nodes_stopped = std::ranges::all_of(
+      cluster_.nodes() | std::views::take(cluster_.options().node_count),
+      [this](const auto& node) { return stopped_names_.contains(node.name()); });
+  for (const SimulatedHost& host : cluster_.hosts()) {
+    if (!are_first_nodes_stopped || host.IsMounted()) continue;
+    context_.BeginDisconnection(host.name());
+    context_.EndDisconnection(host.name());
   }
+  stopped_names_.erase(name);
+  context_.EndDisconnection(name);
 }
 
 Task<> FaultSchedule::PauseProcess() {
@@ -122,8 +136,7 @@ Task<> FaultSchedule::PauseProcess() {
   co_await SleepFor(GenerateOutageDuration());
   RecordFault("resume", process.name());
   process.Resume();
-  context_.EndDisconnection(process.name());
-  stopped_names_.erase(process.name());
+  EndOutage(process.name());
 }
 
 Task<> FaultSchedule::PartitionNetwork() {

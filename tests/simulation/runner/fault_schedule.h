@@ -48,6 +48,7 @@ class FaultSchedule {
   Task<> CrashDaemons(
       Daemons daemons, std::function<void()> while_down = [] {},
       std::optional<Duration> outage = std::nullopt);
+  void EndOutage(const std::string& name);
   Daemons PickDaemons(double probability);
   SimulatedNode& PickNode();
   Duration GenerateOutageDuration();

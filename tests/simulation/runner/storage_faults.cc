@@ -4,12 +4,27 @@
 
 #include "admin/hosts.h"
 #include "admin/maintenance.h"
+#include "client/journal/journal_format.h"
 #include "control/node_requests.h"
 #include "raft/store_keys.h"
 #include "rpc/fan_out.h"
 #include "simulation/runner/fault_schedule.h"
 
 namespace hivefs {
+namespace {
+
+// The first intact superblock is in block 0, unless a power cut has torn that block.
+size_t FindIntactSuperblockEnd(std::string_view journal) {
+  for (size_t offset = 0; offset < std::min(journal.size(), kJournalRingOffset);
+       offset += kDiskBlockSize) {
+    if (DecodeJournalSuperblock(journal.substr(offset, kDiskBlockSize)).ok()) {
+      return offset + kDiskBlockSize;
+    }
+  }
+  return kDiskBlockSize;
+}
+
+}  // namespace
 
 void FaultSchedule::EnableJournalFaults() {
   const size_t weight = 1 + enabled_faults_.size() / 2;
@@ -190,11 +205,11 @@ Task<> FaultSchedule::FailDiskOperations(SimulatedDaemon& daemon) {
 
 void FaultSchedule::FlipBits(SimulatedDaemon& daemon, std::string_view path_part) {
   SimulatedDisk& disk = daemon.process().disk();
-  // A journal does not mount if both of its superblocks are damaged.
-  const size_t first_offset = path_part == "/journal" ? kDiskBlockSize : 0;
   for (const std::string& path : disk.ListFiles()) {
     if (path.find(path_part) == std::string::npos) continue;
     const std::string content = disk.ReadFile(path);
+    // A journal does not mount without an intact superblock.
+    const size_t first_offset = path_part == "/journal" ? FindIntactSuperblockEnd(content) : 0;
     const size_t used_size = content.find_last_not_of('\0') + 1;
     for (uint64_t count = random_.GenerateBelow(8); count > 0 && used_size > first_offset;
          --count) {
