@@ -77,5 +77,15 @@ TEST_F(SlowNodeMarksTest, TwoStallsCountOnlyWithinTenSeconds) {
   EXPECT_EQ(CountMarks(), 1);
 }
 
+TEST_F(SlowNodeMarksTest, StallsOfAllNodesPreventAMarkForAMinute) {
+  RunRounds(500ms, kNodeCount, {.has_stalled = true});
+  RunRounds(55s);
+  RunRounds(2s, 1, {.has_stalled = true});
+  EXPECT_EQ(CountMarks(), 0);
+  RunRounds(4s);
+  RunRounds(500ms, 1, {.has_stalled = true});
+  EXPECT_EQ(CountMarks(), 1);
+}
+
 }  // namespace
 }  // namespace hivefs
