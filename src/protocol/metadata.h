@@ -86,6 +86,9 @@ struct RegisterRequest {
   // The nonces of the mounts that this copy of the journal has seen. Unless it is empty, a shard
   // that has registered any other mount answers kOutdated.
   std::vector<uint64_t> known_nonces;
+  // If set, `mount` only exports records of this journal, and `mount.epoch` is that journal's
+  // current epoch. A registration of a later epoch fences the export and releases what it holds.
+  JournalId exported_journal;
 };
 
 // Follows a clean unmount. The shard stops listing and querying the journal until its next

@@ -31,7 +31,8 @@ class JournalSalvage {
     const ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterOldIdentity());
     spdlog::error("journal {:016x} is {}; this mount continues as journal {:016x}", old_id_,
                   DescribeCause(registrations), successor.journal);
-    HIVEFS_CO_TRY(co_await RegisterWithShards(router_, {successor, request_.nonce}));
+    HIVEFS_CO_TRY(co_await RegisterWithShards(
+        router_, {.mount = successor, .nonce = request_.nonce, .exported_journal = old_id_}));
 
     for (const auto& [shard, registration] : registrations) {
       HIVEFS_CO_TRY(co_await ExportSupersededRecords(shard, registration.watermark));

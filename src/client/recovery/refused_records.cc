@@ -12,7 +12,7 @@ constexpr Duration kUnregisterTimeout = 1s;
 
 Task<Status> TryExport(ExportSession& session, JournalId journal, const RefusedRecords& refused) {
   ShardRouter& router = session.GetRouter();
-  const RegisterRequest request{session.GetMountId()};
+  const RegisterRequest request{.mount = session.GetMountId(), .exported_journal = journal};
   HIVEFS_CO_TRY(co_await RegisterWithShards(router, request));
   UnappliedRecords unapplied{.journal = journal,
                              .records = CopyRecordsAfter(refused.records, {}),
@@ -29,7 +29,8 @@ Task<Status> TryExport(ExportSession& session, JournalId journal, const RefusedR
 Task<> ExportRefusedRecords(Environment& environment, ShardRouter& router, Journal& journal,
                             RefusedRecords refused) {
   for (int attempt_index = 0;; ++attempt_index) {
-    ExportSession session(environment, router, journal, {GenerateJournalId(), 1});
+    ExportSession session(environment, router, journal,
+                          {GenerateJournalId(), journal.GetMountEpoch()});
     const Status status = co_await TryExport(session, journal.GetId(), refused);
     if (status.ok()) co_return;
     co_await SleepBeforeRetry(status.WithContext("export of refused records"), attempt_index);

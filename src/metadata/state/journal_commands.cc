@@ -39,6 +39,31 @@ void EndMount(Tables& tables, JournalId id, JournalState& journal) {
   journal.later_prepare_ids.clear();
 }
 
+// Ends the exports that mounts of journal `id` began before `end_epoch`. The journal keeps the
+// records of an interrupted export, and repeats it under another id, so it needs nothing of this
+// one.
+void EndEarlierExports(ShardState& state, JournalId id, uint64_t end_epoch) {
+  Tables& tables = state.tables;
+  std::vector<MountId> mounts;
+  tables.VisitPrefix<MountId>(MakeKey(kExportTag, id), [&](std::string_view, MountId mount) {
+    if (mount.epoch < end_epoch) mounts.push_back(mount);
+  });
+  for (const MountId& mount : mounts) {
+    tables.Delete(MakeKey(kExportTag, id, mount.journal));
+    JournalState journal = tables.GetJournal(mount.journal);
+    // Another copy of journal `id` has finished the salvage, and continues under the export's id.
+    if (journal.epoch != mount.epoch) continue;
+    ++journal.epoch;  // Fences delayed requests.
+    EndMount(tables, mount.journal, journal);
+    tables.PutJournal(mount.journal, journal);
+    ReleasePrepares(tables, mount.journal, UINT64_MAX);
+    DropRetainedCopies(tables, mount.journal);
+    // With an unfinished intent, the id departs by the timeout.
+    std::ignore = ApplyCommand(
+        state, SetPresenceCommand{{mount.journal, journal.epoch}, JournalPresence::kUnmounted});
+  }
+}
+
 // The first step's subject is the inode that the record's generation refers to.
 Status CheckRecordOwnership(Tables& tables, JournalId journal, const Record& record,
                             const Steps& steps) {
@@ -134,6 +159,7 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
                                 std::ranges::count(request.known_nonces, journal.nonce) == 0;
   reply.is_outdated = is_new_mount && (has_missed_mount || epoch <= journal.epoch ||
                                        journal.watermark > request.journal_end);
+  if (is_new_mount) EndEarlierExports(state, id, epoch);
   if (journal.is_evicted) {
     if (!ContinueEviction(tables, id)) {
       return MakeError(ErrorCode::kUnavailable, "journal {:x} is being evicted", id);
@@ -156,6 +182,9 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
     journal.epoch = reply.epoch = epoch;
     journal.nonce = request.nonce;
     tables.PutJournal(id, journal);
+    if (request.exported_journal) {
+      tables.Put(MakeKey(kExportTag, request.exported_journal, id), request.mount);
+    }
   }
   // A repeated request must not report what this mount has acquired meanwhile.
   tables.VisitPrefix<OwnershipGrant>(

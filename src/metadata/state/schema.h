@@ -29,6 +29,7 @@ inline constexpr char kSummaryTag = 'S';      // -> ShardSummary
 inline constexpr char kTransactionTag = 'T';  // transaction number -> Transaction
 inline constexpr char kOrphanTag = 'U';       // inode -> vector<JournalId> that have it open
 inline constexpr char kRetainedTag = 'V';     // journal, inode -> InodeId of the copy
+inline constexpr char kExportTag = 'W';       // journal, the export's journal -> its MountId
 inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> ExtentPage
 
 // The key offsets of parts of 8 bytes.

@@ -1,3 +1,4 @@
+#include "client/journal/journal.h"
 #include "unit/client/recovery/recovery_fixture.h"
 
 namespace hivefs {
@@ -183,6 +184,36 @@ TEST_F(ExportTest, AHostMountsAndReadsWhileItsExportCannotBeStored) {
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file", "base synced"}}));
   for (SimulatedNode& node : cluster_.nodes())
     node.process().disk().options().inject_error = nullptr;
+}
+
+TEST_F(ExportTest, TheNextMountReleasesWhatAnInterruptedSalvageHolds) {
+  StopWithSyncedAppend();
+  EvictHost();
+  ExpectInterruptedExportIsReleased();
+  EXPECT_EQ(ReadExports()["/file"], "base synced");
+}
+
+TEST_F(ExportTest, AnImageOfTheSalvagedJournalReleasesNothingOfItsSuccessor) {
+  DrainHost(0);
+  StopHost();
+  EvictHost();
+  const SimulatedDiskImage image = GetProcess(0).disk().TakeSnapshot();
+  StartHost();
+  StopWithSyncedAppend();
+  const SimulatedDiskImage successor = GetProcess(0).disk().TakeSnapshot();
+  GetProcess(0).disk().RestoreSnapshot(image);
+  // Each open starts a mount epoch, so the image passes the epoch of the export.
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(Await(GetProcess(0).Submit([&]() -> Task<Status> {
+      const JournalOptions options{"/journal", cluster_.router().GetShardMap()->pool, 8 * kMiB};
+      co_return (co_await Journal::Open(GetProcess(0), options)).status();
+    })));
+  }
+  StartHost();
+  StopHost();
+  GetProcess(0).disk().RestoreSnapshot(successor);
+  StartHost();
+  EXPECT_EQ(ReadPath(1, "/file"), "base synced");
 }
 
 using RunningEvictedHostTest = RecoveryFixture;

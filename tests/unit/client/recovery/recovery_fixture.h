@@ -88,6 +88,30 @@ class RecoveryFixture : public OpenFileFixture<SimulationTest> {
     return files;
   }
 
+  // Starts host 0, cuts its power while its export holds a Prepare, and starts it again.
+  void ExpectInterruptedExportIsReleased() {
+    const auto list_hosts = [&] {
+      return TakeValue(Await(ListHosts(cluster_.router(), 0, kNoDeadline)));
+    };
+    const auto old_hosts = list_hosts();
+    const auto is_exporting = [&](const HostSummary& host) {
+      return host.prepare_count > 0 &&
+             std::ranges::count(old_hosts, host.journal, &HostSummary::journal) == 0;
+    };
+    for (SimulatedNode& node : cluster_.nodes()) {
+      node.process().disk().options().sync_latency = {.minimum = 20ms, .maximum = 20ms};
+    }
+    cluster_.hosts()[0].Start();
+    const TimePoint deadline = GetTime() + 30s;
+    while (std::ranges::none_of(list_hosts(), is_exporting)) ASSERT_LT(GetTime(), deadline);
+    StopHost();
+    ASSERT_TRUE(std::ranges::any_of(list_hosts(), is_exporting));
+    StartHost();
+    const auto hosts = list_hosts();
+    EXPECT_EQ(hosts.size(), cluster_.hosts().size());
+    for (const HostSummary& host : hosts) EXPECT_EQ(host.owned_inode_count + host.prepare_count, 0);
+  }
+
   // Flips a bit in each copy of `bytes` on the disk of `process`.
   static void DamageBytes(SimulatedProcess& process, std::string_view bytes) {
     size_t copy_count = 0;

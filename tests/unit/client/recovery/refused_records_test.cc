@@ -48,6 +48,15 @@ TEST_F(RefusedRecordsTest, CostOnlyTheirFile) {
   EXPECT_EQ(ReadPath(1, "/refused"), "rewritten");
 }
 
+TEST_F(RefusedRecordsTest, HoldNothingAfterAnInterruptedExport) {
+  const TestFile file = OpenRefusedFile("/refused");
+  IsolateHost();
+  WriteDurably(file, 4, " synced");
+  StopHost();
+  ExpectInterruptedExportIsReleased();
+  EXPECT_EQ(ReadExports()["/refused.incomplete"], "base synced");
+}
+
 TEST_F(RefusedRecordsTest, DoNotBlockAReplayOrPublishTheirFile) {
   MakeDirectory(0, "/shot");
   const TestFile file = OpenPath(0, "/shot/temporary");
