@@ -261,6 +261,12 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
     }
     if (chunks.available_bytes == 0) {
       full_nodes.insert(node);
+    } else if (chunks.is_first_disk_full) {
+      warnings.push_back({"first_disk_full", PoolHealth::kDegraded,
+                          fmt::format("the first disk of {} is full, so its replicas stall",
+                                      status.map.GetNodeName(node)),
+                          "Delete other programs' files from that disk, or enlarge it. Do not "
+                          "restart the node before."});
     } else if (report.IsNearlyFull()) {
       nearly_full_nodes.insert(node);
     }

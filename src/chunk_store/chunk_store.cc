@@ -104,7 +104,8 @@ class ChunkStoreImpl final : public ChunkStore {
                                    .available_bytes = space.available_bytes,
                                    .container_bytes = node_.containers.GetTotalBytes(),
                                    .failed_directories = node_.containers.ListFailedDirectories(),
-                                   .counters = node_.GetCounters()};
+                                   .counters = node_.GetCounters(),
+                                   .is_first_disk_full = node_.containers.IsFirstDiskFull()};
     for (const std::optional<ChunkShardStatistics>& shard : shards) {
       if (!shard) continue;
       statistics.stored_bytes += shard->stored_bytes;

@@ -16,6 +16,11 @@ constexpr uint64_t SubtractOrZero(uint64_t left, uint64_t right) {
   return left - std::min(left, right);
 }
 
+// Containers leave this much free, because the Raft log and the key-value store may share the disk.
+uint64_t GetReservedBytes(const DiskSpace& space) {
+  return std::min(space.total_bytes / 8, 256 * kMiB);
+}
+
 struct MergedRange {
   ContainerId container;
   uint32_t begin = 0;
@@ -98,14 +103,17 @@ std::vector<std::string> ContainerTable::ListFailedDirectories() const {
   return failed;
 }
 
+bool ContainerTable::IsFirstDiskFull() const {
+  const std::lock_guard lock(mutex_);
+  const std::optional<DiskSpace>& space = disk_spaces_.front();
+  return space && space->available_bytes < GetReservedBytes(*space) / 4;
+}
+
 ChunkSpace ContainerTable::GetSpace() const {
   const std::lock_guard lock(mutex_);
   uint64_t capacity = total_bytes_;
   for (const std::optional<DiskSpace>& space : disk_spaces_) {
-    if (!space) continue;
-    // The Raft log and the key-value store may share the disk.
-    capacity +=
-        SubtractOrZero(space->available_bytes, std::min(space->total_bytes / 8, 256 * kMiB));
+    if (space) capacity += SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
   }
   capacity = std::min(capacity, capacity_bytes_);
   const uint64_t compaction_reserve = std::max(capacity / 50, std::min(capacity / 16, 64 * kMiB));

@@ -38,6 +38,7 @@ class ContainerTable {
   // The working disks. `random_value` selects the first, in proportion to free space.
   std::vector<size_t> RankDisks(uint64_t random_value) const;
   std::vector<std::string> ListFailedDirectories() const;
+  bool IsFirstDiskFull() const;
   ChunkSpace GetSpace() const;
   uint64_t GetTotalBytes() const;
   // The size at which a container is sealed.

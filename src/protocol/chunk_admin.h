@@ -65,6 +65,7 @@ struct ChunkNodeStatistics {
   std::vector<std::string> failed_directories;
   ChunkStoreCounters counters;
   std::vector<ChunkShardStatistics> shards;
+  bool is_first_disk_full = false;  // It holds the Raft log and the key-value store.
 };
 
 // To a node (ShardId 0).

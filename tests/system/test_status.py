@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.commands import run_hivefs, wait_until
+from harness.commands import run_command, run_hivefs, wait_until
 from harness.files import MIB, generate_bytes, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
 from harness.posix import open_descriptor
@@ -35,6 +35,22 @@ def test_full_pool_is_degraded_until_the_advice_is_followed(start_cluster):
         path.unlink()
     cluster.drain(0)
     cluster.run_admin(*command)
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a tmpfs")
+def test_full_first_disk_degrades_health_although_another_has_space(start_cluster):
+    cluster = start_cluster(hosts=1, disks=2)
+    cluster.kill("node-0")
+    mount_point = cluster.directory / "node-0" / "disk-0"
+    run_command("mount", "-t", "tmpfs", "-o", "size=200m", "disk", mount_point)
+    cluster.start("node-0")
+    cluster.wait_until_healthy()
+    with pytest.raises(OSError, match="No space"):
+        (mount_point / "filler").write_bytes(bytes(200 * MIB))
+    wait_until(lambda: list_warnings(cluster.get_status(), "first_disk_full"))
+    assert cluster.get_status()["health"] == "degraded"
+    (mount_point / "filler").unlink()
     cluster.wait_until_healthy()
 
 
