@@ -166,6 +166,7 @@ def test_deduplication_ratio_shows_its_terms_and_is_never_below_one(cluster, mou
     write_file(mounts[0] / "small", generate_bytes(MIB, seed=1))
     os.truncate(mounts[0] / "small", 100 * MIB)
     cluster.drain(0)
+    cluster.collect_garbage()  # A writer that pauses leaves a provisional chunk.
     expected_text = "1.80x deduplication (9.00 MiB / 5.00 MiB)"
     assert expected_text in cluster.run_admin("status").stdout
 
