@@ -107,6 +107,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [165](165-lag-control.md) Holding the lag under overload
 - [209](209-partial-outages.md) Writers during a partial outage
 - [210](210-fewer-write-heuristics.md) Two heuristics of fsync are removed, and three aborts
+- [211](211-end-of-a-salvage.md) The end of a salvage, and names that an eviction discards
 
 ## FUSE and the kernel's caches
 
@@ -126,6 +127,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [145](145-reply-relay.md) Replying from the caller's processor
 - [180](180-pages-and-sizes.md) One state machine for the kernel's pages and sizes
 - [182](182-readers-of-a-padded-page.md) Waiting for the readers of a padded page
+- [183](183-confirming-replies-under-a-held-lock.md) Confirming replies while an application holds the inode lock
 - [184](184-killed-writes-without-a-request.md) Killed writes that send no request
 - [245](245-writeback-errors.md) Reporting failed writebacks from the mount
 - [246](246-truncating-opens.md) Truncating an open file only under the inode lock
