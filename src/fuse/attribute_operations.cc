@@ -30,6 +30,32 @@ AttributeChange ConvertToChange(const struct stat& values, int fields) {
   return change;
 }
 
+// Returns true if the kernel has had the permissions of `reply` during `request`, and cannot return
+// to earlier ones. It replaces `reply` if they change again.
+Task<Result<bool>> InstallPermissions(FuseRequest& request, AttributeReply& reply) {
+  NameCoherence& names = request.context().names;
+  KernelPermissions& permissions = names.permissions();
+  const KernelNodeId node = request.node();
+  while (!permissions.AreInstalled(node, reply.attributes)) {
+    const Attributes expected = reply.attributes;
+    const uint32_t version =
+        HIVEFS_CO_TRY(co_await names.PreparePermissions(request.GetHeader(), expected));
+    if (permissions.AreInstalled(node, expected)) break;
+    Task<bool> reload = S_ISREG(expected.mode)
+                            ? request.context().files.ReloadPermissions(node, expected)
+                            : names.ReloadPermissions(node, expected);
+    if (co_await reload) {
+      permissions.ConfirmVersion(node, version);
+      break;
+    }
+    reply = HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+    if (reply.attributes.HasSamePermissions(expected) && permissions.GetVersion(node) == version) {
+      co_return permissions.AreInstalled(node, expected);
+    }
+  }
+  co_return true;
+}
+
 Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   if (IsOwnRequest(request)) co_return co_await HandleOwnGetAttributes(request);
   NameCoherence& names = request.context().names;
@@ -40,34 +66,23 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   HIVEFS_CO_TRY(co_await names.RemoveOutdatedNames(request.GetHeader()));
   AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
-  HIVEFS_CO_TRY(names.CheckDirectoryMode(request.GetHeader(), reply.attributes));
-  // A write or a change of the size makes the kernel discard the reply, and check its old mode. The
-  // GETATTR of a permission check names no handle.
-  bool has_old_permissions = S_ISREG(reply.attributes.mode) && !file.GetHandle() &&
-                             !names.HasPermissions(node, reply.attributes);
-  while (has_old_permissions) {
-    const Attributes expected = reply.attributes;
-    if (co_await files.ReloadPermissions(node, expected)) {
-      names.ConfirmPermissions(node, expected);
-      has_old_permissions = false;
-    } else {
-      // The reload also fails if the permissions have changed again meanwhile.
-      reply = HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
-      if (reply.attributes.HasSamePermissions(expected)) break;
-    }
-  }
+  // The GETATTR of a permission check names no handle.
+  bool is_verified = file.GetHandle() || names.permissions().AreInstalled(node, reply.attributes);
+  if (!is_verified) is_verified = HIVEFS_CO_TRY(co_await InstallPermissions(request, reply));
   const bool has_waited =
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
   if (has_waited) reply.valid_until = {};
   files.RecordReader(request.GetCall(file.GetHandle()));
   reply.is_discarded = !files.PrepareAttributeReply(node, reply.attributes, /*is_entry=*/false);
-  if (has_old_permissions && (reply.is_discarded || initial_size != reply.attributes.size)) {
-    co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");
+  if (!is_verified && !request.IsAnswered()) {
+    // A write or a change of the size would make the kernel discard the reply.
+    if (S_ISREG(reply.attributes.mode) &&
+        (reply.is_discarded || initial_size != reply.attributes.size || files.HasWriter(node))) {
+      co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");
+    }
+    HIVEFS_CO_TRY(names.AdmitUnverifiedRequest(request.GetHeader(), reply.attributes));
   }
-  const bool is_unverified = has_old_permissions && !request.IsAnswered();
-  HIVEFS_CO_TRY(request.ReplyAttributes(reply));
-  if (is_unverified) names.AssumePermissions(request.GetHeader(), reply.attributes);
-  co_return Status();
+  co_return request.ReplyAttributes(reply);
 }
 
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
@@ -80,6 +95,7 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
   AttributeReply reply = HIVEFS_CO_TRY(
       co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change));
   co_await request.context().files.AssignSize(request.GetCall(), reply, change.size.has_value());
+  co_await UpdatePermissions(filesystem, reply);
   co_return request.ReplyAttributes(reply);
 }
 
@@ -123,6 +139,7 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
+  if (change.name == NodeAccess::kProbeXattrName) co_return Status::FromErrno(ENODATA);
   HIVEFS_CO_TRY(co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
                                                           std::move(change),
                                                           request.extras().clears_set_id_bits));
@@ -166,6 +183,14 @@ std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode) {
   const uint32_t bits = S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0);
   return S_ISDIR(mode) || (mode & bits) == 0 ? std::nullopt
                                              : std::optional(mode & ALLPERMS & ~bits);
+}
+
+Task<> UpdatePermissions(Filesystem& filesystem, AttributeReply& reply) {
+  const Result<Attributes> known = co_await filesystem.GetKnownAttributes(reply.inode);
+  if (!known.ok()) co_return;  // The inode is gone.
+  reply.attributes.mode = known->mode;
+  reply.attributes.uid = known->uid;
+  reply.attributes.gid = known->gid;
 }
 
 void AddAttributeOperations(fuse_lowlevel_ops& operations) {

@@ -13,6 +13,9 @@ void AddFileOperations(fuse_lowlevel_ops& operations);
 // Returns the permission bits without setuid and an effective setgid, or nullopt if that is no
 // change.
 std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode);
+// Directly precedes a reply that the kernel cannot discard, and that must not restore the mode and
+// owners from before a wait of its handler.
+Task<> UpdatePermissions(Filesystem& filesystem, AttributeReply& reply);
 
 // The libfuse callback for the coroutine `Handler(FuseRequest&, parameters...)`. The arguments are
 // valid only during the callback, so the handler's parameters are owning types that they convert

@@ -59,9 +59,7 @@ class FuseRequest {
   TimePoint arrival_time() const { return arrival_time_; }
   FuseRequestExtras& extras() { return extras_; }
   Caller GetCaller();
-  NameCoherence::Request GetHeader() const {
-    return {extras_.opcode, thread_id_, node_, arrival_time_};
-  }
+  NameCoherence::Request GetHeader() const { return {extras_.opcode, thread_id_, node_}; }
   FileCoherence::Call GetCall(FileHandleId handle = {}) const {
     return {node_, handle, thread_id_};
   }

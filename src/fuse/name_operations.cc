@@ -38,6 +38,7 @@ Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId tar
       nodes.GetInode(target), request.inode(), std::move(name), request.GetInterrupt()));
   co_await request.context().files.AssignSize({target, {}, request.thread_id()}, entry.target,
                                               /*is_truncation=*/false);
+  co_await UpdatePermissions(request.filesystem(), entry.target);
   co_return request.ReplyEntry(entry);
 }
 
@@ -120,7 +121,7 @@ void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
   const KernelNodeId id{node};
   const bool is_last = context.filesystem.GetNodeTable().RemoveLookups(id, lookup_count);
   context.files.Forget(id, is_last);
-  if (is_last) context.names.RemoveNode(id);
+  context.names.ForgetNode(id, is_last);
   fuse_reply_none(request);
 }
 

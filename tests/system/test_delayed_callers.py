@@ -1,4 +1,4 @@
-"""A caller that gets no CPU time just after a reply leaves no stale name in the kernel."""
+"""A caller that gets no CPU time just after a reply leaves no stale name or mode in the kernel."""
 
 import contextlib
 import os
@@ -16,6 +16,19 @@ import os
 print(flush=True)
 input()
 print(os.path.exists("file"), os.path.exists("file"))
+"""
+STAT_CALLER = """
+import os
+print(flush=True)
+input()
+print(os.stat(".").st_mode, flush=True)
+"""
+ACCESS_CALLER = """
+import os
+os.setuid(65534)
+print(flush=True)
+input()
+print(os.path.exists("."))
 """
 SPINNER = """
 import time
@@ -44,6 +57,19 @@ def start_real_time_process(priority, script, **options):
             process.kill()
 
 
+@contextlib.contextmanager
+def delay_request(mount_pid, caller):
+    """Starts the call of `caller`, whose request the mount reads only after the block."""
+    os.kill(mount_pid, signal.SIGSTOP)
+    try:
+        time.sleep(0.02)
+        caller.stdin.write(b"\n")
+        time.sleep(0.02)
+        yield
+    finally:
+        os.kill(mount_pid, signal.SIGCONT)
+
+
 @pytest.mark.large
 @pytest.mark.parametrize("change_delay", [0.1, EXPIRY_SECONDS], ids=["revoked", "expired"])
 def test_starved_caller_sees_a_remote_removal_at_its_next_call(cluster, mounts, change_delay):
@@ -59,16 +85,40 @@ def test_starved_caller_sees_a_remote_removal_at_its_next_call(cluster, mounts, 
     ):
         # The permission check is then cached, so the caller's first request is the lookup.
         local.stat()
-        os.kill(mount_pid, signal.SIGSTOP)
-        try:
-            time.sleep(0.02)
-            caller.stdin.write(b"\n")
-            time.sleep(0.02)
+        with delay_request(mount_pid, caller):
             spinner.stdin.write(b"10\n")
             spinner.stdout.readline()
-        finally:
-            os.kill(mount_pid, signal.SIGCONT)
         time.sleep(change_delay)
         (remote / "file").unlink()
         spinner.kill()
         assert caller.stdout.read() == b"True False\n"
+
+
+@pytest.mark.large
+@pytest.mark.skipif(os.geteuid() != 0, reason="setuid needs root")
+def test_starved_caller_restores_no_old_directory_mode(cluster, mounts):
+    local, remote = (mount / "directory" for mount in mounts)
+    remote.mkdir()
+    mount_pid = cluster.list_targets()["host-0"]["pid"]
+    command = [sys.executable, "-I", "-c", ACCESS_CALLER]
+    pipe = subprocess.PIPE
+    with (
+        subprocess.Popen(command, cwd=local, stdin=pipe, stdout=pipe, bufsize=0) as other_user,
+        start_real_time_process(1, STAT_CALLER, cwd=local) as caller,
+        start_real_time_process(2, SPINNER) as spinner,
+    ):
+        other_user.stdout.readline()
+        # A directory that has just changed gets no lease, so no revocation discards the reply.
+        remote.chmod(0o707)
+        local.stat()
+        remote.chmod(0o705)
+        with delay_request(mount_pid, caller):
+            spinner.stdin.write(b"10\n")
+            spinner.stdout.readline()
+            os.utime(remote)
+        time.sleep(0.05)
+        remote.chmod(0o700)
+        with delay_request(mount_pid, other_user):
+            spinner.kill()
+            time.sleep(0.05)
+        assert other_user.stdout.read() == b"False\n"

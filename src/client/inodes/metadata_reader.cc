@@ -273,7 +273,7 @@ Task<Result<ReadDirectoryReply>> MetadataReader::FetchPage(HostInodePointer pare
                                      .accepts_encoded_entries = true};
   ReadDirectoryReply page = HIVEFS_CO_TRY(ConvertMissingDirectory(co_await read.Call(request)));
   if (!page.encoded_entries.empty())
-    page.entries = HIVEFS_CO_TRY(Decode<std::vector<DirectoryEntry>>(page.encoded_entries));
+    page.entries = HIVEFS_CO_TRY(DecodeMessage<std::vector<DirectoryEntry>>(page.encoded_entries));
   if (DirectoryCache* entries = GetFillableEntries(*parent, read, page.is_cacheable)) {
     entries->PutPage(after_cookie, page);
     host_.inodes.UpdateCharge(*parent);

@@ -1,5 +1,7 @@
 #include "client/kernel/directory_nodes.h"
 
+#include "protocol/shard_map.h"
+
 namespace hivefs {
 namespace {
 
@@ -54,6 +56,19 @@ bool DirectoryNodes::MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) con
     node = location->second.key.parent;
   }
   return true;
+}
+
+std::optional<std::string> DirectoryNodes::FindPath(KernelNodeId node) const {
+  std::string path;
+  for (size_t depth = 0; node.value != kRootInode.value; ++depth) {
+    const auto location = locations_.find(node);
+    if (location == locations_.end() || depth > locations_.size() || nodes_.IsRetired(node)) {
+      return std::nullopt;
+    }
+    path.insert(0, location->second.key.name + (path.empty() ? "" : "/"));
+    node = location->second.key.parent;
+  }
+  return path;
 }
 
 void DirectoryNodes::RecordRequest(pid_t thread, KernelNodeId node) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <optional>
 
 #include "client/kernel/kernel_grants.h"
 
@@ -35,6 +36,8 @@ class DirectoryNodes {
   void RemoveNode(KernelNodeId node);
   // Returns 0 unless `key` is the entry of a directory.
   KernelNodeId FindNode(const EntryKey& key) const;
+  // Returns the last known path of `node` below the root, unless it passes through a retired node.
+  std::optional<std::string> FindPath(KernelNodeId node) const;
 
  private:
   struct Location {

@@ -13,20 +13,18 @@ constexpr Duration kRoundingMargin = 25ms;
 constexpr Duration kInvalidationLeadTime = 150ms;
 constexpr Duration kMinAttributeTimeout = kInvalidationLeadTime + KernelGrants::kTimerInterval;
 constexpr Duration kNameCheckInterval = 250ms;
+// For names that only await the confirmation of a reply to an idle thread.
+constexpr Duration kIdleCheckInterval = 60s;
 constexpr Duration kRecentChangeAge = 100ms;
 // Each creation begins with the lookup of an absent name, so the first few predict a change.
 constexpr uint32_t kShortAbsentNameCount = 16;
 
 bool IsUsable(const PendingReplies& replies, TimePoint now) {
-  return !replies.IsEmpty() && now < replies.GetUseDeadline() + kRoundingMargin;
+  return !replies.IsEmpty() && now - kRoundingMargin < replies.GetUseDeadline();
 }
 
 bool MayOutlast(const PendingReplies& replies, TimePoint limit, TimePoint now) {
   return IsUsable(replies, now) && replies.GetUseDeadline() > limit + kPromptApplyDelay;
-}
-
-std::array<uint32_t, 3> GetModeAndOwners(const Attributes& attributes) {
-  return {attributes.mode, attributes.uid, attributes.gid};
 }
 
 }  // namespace
@@ -44,7 +42,7 @@ Duration KernelGrants::GrantAttributes(pid_t thread, KernelNodeId node, KernelNo
     group_members_.erase({state.group, node});
     group_members_.emplace(state.group = group, node);
   }
-  state.replies.AddReply(GetReply(thread, now), expiry - now, now);
+  state.replies.AddReply(GetReply(thread), expiry - now);
   state.expiry = std::max(state.expiry, expiry);
   if (parent && std::ranges::count(state.entry_parents, parent) == 0) {
     state.entry_parents.push_back(parent);
@@ -55,7 +53,7 @@ Duration KernelGrants::GrantAttributes(pid_t thread, KernelNodeId node, KernelNo
 
 Duration KernelGrants::GrantName(pid_t thread, const EntryKey& key, const NameGrant& grant,
                                  TimePoint now) {
-  if (grant.valid_until <= now) return {};
+  if (thread == 0 || grant.valid_until <= now) return {};
   Name name;
   if (Name* old = FindName(key); old != nullptr && IsUsable(old->replies, now)) {
     // The kernel keeps its old entry until it applies this reply, so that entry stays recorded.
@@ -70,7 +68,7 @@ Duration KernelGrants::GrantName(pid_t thread, const EntryKey& key, const NameGr
     timeout = std::min(timeout, kShortNameTimeout);
   }
   name.grant = {grant.inode, grant.valid_until, grant.may_revalidate || name.grant.may_revalidate};
-  name.replies.AddReply(GetReply(thread, now), timeout, now);
+  name.replies.AddReply(GetReply(thread), timeout);
   name.expiry = now + timeout;
   InsertName(key, std::move(name), now);
   return timeout;
@@ -85,72 +83,52 @@ void KernelGrants::InsertName(const EntryKey& key, Name name, TimePoint now) {
   ScheduleCheck(key.parent, directory, now + kNameCheckInterval);
 }
 
-std::shared_ptr<const SentReply> KernelGrants::GetReply(pid_t thread, TimePoint now) {
-  if (thread == 0) return std::make_shared<SentReply>(now + SentReply::kMaxApplyDelay);
+std::shared_ptr<SentReply> KernelGrants::GetReply(pid_t thread) {
+  if (thread == 0) return anonymous_reply_;
   std::weak_ptr<SentReply>& last_reply = last_replies_[thread];
   std::shared_ptr<SentReply> reply = last_reply.lock();
-  if (!reply) last_reply = reply = std::make_shared<SentReply>();
-  reply->apply_deadline = now + SentReply::kMaxApplyDelay;
+  if (!reply || reply->IsApplied()) last_reply = reply = std::make_shared<SentReply>();
   return reply;
+}
+
+std::shared_ptr<SentReply> KernelGrants::GetLockedReply(pid_t thread, KernelNodeId node) {
+  std::shared_ptr<SentReply> reply = thread == 0 ? std::make_shared<SentReply>() : GetReply(thread);
+  locked_replies_[node] = reply;
+  return reply;
+}
+
+std::shared_ptr<SentReply> KernelGrants::FindLockedReply(KernelNodeId node) const {
+  const auto found = locked_replies_.find(node);
+  return found == locked_replies_.end() ? nullptr : found->second.lock();
 }
 
 void KernelGrants::ConfirmReply(pid_t thread, TimePoint now) {
   if (const auto last_reply = last_replies_.extract(thread)) {
-    const std::shared_ptr<SentReply> reply = last_reply.mapped().lock();
-    if (reply) reply->apply_deadline = now;
+    if (const auto reply = last_reply.mapped().lock()) reply->Confirm(now);
   }
   std::ranges::copy(late_nodes_, std::back_inserter(actions_.invalidations));
 }
 
-void KernelGrants::RemoveNode(KernelNodeId node) {
-  permissions_.erase(node);
+void KernelGrants::ConfirmExitedThreads(const std::function<bool(pid_t)>& has_exited,
+                                        TimePoint now) {
+  absl::erase_if(last_replies_, [&](const auto& item) {
+    const std::shared_ptr<SentReply> reply = item.second.lock();
+    if (reply && has_exited(item.first)) reply->Confirm(now);
+    return !reply || reply->IsApplied();
+  });
+}
+
+void KernelGrants::ConfirmLockedReply(KernelNodeId node, TimePoint now) {
+  if (const auto reply = FindLockedReply(node)) reply->Confirm(now);
+  locked_replies_.erase(node);
+}
+
+void KernelGrants::RemoveNode(KernelNodeId node, TimePoint now) {
+  ConfirmLockedReply(node, now);
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return;
   EndAttributeGrant(node, found->second);
   found->second.names.clear();
-}
-
-bool KernelGrants::HasPermissions(KernelNodeId node, const Attributes& attributes,
-                                  TimePoint now) const {
-  const auto found = permissions_.find(node);
-  if (found == permissions_.end()) return true;
-  const Permissions& sent = found->second;
-  return sent.mode_and_owners == GetModeAndOwners(attributes) &&
-         (!sent.reply || sent.reply->apply_deadline <= now);
-}
-
-TimePoint KernelGrants::GetOldPermissionTime(KernelNodeId node,
-                                             const Attributes& attributes) const {
-  const auto found = permissions_.find(node);
-  if (found == permissions_.end()) return {};
-  const Permissions& sent = found->second;
-  return sent.mode_and_owners == GetModeAndOwners(attributes) ? sent.old_send_time : sent.send_time;
-}
-
-void KernelGrants::RecordPermissions(pid_t thread, KernelNodeId node, const Attributes& attributes,
-                                     bool may_be_discarded, TimePoint now) {
-  const auto current = GetModeAndOwners(attributes);
-  Permissions& sent = permissions_.try_emplace(node, Permissions{current}).first->second;
-  const bool is_new = sent.mode_and_owners != current;
-  if (is_new) sent.old_send_time = sent.send_time;
-  sent.send_time = now;
-  if (HasPermissions(node, attributes, now)) return;
-  sent.mode_and_owners = current;
-  if (may_be_discarded) {
-    sent.reply = std::make_shared<SentReply>(kNoDeadline);
-  } else if (is_new || thread != 0 || sent.reply->apply_deadline == kNoDeadline) {
-    // The last recipient may send no further request. No reply to thread 0 is ever confirmed.
-    sent.reply = GetReply(thread, now);
-  }
-}
-
-void KernelGrants::ConfirmPermissions(KernelNodeId node, const Attributes& attributes) {
-  permissions_[node] = {GetModeAndOwners(attributes)};
-}
-
-uint32_t KernelGrants::GetFileType(KernelNodeId node) const {
-  const auto found = permissions_.find(node);
-  return found == permissions_.end() ? 0 : found->second.mode_and_owners.front() & S_IFMT;
 }
 
 void KernelGrants::RecordChange(KernelNodeId directory, TimePoint now) {
@@ -198,7 +176,7 @@ void KernelGrants::ExpireNames(KernelNodeId directory, TimePoint now) {
 // Detaching an entry unmounts what is below it and breaks getcwd, so only an outdated one is
 // detached, as the kernel itself would do. It is the only defence against a late revalidation.
 void KernelGrants::NotifyName(const EntryKey& key, Name& name, bool is_outdated, TimePoint now) {
-  const bool is_renewable = name.grant.may_revalidate && !name.replies.AreApplied(now);
+  const bool is_renewable = name.grant.may_revalidate && !name.replies.AreApplied();
   const bool detaches = is_outdated && (is_renewable || name.is_expired);
   if (!IsUsable(name.replies, now) || (detaches ? name.is_detaching : name.is_expiring)) return;
   name.is_expiring = true;
@@ -241,7 +219,7 @@ void KernelGrants::CompleteInvalidation(KernelNodeId node, bool is_effective, Ti
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return;
   Node& state = found->second;
-  if (is_effective || state.entry_parents.empty() || state.replies.AreApplied(now)) {
+  if (is_effective || state.entry_parents.empty() || state.replies.AreApplied()) {
     EndAttributeGrant(node, state);
   } else if (late_nodes_.insert(node).second) {
     for (const KernelNodeId parent : state.entry_parents) RevokeAttributes(parent, now);
@@ -322,7 +300,7 @@ void KernelGrants::AdvanceTime(TimePoint now) {
     CheckNode(checks_.extract(checks_.begin()).value().second, now);
   }
   HIVEFS_CHECK(checks_.size() == nodes_.size());
-  absl::erase_if(last_replies_, [](const auto& item) { return item.second.expired(); });
+  absl::erase_if(locked_replies_, [](const auto& item) { return item.second.expired(); });
 }
 
 void KernelGrants::ScheduleCheck(KernelNodeId id, Node& node, TimePoint time) {
@@ -352,7 +330,11 @@ void KernelGrants::CheckNode(KernelNodeId id, TimePoint now) {
     if (name.expiry + kRoundingMargin + kPromptApplyDelay > now) continue;
     NotifyName({id, text}, name, /*is_outdated=*/false, now);
   }
-  ScheduleCheck(id, node, now + kNameCheckInterval);
+  const bool is_idle =
+      node.replies.IsEmpty() && std::ranges::all_of(node.names, [](const auto& item) {
+        return item.second.is_expired && !item.second.replies.AreApplied();
+      });
+  ScheduleCheck(id, node, now + (is_idle ? kIdleCheckInterval : kNameCheckInterval));
 }
 
 }  // namespace hivefs

@@ -6,7 +6,7 @@
 #include <absl/container/node_hash_map.h>
 #include <sys/types.h>
 
-#include <array>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -65,30 +65,25 @@ class KernelGrants {
   Actions TakeActions() { return std::exchange(actions_, {}); }
 
   // These return the timeout for a part of the reply that `thread` is about to get. Threads outside
-  // the mount's PID namespace have id 0. `parent` is set if the attributes are part of an entry.
+  // the mount's PID namespace have id 0, and get no name. `parent` is set if the attributes are
+  // part of an entry.
   Duration GrantAttributes(pid_t thread, KernelNodeId node, KernelNodeId parent, InodeId group,
                            TimePoint valid_until, TimePoint now);
   Duration GrantName(pid_t thread, const EntryKey& key, const NameGrant& grant, TimePoint now);
   // `thread` has sent another request, and so has applied its last reply.
   void ConfirmReply(pid_t thread, TimePoint now);
+  void ConfirmExitedThreads(const std::function<bool(pid_t)>& has_exited, TimePoint now);
+  // A request's caller holds the lock of `node`, so the last holder has applied its reply.
+  void ConfirmLockedReply(KernelNodeId node, TimePoint now);
+  // These return the reply that `thread` is about to get. It applies the second under the lock of
+  // `node`.
+  std::shared_ptr<SentReply> GetReply(pid_t thread);
+  std::shared_ptr<SentReply> GetLockedReply(pid_t thread, KernelNodeId node);
+  // Returns the last result of GetLockedReply for `node`. It may be null once that is applied.
+  std::shared_ptr<SentReply> FindLockedReply(KernelNodeId node) const;
 
   // The kernel has forgotten `node`.
-  void RemoveNode(KernelNodeId node);
-
-  // A permission check whose reply the kernel discards uses the kernel's old mode and owners. So
-  // attributes must not be granted, and hence invalidated, unless HasPermissions.
-  bool HasPermissions(KernelNodeId node, const Attributes& attributes, TimePoint now) const;
-  // Applying a reply discards those to the requests in progress. Returns when the last reply with
-  // other permissions than those of `attributes` was sent.
-  TimePoint GetOldPermissionTime(KernelNodeId node, const Attributes& attributes) const;
-  // `attributes` are in the reply that `thread` is about to get.
-  void RecordPermissions(pid_t thread, KernelNodeId node, const Attributes& attributes,
-                         bool may_be_discarded, TimePoint now);
-  // The kernel has the permissions of `attributes`, or gets them in a reply that it cannot discard.
-  void ConfirmPermissions(KernelNodeId node, const Attributes& attributes);
-
-  // Returns the S_IFMT bits, or 0 if the kernel lacks `node`.
-  uint32_t GetFileType(KernelNodeId node) const;
+  void RemoveNode(KernelNodeId node, TimePoint now);
 
   // A request is about to change the entries of `directory`.
   void RecordChange(KernelNodeId directory, TimePoint now);
@@ -115,10 +110,12 @@ class KernelGrants {
   // True while an unapplied reply can create a node with revoked attributes in `directory`.
   bool HasLateNodes(KernelNodeId directory) const;
 
-  // Unless IsEmpty, the owner calls AdvanceTime at least this often.
+  // While GetNextCheckTime is near, the owner calls AdvanceTime at least this often.
   static constexpr Duration kTimerInterval = 50ms;
   void AdvanceTime(TimePoint now);
-  bool IsEmpty() const { return nodes_.empty() && last_replies_.empty(); }
+  TimePoint GetNextCheckTime() const {
+    return checks_.empty() ? kNoDeadline : checks_.begin()->first;
+  }
 
  private:
   struct Name {
@@ -144,14 +141,6 @@ class KernelGrants {
     TimePoint check_time = kNoDeadline;
   };
 
-  struct Permissions {
-    std::array<uint32_t, 3> mode_and_owners{};
-    std::shared_ptr<const SentReply> reply;  // If set, the kernel lacks them until it is applied.
-    TimePoint send_time;                     // Of the last reply with these permissions.
-    TimePoint old_send_time;                 // Of the last reply with earlier ones.
-  };
-
-  std::shared_ptr<const SentReply> GetReply(pid_t thread, TimePoint now);
   Name* FindName(const EntryKey& key);
   Name* FindName(const NameVersion& version);
   void InsertName(const EntryKey& key, Name name, TimePoint now);
@@ -168,7 +157,9 @@ class KernelGrants {
   // Revoked nodes that the kernel lacked. Their invalidation is repeated until it is effective.
   absl::btree_set<KernelNodeId> late_nodes_;
   absl::flat_hash_map<pid_t, std::weak_ptr<SentReply>> last_replies_;
-  absl::flat_hash_map<KernelNodeId, Permissions> permissions_;  // Of each node in the kernel.
+  absl::flat_hash_map<KernelNodeId, std::weak_ptr<SentReply>> locked_replies_;
+  // Stands for the replies to thread 0, which no request confirms.
+  const std::shared_ptr<SentReply> anonymous_reply_ = std::make_shared<SentReply>();
   uint64_t last_serial_ = 0;
   Actions actions_;
 };

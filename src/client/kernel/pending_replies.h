@@ -11,56 +11,48 @@ namespace hivefs {
 
 // The kernel applies a reply, and starts its timeouts, only when the calling thread next runs.
 struct SentReply {
-  // A woken thread is assumed to run within this time.
-  static constexpr Duration kMaxApplyDelay = 10s;
+  bool IsApplied() const { return apply_deadline != kNoDeadline; }
+  void Confirm(TimePoint now) { apply_deadline = std::min(apply_deadline, now); }
 
-  TimePoint apply_deadline;  // Lowered to the arrival time of the thread's next request.
+  TimePoint apply_deadline = kNoDeadline;
 };
 
 // Bounds the time for which the kernel can use one item that several replies have granted.
 class PendingReplies {
  public:
-  void AddReply(std::shared_ptr<const SentReply> reply, Duration timeout, TimePoint now) {
-    for (auto item = items_.begin(); item != items_.end();) {
-      if (item->reply->apply_deadline > now && items_.size() < kMaxItemCount) {
-        ++item;
-        continue;
+  void AddReply(std::shared_ptr<const SentReply> reply, Duration timeout) {
+    const auto merge_item = [&](const Item& item) {
+      if (item.reply->IsApplied()) {
+        merged_deadline_ = std::max(merged_deadline_, item.GetUseDeadline());
+      } else if (item.reply == reply) {
+        timeout = std::max(timeout, item.timeout);
       }
-      merged_ = item->Extend(merged_);
-      item = items_.erase(item);
-    }
+      return item.reply->IsApplied() || item.reply == reply;
+    };
+    items_.erase(std::ranges::remove_if(items_, merge_item).begin(), items_.end());
     items_.push_back({std::move(reply), timeout});
   }
 
   bool IsEmpty() const { return items_.empty(); }
-  bool AreApplied(TimePoint now) const { return GetDeadlines().apply <= now; }
-  // Returns the latest possible end of a timeout, before the kernel's rounding.
-  TimePoint GetUseDeadline() const { return GetDeadlines().use; }
+  bool AreApplied() const { return GetUseDeadline() != kNoDeadline; }
+  // Returns the latest possible end of a timeout, before the kernel's rounding, or kNoDeadline.
+  TimePoint GetUseDeadline() const {
+    TimePoint deadline = merged_deadline_;
+    for (const Item& item : items_) deadline = std::max(deadline, item.GetUseDeadline());
+    return deadline;
+  }
 
  private:
-  static constexpr size_t kMaxItemCount = 8;
-
-  struct Deadlines {
-    TimePoint apply;
-    TimePoint use;
-  };
   struct Item {
     std::shared_ptr<const SentReply> reply;
     Duration timeout;
 
-    Deadlines Extend(Deadlines other) const {
-      return {std::max(other.apply, reply->apply_deadline),
-              std::max(other.use, reply->apply_deadline + timeout)};
+    TimePoint GetUseDeadline() const {
+      return reply->IsApplied() ? reply->apply_deadline + timeout : kNoDeadline;
     }
   };
 
-  Deadlines GetDeadlines() const {
-    Deadlines deadlines = merged_;
-    for (const Item& item : items_) deadlines = item.Extend(deadlines);
-    return deadlines;
-  }
-
-  Deadlines merged_;  // Of older replies, whose confirmation no longer lowers them.
+  TimePoint merged_deadline_;  // Of the applied replies that have left `items_`.
   absl::InlinedVector<Item, 1> items_;
 };
 

@@ -65,7 +65,16 @@ CallKind ReadCallKind(pid_t thread_id) {
     case SYS_unlinkat:
     case SYS_renameat:
     case SYS_renameat2:
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+    case SYS_removexattr:
+    case SYS_lremovexattr:
       return CallKind::kEntryChange;
+    case SYS_fsetxattr:
+    case SYS_fremovexattr:
+      return CallKind::kDescriptorChange;
+    case SYS_utimensat:
+      return call->arguments[1] == 0 ? CallKind::kDescriptorChange : CallKind::kEntryChange;
     default:
       return CallKind::kOther;
   }

@@ -17,7 +17,7 @@ constexpr Duration kDirtyPageTimeout = 250ms;
 constexpr Duration kWritebackTimeout = 5s;
 constexpr Duration kConfirmationDelay = 5ms;
 constexpr Duration kWriteCallTimeout = 1s;
-constexpr int kMaxPermissionReloadCount = 4;
+constexpr int kMaxPermissionReloadCount = 10;
 
 using Handle = KernelFile::Handle;
 
@@ -170,8 +170,8 @@ Task<bool> FileCoherence::ReloadPermissions(KernelNodeId id, Attributes expected
   std::optional<InodeLockDemand> demand;
   for (int attempt = 0; node && attempt < kMaxPermissionReloadCount; ++attempt) {
     // The inode lock excludes writes, each of which makes the kernel discard a reply.
-    if (attempt == 1) {
-      demand.emplace(updater_, node);
+    if (attempt > 0) {
+      if (!demand) demand.emplace(updater_, node);
       co_await AwaitFor(kWriteCallTimeout, updater_.WaitForLock(node));
     }
     if (node->file.GetKnownSize() != node->file.size()) {
@@ -182,6 +182,11 @@ Task<bool> FileCoherence::ReloadPermissions(KernelNodeId id, Attributes expected
     if (expected.HasSamePermissions(*actual)) co_return true;
   }
   co_return false;
+}
+
+bool FileCoherence::HasWriter(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  return node && node->file.HasHandle(&Handle::is_writable);
 }
 
 Task<> FileCoherence::AssignSize(Call call, AttributeReply& reply, bool is_truncation) {

@@ -29,6 +29,7 @@ class FileCoherence final : public KernelFileCache {
   bool RetireMappedNode(InodeId inode) override;
   Task<bool> FinishWrites(InodeId inode) override;
   Task<bool> ReloadPermissions(KernelNodeId id, Attributes expected) override;
+  bool HasWriter(KernelNodeId id);
 
   // For each request, before its handler.
   void RecordRequest(const Call& call, uint32_t opcode);

@@ -1,10 +1,12 @@
 #include "fuse/coherence/linux_node_access.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -30,10 +32,10 @@ FileDescriptor MountConnection(int descriptor) {
 
 // The kernel checks no permission in the "system" namespace. The mount answers with ENODATA,
 // because a success would cause an inotify event.
-int RemoveLockXattr(int directory, const char* path) {
+int RemoveXattr(std::string_view name, int directory, const char* path) {
   // The call has no "at" form, so this thread needs a working directory of its own.
   if (directory != AT_FDCWD && (unshare(CLONE_FS) != 0 || fchdir(directory) != 0)) return -1;
-  lremovexattr(path, std::string(NodeAccess::kLockXattrName).c_str());
+  lremovexattr(path, std::string(name).c_str());
   const int result = errno == ENODATA ? 0 : -1;
   return directory == AT_FDCWD || chdir("/") == 0 ? result : -1;
 }
@@ -49,11 +51,42 @@ NodeAccess::PageState GetPageState(const FileDescriptor& file, off_t offset) {
   return (residency & 1) != 0 ? kUpToDate : kNotUpToDate;
 }
 
+Attributes ConvertToAttributes(const struct statx& status) {
+  Attributes attributes{.mode = status.stx_mode, .uid = status.stx_uid, .gid = status.stx_gid};
+  attributes.size = status.stx_size;
+  return attributes;
+}
+
+// Returns zeros after a failure.
+struct statx ReadStatus(const FileDescriptor& file, int sync_flag = AT_STATX_DONT_SYNC) {
+  struct statx status{};
+  statx(file.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status);
+  return status;
+}
+
+dev_t ReadDeviceNumber(const FileDescriptor& file) {
+  const struct statx status = ReadStatus(file);
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+// Stays on the filesystem of `root`. `path` may be longer than PATH_MAX.
+FileDescriptor OpenBelow(const FileDescriptor& root, const std::string& path) {
+  const dev_t device_number = ReadDeviceNumber(root);
+  FileDescriptor file(fcntl(root.get(), F_DUPFD_CLOEXEC, 0));
+  const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
+  for (const std::string& name : names) {
+    file = FileDescriptor(openat(file.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    if (ReadDeviceNumber(file) != device_number) return {};
+  }
+  return file;
+}
+
 }  // namespace
 
 void LinuxNodeAccess::Attach(std::string mount_point, int descriptor) {
   mount_point_ = std::move(mount_point);
   descriptor_ = descriptor;
+  device_number_ = ReadDeviceNumber(FileDescriptor(open(mount_point_.c_str(), O_PATH | O_CLOEXEC)));
   threads_.Attach(descriptor);
   readahead_threads_.Attach(descriptor);
 }
@@ -61,6 +94,41 @@ void LinuxNodeAccess::Attach(std::string mount_point, int descriptor) {
 void LinuxNodeAccess::Detach() {
   threads_.Stop();
   readahead_threads_.Stop();
+}
+
+bool LinuxNodeAccess::HasExited(pid_t thread_id) const {
+  return kill(thread_id, 0) != 0 && errno == ESRCH;
+}
+
+// A detached mount also reaches a directory that a submount covers.
+FileDescriptor LinuxNodeAccess::OpenPath(const std::string& path) const {
+  const FileDescriptor root(open(mount_point_.c_str(), O_PATH | O_CLOEXEC));
+  if (ReadDeviceNumber(root) == device_number_) {
+    if (FileDescriptor file = OpenBelow(root, path); file.IsOpen()) return file;
+  }
+  return OpenBelow(MountConnection(descriptor_), path);
+}
+
+Future<NodeAccess::PathTarget> LinuxNodeAccess::RefreshPath(const std::string& path) {
+  return threads_.Submit([this, path] {
+    const FileDescriptor file = OpenPath(path);
+    if (ReadStatus(file, AT_STATX_FORCE_SYNC).stx_ino == 0) {
+      ReadStatus(OpenPath(""), AT_STATX_FORCE_SYNC);  // Confirms the reply to the last lookup.
+      return PathTarget{};
+    }
+    const struct statx status = ReadStatus(file);
+    return PathTarget{InodeId{status.stx_ino}, ConvertToAttributes(status)};
+  });
+}
+
+Future<> LinuxNodeAccess::LockPath(const std::string& path) {
+  return threads_.Submit([this, path] {
+    const size_t name_offset = path.rfind('/') + 1;
+    const FileDescriptor parent = OpenPath(path.substr(0, name_offset));
+    RemoveXattr(kProbeXattrName, parent.get(), path.empty() ? "." : &path[name_offset]);
+    ReadStatus(parent, AT_STATX_FORCE_SYNC);  // Confirms the reply to the last lookup.
+    return Unit{};
+  });
 }
 
 bool LinuxNodeAccess::IsOwnThread(pid_t thread_id) const {
@@ -93,15 +161,13 @@ Future<std::optional<Attributes>> LinuxNodeAccess::GetAttributes(KernelNodeId no
       return statx(directory, path, AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS,
                    &status);
     });
-    Attributes attributes{.mode = status.stx_mode, .uid = status.stx_uid, .gid = status.stx_gid};
-    attributes.size = status.stx_size;
-    return result == 0 ? std::optional(attributes) : std::nullopt;
+    return result == 0 ? std::optional(ConvertToAttributes(status)) : std::nullopt;
   });
 }
 
 Future<> LinuxNodeAccess::LockNode(KernelNodeId node) {
   return threads_.Submit([this, node] {
-    CallOnNode(FormatNodeName(node), RemoveLockXattr);
+    CallOnNode(FormatNodeName(node), std::bind_front(RemoveXattr, kLockXattrName));
     return Unit{};
   });
 }

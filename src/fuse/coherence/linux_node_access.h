@@ -18,6 +18,9 @@ class LinuxNodeAccess final : public NodeAccess {
   bool IsIdle() { return threads_.GetWorkCount() + readahead_threads_.GetWorkCount() == 0; }
 
   bool IsOwnThread(pid_t thread_id) const override;
+  bool HasExited(pid_t thread_id) const override;
+  Future<PathTarget> RefreshPath(const std::string& path) override;
+  Future<> LockPath(const std::string& path) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
   Future<> LockNode(KernelNodeId node) override;
   Future<> SyncNode(KernelNodeId node) override;
@@ -33,11 +36,13 @@ class LinuxNodeAccess final : public NodeAccess {
   // Calls `system_call` with the arguments of an "at" call for `node_name`. Returns its result.
   int CallOnNode(const std::string& node_name,
                  const std::function<int(int directory, const char* path)>& system_call) const;
+  FileDescriptor OpenPath(const std::string& path) const;
   FileDescriptor OpenNode(KernelNodeId node) const;
   bool StartFileJob(KernelNodeId node, pid_t reader, std::function<void(int descriptor)> job);
 
   std::string mount_point_;
   int descriptor_ = -1;
+  dev_t device_number_ = 0;
   IsolatedThreadPool threads_{"fuse-access", 16};
   IsolatedThreadPool readahead_threads_{"fuse-readahead", 2};
 };

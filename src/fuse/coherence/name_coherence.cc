@@ -15,6 +15,7 @@ using NameState = KernelGrants::NameState;
 // revocations, which therefore cannot wait indefinitely for that lock.
 constexpr Duration kRevocationTimeout = 20ms;
 constexpr size_t kNotificationBatchSize = 64;
+constexpr size_t kMaxCachingNameCount = 2;
 constexpr KernelNodeId kRootNode{kRootInode.value};
 
 // False for a request that the kernel can send in the background, or while it applies a reply.
@@ -22,6 +23,19 @@ bool FollowsAppliedReply(uint32_t opcode) {
   return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_RELEASE &&
          opcode != FUSE_RELEASEDIR && opcode != FUSE_GETXATTR && opcode != FUSE_FORGET &&
          opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT;
+}
+
+// True for a request whose caller holds the lock of its node.
+bool HoldsNodeLock(uint32_t opcode) {
+  constexpr std::array kOpcodes{FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR, FUSE_CREATE,
+                                FUSE_MKNOD,   FUSE_MKDIR,    FUSE_SYMLINK,     FUSE_LINK,
+                                FUSE_UNLINK,  FUSE_RMDIR,    FUSE_RENAME,      FUSE_RENAME2};
+  return std::ranges::count(kOpcodes, opcode) > 0;
+}
+
+// A later check is overdue at worst when the next request restarts the timer.
+bool NeedsTimer(const KernelGrants& grants) {
+  return grants.GetNextCheckTime() < GetTime() + 2 * kLeaseDuration;
 }
 
 }  // namespace
@@ -52,7 +66,7 @@ Task<> NameCoherence::RevokeGroup(InodeId group) {
 }
 
 bool NameCoherence::MayHaveOpenSpecialFile(InodeId inode) const {
-  const uint32_t type = grants_.GetFileType(nodes_.GetCurrentNode(inode));
+  const uint32_t type = permissions_.GetFileType(nodes_.GetCurrentNode(inode));
   return S_ISFIFO(type) || S_ISCHR(type) || S_ISBLK(type);
 }
 
@@ -61,14 +75,16 @@ void NameCoherence::RecordRequest(const Request& request) {
   if (request.opcode == FUSE_RELEASEDIR) open_directories_.extract(request.node);
   if (request.opcode == FUSE_LOOKUP && request.node == kRootNode) has_root_permissions_ = true;
   if (!FollowsAppliedReply(request.opcode)) return;
-  if (request.opcode != FUSE_GETATTR) outdated_targets_.erase(request.thread);
+  if (HoldsNodeLock(request.opcode)) grants_.ConfirmLockedReply(request.node, GetTime());
   directories_.RecordRequest(request.thread, request.node);
   grants_.ConfirmReply(request.thread, GetTime());
   RunActions();
 }
 
-void NameCoherence::RemoveNode(KernelNodeId node) {
-  grants_.RemoveNode(node);
+void NameCoherence::ForgetNode(KernelNodeId node, bool is_last) {
+  permissions_.ForgetNode(node, is_last);
+  if (!is_last) return;
+  grants_.RemoveNode(node, GetTime());
   directories_.RemoveNode(node);
 }
 
@@ -98,37 +114,56 @@ NameCoherence::Timeouts NameCoherence::GrantEntry(const Request& request, Kernel
   const bool is_lookup = request.opcode == FUSE_LOOKUP;
   const bool is_change =
       !is_lookup && request.opcode != FUSE_GETATTR && request.opcode != FUSE_READDIRPLUS;
+  const bool may_revalidate = is_lookup && permissions_.GetFileType(node) != 0;
+  // No invalidation makes the kernel discard the reply to a change of a node that it has.
+  const bool is_revocable = request.opcode != FUSE_SETATTR && request.opcode != FUSE_LINK;
   if (is_change) {
-    grants_.ConfirmPermissions(node, target.attributes);
+    const KernelNodeId locked_node = is_revocable ? request.node : node;
+    grants_.ConfirmLockedReply(locked_node, now);
+    permissions_.RecordChangeReply(
+        node, target.attributes,
+        {grants_.GetLockedReply(request.thread, locked_node), locked_node});
     grants_.RemoveName(key);
     RecordInodeChange(request.node);
   } else if (node) {
-    // The kernel discards a reply that a write or another reply has overtaken. No request shows
-    // whether a write has, so a file's new permissions need ConfirmPermissions.
-    const bool may_be_discarded =
-        S_ISREG(target.attributes.mode) ||
-        grants_.GetOldPermissionTime(node, target.attributes) > request.arrival_time;
-    grants_.RecordPermissions(request.thread, node, target.attributes, may_be_discarded, now);
+    permissions_.RecordReply(node, target.attributes,
+                             request.opcode == FUSE_GETATTR ? KernelNodeId{} : request.node);
   }
   Timeouts timeouts;
   // A handler can be suspended between its read of `entry` and its reply.
   if (target.read_time <= last_revocation_time_) return timeouts;
   // Without a grant, a successful move is confirmed by a request on the directory.
   if (key.parent && !MayListEntry(key.parent, entry)) return timeouts;
-  // No invalidation makes the kernel discard the reply to a change of a node that it has.
-  const bool is_revocable = request.opcode != FUSE_SETATTR && request.opcode != FUSE_LINK;
   if (node && is_revocable && !target.is_discarded && !nodes_.IsRetired(node) &&
       (node != kRootNode || has_root_permissions_) &&
-      grants_.HasPermissions(node, target.attributes, now)) {
+      permissions_.AreInstalled(node, target.attributes)) {
     timeouts.attributes = grants_.GrantAttributes(request.thread, node, key.parent,
                                                   target.cache_group, target.valid_until, now);
   }
   if (key.parent && !nodes_.IsRetired(key.parent)) {
     timeouts.name = grants_.GrantName(request.thread, key,
-                                      {target.inode, entry.valid_until, is_lookup && node}, now);
+                                      {target.inode, entry.valid_until, may_revalidate}, now);
+    if (request.thread == 0 && may_revalidate && entry.valid_until > now)
+      tasks_.Spawn(CacheName(key));
   }
   RunActions();
   return timeouts;
+}
+
+// No request confirms a reply to a caller without a thread id, so a thread of the mount repeats its
+// lookup, and gets the grant.
+Task<> NameCoherence::CacheName(EntryKey key) {
+  if (caching_names_.size() >= kMaxCachingNameCount) co_return;
+  const std::optional<std::string> parent = FindPath(key.parent);
+  if (!parent || !caching_names_.insert(key).second) co_return;
+  const std::string path = parent->empty() ? key.name : *parent + "/" + key.name;
+  co_await device_.GetNodeAccess().RefreshPath(path);
+  caching_names_.erase(key);
+}
+
+Status NameCoherence::RefuseRequest(const Request& request, std::string_view reason) {
+  directories_.RecordRefusal(request.thread, GetTime());
+  return Status::FromErrno(ESTALE, reason);
 }
 
 Task<Status> NameCoherence::ChangeEntries(pid_t thread, std::vector<KernelNodeId> directories,
@@ -201,16 +236,23 @@ void NameCoherence::RunActions() {
     }
     for (const KernelNodeId node : idle_directories) tasks_.Spawn(SendNotifications(node));
   }
-  if (!grants_.IsEmpty() && !std::exchange(is_timer_running_, true)) tasks_.Spawn(RunTimer());
+  if (NeedsTimer(grants_) && !std::exchange(is_timer_running_, true)) tasks_.Spawn(RunTimer());
 }
 
 Task<> NameCoherence::RunTimer() {
-  while (!grants_.IsEmpty()) {
+  while (NeedsTimer(grants_)) {
     co_await SleepFor(KernelGrants::kTimerInterval);
+    ConfirmExitedThreads();
+    permissions_.RemoveAppliedChanges();
     grants_.AdvanceTime(GetTime());
     RunActions();
   }
   is_timer_running_ = false;
+}
+
+void NameCoherence::ConfirmExitedThreads() {
+  grants_.ConfirmExitedThreads(std::bind_front(&NodeAccess::HasExited, &device_.GetNodeAccess()),
+                               GetTime());
 }
 
 Task<> NameCoherence::SendNotifications(KernelNodeId directory) {

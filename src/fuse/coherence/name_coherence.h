@@ -10,12 +10,13 @@
 #include "client/filesystem.h"
 #include "client/kernel/directory_nodes.h"
 #include "client/kernel/kernel_grants.h"
+#include "client/kernel/kernel_permissions.h"
 #include "fuse/fuse_device.h"
 
 namespace hivefs {
 
 // Keeps the kernel's names and attributes coherent: it reports requests, replies and revocations to
-// KernelGrants and DirectoryNodes, and carries out their actions.
+// KernelGrants, KernelPermissions and DirectoryNodes, and carries out their actions.
 class NameCoherence final : public KernelNameCache {
  public:
   using EntryKey = KernelGrants::EntryKey;
@@ -24,7 +25,6 @@ class NameCoherence final : public KernelNameCache {
     uint32_t opcode = 0;
     pid_t thread = 0;
     KernelNodeId node;
-    TimePoint arrival_time;
   };
   struct Timeouts {
     Duration attributes{};
@@ -43,7 +43,7 @@ class NameCoherence final : public KernelNameCache {
 
   // Precedes the handler of each request.
   void RecordRequest(const Request& request);
-  void RemoveNode(KernelNodeId node);
+  void ForgetNode(KernelNodeId node, bool is_last);
 
   // Returns the node for `entry` in the reply to `request`, and counts the lookup.
   KernelNodeId AddLookup(const Request& request, const EntryReply& entry);
@@ -64,22 +64,22 @@ class NameCoherence final : public KernelNameCache {
 
   // Precedes the reply to a GETATTR, after which its caller may use any cached name of the node.
   Task<Status> RemoveOutdatedNames(Request request);
-  bool HasPermissions(KernelNodeId node, const Attributes& attributes) const {
-    return grants_.HasPermissions(node, attributes, GetTime());
-  }
-  // Fails with ESTALE if a directory's old mode was sent during the GETATTR `request`, whose reply
-  // the kernel would then discard. It cannot do so while the request may be an fstat.
-  Status CheckDirectoryMode(const Request& request, const Attributes& attributes);
-  void ConfirmPermissions(KernelNodeId node, const Attributes& attributes) {
-    grants_.ConfirmPermissions(node, attributes);
-  }
-  // Follows the reply to `request`, if the mount cannot verify that the kernel applies it.
-  void AssumePermissions(const Request& request, const Attributes& attributes) {
-    grants_.RecordPermissions(request.thread, request.node, attributes,
-                              /*may_be_discarded=*/false, GetTime());
-  }
+
+  KernelPermissions& permissions() { return permissions_; }
+  // Makes `expected` the permissions of the node of `request`, and returns their version once no
+  // reply to a change can restore others.
+  Task<Result<uint32_t>> PreparePermissions(Request request, Attributes expected);
+  // Like that of FileCoherence, for the other file types.
+  Task<bool> ReloadPermissions(KernelNodeId node, Attributes expected);
+  // Directly precedes the reply to a GETATTR whose permissions are not installed. Fails with ESTALE
+  // unless that reply will install them.
+  Status AdmitUnverifiedRequest(const Request& request, const Attributes& attributes);
 
  private:
+  // A request that waits this long for a kernel lock gets ESTALE, since its caller may be the
+  // holder.
+  static constexpr Duration kKernelWaitTimeout = 10s;
+
   using NameVersions = std::vector<KernelGrants::NameVersion>;
 
   struct NotificationQueue {
@@ -91,13 +91,18 @@ class NameCoherence final : public KernelNameCache {
 
   void RunActions();
   Task<> RunTimer();
+  void ConfirmExitedThreads();
+  // Returns a path for NodeAccess.
+  std::optional<std::string> FindPath(KernelNodeId node) const;
+  Task<> CacheName(EntryKey key);
+  Status RefuseRequest(const Request& request, std::string_view reason);
   Task<> SendNotifications(KernelNodeId directory);
   // Returns false if `directory` has no notification, or none completes by `deadline`.
   Task<bool> WaitForNotification(KernelNodeId directory, TimePoint deadline);
   Task<> WaitWhileNotificationsAdvance(KernelNodeId directory);
   Task<Result<NameVersions>> FindOutdatedNames(KernelNodeId directory, NameVersions names);
   Task<Status> WaitUntilUnusable(Request request, NameVersions names);
-  bool MayRefuse(const Request& request) const;
+  bool MayHoldLock(const Request& request) const;
   bool IsRepeatable(const Request& request, CallKind kind) const;
   bool IsUnlocked(KernelNodeId directory, pid_t thread) const;
   void SetUnlocked(KernelNodeId directory, pid_t thread, bool is_unlocked);
@@ -107,13 +112,13 @@ class NameCoherence final : public KernelNameCache {
   const std::function<size_t(KernelNodeId)> count_requests_;
   NodeTable& nodes_ = filesystem_.GetNodeTable();
   KernelGrants grants_;
+  KernelPermissions permissions_;
   DirectoryNodes directories_{nodes_};
   std::map<KernelNodeId, NotificationQueue> queues_;
   std::multimap<InodeId, KernelNodeId> changing_directories_;
   std::multimap<KernelNodeId, pid_t> waiting_threads_;  // Those in WaitUntilUnusable.
   std::multiset<KernelNodeId> open_directories_;
-  // By thread, the inodes that its next request could reach through an outdated name.
-  std::map<pid_t, std::vector<InodeId>> outdated_targets_;
+  std::set<EntryKey> caching_names_;  // Those in CacheName.
   TimePoint last_revocation_time_;
   // The root's initial mode in the kernel is 0. Its first lookup follows an applied GETATTR.
   bool has_root_permissions_ = false;

@@ -15,21 +15,14 @@ using NameState = KernelGrants::NameState;
 constexpr Duration kNotificationTimeout = 5ms;
 // A thread that has just got a directory's lock sends its request within this time.
 constexpr Duration kLockHolderDelay = 25ms;
-constexpr Duration kDetachTimeout = 50ms;
 constexpr Duration kMaxKernelTimeout = kLeaseDuration + 30ms;
 // The query of a caller in execve can wait for the reply to that caller.
 constexpr Duration kCallKindTimeout = 100ms;
-constexpr size_t kMaxOutdatedTargetCount = 1024;
 
 }  // namespace
 
 Task<Status> NameCoherence::RemoveOutdatedNames(Request request) {
   const InodeId inode = nodes_.GetInode(request.node);
-  if (const auto targets = outdated_targets_.extract(request.thread);
-      targets && std::ranges::count(targets.mapped(), inode) > 0) {
-    directories_.RecordRefusal(request.thread, GetTime());
-    co_return Status::FromErrno(ESTALE, "the path walk may have used an outdated name");
-  }
   // A name that becomes outdated after this was current during the caller's system call.
   NameVersions names = grants_.ListUnverifiedNames(request.node, GetTime());
   if (queues_.contains(request.node)) {
@@ -48,15 +41,6 @@ Task<Status> NameCoherence::RemoveOutdatedNames(Request request) {
   }
   SetUnlocked(request.node, request.thread, false);
   co_return Status();
-}
-
-Status NameCoherence::CheckDirectoryMode(const Request& request, const Attributes& attributes) {
-  if (!S_ISDIR(attributes.mode) || open_directories_.contains(request.node) ||
-      grants_.GetOldPermissionTime(request.node, attributes) <= request.arrival_time) {
-    return {};
-  }
-  directories_.RecordRefusal(request.thread, GetTime());
-  return Status::FromErrno(ESTALE, "the kernel would discard the directory's new permissions");
 }
 
 Task<Result<NameCoherence::NameVersions>> NameCoherence::FindOutdatedNames(KernelNodeId directory,
@@ -82,7 +66,7 @@ Task<Result<NameCoherence::NameVersions>> NameCoherence::FindOutdatedNames(Kerne
 }
 
 // If the caller of a waiting GETATTR holds the directory's lock, no notification completes. The
-// replies that need that lock were then applied earlier, so their timeouts bound the wait.
+// wait then ends with the timeouts of the names, or with the refusal of that caller.
 Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions names) {
   const auto position = waiting_threads_.emplace(request.node, request.thread);
   const absl::Cleanup end_wait = [&] { waiting_threads_.erase(position); };
@@ -91,41 +75,30 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   std::optional<CallKind> call_kind;
   while (true) {
     const TimePoint now = GetTime();
-    Duration timeout = kDetachTimeout;
     std::erase_if(names, [&](const KernelGrants::NameVersion& name) {
       grants_.RecordOutdatedName(name, now);
-      const NameState state = grants_.GetNameState(name, now);
-      if (state == NameState::kUsable) timeout = kMaxKernelTimeout;
-      return state == NameState::kUnusable;
+      return grants_.GetNameState(name, now) == NameState::kUnusable;
     });
     RunActions();
     // A caller that took the lock before the other names have expired could block them again.
-    if (IsUnlocked(request.node, request.thread)) {
-      timeout = kMaxKernelTimeout;
-    } else if (names.empty()) {
-      break;
-    }
-    if (now >= start_time + timeout) {
-      // Only a late revalidation can have renewed these names, and not their targets' attributes.
-      if (outdated_targets_.size() >= kMaxOutdatedTargetCount) outdated_targets_.clear();
-      for (const auto& name : names) outdated_targets_[request.thread].push_back(name.inode);
-      co_return Status();
-    }
+    const bool awaits_other_names =
+        IsUnlocked(request.node, request.thread) && now < start_time + kMaxKernelTimeout;
+    if (names.empty() && !awaits_other_names) break;
     HIVEFS_CHECK(queues_.contains(request.node));
     refusal_time =
-        MayRefuse(request) ? std::min(refusal_time, now + kLockHolderDelay) : kNoDeadline;
+        MayHoldLock(request) ? std::min(refusal_time, now + kLockHolderDelay) : kNoDeadline;
     if (now >= refusal_time && !call_kind) {
       const std::optional<CallKind> hint =
           co_await AwaitFor(kCallKindTimeout, device_.GetNodeAccess().GetCallKind(request.thread));
       call_kind = hint.value_or(CallKind::kUnknown);
       continue;
     }
-    if (now >= refusal_time && IsRepeatable(request, *call_kind)) {
+    if (call_kind == CallKind::kDescriptorChange) co_return Status();
+    if (now - kKernelWaitTimeout >= refusal_time ||
+        (now >= refusal_time && IsRepeatable(request, *call_kind))) {
       // The kernel releases the lock, and repeats the call from its path walk.
-      directories_.RecordRefusal(request.thread, GetTime());
       SetUnlocked(request.node, request.thread, true);
-      co_return Status::FromErrno(ESTALE,
-                                  "the caller's lock blocks the expiry of an outdated name");
+      co_return RefuseRequest(request, "the caller's lock blocks the expiry of an outdated name");
     }
     co_await WaitForNotification(request.node, now + kNotificationTimeout);
   }
@@ -133,17 +106,17 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   co_return Status();
 }
 
-// True if only a waiting GETATTR can hold the lock, and `request` may be that one, in the first
-// attempt of its call.
-bool NameCoherence::MayRefuse(const Request& request) const {
-  return request.thread != 0 && !IsUnlocked(request.node, request.thread) &&
-         !directories_.MayBeRepeatingCall(request.thread, GetTime()) &&
+// True if only a waiting GETATTR can hold the lock, and `request` may be that one.
+bool NameCoherence::MayHoldLock(const Request& request) const {
+  return !IsUnlocked(request.node, request.thread) &&
          count_requests_(request.node) == waiting_threads_.count(request.node);
 }
 
 // The kernel repeats no fstat. So if `kind` is unknown and the directory is open, `request` must be
 // the only possible holder of the lock.
 bool NameCoherence::IsRepeatable(const Request& request, CallKind kind) const {
+  if (request.thread == 0 || directories_.MayBeRepeatingCall(request.thread, GetTime()))
+    return false;
   if (kind != CallKind::kUnknown) return kind == CallKind::kEntryChange;
   const auto [begin, end] = waiting_threads_.equal_range(request.node);
   const auto may_hold_lock = [&](const auto& waiter) {

@@ -18,8 +18,9 @@ namespace hivefs {
 enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
 
 // A thread's system call. The kernel repeats a kEntryChange after ESTALE. That includes each
-// open, which can hold a directory's lock too.
-enum class CallKind : uint8_t { kUnknown, kEntryChange, kOther };
+// open and each change of an xattr by path, which can hold a directory's lock too. A
+// kDescriptorChange holds the lock of its inode, and uses no name.
+enum class CallKind : uint8_t { kUnknown, kEntryChange, kDescriptorChange, kOther };
 
 struct ReaderState {
   bool may_be_reading = true;  // The thread may have taken pages, but not yet the file's size.
@@ -33,9 +34,15 @@ class NodeAccess {
  public:
   // The REMOVEXATTR request of LockNode has this name.
   static constexpr std::string_view kLockXattrName = "system.hivefs.inode_lock";
+  static constexpr std::string_view kProbeXattrName = "system.hivefs.lock_probe";  // Of LockPath.
   static constexpr char kLoweringMark = '-';
 
   enum class PageState : uint8_t { kUnknown, kUpToDate, kNotUpToDate };
+
+  struct PathTarget {
+    InodeId inode;  // 0 after a failure.
+    Attributes attributes;
+  };
 
   // The name of NodeTable::kReservedNode in the root. It is too long for any other entry.
   static const std::string& GetDirectoryName() {
@@ -51,6 +58,13 @@ class NodeAccess {
 
   // True for the caller of a request that this class has caused.
   virtual bool IsOwnThread(pid_t /*thread_id*/) const { return false; }
+  virtual bool HasExited(pid_t /*thread_id*/) const { return false; }
+  // These two take a path below the root, and follow no symlink. RefreshPath ends with a GETATTR,
+  // and returns the size, mode and owners that the kernel then has. LockPath is like LockNode.
+  virtual Future<PathTarget> RefreshPath(const std::string& /*path*/) {
+    return MakeReadyFuture(PathTarget{});
+  }
+  virtual Future<> LockPath(const std::string& /*path*/) { return MakeReadyFuture(Unit{}); }
   // Returns the size, mode and owners that the kernel has after the lookup.
   virtual Future<std::optional<Attributes>> GetAttributes(KernelNodeId /*node*/,
                                                           uint32_t /*mark_count*/) {

@@ -40,18 +40,6 @@ bool NeedsRefresh(const Inode& inode, uint32_t mask) {
   return (inode.invalid_attributes & mask) != 0 || inode.attribute_expiry < GetTime();
 }
 
-Task<Result<fuse_attr>> RefreshAttributes(const Process& process, Inode& inode,
-                                          const File* file = nullptr) {
-  inode.has_cached_acl = false;
-  fuse_getattr_in arguments{};
-  if (file != nullptr) arguments = {.getattr_flags = FUSE_GETATTR_FH, .fh = file->handle};
-  const RequestStart start = GetRequestStart(inode.kernel);
-  const auto reply = DecodeStruct<fuse_attr_out>(
-      HIVEFS_CO_TRY(co_await CallMount(process, FUSE_GETATTR, inode, EncodeStruct(arguments))));
-  co_await ApplyAttributes(inode, reply, start);
-  co_return reply.attr;
-}
-
 Task<Status> CheckCachedPermission(const Process& process, Inode& inode, uint32_t access) {
   const auto& [uid, gid] = process.credentials;
   uint32_t mode = inode.attributes.mode;
@@ -102,6 +90,17 @@ void RecordWrite(Inode& inode, uint64_t end) {
   inode.attribute_version = ++inode.kernel.attribute_version;
   inode.attributes.size = std::max(inode.attributes.size, end);
   inode.invalid_attributes |= kSizeAttribute | kTimeAttributes;
+}
+
+Task<Result<fuse_attr>> RefreshAttributes(const Process& process, Inode& inode, const File* file) {
+  inode.has_cached_acl = false;
+  fuse_getattr_in arguments{};
+  if (file != nullptr) arguments = {.getattr_flags = FUSE_GETATTR_FH, .fh = file->handle};
+  const RequestStart start = GetRequestStart(inode.kernel);
+  const auto reply = DecodeStruct<fuse_attr_out>(
+      HIVEFS_CO_TRY(co_await CallMount(process, FUSE_GETATTR, inode, EncodeStruct(arguments))));
+  co_await ApplyAttributes(inode, reply, start);
+  co_return reply.attr;
 }
 
 Task<Result<fuse_attr>> GetAttributes(const Process& process, Inode& inode, uint32_t mask,

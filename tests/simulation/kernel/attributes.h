@@ -34,5 +34,8 @@ Task<Status> RequestAbsentXattr(const Process& process, Inode& inode, std::strin
 Task<Status> CheckPermission(const Process& process, Inode& inode, uint32_t access);
 // Takes the inode lock.
 Task<Status> SetAttributes(const Process& process, Inode& inode, fuse_setattr_in change);
+// Sends GETATTR even if the attributes are cached.
+Task<Result<fuse_attr>> RefreshAttributes(const Process& process, Inode& inode,
+                                          const File* file = nullptr);
 
 }  // namespace hivefs::kernel_model

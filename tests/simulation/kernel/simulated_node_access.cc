@@ -15,6 +15,29 @@ std::string GetNodePath(KernelNodeId node, uint32_t mark_count = 0) {
                      NodeAccess::FormatNodeName(node, mark_count));
 }
 
+Task<DentryResult> ResolvePath(const Process& process, std::string path) {
+  return RetryStaleWalk(process, [path = std::move(path)](PathWalk walk) -> Task<DentryResult> {
+    co_return co_await walk.ResolvePath(path);
+  });
+}
+
+Attributes GetCachedAttributes(const Inode& inode) {
+  const fuse_attr& cached = inode.attributes;
+  Attributes attributes{.mode = cached.mode, .uid = cached.uid, .gid = cached.gid};
+  attributes.size = cached.size;
+  return attributes;
+}
+
+Task<Unit> RemoveXattr(std::string path, std::string_view name, const Process& process) {
+  std::ignore = co_await RetryStaleWalk(process, [&](PathWalk walk) -> Task<Connection::Reply> {
+    const auto dentry = HIVEFS_CO_TRY(co_await walk.ResolvePath(path));
+    const Semaphore::Permit lock = co_await dentry->inode->lock.Acquire(kExclusiveLock);
+    co_return co_await CallMount(process, FUSE_REMOVEXATTR, *dentry->inode,
+                                 std::string(name) + '\0');
+  });
+  co_return Unit{};
+}
+
 }  // namespace
 
 template <typename Calls>
@@ -26,28 +49,32 @@ auto SimulatedNodeAccess::RunThread(Calls calls) {
 Future<std::optional<Attributes>> SimulatedNodeAccess::GetAttributes(KernelNodeId node,
                                                                      uint32_t mark_count) {
   return RunThread([=](const Process& process) -> Task<std::optional<Attributes>> {
-    const DentryResult dentry =
-        co_await RetryStaleWalk(process, [=](PathWalk walk) -> Task<DentryResult> {
-          co_return co_await walk.ResolvePath(GetNodePath(node, mark_count));
-        });
+    const DentryResult dentry = co_await ResolvePath(process, GetNodePath(node, mark_count));
     if (!dentry.ok()) co_return std::nullopt;
-    const fuse_attr& cached = (*dentry)->inode->attributes;
-    Attributes attributes{.mode = cached.mode, .uid = cached.uid, .gid = cached.gid};
-    attributes.size = cached.size;
-    co_return attributes;
+    co_return GetCachedAttributes(*(*dentry)->inode);
   });
 }
 
 Future<> SimulatedNodeAccess::LockNode(KernelNodeId node) {
-  return RunThread([=](const Process& process) -> Task<Unit> {
-    std::ignore = co_await RetryStaleWalk(process, [&](PathWalk walk) -> Task<Connection::Reply> {
-      const auto dentry = HIVEFS_CO_TRY(co_await walk.ResolvePath(GetNodePath(node)));
-      const Semaphore::Permit lock = co_await dentry->inode->lock.Acquire(kExclusiveLock);
-      co_return co_await CallMount(process, FUSE_REMOVEXATTR, *dentry->inode,
-                                   std::string(kLockXattrName) + '\0');
-    });
-    co_return Unit{};
+  return RunThread(std::bind_front(RemoveXattr, GetNodePath(node), kLockXattrName));
+}
+
+bool SimulatedNodeAccess::HasExited(pid_t thread_id) const {
+  return !IsOwnThread(thread_id) && !kernel_.threads.contains(thread_id);
+}
+
+Future<NodeAccess::PathTarget> SimulatedNodeAccess::RefreshPath(const std::string& path) {
+  return RunThread([path](const Process& process) -> Task<PathTarget> {
+    const DentryResult dentry = co_await ResolvePath(process, "/" + path);
+    Inode& inode = *(dentry.ok() ? *dentry : process.kernel.root)->inode;
+    if (!(co_await RefreshAttributes(process, inode)).ok() || !dentry.ok()) co_return PathTarget{};
+    co_await process.kernel.scheduler.AllowPreemption();
+    co_return PathTarget{InodeId{inode.attributes.ino}, GetCachedAttributes(inode)};
   });
+}
+
+Future<> SimulatedNodeAccess::LockPath(const std::string& path) {
+  return RunThread(std::bind_front(RemoveXattr, "/" + path, kProbeXattrName));
 }
 
 Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, FileRange page,

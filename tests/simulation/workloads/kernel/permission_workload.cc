@@ -54,25 +54,12 @@ class PermissionWorkload final : public ProcessWorkload {
     });
   }
 
-  // The mount restarts a call for an overlapping chmod of the directory. The kernel repeats it only
-  // once.
-  bool IsDocumentedError(const Status& status, Duration begin_time,
-                         Duration end_time) const override {
-    const auto overlaps = [&](const auto& change) {
-      return change->begin_time <= end_time && change->end_time >= begin_time &&
-             !change->MayBeLost();
-    };
-    return status.ToErrno() == ESTALE && IsErrorOfRequest(status, FUSE_GETATTR) &&
-           std::ranges::count_if(directory_changes_, overlaps) >= 2;
-  }
-
   Task<Status> ChangeMode(Job job) {
     Target& target = PickTarget();
     uint32_t mode = target.constant_bits | (++change_count_ % 64) << 3;
     if (random_.GenerateBool(&target == &file_ ? 0.5 : 0.7)) mode |= target.changing_bit;
     const auto change = std::make_shared<Change>(context_, job.host);
     target.mode.AddWrite(change, mode);
-    if (&target == &parent_) directory_changes_.push_back(change);
     const Status status = co_await job.process.Call(
         fmt::format("chmod {} to {}", target.path, mode), SetPathAttributes, target.path,
         fuse_setattr_in{.valid = FATTR_MODE, .mode = mode});
@@ -132,7 +119,6 @@ class PermissionWorkload final : public ProcessWorkload {
   Target file_{directory_ + "/file", S_IROTH, S_IWOTH, {context_, "the file's mode", 0666}};
   const double change_probability_ = random_.PickValue({0.1, 0.35});
   const double write_probability_ = random_.PickValue({0.0, 0.3});
-  std::vector<std::shared_ptr<const Change>> directory_changes_;
   uint32_t change_count_ = 0;
   uint64_t file_size_ = 0;
 };

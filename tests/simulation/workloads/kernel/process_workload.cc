@@ -56,13 +56,6 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
   const MountedKernel& mount = scenario_->mounts[host_index];
   if (mount.kernel() == nullptr) co_return;
   const bool has_visible_id = !random_.GenerateBool(invisible_id_probability_);
-  Duration call_begin_time{};
-  Duration call_end_time{};
-  const auto record_call = [&](const std::string& call, Duration duration) {
-    call_end_time = context_.GenerateUniqueTime();
-    call_begin_time = call_end_time - duration;
-    CheckLatency(call, duration);
-  };
   if (!has_visible_id) ++invisible_process_count_;
   const Status status = co_await UserProcess::Start(
       *mount.kernel(),
@@ -70,7 +63,7 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
        .has_visible_id = has_visible_id,
        .kill_probability = kill_probability_,
        .signal_probability = signal_probability_,
-       .on_return = record_call},
+       .on_return = std::bind_front(&ProcessWorkload::CheckLatency, this)},
       [&](UserProcess& process) { return program({process, mount.host()}); });
   if (!has_visible_id) {
     --invisible_process_count_;
@@ -85,8 +78,6 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
     }
   } else if (status.ToErrno() == EINTR && signal_probability_ > 0) {
     context_.CountEvent("error.interrupted");
-  } else if (IsDocumentedError(status, call_begin_time, call_end_time)) {
-    context_.CountEvent("error.documented_gap");
   } else {
     context_.CheckError(status, name);
   }

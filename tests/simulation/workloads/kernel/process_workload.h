@@ -44,11 +44,6 @@ class ProcessWorkload : public Workload {
 
   // Selects a program for the host `host_index`, and calls RunProcess.
   virtual Task<> RunRandomProcess(size_t host_index) = 0;
-  // True if docs/semantics.md permits `status` for a call from `begin_time` to `end_time`.
-  virtual bool IsDocumentedError(const Status& /*status*/, Duration /*begin_time*/,
-                                 Duration /*end_time*/) const {
-    return false;
-  }
   virtual bool ChangesEntries() const { return false; }
   // Completes when the process has exited or its host has crashed.
   Task<> RunProcess(size_t host_index, std::string name, std::function<Task<Status>(Job)> program,

@@ -54,7 +54,7 @@ TEST_F(KernelGrantsTest, ConfirmedGrantsExpireWithoutActions) {
   EXPECT_EQ(AdvanceTime(900ms), Nodes());
   EXPECT_TRUE(ListUnverifiedNames().empty());
   EXPECT_EQ(AdvanceTime(1s), Nodes());
-  EXPECT_TRUE(grants_.IsEmpty());
+  EXPECT_EQ(grants_.GetNextCheckTime(), kNoDeadline);
 }
 
 TEST_F(KernelGrantsTest, UnconfirmedAttributesAreInvalidatedBeforeTheirExpiry) {
@@ -65,8 +65,7 @@ TEST_F(KernelGrantsTest, UnconfirmedAttributesAreInvalidatedBeforeTheirExpiry) {
 }
 
 TEST_F(KernelGrantsTest, UnconfirmedNameLimitsTheAttributesOfItsDirectory) {
-  GrantName(/*thread=*/0);
-  grants_.ConfirmReply(0, now_);
+  GrantName(kThread);
   AdvanceTime(600ms);
   EXPECT_EQ(GrantAttributes(kDirectory), 400ms);
   AdvanceTime(2s);
@@ -144,24 +143,17 @@ TEST_F(KernelGrantsTest, NamesAreBriefWhileTheirDirectoryChanges) {
   EXPECT_EQ(GrantName(kThread), 1s);
 }
 
-TEST_F(KernelGrantsTest, RemembersTheLastReplyWithOldPermissions) {
-  const Attributes changed{.mode = S_IFDIR | 0700};
-  grants_.RecordPermissions(kThread, kDirectory, {.mode = S_IFDIR | 0755}, false, now_);
-  EXPECT_EQ(grants_.GetOldPermissionTime(kDirectory, changed), now_);
-  grants_.RecordPermissions(kThread, kDirectory, changed, false, now_ + 1s);
-  EXPECT_EQ(grants_.GetOldPermissionTime(kDirectory, changed), now_);
+TEST_F(KernelGrantsTest, UnconfirmedRevalidationIsRenewableUntilItsThreadExits) {
+  GrantName(kThread);
+  AdvanceTime(2s);
+  AdvanceTime(24h);
+  EXPECT_EQ(grants_.GetNameState(ListUnverifiedNames().at(0), now_), NameState::kRenewable);
+  grants_.ConfirmExitedThreads([](pid_t thread) { return thread == kThread; }, now_);
+  AdvanceTime(2s);
+  EXPECT_TRUE(ListUnverifiedNames().empty());
 }
 
-TEST_F(KernelGrantsTest, NewPermissionsNeedAnAppliedReply) {
-  const Attributes changed{.mode = S_IFREG | 0600};
-  grants_.RecordPermissions(kThread, kFile, {.mode = S_IFREG | 0644}, false, now_);
-  for (const bool is_discarded : {true, false}) {
-    grants_.RecordPermissions(kThread, kFile, changed, is_discarded, now_);
-    EXPECT_FALSE(grants_.HasPermissions(kFile, changed, now_));
-    grants_.ConfirmReply(kThread, now_);
-    EXPECT_EQ(grants_.HasPermissions(kFile, changed, now_), !is_discarded);
-  }
-}
+TEST_F(KernelGrantsTest, CallerWithoutAThreadIdGetsNoName) { EXPECT_EQ(GrantName(0), 0s); }
 
 }  // namespace
 }  // namespace hivefs
