@@ -19,9 +19,10 @@ print(os.path.exists("file"), os.path.exists("file"))
 """
 STAT_CALLER = """
 import os
+directory = os.open(".", os.O_PATH)
 print(flush=True)
 input()
-print(os.stat(".").st_mode, flush=True)
+os.fstat(directory)
 """
 ACCESS_CALLER = """
 import os
@@ -108,14 +109,12 @@ def test_starved_caller_restores_no_old_directory_mode(cluster, mounts):
         start_real_time_process(2, SPINNER) as spinner,
     ):
         other_user.stdout.readline()
-        # A directory that has just changed gets no lease, so no revocation discards the reply.
-        remote.chmod(0o707)
+        # The first reply with a new mode grants no attributes, so no revocation discards it.
         local.stat()
-        remote.chmod(0o705)
+        remote.chmod(0o755)
         with delay_request(mount_pid, caller):
             spinner.stdin.write(b"10\n")
             spinner.stdout.readline()
-            os.utime(remote)
         time.sleep(0.05)
         remote.chmod(0o700)
         with delay_request(mount_pid, other_user):
