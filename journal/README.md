@@ -172,6 +172,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [226](226-emulated-machine.md) Testing on Debian's kernel, under systemd and autofs
 - [227](227-build-time.md) Build time
 - [228](228-verification-after-the-fault-fixes.md) Verification after the fault fixes
+- [248](248-installing-permissions.md) Installing permissions, and replies without a deadline
 - [252](252-calls-by-path-after-an-eviction.md) Calls by path after an eviction
 - [256](256-three-failing-seeds.md) Three failing seeds
 - [257](257-interrupted-exports.md) Interrupted exports

@@ -85,7 +85,27 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   co_return request.ReplyAttributes(reply);
 }
 
+// For a change that only the owner or a privileged caller may make. The kernel checks that against
+// its cached owner, even if the attributes have expired.
+Task<Status> RefuseOutdatedOwnerCheck(FuseRequest& request) {
+  const uint32_t user_id = request.GetCaller().uid;
+  if (user_id == 0) co_return Status();
+  AttributeReply reply =
+      HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+  if (user_id == reply.attributes.uid ||
+      request.context().names.permissions().AreInstalled(request.node(), reply.attributes)) {
+    co_return Status();
+  }
+  HIVEFS_CO_TRY(co_await InstallPermissions(request, reply));
+  co_return Status::FromErrno(ESTALE, "the kernel may have checked an earlier owner");
+}
+
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
+  if (change.permissions || change.uid || change.gid ||
+      (change.access_time && !change.access_time_is_now) ||
+      (change.modify_time && !change.modify_time_is_now)) {
+    HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(request));
+  }
   Filesystem& filesystem = request.filesystem();
   if (request.extras().clears_set_id_bits && !change.permissions) {
     const AttributeReply current =
@@ -140,6 +160,9 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   if (change.name == NodeAccess::kProbeXattrName) co_return Status::FromErrno(ENODATA);
+  if (change.name.starts_with("system.posix_acl_")) {
+    HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(request));
+  }
   HIVEFS_CO_TRY(co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
                                                           std::move(change),
                                                           request.extras().clears_set_id_bits));

@@ -46,6 +46,20 @@ def test_open_follows_a_remote_chmod_of_an_open_and_resized_file(mounts, open_mo
                 assert opener.stdout.readline() == expected
 
 
+def test_former_owner_cannot_change_the_mode_through_a_descriptor(mounts):
+    local, remote = (mount / "file" for mount in mounts)
+    remote.touch(0o600)
+    os.chown(remote, OTHER_USER, 0)
+    command = [sys.executable, "-I", "-c", f"import os; os.setuid({OTHER_USER}); os.fchmod(0, 0)"]
+    with open(local, "rb") as file:
+        assert subprocess.run(command, stdin=file, check=False).returncode == 0
+    remote.chmod(0o600)
+    with open(local, "rb") as file:
+        os.chown(remote, 0, 0)
+        assert subprocess.run(command, stdin=file, check=False).returncode == 1
+    assert stat.S_IMODE(remote.stat().st_mode) == 0o600
+
+
 @pytest.mark.parametrize("is_member", [False, True])
 def test_acl_keeps_the_set_group_id_bit_only_for_a_member_of_the_group(mounts, is_member):
     local, remote = mounts
