@@ -176,6 +176,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [252](252-calls-by-path-after-an-eviction.md) Calls by path after an eviction
 - [256](256-three-failing-seeds.md) Three failing seeds
 - [257](257-interrupted-exports.md) Interrupted exports
+- [258](258-congested-leader-and-live-owner.md) A congested leader took a live owner for silent
 
 ## Operation
 

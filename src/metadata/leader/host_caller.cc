@@ -8,8 +8,20 @@ constexpr Duration kDrainTimeout = 20s;
 // A stalled owner can still release the inodes that have no uncommitted records.
 constexpr Duration kOutOfSpaceTimeout = 1s;
 constexpr Duration kMinRecallInterval = 2ms;
+// Longer than kRecallReplyTimeout, so that a host that answers in time costs no read barrier.
+constexpr Duration kLinkCheckInterval = 450ms;
 
 }  // namespace
+
+// A congested link or a stall of this node delays a live host's reply, and a read must not then
+// return the committed version. The followers' replies to a read barrier have the same delay.
+Task<> HostCaller::WaitWhileConnected(Duration duration) {
+  for (; duration > 0s; duration -= kLinkCheckInterval) {
+    co_await SleepFor(std::min(duration, kLinkCheckInterval));
+    // It fails only at the end of the leadership, which cancels the caller.
+    std::ignore = co_await context_.replica.AwaitReadBarrier();
+  }
+}
 
 Task<Result<JournalId>> HostCaller::RecallForRead(InodeId inode_id, const ReadHeader& header) {
   const std::shared_ptr<const Inode> inode = context_.tables.ShareInode(inode_id);

@@ -33,20 +33,28 @@ class HostCaller {
     const bool was_silent = is_reported_silent || silent_journals_.contains(journal);
     // After this node's restart, a live host needs time to connect again.
     const TimePoint earliest_deadline = start_time_ + timeout;
-    const TimePoint deadline =
-        std::max(earliest_deadline, GetTime() + (is_reported_silent ? kProbeTimeout : timeout));
-    while (GetTime() < deadline) {
-      auto reply =
-          co_await AwaitUntil(deadline, context_.router.GetEndpoint().Call(journal, {}, request));
-      if (reply && reply->ok()) {
-        MarkAlive(journal);
-        co_return **std::move(reply);
+    const Promise<std::optional<typename Request::Reply>> outcome;
+    TaskScope scope;
+    scope.Spawn([&]() -> Task<> {
+      co_await WaitWhileConnected(
+          std::max(earliest_deadline - GetTime(), is_reported_silent ? kProbeTimeout : timeout));
+      outcome.SetValue(std::nullopt);
+    });
+    scope.Spawn([&]() -> Task<> {
+      while (true) {
+        auto reply = co_await context_.router.GetEndpoint().Call(journal, {}, request);
+        if (reply.ok()) co_return outcome.SetValue(*std::move(reply));
+        if (was_silent && GetTime() >= earliest_deadline) co_return outcome.SetValue(std::nullopt);
+        co_await SleepFor(kRetryDelay);
       }
-      if (was_silent && GetTime() >= earliest_deadline) break;
-      co_await SleepUntil(std::min(deadline, GetTime() + kRetryDelay));
+    });
+    auto reply = co_await outcome.GetFuture();
+    if (reply) {
+      MarkAlive(journal);
+    } else {
+      silent_journals_.insert(journal);
     }
-    silent_journals_.insert(journal);
-    co_return std::nullopt;
+    co_return reply;
   }
 
   // Makes the writes of another host that owns the inode visible. Returns it if it is silent.
@@ -59,6 +67,8 @@ class HostCaller {
   static constexpr Duration kProbeTimeout = 2 * kRecallReplyTimeout;
   static constexpr Duration kRetryDelay = 50ms;
 
+  // Waits for `duration`, not counting the time in which this node's own messages are delayed.
+  Task<> WaitWhileConnected(Duration duration);
   bool IsReportedSilent(JournalId owner, const ReadHeader& header) const;
   // Returns kDraining if the owner is silent or does not finish.
   Task<Result<RecallOutcome>> Recall(const Inode& inode, RecallRequest request,
