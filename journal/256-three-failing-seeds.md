@@ -52,3 +52,10 @@ Neither change to the simulator draws a random number, and both seeds passed wit
 |---|---|
 | Two stalls mark a node within 10 s, not 60 s | The test follows a [deliberate change](220-slow-nodes.md), and brackets the limit more tightly (pauses of 8 and 10 s, against 50 and 61 s). But it no longer covered the minute over which stalls are compared with the median node's. A new test does. |
 | The audit's wait in a full pool ignores `pool_full` and `link_down`; the simulator's ignores `pool_full` and `host_*` | Nothing is lost: in 0.1.0 none of these degraded health, so both waits already ignored them. |
+
+## A test with too short a window
+
+`RepairsDoNotStarveTheLogOfASlowNode` required repairs to use half of a slow link for 2 s, and after an unrelated change measured 49.9%. The first guess,
+probes that renew the mark, was wrong: none ran. The fetches followed each other without a gap, but the counter advances by whole batches, and the
+window ended just before one of 1.01 s. The next ten windows gave 79 to 105%. The test now requires 75% over 24 s from the same start, and checks
+the log's progress every 2 s instead of once.

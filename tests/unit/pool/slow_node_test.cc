@@ -134,12 +134,17 @@ TEST_F(SlowNodeTest, RepairsDoNotStarveTheLogOfASlowNode) {
   SimulatedNode& node = FindNode(/*is_control_leader=*/false);
   SlowDownNode(node, Slowness::kLink);
   simulator_.RunFor(25s);
-  const PoolStatus earlier = GetPoolStatus();
-  simulator_.RunFor(2s);
-  const NodeReport report = GetPoolStatus().reports.at(node.GetInfo().id);
-  EXPECT_GE(report.SumChunkShards(&ChunkShardStatistics::chunk_count), earlier.totals.chunk_count);
-  EXPECT_GT(report.chunks.counters.repaired_bytes,
-            earlier.reports.at(report.node).chunks.counters.repaired_bytes + (kLinkRate / 10));
+  const auto get_report = [&] { return GetPoolStatus().reports.at(node.GetInfo().id); };
+  const uint64_t initial_bytes = get_report().chunks.counters.repaired_bytes;
+  // The counter advances by whole batches, which take up to 1.2 s, so its rate needs a long window.
+  const TimePoint start_time = GetTime();
+  while (GetTime() < start_time + 24s) {
+    const uint64_t chunk_count = GetPoolStatus().totals.chunk_count;
+    simulator_.RunFor(2s);
+    EXPECT_GE(get_report().SumChunkShards(&ChunkShardStatistics::chunk_count), chunk_count);
+  }
+  const uint64_t byte_count = get_report().chunks.counters.repaired_bytes - initial_bytes;
+  EXPECT_GT(byte_count / ((GetTime() - start_time) / 1.0s), kLinkRate / 10 * 3 / 4);
 }
 
 TEST_F(SlowNodeTest, ASlowNodeStoresChunksWhenAnotherNodeFails) {
