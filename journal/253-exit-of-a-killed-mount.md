@@ -22,6 +22,15 @@ process. From a container with its own device node neither lock is visible, and 
 The private threads have no stderr, because the log file is usually on the journal's disk. Sanitizer builds keep the
 shared table, since ThreadSanitizer tracks descriptors by number.
 
+## Results
+
+| Run | Result |
+|---|---|
+| `test_killed_mount`, before the change | Both tests that kill the watchdog hang: the process does not exit, and the journal stays locked. |
+| The same, after it | Pass, on Linux 7.3 and 6.1 |
+| The audit on seven machines, with 53 power losses of hosts | No violation in 431,416 recorded calls. Each first mount succeeded, and no blocked thread was left before it. |
+| 80 kills of a mount and its watchdog under the audit's load, 40 of them with surviving callers | Each process exited by itself. So only the directed test has produced an orphaned connection. |
+
 ## Wrong guesses
 
 - A test that blocks a page invalidation passed on the old program. Our development kernel waits killably there, so
