@@ -16,6 +16,7 @@ constexpr Duration kNameCheckInterval = 250ms;
 // For names that only await the confirmation of a reply to an idle thread.
 constexpr Duration kIdleCheckInterval = 60s;
 constexpr Duration kRecentChangeAge = 100ms;
+constexpr Duration kContentionDuration = 10s;
 // Each creation begins with the lookup of an absent name, so the first few predict a change.
 constexpr uint32_t kShortAbsentNameCount = 16;
 
@@ -53,6 +54,11 @@ Duration KernelGrants::GrantAttributes(pid_t thread, KernelNodeId node, KernelNo
 
 Duration KernelGrants::GrantName(pid_t thread, const EntryKey& key, const NameGrant& grant,
                                  TimePoint now) {
+  // A host that gets no lease gets no further revocation either.
+  if (const auto found = nodes_.find(key.parent);
+      grant.valid_until <= now && found != nodes_.end() && now < found->second.contention_end) {
+    found->second.contention_end = now + kContentionDuration;
+  }
   if (thread == 0 || grant.valid_until <= now) return {};
   Name name;
   if (Name* old = FindName(key); old != nullptr && IsUsable(old->replies, now)) {
@@ -66,6 +72,8 @@ Duration KernelGrants::GrantName(pid_t thread, const EntryKey& key, const NameGr
   if (now < directory.last_change_time + kRecentChangeAge ||
       (!grant.inode && ++directory.absent_name_count <= kShortAbsentNameCount)) {
     timeout = std::min(timeout, kShortNameTimeout);
+  } else if (now < directory.contention_end) {
+    timeout = std::min(timeout, kContendedNameTimeout);
   }
   name.grant = {grant.inode, grant.valid_until, grant.may_revalidate || name.grant.may_revalidate};
   name.replies.AddReply(GetReply(thread), timeout);
@@ -136,6 +144,12 @@ void KernelGrants::RecordChange(KernelNodeId directory, TimePoint now) {
   node.last_change_time = now;
   node.absent_name_count = 0;
   ScheduleCheck(directory, node, now + kNameCheckInterval);
+}
+
+void KernelGrants::RecordRemoteChange(KernelNodeId directory, TimePoint now) {
+  Node& node = nodes_[directory];
+  node.contention_end = now + kContentionDuration;
+  ScheduleCheck(directory, node, node.contention_end);
 }
 
 void KernelGrants::RemoveName(const EntryKey& key) {
@@ -322,7 +336,11 @@ void KernelGrants::CheckNode(KernelNodeId id, TimePoint now) {
     RevokeAttributes(id, now);
   }
   if (node.replies.IsEmpty() && node.names.empty()) {
-    nodes_.erase(id);
+    if (now < node.contention_end) {
+      ScheduleCheck(id, node, node.contention_end);
+    } else {
+      nodes_.erase(id);
+    }
     return;
   }
   // Unless it is renewable, a name with an unconfirmed reply needs no verification after this.

@@ -29,6 +29,8 @@ class KernelGrants {
   // A name's timeout while threads are likely to queue for its directory's lock. It bounds the wait
   // of a lock holder whose GETATTR finds the name outdated.
   static constexpr Duration kShortNameTimeout = 30ms;
+  // The same bound while other hosts change the directory, for a holder that cannot be restarted.
+  static constexpr Duration kContendedNameTimeout = 200ms;
 
   struct EntryKey {
     KernelNodeId parent;
@@ -87,6 +89,7 @@ class KernelGrants {
 
   // A request is about to change the entries of `directory`.
   void RecordChange(KernelNodeId directory, TimePoint now);
+  void RecordRemoteChange(KernelNodeId directory, TimePoint now);
   // The kernel replaces or removes its entry when it applies the current reply.
   void RemoveName(const EntryKey& key);
   // The kernel moves entries together with their timeouts.
@@ -137,6 +140,7 @@ class KernelGrants {
     std::map<std::string, Name> names;
     TimePoint name_limit = kNoDeadline;  // A lower bound of the result of GetNameLimit.
     TimePoint last_change_time;
+    TimePoint contention_end;
     uint32_t absent_name_count = 0;  // Granted since the last change.
     TimePoint check_time = kNoDeadline;
   };

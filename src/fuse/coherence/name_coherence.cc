@@ -15,7 +15,7 @@ using NameState = KernelGrants::NameState;
 // revocations, which therefore cannot wait indefinitely for that lock.
 constexpr Duration kRevocationTimeout = 20ms;
 constexpr size_t kNotificationBatchSize = 64;
-constexpr size_t kMaxCachingNameCount = 2;
+constexpr size_t kMaxCachingNameCount = 8;
 constexpr KernelNodeId kRootNode{kRootInode.value};
 
 // False for a request that the kernel can send in the background, or while it applies a reply.
@@ -54,6 +54,7 @@ void NameCoherence::Stop() {
 Task<> NameCoherence::RevokeGroup(InodeId group) {
   last_revocation_time_ = GetTime();
   const KernelNodeId node = nodes_.GetCurrentNode(GetGroupInode(group));
+  if (!IsNarrowGroup(group)) grants_.RecordRemoteChange(node, GetTime());
   // Until the revocation is acknowledged, the names are valid and delay no holder of the lock.
   grants_.ExpireNames(node, GetTime());
   RunActions();

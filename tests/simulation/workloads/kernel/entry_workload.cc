@@ -45,8 +45,6 @@ class EntryWorkload final : public ProcessWorkload {
  private:
   using Program = Task<Status> (EntryWorkload::*)(Job);
 
-  bool ChangesEntries() const override { return true; }
-
   Task<> RunRandomProcess(size_t host_index) override {
     if (!random_.GenerateBool(change_probability_)) {
       return RunProcess(host_index, "read_entries",

@@ -56,7 +56,6 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
   const MountedKernel& mount = scenario_->mounts[host_index];
   if (mount.kernel() == nullptr) co_return;
   const bool has_visible_id = !random_.GenerateBool(invisible_id_probability_);
-  if (!has_visible_id) ++invisible_process_count_;
   const Status status = co_await UserProcess::Start(
       *mount.kernel(),
       {.credentials = {user_id, ++last_group_id_},
@@ -65,10 +64,6 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
        .signal_probability = signal_probability_,
        .on_return = std::bind_front(&ProcessWorkload::CheckLatency, this)},
       [&](UserProcess& process) { return program({process, mount.host()}); });
-  if (!has_visible_id) {
-    --invisible_process_count_;
-    last_invisible_exit_time_ = context_.GenerateUniqueTime();
-  }
   if (status.code() == ErrorCode::kOutcomeUnknown) {
     context_.CountEvent("fault.killed_caller");
     // A successor conflicts with what remains of the killed process's calls.
@@ -92,14 +87,7 @@ Task<> ProcessWorkload::SleepBriefly() {
 
 void ProcessWorkload::CheckLatency(const std::string& call, Duration duration) {
   context_.CountEvent("workload.system_call");
-  Duration limit = kMaxFaultFreeLatency;
-  // The mount cannot restart the holder of a directory lock that has no thread id, so calls in that
-  // directory wait for a name's timeout (docs/semantics.md).
-  if (ChangesEntries() && (invisible_process_count_ > 0 ||
-                           last_invisible_exit_time_ > context_.GenerateUniqueTime() - duration)) {
-    limit += 1s;
-  }
-  if (scenario_->is_fault_free && duration > limit && call != kWaitingLockCall) {
+  if (scenario_->is_fault_free && duration > kMaxFaultFreeLatency && call != kWaitingLockCall) {
     context_.ReportViolation("no stall", fmt::format("{} took {} ms", call, duration / 1ms));
   }
 }

@@ -44,7 +44,6 @@ class ProcessWorkload : public Workload {
 
   // Selects a program for the host `host_index`, and calls RunProcess.
   virtual Task<> RunRandomProcess(size_t host_index) = 0;
-  virtual bool ChangesEntries() const { return false; }
   // Completes when the process has exited or its host has crashed.
   Task<> RunProcess(size_t host_index, std::string name, std::function<Task<Status>(Job)> program,
                     uint32_t user_id = 1000);
@@ -60,8 +59,6 @@ class ProcessWorkload : public Workload {
   const double signal_probability_ = random_.PickValue({0.0, 0.0, 0.05});
   const double invisible_id_probability_ = random_.PickValue({0.0, 0.0, 0.0, 0.5});
   const double long_pause_probability_ = random_.PickValue({0.02, 0.02, 0.3});
-  size_t invisible_process_count_ = 0;
-  Duration last_invisible_exit_time_{};
   uint32_t last_group_id_ = 1000;
   TaskScope processes_;
 };

@@ -155,5 +155,13 @@ TEST_F(KernelGrantsTest, UnconfirmedRevalidationIsRenewableUntilItsThreadExits) 
 
 TEST_F(KernelGrantsTest, CallerWithoutAThreadIdGetsNoName) { EXPECT_EQ(GrantName(0), 0s); }
 
+TEST_F(KernelGrantsTest, NamesAreShorterAfterARemoteChange) {
+  grants_.RecordRemoteChange(kDirectory, now_);
+  AdvanceTime(5s);
+  EXPECT_EQ(GrantName(kThread), KernelGrants::kContendedNameTimeout);
+  AdvanceTime(6s);
+  EXPECT_EQ(GrantName(kThread), 1s);
+}
+
 }  // namespace
 }  // namespace hivefs
