@@ -54,10 +54,13 @@ Duration KernelGrants::GrantAttributes(pid_t thread, KernelNodeId node, KernelNo
 
 Duration KernelGrants::GrantName(pid_t thread, const EntryKey& key, const NameGrant& grant,
                                  TimePoint now) {
-  // A host that gets no lease gets no further revocation either.
   if (const auto found = nodes_.find(key.parent);
-      grant.valid_until <= now && found != nodes_.end() && now < found->second.contention_end) {
-    found->second.contention_end = now + kContentionDuration;
+      found != nodes_.end() && now < found->second.contention_end) {
+    // A host that gets no lease gets no further revocation either.
+    if (grant.valid_until <= now) found->second.contention_end = now + kContentionDuration;
+    // A thread that queues for the directory's lock could not confirm this reply to the holder.
+    if (grant.may_revalidate && now < found->second.last_change_time + kContentionDuration)
+      return {};
   }
   if (thread == 0 || grant.valid_until <= now) return {};
   Name name;
@@ -190,7 +193,7 @@ void KernelGrants::ExpireNames(KernelNodeId directory, TimePoint now) {
 // Detaching an entry unmounts what is below it and breaks getcwd, so only an outdated one is
 // detached, as the kernel itself would do. It is the only defence against a late revalidation.
 void KernelGrants::NotifyName(const EntryKey& key, Name& name, bool is_outdated, TimePoint now) {
-  const bool is_renewable = name.grant.may_revalidate && !name.replies.AreApplied();
+  const bool is_renewable = name.MayBeRenewed();
   const bool detaches = is_outdated && (is_renewable || name.is_expired);
   if (!IsUsable(name.replies, now) || (detaches ? name.is_detaching : name.is_expiring)) return;
   name.is_expiring = true;
@@ -294,6 +297,11 @@ KernelGrants::NameState KernelGrants::GetNameState(const NameVersion& version, T
   const Name* name = FindName(version);
   if (name == nullptr || !IsUsable(name->replies, now)) return NameState::kUnusable;
   return name->is_expired ? NameState::kRenewable : NameState::kUsable;
+}
+
+bool KernelGrants::MayBeRenewed(const NameVersion& version) {
+  const Name* name = FindName(version);
+  return name != nullptr && name->MayBeRenewed();
 }
 
 KernelGrants::Name* KernelGrants::FindName(const EntryKey& key) {

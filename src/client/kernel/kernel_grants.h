@@ -110,6 +110,8 @@ class KernelGrants {
   void RecordCorrectName(const NameVersion& version, TimePoint valid_until);
   void RecordOutdatedName(const NameVersion& version, TimePoint now);
   NameState GetNameState(const NameVersion& version, TimePoint now);
+  // True while a revalidation is unconfirmed, so that only a detachment ends the name.
+  bool MayBeRenewed(const NameVersion& version);
   // True while an unapplied reply can create a node with revoked attributes in `directory`.
   bool HasLateNodes(KernelNodeId directory) const;
 
@@ -122,6 +124,8 @@ class KernelGrants {
 
  private:
   struct Name {
+    bool MayBeRenewed() const { return grant.may_revalidate && !replies.AreApplied(); }
+
     NameGrant grant;
     PendingReplies replies;
     TimePoint expiry;  // Of the last reply, if it was applied at once.

@@ -140,6 +140,7 @@ NameCoherence::Timeouts NameCoherence::GrantEntry(const Request& request, Kernel
       permissions_.AreInstalled(node, target.attributes)) {
     timeouts.attributes = grants_.GrantAttributes(request.thread, node, key.parent,
                                                   target.cache_group, target.valid_until, now);
+    if (timeouts.attributes > 0s) ClearUnlockedThreads(node);
   }
   if (key.parent && !nodes_.IsRetired(key.parent)) {
     timeouts.name = grants_.GrantName(request.thread, key,
@@ -225,6 +226,7 @@ void NameCoherence::RunActions() {
     KernelGrants::Actions actions = grants_.TakeActions();
     if (actions.invalidations.empty() && actions.notifications.empty()) break;
     for (const KernelNodeId node : actions.invalidations) {
+      ClearUnlockedThreads(node);
       const TimePoint start_time = GetTime();
       grants_.CompleteInvalidation(node, is_stopped_ || device_.InvalidateAttributes(node.value),
                                    start_time);

@@ -87,6 +87,7 @@ class NameCoherence final : public KernelNameCache {
     Notifier advanced;
     // These cannot take the directory's lock before the reply to their next GETATTR of it.
     std::set<pid_t> unlocked_threads;
+    TimePoint anonymous_refusal_time = kNoDeadline;  // The first of a caller without a thread id.
   };
 
   void RunActions();
@@ -101,9 +102,11 @@ class NameCoherence final : public KernelNameCache {
   Task<bool> WaitForNotification(KernelNodeId directory, TimePoint deadline);
   Task<> WaitWhileNotificationsAdvance(KernelNodeId directory);
   Task<Result<NameVersions>> FindOutdatedNames(KernelNodeId directory, NameVersions names);
-  Task<Status> WaitUntilUnusable(Request request, NameVersions names);
-  bool MayHoldLock(const Request& request) const;
+  Task<Status> WaitUntilUnusable(Request request, NameVersions names, bool is_unlocked);
+  bool MayRefuse(const Request& request, TimePoint start_time, const NameVersions& names);
   bool IsRepeatable(const Request& request, CallKind kind) const;
+  // Cached attributes let a thread take the lock without a GETATTR.
+  void ClearUnlockedThreads(KernelNodeId directory);
   bool IsUnlocked(KernelNodeId directory, pid_t thread) const;
   void SetUnlocked(KernelNodeId directory, pid_t thread, bool is_unlocked);
 

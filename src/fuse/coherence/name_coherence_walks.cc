@@ -15,6 +15,8 @@ using NameState = KernelGrants::NameState;
 constexpr Duration kNotificationTimeout = 5ms;
 // A thread that has just got a directory's lock sends its request within this time.
 constexpr Duration kLockHolderDelay = 25ms;
+// A call that may have had its one repetition is refused only once the shorter timeouts have ended.
+constexpr Duration kUncertainRefusalDelay = KernelGrants::kContendedNameTimeout + 100ms;
 constexpr Duration kMaxKernelTimeout = kLeaseDuration + 30ms;
 // The query of a caller in execve can wait for the reply to that caller.
 constexpr Duration kCallKindTimeout = 100ms;
@@ -25,13 +27,15 @@ Task<Status> NameCoherence::RemoveOutdatedNames(Request request) {
   const InodeId inode = nodes_.GetInode(request.node);
   // A name that becomes outdated after this was current during the caller's system call.
   NameVersions names = grants_.ListUnverifiedNames(request.node, GetTime());
+  const bool is_unlocked = changing_directories_.contains(inode);
   if (queues_.contains(request.node)) {
-    if (changing_directories_.contains(inode)) SetUnlocked(request.node, request.thread, true);
+    if (is_unlocked) SetUnlocked(request.node, request.thread, true);
     co_await WaitWhileNotificationsAdvance(request.node);
   }
   if (!names.empty()) {
     names = HIVEFS_CO_TRY(co_await FindOutdatedNames(request.node, std::move(names)));
-    if (!names.empty()) HIVEFS_CO_TRY(co_await WaitUntilUnusable(request, std::move(names)));
+    if (!names.empty())
+      HIVEFS_CO_TRY(co_await WaitUntilUnusable(request, std::move(names), is_unlocked));
   }
   // The caller that has not applied its reply holds the directory's lock, and waits for nothing.
   while (grants_.HasLateNodes(request.node)) {
@@ -66,8 +70,10 @@ Task<Result<NameCoherence::NameVersions>> NameCoherence::FindOutdatedNames(Kerne
 }
 
 // If the caller of a waiting GETATTR holds the directory's lock, no notification completes. The
-// wait then ends with the timeouts of the names, or with the refusal of that caller.
-Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions names) {
+// wait then ends with the timeouts of the names, or with the refusal of that caller. `is_unlocked`
+// means that another caller has held the lock during `request`.
+Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions names,
+                                              bool is_unlocked) {
   const auto position = waiting_threads_.emplace(request.node, request.thread);
   const absl::Cleanup end_wait = [&] { waiting_threads_.erase(position); };
   const TimePoint start_time = GetTime();
@@ -85,17 +91,24 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
         IsUnlocked(request.node, request.thread) && now < start_time + kMaxKernelTimeout;
     if (names.empty() && !awaits_other_names) break;
     HIVEFS_CHECK(queues_.contains(request.node));
-    refusal_time =
-        MayHoldLock(request) ? std::min(refusal_time, now + kLockHolderDelay) : kNoDeadline;
-    if (now >= refusal_time && !call_kind) {
+    is_unlocked |= changing_directories_.contains(nodes_.GetInode(request.node));
+    const bool are_all_waiting =
+        count_requests_(request.node) == waiting_threads_.count(request.node);
+    refusal_time = are_all_waiting ? std::min(refusal_time, now + kLockHolderDelay) : kNoDeadline;
+    const bool may_hold_lock =
+        now >= refusal_time && !is_unlocked && !IsUnlocked(request.node, request.thread);
+    if (may_hold_lock && !call_kind) {
       const std::optional<CallKind> hint =
           co_await AwaitFor(kCallKindTimeout, device_.GetNodeAccess().GetCallKind(request.thread));
       call_kind = hint.value_or(CallKind::kUnknown);
       continue;
     }
     if (call_kind == CallKind::kDescriptorChange) co_return Status();
-    if (now - kKernelWaitTimeout >= refusal_time ||
-        (now >= refusal_time && IsRepeatable(request, *call_kind))) {
+    if ((may_hold_lock && IsRepeatable(request, *call_kind) &&
+         MayRefuse(request, start_time, names)) ||
+        now >= std::max(refusal_time, start_time + kKernelWaitTimeout)) {
+      TimePoint& first_time = queues_.at(request.node).anonymous_refusal_time;
+      if (request.thread == 0) first_time = std::min(first_time, now);
       // The kernel releases the lock, and repeats the call from its path walk.
       SetUnlocked(request.node, request.thread, true);
       co_return RefuseRequest(request, "the caller's lock blocks the expiry of an outdated name");
@@ -106,23 +119,32 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   co_return Status();
 }
 
-// True if only a waiting GETATTR can hold the lock, and `request` may be that one.
-bool NameCoherence::MayHoldLock(const Request& request) const {
-  return !IsUnlocked(request.node, request.thread) &&
-         count_requests_(request.node) == waiting_threads_.count(request.node);
+// A second ESTALE reaches the application. That risk is taken for a thread's later call, which
+// looks like a repetition, and if no timeout would end the wait for `names`, which began at
+// `start_time`.
+bool NameCoherence::MayRefuse(const Request& request, TimePoint start_time,
+                              const NameVersions& names) {
+  const TimePoint now = GetTime();
+  if (request.thread != 0 && !directories_.MayBeRepeatingCall(request.thread, now)) return true;
+  if (now < start_time + kUncertainRefusalDelay) return false;
+  return request.thread != 0 || start_time < queues_.at(request.node).anonymous_refusal_time ||
+         std::ranges::any_of(names, std::bind_front(&KernelGrants::MayBeRenewed, &grants_));
 }
 
 // The kernel repeats no fstat. So if `kind` is unknown and the directory is open, `request` must be
 // the only possible holder of the lock.
 bool NameCoherence::IsRepeatable(const Request& request, CallKind kind) const {
-  if (request.thread == 0 || directories_.MayBeRepeatingCall(request.thread, GetTime()))
-    return false;
   if (kind != CallKind::kUnknown) return kind == CallKind::kEntryChange;
   const auto [begin, end] = waiting_threads_.equal_range(request.node);
   const auto may_hold_lock = [&](const auto& waiter) {
     return !IsUnlocked(request.node, waiter.second);
   };
   return !open_directories_.contains(request.node) || std::count_if(begin, end, may_hold_lock) == 1;
+}
+
+void NameCoherence::ClearUnlockedThreads(KernelNodeId directory) {
+  const auto queue = queues_.find(directory);
+  if (queue != queues_.end()) queue->second.unlocked_threads.clear();
 }
 
 bool NameCoherence::IsUnlocked(KernelNodeId directory, pid_t thread) const {

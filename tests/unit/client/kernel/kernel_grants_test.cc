@@ -159,6 +159,8 @@ TEST_F(KernelGrantsTest, NamesAreShorterAfterARemoteChange) {
   grants_.RecordRemoteChange(kDirectory, now_);
   AdvanceTime(5s);
   EXPECT_EQ(GrantName(kThread), KernelGrants::kContendedNameTimeout);
+  grants_.RecordChange(kDirectory, now_);
+  EXPECT_EQ(GrantName(kThread), 0s);
   AdvanceTime(6s);
   EXPECT_EQ(GrantName(kThread), 1s);
 }
