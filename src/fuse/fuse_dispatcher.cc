@@ -49,10 +49,9 @@ void FuseDispatcher::StartHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   if (!is_refusing_) tasks_.Spawn(RunHandler(std::move(request), std::move(handler)));
 }
 
-size_t FuseDispatcher::CountUnansweredRequests(KernelNodeId node) const {
-  return std::ranges::count_if(running_, [node](const auto& item) {
-    return item.second.request->node() == node && !item.second.request->IsAnswered();
-  });
+size_t FuseDispatcher::CountRunningRequests(KernelNodeId node) const {
+  return std::ranges::count_if(
+      running_, [node](const auto& item) { return item.second.request->node() == node; });
 }
 
 void FuseDispatcher::RefuseRequests() {

@@ -29,7 +29,7 @@ class FuseDispatcher {
   // Replies with the errno of `handler`, 0 included, unless that has replied.
   void StartHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler);
 
-  size_t CountUnansweredRequests(KernelNodeId node) const;
+  size_t CountRunningRequests(KernelNodeId node) const;
   // Answers all running and later requests with ENOTCONN, and cancels those that it can.
   void RefuseRequests();
 

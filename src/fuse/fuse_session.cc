@@ -22,7 +22,7 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
     : options_(std::move(options)),
       device_(device),
       names_(filesystem, device,
-             [this](KernelNodeId node) { return dispatcher_.CountUnansweredRequests(node); }),
+             [this](KernelNodeId node) { return dispatcher_.CountRunningRequests(node); }),
       create_retries_(filesystem),
       files_(filesystem, device),
       dispatcher_({environment, device, filesystem, names_, create_retries_, write_intake_,

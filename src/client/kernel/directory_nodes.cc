@@ -80,7 +80,9 @@ void DirectoryNodes::RecordRequest(pid_t thread, KernelNodeId node) {
     return;
   }
   SetLocation(node, move->second.target);
-  moves_.erase(move);
+  // Another caller without a thread id may be about to repeat its call.
+  move->second.node = {};
+  if (thread != 0) moves_.erase(move);
 }
 
 void DirectoryNodes::RecordRefusal(pid_t thread, TimePoint now) {
@@ -96,7 +98,7 @@ bool DirectoryNodes::MayBeRepeatingCall(pid_t thread, TimePoint now) const {
 
 void DirectoryNodes::RecordCallEnd(pid_t thread) {
   const auto move = moves_.find(thread);
-  if (move != moves_.end()) move->second.has_call_ended = true;
+  if (thread != 0 && move != moves_.end()) move->second.has_call_ended = true;
 }
 
 void DirectoryNodes::RemoveExpiredMoves(TimePoint now) {

@@ -299,9 +299,10 @@ KernelGrants::NameState KernelGrants::GetNameState(const NameVersion& version, T
   return name->is_expired ? NameState::kRenewable : NameState::kUsable;
 }
 
-bool KernelGrants::MayBeRenewed(const NameVersion& version) {
+bool KernelGrants::HasUnconfirmedReply(const NameVersion& version, bool needs_revalidation) {
   const Name* name = FindName(version);
-  return name != nullptr && name->MayBeRenewed();
+  return name != nullptr &&
+         (needs_revalidation ? name->MayBeRenewed() : !name->replies.AreApplied());
 }
 
 KernelGrants::Name* KernelGrants::FindName(const EntryKey& key) {

@@ -110,8 +110,9 @@ class KernelGrants {
   void RecordCorrectName(const NameVersion& version, TimePoint valid_until);
   void RecordOutdatedName(const NameVersion& version, TimePoint now);
   NameState GetNameState(const NameVersion& version, TimePoint now);
-  // True while a revalidation is unconfirmed, so that only a detachment ends the name.
-  bool MayBeRenewed(const NameVersion& version);
+  // True while a reply is unconfirmed, so that no timeout ends the name. With `needs_revalidation`,
+  // only a reply counts that can be applied without the directory's lock.
+  bool HasUnconfirmedReply(const NameVersion& version, bool needs_revalidation);
   // True while an unapplied reply can create a node with revoked attributes in `directory`.
   bool HasLateNodes(KernelNodeId directory) const;
 

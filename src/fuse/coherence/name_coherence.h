@@ -31,7 +31,7 @@ class NameCoherence final : public KernelNameCache {
     Duration name{};
   };
 
-  // `count_requests` returns the number of unanswered requests on a node.
+  // `count_requests` returns the number of requests on a node whose handlers are running.
   NameCoherence(Filesystem& filesystem, FuseDevice& device,
                 std::function<size_t(KernelNodeId)> count_requests);
   ~NameCoherence() override { Stop(); }
@@ -87,7 +87,7 @@ class NameCoherence final : public KernelNameCache {
     Notifier advanced;
     // These cannot take the directory's lock before the reply to their next GETATTR of it.
     std::set<pid_t> unlocked_threads;
-    TimePoint anonymous_refusal_time = kNoDeadline;  // The first of a caller without a thread id.
+    TimePoint last_refusal_time;  // Of a call that may have been a repetition.
   };
 
   void RunActions();
@@ -103,7 +103,6 @@ class NameCoherence final : public KernelNameCache {
   Task<> WaitWhileNotificationsAdvance(KernelNodeId directory);
   Task<Result<NameVersions>> FindOutdatedNames(KernelNodeId directory, NameVersions names);
   Task<Status> WaitUntilUnusable(Request request, NameVersions names, bool is_unlocked);
-  bool MayRefuse(const Request& request, TimePoint start_time, const NameVersions& names);
   bool IsRepeatable(const Request& request, CallKind kind) const;
   // Cached attributes let a thread take the lock without a GETATTR.
   void ClearUnlockedThreads(KernelNodeId directory);

@@ -15,7 +15,7 @@ using NameState = KernelGrants::NameState;
 constexpr Duration kNotificationTimeout = 5ms;
 // A thread that has just got a directory's lock sends its request within this time.
 constexpr Duration kLockHolderDelay = 25ms;
-// A call that may have had its one repetition is refused only once the shorter timeouts have ended.
+// A call that the kernel may not repeat is refused only once the shorter timeouts have ended.
 constexpr Duration kUncertainRefusalDelay = KernelGrants::kContendedNameTimeout + 100ms;
 constexpr Duration kMaxKernelTimeout = kLeaseDuration + 30ms;
 // The query of a caller in execve can wait for the reply to that caller.
@@ -77,8 +77,14 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   const auto position = waiting_threads_.emplace(request.node, request.thread);
   const absl::Cleanup end_wait = [&] { waiting_threads_.erase(position); };
   const TimePoint start_time = GetTime();
+  const bool is_first_attempt = !directories_.MayBeRepeatingCall(request.thread, start_time);
   TimePoint refusal_time = kNoDeadline;
   std::optional<CallKind> call_kind;
+  // The recipient of a locked reply may be the holder itself. Callers without a thread id would
+  // then be refused again and again.
+  const auto is_endless = [&](const KernelGrants::NameVersion& name) {
+    return grants_.HasUnconfirmedReply(name, /*needs_revalidation=*/request.thread == 0);
+  };
   while (true) {
     const TimePoint now = GetTime();
     std::erase_if(names, [&](const KernelGrants::NameVersion& name) {
@@ -104,11 +110,16 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
       continue;
     }
     if (call_kind == CallKind::kDescriptorChange) co_return Status();
-    if ((may_hold_lock && IsRepeatable(request, *call_kind) &&
-         MayRefuse(request, start_time, names)) ||
+    // A second ESTALE reaches the application, which is risked only if no timeout ends the wait.
+    TimePoint& last_refusal_time = queues_.at(request.node).last_refusal_time;
+    const bool may_refuse =
+        is_first_attempt
+            ? request.thread != 0 || now >= start_time + kUncertainRefusalDelay
+            : now >= std::max(start_time, last_refusal_time) + kUncertainRefusalDelay &&
+                  std::ranges::any_of(names, is_endless);
+    if ((may_hold_lock && may_refuse && IsRepeatable(request, *call_kind)) ||
         now >= std::max(refusal_time, start_time + kKernelWaitTimeout)) {
-      TimePoint& first_time = queues_.at(request.node).anonymous_refusal_time;
-      if (request.thread == 0) first_time = std::min(first_time, now);
+      if (!is_first_attempt) last_refusal_time = now;
       // The kernel releases the lock, and repeats the call from its path walk.
       SetUnlocked(request.node, request.thread, true);
       co_return RefuseRequest(request, "the caller's lock blocks the expiry of an outdated name");
@@ -117,18 +128,6 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   }
   co_await WaitWhileNotificationsAdvance(request.node);
   co_return Status();
-}
-
-// A second ESTALE reaches the application. That risk is taken for a thread's later call, which
-// looks like a repetition, and if no timeout would end the wait for `names`, which began at
-// `start_time`.
-bool NameCoherence::MayRefuse(const Request& request, TimePoint start_time,
-                              const NameVersions& names) {
-  const TimePoint now = GetTime();
-  if (request.thread != 0 && !directories_.MayBeRepeatingCall(request.thread, now)) return true;
-  if (now < start_time + kUncertainRefusalDelay) return false;
-  return request.thread != 0 || start_time < queues_.at(request.node).anonymous_refusal_time ||
-         std::ranges::any_of(names, std::bind_front(&KernelGrants::MayBeRenewed, &grants_));
 }
 
 // The kernel repeats no fstat. So if `kind` is unknown and the directory is open, `request` must be
