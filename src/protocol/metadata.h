@@ -270,6 +270,7 @@ struct GetExtentsReply {
   // All extents that overlap [offset, end_offset), unclipped.
   std::vector<Extent> extents;
   uint64_t end_offset = 0;  // kMaxFileSize if no extent follows.
+  uint64_t owner_generation = 0;
 };
 
 // Reads the committed file map, with no recall. A reply is valid for its content_version.

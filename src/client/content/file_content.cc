@@ -57,18 +57,17 @@ FileContent::~FileContent() = default;
 void FileContent::Refresh(const Inode& inode) { view_->Refresh(inode); }
 
 void FileContent::BeginOwnership(const Inode& inode) {
-  HIVEFS_CHECK(generation_ == 0 || generation_ == inode.owner.generation);
+  HIVEFS_CHECK(view_->GetOwnedGeneration() == 0 ||
+               view_->GetOwnedGeneration() == inode.owner.generation);
   view_->Refresh(inode);
-  view_->SetOwned(true);
-  generation_ = inode.owner.generation;
+  view_->SetOwnedGeneration(inode.owner.generation);
   is_abandoned_ = false;
 }
 
 void FileContent::EndOwnership() {
   HIVEFS_CHECK(view_->backlog_bytes == 0, "inode {} has uncommitted changes", view_->GetInode());
   writer_.reset();
-  view_->SetOwned(false);
-  generation_ = 0;
+  view_->SetOwnedGeneration(0);
 }
 
 void FileContent::AbandonOwnership() {
@@ -134,7 +133,7 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
   const uint64_t begin = std::min(range.source_offset, kMaxFileSize);
   const uint64_t end = begin + std::min(range.length, kMaxFileSize);
   HIVEFS_CO_TRY(co_await WaitForCapacity(0));
-  const uint64_t generation = generation_;
+  const uint64_t generation = view_->GetOwnedGeneration();
   bool has_drained = false;
   for (int attempt_count = 0; attempt_count < kMaxCloneAttemptCount;) {
     auto parts =
@@ -154,7 +153,8 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
     write.needs_rechunk = write.needs_rechunk || source.view_->NeedsRechunk();
     auto chunks = HIVEFS_CO_TRY(co_await pipeline_.session().failure().AwaitUnlessFailed(
         ReferenceChunks(GetShard(), write.ranges.front().extents)));
-    if (generation_ != generation) co_return Status::FromErrno(EIO, "the ownership is lost");
+    if (view_->GetOwnedGeneration() != generation)
+      co_return Status::FromErrno(EIO, "the ownership is lost");
     if (chunks) {
       HIVEFS_CO_TRY(BeginCommit(interrupt));
       GetWriter().ApplyChange(std::move(write), *std::move(chunks));
@@ -188,8 +188,8 @@ Task<Status> FileContent::Drain() {
 }
 
 FileWriter& FileContent::GetWriter() {
-  HIVEFS_CHECK(generation_ != 0, "inode {} is not owned", view_->GetInode());
-  if (!writer_) writer_ = make_writer_(generation_);
+  HIVEFS_CHECK(view_->GetOwnedGeneration() != 0, "inode {} is not owned", view_->GetInode());
+  if (!writer_) writer_ = make_writer_(view_->GetOwnedGeneration());
   return *writer_;
 }
 

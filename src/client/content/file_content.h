@@ -96,7 +96,6 @@ class FileContent {
   RecordPipeline& pipeline_;
   const WriterFactory make_writer_;
   bool is_abandoned_ = false;
-  uint64_t generation_ = 0;  // Of the ownership, or 0.
   Semaphore admission_mutex_{1};
   std::shared_ptr<FileView> view_;
   std::unique_ptr<FileReader> reader_;

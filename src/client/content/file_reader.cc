@@ -106,6 +106,14 @@ Task<Status> FileReader::FetchPage(uint64_t offset, uint32_t extent_count) {
   const ShardId shard = router_.GetShardMap()->GetMetadataShard(view_.GetInode()).id;
   const GetExtentsRequest request{view_.GetInode(), offset, extent_count};
   const GetExtentsReply page = HIVEFS_CO_TRY(co_await router_.Call(shard, request));
+  // After an eviction that this host has not noticed, the page may be of another host's version.
+  // It would mix with the cached pages, and changes that rest on it would be exported without it.
+  const uint64_t generation = view_.GetOwnedGeneration();
+  if (!fetch->is_obsolete && generation != 0 && page.owner_generation > generation) {
+    co_return Status::FromErrno(
+        EIO, fmt::format("the ownership of inode {} is lost: its generation is {}, not {}",
+                         view_.GetInode(), page.owner_generation, generation));
+  }
   view_.InstallPage(fetch, page);
   co_return Status();
 }

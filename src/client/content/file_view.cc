@@ -46,7 +46,7 @@ void FileView::VisitParts(uint64_t begin, uint64_t end,
 }
 
 void FileView::Refresh(const Inode& inode) {
-  if (is_owned_ || inode.content_version <= content_version_) return;
+  if (owned_generation_ != 0 || inode.content_version <= content_version_) return;
   DropCommittedMap();
   AdoptInode(inode);
 }
@@ -59,8 +59,8 @@ void FileView::AdoptInode(const Inode& inode) {
   AssignCommitted(inode.has_extent_pages ? size_ : 0, kMaxFileSize, inode.inline_extents);
 }
 
-void FileView::SetOwned(bool is_owned) {
-  is_owned_ = is_owned;
+void FileView::SetOwnedGeneration(uint64_t generation) {
+  owned_generation_ = generation;
   for (PageFetch& fetch : fetches_) fetch.is_obsolete = true;
 }
 
@@ -90,7 +90,7 @@ FileView::PageFetch* FileView::FindFetch(uint64_t offset) {
 
 void FileView::InstallPage(PageFetchHandle fetch, const GetExtentsReply& page) {
   if (fetch->is_obsolete) return;
-  if (!is_owned_ && page.content_version != content_version_) {
+  if (owned_generation_ == 0 && page.content_version != content_version_) {
     if (page.content_version < content_version_) return;
     DropCommittedMap();
     content_version_ = page.content_version;

@@ -63,7 +63,9 @@ class FileView {
 
   // Adopts `inode` if its content_version is later and the file is not owned.
   void Refresh(const Inode& inode);
-  void SetOwned(bool is_owned);
+  // `generation` is that of this host's ownership, or 0 if the file is not owned.
+  void SetOwnedGeneration(uint64_t generation);
+  uint64_t GetOwnedGeneration() const { return owned_generation_; }
   void DropCommittedMap();
   // Removes the overlay. The next inode or page from the hive then replaces the size and the map.
   void DiscardChanges();
@@ -113,7 +115,7 @@ class FileView {
   size_t budgeted_count_ = 0;
   bool exceeds_map_budget_ = false;
   // While the file is owned, only this host's commits change it, and the version is not tracked.
-  bool is_owned_ = false;
+  uint64_t owned_generation_ = 0;
   std::optional<uint64_t>
       content_version_;  // nullopt after DiscardChanges; it precedes any version.
   uint64_t discard_count_ = 0;

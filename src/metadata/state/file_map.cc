@@ -177,7 +177,8 @@ void DetachRange(Tables& tables, Inode& inode, uint64_t begin, uint64_t end) {
 }  // namespace
 
 GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count) {
-  GetExtentsReply reply{inode.content_version, inode.attributes.size, {}, kMaxFileSize};
+  GetExtentsReply reply{
+      inode.content_version, inode.attributes.size, {}, kMaxFileSize, inode.owner.generation};
   const auto collect_extents = [&](const Page& page) {
     for (const Extent& extent : page) {
       if (extent.GetEnd() <= offset) continue;

@@ -42,7 +42,7 @@ TEST_F(FileViewTest, NeverMixesPagesOfTwoVersions) {
 }
 
 TEST_F(FileViewTest, KeepsACommitThatOvertakesAPage) {
-  view_.SetOwned(true);
+  view_.SetOwnedGeneration(1);
   const auto fetch = view_.StartFetch(0);
   view_.CommitRecord(1, write_);
   view_.InstallPage(fetch, old_page_);
@@ -51,22 +51,22 @@ TEST_F(FileViewTest, KeepsACommitThatOvertakesAPage) {
 
 TEST_F(FileViewTest, IgnoresAPageRequestedBeforeTheOwnership) {
   const auto fetch = view_.StartFetch(0);
-  view_.SetOwned(true);
+  view_.SetOwnedGeneration(1);
   view_.InstallPage(fetch, old_page_);
   EXPECT_EQ(DescribeContent(), "????????");
 }
 
 TEST_F(FileViewTest, KeepsItsCommitsWhenRefreshedWithTheInodeFromBeforeThem) {
   view_.InstallPage(view_.StartFetch(0), old_page_);
-  view_.SetOwned(true);
+  view_.SetOwnedGeneration(1);
   view_.CommitRecord(1, write_);
-  view_.SetOwned(false);
+  view_.SetOwnedGeneration(0);
   view_.Refresh(inode_);
   EXPECT_EQ(DescribeContent(), "aann0aaa");
 }
 
 TEST_F(FileViewTest, StaysWithinTheExtentBudget) {
-  view_.SetOwned(true);
+  view_.SetOwnedGeneration(1);
   for (uint64_t offset = 0; offset < 10000 * kMiB; offset += kMiB) {
     view_.CommitRecord(1, WriteOperation{.ranges = {{offset, 1, {MakeExtent(offset, 1, 'a')}}}});
     ASSERT_LE(budget_.count, budget_.max_count + 2);

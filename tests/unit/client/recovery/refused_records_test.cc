@@ -57,6 +57,18 @@ TEST_F(RefusedRecordsTest, HoldNothingAfterAnInterruptedExport) {
   EXPECT_EQ(ReadExports()["/refused.incomplete"], "base synced");
 }
 
+TEST_F(RefusedRecordsTest, CannotRestOnAReadOfTheNextOwnersVersion) {
+  CommitFile(1, "/file", DrawBytes(generator_, 2 * kMiB));
+  const TestFile file = OpenPath(0, "/file");
+  WriteDurably(file, 0, "owned");
+  DrainHost(0);
+  // Unlike an eviction, which a lease renewal reveals, this loss stays unnoticed.
+  ASSERT_OK(Await(ReleaseWithoutOwner(cluster_, cluster_.hosts()[0], GetInodeId("/file"))));
+  CommitFile(1, "/file", DrawBytes(generator_, 2 * kMiB));
+  const auto read_byte = [&](auto& mount) { return mount.filesystem().Read(file.handle, kMiB, 1); };
+  EXPECT_EQ(GetErrno(read_byte), EIO);
+}
+
 TEST_F(RefusedRecordsTest, DoNotBlockAReplayOrPublishTheirFile) {
   MakeDirectory(0, "/shot");
   const TestFile file = OpenPath(0, "/shot/temporary");
