@@ -129,6 +129,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [182](182-readers-of-a-padded-page.md) Waiting for the readers of a padded page
 - [183](183-confirming-replies-under-a-held-lock.md) Confirming replies while an application holds the inode lock
 - [184](184-killed-writes-without-a-request.md) Killed writes that send no request
+- [240](240-filling-the-last-page.md) Filling the last page in place
+- [241](241-bytes-of-failed-writes.md) The bytes of failed cached writes
 - [245](245-writeback-errors.md) Reporting failed writebacks from the mount
 - [246](246-truncating-opens.md) Truncating an open file only under the inode lock
 - [185](185-names-without-proc.md) The kernel's names and attributes, without /proc

@@ -101,6 +101,8 @@ Task<Status> RefuseOutdatedOwnerCheck(FuseRequest& request) {
 }
 
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
+  // The kernel tries to remove set-ID bits and capabilities for NodeAccess::FillPage too.
+  if (IsOwnRequest(request)) co_return Status::FromErrno(EPERM);
   if (change.permissions || change.uid || change.gid ||
       (change.access_time && !change.access_time_is_now) ||
       (change.modify_time && !change.modify_time_is_now)) {
@@ -139,6 +141,7 @@ Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t ca
 }
 
 Task<Status> HandleGetXattr(FuseRequest& request, std::string name, size_t capacity) {
+  if (name == "security.capability" && IsOwnRequest(request)) co_return Status::FromErrno(ENODATA);
   if (IsMountControlName(name)) co_return co_await HandleMountControl(request, name, capacity);
   if (name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   const std::string value =

@@ -107,6 +107,7 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
 // The bytes are in the request's extras, not in the buffer that libfuse has seen.
 Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t offset,
                          FuseFile file) {
+  if ((file.info.fh & kBorrowedHandleBit) != 0) co_return HandleOwnWrite(request, size);
   WriteFlags flags{.open_flags = file.info.flags,
                    .is_writeback = file.info.writepage != 0,
                    .interrupt = request.GetInterrupt()};
@@ -126,8 +127,20 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
   co_return Status();
 }
 
+// A killed process closes its descriptors before it ends. /proc only saves a live one the drop.
+Task<> DropWithdrawnWrite(FuseRequest& request, FileHandleId handle) {
+  FuseContext& context = request.context();
+  if (!context.files.MayHaveWithdrawnWrite(request.GetCall(handle))) co_return;
+  const CallerState caller = co_await context.environment.RunOnWorker(
+      std::bind_front(context.device.GetCallerProbe(), request.thread_id()));
+  if (caller != CallerState::kAlive) co_await context.files.DropWithdrawnWrite(request.node());
+}
+
 Task<Status> HandleFlush(FuseRequest& request, FuseFile file) {
-  HIVEFS_CO_TRY(co_await request.filesystem().Flush(file.GetHandle(), file.info.lock_owner));
+  // Flush comes first, because it must end only the locks that exist at the request's arrival.
+  const Status status = co_await request.filesystem().Flush(file.GetHandle(), file.info.lock_owner);
+  co_await DropWithdrawnWrite(request, file.GetHandle());
+  HIVEFS_CO_TRY(status);
   co_return request.context().files.writeback_errors().ReportToClose(request.node(),
                                                                      file.GetHandle());
 }

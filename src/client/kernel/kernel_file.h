@@ -16,7 +16,7 @@ namespace hivefs {
 // changes its size. These rules keep such zeros from readers:
 // 1. No READ reply ends below a size that the kernel may have (MayReplyToRead).
 // 2. No LOOKUP or GETATTR reply to an application changes the size (MayApplySize).
-// 3. The size is raised only after the pages of all shorter versions are gone.
+// 3. The size is raised only after the pages of all shorter versions are gone or filled.
 // 4. The size is lowered only while the page at the new size is absent.
 class KernelFile {
  public:
@@ -45,7 +45,7 @@ class KernelFile {
 
   struct Action {
     enum class Kind : uint8_t {
-      kRemovePages,   // Drops `range`, but removes `padded_page` only once no read call uses it.
+      kRemovePages,   // Drops `range`, but evicts or fills `padded_page` if it can.
       kRaiseSize,     // To `size`, which the kernel lacks unless `may_have_size`.
       kDropLastPage,  // The page at `size`, unless a READ request has locked it.
       kProbeSize,     // Reads the kernel's size.

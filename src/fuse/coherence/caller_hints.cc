@@ -107,6 +107,8 @@ std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
     return contents.ok() ? *contents : "";
   };
   ReaderState reader{.cpu_time = std::strtoll(read_file("schedstat").c_str(), nullptr, 10) * 1ns};
+  // Without scheduler statistics, nothing would end the wait for a computing thread.
+  reader.is_runnable = !state.starts_with('D') && reader.cpu_time > 0s;
   if (!state.starts_with('D')) return reader;
   // Any other call may be waiting for the inode lock, whose holder is waiting for this result.
   constexpr std::array kReadingCalls{

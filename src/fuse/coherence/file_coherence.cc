@@ -18,6 +18,8 @@ constexpr Duration kWritebackTimeout = 5s;
 constexpr Duration kConfirmationDelay = 5ms;
 constexpr Duration kWriteCallTimeout = 1s;
 constexpr int kMaxPermissionReloadCount = 10;
+// A read or a seek then continues at the old size, so that lseek(SEEK_END) releases the inode lock.
+constexpr Duration kReaderFillTimeout = 10ms;
 
 using Handle = KernelFile::Handle;
 
@@ -54,6 +56,8 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
     return false;
   }
   updater_.TrackReaders(*node);
+  node->RevokeFill(/*shrinks=*/size < file.size());
+  node->has_surplus_pages |= size < file.size() && file.pages().MayExist();
   file.RecordRemoteChange(size, is_rewritten);
   updater_.RunActions(node);
   return true;
@@ -159,7 +163,10 @@ Task<Result<bool>> FileCoherence::UpdateSize(Call call) {
   if (node->file.GetKnownSize() == node->file.size()) co_return false;
   // The GETATTR of a read or a seek names a handle, and its caller uses the kernel's size.
   const TimePoint deadline = GetTime() + kRefusedSizeTimeout;
-  while (!co_await updater_.Update(node) && call.handle) {
+  const TimePoint fill_deadline = call.handle ? GetTime() + kReaderFillTimeout : deadline;
+  while (!co_await updater_.Update(node, fill_deadline)) {
+    if (node->awaits_fill && !call.handle) co_return Status::FromErrno(ESTALE);
+    if (node->awaits_fill || !call.handle) break;
     if (node->is_unreachable || GetTime() >= deadline) co_return Status::FromErrno(ESTALE);
   }
   co_return true;
@@ -175,7 +182,7 @@ Task<bool> FileCoherence::ReloadPermissions(KernelNodeId id, Attributes expected
       co_await AwaitFor(kWriteCallTimeout, updater_.WaitForLock(node));
     }
     if (node->file.GetKnownSize() != node->file.size()) {
-      if (!co_await updater_.Update(node)) break;
+      if (!co_await updater_.Update(node, GetTime() + kWriteCallTimeout)) break;
     }
     const std::optional<Attributes> actual = co_await updater_.GetKernelAttributes(*node);
     if (!actual) break;
@@ -200,7 +207,7 @@ Task<> FileCoherence::AssignSize(Call call, AttributeReply& reply, bool is_trunc
     RecordTruncation(*node, size);
   } else if (!file.handles().empty()) {
     while (!file.GetKnownSize() && !file.MayBeTruncatedByOpen()) {
-      if (!co_await updater_.Update(node)) break;
+      if (!co_await updater_.Update(node, /*fill_deadline=*/GetTime())) break;
     }
   }
   while (file.IsStoringSize()) co_await node->changed.Wait();
@@ -232,6 +239,7 @@ void FileCoherence::ScheduleConfirmation(const FileNodePointer& node) {
 
 void FileCoherence::RecordTruncation(FileNode& node, uint64_t size) {
   if (IsRetired(node)) RecordRemoteChange(node.inode, size, /*is_rewritten=*/false);
+  node.RevokeFill(/*shrinks=*/true);
   node.file.RecordChange({}, size);
   updater_.readers().RecordForcedDrop(node.id);
 }
@@ -262,6 +270,15 @@ Task<> FileCoherence::HoldInodeLock(KernelNodeId id) {
   if (!node || !node->file.RecordLockAcquired()) co_return;
   updater_.RunActions(node);
   while (node->file.HoldsLock()) co_await node->changed.Wait();
+}
+
+Status FileCoherence::AcceptPageFill(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node || !node->page_fill || node->page_fill->is_truncated) return Status::FromErrno(ESTALE);
+  node->file.ConfirmReplies();
+  node->file.RecordWriteReply(node->page_fill->end, /*is_direct=*/false);
+  node->file.SetUnconfirmedThread(0);
+  return {};
 }
 
 }  // namespace hivefs

@@ -60,6 +60,9 @@ class FileCoherence final : public KernelFileCache {
   // error.
   Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags, pid_t thread_id);
   void RemoveHandle(const Call& call);
+  // True if the pages may have bytes of a write through this handle whose request was withdrawn.
+  bool MayHaveWithdrawnWrite(const Call& call);
+  Task<> DropWithdrawnWrite(KernelNodeId id);
   // For a READ request that fills pages.
   Task<Result<BufferList>> ReadPages(Call call, FileRange range);
   Task<Status> SetLock(Call call, Caller caller, FileLock lock, bool wait);
@@ -76,6 +79,7 @@ class FileCoherence final : public KernelFileCache {
   // For the requests of NodeAccess.
   std::optional<uint64_t> GetLoweredSize(KernelNodeId id);
   Task<> HoldInodeLock(KernelNodeId id);
+  Status AcceptPageFill(KernelNodeId id);
 
  private:
   struct WriteCall;
@@ -99,7 +103,7 @@ class FileCoherence final : public KernelFileCache {
   FileNodes nodes_{table_};
   std::map<KernelNodeId, FileNodePointer> open_nodes_;
   WritebackErrors writeback_errors_;
-  FileUpdater updater_{device_};
+  FileUpdater updater_{filesystem_, device_};
   TaskScope tasks_;
 };
 

@@ -15,6 +15,17 @@ constexpr Duration kOutdatedAppendTimeout = 250ms;
 
 using Handle = KernelFile::Handle;
 
+// A direct write drops the padded page, whereas a cached one fills it in place. Nothing shows the
+// end of a read call whose thread has no id, so such threads avoid that drop whenever they can.
+// `handle.is_direct` is the mode that the handle would have by itself.
+bool ChooseDirectMode(const KernelFile& file, const Handle& handle, pid_t thread_id,
+                      bool is_owned) {
+  if (!handle.is_writable) return thread_id == 0 && file.HasHandle(&Handle::WritesDirectly);
+  if (!handle.is_direct || handle.is_readable || !is_owned) return handle.is_direct;
+  return thread_id != 0 &&
+         !file.HasHandle([](const Handle& other) { return other.opener_id && other.ReadsPages(); });
+}
+
 }  // namespace
 
 Status FileCoherence::PrepareCreatedNode(InodeId inode) {
@@ -43,10 +54,12 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   const bool truncates = (flags & O_TRUNC) != 0;
   const bool is_executable = (flags & kExecuteFlag) != 0;
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
+  const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
   if (is_writable) {
     updater_.TrackReaders(*node);
-    // An eviction now saves the first write its wait for the page's readers.
-    if (const auto page = file.pages().padded_page()) file.RecordChange(*page, file.size());
+    // An eviction now saves the first direct write its wait for the page's readers.
+    const auto page = file.pages().padded_page();
+    if (page && !is_owned) file.RecordChange(*page, file.size());
   }
   // It counts as a reader from now on, so that a direct write drops the pages that it replaces.
   // A handle that can dirty pages also waits for the direct writes that have not seen it.
@@ -70,13 +83,14 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
       is_updated = co_await updater_.Update(node);
     } while (is_executable && is_updated && !file.HasCurrentPages());
   }
-  if (IsRetired(*node) || (is_executable && !is_updated)) co_return Status::FromErrno(ESTALE);
-  reply.direct_io |= !is_updated;
   Handle handle{.is_readable = (flags & O_ACCMODE) != O_WRONLY,
                 .is_writable = is_writable,
                 .is_direct = reply.direct_io,
                 .is_executable = is_executable,
                 .truncation_token = file.handles().at(reply.handle.value).truncation_token};
+  reply.direct_io = handle.is_direct =
+      !is_updated || ChooseDirectMode(file, handle, thread_id, is_owned);
+  if (is_writable) node->RevokeFill(/*shrinks=*/false);
   file.SetHandle(reply.handle.value, handle);
   if (handle.ReadsPages()) file.pages().AssumePadding(file.kernel_size().min());
   if (file.handles().size() > 1 && file.HasHandle(&Handle::is_writable)) {
@@ -84,6 +98,8 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   }
   handle.opener_id = thread_id;
   file.SetHandle(reply.handle.value, handle);
+  while (node->delays_opens && handle.is_readable && !truncates) co_await node->changed.Wait();
+  if (IsRetired(*node) || (is_executable && !is_updated)) co_return Status::FromErrno(ESTALE);
   updater_.RunActions(node);
   ScheduleConfirmation(node);
   co_return Status();
@@ -99,6 +115,21 @@ void FileCoherence::RemoveHandle(const Call& call) {
   if (node->file.handles().empty()) open_nodes_.erase(call.node);
   updater_.readers().RemoveHandle(call.handle);
   updater_.RunActions(node);
+}
+
+// The kernel withdraws a killed caller's unread request, after it has copied the bytes. It marks
+// the pages as not up to date, but leaves them mapped.
+bool FileCoherence::MayHaveWithdrawnWrite(const Call& call) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node) return false;
+  KernelFile& file = node->file;
+  const auto found = file.handles().find(call.handle.value);
+  return found != file.handles().end() && found->second.WritesPages() &&
+         file.HasHandle(&Handle::is_readable) && file.pages().MayExist();
+}
+
+Task<> FileCoherence::DropWithdrawnWrite(KernelNodeId id) {
+  if (const FileNodePointer node = nodes_.Find(id)) co_await updater_.DropPages(node, kWholeFile);
 }
 
 Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
@@ -123,14 +154,21 @@ Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
     if (file.MayReplyToRead(range, data_end)) {
       reply_end = data_end;
       PaddedPageReaders& readers = updater_.readers();
-      const bool is_padded = data_end < range.end && !GetPaddingRange(data_end).IsEmpty();
       if (!device_.GetNodeAccess().IsOwnThread(call.thread_id)) {
         readers.Add(*node, call.handle, call.thread_id);
       }
-      if (is_padded) {
+      if (data_end < range.end) {
         readers.RecordPaddedPage(call.node);
+        // A call from before a truncation can cache a page beyond the size.
+        node->has_surplus_pages |=
+            node->was_truncated && GetPageRange(range.end - 1).begin >= file.kernel_size().min();
         // The thread that lowered the size may still be dropping pages.
         if (ticket || file.MayBeTruncatingPages()) readers.RecordForcedDrop(call.node);
+      }
+      // For a partial page, the kernel would first zero all of it, also if it is still mapped.
+      const FileRange padding = GetPaddingRange(data_end);
+      if (!padding.IsEmpty() && padding.end <= range.end) {
+        data.push_back(Buffer::FromString(std::string(padding.end - padding.begin, '\0')));
       }
       co_return data;
     }

@@ -49,6 +49,7 @@ struct FileCoherence::WriteCall {
   Path path = Path::kCached;
   bool is_append = false;
   bool may_be_misplaced = false;
+  std::shared_ptr<const CachedWrite> contained_write;  // Whose bytes this writeback may have.
 };
 
 bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {
@@ -88,13 +89,24 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   };
   std::optional<PendingDirectWrite> pending_write;
   if (has_direct_handle && !flags.is_writeback) pending_write.emplace(*node, write.range);
+  if (write.path == kWriteback) {
+    const auto& other = node->cached_write;
+    if (other && other->range.Overlaps(write.range)) write.contained_write = other;
+  }
+  std::shared_ptr<CachedWrite> cached_write;
+  const auto forget_cached_write = [&] {
+    if (node->cached_write == cached_write) node->cached_write.reset();
+  };
   std::optional<TaskScope> scope;
   if (write.path == kCached) {
+    node->cached_write = cached_write = std::make_shared<CachedWrite>(write.range);
     // Readers must not see the bytes while the write waits, because it may be refused or cancelled.
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
     scope.emplace().Spawn([&, is_owned]() -> Task<> {
       if (is_owned) co_await SleepFor(kThrottledWriteDelay);
-      std::ignore = updater_.StartDrop(node, {write.range});
+      const Future<> drop = updater_.StartDrop(node, {write.range});
+      co_await drop;
+      forget_cached_write();
     });
   } else if (has_direct_handle && file.HasHandle(&Handle::WritesPages)) {
     // Not every kernel writes back a mapped page first. Its later writeback would undo this write.
@@ -106,10 +118,24 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   flags.open_flags &= ~O_SYNC;
   flags.is_append = [&] { return IsAppend(write); };
   Status status;
+  const Buffer writeback_data = write.contained_write ? data : Buffer();
   if (!flags.is_writeback) status = co_await prepare();
   if (status.ok()) status = co_await filesystem_.Write(call.handle, offset, std::move(data), flags);
+  // The error remains, because the failed write may have overwritten earlier stores.
+  if (const auto other = std::exchange(write.contained_write, {});
+      other && other->is_applied == false) {
+    for (const auto [begin, end] : ExcludeRange({write.range}, other->range)) {
+      std::ignore = co_await filesystem_.Write(
+          call.handle, begin, writeback_data.Slice(begin - offset, end - begin), flags);
+    }
+  }
   pending_write.reset();
+  if (cached_write) {
+    cached_write->is_applied = status.ok();
+    node->changed.NotifyAll();
+  }
   co_await (status.ok() ? FinishWrite(write) : FinishRefusedWrite(write));
+  forget_cached_write();
   if (!status.ok() && flags.is_writeback) {
     writeback_errors_.RecordError(*node, status);
     co_return Status();
@@ -126,6 +152,12 @@ Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
   const KernelFile& file = write.node->file;
   const uint64_t offset = write.range.begin;
   if (write.path == WriteCall::Path::kWriteback) {
+    if (const auto& other = write.contained_write) {
+      while (!other->is_applied.has_value()) co_await write.node->changed.Wait();
+      if (!*other->is_applied) {
+        co_return Status::FromErrno(ESTALE, "the mapped page has bytes of a failed write");
+      }
+    }
     if (!file.MayWriteBackOldBytes()) co_return false;
     co_return Status::FromErrno(ESTALE, "another host has changed the mapped file");
   }
@@ -194,7 +226,9 @@ Task<> FileCoherence::FinishRefusedWrite(WriteCall& write) {
   if (write.may_be_misplaced) {
     // The error ends the call, so a repeated one takes the size that the kernel has by then.
     const LockedRequest locked_request(file);
-    co_await AwaitFor(kAppendCorrectionTimeout, updater_.Update(node));
+    const TimePoint deadline =
+        write.path == kDirectHandle ? kNoDeadline : GetTime() + kAppendCorrectionTimeout;
+    co_await AwaitUntil(deadline, updater_.Update(node));
     if (file.kernel_size().Equals(file.size())) file.ClearOutdatedSizes();
   }
   // The kernel sends the next part of an O_DIRECT write despite the error.

@@ -5,8 +5,22 @@
 #include "async/notifier.h"
 #include "client/kernel/kernel_file.h"
 #include "client/kernel/node_table.h"
+#include "fuse/coherence/revocable_buffer.h"
 
 namespace hivefs {
+
+// A cached write by the mount itself, which updates a page in place and raises the size to `end`.
+struct PageFill {
+  std::shared_ptr<RevocableBuffer> bytes;
+  uint64_t end = 0;
+  bool is_truncated = false;  // The file has shrunk since `bytes` were read.
+  bool is_written = false;
+};
+
+struct CachedWrite {
+  FileRange range;
+  std::optional<bool> is_applied;  // Absent while the write waits.
+};
 
 // A regular file's node while a handle, a request or an action uses it.
 struct FileNode {
@@ -18,6 +32,8 @@ struct FileNode {
   uint32_t cached_write_count = 0;  // Unanswered.
   uint32_t writeback_count = 0;     // Unanswered.
   TimePoint cached_write_time;
+  // Set while the pages may have bytes of a write that the host has not applied.
+  std::shared_ptr<const CachedWrite> cached_write;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.
   uint64_t raced_write_count = 0;
   // The attributes are not cached, so each read call beyond the size sends a GETATTR request.
@@ -29,6 +45,22 @@ struct FileNode {
   bool is_unreachable = false;  // For NodeAccess.
   bool is_confirming = false;
   bool is_refreshing = false;
+
+  std::shared_ptr<PageFill> page_fill;  // Set until its system call returns.
+  uint64_t change_count = 0;            // Of the calls of RevokeFill.
+  bool was_truncated = false;
+  bool has_surplus_pages = false;  // Pages that were beyond the end of the file may be cached.
+  bool awaits_fill = false;
+  bool delays_opens = false;  // A removal covers the last page, because it has found no reader.
+
+  // Precedes each change of the file's bytes that no fill may overwrite.
+  void RevokeFill(bool shrinks) {
+    ++change_count;
+    was_truncated |= shrinks;
+    if (!page_fill) return;
+    page_fill->bytes->Revoke();
+    page_fill->is_truncated |= shrinks;
+  }
 };
 
 // Marks a request whose caller holds the inode lock, while it exists.

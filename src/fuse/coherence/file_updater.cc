@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kBlockedCallDelay = 1ms;
 // A request does not tell whether its caller holds the inode lock; that of lseek(SEEK_END) does.
 constexpr Duration kInodeLockTimeout = 250ms;
-// A page that is mapped or in a pipe is never evicted.
-constexpr int kMaxEvictionCount = 8;
 constexpr int kMaxLockedPageProbeCount = 16;
 constexpr Duration kUnknownPageTimeout = 100ms;
 
@@ -53,12 +51,15 @@ void FileUpdater::StartUpdate(const FileNodePointer& node) {
   RunActions(node);
 }
 
-Task<bool> FileUpdater::Update(FileNodePointer node) {
+Task<bool> FileUpdater::Update(FileNodePointer node, TimePoint fill_deadline) {
   KernelFile& file = node->file;
   if (file.IsCurrent()) co_return true;
   const uint64_t ticket = file.RequestUpdate();
   RunActions(node);
-  while (!file.IsUpdated(ticket) && !file.IsRefused(ticket)) co_await node->changed.Wait();
+  while (!file.IsUpdated(ticket) && !file.IsRefused(ticket)) {
+    if (node->awaits_fill && GetTime() >= fill_deadline) break;
+    co_await node->changed.Wait();
+  }
   co_return file.IsUpdated(ticket);
 }
 
@@ -181,29 +182,6 @@ Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
   co_await DropPages(node, kWholeFile);
   if (!is_stopped_) co_await device_.GetNodeAccess().SyncNode(node->id);
   while (node->writeback_count > 0) co_await node->changed.Wait();
-}
-
-// A read call takes its pages first, and the size afterwards. One that has a padded page at its
-// drop would return the padding once the size has grown. An eviction proves that there is none.
-Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
-  const std::optional<FileRange> page = action.padded_page;
-  bool is_evicted = false;
-  KernelFile& file = node->file;
-  // An absent page proves nothing if a write or a truncation may have dropped it.
-  const auto may_drop_page = [&] {
-    return file.HasHandle(&KernelFile::Handle::is_writable) || file.MayBeTruncatingPages();
-  };
-  const bool may_have_dropped_page = may_drop_page();
-  if (page) is_evicted = co_await WaitUntilEvicted(node, *page, true, kMaxEvictionCount);
-  // After a failed write, a page that is still mapped is not up to date, and so appears evicted.
-  const std::vector<FileRange> ranges{action.range};
-  co_await InvalidatePages(*node, ranges);
-  // A READ reply may have padded the page again, before the invalidation reached it.
-  if (is_evicted && !may_have_dropped_page && !may_drop_page() && !file.pages().padded_page()) {
-    readers_.RecordEviction(node->id);
-  } else {
-    readers_.RecordForcedDrop(node->id);
-  }
 }
 
 Task<bool> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page, bool awaits_lock,

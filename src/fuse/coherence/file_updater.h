@@ -1,6 +1,7 @@
 #pragma once
 
 #include "async/task_scope.h"
+#include "client/filesystem.h"
 #include "fuse/coherence/padded_page_readers.h"
 #include "fuse/fuse_device.h"
 
@@ -9,7 +10,8 @@ namespace hivefs {
 // Carries out the actions of each KernelFile.
 class FileUpdater {
  public:
-  explicit FileUpdater(FuseDevice& device) : device_(device) {}
+  FileUpdater(Filesystem& filesystem, FuseDevice& device)
+      : filesystem_(filesystem), device_(device) {}
 
   // Call after each event of `node`.
   void RunActions(const FileNodePointer& node);
@@ -23,8 +25,9 @@ class FileUpdater {
 
   void StartUpdate(const FileNodePointer& node);
   // Waits until the kernel has all earlier changes. Returns false if it keeps too high a size. This
-  // may wait for the node's READ and WRITE requests.
-  Task<bool> Update(FileNodePointer node);
+  // may wait for the node's READ and WRITE requests. A fill needs the inode lock, so a caller that
+  // may hold it passes `fill_deadline`, after which a pending fill also gives false.
+  Task<bool> Update(FileNodePointer node, TimePoint fill_deadline = kNoDeadline);
   Task<> UpdatePages(FileNodePointer node);
   // Waits for the inode lock, which ChangeLockDemand has requested. Returns false without it.
   Task<bool> WaitForLock(FileNodePointer node);
@@ -47,6 +50,11 @@ class FileUpdater {
   Task<> RunAction(FileNodePointer node, Action action);
   Future<int> InvalidatePages(const FileNode& node, const std::vector<FileRange>& ranges);
   Task<> RemovePages(FileNodePointer node, Action action);
+  // These return false if the last page has to be invalidated after all.
+  Task<bool> RemovePagesUnderReaders(FileNodePointer node, Action action);
+  Task<bool> RefreshPage(FileNodePointer node, FileRange page);
+  // Returns nullptr if the file or its handles have changed meanwhile.
+  Task<Result<std::shared_ptr<PageFill>>> StartFill(FileNodePointer node, FileRange page);
   Task<bool> WaitUntilEvicted(FileNodePointer node, FileRange page, bool awaits_lock,
                               int max_attempt_count);
   Task<> RaiseSize(FileNodePointer node, Action action);
@@ -54,6 +62,7 @@ class FileUpdater {
   Task<std::optional<uint64_t>> ProbeSize(FileNodePointer node, Action action);
   Task<> LockInode(FileNodePointer node);
 
+  Filesystem& filesystem_;
   FuseDevice& device_;
   PaddedPageReaders readers_;
   bool is_stopped_ = false;

@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
@@ -147,9 +148,9 @@ int LinuxNodeAccess::CallOnNode(
 }
 
 // Without O_NONBLOCK, the open would wait for the holder of a lease.
-FileDescriptor LinuxNodeAccess::OpenNode(KernelNodeId node) const {
-  return FileDescriptor(CallOnNode(FormatNodeName(node), [](int directory, const char* path) {
-    return openat(directory, path, O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
+FileDescriptor LinuxNodeAccess::OpenNode(KernelNodeId node, int access_mode) const {
+  return FileDescriptor(CallOnNode(FormatNodeName(node), [=](int directory, const char* path) {
+    return openat(directory, path, access_mode | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
   }));
 }
 
@@ -190,6 +191,19 @@ Future<NodeAccess::PageState> LinuxNodeAccess::EvictPage(KernelNodeId node, File
     }
     posix_fadvise(file.get(), offset, kKernelPageSize, POSIX_FADV_DONTNEED);
     return GetPageState(file, offset);
+  });
+}
+
+Future<bool> LinuxNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
+                                       const std::shared_ptr<RevocableBuffer>& bytes) {
+  return threads_.Submit([this, node, offset, bytes] {
+    // A write beyond this limit would raise SIGXFSZ.
+    rlimit limit{};
+    if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || offset + bytes->size() > limit.rlim_cur)
+      return false;
+    const FileDescriptor file = OpenNode(node, O_WRONLY);
+    return pwrite(file.get(), bytes->data(), bytes->size(), static_cast<off_t>(offset)) ==
+           static_cast<ssize_t>(bytes->size());
   });
 }
 

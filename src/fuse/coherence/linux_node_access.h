@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <functional>
 
 #include "fuse/coherence/node_access.h"
@@ -25,6 +27,8 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<> LockNode(KernelNodeId node) override;
   Future<> SyncNode(KernelNodeId node) override;
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
+  Future<bool> FillPage(KernelNodeId node, uint64_t offset,
+                        const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
@@ -37,7 +41,7 @@ class LinuxNodeAccess final : public NodeAccess {
   int CallOnNode(const std::string& node_name,
                  const std::function<int(int directory, const char* path)>& system_call) const;
   FileDescriptor OpenPath(const std::string& path) const;
-  FileDescriptor OpenNode(KernelNodeId node) const;
+  FileDescriptor OpenNode(KernelNodeId node, int access_mode = O_RDONLY) const;
   bool StartFileJob(KernelNodeId node, pid_t reader, std::function<void(int descriptor)> job);
 
   std::string mount_point_;

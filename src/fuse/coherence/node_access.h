@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,6 +11,7 @@
 #include "base/units.h"
 #include "client/kernel/kernel_pages.h"
 #include "client/kernel/node_table.h"
+#include "fuse/coherence/revocable_buffer.h"
 #include "protocol/inode.h"
 
 namespace hivefs {
@@ -25,6 +27,7 @@ enum class CallKind : uint8_t { kUnknown, kEntryChange, kDescriptorChange, kOthe
 struct ReaderState {
   bool may_be_reading = true;  // The thread may have taken pages, but not yet the file's size.
   Duration cpu_time{};
+  bool is_runnable = true;
 };
 
 // System calls of the mount's process on its own nodes, for effects that no notification has. Each
@@ -79,6 +82,11 @@ class NodeAccess {
   virtual Future<PageState> EvictPage(KernelNodeId /*node*/, FileRange /*page*/,
                                       bool /*awaits_lock*/) {
     return MakeReadyFuture(PageState::kUnknown);
+  }
+  // Makes a cached write, which takes the inode lock. Returns true if it has written all `bytes`.
+  virtual Future<bool> FillPage(KernelNodeId /*node*/, uint64_t /*offset*/,
+                                const std::shared_ptr<RevocableBuffer>& /*bytes*/) {
+    return MakeReadyFuture(false);
   }
   // A hint about the caller of a WRITE request, which saves it a repeated call.
   virtual Future<AppendFlag> GetAppendFlag(pid_t /*thread_id*/) {

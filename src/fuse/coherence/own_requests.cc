@@ -72,6 +72,13 @@ Status HandleOwnOpen(FuseRequest& request) {
   return {};
 }
 
+// The file already has the bytes.
+Status HandleOwnWrite(FuseRequest& request, size_t size) {
+  HIVEFS_TRY(request.context().files.AcceptPageFill(request.node()));
+  request.SendReply(fuse_reply_write, size);
+  return {};
+}
+
 Task<Status> HandleOwnLock(FuseRequest& request) {
   co_await request.context().files.HoldInodeLock(request.node());
   co_return Status::FromErrno(ENODATA);

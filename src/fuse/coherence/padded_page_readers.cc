@@ -5,21 +5,25 @@
 namespace hivefs {
 namespace {
 
-// Shorter than the time after which a call that needs another size fails.
+// For an uninterruptible sleep, which may be a wait for the growth itself.
 constexpr Duration kReaderTimeout = 4s;
 // An idle thread that /proc does not show always costs the whole timeout.
 constexpr Duration kUnknownReaderTimeout = 250ms;
 constexpr Duration kMaxProbeInterval = 16ms;
 // Far more than a read call uses between taking its pages and the size.
 constexpr Duration kMaxCpuTime = 10ms;
+// Beyond this count, readers are forgotten at their deadline.
+constexpr size_t kMaxRetainedReaderCount = 1024;
 
 }  // namespace
 
 void PaddedPageReaders::Add(FileNode& node, FileHandleId handle, pid_t thread_id) {
   const TimePoint now = GetTime();
+  const bool is_full = readers_.size() > kMaxRetainedReaderCount;
   RemoveIf([&](const Reader& reader) {
-    return reader.deadline <= now || (reader.handle == handle && reader.thread_id == thread_id &&
-                                      reader.page_use != PageUse::kMayHaveDroppedPage);
+    return (reader.deadline <= now && (is_full || reader.thread_id == 0)) ||
+           (reader.handle == handle && reader.thread_id == thread_id &&
+            reader.page_use != PageUse::kMayHaveDroppedPage);
   });
   readers_.push_back(
       {node.id, handle, thread_id, now + (thread_id != 0 ? kReaderTimeout : kUnknownReaderTimeout),
@@ -68,12 +72,11 @@ void PaddedPageReaders::ChangePageUse(KernelNodeId node, PageUse old_use, PageUs
 Task<> PaddedPageReaders::Wait(KernelNodeId node, NodeAccess& access) {
   while (true) {
     const auto found = std::ranges::find_if(readers_, [&](const Reader& reader) {
-      return reader.node == node && reader.page_use == PageUse::kMayHaveDroppedPage &&
-             GetTime() < reader.deadline;
+      return reader.node == node && reader.page_use == PageUse::kMayHaveDroppedPage;
     });
     if (found == readers_.end()) break;
     const Reader awaited = *found;
-    co_await AwaitUntil(awaited.deadline, WaitForReader(awaited, access));
+    co_await WaitForReader(awaited, access);
     RemoveIf([&](const Reader& reader) { return reader == awaited; });
   }
 }
@@ -82,16 +85,19 @@ Task<> PaddedPageReaders::WaitForReader(Reader reader, NodeAccess& access) {
   std::optional<Duration> initial_cpu_time;
   for (Duration interval = 1ms; std::ranges::count(readers_, reader) > 0;
        interval = std::min(2 * interval, kMaxProbeInterval)) {
+    TimePoint deadline = reader.deadline;
     if (reader.thread_id != 0) {
       const std::optional<ReaderState> state = co_await access.GetReaderState(reader.thread_id);
       if (state) {
         if (!initial_cpu_time) initial_cpu_time = state->cpu_time;
         if (!state->may_be_reading || state->cpu_time > *initial_cpu_time + kMaxCpuTime) break;
-      } else if (GetTime() >= reader.deadline - kReaderTimeout + kUnknownReaderTimeout) {
-        break;
+        if (state->is_runnable) deadline = kNoDeadline;
+      } else {
+        deadline -= kReaderTimeout - kUnknownReaderTimeout;
       }
     }
-    co_await AwaitFor(interval, removed_.Wait());
+    if (GetTime() >= deadline) break;
+    co_await AwaitUntil(std::min(deadline, GetTime() + interval), removed_.Wait());
   }
 }
 

@@ -82,6 +82,11 @@ Task<Result<size_t>> WritePageBatch(const Process& process, File& file, uint64_t
   while (length < bytes.size() && !holds_lock) {
     const uint64_t position = offset + length;
     Page& page = *pages.emplace_back(co_await LockOrCreatePage(inode, position / kPageSize));
+    if (process.is_buffer_unreadable()) {
+      HIVEFS_CHECK(length == 0, "a fault after {} bytes is not modelled", length);
+      UnlockPage(inode, page);
+      co_return Status::FromErrno(EFAULT);
+    }
     const size_t count = std::min(kPageSize - position % kPageSize, bytes.size() - length);
     page.bytes.replace(position % kPageSize, count, bytes, length, count);
     length += count;

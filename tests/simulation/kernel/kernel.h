@@ -117,6 +117,8 @@ struct File : std::enable_shared_from_this<File> {
 struct Process : Thread {
   Kernel& kernel;
   uint64_t lock_owner = 0;
+  // For the source of a cached write, which the kernel reads under the page's lock.
+  std::function<bool()> is_buffer_unreadable = [] { return false; };
 };
 
 struct Kernel {

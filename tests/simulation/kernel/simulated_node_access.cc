@@ -102,6 +102,18 @@ Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, 
   });
 }
 
+Future<bool> SimulatedNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
+                                           const std::shared_ptr<RevocableBuffer>& bytes) {
+  const std::string copy(bytes->data(), bytes->size());
+  return RunThread([=](Process process) -> Task<bool> {
+    const auto file = co_await OpenPath(process, GetNodePath(node), O_WRONLY | O_NONBLOCK);
+    if (!file.ok()) co_return false;
+    process.is_buffer_unreadable = [&] { return bytes->is_revoked(); };
+    const Result<size_t> count = co_await WriteFile(process, **file, offset, copy);
+    co_return count.ok();
+  });
+}
+
 // The workloads sleep between their calls.
 Future<std::optional<ReaderState>> SimulatedNodeAccess::GetReaderState(pid_t thread_id) {
   return kernel_.RunMountThread([this, thread_id]() -> Task<std::optional<ReaderState>> {

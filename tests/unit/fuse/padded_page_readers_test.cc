@@ -42,9 +42,17 @@ TEST_F(PaddedPageReadersTest, WaitsUntilADescheduledReaderLeavesItsCall) {
   readers_.Add(node_, kHandle, kThreadId);
   DropPageAndStartWait();
   readers_.RecordEviction(node_.id);  // Of a later page.
-  EXPECT_TRUE(IsWaitingAfter(3s));
+  EXPECT_TRUE(IsWaitingAfter(60s));
   access_.state = ReaderState{.may_be_reading = false};
   EXPECT_FALSE(IsWaitingAfter(20ms));
+}
+
+TEST_F(PaddedPageReadersTest, WaitForAnUninterruptibleSleepHasATimeout) {
+  access_.state = ReaderState{.is_runnable = false};
+  readers_.Add(node_, kHandle, kThreadId);
+  DropPageAndStartWait();
+  EXPECT_TRUE(IsWaitingAfter(3s));
+  EXPECT_FALSE(IsWaitingAfter(2s));
 }
 
 TEST_F(PaddedPageReadersTest, DoesNotWaitForAComputingThread) {

@@ -1,0 +1,71 @@
+"""The bytes of a cached write that has failed neither stay in a mapping nor reach the file."""
+
+import contextlib
+import mmap
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from harness.commands import wait_until
+from harness.posix import open_descriptor
+
+pytestmark = pytest.mark.kernel
+
+WRITER = """
+import os, sys
+descriptor = int(sys.argv[1])
+print(flush=True)
+for line in sys.stdin:
+    os.pwrite(descriptor, line.strip().encode(), 0)
+    print(flush=True)
+"""
+
+
+@contextlib.contextmanager
+def start_writer(descriptor):
+    """Yields a process that writes each line of its input at offset 0."""
+    command = [sys.executable, "-I", "-c", WRITER, str(descriptor)]
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(command, pass_fds=[descriptor], **options) as process:
+        try:
+            process.stdout.readline()
+            yield process
+        finally:
+            process.kill()
+
+
+def read_status(pid):
+    with open(f"/proc/{pid}/status") as status:
+        return status.read()
+
+
+def test_write_that_is_killed_before_its_request_leaves_no_bytes_in_a_mapping(cluster, mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    path.write_bytes(b"content, mapped")
+    mount_pid = cluster.list_targets()["host-0"]["pid"]
+    with (
+        open_descriptor(path, os.O_RDWR) as descriptor,
+        start_writer(descriptor) as writer,
+        mmap.mmap(descriptor, 0) as mapping,
+    ):
+        assert mapping[:7] == b"content"
+        # After this write, the kernel sends no other request before it copies the next one.
+        writer.stdin.write(b"content\n")
+        writer.stdout.readline()
+        os.kill(mount_pid, signal.SIGSTOP)
+        try:
+            wait_until(lambda: "(stopped)" in read_status(mount_pid))
+            writer.stdin.write(b"KILLED!\n")
+            wait_until(lambda: mapping[:7] == b"KILLED!")
+            writer.kill()
+            wait_until(lambda: "VmSize" not in read_status(writer.pid))
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+        writer.wait()
+        assert mapping[:7] == b"content"
+        mapping[9:] = b"stored"
+        mapping.flush()
+        assert mapping[:] == remote_path.read_bytes() == b"content, stored"
