@@ -133,6 +133,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [241](241-bytes-of-failed-writes.md) The bytes of failed cached writes
 - [245](245-writeback-errors.md) Reporting failed writebacks from the mount
 - [246](246-truncating-opens.md) Truncating an open file only under the inode lock
+- [247](247-deadlocks-of-own-calls.md) Two deadlocks of the mount's calls on its own nodes
 - [185](185-names-without-proc.md) The kernel's names and attributes, without /proc
 - [186](186-nodes-of-moved-directories.md) A second node for a moved directory
 - [193](193-commit-points.md) A killed caller's request: cancelled or completed, never abandoned

@@ -44,7 +44,7 @@ Task<> ReleaseHandle(FuseContext& context, KernelNodeId node, FileHandleId handl
 }
 
 Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
-  if (IsOwnRequest(request)) co_return HandleOwnOpen(request);
+  if (IsOwnRequest(request)) co_return HandleOwnOpen(request, file.info.flags);
   Filesystem& filesystem = request.filesystem();
   if (filesystem.GetNodeTable().IsRetired(request.node())) co_return Status::FromErrno(ESTALE);
   const int flags = file.info.flags;

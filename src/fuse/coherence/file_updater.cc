@@ -13,6 +13,10 @@ constexpr Duration kBlockedCallDelay = 1ms;
 constexpr Duration kInodeLockTimeout = 250ms;
 constexpr int kMaxLockedPageProbeCount = 16;
 constexpr Duration kUnknownPageTimeout = 100ms;
+// A call of NodeAccess may need the root's lock, whose holder may be waiting for its result.
+constexpr Duration kRootLockTimeout = 250ms;
+// The same for a page that a write may have locked, where no invalidation can replace the result.
+constexpr Duration kLockedPageProbeTimeout = 10s;
 
 Task<> SleepBeforeAttempt(uint32_t attempt_count) {
   if (attempt_count >= 2) co_await SleepFor(1ms * (1 << std::min(attempt_count - 2, 7U)));
@@ -187,10 +191,12 @@ Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
 Task<bool> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page, bool awaits_lock,
                                          int max_attempt_count) {
   using enum NodeAccess::PageState;
+  const Duration timeout = awaits_lock ? kRootLockTimeout : kLockedPageProbeTimeout;
   for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
     co_await SleepBeforeAttempt(attempt);
     if (is_stopped_) break;
-    const auto state = co_await device_.GetNodeAccess().EvictPage(node->id, page, awaits_lock);
+    const auto eviction = device_.GetNodeAccess().EvictPage(node->id, page, awaits_lock);
+    const auto state = (co_await AwaitFor(timeout, eviction)).value_or(kUnknown);
     if (state != kUpToDate) co_return state == kNotUpToDate;
   }
   co_return false;
@@ -213,8 +219,8 @@ Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
 }
 
 Task<bool> FileUpdater::HasSize(FileNodePointer node, uint64_t min_size) {
-  const auto attributes = co_await GetKernelAttributes(*node);
-  co_return attributes.has_value() && attributes->size >= min_size;
+  const auto attributes = co_await AwaitFor(kRootLockTimeout, GetKernelAttributes(*node));
+  co_return attributes.has_value() && attributes->has_value() && (*attributes)->size >= min_size;
 }
 
 Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Action action) {

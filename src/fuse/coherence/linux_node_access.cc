@@ -3,7 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -14,6 +13,7 @@
 #include <csignal>
 
 #include "fuse/coherence/caller_hints.h"
+#include "fuse/coherence/page_probe.h"
 
 namespace hivefs {
 namespace {
@@ -39,17 +39,6 @@ int RemoveXattr(std::string_view name, int directory, const char* path) {
   lremovexattr(path, std::string(name).c_str());
   const int result = errno == ENODATA ? 0 : -1;
   return directory == AT_FDCWD || chdir("/") == 0 ? result : -1;
-}
-
-NodeAccess::PageState GetPageState(const FileDescriptor& file, off_t offset) {
-  using enum NodeAccess::PageState;
-  void* address = mmap(nullptr, kKernelPageSize, PROT_NONE, MAP_PRIVATE, file.get(), offset);
-  if (address == MAP_FAILED) return kUnknown;
-  unsigned char residency = 0;
-  const int result = mincore(address, kKernelPageSize, &residency);
-  munmap(address, kKernelPageSize);
-  if (result != 0) return kUnknown;
-  return (residency & 1) != 0 ? kUpToDate : kNotUpToDate;
 }
 
 Attributes ConvertToAttributes(const struct statx& status) {
@@ -148,9 +137,9 @@ int LinuxNodeAccess::CallOnNode(
 }
 
 // Without O_NONBLOCK, the open would wait for the holder of a lease.
-FileDescriptor LinuxNodeAccess::OpenNode(KernelNodeId node, int access_mode) const {
+FileDescriptor LinuxNodeAccess::OpenNode(KernelNodeId node, int flags) const {
   return FileDescriptor(CallOnNode(FormatNodeName(node), [=](int directory, const char* path) {
-    return openat(directory, path, access_mode | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
+    return openat(directory, path, flags | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
   }));
 }
 
@@ -183,14 +172,14 @@ Future<> LinuxNodeAccess::SyncNode(KernelNodeId node) {
 Future<NodeAccess::PageState> LinuxNodeAccess::EvictPage(KernelNodeId node, FileRange page,
                                                          bool awaits_lock) {
   return threads_.Submit([this, node, awaits_lock, offset = static_cast<off_t>(page.begin)] {
-    const FileDescriptor file = OpenNode(node);
-    if (awaits_lock && GetPageState(file, offset) == PageState::kNotUpToDate) {
-      char byte = 0;
-      posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
-      std::ignore = pread(file.get(), &byte, 1, offset);
-    }
-    posix_fadvise(file.get(), offset, kKernelPageSize, POSIX_FADV_DONTNEED);
-    return GetPageState(file, offset);
+    const FileDescriptor file = OpenNode(node, O_RDONLY | kProbeFlag);
+    const auto evict_page = [&] {
+      posix_fadvise(file.get(), offset, kKernelPageSize, POSIX_FADV_DONTNEED);
+      return (awaits_lock ? ProbePageByReading : ProbePageByMapping)(file.get(), offset);
+    };
+    const PageState state = evict_page();
+    // The page may have been locked during the first attempt.
+    return awaits_lock && state == PageState::kUpToDate ? evict_page() : state;
   });
 }
 

@@ -41,7 +41,7 @@ class LinuxNodeAccess final : public NodeAccess {
   int CallOnNode(const std::string& node_name,
                  const std::function<int(int directory, const char* path)>& system_call) const;
   FileDescriptor OpenPath(const std::string& path) const;
-  FileDescriptor OpenNode(KernelNodeId node, int access_mode = O_RDONLY) const;
+  FileDescriptor OpenNode(KernelNodeId node, int flags = O_RDONLY) const;
   bool StartFileJob(KernelNodeId node, pid_t reader, std::function<void(int descriptor)> job);
 
   std::string mount_point_;

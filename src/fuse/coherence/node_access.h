@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <memory>
@@ -39,6 +40,8 @@ class NodeAccess {
   static constexpr std::string_view kLockXattrName = "system.hivefs.inode_lock";
   static constexpr std::string_view kProbeXattrName = "system.hivefs.lock_probe";  // Of LockPath.
   static constexpr char kLoweringMark = '-';
+  // Marks the open of EvictPage, whose READ requests must fail with EBADF.
+  static constexpr int kProbeFlag = O_DSYNC;
 
   enum class PageState : uint8_t { kUnknown, kUpToDate, kNotUpToDate };
 

@@ -63,9 +63,12 @@ Task<Status> HandleOwnGetAttributes(FuseRequest& request) {
 }
 
 // Without `noflush`, this process would wait for itself if it were killed with the file open.
-Status HandleOwnOpen(FuseRequest& request) {
+Status HandleOwnOpen(FuseRequest& request, int flags) {
   fuse_file_info info{};
-  info.fh = kBorrowedHandleBit | request.context().page_prefetcher.FindHandle(request.node()).value;
+  info.fh = kBorrowedHandleBit;
+  if ((flags & NodeAccess::kProbeFlag) == 0) {
+    info.fh |= request.context().page_prefetcher.FindHandle(request.node()).value;
+  }
   info.keep_cache = 1;
   info.noflush = 1;
   request.SendReply(fuse_reply_open, &info);

@@ -14,7 +14,7 @@ bool IsOwnLookup(const FuseRequest& request, const std::string& name);
 
 Task<Status> HandleOwnLookup(FuseRequest& request, std::string name);
 Task<Status> HandleOwnGetAttributes(FuseRequest& request);
-Status HandleOwnOpen(FuseRequest& request);
+Status HandleOwnOpen(FuseRequest& request, int flags);
 Status HandleOwnWrite(FuseRequest& request, size_t size);
 Task<Status> HandleOwnLock(FuseRequest& request);
 

@@ -80,23 +80,28 @@ Future<> SimulatedNodeAccess::LockPath(const std::string& path) {
 Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, FileRange page,
                                                              bool awaits_lock) {
   return RunThread([=](const Process& process) -> Task<PageState> {
-    const auto opened = co_await OpenPath(process, GetNodePath(node), O_RDONLY | O_NONBLOCK);
+    const auto opened =
+        co_await OpenPath(process, GetNodePath(node), O_RDONLY | O_NONBLOCK | kProbeFlag);
     if (!opened.ok()) co_return PageState::kUnknown;
     File& file = **opened;
     const uint64_t index = page.begin / kPageSize;
-    const auto get_state = [&] {
+    file.readahead_page_count = 1;
+    const auto evict_page = [&]() -> Task<PageState> {
+      using enum PageState;
+      co_await process.kernel.scheduler.AllowPreemption();
+      co_await kernel_model::StartWriteback(file.inode, index, index);
+      EvictUnusedPage(file.inode, index);
+      co_await process.kernel.scheduler.AllowPreemption();
+      if (awaits_lock) {
+        const Result<std::string> bytes = co_await ReadFile(process, file, page.begin, 1);
+        if (bytes.ok() && !bytes->empty()) co_return kUpToDate;
+        co_return bytes.status().ToErrno() == EBADF ? kNotUpToDate : kUnknown;
+      }
       const std::shared_ptr<Page> cached = FindPage(file.inode, index);
-      return cached && cached->is_up_to_date ? PageState::kUpToDate : PageState::kNotUpToDate;
+      co_return cached != nullptr && cached->is_up_to_date ? kUpToDate : kNotUpToDate;
     };
-    if (awaits_lock && get_state() == PageState::kNotUpToDate) {
-      file.readahead_page_count = 1;
-      std::ignore = co_await ReadFile(process, file, page.begin, 1);
-    }
-    co_await process.kernel.scheduler.AllowPreemption();
-    co_await kernel_model::StartWriteback(file.inode, index, index);
-    EvictUnusedPage(file.inode, index);
-    co_await process.kernel.scheduler.AllowPreemption();
-    const PageState state = get_state();
+    PageState state = co_await evict_page();
+    if (awaits_lock && state == PageState::kUpToDate) state = co_await evict_page();
     std::ignore = co_await FlushFile(process, file);
     co_return state;
   });
