@@ -52,3 +52,4 @@ Seeds with a wrong byte, in a temporary simulator that ran one workload with fre
 | Pages | 1 of 1,200 | 1 of 2,400 |
 
 So the gap remains for hosts that write too. One of those seeds read a misplaced append's bytes instead of zeros.
+Of 4,000 unmodified kernel seeds, one read zeros, and six had a call of 0.8 to 1.1 s.

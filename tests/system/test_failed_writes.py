@@ -1,11 +1,13 @@
 """The bytes of a cached write that has failed neither stay in a mapping nor reach the file."""
 
 import contextlib
+import fcntl
 import mmap
 import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -69,3 +71,27 @@ def test_write_that_is_killed_before_its_request_leaves_no_bytes_in_a_mapping(cl
         mapping[9:] = b"stored"
         mapping.flush()
         assert mapping[:] == remote_path.read_bytes() == b"content, stored"
+
+
+def test_writeback_does_not_store_a_cancelled_write(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    path.write_bytes(b"content, mapped")
+    with (
+        open_descriptor(path, os.O_RDWR) as descriptor,
+        start_writer(descriptor) as writer,
+        mmap.mmap(descriptor, 0) as mapping,
+    ):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)  # The host now yields the ownership.
+        with open_descriptor(remote_path, os.O_RDWR) as owner:
+            fcntl.flock(owner, fcntl.LOCK_EX)
+            path.stat()
+            mapping[9:] = b"stored"
+            writer.stdin.write(b"KILLED!\n")
+            time.sleep(0.5)
+            writer.kill()
+            wait_until(lambda: "VmSize" not in read_status(writer.pid))
+        writer.wait()
+        with pytest.raises(OSError):
+            mapping.flush()
+        assert remote_path.read_bytes() == b"content, stored"

@@ -91,6 +91,7 @@ class FileCoherence final : public KernelFileCache {
   void ScheduleConfirmation(const FileNodePointer& node);
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
+  Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Result<bool>> IsAppend(WriteCall& write);
   Task<> FinishWrite(WriteCall& write);
   Task<> FinishRefusedWrite(WriteCall& write);

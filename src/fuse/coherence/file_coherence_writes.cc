@@ -49,7 +49,13 @@ struct FileCoherence::WriteCall {
   Path path = Path::kCached;
   bool is_append = false;
   bool may_be_misplaced = false;
+  std::shared_ptr<CachedWrite> cached_write;           // Set for kCached.
   std::shared_ptr<const CachedWrite> contained_write;  // Whose bytes this writeback may have.
+
+  // The pages no longer have unapplied bytes of this write.
+  void ForgetCachedWrite() const {
+    if (node->cached_write == cached_write) node->cached_write.reset();
+  }
 };
 
 bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {
@@ -89,53 +95,33 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   };
   std::optional<PendingDirectWrite> pending_write;
   if (has_direct_handle && !flags.is_writeback) pending_write.emplace(*node, write.range);
-  if (write.path == kWriteback) {
-    const auto& other = node->cached_write;
-    if (other && other->range.Overlaps(write.range)) write.contained_write = other;
-  }
-  std::shared_ptr<CachedWrite> cached_write;
-  const auto forget_cached_write = [&] {
-    if (node->cached_write == cached_write) node->cached_write.reset();
-  };
   std::optional<TaskScope> scope;
   if (write.path == kCached) {
-    node->cached_write = cached_write = std::make_shared<CachedWrite>(write.range);
+    node->cached_write = write.cached_write = std::make_shared<CachedWrite>(write.range);
     // Readers must not see the bytes while the write waits, because it may be refused or cancelled.
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
     scope.emplace().Spawn([&, is_owned]() -> Task<> {
       if (is_owned) co_await SleepFor(kThrottledWriteDelay);
       const Future<> drop = updater_.StartDrop(node, {write.range});
       co_await drop;
-      forget_cached_write();
+      write.ForgetCachedWrite();
     });
   } else if (has_direct_handle && file.HasHandle(&Handle::WritesPages)) {
     // Not every kernel writes back a mapped page first. Its later writeback would undo this write.
     co_await updater_.DropPages(node, write.range);
   }
 
-  // Filesystem::Write must not suspend after its change, which FinishWrite records.
   const bool is_synchronous = !flags.is_writeback && (flags.open_flags & O_DSYNC) != 0;
-  flags.open_flags &= ~O_SYNC;
-  flags.is_append = [&] { return IsAppend(write); };
   Status status;
-  const Buffer writeback_data = write.contained_write ? data : Buffer();
   if (!flags.is_writeback) status = co_await prepare();
-  if (status.ok()) status = co_await filesystem_.Write(call.handle, offset, std::move(data), flags);
-  // The error remains, because the failed write may have overwritten earlier stores.
-  if (const auto other = std::exchange(write.contained_write, {});
-      other && other->is_applied == false) {
-    for (const auto [begin, end] : ExcludeRange({write.range}, other->range)) {
-      std::ignore = co_await filesystem_.Write(
-          call.handle, begin, writeback_data.Slice(begin - offset, end - begin), flags);
-    }
-  }
+  if (status.ok()) status = co_await ApplyWrite(write, call.handle, std::move(data), flags);
   pending_write.reset();
-  if (cached_write) {
-    cached_write->is_applied = status.ok();
+  if (write.cached_write) {
+    write.cached_write->is_applied = status.ok();
     node->changed.NotifyAll();
   }
   co_await (status.ok() ? FinishWrite(write) : FinishRefusedWrite(write));
-  forget_cached_write();
+  write.ForgetCachedWrite();
   if (!status.ok() && flags.is_writeback) {
     writeback_errors_.RecordError(*node, status);
     co_return Status();
@@ -144,6 +130,28 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   const Status sync_status = co_await filesystem_.Sync(call.handle);
   if (!sync_status.ok()) file.RecordFailedWriteReply();
   co_return sync_status;
+}
+
+Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data,
+                                       WriteFlags flags) {
+  // Filesystem::Write must not suspend after its change, which FinishWrite records.
+  flags.open_flags &= ~O_SYNC;
+  flags.is_append = [&] { return IsAppend(write); };
+  const uint64_t offset = write.range.begin;
+  const auto other = flags.is_writeback ? write.node->cached_write : nullptr;
+  if (!other || !other->range.Overlaps(write.range)) {
+    co_return co_await filesystem_.Write(handle, offset, std::move(data), flags);
+  }
+  write.contained_write = other;
+  const Status status = co_await filesystem_.Write(handle, offset, data, flags);
+  write.contained_write.reset();
+  if (other->is_applied.value_or(true)) co_return status;
+  // The error remains, because the failed write may have overwritten earlier stores.
+  for (const auto [begin, end] : ExcludeRange({write.range}, other->range)) {
+    std::ignore =
+        co_await filesystem_.Write(handle, begin, data.Slice(begin - offset, end - begin), flags);
+  }
+  co_return status;
 }
 
 // The host has the ownership, so the file's size is the true one. A request has neither RWF_APPEND
