@@ -27,6 +27,9 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [033](033-raft-cost.md) What replication costs, and how it was reduced
 - [160](160-elections-under-load.md) Elections under saturating reads
 - [215](215-comparing-replicas.md) Comparing replicas, and snapshots that finish
+- [260](260-enlarged-quorum.md) Restarting without one node
+- [261](261-extra-voters.md) Five voters with three holders
+- [262](262-stopped-replicas.md) Replicas that stop at an undecodable entry
 
 ## Placement and slow nodes
 

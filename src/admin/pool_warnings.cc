@@ -6,6 +6,7 @@
 #include "admin/host_warnings.h"
 #include "config/quantity.h"
 #include "control/placement.h"
+#include "protocol/voter_roles.h"
 
 namespace hivefs {
 namespace {
@@ -30,19 +31,20 @@ bool CanRunGc(const PoolStatus& status) {
   return status.leaderless_shards.empty() && status.control && status.control->gc_error.empty();
 }
 
-// A move finishes only when all nodes of the shard answer, so each one that is down needs a
-// replacement too.
+// A move finishes only when all nodes of the shard answer, so each base voter that is down needs a
+// replacement too. Extra voters can leave without one.
 bool HasReplacementNodes(const PoolStatus& status, const ShardInfo& shard, NodeId removed_node) {
+  const std::span<const NodeId> base_voters = GetBaseVoters(status.map, shard);
   const auto needs_replacement = [&](NodeId node) {
     return node == removed_node || !status.reports.contains(node);
   };
   const auto is_replacement = [&](const NodeInfo& node) {
     const auto report = status.reports.find(node.id);
     return report != status.reports.end() && !report->second.IsNearlyFull() && !node.is_removing &&
-           std::ranges::count(shard.nodes, node.id) == 0;
+           std::ranges::count(base_voters, node.id) == 0;
   };
   return std::ranges::count_if(status.map.nodes, is_replacement) >=
-         std::ranges::count_if(shard.nodes, needs_replacement);
+         std::ranges::count_if(base_voters, needs_replacement);
 }
 
 // Returns a sentence that names `node remove` only if that command can finish.
@@ -139,7 +141,7 @@ void CheckUndecodableEntries(const PoolStatus& status, Warnings& warnings) {
     for (const RaftReplicaStatus& replica : report.replicas) {
       if (!replica.has_undecodable_entry) continue;
       nodes.insert(node);
-      if (replica.role == RaftRole::kLeader) health = PoolHealth::kUnavailable;
+      if (!HasLeader(status, replica.shard)) health = PoolHealth::kUnavailable;
     }
   }
   if (nodes.empty()) return;
@@ -159,12 +161,39 @@ void CheckRacks(const ShardMap& map, Warnings& warnings) {
                                   kLowSpacePercent)});
 }
 
+// True if `replica` serves in an enlarged quorum, because its recovery awaits a node that is down.
+bool ServesDuringRecovery(const PoolStatus& status, const RaftReplicaStatus& replica) {
+  return replica.is_recovering && !replica.has_lost_state && HasLeader(status, replica.shard) &&
+         std::ranges::any_of(replica.awaited_nodes,
+                             [&](NodeId node) { return !status.reports.contains(node); });
+}
+
+void CheckEnlargedQuorums(const PoolStatus& status, Warnings& warnings) {
+  std::set<NodeId> nodes;
+  std::set<ShardId> shards;
+  for (const auto& [node, report] : status.reports) {
+    for (const RaftReplicaStatus& replica : report.replicas) {
+      if (!ServesDuringRecovery(status, replica)) continue;
+      nodes.insert(node);
+      shards.insert(replica.shard);
+    }
+  }
+  if (nodes.empty()) return;
+  warnings.push_back(
+      {"enlarged_quorum", PoolHealth::kDegraded,
+       fmt::format("{} shards work, but may stop with one more node, because {} restarted while "
+                   "another voter was down",
+                   shards.size(), SummarizeNodes(status.map, nodes)),
+       "Start the nodes that are down, or wait for dead_node_timeout. Stop no other node."});
+}
+
 void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
   for (const auto& [node, report] : status.reports) {
     std::set<NodeId> awaited_nodes;
     bool has_lost_state = false;
     for (const RaftReplicaStatus& replica : report.replicas) {
       if (std::ranges::count(replica.voters, node) == 0) continue;  // It is only joining.
+      if (ServesDuringRecovery(status, replica)) continue;
       has_lost_state |= replica.has_lost_state && !replica.awaited_nodes.empty();
       for (const NodeId awaited : replica.awaited_nodes) {
         if (!status.reports.contains(awaited)) awaited_nodes.insert(awaited);
@@ -183,10 +212,11 @@ void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
                   "If you cannot, and the disk of {0} is not a restored copy, run `hivefs node "
                   "confirm-disk {0}`.",
                   name);
-    warnings.push_back({"restart_wait", PoolHealth::kDegraded,
-                        fmt::format("{} has restarted, and does not vote until it hears from {}",
-                                    name, awaited_names),
-                        fmt::format("Start {}. {}", awaited_names, alternative)});
+    warnings.push_back(
+        {"restart_wait", PoolHealth::kDegraded,
+         fmt::format("{} has restarted, and counts in no majority until it hears from {}", name,
+                     awaited_names),
+         fmt::format("Start {}. {}", awaited_names, alternative)});
   }
 }
 
@@ -197,7 +227,8 @@ void CheckReplication(const PoolStatus& status, Warnings& warnings) {
       const auto report = status.reports.find(node);
       if (report == status.reports.end()) continue;
       const RaftReplicaStatus* replica = report->second.FindReplica(shard->id);
-      if (replica == nullptr || replica->is_recovering ||
+      if (replica == nullptr ||
+          (replica->is_recovering && !ServesDuringRecovery(status, *replica)) ||
           !HasCompleteReplica(status.map, *shard, report->second)) {
         lagging_nodes.insert(node);
       }
@@ -205,7 +236,7 @@ void CheckReplication(const PoolStatus& status, Warnings& warnings) {
     const NodeReport* leader = FindLeaderReport(status.reports, shard->id);
     if (leader == nullptr) continue;
     for (const RaftFollowerStatus& follower : leader->FindReplica(shard->id)->followers) {
-      const bool is_lagging = !follower.is_responsive || follower.is_receiving_snapshot ||
+      const bool is_lagging = !follower.is_responsive || !follower.is_replicating ||
                               follower.lag_entries > kMaxHealthyLagEntries;
       if (is_lagging && status.reports.contains(follower.node)) lagging_nodes.insert(follower.node);
     }
@@ -244,6 +275,11 @@ void CheckRepair(const PoolStatus& status, Warnings& warnings) {
   if (const uint64_t count = CountMovingShards(status.map); count != 0) {
     warnings.push_back({"moving", PoolHealth::kDegraded,
                         fmt::format("{} shards are moving a replica to another node", count),
+                        "Wait before you stop a node."});
+  }
+  if (const uint64_t count = CountGrowingShards(status.map, status.reports); count != 0) {
+    warnings.push_back({"growing", PoolHealth::kDegraded,
+                        fmt::format("{} shards are adding voters", count),
                         "Wait before you stop a node."});
   }
 }
@@ -295,6 +331,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   CheckLostMajorities(status, warnings);
   CheckDivergence(status.reports, warnings);
   CheckUndecodableEntries(status, warnings);
+  CheckEnlargedQuorums(status, warnings);
   CheckRestartWaits(status, warnings);
   CheckReplication(status, warnings);
   CheckRepair(status, warnings);

@@ -65,6 +65,14 @@ NodeId FindNodeBlockingMove(const ShardMap& map, const ShardInfo& shard,
   return {};
 }
 
+uint64_t CountGrowingShards(const ShardMap& map, const NodeReports& reports) {
+  return std::ranges::count_if(map.ListShards(), [&](const ShardInfo* shard) {
+    const NodeReport* leader = FindLeaderReport(reports, shard->id);
+    return leader != nullptr && shard->leaving_nodes.empty() &&
+           leader->FindReplica(shard->id)->voters.size() < shard->nodes.size();
+  });
+}
+
 bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters) {
   return replica.is_membership_final && replica.learners.empty() &&
          std::ranges::is_permutation(replica.voters, voters);

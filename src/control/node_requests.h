@@ -101,4 +101,7 @@ struct QueryHostsRequest {
   std::vector<JournalId> journals;
 };
 
+// Counts the shards that move no replica, and have fewer voters than `map` gives them.
+uint64_t CountGrowingShards(const ShardMap& map, const NodeReports& reports);
+
 }  // namespace hivefs

@@ -1,5 +1,7 @@
 #include "control/placement.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <deque>
 #include <map>
@@ -8,6 +10,7 @@
 
 #include "config/config.h"
 #include "io/credentials.h"
+#include "protocol/voter_roles.h"
 
 namespace hivefs {
 namespace {
@@ -16,40 +19,101 @@ constexpr uint32_t kMaxMetadataShardCount = 1024;
 constexpr uint32_t kMaxChunkShardCount = 4096;
 // Limits the copies that rebalancing sends to one node at a time, for each kind of shard.
 constexpr uint32_t kMaxRebalanceMovesPerNode = 4;
+// Five voters, at most two in a rack, survive the loss of a rack and restart without one node.
+constexpr size_t kPreferredVoterCount = 5;
+constexpr int64_t kMaxVotersPerRack = 2;
 
-bool Contains(const std::vector<NodeId>& nodes, NodeId node) {
+bool Contains(std::span<const NodeId> nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }
 
-// Places the replicas and leaders of one kind of shard on `candidates`.
+// A node with no rack counts as a rack of its own.
+std::vector<size_t> CountNodesPerRack(const ShardMap& map, const std::vector<NodeId>& nodes) {
+  std::map<std::pair<std::string, NodeId>, size_t> counts_by_rack;
+  for (const NodeId node : nodes) {
+    const std::string& rack = map.FindNode(node)->rack;
+    ++counts_by_rack[{rack, rack.empty() ? node : NodeId{}}];
+  }
+  const auto counts = std::views::values(counts_by_rack);
+  return {counts.begin(), counts.end()};
+}
+
+// The number of voters that `shard` should have if only `nodes` can hold them.
+size_t SelectVoterCount(const ShardMap& map, ShardId shard, const std::set<NodeId>& nodes) {
+  if (map.replica_count == 1 && map.IsChunkShard(shard)) return 1;
+  const std::vector<size_t> rack_sizes = CountNodesPerRack(map, {nodes.begin(), nodes.end()});
+  const auto survives_rack_loss = [&](size_t voter_count) {
+    size_t placeable_count = 0;
+    for (const size_t size : rack_sizes) placeable_count += std::min(size, (voter_count - 1) / 2);
+    return placeable_count >= voter_count;
+  };
+  const size_t base_count = std::min(nodes.size(), GetMaxBaseVoterCount(map));
+  const size_t full_count = std::min(nodes.size(), kPreferredVoterCount);
+  // Extra voters must not make a shard depend on one rack, as five would on racks of 3+1+1 nodes.
+  const bool has_extra_voters =
+      survives_rack_loss(full_count) ||
+      (full_count == kPreferredVoterCount && !survives_rack_loss(base_count));
+  return has_extra_voters ? full_count : base_count;
+}
+
+// Places the replicas and leaders of one kind of shard on `candidates`. Base voters hold the
+// chunks, so they and the extra voters are balanced separately.
 class Placer {
  public:
   Placer(const ShardMap& map, std::span<ShardInfo> shards, std::set<NodeId> candidates,
          std::set<NodeId> nearly_full_nodes = {})
-      : shards_(shards),
+      : map_(map),
+        shards_(shards),
         candidates_(std::move(candidates)),
-        nearly_full_nodes_(std::move(nearly_full_nodes)) {
-    for (const NodeInfo& node : map.nodes) racks_[node.id] = node.rack;
+        nearly_full_nodes_(std::move(nearly_full_nodes)),
+        voter_count_(SelectVoterCount(map, shards.front().id, candidates_)) {
+    std::map<std::string, NodeId> first_nodes;
+    for (const NodeInfo& node : map.nodes) {
+      racks_[node.id] =
+          node.rack.empty() ? node.id : first_nodes.emplace(node.rack, node.id).first->second;
+    }
     for (const ShardInfo& shard : shards_) CountReplicas(shard, 1);
   }
 
-  void AssignReplicas(size_t voter_count) {
-    for (ShardInfo& shard : shards_) {
-      while (shard.nodes.size() < voter_count) shard.nodes.push_back(SelectNode(shard, NodeId{}));
-      CountReplicas(shard, 1);
-    }
-    while (StartRebalanceMove()) {
-      for (ShardInfo& shard : shards_) shard.leaving_nodes.clear();
-      move_counts_.clear();
+  void AssignReplicas() {
+    for (const size_t count : {std::min(voter_count_, GetMaxBaseVoterCount(map_)), voter_count_}) {
+      for (ShardInfo& shard : shards_) AddVoters(shard, count);
+      while (StartRebalanceMove()) {
+        for (ShardInfo& shard : shards_) {
+          if (!std::exchange(shard.leaving_nodes, {}).empty()) AddVoters(shard, count);
+        }
+        move_counts_.clear();
+      }
     }
   }
 
-  // Has no effect if every candidate already has a replica.
+  void ResizeGroups() {
+    for (ShardInfo& shard : shards_) {
+      while (shard.nodes.size() > voter_count_) RemoveExtraVoter(shard, shard.nodes.back());
+      const size_t old_count = shard.nodes.size();
+      // A second voter alone would tolerate no failure, and add one that stops the shard.
+      if (old_count == voter_count_ || voter_count_ == 2 ||
+          move_counts_[SelectNode(shard, old_count)] >= kMaxRebalanceMovesPerNode) {
+        continue;
+      }
+      AddVoters(shard, voter_count_);
+      for (const NodeId node : shard.nodes | std::views::drop(old_count)) ++move_counts_[node];
+    }
+  }
+
+  // A base voter stays if no candidate can replace it. An extra voter leaves in any case, so that
+  // no recovery waits for it.
   void EvacuateReplica(ShardInfo& shard, NodeId source, bool is_source_dead) {
-    const NodeId target = SelectNode(shard, source);
-    if (!target) return;
+    const size_t index = FindVoterIndex(shard, source);
+    const NodeId target = SelectNode(shard, index);
+    if (!target) {
+      if (!IsBaseIndex(index)) RemoveExtraVoter(shard, source);
+      return;
+    }
     MoveReplica(shard, source, target);
-    if (is_source_dead && shard.leaving_nodes.size() == 1) shard.substitute_node = target;
+    if (is_source_dead && IsBaseIndex(index) && shard.leaving_nodes.size() == 1) {
+      shard.substitute_node = target;
+    }
   }
 
   // A node that returns already has most of the shard, so it needs less repair than its substitute.
@@ -62,16 +126,18 @@ class Placer {
   // Starts the move that best separates the replicas of a rack, or else best evens out the nodes.
   // Returns false if no move helps.
   bool StartRebalanceMove() {
-    std::pair<int64_t, int64_t> best_gain{0, 1};
+    std::tuple<int64_t, int64_t, bool> best_gain{0, 1, true};
     std::tuple<ShardInfo*, NodeId, NodeId> best_move;
     for (ShardInfo& shard : shards_) {
       if (!shard.leaving_nodes.empty()) continue;
-      for (const NodeId source : shard.nodes) {
-        const NodeId target = SelectNode(shard, source);
+      for (size_t index = 0; index < shard.nodes.size(); ++index) {
+        const NodeId source = shard.nodes[index];
+        const NodeId target = SelectNode(shard, index);
         if (!target || move_counts_[target] >= kMaxRebalanceMovesPerNode) continue;
-        const std::pair gain{
-            CountRackPeers(shard, source, source) - CountRackPeers(shard, target, source),
-            replica_counts_[source] - replica_counts_[target]};
+        // A target that is an extra voter would need a successor of its own.
+        const std::tuple gain{GetRackCost(shard, index, source) - GetRackCost(shard, index, target),
+                              GetLoad(source, index) - GetLoad(target, index),
+                              !Contains(shard.nodes, target)};
         if (gain <= best_gain) continue;
         best_gain = gain;
         best_move = {&shard, source, target};
@@ -90,44 +156,105 @@ class Placer {
   }
 
  private:
+  static size_t FindVoterIndex(const ShardInfo& shard, NodeId node) {
+    return std::ranges::find(shard.nodes, node) - shard.nodes.begin();
+  }
+
+  // In the following methods, `index` is a position in ShardInfo::nodes, or its end.
+  bool IsBaseIndex(size_t index) const { return index < GetMaxBaseVoterCount(map_); }
+
+  static NodeId GetVoter(const ShardInfo& shard, size_t index) {
+    return index < shard.nodes.size() ? shard.nodes[index] : NodeId{};
+  }
+
+  // A base voter should share its rack with no base voter, and an extra voter with one voter at
+  // most.
+  int64_t GetRackCost(const ShardInfo& shard, size_t index, NodeId node) const {
+    const NodeId replaced = GetVoter(shard, index);
+    return IsBaseIndex(index) ? CountRackPeers(GetBaseVoters(map_, shard), node, replaced)
+                              : CountExcessVoters(shard, node, replaced);
+  }
+
+  int64_t GetLoad(NodeId node, size_t index) {
+    return IsBaseIndex(index) ? base_voter_counts_[node] : extra_voter_counts_[node];
+  }
+
   void CountReplicas(const ShardInfo& shard, int64_t increment) {
-    for (const NodeId node : shard.nodes) {
-      replica_counts_[node] += increment;
-      for (const NodeId peer : shard.nodes) shared_shard_counts_[{node, peer}] += increment;
+    const std::span<const NodeId> base_voters = GetBaseVoters(map_, shard);
+    for (const NodeId node : shard.nodes | std::views::drop(base_voters.size()))
+      extra_voter_counts_[node] += increment;
+    for (const NodeId node : base_voters) {
+      base_voter_counts_[node] += increment;
+      for (const NodeId peer : base_voters) shared_shard_counts_[{node, peer}] += increment;
     }
   }
 
-  // The replicas of `shard`, other than `excluded`, in the rack of `node`.
-  int64_t CountRackPeers(const ShardInfo& shard, NodeId node, NodeId excluded) const {
-    const std::string& rack = racks_.at(node);
-    return std::ranges::count_if(shard.nodes, [&](NodeId peer) {
-      return peer != excluded && !rack.empty() && racks_.at(peer) == rack;
-    });
+  // The members of `voters`, other than `excluded`, in the rack of `node`.
+  int64_t CountRackPeers(std::span<const NodeId> voters, NodeId node, NodeId excluded) const {
+    const NodeId rack = racks_.at(node);
+    return std::ranges::count_if(
+        voters, [&](NodeId peer) { return peer != excluded && racks_.at(peer) == rack; });
   }
 
-  // Returns the best successor of `replaced`, or 0. Among equally loaded nodes it selects the one
-  // that shares the fewest shards with the other replicas, so that many nodes take part in a
-  // repair.
-  NodeId SelectNode(const ShardInfo& shard, NodeId replaced) {
-    std::vector<std::tuple<int64_t, int64_t, int64_t, NodeId>> costs;
+  // The voters beyond kMaxVotersPerRack in the rack of `node`, if it succeeded `replaced`.
+  int64_t CountExcessVoters(const ShardInfo& shard, NodeId node, NodeId replaced) const {
+    return std::max<int64_t>(CountRackPeers(shard.nodes, node, replaced) + 1 - kMaxVotersPerRack,
+                             0);
+  }
+
+  // Returns the best other node for `index`, or 0. An extra voter may become a base voter. Among
+  // equally loaded nodes it selects the one that shares the fewest shards with the other replicas,
+  // so that many nodes take part in a repair.
+  NodeId SelectNode(const ShardInfo& shard, size_t index) {
+    const NodeId replaced = GetVoter(shard, index);
+    const auto peers = IsBaseIndex(index) ? GetBaseVoters(map_, shard) : std::span(shard.nodes);
+    std::vector<std::tuple<int64_t, int64_t, int64_t, int64_t, NodeId>> costs;
     for (const NodeId node : candidates_) {
-      if (Contains(shard.nodes, node) || nearly_full_nodes_.contains(node)) continue;
+      if (Contains(peers, node) || nearly_full_nodes_.contains(node) ||
+          (!IsBaseIndex(index) && Contains(shard.leaving_nodes, node))) {
+        continue;
+      }
+      // If an extra voter succeeds `replaced`, the rack of `replaced` has room for the next one.
+      const NodeId rack_node = Contains(shard.nodes, node) ? replaced : node;
       int64_t shared_count = 0;
-      for (const NodeId peer : shard.nodes) shared_count += shared_shard_counts_[{node, peer}];
-      costs.emplace_back(CountRackPeers(shard, node, replaced), replica_counts_[node], shared_count,
-                         node);
+      for (const NodeId peer : peers) shared_count += shared_shard_counts_[{node, peer}];
+      costs.emplace_back(GetRackCost(shard, index, node),
+                         CountExcessVoters(shard, rack_node, replaced), GetLoad(node, index),
+                         shared_count, node);
     }
     return costs.empty() ? NodeId{} : std::get<NodeId>(std::ranges::min(costs));
   }
 
-  void MoveReplica(ShardInfo& shard, NodeId source, NodeId target) {
+  // Has no effect unless `shard` can reach `voter_count`.
+  void AddVoters(ShardInfo& shard, size_t voter_count) {
+    ShardInfo grown = shard;
+    while (grown.nodes.size() < voter_count) {
+      const NodeId node = SelectNode(grown, grown.nodes.size());
+      if (!node) return;
+      grown.nodes.push_back(node);
+    }
     CountReplicas(shard, -1);
+    shard = std::move(grown);
+    CountReplicas(shard, 1);
+  }
+
+  void RemoveExtraVoter(ShardInfo& shard, NodeId node) {
+    --extra_voter_counts_[node];
+    std::erase(shard.nodes, node);
+    shard.leaving_nodes.push_back(node);
+  }
+
+  void MoveReplica(ShardInfo& shard, NodeId source, NodeId target) {
+    const size_t old_count = shard.nodes.size();
+    if (IsBaseIndex(FindVoterIndex(shard, source))) shard.substitute_node = {};
+    CountReplicas(shard, -1);
+    std::erase(shard.nodes, target);
     std::ranges::replace(shard.nodes, source, target);
     CountReplicas(shard, 1);
     std::erase(shard.leaving_nodes, target);
     shard.leaving_nodes.push_back(source);
-    shard.substitute_node = {};
     ++move_counts_[target];
+    AddVoters(shard, old_count);  // `target` may have been an extra voter.
   }
 
   // Searches breadth-first for a chain of shards along which `source` can pass one leadership to a
@@ -139,7 +266,7 @@ class Placer {
     std::deque<NodeId> queue{source};
     while (led_shards[queue.front()].size() + 2 > led_shards[source].size()) {
       for (ShardInfo* shard : led_shards[queue.front()]) {
-        for (const NodeId node : shard->nodes) {
+        for (const NodeId node : GetBaseVoters(map_, *shard)) {
           if (candidates_.contains(node) && incoming_shards.emplace(node, shard).second) {
             queue.push_back(node);
           }
@@ -157,12 +284,15 @@ class Placer {
     return true;
   }
 
+  const ShardMap& map_;
   std::span<ShardInfo> shards_;
   std::set<NodeId> candidates_;
   std::set<NodeId> nearly_full_nodes_;
-  std::map<NodeId, std::string> racks_;
-  std::map<NodeId, int64_t> replica_counts_;
-  std::map<std::pair<NodeId, NodeId>, int64_t> shared_shard_counts_;
+  size_t voter_count_;
+  absl::flat_hash_map<NodeId, NodeId> racks_;  // The first node of each node's rack.
+  absl::flat_hash_map<NodeId, int64_t> base_voter_counts_;
+  absl::flat_hash_map<NodeId, int64_t> extra_voter_counts_;
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, int64_t> shared_shard_counts_;
   std::map<NodeId, uint32_t> move_counts_;
 };
 
@@ -196,17 +326,6 @@ Status CheckLayout(const PoolLayout& layout) {
     HIVEFS_TRY(CheckNewNode(layout.nodes[index], std::span(layout.nodes).first(index)));
   }
   return {};
-}
-
-// A node with no rack counts as a rack of its own.
-std::vector<size_t> CountNodesPerRack(const ShardMap& map, const std::vector<NodeId>& nodes) {
-  std::map<std::pair<std::string, NodeId>, size_t> counts_by_rack;
-  for (const NodeId node : nodes) {
-    const std::string& rack = map.FindNode(node)->rack;
-    ++counts_by_rack[{rack, rack.empty() ? node : NodeId{}}];
-  }
-  const auto counts = std::views::values(counts_by_rack);
-  return {counts.begin(), counts.end()};
 }
 
 void EvacuateNodes(ShardMap& map, const PlacementConditions& conditions,
@@ -290,13 +409,9 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout) {
                .metadata_shards = SplitRange(first_id, metadata_count, kInodeSlotCount),
                .chunk_shards = SplitRange(first_id + metadata_count, chunk_count, kHashPrefixCount),
                .last_node_id = *node_ids.rbegin()};
-  // Two voters tolerate no failure, so a group has three wherever the pool can hold them.
-  const uint32_t voter_count = std::min(std::max(layout.replica_count, 3U), node_count);
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
-    const bool is_unreplicated =
-        layout.replica_count == 1 && shards.data() == map.chunk_shards.data();
     Placer placer(map, shards, node_ids);
-    placer.AssignReplicas(is_unreplicated ? 1 : voter_count);
+    placer.AssignReplicas();
     placer.BalanceLeaders();
   }
   return map;
@@ -314,11 +429,12 @@ ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions) {
            std::ranges::all_of(shard->nodes,
                                [&](NodeId node) { return candidates.contains(node); });
   });
-  if (!is_stable || CountMovingShards(map) != 0) return map;
+  if (!is_stable || conditions.has_growing_shards || CountMovingShards(map) != 0) return map;
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
     Placer placer(map, shards, candidates, conditions.nearly_full_nodes);
-    while (placer.StartRebalanceMove()) {
-    }
+    bool is_balanced = true;
+    while (placer.StartRebalanceMove()) is_balanced = false;
+    if (is_balanced) placer.ResizeGroups();
     if (CountMovingShards(map) == 0) placer.BalanceLeaders();
   }
   return map;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/voter_roles.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -21,11 +22,13 @@ bool LacksChunks(const NodeReport& report, ShardId shard) {
   return statistics != nullptr && statistics->repair_count > statistics->unrepairable_count;
 }
 
-bool IsCurrentFollower(NodeId node, const RaftReplicaStatus& leader) {
+// Returns nullptr unless `node` could take over from `leader`.
+const RaftFollowerStatus* FindCurrentFollower(NodeId node, const RaftReplicaStatus& leader) {
   const auto follower = std::ranges::find(leader.followers, node, &RaftFollowerStatus::node);
-  return follower != leader.followers.end() && follower->is_responsive &&
-         !follower->is_recovering && !follower->is_receiving_snapshot &&
-         follower->lag_entries <= kMaxNewLeaderLagEntries;
+  const bool is_current = follower != leader.followers.end() && follower->is_responsive &&
+                          !follower->is_excluded && !follower->is_receiving_snapshot &&
+                          follower->lag_entries <= kMaxNewLeaderLagEntries;
+  return is_current ? &*follower : nullptr;
 }
 
 // A node that has not applied the current map may be about to delete its earlier replica of a
@@ -76,11 +79,12 @@ Task<Result<ShardMap>> PlacementDriver::HandleRequest(RemoveNodeRequest request)
     node->is_removing = true;
     node->accepts_data_loss |= request.accepts_data_loss;
     const size_t remaining_count = std::ranges::count(map.nodes, false, &NodeInfo::is_removing);
-    if (remaining_count >= map.control_shard.nodes.size()) return {};
+    const size_t required_count = GetBaseVoters(map, map.control_shard).size();
+    if (remaining_count >= required_count) return {};
     return MakeError(ErrorCode::kFailedPrecondition,
                      "removing {} would leave {} nodes, but the pool needs {}; first run `hivefs "
                      "node add`",
-                     node->name, remaining_count, map.control_shard.nodes.size());
+                     node->name, remaining_count, required_count);
   });
 }
 
@@ -172,7 +176,7 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
     return;
   }
   const PlacementConditions worst_case = GetConditions(map, 0s);
-  if (CountMovingShards(map) == blocked_moves_.size() &&
+  if (CountMovingShards(map) == blocked_moves_.size() && !worst_case.has_growing_shards &&
       worst_case.available_shards.size() == map.ListShards().size() &&
       PlanReplicaMoves(map, worst_case) == map) {
     settled_map_version_ = map.version;
@@ -237,7 +241,7 @@ Task<NodeReports> PlacementDriver::PollNodes() {
 
 PlacementConditions PlacementDriver::GetConditions(const ShardMap& map,
                                                    Duration dead_node_timeout) const {
-  PlacementConditions conditions;
+  PlacementConditions conditions{.has_growing_shards = CountGrowingShards(map, reports_) != 0};
   for (const auto& [node, report] : reports_) {
     conditions.live_nodes.insert(node);
     if (report.IsNearlyFull()) conditions.nearly_full_nodes.insert(node);
@@ -306,10 +310,11 @@ void PlacementDriver::MoveLeadersFromSlowNodes(const ShardMap& map) {
     for (const NodeId node : leader.voters) {
       const auto report = reports_.find(node);
       if (report == reports_.end() || map.HasNodeFlag(node, &NodeInfo::is_slow) ||
-          !IsCurrentFollower(node, leader)) {
+          FindCurrentFollower(node, leader) == nullptr) {
         continue;
       }
-      costs.emplace_back(LacksChunks(report->second, shard->id),
+      const bool is_index_only = std::ranges::count(GetIndexOnlyVoters(map, shard->id), node) != 0;
+      costs.emplace_back(is_index_only || LacksChunks(report->second, shard->id),
                          report->second.CountLeaderships() + moved_counts[node], node);
     }
     if (costs.empty()) continue;
@@ -326,10 +331,13 @@ void PlacementDriver::MoveLeadersToPreferredNodes(const ShardMap& map) {
     const auto preferred = reports_.find(shard->nodes.front());
     if (leader_report == nullptr || preferred == reports_.end() || !shard->leaving_nodes.empty() ||
         map.HasNodeFlag(preferred->first, &NodeInfo::is_slow) ||
-        LacksChunks(preferred->second, shard->id) ||
-        !IsCurrentFollower(preferred->first, *leader_report->FindReplica(shard->id))) {
+        LacksChunks(preferred->second, shard->id)) {
       continue;
     }
+    // A recovering node cannot reach some voter, so it might lose the election in every round.
+    const RaftFollowerStatus* follower =
+        FindCurrentFollower(preferred->first, *leader_report->FindReplica(shard->id));
+    if (follower == nullptr || follower->is_recovering) continue;
     if (!previous_shards.contains(shard->id)) {
       transferable_shards_.insert(shard->id);
     } else {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/voter_roles.h"
+
 namespace hivefs {
 
 std::vector<NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard) {
@@ -12,7 +14,8 @@ std::vector<NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard) 
     for (int round = 0; round < 3; ++round) score = (score ^ (score >> 29)) * kMultiplier;
     return score;
   };
-  std::vector<NodeId> holders = shard.nodes;
+  const std::span<const NodeId> base_voters = GetBaseVoters(map, shard);
+  std::vector<NodeId> holders(base_voters.begin(), base_voters.end());
   while (holders.size() > map.replica_count) {
     holders.erase(std::ranges::min_element(holders, {}, get_score));
   }

@@ -33,6 +33,7 @@ RaftCore::RaftCore(RaftCoreContext& context, NodeId self, RaftDurableState state
       durable_index_(log_.GetLastIndex()) {
   HIVEFS_CHECK(log_.Contains(applied.position));
   AdvanceCommitIndex(std::max(state.commit_index, applied.position.index));
+  election_time_ = context_.GetTime() + ((1 + GetElectionRank()) * kStartupElectionStagger);
   StartRecovery();
 }
 
@@ -53,7 +54,7 @@ bool RaftCore::AcceptTerm(const RaftMessage& message) {
   if (header.term < term()) {
     // The response tells a deposed leader or a late candidate the present term.
     if (HasBodyType<RaftAppendRequest, RaftHeartbeatRequest, RaftVoteRequest>(message)) {
-      SendMessage(header.sender, header.round, RaftVoteResponse{.is_granted = false});
+      SendMessage(header.sender, header.round, RaftVoteResponse{});
     }
     return false;
   }
@@ -85,6 +86,11 @@ void RaftCore::BecomeFollower(uint64_t term) {
   election_time_ = context_.GetTime() + RandomizeTimeout(kRetryInterval);
 }
 
+void RaftCore::StopAppending() {
+  has_stopped_appending_ = true;
+  if (role_ != RaftRole::kFollower) BecomeFollower(term());
+}
+
 void RaftCore::RunTick() {
   RunRecoveryTick();
   if (IsLeader()) {
@@ -114,7 +120,7 @@ RaftMessage RaftCore::MakeMessage(NodeId receiver, uint64_t round, RaftMessageBo
                      .receiver = receiver,
                      .term = term(),
                      .round = round,
-                     .is_recovering = is_recovering_},
+                     .eligibility = GetEligibility()},
           .body = std::move(body)};
 }
 
@@ -250,10 +256,10 @@ RaftReplicaStatus RaftCore::GetStatus() const {
         {.node = node,
          .lag_entries = commit_index_ - std::min(commit_index_, progress.match_index),
          .is_responsive = IsResponsive(node, progress),
-         .is_recovering = progress.is_recovering,
+         .is_recovering = progress.eligibility != RaftEligibility::kMajority,
          .is_receiving_snapshot = progress.mode == ReplicationMode::kSnapshot,
-         .is_replicating =
-             progress.mode == ReplicationMode::kStreaming && progress.match_index > 0});
+         .is_replicating = progress.mode == ReplicationMode::kStreaming && progress.match_index > 0,
+         .is_excluded = progress.eligibility == RaftEligibility::kNone});
   }
   return status;
 }

@@ -35,6 +35,8 @@ class RaftCoreContext {
   virtual bool IsPeerCongested(NodeId node) = 0;
   // See NodeInfo::is_slow. It affects only timing, so replicas need not agree on it.
   virtual bool IsNodeSlow(NodeId node) = 0;
+  // See GetIndexOnlyVoters. Replicas need not agree on this either.
+  virtual bool IsIndexOnlyVoter(NodeId node) = 0;
 };
 
 // The actions that a core asks of its driver. They may all start at once.
@@ -76,6 +78,8 @@ class RaftCore {
   // On the leader: it still led after this call once GetConfirmedRound reaches the result.
   uint64_t RequestReadRound();
   uint64_t GetConfirmedRound() const;
+  // On the leader: whether it forms a quorum together with `followers`.
+  bool HasQuorumWith(const std::vector<NodeId>& followers) const;
 
   // `installed_index` is 0 after a failure.
   void CompleteSnapshotTransfer(NodeId target, uint64_t installed_index);
@@ -86,6 +90,10 @@ class RaftCore {
   // Discards the log and returns the write that must become durable atomically with the snapshot.
   // It supersedes all earlier writes. Returns nullopt if the log already covers the snapshot.
   std::optional<RaftWrite> InstallSnapshot(const RaftAppliedState& snapshot);
+
+  // The replica no longer leads, campaigns or accepts entries. It still votes, and responds to the
+  // recovery of its peers.
+  void StopAppending();
 
   // Ends a voter's recovery without the missing responses. Returns false if nothing changed.
   bool ConfirmDisk();
@@ -109,6 +117,7 @@ class RaftCore {
   uint64_t durable_index() const { return durable_index_; }
   const RaftEntryLog& log() const { return log_; }
   const RaftMembership& membership() const { return memberships_.latest; }
+  const RaftMemberships& memberships() const { return memberships_; }
   // The followers of a leader, or the leader of a follower.
   std::vector<NodeId> GetLinkedNodes() const;
   // Sets all fields but `shard` and `applied_index`.
@@ -141,7 +150,7 @@ class RaftCore {
     uint64_t acknowledged_commit_index = 0;
     uint64_t acknowledged_round = 0;
     uint64_t probe_round = 0;  // Responses of earlier rounds do not change `mode`.
-    bool is_recovering = false;
+    RaftEligibility eligibility = RaftEligibility::kMajority;
     bool is_in_read_quorum = false;  // Its response helped to confirm the last read round.
     TimePoint next_probe_time;
     TimePoint contact_deadline;
@@ -150,6 +159,8 @@ class RaftCore {
     TimePoint advance_time = TimePoint::min();   // When `match_index` last grew.
     TimePoint omission_time = TimePoint::min();  // When it last missed an attachment.
   };
+
+  using FollowerValues = absl::FunctionRef<uint64_t(NodeId, const Progress&)>;
 
   // The last recovery of a peer. Responses to rounds before `first_valid_round` may come from its
   // previous process.
@@ -172,6 +183,8 @@ class RaftCore {
   // How long one message proves that a peer is responsive, without a link.
   static constexpr Duration kContactTimeout = 800ms;
   static constexpr Duration kRetryInterval = 200ms;
+  // Gives a more preferred voter time to win the first election after a start.
+  static constexpr Duration kStartupElectionStagger = 500ms;
 
   // core.cc
   RaftMessage MakeMessage(NodeId receiver, uint64_t round, RaftMessageBody body) const;
@@ -199,6 +212,8 @@ class RaftCore {
   // The number of voters that are preferred to this node, without the present leader.
   int GetElectionRank() const;
   Duration GetVoteTimeout();
+  // The quorums in which this replica supports a candidate whose log ends at `candidate_last`.
+  RaftEligibility GetVoteEligibility(RaftPosition candidate_last) const;
   void StartCampaign(RaftRole role);
   void CountVotes();
 
@@ -224,9 +239,9 @@ class RaftCore {
   bool IsResponsive(NodeId node, const Progress& progress) const;
   bool IsSilent(NodeId node, const Progress& progress) const;
   bool IsSynchronized(NodeId node, const Progress& progress) const;
-  // The greatest value that a majority of the voters has reached.
-  uint64_t GetQuorumValue(uint64_t own_value,
-                          absl::FunctionRef<uint64_t(NodeId, const Progress&)> get_value) const;
+  RaftVoterValue GetVoterValue(NodeId voter, uint64_t own_value, FollowerValues get_value) const;
+  // The greatest value that a quorum has reached.
+  uint64_t GetQuorumValue(uint64_t own_value, FollowerValues get_value) const;
   void UpdateLeaderCommitIndex();
 
   // core_replication.cc
@@ -237,7 +252,7 @@ class RaftCore {
   void SendEntries(NodeId node, Progress& progress);
   // The last index that may be sent to `node` now.
   uint64_t GetSendLimit(NodeId node, const Progress& progress) const;
-  bool CanCommitWithoutSlowNodes() const;
+  bool CanCommitWithout(absl::FunctionRef<bool(NodeId)> is_omitted) const;
   void SendProbe(NodeId node, Progress& progress);
   void SendAppendRequest(NodeId node, Progress& progress, std::vector<RaftEntry> entries);
   // Requests the attachment and returns false if the entry cannot be sent yet.
@@ -251,10 +266,12 @@ class RaftCore {
   void RunRecoveryTick();
   void ForgetPeer(NodeId node);
   void FinishRecoveryIfComplete();
-  void FinishRecovery(uint64_t highest_term, RaftPosition vote_floor);
+  void FinishRecovery(uint64_t highest_term, RaftVoteFloor vote_floor);
   void UpdateDiskCondition();
   bool HasLostMajority() const;
-  bool IsBehindVoteFloor() const { return log_.GetLastPosition() < vote_floor_; }
+  RaftEligibility GetEligibility() const;
+  RaftEligibility GetEligibilityDuringRecovery() const;
+  bool IsBehindVoteFloor() const { return log_.GetLastPosition() < vote_floor_.position; }
 
   RaftCoreContext& context_;
   const NodeId self_;
@@ -286,7 +303,8 @@ class RaftCore {
   uint64_t unapplied_count_ = 0;
   TimePoint election_time_;
   int election_attempt_count_ = 0;  // Terms since this replica last knew a leader.
-  std::set<NodeId> granted_votes_;
+  std::map<NodeId, RaftEligibility> granted_votes_;
+  bool has_stopped_appending_ = false;
 
   // Leading.
   std::map<NodeId, Progress> followers_;
@@ -305,7 +323,8 @@ class RaftCore {
   bool is_recovering_ = true;
   std::optional<RaftRecovery> recovery_;
   TimePoint recovery_request_time_;
-  RaftPosition vote_floor_;
+  RaftVoteFloor vote_floor_;  // Its reporter is cleared if that node has lost the entry.
+  TimePoint vote_floor_time_;
   std::map<NodeId, PeerRecovery> peer_recoveries_;
 };
 

@@ -62,8 +62,25 @@ void RaftCore::RunElectionTick() {
   if (context_.GetTime() >= election_time_ + delay) StartCampaign(RaftRole::kPreCandidate);
 }
 
+RaftEligibility RaftCore::GetVoteEligibility(RaftPosition candidate_last) const {
+  if (candidate_last < log_.GetLastPosition()) return RaftEligibility::kNone;
+  if (candidate_last >= vote_floor_.position) return GetEligibility();
+  // A restart would forget the floor, so the vote that it would allow is safe now too. But while
+  // the reporter can lead, waiting for it keeps its entries even if several disks were restored.
+  const NodeId reporter = vote_floor_.reporter;
+  const bool is_reporter_alive =
+      reporter && (context_.GetTime() < vote_floor_time_ + kContactTimeout ||
+                   GetLink(reporter) != RaftPeerLink::kSilent);
+  return is_reporter_alive ? RaftEligibility::kNone : GetEligibilityDuringRecovery();
+}
+
 void RaftCore::StartCampaign(RaftRole role) {
-  if (IsAwaitingPeers() || !memberships_.HasVoter(self_)) return;
+  role_ = RaftRole::kFollower;  // An earlier campaign ends, because a candidate refuses pre-votes.
+  const RaftEligibility own_vote = GetVoteEligibility(log_.GetLastPosition());
+  if (own_vote == RaftEligibility::kNone || has_stopped_appending_) return;
+  // A voter that holds its own removal could win with the vote of a replica that is then restored,
+  // recovers without asking the removed voter, and votes again in that term.
+  if (!membership().HasVoter(self_)) return;
   const bool is_pre_vote = role == RaftRole::kPreCandidate;
   if (!is_pre_vote) {
     BecomeFollower(term() + 1);
@@ -71,11 +88,11 @@ void RaftCore::StartCampaign(RaftRole role) {
   }
   role_ = role;
   role_round_ = ++round_;
-  granted_votes_ = {self_};
+  granted_votes_ = {{self_, own_vote}};
   election_time_ =
       context_.GetTime() + (is_pre_vote ? RandomizeTimeout(kPreVoteTimeout) : GetVoteTimeout());
   const RaftVoteRequest request{.is_pre_vote = is_pre_vote, .last = log_.GetLastPosition()};
-  for (const NodeId voter : membership().voters) {
+  for (const NodeId voter : ListRaftQuorumVoters(memberships_)) {
     if (voter == self_) continue;
     if (is_pre_vote) {
       SendMessage(voter, round_, request);
@@ -87,10 +104,11 @@ void RaftCore::StartCampaign(RaftRole role) {
 }
 
 void RaftCore::CountVotes() {
-  const std::vector<NodeId>& voters = membership().voters;
-  const auto vote_count = static_cast<size_t>(
-      std::ranges::count_if(voters, [&](NodeId voter) { return granted_votes_.contains(voter); }));
-  if (vote_count <= voters.size() / 2) return;
+  const auto get_vote = [this](NodeId voter) {
+    const auto vote = granted_votes_.find(voter);
+    return vote == granted_votes_.end() ? RaftVoterValue{} : RaftVoterValue{1, vote->second};
+  };
+  if (GetRaftQuorumValue(memberships_, get_vote) == 0) return;
   if (role_ == RaftRole::kPreCandidate) {
     StartCampaign(RaftRole::kCandidate);
   } else if (!HasUnwrittenState() && pending_writes_.empty()) {
@@ -99,10 +117,11 @@ void RaftCore::CountVotes() {
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftVoteRequest request) {
-  if (is_recovering_ || HasHealthyLeader()) return;
+  if (GetEligibility() == RaftEligibility::kNone || HasHealthyLeader()) return;
   if (leader_) ForgetLeader();
   const TimePoint now = context_.GetTime();
-  if (request.last < std::max(log_.GetLastPosition(), vote_floor_)) {
+  const RaftVoteResponse vote{.eligibility = GetVoteEligibility(request.last)};
+  if (vote.eligibility == RaftEligibility::kNone) {
     if (role_ == RaftRole::kFollower && election_attempt_count_ == 0) {
       election_time_ = std::min(election_time_, now + (GetElectionRank() * kRaftTickInterval));
     }
@@ -113,19 +132,21 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftVoteRequest re
     // Of two simultaneous pre-candidates, only one continues, which avoids a split vote.
     const bool is_rival_preferred = request.last > log_.GetLastPosition() || header.sender < self_;
     if (is_rival_preferred) role_ = RaftRole::kFollower;
-    SendMessage(header.sender, header.round, RaftVoteResponse{.is_granted = true});
-  } else if (!hard_state_.vote || hard_state_.vote == header.sender) {
+    SendMessage(header.sender, header.round, vote);
+  } else if (!hard_state_.vote) {
+    // A repeated vote for the same candidate would let a restored leader win its term again.
     hard_state_.vote = header.sender;
     role_ = RaftRole::kFollower;
     election_time_ = now + GetVoteTimeout();
-    SendWhenDurable(header.sender, header.round, RaftVoteResponse{.is_granted = true});
+    SendWhenDurable(header.sender, header.round, vote);
   }
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftVoteResponse response) {
   const bool is_campaigning = role_ == RaftRole::kPreCandidate || role_ == RaftRole::kCandidate;
-  if (!is_campaigning || !response.is_granted || !IsResponseValid(header)) return;
-  granted_votes_.insert(header.sender);
+  if (!is_campaigning || response.eligibility == RaftEligibility::kNone || !IsResponseValid(header))
+    return;
+  granted_votes_[header.sender] = response.eligibility;
   CountVotes();
 }
 

@@ -44,6 +44,7 @@ bool RaftCore::AcceptLeader(NodeId leader, uint64_t term) {
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendRequest request) {
   if (!IsWellFormed(request, header.term) || !AcceptLeader(header.sender, header.term)) return;
   leader_round_ = header.round;
+  if (has_stopped_appending_) return;
   leader_replicated_index_ = request.replicated_index;
   // The leader has every committed entry, so those match without a comparison.
   if (request.previous.index > commit_index_ && !log_.Contains(request.previous)) {

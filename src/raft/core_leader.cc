@@ -1,7 +1,5 @@
 // RaftCore: the leader's proposals, quorums and responses.
 
-#include <absl/container/inlined_vector.h>
-
 #include <limits>
 
 #include "base/codec.h"
@@ -16,7 +14,6 @@ constexpr Duration kSlowLeaderDrainTimeout = 200ms;
 // A leader whose disk is this far behind a majority transfers leadership.
 constexpr Duration kMaxLeaderLag = 2s;
 constexpr Duration kMaxTransferTargetLag = 500ms;
-constexpr size_t kTypicalMaxVoterCount = 8;
 
 }  // namespace
 
@@ -44,17 +41,17 @@ void RaftCore::ClearLeaderState() {
 }
 
 void RaftCore::UpdateFollowerSet() {
+  std::vector<NodeId> nodes = ListRaftQuorumVoters(memberships_);
+  nodes.insert(nodes.end(), membership().learners.begin(), membership().learners.end());
   std::erase_if(followers_,
-                [this](const auto& follower) { return !membership().HasMember(follower.first); });
-  for (const auto* nodes : {&membership().voters, &membership().learners}) {
-    for (const NodeId node : *nodes) {
-      if (node == self_ || followers_.contains(node)) continue;
-      // The node may have been a member before, and have deleted what it acknowledged then.
-      peer_recoveries_[node].first_valid_round = ++round_;
-      Progress& progress = followers_[node];
-      progress.next_index = log_.GetLastIndex() + 1;
-      progress.contact_deadline = context_.GetTime() + kContactTimeout;
-    }
+                [&](const auto& follower) { return !ContainsNode(nodes, follower.first); });
+  for (const NodeId node : nodes) {
+    if (node == self_ || followers_.contains(node)) continue;
+    // The node may have been a member before, and have deleted what it acknowledged then.
+    peer_recoveries_[node].first_valid_round = ++round_;
+    Progress& progress = followers_[node];
+    progress.next_index = log_.GetLastIndex() + 1;
+    progress.contact_deadline = context_.GetTime() + kContactTimeout;
   }
 }
 
@@ -94,7 +91,8 @@ Status RaftCore::StartLeadershipTransfer(NodeId target) {
   HIVEFS_TRY(CheckProposalsAllowed());
   const auto follower = followers_.find(target);
   if (follower == followers_.end() || !membership().HasVoter(target) ||
-      follower->second.is_recovering || follower->second.mode != ReplicationMode::kStreaming ||
+      follower->second.eligibility == RaftEligibility::kNone ||
+      follower->second.mode != ReplicationMode::kStreaming ||
       !IsResponsive(target, follower->second) || context_.IsPeerCongested(target)) {
     return MakeError(ErrorCode::kUnavailable, "node {} is not a responsive voter", target);
   }
@@ -123,19 +121,22 @@ uint64_t RaftCore::GetConfirmedRound() const {
   });
 }
 
-uint64_t RaftCore::GetQuorumValue(
-    uint64_t own_value, absl::FunctionRef<uint64_t(NodeId, const Progress&)> get_value) const {
-  absl::InlinedVector<uint64_t, kTypicalMaxVoterCount> values;
-  for (const NodeId voter : membership().voters) {
-    if (voter == self_) {
-      values.push_back(own_value);
-    } else {
-      const Progress& progress = followers_.at(voter);
-      values.push_back(progress.is_recovering ? 0 : get_value(voter, progress));
-    }
-  }
-  std::ranges::sort(values, std::greater<>());
-  return values[values.size() / 2];
+bool RaftCore::HasQuorumWith(const std::vector<NodeId>& followers) const {
+  return GetQuorumValue(1, [&](NodeId node, const Progress&) {
+           return static_cast<uint64_t>(ContainsNode(followers, node));
+         }) == 1;
+}
+
+RaftVoterValue RaftCore::GetVoterValue(NodeId voter, uint64_t own_value,
+                                       FollowerValues get_value) const {
+  if (voter == self_) return {own_value, GetEligibility()};
+  const Progress& progress = followers_.at(voter);
+  return {get_value(voter, progress), progress.eligibility};
+}
+
+uint64_t RaftCore::GetQuorumValue(uint64_t own_value, FollowerValues get_value) const {
+  return GetRaftQuorumValue(
+      memberships_, [&](NodeId voter) { return GetVoterValue(voter, own_value, get_value); });
 }
 
 void RaftCore::UpdateLeaderCommitIndex() {
@@ -145,7 +146,9 @@ void RaftCore::UpdateLeaderCommitIndex() {
   // that makes them voters, which the restart rule relies on.
   if (index < std::max({commit_index_ + 1, term_start_index_, membership().position.index})) return;
   ReleaseAttachments(index);
+  const bool commits_membership = commit_index_ < membership().position.index;
   AdvanceCommitIndex(index);
+  if (commits_membership) UpdateFollowerSet();
 }
 
 bool RaftCore::IsResponsive(NodeId node, const Progress& progress) const {
@@ -157,7 +160,8 @@ bool RaftCore::IsSilent(NodeId node, const Progress& progress) const {
 }
 
 bool RaftCore::IsSynchronized(NodeId node, const Progress& progress) const {
-  return progress.mode == ReplicationMode::kStreaming && !progress.is_recovering &&
+  return progress.mode == ReplicationMode::kStreaming &&
+         progress.eligibility == RaftEligibility::kMajority &&
          progress.match_index == log_.GetLastIndex() &&
          progress.acknowledged_commit_index >= commit_index_ &&
          GetLink(node) == RaftPeerLink::kLinked;
@@ -222,7 +226,12 @@ RaftCore::Progress* RaftCore::RecordResponse(const RaftMessageHeader& header) {
   if (follower == followers_.end() || !IsResponseValid(header)) return nullptr;
   Progress& progress = follower->second;
   progress.contact_deadline = context_.GetTime() + kContactTimeout;
-  progress.is_recovering = header.is_recovering;
+  if (header.eligibility > std::exchange(progress.eligibility, header.eligibility)) {
+    // This may be a late response of the process before a restore, so it must not raise the
+    // eligibility of other responses. The next probe renews them.
+    progress.match_index = progress.acknowledged_commit_index = progress.acknowledged_round = 0;
+    progress.next_probe_time = {};
+  }
   progress.acknowledged_round = std::max(progress.acknowledged_round, header.round);
   return &progress;
 }
@@ -267,10 +276,7 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftHeartbeatRespo
   const bool is_needed =
       IsLeader() && header.round >= sent_read_round_ && GetConfirmedRound() < sent_read_round_;
   Progress* progress = RecordResponse(header);
-  if (progress == nullptr) return;
-  progress->is_in_read_quorum |= is_needed;
-  // The end of the sender's recovery makes its match index count.
-  UpdateLeaderCommitIndex();
+  if (progress != nullptr) progress->is_in_read_quorum |= is_needed;
 }
 
 }  // namespace hivefs

@@ -5,8 +5,6 @@
 namespace hivefs {
 namespace {
 
-// Gives a more preferred voter time to win the first election after a start.
-constexpr Duration kStartupElectionStagger = 500ms;
 constexpr Duration kVoteFloorRefreshInterval = 1s;
 
 }  // namespace
@@ -56,13 +54,16 @@ void RaftCore::ForgetPeer(NodeId node) {
   if (follower == followers_.end()) return;
   Progress& progress = follower->second;
   progress.match_index = progress.acknowledged_commit_index = 0;
-  progress.is_recovering = true;
+  progress.eligibility = RaftEligibility::kNone;
   progress.contact_deadline = context_.GetTime() + kContactTimeout;
   if (progress.mode != ReplicationMode::kSnapshot) StartProbing(progress, log_.GetLastIndex() + 1);
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryResponse response) {
   if (!recovery_ || header.round != recovery_->round()) return;
+  if (header.sender == vote_floor_.reporter && response.last < vote_floor_.position) {
+    vote_floor_.reporter = {};
+  }
   const std::set<NodeId> earlier_targets = recovery_->GetRequestTargets(memberships_);
   recovery_->AddResponse(header.sender, header.term, std::move(response));
   for (const NodeId node : recovery_->GetAwaitedNodes(memberships_)) {
@@ -81,6 +82,15 @@ bool RaftCore::HasLostMajority() const {
   return recovery_ && recovery_->HasLostMajority(memberships_, disk_condition());
 }
 
+RaftEligibility RaftCore::GetEligibility() const {
+  return is_recovering_ ? GetEligibilityDuringRecovery() : RaftEligibility::kMajority;
+}
+
+RaftEligibility RaftCore::GetEligibilityDuringRecovery() const {
+  const bool is_intact = disk_condition() == RaftDiskCondition::kIntact;
+  return is_intact ? RaftEligibility::kEnlargedQuorum : RaftEligibility::kNone;
+}
+
 bool RaftCore::CanConfirmDisk() const {
   return (IsAwaitingPeers() && membership().HasVoter(self_)) || HasLostMajority();
 }
@@ -92,23 +102,25 @@ bool RaftCore::ConfirmDisk() {
     BecomeFollower(((highest_term / kRaftTermsPerDataLoss) + 1) * kRaftTermsPerDataLoss);
   }
   // The peers that did respond still protect their entries.
-  FinishRecovery(highest_term, recovery_ ? recovery_->GetVoteFloor() : RaftPosition{});
+  FinishRecovery(highest_term, recovery_ ? recovery_->GetVoteFloor() : RaftVoteFloor{});
   return true;
 }
 
-void RaftCore::FinishRecovery(uint64_t highest_term, RaftPosition vote_floor) {
+void RaftCore::FinishRecovery(uint64_t highest_term, RaftVoteFloor vote_floor) {
   recovery_.reset();
   vote_floor_ = vote_floor;
+  vote_floor_time_ = context_.GetTime();
   if (std::exchange(is_recovering_, false)) {
     if (highest_term > term()) BecomeFollower(highest_term);
-    // The previous process may have voted in this term. The next recovery would conclude the same,
-    // so this change alone needs no write.
-    hard_state_.vote = written_hard_state_.vote = self_;
+    // The previous process may have voted in this term. The next one may vote before it has
+    // recovered, so this is written.
+    if (!hard_state_.vote) hard_state_.vote = self_;
     election_attempt_count_ = 0;
     election_time_ = context_.GetTime() + (GetElectionRank() * kStartupElectionStagger);
-    for (HeldMessage& held : held_messages_) held.message.header.is_recovering = false;
-    if (leader_) SendMessage(leader_, leader_round_, RaftHeartbeatResponse{});
-    RunElectionTick();
+    if (!IsLeader()) {
+      if (leader_) SendMessage(leader_, leader_round_, RaftHeartbeatResponse{});
+      RunElectionTick();
+    }
   }
   UpdateDiskCondition();
 }

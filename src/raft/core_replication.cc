@@ -19,7 +19,7 @@ constexpr Duration kLaggingDuration = 1s;
 constexpr uint64_t kLaggingUnappliedCount = 64;
 // A follower that acknowledges no entry for this long has failed, and does not merely lag.
 constexpr Duration kAdvanceTimeout = 3s;
-// A slow node receives uncommitted entries once the other voters make no progress for this long.
+// An omitted node receives uncommitted entries once the others make no progress for this long.
 // Their lag is no criterion, because it is long in every saturated pool.
 constexpr Duration kProgressTimeout = 2s;
 // No proposal waits for a slow node, so this bounds the entries in its memory.
@@ -53,7 +53,7 @@ void RaftCore::SendLeaderMessages() {
   }
 }
 
-// Asks only the fastest majority of the previous round. Each tick resets that choice, and repeats
+// Asks only the fastest quorum of the previous round. Each tick resets that choice, and repeats
 // an unconfirmed round to all followers (journal/033-raft-cost.md).
 void RaftCore::StartReadRound() {
   sent_read_round_ = ++round_;
@@ -100,18 +100,31 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
   }
 }
 
-// Committed entries have no attachments, so a slow node's link and disk carry only the log.
 uint64_t RaftCore::GetSendLimit(NodeId node, const Progress& progress) const {
-  if (!context_.IsNodeSlow(node) || !CanCommitWithoutSlowNodes()) return log_.GetLastIndex();
-  return progress.unapplied_count > kMaxSlowNodeUnappliedCount ? 0 : commit_index_;
+  if (memberships_.committed.HasVoter(node) && !membership().HasVoter(node)) {
+    // A voter that holds its removal cannot campaign. With the longest log it would also refuse
+    // every candidate, so it receives only what a quorum of the remaining voters has.
+    const auto get_match_index = [](NodeId, const Progress& other) { return other.match_index; };
+    return GetRaftQuorumValue(membership().voters, [&](NodeId voter) {
+      return GetVoterValue(voter, durable_index_, get_match_index);
+    });
+  }
+  // Committed entries have no attachments, so an omitted node's link and disk carry only the log.
+  // An index-only voter is needed before a slow one.
+  const bool is_slow = context_.IsNodeSlow(node);
+  const auto is_omitted = [&](NodeId voter) {
+    return (!is_slow && context_.IsIndexOnlyVoter(voter)) || context_.IsNodeSlow(voter);
+  };
+  if (!is_omitted(node) || !CanCommitWithout(is_omitted)) return log_.GetLastIndex();
+  return is_slow && progress.unapplied_count > kMaxSlowNodeUnappliedCount ? 0 : commit_index_;
 }
 
-bool RaftCore::CanCommitWithoutSlowNodes() const {
-  const auto can_acknowledge = [this](NodeId node, const Progress& progress) {
+bool RaftCore::CanCommitWithout(absl::FunctionRef<bool(NodeId)> is_omitted) const {
+  const auto can_acknowledge = [&](NodeId node, const Progress& progress) {
     const bool makes_progress = progress.lag_timer.lag < kRetryInterval ||
                                 context_.GetTime() < progress.advance_time + kProgressTimeout;
     return static_cast<uint64_t>(progress.mode == ReplicationMode::kStreaming && makes_progress &&
-                                 !context_.IsNodeSlow(node));
+                                 !is_omitted(node) && GetLink(node) != RaftPeerLink::kSilent);
   };
   return commit_lag_timer_.lag < kProgressTimeout &&
          GetQuorumValue(static_cast<uint64_t>(!HasSlowDisk()), can_acknowledge) == 1;

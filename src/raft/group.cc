@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
+#include "protocol/voter_roles.h"
 
 namespace hivefs {
 namespace {
@@ -123,6 +124,14 @@ RaftReplicaStatus RaftGroup::GetStatus() const {
   return status;
 }
 
+bool RaftGroup::IsIndexOnlyVoter(NodeId node) {
+  if (auto map = services_.router.GetShardMap(); map != voter_role_map_) {
+    voter_role_map_ = std::move(map);
+    index_only_voters_ = GetIndexOnlyVoters(*voter_role_map_, shard_);
+  }
+  return std::ranges::count(index_only_voters_, node) != 0;
+}
+
 void RaftGroup::CheckPeerLinks() {
   if (!core_.IsQuiescent()) GetMutableCore().RunTick();
 }
@@ -192,13 +201,13 @@ void RaftGroup::RunStep() {
   EndLostLeadership();
   RaftOutput output = core_.TakeOutput();
   SendMessages(std::move(output.messages));
-  if (output.write) writer_.SubmitWrite(std::move(*output.write), *state_machine_);
+  if (output.write) SubmitWrite(std::move(*output.write));
   for (const NodeId target : output.snapshot_targets) leader_tasks_.Spawn(SendSnapshot(target));
   for (const RaftPosition position : output.attachment_loads) {
     leader_tasks_.Spawn(LoadAttachment(position));
   }
   ApplyCommittedEntries();
-  writer_.SetPaused(IsStalled());
+  writer_.SetPaused(state_machine_->IsBacklogged());
   if (!is_leading_ && led_term_ != 0 && stores_.applied().position.term == led_term_) {
     spdlog::info("node {} leads shard {} in term {}", services_.options.node, shard_, led_term_);
     ++services_.counters.election_count;
@@ -230,6 +239,16 @@ void RaftGroup::SendMessages(std::vector<RaftMessage> messages) {
       endpoint.Send(node->address, shard_, RaftControlRequest{std::move(message)});
     }
   }
+}
+
+void RaftGroup::SubmitWrite(RaftWrite write) {
+  for (const RaftEntry& entry : write.entries) {
+    if (entry.has_attachment && entry.attachment.empty() &&
+        !IsIndexOnlyVoter(services_.options.node)) {
+      ++services_.counters.omitted_attachment_count;
+    }
+  }
+  writer_.SubmitWrite(std::move(write), *state_machine_);
 }
 
 void RaftGroup::EndLostLeadership() {
@@ -284,6 +303,8 @@ void RaftGroup::ApplyCommittedEntries() {
 void RaftGroup::StopApplying(uint64_t index, const Status& error) {
   stores_.CancelApply();
   has_undecodable_entry_ = true;
+  GetMutableCore().StopAppending();
+  EndLostLeadership();
   spdlog::error(
       "shard {} on node {} has stopped before entry {} ({}): upgrade this node to the version of "
       "the other nodes",
@@ -323,7 +344,8 @@ void RaftGroup::TrimLog() {
 }
 
 void RaftGroup::AnnounceLinks() {
-  const std::tuple view(core_.term(), core_.leader(), core_.membership().position);
+  const std::tuple view(core_.term(), core_.leader(), core_.memberships().committed.position,
+                        core_.membership().position);
   if (std::exchange(announced_view_, view) == view) return;
   services_.monitor.SetLinks(shard_, core_.term(), core_.GetLinkedNodes());
 }

@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <span>
 #include <tuple>
 
 #include "raft/group_writer.h"
@@ -69,6 +70,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   bool IsNodeSlow(NodeId node) override {
     return services_.router.GetShardMap()->HasNodeFlag(node, &NodeInfo::is_slow);
   }
+  bool IsIndexOnlyVoter(NodeId node) override;
 
   template <typename Request>
   void ServeMessages();
@@ -80,10 +82,11 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   void ScheduleStep();
   void RunStep();
   void SendMessages(std::vector<RaftMessage> messages);
+  void SubmitWrite(RaftWrite write);
   void EndLostLeadership();
   void ApplyCommittedEntries();
   void StopApplying(uint64_t index, const Status& error);
-  // While true, no entry is applied or written to the log.
+  // While true, no entry is applied.
   bool IsStalled() const { return has_undecodable_entry_ || state_machine_->IsBacklogged(); }
   void CompleteReadBarriers();
   void TrimLog();
@@ -116,7 +119,10 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   std::list<uint64_t> catch_up_indexes_;
   bool uses_bulk_channel_ = false;
   uint64_t counted_entry_bytes_ = 0;  // This group's part of the node's sum.
-  std::tuple<uint64_t, NodeId, RaftPosition> announced_view_;  // Term, leader and membership.
+  // The term, the leader, and the committed and latest memberships.
+  std::tuple<uint64_t, NodeId, RaftPosition, RaftPosition> announced_view_;
+  std::shared_ptr<const ShardMap> voter_role_map_;
+  std::span<const NodeId> index_only_voters_;  // Points into `voter_role_map_`.
 
   std::unique_ptr<StateMachine> state_machine_;
   std::unique_ptr<RaftReplicaComparer> comparer_;

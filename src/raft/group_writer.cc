@@ -33,8 +33,6 @@ void RaftGroupWriter::SubmitWrite(RaftWrite write, StateMachine& state_machine) 
                                         {.term = entry.term,
                                          .command = entry.command,
                                          .attachment = std::exchange(entry.attachment, {})}));
-    } else if (entry.has_attachment) {
-      ++services_.counters.omitted_attachment_count;
     }
     ++index;
   }

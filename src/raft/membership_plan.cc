@@ -19,17 +19,22 @@ bool IsResponsive(const RaftReplicaStatus& status, NodeId node) {
   return follower == nullptr || follower->is_responsive;
 }
 
-bool IsReady(const RaftReplicaStatus& status, NodeId node) {
+// kNone unless `node` could acknowledge a new entry promptly.
+RaftEligibility GetReadyEligibility(const RaftReplicaStatus& status, NodeId node) {
   const RaftFollowerStatus* follower = FindFollower(status, node);
-  return follower == nullptr ||
-         (follower->is_responsive && follower->is_replicating && !follower->is_recovering &&
-          follower->lag_entries <= kMaxReadyLagEntries);
+  if (follower != nullptr &&
+      (!follower->is_responsive || !follower->is_replicating || follower->is_excluded ||
+       follower->lag_entries > kMaxReadyLagEntries)) {
+    return RaftEligibility::kNone;
+  }
+  const bool is_recovering = follower != nullptr ? follower->is_recovering : status.is_recovering;
+  return is_recovering ? RaftEligibility::kEnlargedQuorum : RaftEligibility::kMajority;
 }
 
 bool HasReadyQuorum(const RaftReplicaStatus& status, const std::vector<NodeId>& voters) {
-  const auto count =
-      std::ranges::count_if(voters, [&](NodeId node) { return IsReady(status, node); });
-  return static_cast<size_t>(count) > voters.size() / 2;
+  return GetRaftQuorumValue(voters, [&](NodeId node) {
+           return RaftVoterValue{1, GetReadyEligibility(status, node)};
+         }) == 1;
 }
 
 // Returns the voters after the next step, which may be the present ones.
@@ -47,12 +52,20 @@ std::vector<NodeId> PlanVoters(const RaftReplicaStatus& status, const std::vecto
     // A replicated group must not pass through a membership that commits on one disk.
     if (HasReadyQuorum(status, voters) && (voters.size() > 1 || voters == target)) return voters;
   }
-  std::vector<NodeId> voters = status.voters;
-  const auto promoted = std::ranges::find_if(incoming, [&](NodeId node) {
-    return ContainsNode(status.learners, node) && IsReady(status, node);
+  // An even number of voters may depend on one rack, so growth by two waits for both learners.
+  const bool grows_by_two =
+      outgoing.empty() && incoming.size() >= 2 && status.voters.size() % 2 == 1;
+  std::erase_if(incoming, [&](NodeId node) {
+    return !ContainsNode(status.learners, node) ||
+           GetReadyEligibility(status, node) == RaftEligibility::kNone;
   });
-  if (promoted != incoming.end()) voters.push_back(*promoted);
-  return voters;
+  if (grows_by_two && incoming.size() < 2) return status.voters;
+  for (const NodeId node : incoming) {
+    std::vector<NodeId> voters = status.voters;
+    voters.push_back(node);
+    if (HasReadyQuorum(status, voters)) return voters;
+  }
+  return status.voters;
 }
 
 std::vector<NodeId> ListMembers(const RaftMemberSets& members) {
@@ -76,9 +89,12 @@ Status ValidateRaftMembers(const RaftMemberSets& members) {
 }
 
 NodeId SelectRaftSuccessor(const RaftReplicaStatus& status, const std::vector<NodeId>& candidates) {
-  for (const NodeId node : candidates) {
-    if (node != status.leader && ContainsNode(status.voters, node) && IsReady(status, node)) {
-      return node;
+  for (const auto eligibility : {RaftEligibility::kMajority, RaftEligibility::kEnlargedQuorum}) {
+    for (const NodeId node : candidates) {
+      if (node != status.leader && ContainsNode(status.voters, node) &&
+          GetReadyEligibility(status, node) == eligibility) {
+        return node;
+      }
     }
   }
   return {};

@@ -5,7 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "raft/types.h"
+#include "raft/quorum.h"
 
 namespace hivefs {
 
@@ -40,7 +40,7 @@ struct RaftVoteRequest {
 };
 
 struct RaftVoteResponse {
-  bool is_granted = false;
+  RaftEligibility eligibility = RaftEligibility::kNone;  // kNone refuses the vote.
 };
 
 // Transfers leadership: the receiver campaigns at once, with no pre-vote.
@@ -67,7 +67,7 @@ struct RaftMessageHeader {
   // A request carries its sender's round, a counter that starts at a random value in each process.
   // The response repeats it, which proves that it was sent after that round began.
   uint64_t round = 0;
-  bool is_recovering = false;  // The sender counts toward no quorum.
+  RaftEligibility eligibility = RaftEligibility::kMajority;  // When the message was created.
 };
 
 struct RaftMessage {

@@ -86,7 +86,7 @@ bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
     return response.second.disk_condition == RaftDiskCondition::kDamaged;
   });
   const bool is_new_group = disk_condition == RaftDiskCondition::kEmpty && !has_damaged_peer &&
-                            GetVoteFloor() <= kRaftBootstrapPosition;
+                            GetVoteFloor().position <= kRaftBootstrapPosition;
   if (is_new_group || disk_condition == RaftDiskCondition::kIntact) return false;
   const auto has_lost_state = [this](NodeId node) {
     return node == self_ ||
@@ -99,11 +99,14 @@ bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
   });
 }
 
-RaftPosition RaftRecovery::GetVoteFloor() const {
-  RaftPosition floor;
+RaftVoteFloor RaftRecovery::GetVoteFloor() const {
+  RaftVoteFloor floor;
   for (const auto& [node, response] : responses_) {
-    // A learner's log counted in no quorum, and may be longer than that of every candidate.
-    if (response.memberships.HasVoter(node)) floor = std::max(floor, response.last);
+    // A learner's log counted in no quorum, and may be longer than that of every candidate. So may
+    // that of a voter that holds its removal, and a quorum of the others has had all of it.
+    if (response.memberships.latest.HasVoter(node) && response.last > floor.position) {
+      floor = {.position = response.last, .reporter = node};
+    }
   }
   return floor;
 }

@@ -8,6 +8,12 @@
 
 namespace hivefs {
 
+// The last log position that a voter reported.
+struct RaftVoteFloor {
+  RaftPosition position;
+  NodeId reporter;
+};
+
 // The restart rule (docs/consensus.md): collects the responses that tell a started replica what it
 // may have promised before its disk was emptied, damaged or restored.
 class RaftRecovery {
@@ -33,8 +39,8 @@ class RaftRecovery {
   bool HasLostMajority(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
 
   uint64_t highest_term() const { return highest_term_; }
-  // The replica supports no candidate whose log ends before this position.
-  RaftPosition GetVoteFloor() const;
+  // The greatest one. The replica's vote makes no majority for a candidate that is behind it.
+  RaftVoteFloor GetVoteFloor() const;
 
  private:
   // The newest committed membership, and all later ones.

@@ -113,11 +113,8 @@ std::vector<NodeId> RaftReplicaComparer::ListCurrentFollowers() const {
 
 bool RaftReplicaComparer::CanCommitMarker() const {
   // A responsive follower may still have a stalled disk.
-  if (replica_.GetAppliedIndex() < overdue_marker_index_) return false;
-  const std::vector<NodeId> voters = core_.GetStatus().voters;
-  const auto follower_count = std::ranges::count_if(
-      ListCurrentFollowers(), [&](NodeId node) { return ContainsNode(voters, node); });
-  return 2 * (follower_count + 1) > std::ssize(voters);
+  return core_.IsLeader() && replica_.GetAppliedIndex() >= overdue_marker_index_ &&
+         core_.HasQuorumWith(ListCurrentFollowers());
 }
 
 Task<Result<RaftStateView>> RaftReplicaComparer::CommitMarker() {

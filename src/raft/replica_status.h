@@ -17,6 +17,7 @@ struct RaftFollowerStatus {
   bool is_recovering = false;
   bool is_receiving_snapshot = false;
   bool is_replicating = false;  // Its log matches, and new entries are streamed to it.
+  bool is_excluded = false;     // It recovers from a known loss of state, and counts in no quorum.
 };
 
 // One replica's view of its group. Encodable with base/codec.h.
@@ -32,8 +33,8 @@ struct RaftReplicaStatus {
   uint64_t last_index = 0;
   uint64_t commit_index = 0;
   uint64_t applied_index = 0;
-  // After a start, the replica's votes and acknowledgements count only once all other voters have
-  // reported their log positions.
+  // After a start, the replica's votes and acknowledgements count toward a majority only once all
+  // other voters have reported their log positions.
   bool is_recovering = false;
   // The nodes whose report, or whose reported log entries, the replica needs.
   std::vector<NodeId> awaited_nodes;

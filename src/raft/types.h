@@ -44,7 +44,7 @@ struct RaftMembership {
 // The memberships of one log. They are equal unless a change is not yet known to have committed.
 struct RaftMemberships {
   RaftMembership committed;
-  RaftMembership latest;  // Defines the quorum.
+  RaftMembership latest;
 
   bool HasVoter(NodeId node) const { return committed.HasVoter(node) || latest.HasVoter(node); }
 };

@@ -53,7 +53,8 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, SimulatedClusterOptions
                     .metadata_shard_count = options_.metadata_shard_count,
                     .chunk_shard_count = options_.chunk_shard_count};
   for (uint32_t index = 0; index < options_.node_count; ++index) {
-    layout.nodes.push_back(DescribeNode(index));
+    NodeInfo& node = layout.nodes.emplace_back(DescribeNode(index));
+    if (options_.rack_count != 0) node.rack = fmt::format("rack-{}", index % options_.rack_count);
   }
   ShardMap map = TakeValue(CreateInitialShardMap(layout));
   map.chunking = options_.chunking;

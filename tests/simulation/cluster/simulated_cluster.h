@@ -66,6 +66,7 @@ class SimulatedHost final : public SimulatedDaemon {
 
 struct SimulatedClusterOptions {
   uint32_t node_count = 3;
+  uint32_t rack_count = 0;  // Of the first nodes. With 0, each has its own rack.
   uint32_t host_count = 2;
   uint32_t replica_count = 3;
   uint32_t metadata_shard_count = 2;

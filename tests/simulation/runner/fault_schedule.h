@@ -26,6 +26,9 @@ class FaultSchedule {
   // Empties one node's disk while another's scans of whole metadata shards end early. Requires that
   // all other faults have ended, because only the third replica can expose that.
   Task<> ShortenSnapshotScans();
+  // Restarts all nodes but one, together or in turn, and fails unless the pool then commits with no
+  // operator. Requires that all other faults have ended. Has no effect with three voters.
+  Task<Status> RestartWithoutOneNode();
 
  private:
   using Fault = Task<> (FaultSchedule::*)();
@@ -66,6 +69,10 @@ class FaultSchedule {
   Task<> RestoreDiskOfLastMajority(SimulatedNode& node);
   Task<> FailDiskOperations(SimulatedDaemon& daemon);
   void FlipBits(SimulatedDaemon& daemon, std::string_view path_part);
+
+  // In restart_faults.cc.
+  Task<> CutSitePower();
+  void RestoreDisk(SimulatedNode& node, const SimulatedDiskImage& backup);
 
   // In missing_disk_faults.cc.
   Task<> HideAllFirstDisks();

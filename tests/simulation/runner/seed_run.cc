@@ -23,7 +23,8 @@ SeedKind GenerateSeedKind(SeededRandom& random) {
 SimulatedClusterOptions GenerateClusterOptions(SeededRandom& random, SeedKind kind) {
   SimulatedClusterOptions options;
   if (kind == SeedKind::kFullPool) options.node.capacity_bytes = 3 * kMiB;
-  options.node_count = random.PickValue({1, 3, 3, 3, 3, 3, 3, 4, 4, 5});
+  options.node_count = random.PickValue({1, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 7});
+  options.rack_count = random.PickValue({0, 0, 2, 3});
   options.replica_count = std::min(options.node_count, random.PickValue({1U, 2U, 3U, 3U, 3U, 5U}));
   options.host_count = random.GenerateBetween(2, 3);
   options.metadata_shard_count = random.GenerateBetween(1, 3);
@@ -175,6 +176,8 @@ class SeedRun {
       co_await faults_.CutLinkPermanently();
     } else if (kind_ == SeedKind::kGeneral && random_.GenerateBool(0.2)) {
       co_await faults_.ShortenSnapshotScans();
+    } else if (kind_ == SeedKind::kGeneral && random_.GenerateBool()) {
+      co_return co_await faults_.RestartWithoutOneNode();
     }
     co_return Status();
   }

@@ -181,10 +181,7 @@ Task<> FaultSchedule::RestoreDiskOfLastMajority(SimulatedNode& node) {
   faults_.Spawn(CrashDaemons({others.front()}, [] {}, kOutage + 1s));
   co_await SleepFor(kOutage);
   faults_.Spawn(CrashDaemons({others.back()}, [] {}, 2 * kOutage));
-  co_await CrashDaemons({&node}, [&] {
-    RecordFault("restored_disk", node.name());
-    node.process().disk().RestoreSnapshot(snapshot);
-  });
+  co_await CrashDaemons({&node}, [&] { RestoreDisk(node, snapshot); });
 }
 
 // The daemon may exit meanwhile, and is restarted afterwards.

@@ -55,13 +55,43 @@ TEST_F(PoolWarningsTest, GcErrorDegradesHealthAndEndsTheAdviceToRunGc) {
   EXPECT_EQ(FindWarning("low_space").action, "Delete files, or add disks or nodes.");
 }
 
-TEST_F(PoolWarningsTest, UndecodableEntryDegradesHealthAndOnALeaderStopsTheShard) {
+TEST_F(PoolWarningsTest, UndecodableEntryDegradesHealthUntilItsShardHasNoLeader) {
   RaftReplicaStatus& replica = GetReport(2).replicas.front();
   replica.has_undecodable_entry = true;
   EXPECT_EQ(FindWarning("upgrade_required").health, PoolHealth::kDegraded);
   EXPECT_THAT(FindWarning("upgrade_required").message, HasSubstr("n2"));
-  replica.role = RaftRole::kLeader;
+  status_.leaderless_shards = {replica.shard};
   EXPECT_EQ(FindWarning("upgrade_required").health, PoolHealth::kUnavailable);
+}
+
+TEST_F(PoolWarningsTest, ConfirmDiskIsAdvisedOnlyIfARecoveryStopsTheShard) {
+  StopNode(1);
+  RaftReplicaStatus& replica = GetReport(2).replicas.front();
+  replica.is_recovering = true;
+  replica.awaited_nodes = {NodeId{1}};
+  EXPECT_EQ(FindWarning("enlarged_quorum").health, PoolHealth::kDegraded);
+  EXPECT_EQ(FindWarning("restart_wait").code + FindWarning("catching_up").code, "");
+  status_.leaderless_shards = {replica.shard};
+  EXPECT_EQ(FindWarning("enlarged_quorum").code, "");
+  EXPECT_THAT(FindWarning("restart_wait").action, HasSubstr("confirm-disk n2"));
+}
+
+// A restored replica may lack few entries, and report that it has all chunks of the others.
+TEST_F(PoolWarningsTest, FollowerIsCatchingUpUntilItsLogMatches) {
+  RaftReplicaStatus& replica = GetReport(1).replicas.front();
+  replica.role = RaftRole::kLeader;
+  replica.followers = {{.node = NodeId{2}, .lag_entries = 100, .is_responsive = true}};
+  EXPECT_THAT(FindWarning("catching_up").message, HasSubstr("n2"));
+  replica.followers.front().is_replicating = true;
+  EXPECT_EQ(FindWarning("catching_up").code, "");
+}
+
+TEST_F(PoolWarningsTest, ShardThatLacksAVoterOfTheMapDegradesHealth) {
+  RaftReplicaStatus& replica = GetReport(1).replicas.front();
+  replica.role = RaftRole::kLeader;
+  EXPECT_EQ(FindWarning("growing").code, "");
+  replica.voters.pop_back();
+  EXPECT_EQ(FindWarning("growing").health, PoolHealth::kDegraded);
 }
 
 TEST_F(PoolWarningsTest, RemovalIsAdvisedOnlyIfAnotherNodeHasSpace) {

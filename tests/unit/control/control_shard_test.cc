@@ -86,7 +86,11 @@ TEST_P(ControlShardTest, HoldDelaysTheNextEpochUntilItExpires) {
 }
 
 TEST_P(ControlShardTest, UnavailableShardDelaysTheEpochAndANewLeaderFinishesIt) {
-  StartCluster({.node_count = 4, .host_count = 0, .replica_count = 1, .chunk_shard_count = 4});
+  StartCluster({.node_count = 4,
+                .rack_count = 3,
+                .host_count = 0,
+                .replica_count = 1,
+                .chunk_shard_count = 4});
   SimulatedNode& sole_voter = GetNode(NodeId{4});
   ASSERT_FALSE(cluster_->router().GetShardMap()->control_shard.HasReplicaOn(NodeId{4}));
   sole_voter.process().Pause();
@@ -132,7 +136,7 @@ TEST_P(ControlShardTest, WipedNodeDoesNotFoundAShardThatHasMovedAway) {
 }
 
 TEST_P(ControlShardTest, NoReplicaMovesToANodeThatHasNotAppliedTheCurrentMap) {
-  StartCluster({.node_count = 4, .host_count = 0});
+  StartCluster({.node_count = 4, .rack_count = 3, .host_count = 0});
   const ShardInfo shard = cluster_->router().GetShardMap()->control_shard;
   const NodeId target{4};
   ASSERT_FALSE(shard.HasReplicaOn(target));
@@ -189,7 +193,7 @@ TEST_P(ControlShardTest, SoleReplicaRecountsItsReferencesAfterARestoreOrAWipe) {
 }
 
 TEST_P(ControlShardTest, MapChangesContinueFromACachedMapAfterAllVotersLostTheirDisks) {
-  StartCluster({.node_count = 4, .host_count = 0});
+  StartCluster({.node_count = 4, .rack_count = 3, .host_count = 0});
   const ShardMap map = CallControl(RevokeCredentialsRequest{"first", {1}});
   simulator_.RunFor(2s);
   for (const NodeId voter : map.control_shard.nodes) {

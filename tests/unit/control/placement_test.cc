@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/chunk_admin.h"
+#include "protocol/voter_roles.h"
+
 namespace hivefs {
 namespace {
 
@@ -54,12 +57,20 @@ uint64_t RunMoves(ShardMap& map) {
   return move_count;
 }
 
+// Base voters have distinct racks, and no rack has more than two voters.
 void ExpectDistinctRacks(const ShardMap& map) {
   for (const ShardInfo* shard : map.ListShards()) {
-    std::set<std::string> racks;
-    for (const NodeId node : shard->nodes) racks.insert(map.FindNode(node)->rack);
-    EXPECT_EQ(racks.size(), shard->nodes.size()) << shard->id.value;
+    std::map<std::string, int> voter_counts;
+    for (size_t index = 0; index < shard->nodes.size(); ++index) {
+      EXPECT_LE(++voter_counts[map.FindNode(shard->nodes[index])->rack],
+                index < GetMaxBaseVoterCount(map) ? 1 : 2)
+          << shard->id.value;
+    }
   }
+}
+
+void ExpectVoterCount(const ShardMap& map, size_t voter_count) {
+  for (const ShardInfo* shard : map.ListShards()) EXPECT_EQ(shard->nodes.size(), voter_count);
 }
 
 TEST(PlacementTest, InitialMapIsBalancedAndNeedsNoMove) {
@@ -67,6 +78,7 @@ TEST(PlacementTest, InitialMapIsBalancedAndNeedsNoMove) {
     const ShardMap map = *CreateInitialShardMap(CreateLayout(node_count));
     EXPECT_EQ(MeasureImbalance(map, 3), 0) << node_count;
     EXPECT_EQ(MeasureImbalance(map, 1), 0) << node_count;
+    EXPECT_EQ(MeasureImbalance(map, std::min(node_count, 5U)), 0) << node_count;
     EXPECT_TRUE(PlanReplicaMoves(map, CreateConditions(map)) == map) << node_count;
   }
 }
@@ -86,13 +98,74 @@ TEST(PlacementTest, LargePoolUsesDistinctRacksAndCoversAllPrefixes) {
   EXPECT_EQ(range_end, kHashPrefixCount);
 }
 
-TEST(PlacementTest, VoterCountFollowsReplicaCount) {
-  for (const auto& [replica_count, voter_count] :
+TEST(PlacementTest, OnlyUnreplicatedChunkShardsHaveUnderFiveVoters) {
+  for (const auto& [replica_count, base_count] :
        {std::pair{1, 1}, {2, 3}, {3, 3}, {4, 4}, {5, 5}}) {
     const ShardMap map = *CreateInitialShardMap(CreateLayout(6, 0, replica_count));
-    EXPECT_EQ(map.chunk_shards.front().nodes.size(), voter_count);
-    EXPECT_EQ(map.metadata_shards.front().nodes.size(), std::max(3, voter_count));
+    const ShardInfo& shard = map.chunk_shards.front();
+    EXPECT_EQ(shard.nodes.size(), replica_count == 1 ? 1 : 5);
+    EXPECT_EQ(GetBaseVoters(map, shard).size(), base_count);
+    EXPECT_EQ(GetHolderNodes(map, shard).size(), replica_count);
+    EXPECT_EQ(map.metadata_shards.front().nodes.size(), 5);
   }
+}
+
+TEST(PlacementTest, ExtraVotersNeverMakeAShardDependOnOneRack) {
+  // Each letter is the rack of one node.
+  const std::map<std::string, size_t> voter_counts = {
+      {"abc", 3},   {"abcd", 4},  {"aabc", 3},    {"aaaa", 3},   {"aabbc", 5},   {"aaaaa", 5},
+      {"aaabb", 5}, {"aaabc", 3}, {"aaaabcd", 5}, {"aabbcc", 5}, {"aaaabbbc", 5}};
+  for (const auto& [racks, voter_count] : voter_counts) {
+    SCOPED_TRACE(racks);
+    PoolLayout layout = CreateLayout(racks.size());
+    for (NodeInfo& node : layout.nodes) node.rack = racks[node.id.value - 1];
+    const ShardMap map = *CreateInitialShardMap(layout);
+    ExpectVoterCount(map, voter_count);
+    EXPECT_EQ(CountRackDependentShards(map), 0);
+    EXPECT_TRUE(PlanReplicaMoves(map, CreateConditions(map)) == map);
+  }
+}
+
+TEST(PlacementTest, GroupsOfThreeVotersGrowAndKeepTheirHolders) {
+  for (const uint32_t replica_count : {2, 3}) {
+    ShardMap old_map = *CreateInitialShardMap(CreateLayout(12, 3, replica_count));
+    for (const std::span<ShardInfo> shards : GetShardsByKind(old_map)) {
+      for (ShardInfo& shard : shards) shard.nodes.resize(3);
+    }
+    ShardMap map = old_map;
+    RunMoves(map);
+    ExpectVoterCount(map, 5);
+    ExpectDistinctRacks(map);
+    for (const ShardInfo& shard : map.chunk_shards) {
+      EXPECT_EQ(GetHolderNodes(map, shard), GetHolderNodes(map, *old_map.FindShard(shard.id)));
+    }
+  }
+}
+
+TEST(PlacementTest, PoolThatGrowsNodeByNodeEndsLikeANewOne) {
+  for (uint32_t rack_count = 0; rack_count <= 4; ++rack_count) {
+    ShardMap map = *CreateInitialShardMap(CreateLayout(3, rack_count));
+    for (uint32_t node_count = 4; node_count <= 12; ++node_count) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} racks", node_count, rack_count));
+      map.nodes.push_back(CreateNode(node_count, rack_count));
+      RunMoves(map);
+      const ShardMap new_map = *CreateInitialShardMap(CreateLayout(node_count, rack_count));
+      ExpectVoterCount(map, new_map.control_shard.nodes.size());
+      EXPECT_EQ(CountRackDependentShards(map), 0);
+    }
+    EXPECT_LE(MeasureImbalance(map, 3), 1);
+  }
+}
+
+TEST(PlacementTest, DeadNodeOfFiveLeavesAllGroupsAndRejoinsThem) {
+  ShardMap map = *CreateInitialShardMap(CreateLayout(5));
+  map = PlanReplicaMoves(map, CreateConditions(map, {NodeId{2}}));
+  ExpectVoterCount(map, 4);
+  for (const ShardInfo* shard : map.ListShards())
+    EXPECT_THAT(shard->leaving_nodes, ElementsAre(NodeId{2}));
+  RunMoves(map);
+  ExpectVoterCount(map, 5);
+  EXPECT_EQ(MeasureImbalance(map, 3), 0);
 }
 
 TEST(PlacementTest, RefusesInvalidLayouts) {
@@ -113,7 +186,8 @@ TEST(PlacementTest, DeadNodeIsReplacedAndRestoredIfItReturns) {
   ExpectDistinctRacks(replaced);
   for (const ShardInfo* shard : initial.ListShards()) {
     EXPECT_THAT(replaced.FindShard(shard->id)->nodes, Not(Contains(dead_node)));
-    EXPECT_THAT(restored.FindShard(shard->id)->nodes, UnorderedElementsAreArray(shard->nodes));
+    EXPECT_THAT(GetHolderNodes(restored, *restored.FindShard(shard->id)),
+                UnorderedElementsAreArray(GetHolderNodes(initial, *shard)));
     if (shard->HasReplicaOn(dead_node)) {
       EXPECT_THAT(replaced.FindShard(shard->id)->leaving_nodes, ElementsAre(dead_node));
     }
@@ -134,7 +208,12 @@ TEST(PlacementTest, NearlyFullNodesReceiveNoReplica) {
   const ShardMap map = *CreateInitialShardMap(CreateLayout(6));
   PlacementConditions conditions = CreateConditions(map, {NodeId{1}});
   conditions.nearly_full_nodes = conditions.live_nodes;
-  EXPECT_TRUE(PlanReplicaMoves(map, conditions) == map);
+  const ShardMap next_map = PlanReplicaMoves(map, conditions);
+  for (const ShardInfo* shard : map.ListShards()) {
+    const ShardInfo& next_shard = *next_map.FindShard(shard->id);
+    EXPECT_THAT(next_shard.nodes, testing::IsSubsetOf(shard->nodes));
+    EXPECT_EQ(GetHolderNodes(map, next_shard), GetHolderNodes(map, *shard));
+  }
 }
 
 TEST(PlacementTest, AddedNodeReceivesItsShareWithFewOtherMoves) {
@@ -142,7 +221,7 @@ TEST(PlacementTest, AddedNodeReceivesItsShareWithFewOtherMoves) {
   layout.chunk_shard_count = 1024;
   ShardMap map = *CreateInitialShardMap(layout);
   map.nodes.push_back(CreateNode(25, 8));
-  const uint64_t share = 3 * map.ListShards().size() / map.nodes.size();
+  const uint64_t share = 5 * map.ListShards().size() / map.nodes.size();
   EXPECT_LE(RunMoves(map), share + (share / 10));
   EXPECT_LE(MeasureImbalance(map, 3), 1);
   EXPECT_LE(MeasureImbalance(map, 1), 1);

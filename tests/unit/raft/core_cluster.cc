@@ -26,6 +26,9 @@ class RaftCoreCluster::Node final : public RaftCoreContext {
   uint64_t GenerateRandom() override { return cluster.random_(); }
   bool IsPeerCongested(NodeId node) override { return cluster.congested_node_ == node.value; }
   bool IsNodeSlow(NodeId /*node*/) override { return false; }
+  bool IsIndexOnlyVoter(NodeId node) override {
+    return ContainsNode(cluster.index_only_voters_, node);
+  }
   RaftPeerLink GetPeerLink(NodeId node, uint64_t term) override {
     if (!cluster.IsRunning(node.value) || !cluster.CanReach(node.value, id.value)) {
       return RaftPeerLink::kSilent;
@@ -44,6 +47,7 @@ class RaftCoreCluster::Node final : public RaftCoreContext {
   std::deque<std::pair<NodeId, uint64_t>> snapshot_transfers;  // Target and term.
   std::vector<Read> reads;
   uint64_t checked_index = 0;
+  uint64_t led_term = 0;  // Of the running process.
 };
 
 RaftCoreCluster::RaftCoreCluster(uint32_t node_count, uint32_t voter_count, uint64_t seed)
@@ -81,13 +85,18 @@ bool RaftCoreCluster::HasApplied(uint32_t node, uint64_t index) const {
   return nodes_.at(node)->disk.applied.position.index >= index;
 }
 
+std::vector<NodeId> RaftCoreCluster::ListAttachmentHolders(RaftPosition position) {
+  const std::set<NodeId>& holders = attachment_holders_[position];
+  return {holders.begin(), holders.end()};
+}
+
 void RaftCoreCluster::CrashNode(uint32_t node) {
   Node& crashed = *nodes_.at(node);
   crashed.core.reset();
   crashed.unsynced_writes.clear();
   crashed.snapshot_transfers.clear();
   crashed.reads.clear();
-  crashed.checked_index = 0;
+  crashed.checked_index = crashed.led_term = 0;
 }
 
 void RaftCoreCluster::StartNode(uint32_t node) {
@@ -180,10 +189,8 @@ void RaftCoreCluster::ProcessOutput(uint32_t node) {
 
 void RaftCoreCluster::CheckLeadership(Node& node) {
   const RaftCore& core = *node.core;
-  if (!core.IsLeader()) return;
-  const auto [leader, is_new] = leaders_by_term_.emplace(core.term(), node.id);
-  ASSERT_EQ(leader->second, node.id) << "two leaders in term " << core.term();
-  if (!is_new) return;
+  if (!core.IsLeader() || std::exchange(node.led_term, core.term()) == core.term()) return;
+  ASSERT_TRUE(elected_terms_.insert(core.term()).second) << "two leaders in term " << core.term();
   for (const auto& [term, index] : commit_indexes_by_term_) {
     if (term >= core.term() || index <= core.log().base().index) continue;
     ASSERT_TRUE(core.log().Contains({.term = committed_.at(index).term, .index = index}))

@@ -33,6 +33,7 @@ class RaftCoreCluster {
   uint32_t FindLeader();
   uint64_t GetCommittedIndex() const { return committed_.size() + kRaftBootstrapPosition.index; }
   bool HasApplied(uint32_t node, uint64_t index) const;
+  std::vector<NodeId> ListAttachmentHolders(RaftPosition position);
   uint64_t DrawBelow(uint64_t limit) { return random_() % limit; }
 
   // Discards the unsynced writes.
@@ -49,6 +50,7 @@ class RaftCoreCluster {
   void HealLinks() { cut_links_.clear(); }
   void SetDiskStalled(uint32_t node, bool is_stalled);
   void SetCongestedNode(uint32_t node) { congested_node_ = node; }  // 0 for none.
+  void SetIndexOnlyVoters(std::vector<NodeId> nodes) { index_only_voters_ = std::move(nodes); }
 
   uint64_t ProposeCommand(uint32_t node, bool has_attachment = false);
   void StartRead(uint32_t node);
@@ -98,8 +100,9 @@ class RaftCoreCluster {
   std::deque<RaftMessage> messages_;
   std::set<std::pair<uint32_t, uint32_t>> cut_links_;
   uint32_t congested_node_ = 0;
+  std::vector<NodeId> index_only_voters_;
   uint64_t proposal_count_ = 0;
-  std::map<uint64_t, NodeId> leaders_by_term_;
+  std::set<uint64_t> elected_terms_;
   std::map<uint64_t, RaftEntry> committed_;
   std::map<uint64_t, uint64_t> commit_indexes_by_term_;
   std::map<RaftPosition, std::set<NodeId>> attachment_holders_;

@@ -9,13 +9,20 @@
 namespace hivefs {
 namespace {
 
+enum class GroupSize : uint8_t {
+  kAny,
+  kLarge,  // 4 to 6 voters of 7 nodes, with site power cuts after which one node stays down.
+};
+
 class RandomSchedule {
  public:
-  explicit RandomSchedule(uint64_t seed)
-      : node_count_(seed % 2 == 0 ? 3 : 6),
-        cluster_(node_count_, seed % 4 == 1 ? 5 : 3, seed),
+  RandomSchedule(uint64_t seed, GroupSize size)
+      : is_large_(size == GroupSize::kLarge),
+        node_count_(is_large_ ? 7 : 3 + (3 * (seed % 2))),
+        cluster_(node_count_, SelectFirstVoterCount(seed), seed),
         fault_interval_(uint64_t{15} << cluster_.DrawBelow(4)) {
     target_.voters = cluster_.GetCore(1).membership().voters;
+    if (is_large_ && seed % 2 == 0) cluster_.SetIndexOnlyVoters(MakeNodeIds({4, 5}));
   }
 
   RaftCoreCluster& cluster() { return cluster_; }
@@ -26,28 +33,56 @@ class RandomSchedule {
     const uint64_t choice = cluster_.DrawBelow(100);
     if (cluster_.DrawBelow(fault_interval_) == 0) {
       InjectFault(node);
+      if (is_large_ && choice >= 94) CutSitePower(node);
       if (has_frequent_removals_) RecreateIfRemoved(node);
       if (has_frequent_removals_ && choice < 15) DrawTarget();
     } else if (choice < 60) {
-      DeliverRandomMessage();
+      // Recovering voters send many more messages.
+      for (int count = is_large_ ? 4 : 1; count > 0; --count) DeliverRandomMessage();
     } else if (choice < 85) {
       cluster_.SyncNextWrite(node);
     } else if (choice < 91) {
       cluster_.RunTick();
     } else if (!cluster_.IsRunning(node)) {
-      cluster_.StartNode(node);
+      if (node != absent_node_) cluster_.StartNode(node);
     } else if (cluster_.GetCore(node).CheckProposalsAllowed().ok()) {
       ActAsLeader(node);
     }
   }
 
+  // Returns false if the group need not commit, because it has under four voters or one of them
+  // knows of a loss of its state.
+  bool ExpectProgressWithoutOneNode() {
+    absent_node_ = 1 + cluster_.DrawBelow(node_count_);
+    cluster_.CrashNode(absent_node_);
+    HealFaults();
+    cluster_.RunFor(10s);
+    const RaftCore* newest = nullptr;
+    for (uint32_t node = 1; node <= node_count_; ++node) {
+      if (node == absent_node_) continue;
+      const RaftCore& core = cluster_.GetCore(node);
+      if (newest == nullptr || core.log().GetLastPosition() > newest->log().GetLastPosition())
+        newest = &core;
+    }
+    const auto& [committed, latest] = newest->memberships();
+    if (std::min(committed.voters.size(), latest.voters.size()) < 4) return false;
+    for (const NodeId voter : ListRaftQuorumVoters(newest->memberships())) {
+      if (voter.value != absent_node_ &&
+          cluster_.GetCore(voter.value).disk_condition() != RaftDiskCondition::kIntact) {
+        return false;
+      }
+    }
+    const uint32_t leader = cluster_.FindLeader();
+    const uint64_t index = leader == 0 ? UINT64_MAX : cluster_.ProposeCommand(leader);
+    cluster_.DrainEvents();
+    EXPECT_GE(cluster_.GetCommittedIndex(), index) << DescribeNodes();
+    return true;
+  }
+
   // Without faults, the group must reach the target membership and commit a new entry everywhere.
   bool HealAndConverge() {
-    cluster_.HealLinks();
-    for (uint32_t node = 1; node <= node_count_; ++node) {
-      cluster_.SetDiskStalled(node, false);
-      cluster_.StartNode(node);
-    }
+    absent_node_ = 0;
+    HealFaults();
     cluster_.RunFor(3s);
     if (restore_count_ > 0) ConfirmDisksOfALostMajority();
     if (!cluster_.ChangeMembers(target_)) return false;
@@ -62,6 +97,7 @@ class RandomSchedule {
   std::string DescribeNodes() {
     std::string text = fmt::format("target [{}]\n", fmt::join(target_.voters, ","));
     for (uint32_t node = 1; node <= node_count_; ++node) {
+      if (!cluster_.IsRunning(node)) continue;
       const RaftCore& core = cluster_.GetCore(node);
       const RaftReplicaStatus status = core.GetStatus();
       text += fmt::format(
@@ -77,6 +113,24 @@ class RandomSchedule {
   }
 
  private:
+  uint32_t SelectFirstVoterCount(uint64_t seed) const {
+    if (is_large_) return 4 + (seed % 3);
+    return seed % 4 == 1 ? 5 : 3;
+  }
+
+  void HealFaults() {
+    cluster_.HealLinks();
+    for (uint32_t node = 1; node <= node_count_; ++node) {
+      cluster_.SetDiskStalled(node, false);
+      if (node != absent_node_) cluster_.StartNode(node);
+    }
+  }
+
+  void CutSitePower(uint32_t absent_node) {
+    for (uint32_t node = 1; node <= node_count_; ++node) cluster_.CrashNode(node);
+    absent_node_ = cluster_.DrawBelow(4) == 0 ? 0 : absent_node;
+  }
+
   // One lost disk and a voter that has not written yet look like two lost disks, which need the
   // operator. One alone must not. The checks of the cluster still allow no loss.
   void ConfirmDisksOfALostMajority() {
@@ -178,35 +232,42 @@ class RandomSchedule {
   }
 
   void DrawTarget() {
+    const uint64_t mean_voter_count = is_large_ ? 5 : 3;
     RaftMemberSets target;
     for (uint32_t node = 1; node <= node_count_; ++node) {
       const uint64_t choice = cluster_.DrawBelow(node_count_ + 1);
-      if (choice < 3) target.voters.push_back({node});
-      if (choice == 3) target.learners.push_back({node});
+      if (choice < mean_voter_count) target.voters.push_back({node});
+      if (choice == mean_voter_count) target.learners.push_back({node});
     }
-    if (target.voters.size() >= min_voter_count_) target_ = target;
+    if (target.voters.size() >= min_voter_count_ && target.voters.size() <= 6) target_ = target;
   }
 
+  const bool is_large_;
   const uint32_t node_count_;
   RaftCoreCluster cluster_;
   const uint64_t fault_interval_;
-  const size_t min_voter_count_ = 1 + cluster_.DrawBelow(3);
+  const size_t min_voter_count_ = is_large_ ? 4 : 1 + cluster_.DrawBelow(3);
   const bool has_frequent_removals_ = cluster_.DrawBelow(2) == 0;
   RaftMemberSets target_;
   std::vector<RaftMessage> delayed_messages_;
   std::map<uint32_t, std::vector<RaftCoreCluster::DiskImage>> backups_;
+  uint32_t absent_node_ = 0;
   uint32_t restored_node_ = 0;
   uint64_t restore_count_ = 0;
 };
 
-TEST(RaftCoreRandomTest, StaysSafeAndConverges) {
+void RunSchedules(GroupSize size) {
+  uint64_t progress_check_count = 0;
   RaftCoreCluster::Counters totals;
   uint64_t restore_count = 0;
   for (const uint64_t seed : ListRaftTestSeeds(400)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    RandomSchedule schedule(seed);
-    for (int step = 0; step < 10000 && !HasFailure(); ++step) schedule.RunStep();
-    ASSERT_FALSE(HasFailure());
+    RandomSchedule schedule(seed, size);
+    for (int step = 0; step < 10000 && !testing::Test::HasFailure(); ++step) schedule.RunStep();
+    if (size == GroupSize::kLarge && !testing::Test::HasFailure() &&
+        schedule.ExpectProgressWithoutOneNode())
+      ++progress_check_count;
+    ASSERT_FALSE(testing::Test::HasFailure());
     ASSERT_TRUE(schedule.HealAndConverge()) << schedule.DescribeNodes();
     const RaftCoreCluster::Counters& counters = schedule.cluster().counters();
     totals.completed_read_count += counters.completed_read_count;
@@ -220,6 +281,13 @@ TEST(RaftCoreRandomTest, StaysSafeAndConverges) {
   EXPECT_GT(totals.loaded_attachment_count, 0U);
   EXPECT_GT(totals.replaced_entry_count, 0U);
   EXPECT_GT(restore_count, 0U);
+  EXPECT_EQ(progress_check_count > 0, size == GroupSize::kLarge);
+}
+
+TEST(RaftCoreRandomTest, StaysSafeAndConverges) { RunSchedules(GroupSize::kAny); }
+
+TEST(RaftCoreRandomTest, LargeGroupsStaySafeAndCommitWithoutOneNode) {
+  RunSchedules(GroupSize::kLarge);
 }
 
 }  // namespace

@@ -11,17 +11,20 @@
 namespace hivefs {
 namespace {
 
-constexpr uint32_t kNodeCount = 4;
 constexpr uint32_t kShardCount = 3;
 
+// Each group has all nodes but one as voters.
+template <uint32_t kNodeCount>
 class HostFaultSchedule {
  public:
   explicit HostFaultSchedule(uint64_t seed)
       : simulator_(seed),
-        cluster_(simulator_, {.node_count = kNodeCount, .shard_count = kShardCount},
-                 [this](SimulatedProcess& process, Replica& replica) {
-                   return std::make_unique<CounterService>(process, replica, history_);
-                 }) {
+        cluster_(
+            simulator_,
+            {.node_count = kNodeCount, .voter_count = kNodeCount - 1, .shard_count = kShardCount},
+            [this](SimulatedProcess& process, Replica& replica) {
+              return std::make_unique<CounterService>(process, replica, history_);
+            }) {
     history_.request_interval = 100ms;
     simulator_.fabric().latency().maximum = random_.PickValue<Duration>({1ms, 20ms});
     for (uint32_t node = 1; node <= kNodeCount; ++node) {
@@ -129,7 +132,8 @@ class HostFaultSchedule {
     RaftHost* host = cluster_.FindHost(node);
     if (host == nullptr) return;
     for (uint32_t shard = 1; shard <= kShardCount; ++shard) {
-      std::vector<NodeId> voters = {{1}, {2}, {3}, {4}};
+      std::vector<NodeId> voters;
+      for (uint32_t voter = 1; voter <= kNodeCount; ++voter) voters.push_back({voter});
       std::erase(voters, NodeId(random_.PickElement(voters)));
       cluster_.GetProcess(node).Spawn(
           [=] { return host->ChangeMembership({shard}, voters, {}, GetTime() + 5s); });
@@ -144,23 +148,28 @@ class HostFaultSchedule {
   SimulatedDiskImage backup_;
 };
 
-TEST(RaftHostRandomTest, KeepsConfirmedWritesUnderFaults) {
+template <uint32_t kNodeCount>
+void RunSchedules(uint64_t seed_count) {
   RaftHostStatistics totals;
   uint64_t loaded_attachment_count = 0;
-  for (const uint64_t seed : ListRaftTestSeeds(30)) {
+  for (const uint64_t seed : ListRaftTestSeeds(seed_count)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    HostFaultSchedule schedule(seed);
-    for (int fault = 0; fault < 60 && !HasFailure(); ++fault) schedule.InjectFault();
+    HostFaultSchedule<kNodeCount> schedule(seed);
+    for (int fault = 0; fault < 60 && !testing::Test::HasFailure(); ++fault) schedule.InjectFault();
     ASSERT_TRUE(schedule.RepairAndAwaitProgress());
     schedule.AddStatistics(totals);
     loaded_attachment_count += schedule.history().loaded_attachment_count;
-    ASSERT_FALSE(HasFailure());
+    ASSERT_FALSE(testing::Test::HasFailure());
   }
   EXPECT_GT(totals.installed_snapshot_count, 0U);
   EXPECT_GT(totals.omitted_attachment_count, 0U);
   EXPECT_GT(totals.checkpoint_count, 0U);
   EXPECT_GT(loaded_attachment_count, 0U);
 }
+
+TEST(RaftHostRandomTest, KeepsConfirmedWritesUnderFaults) { RunSchedules<4>(30); }
+
+TEST(RaftHostRandomTest, FiveVotersKeepConfirmedWritesUnderFaults) { RunSchedules<6>(15); }
 
 }  // namespace
 }  // namespace hivefs

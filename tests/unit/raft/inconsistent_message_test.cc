@@ -15,6 +15,7 @@ class RaftInconsistentMessageTest : public testing::Test, public RaftCoreContext
     return RaftPeerLink::kAlive;
   }
   bool IsPeerCongested(NodeId /*node*/) override { return random_() % 4 == 0; }
+  bool IsIndexOnlyVoter(NodeId /*node*/) override { return false; }
   bool IsNodeSlow(NodeId /*node*/) override { return random_() % 4 == 0; }
 
  protected:
@@ -46,7 +47,7 @@ class RaftInconsistentMessageTest : public testing::Test, public RaftCoreContext
         RaftHeartbeatRequest{position.index},
         RaftHeartbeatResponse{},
         RaftVoteRequest{random_() % 2 == 0, position},
-        RaftVoteResponse{true},
+        RaftVoteResponse{RaftEligibility::kMajority},
         RaftCampaignRequest{},
         RaftRecoveryRequest{},
         RaftRecoveryResponse{position}};

@@ -98,6 +98,22 @@ TEST_F(RaftHostTest, ReplicasStopAtAnUndecodableEntryAndResumeAfterAnUpgrade) {
   for (const uint32_t node : followers) ExpectCatchUp(node);
 }
 
+TEST_F(RaftHostTest, GroupServesOnceAMajorityIsUpgradedPastAnUndecodableEntry) {
+  StartCluster();
+  ASSERT_TRUE(WaitForIncrements(10));
+  for (const uint32_t node : {1, 2, 3}) history_.outdated_processes.insert(GetProcess(node).name());
+  simulator_.RunFor(5s);
+  // The first leader is the last to be upgraded.
+  for (const uint32_t node : {3, 2, 1}) {
+    GetProcess(node).Kill();
+    history_.outdated_processes.erase(GetProcess(node).name());
+    cluster_->StartNode(node);
+    EXPECT_EQ(WaitForIncrements(100), node != 3) << "after node " << node;
+    EXPECT_FALSE(cluster_->GetStatus(node).is_recovering) << "node " << node;
+  }
+  ExpectCatchUp(1);
+}
+
 TEST_F(RaftHostTest, ElectsPreferredLeaders) {
   StartCluster({.node_count = 5, .shard_count = 20});
   for (uint32_t shard = 1; shard <= 20; ++shard) {

@@ -1,0 +1,20 @@
+#include "protocol/voter_roles.h"
+
+#include <algorithm>
+
+namespace hivefs {
+
+// Two voters tolerate no failure.
+size_t GetMaxBaseVoterCount(const ShardMap& map) { return std::max(map.replica_count, 3U); }
+
+std::span<const NodeId> GetBaseVoters(const ShardMap& map, const ShardInfo& shard) {
+  return std::span(shard.nodes).first(std::min(shard.nodes.size(), GetMaxBaseVoterCount(map)));
+}
+
+std::span<const NodeId> GetIndexOnlyVoters(const ShardMap& map, ShardId shard) {
+  if (!map.IsChunkShard(shard)) return {};
+  const ShardInfo& info = *map.FindShard(shard);
+  return std::span(info.nodes).subspan(GetBaseVoters(map, info).size());
+}
+
+}  // namespace hivefs

@@ -1,0 +1,60 @@
+#include "raft/quorum.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kTypicalMaxVoterCount = 8;
+using Values = absl::InlinedVector<uint64_t, kTypicalMaxVoterCount>;
+
+// One of two voters changes the membership without the other, to replace it. Both together may
+// therefore know nothing of a committed change, so they are no enlarged quorum.
+bool AllowsEnlargedQuorum(const std::vector<NodeId>& voters) { return voters.size() > 2; }
+
+uint64_t GetValueReachedBy(Values& values, size_t voter_count) {
+  if (values.size() < voter_count) return 0;
+  std::ranges::sort(values, std::greater<>());
+  return values[voter_count - 1];
+}
+
+uint64_t ComputeQuorumValue(const std::vector<NodeId>& voters, RaftVoterValues get_value,
+                            bool allows_enlarged_quorum) {
+  Values majority_values;
+  Values enlarged_values;
+  for (const NodeId voter : voters) {
+    const auto [value, eligibility] = get_value(voter);
+    if (eligibility == RaftEligibility::kMajority) majority_values.push_back(value);
+    if (eligibility != RaftEligibility::kNone) enlarged_values.push_back(value);
+  }
+  const uint64_t majority_value = GetValueReachedBy(majority_values, (voters.size() / 2) + 1);
+  if (!allows_enlarged_quorum) return majority_value;
+  return std::max(majority_value,
+                  GetValueReachedBy(enlarged_values, ((voters.size() + 1) / 2) + 1));
+}
+
+}  // namespace
+
+uint64_t GetRaftQuorumValue(const std::vector<NodeId>& voters, RaftVoterValues get_value) {
+  return ComputeQuorumValue(voters, get_value, AllowsEnlargedQuorum(voters));
+}
+
+uint64_t GetRaftQuorumValue(const RaftMemberships& memberships, RaftVoterValues get_value) {
+  const auto& [committed, latest] = memberships;
+  if (!AllowsEnlargedQuorum(committed.voters)) {
+    return ComputeQuorumValue(latest.voters, get_value, /*allows_enlarged_quorum=*/false);
+  }
+  const uint64_t latest_value = GetRaftQuorumValue(latest.voters, get_value);
+  if (committed.position == latest.position) return latest_value;
+  return std::min(latest_value, GetRaftQuorumValue(committed.voters, get_value));
+}
+
+std::vector<NodeId> ListRaftQuorumVoters(const RaftMemberships& memberships) {
+  std::vector<NodeId> voters = memberships.latest.voters;
+  if (!AllowsEnlargedQuorum(memberships.committed.voters)) return voters;
+  std::ranges::copy_if(memberships.committed.voters, std::back_inserter(voters),
+                       [&](NodeId node) { return !memberships.latest.HasVoter(node); });
+  return voters;
+}
+
+}  // namespace hivefs

@@ -1,0 +1,89 @@
+// The faults of a FaultSchedule in which nodes restart while another is absent.
+
+#include "admin/pool_status.h"
+#include "control/node_requests.h"
+#include "simulation/runner/fault_schedule.h"
+
+namespace hivefs {
+namespace {
+
+constexpr Duration kServiceTimeout = 10s;
+
+// Returns whether each shard of the settled pool can restart without one of its voters.
+Task<bool> WaitForExtraVoters(ShardRouter& router) {
+  while (true) {
+    co_await WaitUntilHealthy(
+        router);  // A pool also settles without a node that is still starting.
+    const auto placement = co_await router.Call(kControlShard, CheckPlacementRequest{});
+    if (placement.ok() && placement->is_settled) {
+      co_await WaitUntilHealthy(router);
+      co_await SleepFor(1s);  // The newest voters sync the end of their recovery.
+      co_return std::ranges::all_of(placement->map.ListShards(),
+                                    [](const ShardInfo* shard) { return shard->nodes.size() > 3; });
+    }
+    co_await SleepFor(500ms);
+  }
+}
+
+}  // namespace
+
+// One node returns late, and the disk of another may be restored meanwhile.
+Task<> FaultSchedule::CutSitePower() {
+  SimulatedNode& restored_node = PickNode();
+  const bool restores_disk = damaged_node_ == nullptr && cluster_.options().replica_count > 1;
+  if (restores_disk) damaged_node_ = &restored_node;
+  const SimulatedDiskImage backup = restored_node.process().disk().TakeSnapshot();
+  // Longer than a ConfirmDisk request can be in flight.
+  co_await SleepFor(random_.GenerateDuration(200ms, 3s));
+  // Two nodes miss the last commits, so that those rest on a bare majority.
+  for (int count = 0; count < 2; ++count) faults_.Spawn(CrashDaemons({&PickNode()}, [] {}, 2s));
+  co_await SleepFor(2s);
+  RecordFault("site_power_cut", "");
+  faults_.Spawn(CrashDaemons({&PickNode()}, [] {}, random_.GenerateDuration(3s, 15s)));
+  const auto restore_disk = [&] {
+    if (restores_disk && !restored_node.IsStarted()) RestoreDisk(restored_node, backup);
+  };
+  co_await CrashDaemons(cluster_.ListDaemons(), restore_disk, 100ms);
+  if (!restores_disk) co_return;
+  co_await WaitUntilHealthy(cluster_.router());
+  damaged_node_ = nullptr;
+}
+
+Task<Status> FaultSchedule::RestartWithoutOneNode() {
+  if (!co_await WaitForExtraVoters(cluster_.router())) co_return Status();
+  SimulatedNode& absent_node = PickNode();
+  SimulatedNode& restored_node = PickNode();
+  const SimulatedDiskImage backup = restored_node.process().disk().TakeSnapshot();
+  co_await SleepFor(random_.GenerateDuration(0s, 3s));
+  const bool is_rolling = random_.GenerateBool(0.3);
+  RecordFault(is_rolling ? "rolling_restart_without_node" : "site_restart_without_node",
+              absent_node.name());
+  for (const SimulatedNode& node : cluster_.nodes()) context_.BeginDisconnection(node.name());
+  absent_node.process().CutPower();
+  for (SimulatedNode& node : cluster_.nodes()) {
+    if (&node == &absent_node) continue;
+    if (is_rolling) co_await SleepFor(random_.GenerateDuration(0s, 2s));
+    node.process().CutPower();
+    if (&node == &restored_node) RestoreDisk(node, backup);
+    node.Start();
+  }
+  const TimePoint deadline = GetTime() + kServiceTimeout;
+  HIVEFS_CO_TRY(co_await WaitUntilAvailable(cluster_.router(), deadline));
+  for (SimulatedHost& host : cluster_.hosts()) {
+    const auto drain = [](SimulatedMount& mount) { return mount.filesystem().Drain(); };
+    const auto status = co_await AwaitFor(deadline - GetTime(), host.RunApplication(drain));
+    HIVEFS_CO_TRY(status.value_or(MakeError(ErrorCode::kTimeout, "{} cannot commit without {}",
+                                            host.name(), absent_node.name())));
+  }
+  co_await SleepFor(GenerateOutageDuration());
+  absent_node.Start();
+  for (const SimulatedNode& node : cluster_.nodes()) context_.EndDisconnection(node.name());
+  co_return Status();
+}
+
+void FaultSchedule::RestoreDisk(SimulatedNode& node, const SimulatedDiskImage& backup) {
+  RecordFault("restored_disk", node.name());
+  node.process().disk().RestoreSnapshot(backup);
+}
+
+}  // namespace hivefs
