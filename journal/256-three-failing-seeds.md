@@ -59,3 +59,17 @@ Neither change to the simulator draws a random number, and both seeds passed wit
 probes that renew the mark, was wrong: none ran. The fetches followed each other without a gap, but the counter advances by whole batches, and the
 window ended just before one of 1.01 s. The next ten windows gave 79 to 105%. The test now requires 75% over 24 s from the same start, and checks
 the log's progress every 2 s instead of once.
+
+## Later rounds
+
+All ran before groups had five voters by default.
+
+| 100,000 seeds from | Failures |
+|---|---|
+| 700,001 | 717338: [a congested leader](258-congested-leader-and-live-owner.md). Fixed. |
+| 800,001 | 824523: [an evicted owner's read](259-evicted-owners-reads.md). Fixed. |
+| 900,001 | 927664 and 929661. Open. |
+
+In the last two, a leader whose scans end early sends a snapshot to a wiped node, through which its link to the third replica was relayed.
+That route changes 1 to 3 ms before the snapshot is installed. Probably this ends the only digest request. `FetchDigests` does not repeat it, and with no
+peer's digest the snapshot is installed as unverified. The replica is neither compared nor rebuilt until the final `fsck --deep`.
