@@ -26,3 +26,14 @@ file's new name, since that call must fail.
 | Frames, publication, names | Only across a `rename` or `link`, which fails |
 | Images, appends, streams, locks | No: they use a descriptor, which fails |
 | Attributes, moves, archives | No: values are absolute, or may be partial |
+
+## A file that is created during the eviction
+
+On an overloaded machine, one further audit reported a frame as lost. Again no records were kept. By its directory's
+name, its `create` had begun before the eviction, and its write came 8 s after that began. The salvage check ignored
+other hosts' removals after an eviction, because an export does not depend on them. But such a file belongs to the new
+journal id, and is not exported.
+
+In 12 directed runs, a `create` that spanned the salvage succeeded. In the 6 in which another host then removed the
+file, the checker gave the same message. In the other 6 the file survived a power cut. So this cause is likely, but
+not proved for that run. The check now accepts such a removal if the file's only `create` ended after the eviction.

@@ -387,6 +387,15 @@ def build_truncation_of_reverted_rewrite(changes):
     yield make_call("read_rewritten", 1, 30, details=details)
 
 
+@plant_violation("salvage", (4, None), (2.9, None), (4, "EBUSY"))
+def build_removal_of_file_created_after_eviction(case):
+    creation_end, error = case
+    yield from (*make_running_eviction([]), make_call("evict", 0, 3))
+    yield make_call("create", 0, 2, end=creation_end, writes={"file": compute_digest(b"")})
+    yield make_write(0, 4.1, NEW_DIGEST)
+    yield make_call("unlink", 1, 4.3, writes={"file": None}, error=error)
+
+
 @plant_violation("killed callers", (0, 0), (0, 2), (1, 0))
 def build_rerun_in_discarded_directory(case):
     creator, drain_time = case

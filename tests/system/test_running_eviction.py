@@ -1,5 +1,6 @@
 """A host is evicted while its applications have cached pages, mappings, locks and calls."""
 
+import concurrent.futures
 import contextlib
 import errno
 import fcntl
@@ -178,3 +179,18 @@ def test_a_truncation_applies_to_the_committed_version(cluster, mounts):
     assert [(mount / "file").read_bytes() for mount in mounts[:2]] == 2 * [bytes(10)]
     assert_io_error(os.rename, path, mounts[0] / "frame")
     assert [each.read_bytes() for each in mounts[1].glob("lost+found/*/file")] == [BASE]
+
+
+def test_a_creation_that_spans_the_salvage_is_durable(cluster, mounts):
+    (mounts[1] / "shot").mkdir()
+    write_file(mounts[0] / "shot/first", BASE)
+    with concurrent.futures.ThreadPoolExecutor() as pool, partition_until_salvage(cluster):
+        creation = pool.submit(write_file, mounts[0] / "shot/file", BASE)
+        evict_host(cluster)
+    cluster.cut_power("host-0")
+    cluster.start("host-0")
+    cluster.drain(0)
+    if error := creation.exception():
+        assert error.errno == errno.EIO
+    else:
+        assert (mounts[1] / "shot/file").read_bytes() == BASE

@@ -41,17 +41,26 @@ def check_salvages(history, report):
         last_writes = {get_path(key): (call, key) for call in calls for key in call.writes}
         for path, (write, key) in last_writes.items():
             if extract_digest(write.writes[key]):
-                paths, digests = list_possible_outcomes(write, path, writes[path], loss)
+                paths, digests = list_possible_outcomes(write, path, writes[path], loss, history)
                 is_kept = None in digests or digests & kept_digests or paths & incomplete_paths
                 report.require(is_kept, "salvage", f"{path} is lost", write, loss, salvage)
 
 
-def list_possible_outcomes(write, path, path_writes, loss):
+def is_created_after_eviction(write, path_writes, loss, history):
+    """Another host can find such a file only if a new journal id, which exports nothing, has it."""
+    ends = [each.end for each in history.by_kind["evict"] if loss.begin <= each.begin < loss.end]
+    creations = [call for call, _ in path_writes if call.kind == "create"]
+    return len(creations) == 1 and any(end < creations[0].end <= write.begin for end in ends)
+
+
+def list_possible_outcomes(write, path, path_writes, loss, history):
     """Returns the paths and the digests that the file may have had last. None is a removal."""
     paths, digests = {path}, set()
+    # An eviction keeps the version for the export, whatever other hosts do afterwards.
+    is_new = is_created_after_eviction(write, path_writes, loss, history)
+    is_retained = loss.path == "evicted" and not is_new
     for call, value in path_writes:
-        # An eviction keeps the version for the export, whatever other hosts do afterwards.
-        deadline = loss.begin if call.host != loss.host and loss.path == "evicted" else loss.end
+        deadline = loss.begin if call.host != loss.host and is_retained else loss.end
         if call.end < write.end or call.begin > deadline:
             continue
         if value is None and call.kind in ("rename", "publish_tree"):
