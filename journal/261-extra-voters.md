@@ -22,7 +22,8 @@ copies. A silent holder is bypassed as soon as its heartbeats stop, and a stalle
   Separate counts, and allowing two voters in a rack, gave 273. The rest were base voters that moved to the shard's own
   extra voter; other targets now win ties, which gives at most 229.
 - Racks of 3+1+1 nodes keep three voters. Five would put a majority into one rack, so an upgrade would take away the
-  pool's tolerance of a rack failure.
+  pool's tolerance of a rack failure. Nearly full nodes had that effect too: with free space in one of three racks, both
+  extra voters went there. Such a group now waits to grow.
 - In a pool of five, a dead holder's only successors are extra voters. One takes over, and the group continues with
   four. A dead extra voter also leaves without a successor: four live voters tolerate as much as five with one dead,
   and their recoveries can end.

@@ -38,6 +38,10 @@ std::vector<size_t> CountNodesPerRack(const ShardMap& map, const std::vector<Nod
   return {counts.begin(), counts.end()};
 }
 
+bool SurvivesRackLoss(const ShardMap& map, const std::vector<NodeId>& voters) {
+  return !voters.empty() && 2 * std::ranges::max(CountNodesPerRack(map, voters)) < voters.size();
+}
+
 // The number of voters that `shard` should have if only `nodes` can hold them.
 size_t SelectVoterCount(const ShardMap& map, ShardId shard, const std::set<NodeId>& nodes) {
   if (map.replica_count == 1 && map.IsChunkShard(shard)) return 1;
@@ -225,7 +229,8 @@ class Placer {
     return costs.empty() ? NodeId{} : std::get<NodeId>(std::ranges::min(costs));
   }
 
-  // Has no effect unless `shard` can reach `voter_count`.
+  // Has no effect unless `shard` can reach `voter_count`, or if it would begin to depend on one
+  // rack because the nodes of the others are nearly full.
   void AddVoters(ShardInfo& shard, size_t voter_count) {
     ShardInfo grown = shard;
     while (grown.nodes.size() < voter_count) {
@@ -233,6 +238,7 @@ class Placer {
       if (!node) return;
       grown.nodes.push_back(node);
     }
+    if (SurvivesRackLoss(map_, shard.nodes) && !SurvivesRackLoss(map_, grown.nodes)) return;
     CountReplicas(shard, -1);
     shard = std::move(grown);
     CountReplicas(shard, 1);
@@ -367,7 +373,7 @@ uint64_t CountRackDependentShards(const ShardMap& map) {
     size_t placeable_count = 0;  // With fewer than max_per_rack replicas in each rack.
     for (const size_t rack_size : rack_sizes)
       placeable_count += std::min(rack_size, max_per_rack - 1);
-    return 2 * max_per_rack >= shard->nodes.size() && placeable_count >= shard->nodes.size();
+    return !SurvivesRackLoss(map, shard->nodes) && placeable_count >= shard->nodes.size();
   });
 }
 

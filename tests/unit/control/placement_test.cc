@@ -126,12 +126,29 @@ TEST(PlacementTest, ExtraVotersNeverMakeAShardDependOnOneRack) {
   }
 }
 
+ShardMap CreateMapWithThreeVoters(const PoolLayout& layout) {
+  ShardMap map = *CreateInitialShardMap(layout);
+  for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
+    for (ShardInfo& shard : shards) shard.nodes.resize(3);
+  }
+  return map;
+}
+
+TEST(PlacementTest, GroupsDoNotGrowWhileOnlyOneRackHasFreeSpace) {
+  ShardMap map = CreateMapWithThreeVoters(CreateLayout(9, 3));
+  PlacementConditions conditions = CreateConditions(map);
+  for (const NodeInfo& node : map.nodes) {
+    if (node.rack != "rack0") conditions.nearly_full_nodes.insert(node.id);
+  }
+  map = PlanReplicaMoves(map, conditions);
+  EXPECT_EQ(CountRackDependentShards(map), 0);
+  RunMoves(map);
+  ExpectVoterCount(map, 5);
+}
+
 TEST(PlacementTest, GroupsOfThreeVotersGrowAndKeepTheirHolders) {
   for (const uint32_t replica_count : {2, 3}) {
-    ShardMap old_map = *CreateInitialShardMap(CreateLayout(12, 3, replica_count));
-    for (const std::span<ShardInfo> shards : GetShardsByKind(old_map)) {
-      for (ShardInfo& shard : shards) shard.nodes.resize(3);
-    }
+    const ShardMap old_map = CreateMapWithThreeVoters(CreateLayout(12, 3, replica_count));
     ShardMap map = old_map;
     RunMoves(map);
     ExpectVoterCount(map, 5);
