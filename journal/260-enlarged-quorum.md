@@ -24,6 +24,11 @@ Its model checked safety only, for three to five voters and one restore.
   move in a group of three takes this step. The model's counterexample for sending the removal needs the removed
   voter to campaign. So it now receives and acknowledges its removal, and does not campaign. It must then never have the
   longest log, or it would refuse every candidate, so it receives only what a quorum of the others has.
+- **A learner could campaign with a promotion that no other node had.** Leader X of {X, A, B} sends it only to N,
+  votes for N, and is restored. It recovers from A and B, which know neither the promotion nor N's term, and votes for B
+  in that term. N's delayed request then gets A's vote: two leaders. The old rule had the same hole. The model missed it
+  because the joining node was no candidate. A learner now receives its promotion only once a quorum of the old voters
+  has it. Asking all learners instead would let a dead learner delay every recovery.
 - **Two voters have no enlarged quorum.** One of two promotes a learner without the other. After its restore, both
   together know nothing of that change.
 - **Acknowledgements keep their eligibility too**, not only votes. The leader kept one flag for each follower. A late

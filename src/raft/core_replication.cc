@@ -101,11 +101,16 @@ void RaftCore::SendEntries(NodeId node, Progress& progress) {
 }
 
 uint64_t RaftCore::GetSendLimit(NodeId node, const Progress& progress) const {
-  if (memberships_.committed.HasVoter(node) && !membership().HasVoter(node)) {
-    // A voter that holds its removal cannot campaign. With the longest log it would also refuse
-    // every candidate, so it receives only what a quorum of the remaining voters has.
+  const auto& [committed, latest] = memberships_;
+  const bool is_leaving = committed.HasVoter(node) && !latest.HasVoter(node);
+  const bool is_joining = !committed.HasVoter(node) && latest.HasVoter(node);
+  if (is_leaving || (is_joining && AllowsEnlargedQuorum(committed.voters))) {
+    // A voter that leaves or joins receives only what a quorum of the others has. One that holds
+    // its removal cannot campaign, and with the longest log would refuse every candidate. One that
+    // holds its promotion may collect votes, so every recovery must learn that it has to ask it.
+    const RaftMembership& others = is_leaving ? latest : committed;
     const auto get_match_index = [](NodeId, const Progress& other) { return other.match_index; };
-    return GetRaftQuorumValue(membership().voters, [&](NodeId voter) {
+    return GetRaftQuorumValue(others.voters, [&](NodeId voter) {
       return GetVoterValue(voter, durable_index_, get_match_index);
     });
   }

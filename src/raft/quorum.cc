@@ -8,10 +8,6 @@ namespace {
 constexpr size_t kTypicalMaxVoterCount = 8;
 using Values = absl::InlinedVector<uint64_t, kTypicalMaxVoterCount>;
 
-// One of two voters changes the membership without the other, to replace it. Both together may
-// therefore know nothing of a committed change, so they are no enlarged quorum.
-bool AllowsEnlargedQuorum(const std::vector<NodeId>& voters) { return voters.size() > 2; }
-
 uint64_t GetValueReachedBy(Values& values, size_t voter_count) {
   if (values.size() < voter_count) return 0;
   std::ranges::sort(values, std::greater<>());

@@ -21,6 +21,10 @@ struct RaftVoterValue {
 };
 using RaftVoterValues = absl::FunctionRef<RaftVoterValue(NodeId)>;
 
+// One of two voters changes the membership without the other, to replace it. Both together may
+// therefore know nothing of a committed change, so they are no enlarged quorum.
+inline bool AllowsEnlargedQuorum(const std::vector<NodeId>& voters) { return voters.size() > 2; }
+
 // Returns the greatest value that a quorum of the n `voters` has reached, or 0. A quorum is a
 // majority with kMajority, or an enlarged quorum of ceil(n / 2) + 1. The latter shares two voters
 // with every majority, and at most one of those has a restored disk.

@@ -241,6 +241,53 @@ TEST_F(RaftFourVoterTest, RemovedVoterNeverHasTheLongestLog) {
   EXPECT_TRUE(CommitEntry());
 }
 
+TEST_F(RaftThreeVoterTest, DemotedVoterOfTwoNeverHasTheLongestLog) {
+  ASSERT_TRUE(cluster_.ChangeVoters({1, 2}));
+  cluster_.SetDiskStalled(1, true);
+  cluster_.GetCore(1).ProposeMembership(MakeNodeIds({1}), MakeNodeIds({2}));
+  cluster_.ProcessOutput(1);
+  cluster_.DrainEvents();
+  cluster_.RestartNode(1);
+  cluster_.SetDiskStalled(1, false);
+  EXPECT_TRUE(CommitEntry());
+}
+
+// The recovery of node 1 would not ask node 4 if no other node held its promotion.
+TEST_F(RaftThreeVoterTest, RestoredVoterDoesNotVoteAgainInTheTermOfAPromotedLearner) {
+  ASSERT_TRUE(
+      cluster_.ChangeMembers({.voters = MakeNodeIds({1, 2, 3}), .learners = MakeNodeIds({4})}));
+  const RaftCoreCluster::DiskImage backup = cluster_.CopyDisk(1);
+  for (const uint32_t node : {2, 3}) cluster_.CutLink(1, node);
+  ProposeVoters({1, 2, 3, 4});
+  cluster_.DrainEvents();
+  const auto start_campaign = [&, term = cluster_.GetCore(1).term()](uint32_t node) {
+    cluster_.DeliverMessage({.header = {.sender = {1}, .receiver = {node}, .term = term},
+                             .body = RaftCampaignRequest{}});
+    cluster_.SyncNextWrite(node);
+  };
+  start_campaign(4);
+  const std::deque<RaftMessage> delayed_requests = cluster_.messages();
+  for (const uint32_t node : {2, 3}) cluster_.CutLink(4, node);
+  cluster_.DrainEvents();
+
+  cluster_.HealLinks();
+  cluster_.RestartWithDisk(1, backup);
+  cluster_.DeliverQueuedMessages();
+  cluster_.DeliverQueuedMessages();
+  ASSERT_FALSE(cluster_.GetCore(1).IsAwaitingPeers());
+  cluster_.messages().clear();
+  cluster_.CutLink(2, 3);
+  cluster_.CutLink(2, 4);
+  start_campaign(2);
+  cluster_.DrainEvents();
+  ASSERT_TRUE(cluster_.GetCore(2).IsLeader());
+
+  cluster_.messages() = delayed_requests;
+  DeliverAndSyncOnce();
+  cluster_.DeliverQueuedMessages();
+  EXPECT_FALSE(cluster_.GetCore(4).IsLeader());
+}
+
 TEST_F(RaftThreeVoterTest, GrowthToFiveVotersWaitsForBothLearners) {
   cluster_.IsolateNode(5);
   EXPECT_FALSE(cluster_.ChangeVoters({1, 2, 3, 4, 5}));
