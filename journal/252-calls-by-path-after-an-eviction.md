@@ -19,6 +19,9 @@ The checker applies each `truncate`, `chmod`, `unlink` and replacing `rename` to
 change since the host's last drain. It accepts exactly those further values. It derives none for a renamed or linked
 file's new name, since that call must fail.
 
+A review found that the salvage check took a derived value as surviving content, so a reverted file without an export
+passed. Such a value now counts only if a version of the file was exported.
+
 | Other workload | Predicts across calls by path? |
 |---|---|
 | Rewrites | Yes: its `truncate` can add zeros. A directed run showed that. They are now accepted below that size, if the whole content was exported, until the next `O_TRUNC`. |

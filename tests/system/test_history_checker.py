@@ -357,11 +357,13 @@ def make_running_eviction(exports):
 @plant_violation("integrity", {}, {"drain_time": 2}, {"time": 2}, {"content": bytes(9)})
 @plant_violation("integrity", {"content": TREE_RECORD[:10]}, {"content": b"tree" + bytes(6)})
 @plant_violation("integrity", {"mode": 0o666}, {"mode": 0o600}, {"link_count": 3})
+@plant_violation("salvage", {}, {"exports": []})
 def build_change_of_reverted_file(changes):
     def make_change(kind, begin, value, keys=("tree|1", "tree|2"), **details):
         return make_call(kind, 0, begin, "tree", writes=dict.fromkeys(keys, value), details=details)
 
     fields = {"content": bytes(10), "mode": 0o40, "link_count": 1} | changes
+    exports = fields.pop("exports", [["tree/1", compute_digest(TREE_RECORD)]])
     begin, prefix = fields.pop("time", 4), TREE_RECORD[:10]
     yield make_change("create", 0, describe_file(b"", link_count=2))
     yield make_call("drain", 0, fields.pop("drain_time", 0.5))
@@ -372,7 +374,7 @@ def build_change_of_reverted_file(changes):
     yield make_call("unlink", 0, 4.2, "tree", writes=writes, details={"target": "tree|2"})
     value = describe_file(prefix, 0o40)
     yield make_change("chmod", 4.4, value, ["tree|1"], target="tree|1", argument=0o40)
-    yield from make_running_eviction([["tree/1", compute_digest(TREE_RECORD)]])
+    yield from make_running_eviction(exports)
     yield make_read(1, 30, describe_file(**fields), "tree|1")
 
 

@@ -41,7 +41,9 @@ def check_salvages(history, report):
         last_writes = {get_path(key): (call, key) for call in calls for key in call.writes}
         for path, (write, key) in last_writes.items():
             if extract_digest(write.writes[key]):
-                paths, digests = list_possible_outcomes(write, path, writes[path], loss, history)
+                paths, digests = list_possible_outcomes(
+                    write, path, writes[path], loss, salvage, history
+                )
                 is_kept = None in digests or digests & kept_digests or paths & incomplete_paths
                 report.require(is_kept, "salvage", f"{path} is lost", write, loss, salvage)
 
@@ -53,19 +55,21 @@ def is_created_after_eviction(write, path_writes, loss, history):
     return len(creations) == 1 and any(end < creations[0].end <= write.begin for end in ends)
 
 
-def list_possible_outcomes(write, path, path_writes, loss, history):
+def list_possible_outcomes(write, path, path_writes, loss, salvage, history):
     """Returns the paths and the digests that the file may have had last. None is a removal."""
     paths, digests = {path}, set()
-    # An eviction keeps the version for the export, whatever other hosts do afterwards.
+    versions = {extract_digest(value) for _, value in path_writes}
+    is_exported = any(digest in versions for _, digest in salvage.details["exports"])
     is_new = is_created_after_eviction(write, path_writes, loss, history)
-    is_retained = loss.path == "evicted" and not is_new
     for call, value in path_writes:
+        # An eviction keeps the version for the export, whatever other hosts do afterwards.
+        is_retained = loss.path == "evicted" and not (is_new and value is None)
         deadline = loss.begin if call.host != loss.host and is_retained else loss.end
         if call.end < write.end or call.begin > deadline:
             continue
         if value is None and call.kind in ("rename", "publish_tree"):
             paths.update(map(get_path, call.writes))
-        else:
+        elif call.kind != "derived_change" or is_exported:  # A reverted file needs an export.
             digests.add(extract_digest(value))
     return paths, digests
 
