@@ -41,11 +41,13 @@ Task<Result<bool>> InstallPermissions(FuseRequest& request, AttributeReply& repl
     const uint32_t version =
         HIVEFS_CO_TRY(co_await names.PreparePermissions(request.GetHeader(), expected));
     if (permissions.AreInstalled(node, expected)) break;
+    // A hint that the caller holds the node's lock applies to this request only.
+    const bool is_final = !permissions.FindConflictingChange(node);
     Task<bool> reload = S_ISREG(expected.mode)
                             ? request.context().files.ReloadPermissions(node, expected)
                             : names.ReloadPermissions(node, expected);
     if (co_await reload) {
-      permissions.ConfirmVersion(node, version);
+      if (is_final) permissions.ConfirmVersion(node, version);
       break;
     }
     reply = HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));

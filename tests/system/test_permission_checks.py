@@ -1,18 +1,23 @@
 """Permissions follow remote changes, and the caller's supplementary groups."""
 
+import contextlib
 import os
 import stat
 import struct
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.commands import run_command
+from harness.commands import HIVEFS, run_command
+from harness.posix import open_descriptor
 
 pytestmark = pytest.mark.kernel
 
 OTHER_USER = 65534
+LOCK_TIMEOUT_SECONDS = 10  # Ends a deadlock between the mount and its caller.
 # Each line of input causes one open, as another user.
 OPENER = f"""
 import os, sys
@@ -44,6 +49,80 @@ def test_open_follows_a_remote_chmod_of_an_open_and_resized_file(mounts, open_mo
                 os.fsync(writer.fileno())
                 opener.stdin.write(b"\n")
                 assert opener.stdout.readline() == expected
+
+
+@contextlib.contextmanager
+def change_mode_in_idle_thread(path):
+    """The thread sends no further request that would confirm the reply."""
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(path.chmod, 0o775).result()
+        yield
+
+
+def test_descriptor_follows_a_remote_chmod_of_a_moved_directory(mounts):
+    local, remote = mounts
+    (remote / "draft/shot").mkdir(parents=True)
+    with (
+        open_descriptor(local / "draft/shot", os.O_RDONLY) as descriptor,
+        change_mode_in_idle_thread(local / "draft/shot"),
+    ):
+        (remote / "draft").rename(remote / "final")
+        (remote / "draft/shot").mkdir(parents=True)
+        for mode in (0o555, 0o700):
+            (remote / "final/shot").chmod(mode)
+            assert stat.S_IMODE(os.fstat(descriptor).st_mode) == mode
+
+
+def test_mount_without_file_handles_reaches_a_directory_by_its_path(cluster, mounts):
+    local, remote = (mount / "show/shot" for mount in mounts)
+    cluster.run_cluster_command("stop", "host-0")
+    prefix = ["setpriv", "--bounding-set", "-dac_read_search"]
+    run_command(*prefix, HIVEFS, "cluster", "start", cluster.directory, "host-0")
+    remote.mkdir(parents=True)
+    with open_descriptor(local, os.O_RDONLY) as descriptor, change_mode_in_idle_thread(local):
+        remote.chmod(0o555)
+        assert stat.S_IMODE(os.fstat(descriptor).st_mode) == 0o555
+
+
+@pytest.mark.parametrize("uses_path", [False, True])
+def test_check_under_the_inode_lock_does_not_deadlock_after_a_remote_chmod(mounts, uses_path):
+    local, remote = mounts
+    (remote / "directory").mkdir()
+    (remote / "file").touch()
+    for name in ("directory", "file"):
+        with (
+            open_descriptor(local / name, os.O_RDONLY) as descriptor,
+            change_mode_in_idle_thread(local / name),
+        ):
+            (remote / name).chmod(0o700)
+            start_time = time.monotonic()
+            os.setxattr(local / name if uses_path else descriptor, "user.name", b"value")
+            assert time.monotonic() - start_time < LOCK_TIMEOUT_SECONDS
+            assert stat.S_IMODE(os.fstat(descriptor).st_mode) == 0o700
+
+
+def test_mkdir_does_not_deadlock_while_two_hosts_change_the_parent_mode(mounts):
+    local, remote = (mount / "directory" for mount in mounts)
+    remote.mkdir()
+    deadline = time.monotonic() + 3
+
+    def change_mode(path, mode):
+        while time.monotonic() < deadline:
+            path.chmod(mode)
+            time.sleep(0.005)
+        path.stat()  # Confirms the last reply.
+
+    def create_and_remove_directory(path):
+        while (start_time := time.monotonic()) < deadline:
+            path.mkdir()
+            path.rmdir()
+            assert time.monotonic() - start_time < LOCK_TIMEOUT_SECONDS
+
+    with ThreadPoolExecutor(6) as pool:
+        tasks = [pool.submit(change_mode, local, 0o700), pool.submit(change_mode, remote, 0o755)]
+        tasks += [pool.submit(create_and_remove_directory, local / name) for name in "abcd"]
+        for task in tasks:
+            task.result()
 
 
 def test_former_owner_cannot_change_the_mode_through_a_descriptor(mounts):

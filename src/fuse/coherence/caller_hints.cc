@@ -65,16 +65,17 @@ CallKind ReadCallKind(pid_t thread_id) {
     case SYS_unlinkat:
     case SYS_renameat:
     case SYS_renameat2:
+      return CallKind::kEntryChange;
     case SYS_setxattr:
     case SYS_lsetxattr:
     case SYS_removexattr:
     case SYS_lremovexattr:
-      return CallKind::kEntryChange;
+      return CallKind::kPathChange;
     case SYS_fsetxattr:
     case SYS_fremovexattr:
       return CallKind::kDescriptorChange;
     case SYS_utimensat:
-      return call->arguments[1] == 0 ? CallKind::kDescriptorChange : CallKind::kEntryChange;
+      return call->arguments[1] == 0 ? CallKind::kDescriptorChange : CallKind::kPathChange;
     default:
       return CallKind::kOther;
   }

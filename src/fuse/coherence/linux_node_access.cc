@@ -10,7 +10,9 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
+#include <cstring>
 
 #include "fuse/coherence/caller_hints.h"
 #include "fuse/coherence/page_probe.h"
@@ -31,14 +33,22 @@ FileDescriptor MountConnection(int descriptor) {
   return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
 }
 
+// For a call that has no "at" form. The thread gets a working directory of its own.
+int CallInDirectory(int directory, const std::function<int()>& system_call) {
+  if (directory == AT_FDCWD) return system_call();
+  if (unshare(CLONE_FS) != 0 || fchdir(directory) != 0) return -1;
+  const int result = system_call();
+  std::ignore = chdir("/");
+  return result;
+}
+
 // The kernel checks no permission in the "system" namespace. The mount answers with ENODATA,
 // because a success would cause an inotify event.
 int RemoveXattr(std::string_view name, int directory, const char* path) {
-  // The call has no "at" form, so this thread needs a working directory of its own.
-  if (directory != AT_FDCWD && (unshare(CLONE_FS) != 0 || fchdir(directory) != 0)) return -1;
-  lremovexattr(path, std::string(name).c_str());
-  const int result = errno == ENODATA ? 0 : -1;
-  return directory == AT_FDCWD || chdir("/") == 0 ? result : -1;
+  return CallInDirectory(directory, [&] {
+    lremovexattr(path, std::string(name).c_str());
+    return errno == ENODATA ? 0 : -1;
+  });
 }
 
 Attributes ConvertToAttributes(const struct statx& status) {
@@ -99,9 +109,27 @@ FileDescriptor LinuxNodeAccess::OpenPath(const std::string& path) const {
   return OpenBelow(MountConnection(descriptor_), path);
 }
 
-Future<NodeAccess::PathTarget> LinuxNodeAccess::RefreshPath(const std::string& path) {
+// Needs CAP_DAC_READ_SEARCH. The handle is that of the kernel's fuse_encode_fh, with generation 0.
+FileDescriptor LinuxNodeAccess::OpenByHandle(KernelNodeId node) const {
+  if (!node) return {};
+  constexpr int kHandleType = 0x81;
+  const std::array<uint32_t, 3> words{static_cast<uint32_t>(node.value >> 32),
+                                      static_cast<uint32_t>(node.value), 0};
+  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + sizeof(words)> buffer{};
+  auto* handle = reinterpret_cast<file_handle*>(buffer.data());
+  handle->handle_bytes = sizeof(words);
+  handle->handle_type = kHandleType;
+  std::memcpy(&buffer[sizeof(file_handle)], words.data(), sizeof(words));
+  // The call accepts no O_PATH descriptor for the mount, and any other would cause inotify events.
+  return FileDescriptor(CallInDirectory(OpenPath("").get(), [handle] {
+    return open_by_handle_at(AT_FDCWD, handle, O_PATH | O_CLOEXEC);
+  }));
+}
+
+Future<NodeAccess::PathTarget> LinuxNodeAccess::RefreshPath(const NodePath& path) {
   return threads_.Submit([this, path] {
-    const FileDescriptor file = OpenPath(path);
+    FileDescriptor file = OpenByHandle(path.directory);
+    if (!file.IsOpen()) file = OpenPath(path.text);
     if (ReadStatus(file, AT_STATX_FORCE_SYNC).stx_ino == 0) {
       ReadStatus(OpenPath(""), AT_STATX_FORCE_SYNC);  // Confirms the reply to the last lookup.
       return PathTarget{};
@@ -111,12 +139,17 @@ Future<NodeAccess::PathTarget> LinuxNodeAccess::RefreshPath(const std::string& p
   });
 }
 
-Future<> LinuxNodeAccess::LockPath(const std::string& path) {
+Future<> LinuxNodeAccess::LockPath(const NodePath& path) {
   return threads_.Submit([this, path] {
-    const size_t name_offset = path.rfind('/') + 1;
-    const FileDescriptor parent = OpenPath(path.substr(0, name_offset));
-    RemoveXattr(kProbeXattrName, parent.get(), path.empty() ? "." : &path[name_offset]);
-    ReadStatus(parent, AT_STATX_FORCE_SYNC);  // Confirms the reply to the last lookup.
+    FileDescriptor directory = OpenByHandle(path.directory);
+    const char* name = ".";
+    if (!directory.IsOpen()) {
+      const size_t name_offset = path.text.rfind('/') + 1;
+      directory = OpenPath(path.text.substr(0, name_offset));
+      if (!path.text.empty()) name = &path.text[name_offset];
+    }
+    RemoveXattr(kProbeXattrName, directory.get(), name);
+    ReadStatus(directory, AT_STATX_FORCE_SYNC);  // Confirms the reply to the last lookup.
     return Unit{};
   });
 }

@@ -21,8 +21,8 @@ class LinuxNodeAccess final : public NodeAccess {
 
   bool IsOwnThread(pid_t thread_id) const override;
   bool HasExited(pid_t thread_id) const override;
-  Future<PathTarget> RefreshPath(const std::string& path) override;
-  Future<> LockPath(const std::string& path) override;
+  Future<PathTarget> RefreshPath(const NodePath& path) override;
+  Future<> LockPath(const NodePath& path) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
   Future<> LockNode(KernelNodeId node) override;
   Future<> SyncNode(KernelNodeId node) override;
@@ -41,6 +41,7 @@ class LinuxNodeAccess final : public NodeAccess {
   int CallOnNode(const std::string& node_name,
                  const std::function<int(int directory, const char* path)>& system_call) const;
   FileDescriptor OpenPath(const std::string& path) const;
+  FileDescriptor OpenByHandle(KernelNodeId node) const;
   FileDescriptor OpenNode(KernelNodeId node, int flags = O_RDONLY) const;
   bool StartFileJob(KernelNodeId node, pid_t reader, std::function<void(int descriptor)> job);
 

@@ -25,12 +25,15 @@ bool FollowsAppliedReply(uint32_t opcode) {
          opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT;
 }
 
+bool ChangesAttributes(uint32_t opcode) {
+  return opcode == FUSE_SETATTR || opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR;
+}
+
 // True for a request whose caller holds the lock of its node.
 bool HoldsNodeLock(uint32_t opcode) {
-  constexpr std::array kOpcodes{FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR, FUSE_CREATE,
-                                FUSE_MKNOD,   FUSE_MKDIR,    FUSE_SYMLINK,     FUSE_LINK,
-                                FUSE_UNLINK,  FUSE_RMDIR,    FUSE_RENAME,      FUSE_RENAME2};
-  return std::ranges::count(kOpcodes, opcode) > 0;
+  constexpr std::array kOpcodes{FUSE_CREATE, FUSE_MKNOD, FUSE_MKDIR,  FUSE_SYMLINK, FUSE_LINK,
+                                FUSE_UNLINK, FUSE_RMDIR, FUSE_RENAME, FUSE_RENAME2};
+  return ChangesAttributes(opcode) || std::ranges::count(kOpcodes, opcode) > 0;
 }
 
 // A later check is overdue at worst when the next request restarts the timer.
@@ -78,6 +81,7 @@ void NameCoherence::RecordRequest(const Request& request) {
   if (!FollowsAppliedReply(request.opcode)) return;
   if (HoldsNodeLock(request.opcode)) grants_.ConfirmLockedReply(request.node, GetTime());
   directories_.RecordRequest(request.thread, request.node);
+  if (ChangesAttributes(request.opcode)) directories_.RecordCallEnd(request.thread);
   grants_.ConfirmReply(request.thread, GetTime());
   RunActions();
 }
@@ -156,10 +160,10 @@ NameCoherence::Timeouts NameCoherence::GrantEntry(const Request& request, Kernel
 // lookup, and gets the grant.
 Task<> NameCoherence::CacheName(EntryKey key) {
   if (caching_names_.size() >= kMaxCachingNameCount) co_return;
-  const std::optional<std::string> parent = FindPath(key.parent);
+  const auto parent = FindPath(key.parent);
   if (!parent || !caching_names_.insert(key).second) co_return;
-  const std::string path = parent->empty() ? key.name : *parent + "/" + key.name;
-  co_await device_.GetNodeAccess().RefreshPath(path);
+  const std::string path = parent->text.empty() ? key.name : parent->text + "/" + key.name;
+  co_await device_.GetNodeAccess().RefreshPath({path});
   caching_names_.erase(key);
 }
 

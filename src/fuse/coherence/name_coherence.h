@@ -67,7 +67,7 @@ class NameCoherence final : public KernelNameCache {
 
   KernelPermissions& permissions() { return permissions_; }
   // Makes `expected` the permissions of the node of `request`, and returns their version once no
-  // reply to a change can restore others.
+  // reply to a change can restore others during `request`.
   Task<Result<uint32_t>> PreparePermissions(Request request, Attributes expected);
   // Like that of FileCoherence, for the other file types.
   Task<bool> ReloadPermissions(KernelNodeId node, Attributes expected);
@@ -93,8 +93,8 @@ class NameCoherence final : public KernelNameCache {
   void RunActions();
   Task<> RunTimer();
   void ConfirmExitedThreads();
-  // Returns a path for NodeAccess.
-  std::optional<std::string> FindPath(KernelNodeId node) const;
+  std::optional<NodeAccess::NodePath> FindPath(KernelNodeId node) const;
+  Task<CallKind> GetCallKind(pid_t thread);
   Task<> CacheName(EntryKey key);
   Status RefuseRequest(const Request& request, std::string_view reason);
   Task<> SendNotifications(KernelNodeId directory);

@@ -10,6 +10,7 @@ namespace {
 
 // An attempt fails if an invalidation or an earlier reply overtakes it.
 constexpr int kMaxReloadCount = 4;
+constexpr Duration kLockPollInterval = 25ms;
 
 }  // namespace
 
@@ -20,8 +21,20 @@ Task<Result<uint32_t>> NameCoherence::PreparePermissions(Request request, Attrib
   ConfirmExitedThreads();
   for (KernelNodeId locked_node; (locked_node = permissions_.FindConflictingChange(node));) {
     const std::shared_ptr<const SentReply> reply = grants_.FindLockedReply(locked_node);
-    if (const std::optional<std::string> path = FindPath(locked_node)) {
-      co_await AwaitFor(kKernelWaitTimeout, device_.GetNodeAccess().LockPath(*path));
+    const auto path = FindPath(locked_node);
+    const Future<> lock = path ? device_.GetNodeAccess().LockPath(*path) : MakeReadyFuture(Unit{});
+    const TimePoint start_time = GetTime();
+    std::optional<CallKind> kind;
+    // The holder may be waiting for a GETATTR, so any other confirmation ends the wait too.
+    while (!co_await AwaitFor(kLockPollInterval, lock) &&
+           GetTime() < start_time + kKernelWaitTimeout) {
+      if (!kind && locked_node == node) kind = co_await GetCallKind(request.thread);
+      ConfirmExitedThreads();
+      if (reply && reply->IsApplied()) break;
+      if (kind == CallKind::kDescriptorChange) co_return version;
+      if (kind == CallKind::kPathChange &&
+          !directories_.MayBeRepeatingCall(request.thread, GetTime()))
+        break;
     }
     if (!reply || !reply->IsApplied()) {
       co_return RefuseRequest(request, "an unconfirmed reply can restore the old permissions");
@@ -32,7 +45,7 @@ Task<Result<uint32_t>> NameCoherence::PreparePermissions(Request request, Attrib
 
 Task<bool> NameCoherence::ReloadPermissions(KernelNodeId node, Attributes expected) {
   for (int attempt = 0; attempt < kMaxReloadCount; ++attempt) {
-    const std::optional<std::string> path = FindPath(node);
+    const auto path = FindPath(node);
     if (!path) break;
     const auto actual =
         co_await AwaitFor(kKernelWaitTimeout, device_.GetNodeAccess().RefreshPath(*path));
@@ -55,10 +68,14 @@ Status NameCoherence::AdmitUnverifiedRequest(const Request& request, const Attri
 }
 
 // A lookup in the reserved directory would move the only entry of a directory.
-std::optional<std::string> NameCoherence::FindPath(KernelNodeId node) const {
+std::optional<NodeAccess::NodePath> NameCoherence::FindPath(KernelNodeId node) const {
   if (is_stopped_) return std::nullopt;
-  if (S_ISDIR(permissions_.GetFileType(node))) return directories_.FindPath(node);
-  return NodeAccess::GetDirectoryName() + "/" + NodeAccess::FormatNodeName(node);
+  if (!S_ISDIR(permissions_.GetFileType(node))) {
+    return NodeAccess::NodePath{NodeAccess::GetDirectoryName() + "/" +
+                                NodeAccess::FormatNodeName(node)};
+  }
+  const std::optional<std::string> path = directories_.FindPath(node);
+  return path ? std::optional(NodeAccess::NodePath{*path, node}) : std::nullopt;
 }
 
 }  // namespace hivefs

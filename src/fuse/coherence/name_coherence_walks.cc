@@ -104,9 +104,7 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
     const bool may_hold_lock =
         now >= refusal_time && !is_unlocked && !IsUnlocked(request.node, request.thread);
     if (may_hold_lock && !call_kind) {
-      const std::optional<CallKind> hint =
-          co_await AwaitFor(kCallKindTimeout, device_.GetNodeAccess().GetCallKind(request.thread));
-      call_kind = hint.value_or(CallKind::kUnknown);
+      call_kind = co_await GetCallKind(request.thread);
       continue;
     }
     if (call_kind == CallKind::kDescriptorChange) co_return Status();
@@ -130,10 +128,17 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   co_return Status();
 }
 
+Task<CallKind> NameCoherence::GetCallKind(pid_t thread) {
+  const std::optional<CallKind> hint =
+      co_await AwaitFor(kCallKindTimeout, device_.GetNodeAccess().GetCallKind(thread));
+  co_return hint.value_or(CallKind::kUnknown);
+}
+
 // The kernel repeats no fstat. So if `kind` is unknown and the directory is open, `request` must be
 // the only possible holder of the lock.
 bool NameCoherence::IsRepeatable(const Request& request, CallKind kind) const {
-  if (kind != CallKind::kUnknown) return kind == CallKind::kEntryChange;
+  if (kind != CallKind::kUnknown)
+    return kind == CallKind::kEntryChange || kind == CallKind::kPathChange;
   const auto [begin, end] = waiting_threads_.equal_range(request.node);
   const auto may_hold_lock = [&](const auto& waiter) {
     return !IsUnlocked(request.node, waiter.second);

@@ -20,10 +20,10 @@ namespace hivefs {
 // Which of RWF_APPEND and RWF_NOAPPEND a write call has. Its request does not say.
 enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
 
-// A thread's system call. The kernel repeats a kEntryChange after ESTALE. That includes each
-// open and each change of an xattr by path, which can hold a directory's lock too. A
-// kDescriptorChange holds the lock of its inode, and uses no name.
-enum class CallKind : uint8_t { kUnknown, kEntryChange, kDescriptorChange, kOther };
+// A thread's system call. After ESTALE, the kernel repeats a kEntryChange, which includes each
+// open, and a kPathChange. The latter and a kDescriptorChange, which uses no name, change xattrs or
+// times, and check the permissions of their inode under its lock.
+enum class CallKind : uint8_t { kUnknown, kEntryChange, kPathChange, kDescriptorChange, kOther };
 
 struct ReaderState {
   bool may_be_reading = true;  // The thread may have taken pages, but not yet the file's size.
@@ -45,6 +45,11 @@ class NodeAccess {
 
   enum class PageState : uint8_t { kUnknown, kUpToDate, kNotUpToDate };
 
+  struct NodePath {
+    std::string text;  // Below the root.
+    // If set, it is opened by its file handle where possible, since another host may have moved it.
+    KernelNodeId directory;
+  };
   struct PathTarget {
     InodeId inode;  // 0 after a failure.
     Attributes attributes;
@@ -65,12 +70,12 @@ class NodeAccess {
   // True for the caller of a request that this class has caused.
   virtual bool IsOwnThread(pid_t /*thread_id*/) const { return false; }
   virtual bool HasExited(pid_t /*thread_id*/) const { return false; }
-  // These two take a path below the root, and follow no symlink. RefreshPath ends with a GETATTR,
+  // These two follow no symlink. RefreshPath ends with a GETATTR,
   // and returns the size, mode and owners that the kernel then has. LockPath is like LockNode.
-  virtual Future<PathTarget> RefreshPath(const std::string& /*path*/) {
+  virtual Future<PathTarget> RefreshPath(const NodePath& /*path*/) {
     return MakeReadyFuture(PathTarget{});
   }
-  virtual Future<> LockPath(const std::string& /*path*/) { return MakeReadyFuture(Unit{}); }
+  virtual Future<> LockPath(const NodePath& /*path*/) { return MakeReadyFuture(Unit{}); }
   // Returns the size, mode and owners that the kernel has after the lookup.
   virtual Future<std::optional<Attributes>> GetAttributes(KernelNodeId /*node*/,
                                                           uint32_t /*mark_count*/) {

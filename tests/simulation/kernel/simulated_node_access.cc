@@ -63,9 +63,9 @@ bool SimulatedNodeAccess::HasExited(pid_t thread_id) const {
   return !IsOwnThread(thread_id) && !kernel_.threads.contains(thread_id);
 }
 
-Future<NodeAccess::PathTarget> SimulatedNodeAccess::RefreshPath(const std::string& path) {
+Future<NodeAccess::PathTarget> SimulatedNodeAccess::RefreshPath(const NodePath& path) {
   return RunThread([path](const Process& process) -> Task<PathTarget> {
-    const DentryResult dentry = co_await ResolvePath(process, "/" + path);
+    const DentryResult dentry = co_await ResolvePath(process, "/" + path.text);
     Inode& inode = *(dentry.ok() ? *dentry : process.kernel.root)->inode;
     if (!(co_await RefreshAttributes(process, inode)).ok() || !dentry.ok()) co_return PathTarget{};
     co_await process.kernel.scheduler.AllowPreemption();
@@ -73,8 +73,8 @@ Future<NodeAccess::PathTarget> SimulatedNodeAccess::RefreshPath(const std::strin
   });
 }
 
-Future<> SimulatedNodeAccess::LockPath(const std::string& path) {
-  return RunThread(std::bind_front(RemoveXattr, "/" + path, kProbeXattrName));
+Future<> SimulatedNodeAccess::LockPath(const NodePath& path) {
+  return RunThread(std::bind_front(RemoveXattr, "/" + path.text, kProbeXattrName));
 }
 
 Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, FileRange page,

@@ -12,8 +12,8 @@ class SimulatedNodeAccess final : public NodeAccess {
 
   bool IsOwnThread(pid_t thread_id) const override { return thread_id >= kFirstThreadId; }
   bool HasExited(pid_t thread_id) const override;
-  Future<PathTarget> RefreshPath(const std::string& path) override;
-  Future<> LockPath(const std::string& path) override;
+  Future<PathTarget> RefreshPath(const NodePath& path) override;
+  Future<> LockPath(const NodePath& path) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
   Future<> LockNode(KernelNodeId node) override;
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
