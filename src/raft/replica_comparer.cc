@@ -156,19 +156,24 @@ Task<Result<RaftStateDigest>> RaftReplicaComparer::HandleDigestRequest(uint64_t 
   while (replica_.GetAppliedIndex() < marker_index && GetTime() < deadline) {
     co_await SleepFor(kPollInterval);
   }
-  RaftStateView view = HIVEFS_CO_TRY(TakeView(marker_index));
-  co_return co_await ComputeDigest(std::move(view));
+  Result<RaftStateView> view = TakeView(marker_index);
+  // This error is not retryable, so that a follower that always lags prevents no snapshot.
+  if (!view.ok()) co_return Status(ErrorCode::kNotFound, view.status().message());
+  co_return co_await ComputeDigest(*std::move(view));
 }
 
-Task<RaftStateDigests> RaftReplicaComparer::FetchDigests(uint64_t marker_index) {
+Task<Result<RaftStateDigests>> RaftReplicaComparer::FetchDigests(uint64_t marker_index) {
   RaftStateDigests digests;
+  Status retryable_error;
   const auto fetch_digest = [&](NodeId node) -> Task<> {
     const auto digest = co_await CallReplica(node, RaftDigestRequest{marker_index});
     if (digest.ok()) digests[node] = *digest;
+    if (IsRetryableCallError(digest.status())) retryable_error = digest.status();
   };
   std::vector<Task<>> calls;
   std::ranges::transform(ListCurrentFollowers(), std::back_inserter(calls), std::ref(fetch_digest));
   co_await AwaitAll(std::move(calls));
+  if (digests.empty()) HIVEFS_CO_TRY(retryable_error);
   co_return digests;
 }
 
@@ -179,7 +184,7 @@ Task<Result<CompareReplicasReply>> RaftReplicaComparer::CompareReplicas() {
   TaskScope scope;
   const auto peer_digests = scope.Submit([&] { return FetchDigests(index); });
   const RaftStateDigest own_digest = co_await ComputeDigest(std::move(view));
-  RaftStateDigests digests = co_await peer_digests;
+  RaftStateDigests digests = HIVEFS_CO_TRY(co_await peer_digests);
   digests[self] = own_digest;
   HIVEFS_CO_TRY(replica_.CheckLeader());
 

@@ -53,8 +53,8 @@ class RaftReplicaComparer {
   bool CanCommitMarker() const;
   // Returns this replica's view at a new marker.
   Task<Result<RaftStateView>> CommitMarker();
-  // Omits the followers that do not answer.
-  Task<RaftStateDigests> FetchDigests(uint64_t marker_index);
+  // Omits the followers that do not answer. Fails if none does, and a call was interrupted.
+  Task<Result<RaftStateDigests>> FetchDigests(uint64_t marker_index);
   // See CompareReplicasRequest.
   Task<Result<CompareReplicasReply>> CompareReplicas();
 

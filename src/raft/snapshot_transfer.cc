@@ -68,9 +68,9 @@ Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId sh
   if (!has_marker && comparer.CanCommitMarker()) co_return marked_view.status();
   RaftStateView view = has_marker ? *std::move(marked_view) : comparer.OpenView();
   TaskScope scope;
-  const Future<RaftStateDigests> peer_digests =
+  const Future<Result<RaftStateDigests>> peer_digests =
       has_marker ? scope.Submit([&] { return comparer.FetchDigests(view.applied.position.index); })
-                 : MakeReadyFuture(RaftStateDigests());
+                 : MakeReadyFuture(Result<RaftStateDigests>(RaftStateDigests()));
   KeyValueIterator& cursor = *view.cursor;
   RaftStateDigest digest{.is_verified = view.applied.unverified_index == 0};
   RaftSnapshotPageRequest page{
@@ -84,7 +84,7 @@ Task<Result<uint64_t>> SendRaftSnapshot(const RaftServices& services, ShardId sh
     }
     HIVEFS_CO_TRY(AddPageToDigest(page, state_machine, digest));
     if (page.part ? page.part->is_last : !cursor.IsValid()) {
-      const RaftStateDigests digests = co_await peer_digests;
+      const RaftStateDigests digests = HIVEFS_CO_TRY(co_await peer_digests);
       const bool is_verified = HIVEFS_CO_TRY(CheckDigest(digest, digests));
       view.applied.unverified_index = is_verified ? 0 : view.applied.position.index;
       page.snapshot_state = view.applied;

@@ -238,6 +238,27 @@ TEST_F(RaftHostTest, SnapshotResumesAfterConnectionResets) {
   EXPECT_EQ(GetStatistics(3).installed_snapshot_count, 1U);
 }
 
+TEST_F(RaftHostTest, ShortSnapshotIsWithheldAlthoughTheDigestRequestIsInterrupted) {
+  StartCluster();
+  GetProcess(3).Kill();
+  ASSERT_TRUE(WaitForIncrements(200));
+  history_.is_load_enabled = false;
+  simulator_.RunFor(1s);
+  GetDisk(1).options().is_scan_short = [](std::string_view) { return true; };
+  const uint64_t marker_index = cluster_->GetStatus(1).last_index + 1;
+  simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
+  cluster_->StartNode(3);
+  for (int step = 0; cluster_->GetStatus(1).applied_index < marker_index; ++step) {
+    ASSERT_LT(step, 1000);
+    simulator_.RunFor(5ms);
+  }
+  simulator_.RunFor(5ms);
+  simulator_.fabric().ResetConnections(GetProcess(2).name());
+  simulator_.RunFor(5s);
+  EXPECT_EQ(GetStatistics(3).installed_snapshot_count, 0U);
+  EXPECT_TRUE(cluster_->GetStatus(1).has_diverged);
+}
+
 TEST_F(RaftHostTest, FollowerCatchesUpAlthoughTheLogOutgrowsItsLimitDuringTheSnapshot) {
   RaftTestClusterOptions options;
   options.host.snapshot_page_bytes = 1;
