@@ -27,7 +27,7 @@ The first version of the system test passed on 0.1.0: its user kept group 0, whi
 | Fault on a real kernel | Cause | Fix |
 |---|---|---|
 | `fstat` of a directory gave `ESTALE` after a remote `mv` and `chmod`, for as long as the last local `chmod`'s thread was idle. 0.1.0 did not. | The recorded path was wrong. | `open_by_handle_at` first, and the path without the capability |
-| `fsetxattr` waited for 10 s and gave `ESTALE`; `setxattr` waited | Their `GETATTR` holds the lock that the mount tried to take. | The call's kind, from `/proc` |
+| `fsetxattr` waited for 10 s and gave `ESTALE`; `setxattr` waited | Their `GETATTR` holds the lock that the mount tried to take. | The call's kind, from `/proc`. In 2 of 44 runs the restarted call took the lock before the mount did, so its `LOOKUP` now waits. |
 | Eight local processes all stalled for 10 s while two hosts called `chmod` | A `mkdir` held the lock. The reply had been confirmed meanwhile, but only the lock ended the wait. | Any confirmation ends it |
 
 The last two remain for callers without a thread id. A timeout of 1 s shortened their stalls, and still gave 1 to 4 `ESTALE` in about 1,700 calls.

@@ -13,6 +13,9 @@ namespace {
 
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
+  if (NameCoherence& names = request.context().names; names.HasPendingLock(request.thread_id())) {
+    co_await names.WaitForPendingLock(request.thread_id());
+  }
   co_return request.ReplyEntry(co_await request.context().create_retries.Lookup(
       request.thread_id(), request.inode(), std::move(name)));
 }

@@ -69,6 +69,10 @@ class NameCoherence final : public KernelNameCache {
   // Makes `expected` the permissions of the node of `request`, and returns their version once no
   // reply to a change can restore others during `request`.
   Task<Result<uint32_t>> PreparePermissions(Request request, Attributes expected);
+  // A call that PreparePermissions has restarted waits in its LOOKUP until the mount has had the
+  // lock, which the call could otherwise take again first.
+  bool HasPendingLock(pid_t thread) const { return pending_locks_.contains(thread); }
+  Task<> WaitForPendingLock(pid_t thread);
   // Like that of FileCoherence, for the other file types.
   Task<bool> ReloadPermissions(KernelNodeId node, Attributes expected);
   // Directly precedes the reply to a GETATTR whose permissions are not installed. Fails with ESTALE
@@ -121,6 +125,7 @@ class NameCoherence final : public KernelNameCache {
   std::multimap<KernelNodeId, pid_t> waiting_threads_;  // Those in WaitUntilUnusable.
   std::multiset<KernelNodeId> open_directories_;
   std::set<EntryKey> caching_names_;  // Those in CacheName.
+  std::map<pid_t, Future<>> pending_locks_;
   TimePoint last_revocation_time_;
   // The root's initial mode in the kernel is 0. Its first lookup follows an applied GETATTR.
   bool has_root_permissions_ = false;

@@ -11,6 +11,8 @@ namespace {
 // An attempt fails if an invalidation or an earlier reply overtakes it.
 constexpr int kMaxReloadCount = 4;
 constexpr Duration kLockPollInterval = 25ms;
+// The waiting LOOKUP may hold that lock itself.
+constexpr Duration kPendingLockTimeout = 1s;
 
 }  // namespace
 
@@ -33,14 +35,21 @@ Task<Result<uint32_t>> NameCoherence::PreparePermissions(Request request, Attrib
       if (reply && reply->IsApplied()) break;
       if (kind == CallKind::kDescriptorChange) co_return version;
       if (kind == CallKind::kPathChange &&
-          !directories_.MayBeRepeatingCall(request.thread, GetTime()))
+          !directories_.MayBeRepeatingCall(request.thread, GetTime())) {
+        pending_locks_.insert_or_assign(request.thread, lock);
         break;
+      }
     }
     if (!reply || !reply->IsApplied()) {
       co_return RefuseRequest(request, "an unconfirmed reply can restore the old permissions");
     }
   }
   co_return version;
+}
+
+Task<> NameCoherence::WaitForPendingLock(pid_t thread) {
+  if (const auto lock = pending_locks_.extract(thread))
+    co_await AwaitFor(kPendingLockTimeout, lock.mapped());
 }
 
 Task<bool> NameCoherence::ReloadPermissions(KernelNodeId node, Attributes expected) {
