@@ -43,7 +43,8 @@ Its model checked safety only, for three to five voters and one restore.
 - **A candidate can now recover during its campaign**, and find itself behind its floor. It stayed a candidate, and
   refused all pre-votes. The random test found that at seed 1,316. The first guess, a stale reporter, was wrong.
 - **A voter that holds its removal sets no vote floor.** In 1 of about 190,000 random seeds, both remaining voters lost that
-  entry in turn, and then nobody who could campaign reached the floor.
+  entry in turn, and then nobody who could campaign reached the floor. The model then lost an entry, because it let a leader
+  propose its own removal. The membership plan never does that, and the core now asserts it.
 - **A snapshot's marker assumed that a majority can commit.** If the receiver is the fourth voter of an enlarged
   quorum, the snapshot would have waited for the marker's timeout of 10 s. It now uses the core's quorum test.
 
@@ -61,7 +62,7 @@ current voter. Now four restored voters of five continue if the fifth does not a
 | Check | Result |
 |---|---|
 | `raft_enlarged_quorum.pml`, up to four voters, with seven weakened variants | 3.8 million states; 36 s in all |
-| The same with 5 voters, 4 to 5, and both cases of 5 to 4; not in CI | 44, 15, 34 and 40 million states, no violation |
+| The same with 5 voters, 4 to 5, and both cases of 5 to 4; not in CI | 44, 15, 30 and 40 million states, no violation |
 | 12 mutations of the rules | Each fails a directed unit test |
 | The core's random test with 4 to 6 voters, 128,000 seeds | No failure |
 | The simulator, 24,000 seeds | 3 failed, as follows |

@@ -74,7 +74,8 @@ uint64_t RaftCore::ProposeCommand(Buffer command, BufferList attachment) {
 }
 
 void RaftCore::ProposeMembership(std::vector<NodeId> voters, std::vector<NodeId> learners) {
-  HIVEFS_CHECK(IsLeader() && !voters.empty());
+  // A leader that removed itself would set no vote floor, and its commits could be lost.
+  HIVEFS_CHECK(IsLeader() && ContainsNode(voters, self_));
   if (commit_index_ < std::max(term_start_index_, membership().position.index)) return;
   const auto common_count = static_cast<size_t>(
       std::ranges::count_if(voters, [this](NodeId node) { return membership().HasVoter(node); }));
