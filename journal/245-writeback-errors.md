@@ -28,3 +28,16 @@ file keeps too. We expected that to end the wait of [183](183-confirming-replies
 only if the same thread makes both calls. For another thread, nothing in a `GETATTR` shows that its caller holds the
 inode lock. Repeating the probe cannot help there, so the update is now refused at the first one after the lock's timeout
 of 250 ms, instead of the fourteenth. The call gets `ESTALE`, which releases the lock, and the kernel restarts it.
+
+A `WRITE` confirmed no earlier write, since both could belong to one call. In seed 263050 it held the inode lock for 15 s,
+so the size could not fall and a reader got `ESTALE`. It now confirms them unless it starts where the last one ended.
+
+## A page lock of the wrong thread
+
+In seed 272214 a host read an old block after its own write. The write's last page was dropped and read again while the
+write waited. The reader was then descheduled with that page locked and not yet up to date, which the mount took for the
+write's own lock. A `READ` during the write now refutes that, and the write waits for the drop.
+
+This misses a `READ` that is answered between the write's copy and its request. That needs the writer to be descheduled
+through a drop and that `READ`, and then the reader through the probe. No seed has shown it. Seed 272214 passes, but
+its schedule now differs before the failure.

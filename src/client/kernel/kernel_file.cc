@@ -129,6 +129,11 @@ void KernelFile::ConfirmReplies() {
   has_unconfirmed_direct_write_ = false;
 }
 
+void KernelFile::ConfirmRepliesBeforeWrite(FileRange range) {
+  if (std::exchange(last_write_end_, range.end) != range.begin) kernel_size_.ConfirmWrites();
+  kernel_size_.ConfirmAssignment();
+}
+
 void KernelFile::EndLockedRequest() {
   HIVEFS_CHECK(locked_request_count_ > 0, "EndLockedRequest has no matching BeginLockedRequest");
   --locked_request_count_;

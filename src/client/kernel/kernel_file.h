@@ -133,8 +133,8 @@ class KernelFile {
   bool IsUnconfirmedThread(pid_t id) const { return id != 0 && id == unconfirmed_thread_id_; }
   // The threads that received those two kinds of replies have released the inode lock.
   void ConfirmReplies();
-  // The same for a WRITE request, whose call may have sent earlier ones.
-  void ConfirmAssignment() { kernel_size_.ConfirmAssignment(); }
+  // The same for a WRITE request whose caller holds that lock, unless it may continue the last one.
+  void ConfirmRepliesBeforeWrite(FileRange range);
   // These enclose a request, other than a cached write, whose caller holds the inode lock.
   void BeginLockedRequest() { ++locked_request_count_; }
   void EndLockedRequest();
@@ -188,6 +188,7 @@ class KernelFile {
   std::map<uint64_t, Handle> handles_;
   std::vector<FileRange> outdated_sizes_;
 
+  uint64_t last_write_end_ = 0;
   uint64_t requested_ticket_ = 0;
   uint64_t dropped_ticket_ = 0;  // The pages that were outdated at this ticket are gone.
   uint64_t applied_ticket_ = 0;  // The kernel also has a size that the file has had since.

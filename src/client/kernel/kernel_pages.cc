@@ -37,6 +37,7 @@ void KernelPages::EndRead(FileRange range, uint64_t data_end) {
   const auto found = std::ranges::find(reads_, range);
   HIVEFS_CHECK(found != reads_.end(), "no read of offset {} is in progress", range.begin);
   reads_.erase(found);
+  if (range.Overlaps(partly_written_page_)) partly_written_page_ = {};
   if (data_end < range.end && data_end % kKernelPageSize != 0) {
     padded_page_ = GetPageRange(data_end);
   }
@@ -75,6 +76,11 @@ void KernelPages::BeginDrop() {
 void KernelPages::EndDrop() {
   HIVEFS_CHECK(drop_count_ > 0, "EndDrop has no matching BeginDrop");
   --drop_count_;
+}
+
+void KernelPages::BeginCachedWrite(FileRange range) {
+  const FileRange page = GetPageRange(range.end - 1);
+  partly_written_page_ = range.begin <= page.begin && range.end == page.end ? FileRange{} : page;
 }
 
 void KernelPages::ResetWriteRace() {

@@ -72,12 +72,17 @@ class KernelPages {
   // No cached write is in progress, or the host has just applied the only one.
   void ResetWriteRace();
   void RecordCachedWrite() { may_exist_ = true; }
+  // A cached write keeps its last page locked if it covers only a part of it, and that page is not
+  // up to date. A READ of the page during the write proves that it has not.
+  void BeginCachedWrite(FileRange range);
+  bool MayBeLockedByWrite() const { return !partly_written_page_.IsEmpty(); }
 
  private:
   bool may_exist_;
   FileRange outdated_;
   std::vector<FileRange> reads_;
   std::optional<FileRange> padded_page_;
+  FileRange partly_written_page_;
   uint32_t drop_count_ = 0;
   bool is_removing_padding_ = false;
   bool was_dropped_ = false;  // Both since ResetWriteRace.

@@ -77,7 +77,9 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if ((flags.open_flags & O_DIRECT) != 0) write.path = kDirectFlag;
   if (flags.is_writeback) write.path = kWriteback;
 
-  if (write.path == kCached || write.path == kDirectHandle) file.ConfirmAssignment();
+  if (write.path == kCached || write.path == kDirectHandle) {
+    file.ConfirmRepliesBeforeWrite(write.range);
+  }
   // Since Linux 6.6, the kernel has dropped the pages of an uncached write.
   if (write.path == kDirectHandle || write.path == kDirectFlag) {
     updater_.readers().RecordForcedDrop(call.node);
@@ -97,6 +99,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (has_direct_handle && !flags.is_writeback) pending_write.emplace(*node, write.range);
   std::optional<TaskScope> scope;
   if (write.path == kCached) {
+    file.pages().BeginCachedWrite(write.range);
     node->cached_write = write.cached_write = std::make_shared<CachedWrite>(write.range);
     // Readers must not see the bytes while the write waits, because it may be refused or cancelled.
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;

@@ -160,9 +160,8 @@ Task<> FileUpdater::DropPages(FileNodePointer node, FileRange range) {
 Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
   ++node->raced_write_count;
   const FileRange last_page = GetPageRange(range.end - 1);
-  if (range.begin <= last_page.begin && range.end == last_page.end) {
-    co_return co_await DropPages(node, range);
-  }
+  const KernelPages& pages = node->file.pages();
+  if (!pages.MayBeLockedByWrite()) co_return co_await DropPages(node, range);
   co_await DropPages(node, {range.begin, last_page.begin});
   const Promise<> finished;
   TaskScope scope;
@@ -175,7 +174,8 @@ Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
     if (!co_await WaitUntilEvicted(node, last_page, false, kMaxLockedPageProbeCount)) {
       co_await SleepFor(kUnknownPageTimeout);
     }
-    finished.SetValue();
+    // A reader's page is not up to date either, until its thread has applied the reply.
+    if (pages.MayBeLockedByWrite()) finished.SetValue();
   });
   co_await finished.GetFuture();
 }

@@ -176,6 +176,26 @@ TEST_F(KernelFileTest, RefusesAtOnceIfOnlyAHeldLockCanConfirmAHigherAssignment) 
   EXPECT_TRUE(file_.IsRefused(ticket));
 }
 
+TEST_F(KernelFileTest, WriteConfirmsEarlierOnesUnlessItMayContinueThem) {
+  file_.ConfirmRepliesBeforeWrite({100, 200});
+  file_.RecordWriteReply(200, /*is_direct=*/true);
+  file_.ConfirmRepliesBeforeWrite({200, 300});
+  EXPECT_TRUE(file_.kernel_size().HasUnconfirmedReply());
+  file_.ConfirmRepliesBeforeWrite({0, 100});
+  EXPECT_FALSE(file_.kernel_size().HasUnconfirmedReply());
+}
+
+TEST_F(KernelFileTest, ReadOfItsLastPageProvesThatAWriteHasNotLockedIt) {
+  KernelPages& pages = file_.pages();
+  pages.BeginCachedWrite({0, 4500});
+  for (const FileRange page : {GetPageRange(0), GetPageRange(4500)}) {
+    EXPECT_TRUE(pages.MayBeLockedByWrite());
+    pages.BeginRead(page);
+    pages.EndRead(page, page.end);
+  }
+  EXPECT_FALSE(pages.MayBeLockedByWrite());
+}
+
 TEST_F(KernelFileTest, SummaryKeepsTheUnconfirmedThread) {
   EXPECT_FALSE(file_.IsUnconfirmedThread(0));
   file_.SetUnconfirmedThread(7);
@@ -195,7 +215,7 @@ TEST_F(KernelFileTest, LocalWritesAndTruncationsNeedNoAction) {
   file_.RecordChange({}, 100);
   file_.RecordAssignment(100);
   EXPECT_FALSE(file_.MayReplyToRead(kFirstPages, 100));
-  file_.ConfirmAssignment();
+  file_.ConfirmRepliesBeforeWrite({0, 1});
   EXPECT_TRUE(file_.IsCurrent());
   EXPECT_FALSE(file_.IsOutdatedSize(kOldSize));
   EXPECT_FALSE(file_.TakeAction());
