@@ -68,10 +68,10 @@ All ran before groups had five voters by default.
 |---|---|
 | 700,001 | 717338: [a congested leader](258-congested-leader-and-live-owner.md). Fixed. |
 | 800,001 | 824523: [an evicted owner's read](259-evicted-owners-reads.md). Fixed. |
-| 900,001 | 927664 and 929661. Probably fixed. |
+| 900,001 | 927664 and 929661. Fixed. |
 
 In the last two, a leader whose scans end early sends a snapshot to a wiped node, through which its link to the third replica was relayed.
 That route changes 1 to 3 ms before the snapshot is installed. Probably this ends the only digest request. `FetchDigests` does not repeat it, and with no
 peer's digest the snapshot is installed as unverified. The replica is neither compared nor rebuilt until the final `fsck --deep`.
-A unit test that resets the connection at that moment gave the same result, and such a transfer now restarts. Five voters
-had changed all seeds by then, so these two were not replayed with the fix.
+A unit test that resets the connection at that moment gave the same result, and such a transfer now restarts. With that fix
+alone, both seeds log that the route change ended the request, and pass.
