@@ -57,9 +57,12 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
   if (is_writable) {
     updater_.TrackReaders(*node);
-    // An eviction now saves the first direct write its wait for the page's readers.
+    // An eviction now saves a later drop its wait for the page's readers. Beside another writer, it
+    // would be a drop itself.
     const auto page = file.pages().padded_page();
-    if (page && !is_owned) file.RecordChange(*page, file.size());
+    if (page && (!is_owned || !file.HasHandle(&Handle::is_writable))) {
+      file.RecordChange(*page, file.size());
+    }
   }
   // It counts as a reader from now on, so that a direct write drops the pages that it replaces.
   // A handle that can dirty pages also waits for the direct writes that have not seen it.
