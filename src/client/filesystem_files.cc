@@ -101,7 +101,9 @@ Task<Result<uint64_t>> Filesystem::Seek(FileHandleId handle, uint64_t offset, in
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
   if (file->old_content) co_return Status::FromErrno(ESTALE);
   const std::shared_ptr<FileContent> content = file->inode->content;
-  co_return co_await content->Seek(offset, whence);
+  const Result<uint64_t> position = co_await content->Seek(offset, whence);
+  HIVEFS_CO_TRY(file->CheckNotStale());
+  co_return position;
 }
 
 Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range, InterruptFlag interrupt) {
@@ -111,6 +113,7 @@ Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range, InterruptFlag 
   const Result<uint64_t> length = co_await host_->io.Clone(
       source, destination, {range.source_offset, range.destination_offset, range.length},
       interrupt);
+  HIVEFS_CO_TRY(source->CheckNotStale());
   HIVEFS_CO_TRY(destination->CheckNotStale());
   co_return length;
 }

@@ -71,6 +71,19 @@ def assert_io_error(call, *arguments):
     assert error.value.errno == errno.EIO
 
 
+def assert_read_fails(descriptor, offset):
+    with pytest.raises(OSError) as error:
+        os.pread(descriptor, PAGE, offset)
+    assert error.value.errno in (errno.EIO, errno.ESTALE)
+
+
+def assert_load_fails(mapping, offset):
+    if (child := os.fork()) == 0:
+        signal.signal(signal.SIGBUS, signal.SIG_DFL)
+        os._exit(mapping[offset])
+    assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == -signal.SIGBUS
+
+
 def try_store(mapping, offset):
     """Stores a byte and syncs it in a child process, because the store may raise SIGBUS."""
     if (child := os.fork()) == 0:
@@ -84,7 +97,7 @@ def try_store(mapping, offset):
 
 
 @pytest.mark.parametrize("new_size", [None, 10, 5 * PAGE, 9 * PAGE])
-def test_an_open_reader_gets_the_committed_version(cluster, mounts, open_descriptor, new_size):
+def test_a_new_reader_gets_the_committed_version(cluster, mounts, open_descriptor, new_size):
     write_file(mounts[1] / "file", BASE)
     reader = open_descriptor(mounts[0] / "file", os.O_RDONLY)
     writer = open_descriptor(mounts[0] / "file", os.O_WRONLY)
@@ -95,11 +108,35 @@ def test_an_open_reader_gets_the_committed_version(cluster, mounts, open_descrip
         evict_host(cluster)
         if new_size:
             write_file(mounts[1] / "file", expected)
+    assert_read_fails(reader, 0)
+    reader = open_descriptor(mounts[0] / "file", os.O_RDONLY)
     assert os.pread(reader, 10 * PAGE, 0) == expected
     assert os.fstat(reader).st_size == len(expected)
     with open(mounts[0] / "file", "ab") as file:
         file.write(b"appended")
     assert (mounts[1] / "file").read_bytes() == expected + b"appended"
+
+
+def test_only_the_readers_of_a_discarded_version_fail(cluster, mounts, open_descriptor):
+    writer = open(mounts[0] / "temporary", "wb")
+    write_durably(writer.fileno(), BASE)
+    write_durably(open_descriptor(mounts[0] / "committed", os.O_WRONLY | os.O_CREAT), BASE)
+    committed_reader = open_descriptor(mounts[0] / "committed", os.O_RDONLY)
+    os.rename(mounts[0] / "temporary", mounts[0] / "frame")
+    reader = open_descriptor(mounts[0] / "frame", os.O_RDONLY)
+    with partition_until_salvage(cluster):
+        with writer:
+            write_durably(writer.fileno(), b"l" * 8 * PAGE)
+        mapping = mmap.mmap(reader, 0, prot=mmap.PROT_READ)
+        assert mapping[:PAGE] == os.pread(reader, PAGE, 0) == b"l" * PAGE
+        evict_host(cluster)
+    with mapping:
+        # This gives the kernel the size and the pages of the committed version.
+        assert (mounts[0] / "frame").read_bytes() == BASE
+        for offset in (5 * PAGE, 0):
+            assert_read_fails(reader, offset)
+            assert_load_fails(mapping, offset)
+    assert os.pread(committed_reader, 8 * PAGE, 0) == BASE
 
 
 def test_a_dirty_mapping_affects_no_new_descriptor(cluster, mounts):

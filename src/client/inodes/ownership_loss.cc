@@ -20,6 +20,14 @@ void IsolateStaleMappings(HostContext& host, HostInode& inode) {
   if (files != nullptr && files->RetireMappedNode(inode.id())) inode.MarkHandlesStale();
 }
 
+// A reader would continue in the committed version, or find an early end of the file. The kernel
+// answers reads from the node's pages and size, so later handles must not update those.
+void IsolateDiscardedVersion(HostContext& host, HostInode& inode) {
+  if (inode.handles.empty()) return;
+  inode.MarkHandlesStale();
+  host.nodes.Retire(inode.id());
+}
+
 }  // namespace
 
 void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const OwnershipLoss& loss) {
@@ -30,9 +38,15 @@ void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const Ow
     if (loss.parents.contains(inode->id())) {
       ownership.StartRelease(inode, ReleaseReason::kRemoteRead);
     } else if (inode->IsOwned() && (loss.is_total || loss.inodes.contains(inode->id()))) {
-      if (ownership.HasUncommittedChanges(*inode)) RecordLostChanges(host, inode->id());
+      const bool loses_changes =
+          loss.inodes.contains(inode->id()) || ownership.HasUncommittedChanges(*inode);
       ownership.AbandonOwnership(inode);
-      IsolateStaleMappings(host, *inode);
+      if (loses_changes) {
+        RecordLostChanges(host, inode->id());
+        IsolateDiscardedVersion(host, *inode);
+      } else {
+        IsolateStaleMappings(host, *inode);
+      }
     }
   }
   if (!loss.is_total) return;

@@ -6,8 +6,9 @@
 namespace hivefs {
 
 // Makes the host forget the uncommitted state of the inodes in `loss`, and reports the loss to
-// applications: the descriptors that wrote or locked them become stale, and the next rename or link
-// that would publish the lost changes fails, as does the next drain.
+// applications: the descriptors that wrote or locked them, or could read the lost changes, become
+// stale, and the next rename or link that would publish the lost changes fails, as does the next
+// drain.
 void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const OwnershipLoss& loss);
 
 }  // namespace hivefs
