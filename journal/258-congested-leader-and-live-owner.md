@@ -16,4 +16,5 @@ one at 40 KiB/s and above. With them it reads the new content at all those rates
 seconds either way: one simulated packet then takes 0.8 s or more, on a link that every majority needs. Two earlier versions
 of the test passed without the fix: one with all nodes running, and one in which other hosts filled the link.
 
-A shard with one voter has no follower to ask, so there the timeout still includes the node's own delay.
+A shard with one voter has no follower to ask, and there the test still read the old content. The host that waits for the
+read is always present, and its replies cross the same link, so each barrier is followed by a ping of that host.

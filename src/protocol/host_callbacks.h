@@ -43,6 +43,12 @@ struct InvalidateRequest {
   std::vector<InodeId> groups;
 };
 
+// Measures a round trip on the link that also carries the replies of other hosts.
+struct PingHostRequest {
+  static constexpr Method kMethod{"host.Ping"};
+  using Reply = EmptyReply;
+};
+
 struct QueryOpenInodesReply {
   std::vector<InodeId> open_inodes;
 };

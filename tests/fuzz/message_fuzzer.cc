@@ -50,14 +50,14 @@ constexpr auto kChecks = MakeChecks<
     InspectInodesRequest, InvalidateRequest, ListChunkIndexRequest, ListDirectoriesRequest,
     ListJournalsRequest, ListReplicaRecordsRequest, LocateChunksRequest, LookupChunksRequest,
     LookupRequest, MoveLeaderRequest, OfferRequest, PrepareRequest, ProbePeersRequest, ProbeRequest,
-    PullDeltasRequest, PullRecountRequest, QueryHostsRequest, QueryOpenInodesRequest,
-    RaftBulkRequest, RaftControlRequest, RaftNodeHeartbeatRequest, RaftSnapshotPageRequest,
-    ReadChunksRequest, ReadDirectoryRequest, ReapOrphansRequest, RecallRequest, RechunkFilesRequest,
-    RegisterRequest, RemoveNodeRequest, RenewLeaseRequest, metadata::ResolveEntryRequest,
-    metadata::ResolveRequest, RevokeCredentialsRequest, RunGcRequest, SealRequest,
-    SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest, UploadRequest,
-    metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest, RaftDiscardRequest,
-    RaftMarkVerifiedRequest, RecountReferencesRequest>();
+    PingHostRequest, PullDeltasRequest, PullRecountRequest, QueryHostsRequest,
+    QueryOpenInodesRequest, RaftBulkRequest, RaftControlRequest, RaftNodeHeartbeatRequest,
+    RaftSnapshotPageRequest, ReadChunksRequest, ReadDirectoryRequest, ReapOrphansRequest,
+    RecallRequest, RechunkFilesRequest, RegisterRequest, RemoveNodeRequest, RenewLeaseRequest,
+    metadata::ResolveEntryRequest, metadata::ResolveRequest, RevokeCredentialsRequest, RunGcRequest,
+    SealRequest, SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest,
+    UploadRequest, metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest,
+    RaftDiscardRequest, RaftMarkVerifiedRequest, RecountReferencesRequest>();
 
 }  // namespace
 

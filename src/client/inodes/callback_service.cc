@@ -15,9 +15,10 @@ constexpr Duration kUnreportedOutcomeRetention = 5s;
 
 template <typename Request>
 void HostCallbackService::Serve() {
-  registrations_.push_back(host_.endpoint->Serve<Request>(
-      {},
-      [this](const Identity& /*caller*/, Request request) { return Handle(std::move(request)); }));
+  registrations_.push_back(
+      host_.endpoint->Serve<Request>({}, [this](const Identity& /*caller*/, Request request) {
+        return this->Handle(std::move(request));
+      }));
 }
 
 HostCallbackService::HostCallbackService(HostContext& host, RequestExecutor& executor,
@@ -25,6 +26,7 @@ HostCallbackService::HostCallbackService(HostContext& host, RequestExecutor& exe
     : host_(host), executor_(executor), ownership_(ownership) {
   Serve<RecallRequest>();
   Serve<InvalidateRequest>();
+  Serve<PingHostRequest>();
   Serve<QueryOpenInodesRequest>();
 }
 
@@ -106,6 +108,10 @@ Task<Result<EmptyReply>> HostCallbackService::Handle(InvalidateRequest request) 
     revocations.push_back(host_.RevokeKernelGrants(group));
   }
   co_await AwaitAll(std::move(revocations));
+  co_return EmptyReply{};
+}
+
+Task<Result<EmptyReply>> HostCallbackService::Handle(PingHostRequest /*request*/) {
   co_return EmptyReply{};
 }
 

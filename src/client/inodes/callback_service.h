@@ -26,6 +26,7 @@ class HostCallbackService {
   void Serve();
   Task<Result<RecallReply>> Handle(RecallRequest request);
   Task<Result<EmptyReply>> Handle(InvalidateRequest request);
+  static Task<Result<EmptyReply>> Handle(PingHostRequest request);
   Task<Result<QueryOpenInodesReply>> Handle(QueryOpenInodesRequest request);
   Task<> RunRecall(RecallRequest request, std::shared_ptr<Recall> recall);
   Task<Result<RecallOutcome>> DrainOrRelease(RecallRequest request);

@@ -15,12 +15,29 @@ constexpr Duration kLinkCheckInterval = 450ms;
 
 // A congested link or a stall of this node delays a live host's reply, and a read must not then
 // return the committed version. The followers' replies to a read barrier have the same delay.
-Task<> HostCaller::WaitWhileConnected(Duration duration) {
+// So has a reply of `reader`, which is the only peer that a sole voter can ask.
+Task<> HostCaller::WaitWhileConnected(Duration duration, JournalId reader) {
   for (; duration > 0s; duration -= kLinkCheckInterval) {
     co_await SleepFor(std::min(duration, kLinkCheckInterval));
     // It fails only at the end of the leadership, which cancels the caller.
     std::ignore = co_await context_.replica.AwaitReadBarrier();
+    if (reader) co_await PingHost(reader);
   }
+}
+
+// Congestion also makes calls fail. A host that has no connection gets no reply to its read.
+Task<> HostCaller::PingHost(JournalId journal) {
+  RpcEndpoint& endpoint = context_.router.GetEndpoint();
+  while (true) {
+    const Status status = (co_await endpoint.Call(journal, {}, PingHostRequest{})).status();
+    // kNotLeader is the reply of a starting host, which has no handler yet.
+    if (status.ok() || status.code() == ErrorCode::kNotLeader || !IsConnected(journal)) co_return;
+    co_await SleepFor(kRetryDelay);
+  }
+}
+
+bool HostCaller::IsConnected(JournalId journal) const {
+  return context_.router.GetEndpoint().ListConnectedJournals().contains(journal);
 }
 
 Task<Result<JournalId>> HostCaller::RecallForRead(InodeId inode_id, const ReadHeader& header) {
@@ -29,9 +46,8 @@ Task<Result<JournalId>> HostCaller::RecallForRead(InodeId inode_id, const ReadHe
   if (!owner || owner == header.mount.journal || context_.tables.GetJournal(owner).is_evicted) {
     co_return JournalId{};
   }
-  const RecallOutcome outcome = HIVEFS_CO_TRY(
-      co_await Recall(*inode, {}, kOwnerSilenceTimeout, IsReportedSilent(owner, header),
-                      /*is_host_read=*/static_cast<bool>(header.mount.journal)));
+  const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
+      *inode, {}, kOwnerSilenceTimeout, IsReportedSilent(owner, header), header.mount.journal));
   co_return outcome == RecallOutcome::kDraining ? owner : JournalId{};
 }
 
@@ -56,7 +72,7 @@ Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) 
     const RecallRequest request{.for_write = for_write,
                                 .for_append = acquire != nullptr && acquire->for_append};
     const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
-        inode, request, kBusyOwnerTimeout, /*is_reported_silent=*/false, /*is_host_read=*/false));
+        inode, request, kBusyOwnerTimeout, /*is_reported_silent=*/false, /*reader=*/{}));
     const bool is_silent = outcome == RecallOutcome::kDraining;
     if (is_silent || (for_write && outcome == RecallOutcome::kDeclined)) {
       co_return Status(
@@ -71,7 +87,7 @@ Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) 
 
 Task<Result<RecallOutcome>> HostCaller::Recall(const Inode& inode, RecallRequest request,
                                                Duration silence_timeout, bool is_reported_silent,
-                                               bool is_host_read) {
+                                               JournalId reader) {
   request.inode = {inode.id, inode.owner.generation};
   request.recall_id = GenerateRandom();
   const TimePoint start_time = GetTime();
@@ -79,7 +95,7 @@ Task<Result<RecallOutcome>> HostCaller::Recall(const Inode& inode, RecallRequest
   while (GetTime() < deadline) {
     const TimePoint next_attempt = GetTime() + kMinRecallInterval;
     const auto reply = co_await Call(inode.owner.journal, request, silence_timeout,
-                                     std::exchange(is_reported_silent, false));
+                                     std::exchange(is_reported_silent, false), reader);
     if (context_.tables.ShareInode(inode.id)->owner != inode.owner) {
       co_return RecallOutcome::kReleased;
     }
@@ -93,7 +109,7 @@ Task<Result<RecallOutcome>> HostCaller::Recall(const Inode& inode, RecallRequest
                           "the pool is full, so journal {:x} cannot commit inode {}",
                           inode.owner.journal, inode.id);
     }
-    if (is_host_read) deadline = GetTime() + kDrainTimeout;
+    if (reader) deadline = GetTime() + kDrainTimeout;
     co_await SleepUntil(next_attempt);
   }
   co_return RecallOutcome::kDraining;

@@ -25,11 +25,12 @@ class HostCaller {
   bool WasHeard(JournalId journal) const { return heard_times_.contains(journal); }
 
   // Retries until `timeout`, or makes one short attempt if the host is known to be silent.
-  // Returns nullopt if it is silent.
+  // Returns nullopt if it is silent. `reader` is the host whose read awaits the outcome, if any.
   template <typename Request>
   Task<std::optional<typename Request::Reply>> Call(JournalId journal, Request request,
                                                     Duration timeout,
-                                                    bool is_reported_silent = false) {
+                                                    bool is_reported_silent = false,
+                                                    JournalId reader = {}) {
     const bool was_silent = is_reported_silent || silent_journals_.contains(journal);
     // After this node's restart, a live host needs time to connect again.
     const TimePoint earliest_deadline = start_time_ + timeout;
@@ -37,7 +38,8 @@ class HostCaller {
     TaskScope scope;
     scope.Spawn([&]() -> Task<> {
       co_await WaitWhileConnected(
-          std::max(earliest_deadline - GetTime(), is_reported_silent ? kProbeTimeout : timeout));
+          std::max(earliest_deadline - GetTime(), is_reported_silent ? kProbeTimeout : timeout),
+          reader);
       outcome.SetValue(std::nullopt);
     });
     scope.Spawn([&]() -> Task<> {
@@ -51,7 +53,7 @@ class HostCaller {
     auto reply = co_await outcome.GetFuture();
     if (reply) {
       MarkAlive(journal);
-    } else {
+    } else if (!reader || IsConnected(reader)) {  // Otherwise the link is unchecked.
       silent_journals_.insert(journal);
     }
     co_return reply;
@@ -68,12 +70,15 @@ class HostCaller {
   static constexpr Duration kRetryDelay = 50ms;
 
   // Waits for `duration`, not counting the time in which this node's own messages are delayed.
-  Task<> WaitWhileConnected(Duration duration);
+  Task<> WaitWhileConnected(Duration duration, JournalId reader);
+  // Returns once the host has replied, or has no connection.
+  Task<> PingHost(JournalId journal);
+  bool IsConnected(JournalId journal) const;
   bool IsReportedSilent(JournalId owner, const ReadHeader& header) const;
   // Returns kDraining if the owner is silent or does not finish.
   Task<Result<RecallOutcome>> Recall(const Inode& inode, RecallRequest request,
                                      Duration silence_timeout, bool is_reported_silent,
-                                     bool is_host_read);
+                                     JournalId reader);
 
   const ShardContext& context_;
   const TimePoint start_time_ = GetTime();
