@@ -76,6 +76,7 @@ void CheckAvailability(const PoolStatus& status, Warnings& warnings) {
          "Start or reconnect the nodes that are down. A new pool needs all of its nodes once."});
   }
   for (const auto& [node, error] : status.node_errors) {
+    if (status.map.FindNode(node)->remaining_stop_seconds != 0) continue;
     const std::string name = status.map.GetNodeName(node);
     warnings.push_back({"node_down", PoolHealth::kDegraded,
                         fmt::format("{} is down: {}", name, error),
@@ -88,6 +89,19 @@ void CheckAvailability(const PoolStatus& status, Warnings& warnings) {
          fmt::format("{} relays connections that cannot be made directly: {}",
                      status.map.GetNodeName(node), SummarizeNames(report.relayed_peers)),
          "Check the network of these machines. Their logs name the unreachable node."});
+  }
+}
+
+void CheckStoppedNodes(const PoolStatus& status, Warnings& warnings) {
+  for (const NodeInfo& node : status.map.nodes) {
+    if (node.remaining_stop_seconds == 0) continue;
+    warnings.push_back(
+        {"node_stopped", PoolHealth::kDegraded,
+         fmt::format("{} is in a planned stop, and keeps its replicas for about {} more", node.name,
+                     FormatDuration(std::chrono::seconds(node.remaining_stop_seconds))),
+         status.reports.contains(node.id)
+             ? "It has just returned. Wait before you stop another node."
+             : "Start it before you stop another node. " + AdviseRemoval(status, node.id)});
   }
 }
 
@@ -327,6 +341,7 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
 std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   Warnings warnings;
   CheckAvailability(status, warnings);
+  CheckStoppedNodes(status, warnings);
   CheckSlowNodes(status, warnings);
   CheckLostMajorities(status, warnings);
   CheckDivergence(status.reports, warnings);
@@ -353,6 +368,13 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
            std::tie(left.health, right.code, right.message);
   });
   return warnings;
+}
+
+bool CanStopNode(const PoolStatus& status) {
+  return std::ranges::all_of(status.warnings, [](const PoolWarning& warning) {
+    return warning.health == PoolHealth::kOk || warning.code == "pool_full" ||
+           warning.code.starts_with("host_");
+  });
 }
 
 PoolWarning DescribeBlockedMove(std::string_view node_name) {

@@ -6,6 +6,8 @@ namespace hivefs {
 
 // Derives the warnings from the other fields of `status`, the most severe first.
 std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status);
+// True if the redundancy is complete. A full pool and a failed host degrade only the health.
+bool CanStopNode(const PoolStatus& status);
 // The warning for a node that FindNodeBlockingMove returns.
 PoolWarning DescribeBlockedMove(std::string_view node_name);
 std::string FormatWarnings(const std::vector<PoolWarning>& warnings);

@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kMaxStatusHostCount = 10;
 
 std::string GetNodeStateName(const PoolStatus& status, const NodeInfo& node) {
-  if (!status.reports.contains(node.id)) return "down";
+  if (!status.reports.contains(node.id))
+    return node.remaining_stop_seconds != 0 ? "stopped" : "down";
   return node.is_removing ? "removing" : "up";
 }
 
@@ -144,6 +145,7 @@ JsonValue ConvertStatusToJson(const PoolStatus& status) {
   const std::optional<Duration>& repair_time = status.remaining_repair_time;
   const std::optional<double> ratio = ComputeDeduplicationRatio(status);
   return {{"health", GetHealthName(status.health)},
+          {"can_stop_node", CanStopNode(status)},
           {"warnings", warnings},
           {"pool", fmt::format("{:016x}", status.map.pool.value)},
           {"replica_count", status.map.replica_count},
@@ -216,7 +218,8 @@ std::string FormatHostTable(const std::vector<HostSummary>& hosts) {
 std::string FormatPoolStatus(const PoolStatus& status) {
   std::vector<TableRow> rows{
       {"Health:", std::string(GetHealthName(status.health))},
-      {"Nodes:", fmt::format("{} of {} up", status.reports.size(), status.map.nodes.size())}};
+      {"Nodes:", fmt::format("{} of {} up; {}", status.reports.size(), status.map.nodes.size(),
+                             CanStopNode(status) ? "safe to stop one" : "not safe to stop one")}};
   std::vector<HostSummary> busy_hosts;
   if (status.hosts) {
     std::ranges::copy_if(*status.hosts, std::back_inserter(busy_hosts),

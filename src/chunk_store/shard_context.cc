@@ -65,8 +65,9 @@ Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<Chunk
   std::vector<Task<Result<ConfirmCopiesReply>>> calls;
   calls.reserve(holders_.size());
   for (const NodeId holder : holders_) {
-    if (!needs_all_holders && map_->HasNodeFlag(holder, &NodeInfo::is_slow)) continue;
-    calls.push_back(node.router.GetEndpoint().Call(map_->FindNode(holder)->address, id, request));
+    const NodeInfo& info = *map_->FindNode(holder);
+    if (!needs_all_holders && (info.is_slow || info.is_stopping)) continue;
+    calls.push_back(node.router.GetEndpoint().Call(info.address, id, request));
   }
   const std::vector<Result<ConfirmCopiesReply>> replies = co_await AwaitAll(std::move(calls));
   RefreshPlacement();

@@ -72,6 +72,7 @@ Result<NodeOptions> CreateNodeOptions(const Config& config) {
                                 : std::filesystem::absolute(config.path).parent_path();
   if (node.gc_interval) options.control.gc_interval = *node.gc_interval;
   if (node.dead_node_timeout) options.control.dead_node_timeout = *node.dead_node_timeout;
+  if (node.planned_stop_timeout) options.control.planned_stop_timeout = *node.planned_stop_timeout;
   return options;
 }
 
@@ -103,7 +104,7 @@ Task<Status> ServeUntilStopSignal(LinuxEnvironment& environment, const Config& c
 
   const int signal_number = co_await stop_signal;
   spdlog::info("stopping on signal {}", signal_number);
-  co_await node->TransferLeaderships();
+  co_await node->PrepareStop();
   // All acknowledged state is durable, and every start recovers as from a crash.
   _exit(0);
 }

@@ -1,3 +1,4 @@
+#include "admin/pool_warnings.h"
 #include "admin/status_output.h"
 #include "cli/pool_command.h"
 
@@ -8,6 +9,7 @@ struct StatusArguments {
   std::string config_path;
   bool use_json = false;
   bool requires_health = false;
+  bool requires_safe_stop = false;
 };
 
 Status PrintStatus(const StatusArguments& arguments) {
@@ -26,6 +28,9 @@ Status PrintStatus(const StatusArguments& arguments) {
   HIVEFS_TRY(connected);
   fmt::print("{}", arguments.use_json ? FormatJson(ConvertStatusToJson(status))
                                       : FormatPoolStatus(status));
+  if (arguments.requires_safe_stop && !CanStopNode(status)) {
+    return {ErrorCode::kUnavailable, "it is not safe to stop a node; follow the warnings"};
+  }
   if (!arguments.requires_health || status.health == PoolHealth::kOk) return {};
   return MakeError(ErrorCode::kUnavailable, "the pool is {}; follow the warnings",
                    GetHealthName(status.health));
@@ -38,6 +43,8 @@ void AddStatusCommand(CLI::App& program) {
   AddConfigOption(command, arguments->config_path);
   AddJsonFlag(command, arguments->use_json);
   command.add_flag("--check", arguments->requires_health, "Exit with status 1 unless health is ok");
+  command.add_flag("--check-stop", arguments->requires_safe_stop,
+                   "Exit with status 1 unless it is safe to stop one node");
   SetAction(command, [arguments] { return PrintStatus(*arguments); });
 }
 

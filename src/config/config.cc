@@ -55,6 +55,7 @@ void VisitNodeKeys(auto& node, Visitor& visitor) {
   visitor.VisitKey("scrub_period", node.scrub_period, AsDuration{1s});
   visitor.VisitKey("gc_interval", node.gc_interval, AsDuration{});
   visitor.VisitKey("dead_node_timeout", node.dead_node_timeout, AsDuration{});
+  visitor.VisitKey("planned_stop_timeout", node.planned_stop_timeout, AsDuration{});
 }
 
 template <typename Visitor>

@@ -26,6 +26,7 @@ struct NodeConfig {
   std::optional<Duration> scrub_period;
   std::optional<Duration> gc_interval;
   std::optional<Duration> dead_node_timeout;
+  std::optional<Duration> planned_stop_timeout;
 
   bool operator==(const NodeConfig&) const = default;
 };

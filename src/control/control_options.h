@@ -10,6 +10,8 @@ struct ControlOptions {
   Duration gc_interval = 60s;
   // The replicas of a node that is silent for this long move to other nodes.
   Duration dead_node_timeout = 30s;
+  // A node that has announced its stop keeps its replicas for this long.
+  Duration planned_stop_timeout = 15min;
 };
 
 }  // namespace hivefs

@@ -21,8 +21,7 @@ class ControlShard final : public StateMachine {
 
   void StartLeading() override {
     gc_driver_ = std::make_unique<GcDriver>(router_, replica_, state_, options_.gc_interval);
-    placement_driver_ =
-        std::make_unique<PlacementDriver>(router_, replica_, state_, options_.dead_node_timeout);
+    placement_driver_ = std::make_unique<PlacementDriver>(router_, replica_, state_, options_);
   }
 
   void StopLeading() override {
@@ -41,7 +40,7 @@ class ControlShard final : public StateMachine {
 
  private:
   void ServeRequests() {
-    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, RevokeCredentialsRequest,
+    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, AnnounceStopRequest, RevokeCredentialsRequest,
                   CheckPlacementRequest>(
         [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
     ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest, RecountReferencesRequest>(

@@ -334,6 +334,16 @@ Status CheckLayout(const PoolLayout& layout) {
   return {};
 }
 
+// True if a planned stop is the only fault of `shard`. With a second dead replica, or one that
+// cannot finish its recovery, the shard may be down to a bare quorum or to one copy of its chunks.
+bool WaitsForStoppedNode(const ShardMap& map, const ShardInfo& shard,
+                         const PlacementConditions& conditions) {
+  std::vector<NodeId> dead_nodes = shard.ListReplicaNodes();
+  std::erase_if(dead_nodes, [&](NodeId node) { return !conditions.dead_nodes.contains(node); });
+  return dead_nodes.size() == 1 && map.FindNode(dead_nodes.front())->remaining_stop_seconds != 0 &&
+         !conditions.recovering_shards.contains(shard.id);
+}
+
 void EvacuateNodes(ShardMap& map, const PlacementConditions& conditions,
                    const std::set<NodeId>& candidates) {
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
@@ -341,8 +351,9 @@ void EvacuateNodes(ShardMap& map, const PlacementConditions& conditions,
     for (ShardInfo& shard : shards) {
       if (!conditions.available_shards.contains(shard.id)) continue;
       placer.UndoSubstitution(shard);
+      const bool is_waiting = WaitsForStoppedNode(map, shard, conditions);
       const auto source = std::ranges::find_if(shard.nodes, [&](NodeId node) {
-        return conditions.dead_nodes.contains(node) ||
+        return (conditions.dead_nodes.contains(node) && !is_waiting) ||
                (map.FindNode(node)->is_removing && shard.leaving_nodes.empty());
       });
       if (source == shard.nodes.end()) continue;

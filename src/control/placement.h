@@ -30,15 +30,17 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout);
 // What the control leader has observed.
 struct PlacementConditions {
   std::set<NodeId> live_nodes;
-  std::set<NodeId> dead_nodes;         // A node that is silent only briefly is in neither set.
-  std::set<NodeId> nearly_full_nodes;  // These receive no further replica.
-  std::set<ShardId> available_shards;  // Those with a leader; only these can change membership.
-  bool has_growing_shards = false;     // See CountGrowingShards.
+  std::set<NodeId> dead_nodes;          // A node that is silent only briefly is in neither set.
+  std::set<NodeId> nearly_full_nodes;   // These receive no further replica.
+  std::set<ShardId> available_shards;   // Those with a leader; only these can change membership.
+  bool has_growing_shards = false;      // See CountGrowingShards.
+  std::set<ShardId> recovering_shards;  // A restarted or new replica awaits another voter.
 };
 
 // Returns `map` with the next moves started: replicas leave dead and removing nodes, and if there
 // is nothing else to do, they spread over racks and nodes, and then each shard gets the number of
-// voters that suits the live nodes. The version is unchanged.
+// voters that suits the live nodes. A stopping node keeps its replicas in the shards that have no
+// other fault. The version is unchanged.
 ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions);
 
 // The control shard, the metadata shards and the chunk shards.

@@ -50,8 +50,12 @@ void PostponeMovesToOutdatedNodes(const ShardMap& current_map, const NodeReports
 }  // namespace
 
 PlacementDriver::PlacementDriver(ShardRouter& router, Replica& replica, ControlState& state,
-                                 Duration dead_node_timeout)
-    : router_(router), replica_(replica), state_(state), dead_node_timeout_(dead_node_timeout) {
+                                 const ControlOptions& options)
+    : router_(router),
+      replica_(replica),
+      state_(state),
+      dead_node_timeout_(options.dead_node_timeout),
+      stop_marks_(options.planned_stop_timeout) {
   tasks_.Spawn(RunRounds());
 }
 
@@ -86,6 +90,15 @@ Task<Result<ShardMap>> PlacementDriver::HandleRequest(RemoveNodeRequest request)
                      "node add`",
                      node->name, remaining_count, required_count);
   });
+}
+
+Task<Result<ShardMap>> PlacementDriver::HandleRequest(AnnounceStopRequest request) {
+  ShardMap map = HIVEFS_CO_TRY(co_await state_.UpdateShardMap([&](ShardMap& next_map) {
+    stop_marks_.MarkNode(next_map, request.node);
+    return Status();
+  }));
+  SendMapToNodes(map);
+  co_return map;
 }
 
 Task<Result<ShardMap>> PlacementDriver::HandleRequest(RevokeCredentialsRequest request) {
@@ -127,9 +140,11 @@ Task<> PlacementDriver::RunRounds() {
 
 Task<Status> PlacementDriver::RunRound() {
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
+  stop_marks_.BeginPoll();
   reports_ = co_await PollNodes();
   HIVEFS_CO_TRY(co_await AdoptNewestMap());
   HIVEFS_CO_TRY(co_await state_.ModifyShardMap([this](ShardMap& map) {
+    stop_marks_.UpdateMarks(map, reports_, GetTime());
     UpdatePlacement(map);
     MarkSlowNodes(map);
     MarkLostNodes(map);  // Last, because `reports_` has the verdicts under the earlier marks.
@@ -190,9 +205,14 @@ Task<> PlacementDriver::PublishSlowMarks() {
     return Status();
   });
   if (!map.ok()) co_return;
-  for (const NodeInfo& node : map->nodes)
-    router_.GetEndpoint().Send(node.address, ShardId{}, SyncNodeRequest{map->version, *map});
+  SendMapToNodes(*map);
   MoveLeadersFromSlowNodes(*map);
+}
+
+void PlacementDriver::SendMapToNodes(const ShardMap& map) {
+  const SyncNodeRequest request{map.version, map};
+  for (const NodeInfo& node : map.nodes)
+    router_.GetEndpoint().Send(node.address, ShardId{}, request);
 }
 
 void PlacementDriver::MarkSlowNodes(ShardMap& map) const {
@@ -208,7 +228,7 @@ void PlacementDriver::MarkLostNodes(ShardMap& map) const {
   for (NodeInfo& node : map.nodes) {
     if (reports_.contains(node.id)) node.is_lost = false;
     const auto start_time = silence_start_times_.find(node.id);
-    if (start_time == silence_start_times_.end()) continue;
+    if (start_time == silence_start_times_.end() || node.remaining_stop_seconds != 0) continue;
     node.is_lost |=
         (GetTime() - start_time->second) / (node.accepts_data_loss ? 1 : kLostTimeoutFactor) >=
         dead_node_timeout_;
@@ -245,6 +265,9 @@ PlacementConditions PlacementDriver::GetConditions(const ShardMap& map,
   for (const auto& [node, report] : reports_) {
     conditions.live_nodes.insert(node);
     if (report.IsNearlyFull()) conditions.nearly_full_nodes.insert(node);
+    for (const RaftReplicaStatus& replica : report.replicas) {
+      if (!replica.awaited_nodes.empty()) conditions.recovering_shards.insert(replica.shard);
+    }
   }
   for (const auto& [node, start_time] : silence_start_times_) {
     if (GetTime() - start_time >= dead_node_timeout && !reports_.contains(node)) {

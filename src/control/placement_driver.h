@@ -4,23 +4,26 @@
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
+#include "control/control_options.h"
 #include "control/control_state.h"
 #include "control/node_requests.h"
 #include "control/placement.h"
 #include "control/slow_node_detector.h"
+#include "control/stop_marks.h"
 
 namespace hivefs {
 
 // Polls all nodes, for as long as this node leads the control group. It distributes the shard map,
-// starts and finishes replica moves, marks lost and slow nodes, and moves leaderships from slow
-// nodes and to preferred ones.
+// starts and finishes replica moves, marks lost, slow and stopping nodes, and moves leaderships
+// from slow nodes and to preferred ones.
 class PlacementDriver {
  public:
   PlacementDriver(ShardRouter& router, Replica& replica, ControlState& state,
-                  Duration dead_node_timeout);
+                  const ControlOptions& options);
 
   Task<Result<ShardMap>> HandleRequest(AddNodeRequest request);
   Task<Result<ShardMap>> HandleRequest(RemoveNodeRequest request);
+  Task<Result<ShardMap>> HandleRequest(AnnounceStopRequest request);
   Task<Result<ShardMap>> HandleRequest(RevokeCredentialsRequest request);
   Task<Result<CheckPlacementReply>> HandleRequest(CheckPlacementRequest request);
 
@@ -36,6 +39,7 @@ class PlacementDriver {
   void MarkLostNodes(ShardMap& map) const;
   void MarkSlowNodes(ShardMap& map) const;
   Task<> PublishSlowMarks();
+  void SendMapToNodes(const ShardMap& map);
   void MoveLeadersFromSlowNodes(const ShardMap& map);
   void MoveLeadersToPreferredNodes(const ShardMap& map);
   void MoveLeader(const ShardMap& map, NodeId leader, const MoveLeaderRequest& request);
@@ -44,6 +48,7 @@ class PlacementDriver {
   Replica& replica_;
   ControlState& state_;
   const Duration dead_node_timeout_;
+  StopMarks stop_marks_;
   NodeReports reports_;  // Of the last round.
   std::map<NodeId, TimePoint> silence_start_times_;
   // The shards whose preferred node was ready to lead in the last round.

@@ -6,10 +6,14 @@
 #include "node/damaged_store.h"
 #include "node/node_service.h"
 #include "node/replica_scrub.h"
+#include "protocol/control.h"
 #include "rpc/frame.h"
 
 namespace hivefs {
 namespace {
+
+// Long enough for one election in the control group.
+constexpr Duration kStopAnnouncementTimeout = 2s;
 
 ChunkStoreOptions CreateChunkStoreOptions(const NodeOptions& node,
                                           const DataDirectories& directories) {
@@ -54,10 +58,18 @@ class HiveNode final : public Node {
 
   ShardRouter& GetRouter() override { return *components_.router; }
 
-  Task<> TransferLeaderships() override {
-    // With no reports, the control leader does not move the leaderships back.
+  Task<> PrepareStop() override {
+    // With no reports, the control leader neither ends the mark nor moves the leaderships back.
     service_.reset();
-    return components_.raft->TransferAllLeaderships();
+    Result<ShardMap> map =
+        co_await GetRouter().Call(kControlShard, AnnounceStopRequest{components_.options.id},
+                                  GetTime() + kStopAnnouncementTimeout);
+    if (map.ok()) {
+      GetRouter().UpdateShardMap(*std::move(map));
+    } else {
+      spdlog::warn("the pool may treat this stop as a failure: {}", map.status().message());
+    }
+    co_await components_.raft->TransferAllLeaderships();
   }
 
  private:

@@ -51,8 +51,9 @@ class Node {
   virtual ~Node() = default;
 
   virtual ShardRouter& GetRouter() = 0;
-  // Hands this node's leaderships to other replicas, so that a planned stop causes no election.
-  virtual Task<> TransferLeaderships() = 0;
+  // Marks this node as stopping and transfers its leaderships, so that its exit causes no replica
+  // move and no election. Returns within about 3 s, also without a quorum.
+  virtual Task<> PrepareStop() = 0;
 };
 
 }  // namespace hivefs

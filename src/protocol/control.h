@@ -23,6 +23,15 @@ struct RemoveNodeRequest {
   bool accepts_data_loss = false;  // See NodeInfo.
 };
 
+// Sets NodeInfo::is_stopping. The caller must already have stopped answering SyncNodeRequest,
+// because the next answer ends the mark.
+struct AnnounceStopRequest {
+  static constexpr Method kMethod{"control.AnnounceStop"};
+  using Reply = ShardMap;
+
+  NodeId node;
+};
+
 // Invalidates the credentials that were issued before `time`, by the issuer's clock.
 // Returns when the reachable nodes refuse them.
 struct RevokeCredentialsRequest {

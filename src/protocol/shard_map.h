@@ -36,6 +36,10 @@ struct NodeInfo {
   bool accepts_data_loss = false;
   // It is far slower than the other nodes, so it leads no shard and no upload waits for it.
   bool is_slow = false;
+  // It has announced a planned stop, and has not returned. No request waits for it.
+  bool is_stopping = false;
+  // Set with is_stopping: for how much longer it keeps its replicas. It falls in coarse steps.
+  uint32_t remaining_stop_seconds = 0;
 
   bool operator==(const NodeInfo&) const = default;
 };

@@ -33,7 +33,7 @@ class RaftCoreContext {
   virtual RaftPeerLink GetPeerLink(NodeId node, uint64_t term) = 0;
   // See RaftPeerMonitor::IsPeerCongested.
   virtual bool IsPeerCongested(NodeId node) = 0;
-  // See NodeInfo::is_slow. It affects only timing, so replicas need not agree on it.
+  // See NodeInfo::is_slow and is_stopping. It affects only timing, so replicas need not agree.
   virtual bool IsNodeSlow(NodeId node) = 0;
   // See GetIndexOnlyVoters. Replicas need not agree on this either.
   virtual bool IsIndexOnlyVoter(NodeId node) = 0;

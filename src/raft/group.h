@@ -68,7 +68,10 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   }
   bool IsPeerCongested(NodeId node) override { return services_.monitor.IsPeerCongested(node); }
   bool IsNodeSlow(NodeId node) override {
-    return services_.router.GetShardMap()->HasNodeFlag(node, &NodeInfo::is_slow);
+    const auto map = services_.router.GetShardMap();
+    // A restarted node still has its own mark, which must not delay its elections.
+    return map->HasNodeFlag(node, &NodeInfo::is_slow) ||
+           (node != services_.options.node && map->HasNodeFlag(node, &NodeInfo::is_stopping));
   }
   bool IsIndexOnlyVoter(NodeId node) override;
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "async/wait.h"
+#include "protocol/voter_roles.h"
 #include "raft/group.h"
 #include "raft/log_replay.h"
 #include "raft/membership_plan.h"
@@ -176,7 +177,15 @@ class RaftHostImpl final : public RaftHost {
     std::vector<Task<Status>> transfers;
     for (const RaftReplicaStatus& status : co_await GetReplicaStatuses()) {
       if (status.role != RaftRole::kLeader) continue;
-      if (const NodeId successor = SelectRaftSuccessor(status, status.voters)) {
+      const auto map = loops_.front()->services->router.GetShardMap();
+      std::vector<NodeId> candidates = status.voters;
+      // A leader that lacks chunks would make hosts upload duplicates.
+      std::ranges::sort(candidates, {}, [&](NodeId node) {
+        return std::tuple(map->HasNodeFlag(node, &NodeInfo::is_stopping),
+                          map->HasNodeFlag(node, &NodeInfo::is_slow),
+                          std::ranges::count(GetIndexOnlyVoters(*map, status.shard), node), node);
+      });
+      if (const NodeId successor = SelectRaftSuccessor(status, candidates)) {
         transfers.push_back(TransferLeadership(status.shard, successor));
       }
     }

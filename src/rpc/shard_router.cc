@@ -53,6 +53,7 @@ class CachingShardRouter final : public ShardRouter {
   struct Route {
     NodeId node;                    // The presumed leader, if any.
     size_t next_replica_index = 0;  // Where the search for a leader continues.
+    uint64_t map_version = 0;       // Of the last selection.
   };
   struct Target {
     NodeId node;
@@ -128,9 +129,11 @@ class CachingShardRouter final : public ShardRouter {
     const std::lock_guard lock(mutex_);
     Route& route = routes_[shard];
     const NodeInfo* node = map->FindNode(route.node);
-    if (node == nullptr) {
+    // A stopping node has probably transferred its leadership. A redirect can still name it.
+    const bool is_new_map = std::exchange(route.map_version, map->version) != map->version;
+    if (node == nullptr || (is_new_map && node->is_stopping)) {
       const ShardInfo* info = map->FindShard(shard);
-      if (info != nullptr) route.node = SelectNextNode(info->nodes, route.next_replica_index);
+      if (info != nullptr) route.node = SelectNextNode(*map, info->nodes, route.next_replica_index);
       node = map->FindNode(route.node);
     }
     if (node != nullptr) return Target{node->id, node->address};
@@ -138,13 +141,14 @@ class CachingShardRouter final : public ShardRouter {
                      "version {} of the shard map has no node for shard {}", map->version, shard);
   }
 
-  // Advances `index` past the next node that has not failed recently, or by one if all have.
-  // Requires mutex_.
-  NodeId SelectNextNode(const std::vector<NodeId>& nodes, size_t& index) const {
+  // Advances `index` past the next node that is not stopping and has not failed recently, or by one
+  // if there is none. Requires mutex_.
+  NodeId SelectNextNode(const ShardMap& map, const std::vector<NodeId>& nodes,
+                        size_t& index) const {
     if (nodes.empty()) return {};
     for (size_t count = 0; count < nodes.size(); ++count) {
       const NodeId node = nodes[index++ % nodes.size()];
-      if (!HasFailedRecently(node)) return node;
+      if (!HasFailedRecently(node) && !map.HasNodeFlag(node, &NodeInfo::is_stopping)) return node;
     }
     return nodes[index++ % nodes.size()];
   }

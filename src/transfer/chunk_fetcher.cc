@@ -277,7 +277,7 @@ std::vector<NodeInfo> ChunkFetcher::RankReplicas(ShardId shard) const {
   for (const NodeId id : ids) {
     const NodeInfo* node = map->FindNode(id);
     if (node == nullptr || id == local_node_) continue;
-    if (node->is_slow || node->is_lost) {
+    if (node->is_slow || node->is_lost || node->is_stopping) {
       marked_nodes.push_back(*node);
       continue;
     }

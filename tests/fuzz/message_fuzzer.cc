@@ -57,7 +57,7 @@ constexpr auto kChecks = MakeChecks<
     metadata::ResolveEntryRequest, metadata::ResolveRequest, RevokeCredentialsRequest, RunGcRequest,
     SealRequest, SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest,
     UploadRequest, metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest,
-    RaftDiscardRequest, RaftMarkVerifiedRequest, RecountReferencesRequest>();
+    RaftDiscardRequest, RaftMarkVerifiedRequest, RecountReferencesRequest, AnnounceStopRequest>();
 
 }  // namespace
 

@@ -17,8 +17,15 @@ void SimulatedDaemon::Start() {
 
 Task<Status> SimulatedNode::RunStartup() {
   auto node = HIVEFS_CO_TRY(co_await Node::Start(process(), options_));
-  process().Own(std::move(node));
+  node_ = &process().Own(std::move(node));
+  const absl::Cleanup forget_node = [this] { node_ = nullptr; };
+  co_await SleepUntil(kNoDeadline);
   co_return Status();
+}
+
+Task<> SimulatedNode::Stop() {
+  if (node_ != nullptr) co_await process().Submit([this] { return node_->PrepareStop(); });
+  process().Kill();
 }
 
 Task<Status> SimulatedHost::RunStartup() {

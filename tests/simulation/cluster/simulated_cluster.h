@@ -37,11 +37,14 @@ class SimulatedNode final : public SimulatedDaemon {
       : SimulatedDaemon(process), options_(std::move(options)) {}
 
   const NodeInfo& GetInfo() const { return *options_.seed_map.FindNode(options_.id); }
+  // Acts as SIGTERM. The process must not be paused or killed meanwhile.
+  Task<> Stop();
 
  private:
   Task<Status> RunStartup() override;
 
   NodeOptions options_;
+  Node* node_ = nullptr;
 };
 
 class SimulatedHost final : public SimulatedDaemon {

@@ -6,6 +6,7 @@
 
 #include "admin/maintenance.h"
 #include "admin/pool_status.h"
+#include "admin/pool_warnings.h"
 #include "audit/pool_audit.h"
 
 namespace hivefs {
@@ -45,7 +46,8 @@ FaultSchedule::FaultSchedule(WorkloadContext& context)
                             &Self::CrashHostAfterConfirmation,
                             &Self::HideAllFirstDisks,
                             &Self::SlowNode,
-                            &Self::CutSitePower}) {
+                            &Self::CutSitePower,
+                            &Self::RebootNodes}) {
     if (random_.GenerateBool(probability)) enabled_faults_.push_back(fault);
   }
 }
@@ -319,12 +321,7 @@ void FaultSchedule::RecordFault(std::string_view kind, std::string_view target) 
 Task<> WaitUntilHealthy(ShardRouter& router) {
   while (true) {
     const PoolStatus status = co_await CollectPoolStatus(router);
-    if (std::ranges::all_of(status.warnings, [](const PoolWarning& warning) {
-          return warning.health == PoolHealth::kOk || warning.code == "pool_full" ||
-                 warning.code.starts_with("host_");
-        })) {
-      co_return;
-    }
+    if (CanStopNode(status)) co_return;
     for (const PoolWarning& warning : status.warnings) spdlog::debug("status: {}", warning.message);
     co_await SleepFor(500ms);
   }

@@ -29,6 +29,9 @@ class FaultSchedule {
   // Restarts all nodes but one, together or in turn, and fails unless the pool then commits with no
   // operator. Requires that all other faults have ended. Has no effect with three voters.
   Task<Status> RestartWithoutOneNode();
+  // Stops one node for longer than dead_node_timeout, and fails if a replica moves. Requires that
+  // all other faults have ended.
+  Task<Status> CheckPlannedStop();
 
  private:
   using Fault = Task<> (FaultSchedule::*)();
@@ -72,6 +75,8 @@ class FaultSchedule {
 
   // In restart_faults.cc.
   Task<> CutSitePower();
+  Task<> RebootNodes();
+  Task<> RebootNode(SimulatedNode& node);
   void RestoreDisk(SimulatedNode& node, const SimulatedDiskImage& backup);
 
   // In missing_disk_faults.cc.

@@ -1,4 +1,4 @@
-// The faults of a FaultSchedule in which nodes restart while another is absent.
+// The faults of a FaultSchedule in which nodes stop as planned, or restart while another is absent.
 
 #include "admin/pool_status.h"
 #include "control/node_requests.h"
@@ -9,8 +9,7 @@ namespace {
 
 constexpr Duration kServiceTimeout = 10s;
 
-// Returns whether each shard of the settled pool can restart without one of its voters.
-Task<bool> WaitForExtraVoters(ShardRouter& router) {
+Task<ShardMap> WaitForSettledMap(ShardRouter& router) {
   while (true) {
     co_await WaitUntilHealthy(
         router);  // A pool also settles without a node that is still starting.
@@ -18,8 +17,7 @@ Task<bool> WaitForExtraVoters(ShardRouter& router) {
     if (placement.ok() && placement->is_settled) {
       co_await WaitUntilHealthy(router);
       co_await SleepFor(1s);  // The newest voters sync the end of their recovery.
-      co_return std::ranges::all_of(placement->map.ListShards(),
-                                    [](const ShardInfo* shard) { return shard->nodes.size() > 3; });
+      co_return placement->map;
     }
     co_await SleepFor(500ms);
   }
@@ -50,7 +48,9 @@ Task<> FaultSchedule::CutSitePower() {
 }
 
 Task<Status> FaultSchedule::RestartWithoutOneNode() {
-  if (!co_await WaitForExtraVoters(cluster_.router())) co_return Status();
+  const ShardMap map = co_await WaitForSettledMap(cluster_.router());
+  const auto has_extra_voter = [](const ShardInfo* shard) { return shard->nodes.size() > 3; };
+  if (!std::ranges::all_of(map.ListShards(), has_extra_voter)) co_return Status();
   SimulatedNode& absent_node = PickNode();
   SimulatedNode& restored_node = PickNode();
   const SimulatedDiskImage backup = restored_node.process().disk().TakeSnapshot();
@@ -78,6 +78,46 @@ Task<Status> FaultSchedule::RestartWithoutOneNode() {
   co_await SleepFor(GenerateOutageDuration());
   absent_node.Start();
   for (const SimulatedNode& node : cluster_.nodes()) context_.EndDisconnection(node.name());
+  co_return Status();
+}
+
+Task<> FaultSchedule::RebootNodes() {
+  const double probability = random_.PickValue({0.0, 0.0, 0.3, 1.0});
+  for (SimulatedNode& node : cluster_.nodes()) {
+    if (random_.GenerateBool(probability)) faults_.Spawn(RebootNode(node));
+  }
+  return RebootNode(PickNode());
+}
+
+Task<> FaultSchedule::RebootNode(SimulatedNode& node) {
+  if (!stopped_names_.insert(node.name()).second) co_return;
+  RecordFault("planned_stop", node.name());
+  context_.BeginDisconnection(node.name());
+  co_await node.Stop();
+  if (random_.GenerateBool()) node.process().CutPower();
+  co_await SleepFor(GenerateOutageDuration());
+  node.Start();
+  EndOutage(node.name());
+}
+
+Task<Status> FaultSchedule::CheckPlannedStop() {
+  const ShardMap expected_map = co_await WaitForSettledMap(cluster_.router());
+  if (expected_map.control_shard.nodes.size() < 3) co_return Status();
+  SimulatedNode& node = PickNode();
+  RecordFault("long_planned_stop", node.name());
+  context_.BeginDisconnection(node.name());
+  co_await node.Stop();
+  node.process().CutPower();
+  co_await SleepFor(cluster_.options().node.control.dead_node_timeout + 4s);
+  const CheckPlacementReply placement =
+      HIVEFS_CO_TRY(co_await cluster_.router().Call(kControlShard, CheckPlacementRequest{}));
+  node.Start();
+  context_.EndDisconnection(node.name());
+  for (const ShardInfo* shard : placement.map.ListShards()) {
+    if (*shard == *expected_map.FindShard(shard->id)) continue;
+    context_.ReportViolation(
+        "planned stop", fmt::format("shard {} moved while {} was stopped", shard->id, node.name()));
+  }
   co_return Status();
 }
 

@@ -178,6 +178,8 @@ class SeedRun {
       co_await faults_.ShortenSnapshotScans();
     } else if (kind_ == SeedKind::kGeneral && random_.GenerateBool()) {
       co_return co_await faults_.RestartWithoutOneNode();
+    } else if (kind_ == SeedKind::kGeneral && random_.GenerateBool()) {
+      co_return co_await faults_.CheckPlannedStop();
     }
     co_return Status();
   }
