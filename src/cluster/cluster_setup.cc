@@ -137,13 +137,13 @@ Status CreatePool(const std::string& directory, const ClusterOptions& options) {
   return SaveConfig(admin, admin);
 }
 
-// Saves and returns `rack_count`, or for 0 returns the saved one, if any.
-Result<uint32_t> UpdateRackCount(const std::string& directory, uint32_t rack_count) {
-  const std::string path = directory + "/rack-count";
-  if (rack_count != 0) {
-    HIVEFS_TRY(ReplaceFileContents(path, fmt::format("{}\n", rack_count)));
-  } else if (PathExists(path) &&
-             !absl::SimpleAtoi(HIVEFS_TRY(ReadFileContents(path)), &rack_count)) {
+std::string GetRackCountPath(const std::string& directory) { return directory + "/rack-count"; }
+
+// Returns 0 if none is saved.
+Result<uint32_t> LoadRackCount(const std::string& directory) {
+  const std::string path = GetRackCountPath(directory);
+  uint32_t rack_count = 0;
+  if (PathExists(path) && !absl::SimpleAtoi(HIVEFS_TRY(ReadFileContents(path)), &rack_count)) {
     return MakeError(ErrorCode::kCorruption, "{} does not contain a number; pass --racks", path);
   }
   return rack_count;
@@ -177,7 +177,7 @@ Result<ClusterShape> LoadShape(const std::string& directory, const ClusterOption
                      .host_count = options.host_count.value_or(0),
                      .options = options};
   shape.options.enable_fault_injection |= !config.fault_directory.empty();
-  shape.options.rack_count = HIVEFS_TRY(UpdateRackCount(directory, options.rack_count));
+  if (options.rack_count == 0) shape.options.rack_count = HIVEFS_TRY(LoadRackCount(directory));
   return shape;
 }
 
@@ -189,6 +189,10 @@ Result<std::vector<NodeInfo>> ConfigureCluster(const std::string& directory,
   if (is_new) HIVEFS_TRY(CreatePool(directory, options));
   ClusterShape shape = HIVEFS_TRY(LoadShape(directory, options));
   if (is_new) shape.host_count = options.host_count.value_or(kDefaultHostCount);
+  if (options.rack_count != 0) {
+    HIVEFS_TRY(
+        ReplaceFileContents(GetRackCountPath(directory), fmt::format("{}\n", options.rack_count)));
+  }
 
   const Config admin = HIVEFS_TRY(LoadConfig(GetAdminConfigPath(directory)));
   for (const ClusterTarget& target : HIVEFS_TRY(ListClusterTargets(directory))) {
