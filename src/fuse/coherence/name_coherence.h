@@ -91,7 +91,8 @@ class NameCoherence final : public KernelNameCache {
     Notifier advanced;
     // These cannot take the directory's lock before the reply to their next GETATTR of it.
     std::set<pid_t> unlocked_threads;
-    TimePoint last_refusal_time;  // Of a call that may have been a repetition.
+    size_t unlocked_caller_count = 0;  // The same for the restarted callers without a thread id.
+    TimePoint last_refusal_time;       // Of a call that may have been a repetition.
   };
 
   void RunActions();
@@ -107,6 +108,7 @@ class NameCoherence final : public KernelNameCache {
   Task<> WaitWhileNotificationsAdvance(KernelNodeId directory);
   Task<Result<NameVersions>> FindOutdatedNames(KernelNodeId directory, NameVersions names);
   Task<Status> WaitUntilUnusable(Request request, NameVersions names, bool is_unlocked);
+  Duration GetSecondRefusalDelay(const Request& request) const;
   bool IsRepeatable(const Request& request, CallKind kind) const;
   // Cached attributes let a thread take the lock without a GETATTR.
   void ClearUnlockedThreads(KernelNodeId directory);

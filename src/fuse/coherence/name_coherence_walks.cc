@@ -17,6 +17,8 @@ constexpr Duration kNotificationTimeout = 5ms;
 constexpr Duration kLockHolderDelay = 25ms;
 // A call that the kernel may not repeat is refused only once the shorter timeouts have ended.
 constexpr Duration kUncertainRefusalDelay = KernelGrants::kContendedNameTimeout + 100ms;
+// If each waiter appears to be a restarted call, a descheduled thread is the likelier cause.
+constexpr Duration kUnlikelyHolderDelay = 3s;
 constexpr Duration kMaxKernelTimeout = kLeaseDuration + 30ms;
 // The query of a caller in execve can wait for the reply to that caller.
 constexpr Duration kCallKindTimeout = 100ms;
@@ -113,11 +115,12 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
     const bool may_refuse =
         is_first_attempt
             ? request.thread != 0 || now >= start_time + kUncertainRefusalDelay
-            : now >= std::max(start_time, last_refusal_time) + kUncertainRefusalDelay &&
+            : now >= std::max(start_time, last_refusal_time) + GetSecondRefusalDelay(request) &&
                   std::ranges::any_of(names, is_endless);
     if ((may_hold_lock && may_refuse && IsRepeatable(request, *call_kind)) ||
         now >= std::max(refusal_time, start_time + kKernelWaitTimeout)) {
       if (!is_first_attempt) last_refusal_time = now;
+      if (is_first_attempt && request.thread == 0) ++queues_.at(request.node).unlocked_caller_count;
       // The kernel releases the lock, and repeats the call from its path walk.
       SetUnlocked(request.node, request.thread, true);
       co_return RefuseRequest(request, "the caller's lock blocks the expiry of an outdated name");
@@ -126,6 +129,15 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   }
   co_await WaitWhileNotificationsAdvance(request.node);
   co_return Status();
+}
+
+Duration NameCoherence::GetSecondRefusalDelay(const Request& request) const {
+  const auto [begin, end] = waiting_threads_.equal_range(request.node);
+  const auto count = std::count_if(begin, end, [](const auto& item) { return item.second == 0; });
+  const bool may_be_holder =
+      request.thread != 0 ||
+      std::cmp_greater(count, queues_.at(request.node).unlocked_caller_count);
+  return may_be_holder ? kUncertainRefusalDelay : kUnlikelyHolderDelay;
 }
 
 Task<CallKind> NameCoherence::GetCallKind(pid_t thread) {
@@ -148,7 +160,9 @@ bool NameCoherence::IsRepeatable(const Request& request, CallKind kind) const {
 
 void NameCoherence::ClearUnlockedThreads(KernelNodeId directory) {
   const auto queue = queues_.find(directory);
-  if (queue != queues_.end()) queue->second.unlocked_threads.clear();
+  if (queue == queues_.end()) return;
+  queue->second.unlocked_threads.clear();
+  queue->second.unlocked_caller_count = 0;
 }
 
 bool NameCoherence::IsUnlocked(KernelNodeId directory, pid_t thread) const {
