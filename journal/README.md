@@ -180,6 +180,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [228](228-verification-after-the-fault-fixes.md) Verification after the fault fixes
 - [248](248-installing-permissions.md) Installing permissions, and replies without a deadline
 - [249](249-lock-holders-and-outdated-names.md) Lock holders and outdated names
+- [285](285-kernel-link-counts.md) The kernel's link counts
+- [286](286-marked-replies.md) Confirming a change without its lock, and following a new owner
 - [252](252-calls-by-path-after-an-eviction.md) Calls by path after an eviction
 - [256](256-three-failing-seeds.md) Three failing seeds
 - [257](257-interrupted-exports.md) Interrupted exports

@@ -3,6 +3,7 @@
 #include <sys/xattr.h>
 
 #include "fuse/coherence/own_requests.h"
+#include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/mount_control.h"
 
@@ -30,34 +31,6 @@ AttributeChange ConvertToChange(const struct stat& values, int fields) {
   return change;
 }
 
-// Returns true if the kernel has had the permissions of `reply` during `request`, and cannot return
-// to earlier ones. It replaces `reply` if they change again.
-Task<Result<bool>> InstallPermissions(FuseRequest& request, AttributeReply& reply) {
-  NameCoherence& names = request.context().names;
-  KernelPermissions& permissions = names.permissions();
-  const KernelNodeId node = request.node();
-  while (!permissions.AreInstalled(node, reply.attributes)) {
-    const Attributes expected = reply.attributes;
-    const uint32_t version =
-        HIVEFS_CO_TRY(co_await names.PreparePermissions(request.GetHeader(), expected));
-    if (permissions.AreInstalled(node, expected)) break;
-    // A hint that the caller holds the node's lock applies to this request only.
-    const bool is_final = !permissions.FindConflictingChange(node);
-    Task<bool> reload = S_ISREG(expected.mode)
-                            ? request.context().files.ReloadPermissions(node, expected)
-                            : names.ReloadPermissions(node, expected);
-    if (co_await reload) {
-      if (is_final) permissions.ConfirmVersion(node, version);
-      break;
-    }
-    reply = HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
-    if (reply.attributes.HasSamePermissions(expected) && permissions.GetVersion(node) == version) {
-      co_return permissions.AreInstalled(node, expected);
-    }
-  }
-  co_return true;
-}
-
 Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   if (IsOwnRequest(request)) co_return co_await HandleOwnGetAttributes(request);
   NameCoherence& names = request.context().names;
@@ -65,12 +38,15 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   const KernelNodeId node = request.node();
   const std::optional<uint64_t> initial_size = files.GetKnownSize(node);
   request.context().create_retries.RecordPermissionCheck(request.thread_id(), request.inode());
+  co_await names.FinishNodeChanges(node);
   HIVEFS_CO_TRY(co_await names.RemoveOutdatedNames(request.GetHeader()));
   AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
   // The GETATTR of a permission check names no handle.
   bool is_verified = file.GetHandle() || names.permissions().AreInstalled(node, reply.attributes);
-  if (!is_verified) is_verified = HIVEFS_CO_TRY(co_await InstallPermissions(request, reply));
+  if (!is_verified)
+    is_verified =
+        HIVEFS_CO_TRY(co_await InstallPermissions(request.context(), request.GetHeader(), reply));
   const bool has_waited =
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
   if (has_waited) reply.valid_until = {};
@@ -94,11 +70,11 @@ Task<Status> RefuseOutdatedOwnerCheck(FuseRequest& request) {
   if (user_id == 0) co_return Status();
   AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
-  if (user_id == reply.attributes.uid ||
-      request.context().names.permissions().AreInstalled(request.node(), reply.attributes)) {
-    co_return Status();
-  }
-  HIVEFS_CO_TRY(co_await InstallPermissions(request, reply));
+  if (user_id == reply.attributes.uid) co_return Status();
+  KernelPermissions& permissions = request.context().names.permissions();
+  HIVEFS_CO_TRY(co_await InstallPermissions(request.context(), request.GetHeader(), reply));
+  // A caller that has passed the check without being the owner is privileged.
+  if (!permissions.TakeFormerOwners(request.node()).contains(user_id)) co_return Status();
   co_return Status::FromErrno(ESTALE, "the kernel may have checked an earlier owner");
 }
 

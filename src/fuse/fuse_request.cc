@@ -10,8 +10,6 @@ namespace {
 
 // Below this size, waking a worker takes longer than the copy.
 constexpr size_t kMaxInlineReplyBytes = 256 * kKiB;
-// cp, stdio and Python size their buffers by st_blksize, and each call is one request.
-constexpr blksize_t kPreferredIoBytes = kMiB;
 
 timespec ConvertToTimespec(Timestamp time) { return {time.seconds, time.nanoseconds}; }
 
@@ -40,7 +38,7 @@ struct stat ConvertToStat(const AttributeReply& reply) {
   result.st_gid = attributes.gid;
   result.st_rdev = attributes.device;
   result.st_size = static_cast<off_t>(attributes.size);
-  result.st_blksize = S_ISREG(attributes.mode) ? kPreferredIoBytes : 4096;
+  result.st_blksize = GetBlockSize(attributes.mode);
   result.st_blocks = static_cast<blkcnt_t>((attributes.mapped_bytes + 511) / 512);
   result.st_atim = ConvertToTimespec(attributes.access_time);
   result.st_mtim = ConvertToTimespec(attributes.modify_time);
@@ -105,11 +103,13 @@ fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) const {
 fuse_entry_param FuseRequest::GrantTimeouts(KernelNodeId node, const EntryReply& entry) const {
   fuse_entry_param parameters{.ino = node.value, .attr = ConvertToStat(entry.target)};
   if (IsAnswered()) return parameters;
-  const NameCoherence::Timeouts timeouts = context_.names.GrantEntry(GetHeader(), node, entry);
+  const NameCoherence::Grant grant = context_.names.GrantEntry(GetHeader(), node, entry);
+  parameters.attr.st_nlink = grant.link_count;
+  parameters.attr.st_blksize = GetBlockSize(parameters.attr.st_mode, grant.marker);
   if (!context_.files.TracksReaders(node)) {
-    parameters.attr_timeout = std::chrono::duration<double>(timeouts.attributes).count();
+    parameters.attr_timeout = std::chrono::duration<double>(grant.attribute_timeout).count();
   }
-  parameters.entry_timeout = std::chrono::duration<double>(timeouts.name).count();
+  parameters.entry_timeout = std::chrono::duration<double>(grant.name_timeout).count();
   return parameters;
 }
 

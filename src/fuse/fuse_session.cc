@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
+#include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_capabilities.h"
 #include "fuse/fuse_operations.h"
 
@@ -47,6 +48,7 @@ fuse_session* FuseSession::CreateLibfuseSession(const std::string& mount_options
 Task<Status> FuseSession::Start(int descriptor) {
   RouteRepliesToDevice(session_.get(), descriptor);
   tasks_.Spawn(ReceiveRequests());
+  tasks_.Spawn(PollPermissionsOfOpenNodes(dispatcher_.context()));
   while (!init_status_ && !is_disconnected_) co_await state_changed_.Wait();
   if (!is_disconnected_) co_return *init_status_;
   co_return MakeError(ErrorCode::kUnavailable, "the kernel closed the FUSE connection of {}",

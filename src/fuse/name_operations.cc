@@ -6,6 +6,7 @@
 #include <span>
 
 #include "fuse/coherence/own_requests.h"
+#include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_operations.h"
 
 namespace hivefs {
@@ -13,11 +14,16 @@ namespace {
 
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
-  if (NameCoherence& names = request.context().names; names.HasPendingLock(request.thread_id())) {
-    co_await names.WaitForPendingLock(request.thread_id());
-  }
-  co_return request.ReplyEntry(co_await request.context().create_retries.Lookup(
+  FuseContext& context = request.context();
+  EntryReply entry = HIVEFS_CO_TRY(co_await context.create_retries.Lookup(
       request.thread_id(), request.inode(), std::move(name)));
+  const KernelNodeId node = context.filesystem.GetNodeTable().GetCurrentNode(entry.target.inode);
+  if (S_ISREG(entry.target.attributes.mode) &&
+      context.names.permissions().LacksRemoteChange(node, entry.target.attributes) &&
+      !IsOwnRequest(request)) {
+    co_await InstallEntryPermissions(context, entry);
+  }
+  co_return request.ReplyEntry(entry);
 }
 
 Task<Status> HandleMakeNode(FuseRequest& request, std::string name, mode_t mode, dev_t device) {
@@ -45,11 +51,20 @@ Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId tar
   co_return request.ReplyEntry(entry);
 }
 
-template <auto Remove>
-Task<Status> HandleRemove(FuseRequest& request, std::string name) {
+Task<Status> HandleUnlink(FuseRequest& request, std::string name) {
+  NameCoherence& names = request.context().names;
+  const NameCoherence::EntryKey key{request.node(), std::move(name)};
+  HIVEFS_CO_TRY(co_await names.RemoveLink(
+      request.GetHeader(), key,
+      request.filesystem().Unlink(request.inode(), key.name, request.GetInterrupt())));
+  names.RecordRemoval(key, /*is_directory=*/false);
+  co_return Status();
+}
+
+Task<Status> HandleRemoveDirectory(FuseRequest& request, std::string name) {
   HIVEFS_CO_TRY(
-      co_await (request.filesystem().*Remove)(request.inode(), name, request.GetInterrupt()));
-  request.context().names.RecordRemoval({request.node(), name});
+      co_await request.filesystem().RemoveDirectory(request.inode(), name, request.GetInterrupt()));
+  request.context().names.RecordRemoval({request.node(), name}, /*is_directory=*/true);
   co_return Status();
 }
 
@@ -64,10 +79,15 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
   Filesystem& filesystem = request.filesystem();
   NameCoherence& names = request.context().names;
   const KernelNodeId target{new_parent};
-  HIVEFS_CO_TRY(co_await names.ChangeEntries(
-      request.thread_id(), {request.node(), target},
+  Task<Status> rename =
       filesystem.Rename(request.inode(), name, filesystem.GetNodeTable().GetInode(target), new_name,
-                        mode, request.GetInterrupt())));
+                        mode, request.GetInterrupt());
+  Task<Status> change =
+      mode == RenameMode::kReplace
+          ? names.RemoveLink(request.GetHeader(), {target, new_name}, std::move(rename))
+          : std::move(rename);
+  HIVEFS_CO_TRY(co_await names.ChangeEntries(request.thread_id(), {request.node(), target},
+                                             std::move(change)));
   names.RecordRename({request.node(), name}, {target, new_name}, mode == RenameMode::kExchange);
   co_return Status();
 }
@@ -143,8 +163,8 @@ void AddNameOperations(fuse_lowlevel_ops& operations) {
   operations.link = [](fuse_req_t request, fuse_ino_t target, fuse_ino_t parent, const char* name) {
     DispatchRequest<kEntryChange<HandleLink>>(request, parent, name, KernelNodeId{target});
   };
-  operations.unlink = DispatchRequest<kEntryChange<HandleRemove<&Filesystem::Unlink>>>;
-  operations.rmdir = DispatchRequest<kEntryChange<HandleRemove<&Filesystem::RemoveDirectory>>>;
+  operations.unlink = DispatchRequest<kEntryChange<HandleUnlink>>;
+  operations.rmdir = DispatchRequest<kEntryChange<HandleRemoveDirectory>>;
   operations.rename = DispatchRequest<HandleRename>;
   operations.readdir = DispatchRequest<HandleReadDirectory<false>>;
   operations.readdirplus = DispatchRequest<HandleReadDirectory<true>>;

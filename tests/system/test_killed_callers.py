@@ -1,6 +1,5 @@
 """A killed process ends without the hive where that is safe, and changes nothing afterwards."""
 
-import contextlib
 import fcntl
 import os
 import select
@@ -11,7 +10,7 @@ import time
 
 import pytest
 
-from harness.commands import HIVEFS, run_command, wait_until
+from harness.commands import run_command
 from harness.posix import requires_root
 
 # Longer than a lease, and than the time after which an idle inode is released.
@@ -133,15 +132,7 @@ def test_every_fatal_signal_ends_a_waiting_caller(cluster, mounts, start_job):
 
 @requires_root
 def test_caller_outside_the_pid_namespace_of_the_mount_can_be_killed(cluster, mounts, start_job):
-    cluster.run_cluster_command("stop", "host-0")
-    mount = cluster.directory / "namespace-mount"
-    mount.mkdir()
-    command = ["unshare", "--pid", "--kill-child", HIVEFS, "mount", mount, "-f"]
-    with contextlib.ExitStack() as stack:
-        daemon = subprocess.Popen([*command, "--config", cluster.get_config_path("host-0")])
-        stack.callback(daemon.wait, 30)
-        stack.callback(daemon.kill)
-        wait_until(lambda: os.path.ismount(mount))
+    with cluster.mount_in_pid_namespace() as mount:
         # The lock makes the close of the job's exit wait too.
         setup = "fcntl.lockf(os.open('lock', os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)"
         job = start_job(mount, setup, "os.mkdir('directory')")

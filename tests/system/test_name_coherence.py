@@ -6,13 +6,10 @@ import itertools
 import os
 import resource
 import stat
-import subprocess
 import time
 from pathlib import Path
 
 import pytest
-
-from harness.commands import HIVEFS, wait_until
 
 # Longer than a lease, and than the time after which an idle inode is released.
 EXPIRY_SECONDS = 1.6
@@ -86,18 +83,12 @@ def test_hosts_that_publish_from_several_threads_wait_for_no_timeout(start_clust
 @pytest.mark.kernel
 @pytest.mark.skipif(os.geteuid() != 0, reason="unshare needs root")
 def test_caller_outside_the_pid_namespace_gets_cached_and_current_answers(cluster, mounts):
-    cluster.run_cluster_command("stop", "host-0")
-    local, remote = cluster.directory / "namespace-mount", mounts[1]
-    local.mkdir()
+    remote = mounts[1]
     (remote / "show/shot").mkdir(parents=True)
     (remote / "show/shot/file").touch()
-    command = ["unshare", "--pid", "--kill-child", HIVEFS, "mount", local, "-f"]
-    with contextlib.ExitStack() as stack:
-        daemon = subprocess.Popen([*command, "--config", cluster.get_config_path("host-0")])
-        stack.callback(daemon.wait, 30)
-        stack.callback(daemon.kill)
+    with cluster.mount_in_pid_namespace() as local:
         path = local / "show/shot/file"
-        wait_until(path.exists, timeout=60)
+        assert path.exists()
         time.sleep(2 * EXPIRY_SECONDS)
 
         # Each request puts the caller to sleep.

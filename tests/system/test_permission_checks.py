@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.commands import HIVEFS, run_command
+from harness.commands import HIVEFS, run_command, wait_until
 from harness.posix import open_descriptor
 
 pytestmark = pytest.mark.kernel
@@ -85,8 +85,10 @@ def test_mount_without_file_handles_reaches_a_directory_by_its_path(cluster, mou
 
 
 @pytest.mark.parametrize("uses_path", [False, True])
-def test_check_under_the_inode_lock_does_not_deadlock_after_a_remote_chmod(mounts, uses_path):
-    local, remote = mounts
+def test_check_under_the_inode_lock_does_not_deadlock_after_a_remote_chmod(
+    ordinary_or_container_mounts, uses_path
+):
+    local, remote = ordinary_or_container_mounts
     (remote / "directory").mkdir()
     (remote / "file").touch()
     for name in ("directory", "file"):
@@ -101,8 +103,10 @@ def test_check_under_the_inode_lock_does_not_deadlock_after_a_remote_chmod(mount
             assert stat.S_IMODE(os.fstat(descriptor).st_mode) == 0o700
 
 
-def test_mkdir_does_not_deadlock_while_two_hosts_change_the_parent_mode(mounts):
-    local, remote = (mount / "directory" for mount in mounts)
+def test_mkdir_does_not_deadlock_while_two_hosts_change_the_parent_mode(
+    ordinary_or_container_mounts,
+):
+    local, remote = (mount / "directory" for mount in ordinary_or_container_mounts)
     remote.mkdir()
     deadline = time.monotonic() + 3
 
@@ -125,17 +129,56 @@ def test_mkdir_does_not_deadlock_while_two_hosts_change_the_parent_mode(mounts):
             task.result()
 
 
+def try_fchmod_as_other_user(descriptor):
+    script = f"import os; os.setuid({OTHER_USER}); os.fchmod({descriptor}, 0)"
+    command = [sys.executable, "-I", "-c", script]
+    return subprocess.run(command, pass_fds=[descriptor], check=False).returncode == 0
+
+
+def test_idle_descriptors_follow_a_remote_chown(ordinary_or_container_mounts):
+    local, remote = ordinary_or_container_mounts
+    (remote / "file").touch()
+    (remote / "directory").mkdir()
+    with (
+        open_descriptor(local / "file", os.O_RDONLY) as file,
+        open_descriptor(local / "directory", os.O_RDONLY) as directory,
+    ):
+        for name in ("file", "directory"):
+            os.chown(remote / name, OTHER_USER, 0)
+        wait_until(lambda: all(map(try_fchmod_as_other_user, [file, directory])), timeout=10)
+
+
+def test_new_owner_can_change_the_mode_of_a_file_that_has_also_grown(mounts):
+    local, remote = mounts
+    (remote / "file").touch()
+    with open(local / "file", "rb"):
+        (remote / "file").write_bytes(b"content")
+        os.chown(remote / "file", OTHER_USER, 0)
+        script = f"import os; os.setuid({OTHER_USER}); os.chmod('file', 0o600)"
+        run_command(sys.executable, "-I", "-c", script, cwd=local)
+
+
+def test_link_into_the_root_follows_a_remote_chmod(ordinary_or_container_mounts):
+    """With fs.protected_hardlinks, the kernel checks the file under the lock of the root."""
+    local, remote = ordinary_or_container_mounts
+    remote.chmod(0o777)
+    (remote / "file").touch()
+    with open(local / "file", "rb"):
+        (remote / "file").chmod(0o666)
+        script = f"import os; os.setuid({OTHER_USER}); os.link('file', 'link')"
+        run_command(sys.executable, "-I", "-c", script, cwd=local)
+
+
 def test_former_owner_cannot_change_the_mode_through_a_descriptor(mounts):
     local, remote = (mount / "file" for mount in mounts)
     remote.touch(0o600)
     os.chown(remote, OTHER_USER, 0)
-    command = [sys.executable, "-I", "-c", f"import os; os.setuid({OTHER_USER}); os.fchmod(0, 0)"]
     with open(local, "rb") as file:
-        assert subprocess.run(command, stdin=file, check=False).returncode == 0
+        assert try_fchmod_as_other_user(file.fileno())
     remote.chmod(0o600)
     with open(local, "rb") as file:
         os.chown(remote, 0, 0)
-        assert subprocess.run(command, stdin=file, check=False).returncode == 1
+        assert not try_fchmod_as_other_user(file.fileno())
     assert stat.S_IMODE(remote.stat().st_mode) == 0o600
 
 

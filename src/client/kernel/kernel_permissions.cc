@@ -3,11 +3,18 @@
 namespace hivefs {
 namespace {
 
+constexpr size_t kOwnerIndex = 1;
+
 std::array<uint32_t, 3> GetModeAndOwners(const Attributes& attributes) {
   return {attributes.mode, attributes.uid, attributes.gid};
 }
 
 }  // namespace
+
+// cp, stdio and Python size their buffers by st_blksize, and each call is one request.
+uint32_t GetBlockSize(uint32_t mode, uint8_t marker) {
+  return static_cast<uint32_t>(S_ISREG(mode) ? kMiB : 4 * kKiB) >> marker;
+}
 
 bool KernelPermissions::AreInstalled(KernelNodeId node, const Attributes& attributes) {
   if (FindConflictingChange(node)) return false;
@@ -38,19 +45,58 @@ void KernelPermissions::RecordReply(KernelNodeId node, const Attributes& attribu
       (!parent || parent == creation->second.front().locked_node)) {
     changes_.erase(creation);
   }
+  if (const uint32_t owner = state.permissions[kOwnerIndex]; owner != attributes.uid) {
+    former_owners_[node].insert(owner);
+  }
   if (std::exchange(state.permissions, permissions) == permissions) return;
   ++state.version;
   state.is_installed = false;
   refused_threads_.erase(node);
 }
 
-void KernelPermissions::RecordChangeReply(KernelNodeId node, const Attributes& attributes,
-                                          ChangeReply change) {
+uint8_t KernelPermissions::RecordChangeReply(KernelNodeId node, const Attributes& attributes,
+                                             ChangeReply change) {
   RecordReply(node, attributes);
   RemoveAppliedChanges(node);
+  RemoveMarker(node);
+  if (change.locked_node == node) {
+    uint8_t& last_marker = nodes_.at(node).last_marker;
+    change.marker = last_marker = last_marker == 1 ? 2 : 1;
+    former_owners_.erase(node);
+  }
   std::vector<Change>& changes = changes_[node];
   changes.push_back(
       {std::move(change), GetModeAndOwners(attributes), changes.empty() ? GetVersion(node) : 0});
+  return changes.back().marker;
+}
+
+std::optional<KernelPermissions::ChangeReply> KernelPermissions::FindMarkedChange(
+    KernelNodeId node) {
+  RemoveAppliedChanges(node);
+  const auto found = changes_.find(node);
+  if (found == changes_.end() || found->second.back().marker == 0) return std::nullopt;
+  return found->second.back();
+}
+
+void KernelPermissions::RemoveMarker(KernelNodeId node) {
+  const auto found = changes_.find(node);
+  if (found != changes_.end()) found->second.back().marker = 0;
+}
+
+bool KernelPermissions::LacksRemoteChange(KernelNodeId node, const Attributes& attributes) const {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return false;
+  const Node& state = found->second;
+  return state.permissions != GetModeAndOwners(attributes) ||
+         (!state.is_installed && (former_owners_.contains(node) || !changes_.contains(node)));
+}
+
+std::set<uint32_t> KernelPermissions::TakeFormerOwners(KernelNodeId node) {
+  const auto found = former_owners_.find(node);
+  if (found == former_owners_.end()) return {};
+  // The next holder of the lock can see them too, unless the new owner is installed.
+  if (!nodes_.at(node).is_installed) return found->second;
+  return std::move(former_owners_.extract(found).mapped());
 }
 
 KernelNodeId KernelPermissions::FindConflictingChange(KernelNodeId node) {
@@ -72,7 +118,9 @@ void KernelPermissions::ConfirmVersion(KernelNodeId node, uint32_t version) {
 
 void KernelPermissions::ForgetNode(KernelNodeId node, bool is_last) {
   refused_threads_.erase(node);
+  RemoveMarker(node);
   if (is_last) {
+    former_owners_.erase(node);
     nodes_.erase(node);
     changes_.erase(node);
   } else if (GetVersion(node) > 0) {
@@ -84,13 +132,14 @@ void KernelPermissions::RemoveAppliedChanges() {
   for (auto next = changes_.begin(); next != changes_.end();) RemoveAppliedChanges((next++)->first);
 }
 
-void KernelPermissions::RemoveAppliedChanges(KernelNodeId node) {
+void KernelPermissions::RemoveAppliedChanges(KernelNodeId node, const SentReply* applied_reply) {
   const auto found = changes_.find(node);
   if (found == changes_.end()) return;
   std::vector<Change>& changes = found->second;
   std::erase_if(changes, [&](const Change& change) {
-    if (change.reply->IsApplied()) ConfirmVersion(node, change.version);
-    return change.reply->IsApplied();
+    const bool is_applied = change.reply->IsApplied() || change.reply.get() == applied_reply;
+    if (is_applied) ConfirmVersion(node, change.version);
+    return is_applied;
   });
   if (changes.empty()) changes_.erase(found);
 }

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -12,6 +13,9 @@
 #include "protocol/inode.h"
 
 namespace hivefs {
+
+// Returns the st_blksize of a reply. No other reply has the result for a `marker` other than 0.
+uint32_t GetBlockSize(uint32_t mode, uint8_t marker = 0);
 
 // The mode and owners of each node in the kernel (docs/kernel.md). This class does no I/O.
 //
@@ -24,6 +28,9 @@ class KernelPermissions {
   struct ChangeReply {
     std::shared_ptr<const SentReply> reply;
     KernelNodeId locked_node;
+    // Set if `locked_node` is the changed node, and different from that of its last change. While
+    // all other replies are discarded, the node shows it from when the kernel applies this one.
+    uint8_t marker = 0;
   };
 
   // True if `node` has the permissions of `attributes`, and no reply can restore others.
@@ -35,7 +42,16 @@ class KernelPermissions {
 
   // One of these precedes each reply with `attributes`. `parent` is set if they are in an entry.
   void RecordReply(KernelNodeId node, const Attributes& attributes, KernelNodeId parent = {});
-  void RecordChangeReply(KernelNodeId node, const Attributes& attributes, ChangeReply change);
+  // Returns the marker for the reply.
+  uint8_t RecordChangeReply(KernelNodeId node, const Attributes& attributes, ChangeReply change);
+  // Returns the last change of `node`, if it has a marker and may be unapplied.
+  std::optional<ChangeReply> FindMarkedChange(KernelNodeId node);
+  // The mount cannot read the marker, or a reply may overwrite it.
+  void RemoveMarker(KernelNodeId node);
+  // The kernel has applied the attributes of `reply`.
+  void ConfirmChange(KernelNodeId node, const SentReply& reply) {
+    RemoveAppliedChanges(node, &reply);
+  }
   // Returns the `locked_node` of a ChangeReply that can restore earlier permissions, or 0.
   KernelNodeId FindConflictingChange(KernelNodeId node);
   // The kernel has the permissions of `version`, and discards the earlier replies.
@@ -43,6 +59,12 @@ class KernelPermissions {
   // For FORGET. Unless it `is_last`, an earlier reply can create the node again.
   void ForgetNode(KernelNodeId node, bool is_last);
   void RemoveAppliedChanges();
+
+  // Like !AreInstalled, but false if only a reply to this host's change is unconfirmed.
+  bool LacksRemoteChange(KernelNodeId node, const Attributes& attributes) const;
+  // For a request under the lock of `node`. Returns the earlier owners that its caller may have
+  // seen in the kernel.
+  std::set<uint32_t> TakeFormerOwners(KernelNodeId node);
 
   // For a node that the mount cannot verify. A GETATTR that starts after an invalidation installs
   // the permissions itself, since only later replies can overtake it. The repetition of a refused
@@ -58,17 +80,19 @@ class KernelPermissions {
     uint32_t version = 0;
     bool is_installed = true;
     bool has_one_reply = true;
+    uint8_t last_marker = 0;
   };
   struct Change : ChangeReply {
     ModeAndOwners permissions{};
     uint32_t version = 0;  // What it installs; 0 if an earlier reply may be applied after it.
   };
 
-  void RemoveAppliedChanges(KernelNodeId node);
+  void RemoveAppliedChanges(KernelNodeId node, const SentReply* applied_reply = nullptr);
 
   absl::flat_hash_map<KernelNodeId, Node> nodes_;
   absl::flat_hash_map<KernelNodeId, std::vector<Change>> changes_;  // Oldest first.
   absl::flat_hash_map<KernelNodeId, std::set<pid_t>> refused_threads_;
+  absl::flat_hash_map<KernelNodeId, std::set<uint32_t>> former_owners_;
 };
 
 }  // namespace hivefs

@@ -65,7 +65,6 @@ CallKind ReadCallKind(pid_t thread_id) {
     case SYS_unlinkat:
     case SYS_renameat:
     case SYS_renameat2:
-      return CallKind::kEntryChange;
     case SYS_setxattr:
     case SYS_lsetxattr:
     case SYS_removexattr:

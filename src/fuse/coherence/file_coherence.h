@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 
 #include "client/filesystem.h"
 #include "fuse/coherence/file_updater.h"
@@ -30,6 +31,7 @@ class FileCoherence final : public KernelFileCache {
   Task<bool> FinishWrites(InodeId inode) override;
   Task<bool> ReloadPermissions(KernelNodeId id, Attributes expected) override;
   bool HasWriter(KernelNodeId id);
+  auto ListOpenNodes() const { return std::views::keys(open_nodes_); }
 
   // For each request, before its handler.
   void RecordRequest(const Call& call, uint32_t opcode);

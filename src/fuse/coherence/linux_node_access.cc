@@ -54,6 +54,7 @@ int RemoveXattr(std::string_view name, int directory, const char* path) {
 Attributes ConvertToAttributes(const struct statx& status) {
   Attributes attributes{.mode = status.stx_mode, .uid = status.stx_uid, .gid = status.stx_gid};
   attributes.size = status.stx_size;
+  attributes.link_count = status.stx_nlink;
   return attributes;
 }
 
@@ -128,20 +129,20 @@ FileDescriptor LinuxNodeAccess::OpenByHandle(KernelNodeId node) const {
 
 Future<NodeAccess::PathTarget> LinuxNodeAccess::RefreshPath(const NodePath& path) {
   return threads_.Submit([this, path] {
-    FileDescriptor file = OpenByHandle(path.directory);
+    FileDescriptor file = OpenByHandle(path.node);
     if (!file.IsOpen()) file = OpenPath(path.text);
     if (ReadStatus(file, AT_STATX_FORCE_SYNC).stx_ino == 0) {
       ReadStatus(OpenPath(""), AT_STATX_FORCE_SYNC);  // Confirms the reply to the last lookup.
       return PathTarget{};
     }
     const struct statx status = ReadStatus(file);
-    return PathTarget{InodeId{status.stx_ino}, ConvertToAttributes(status)};
+    return PathTarget{InodeId{status.stx_ino}, ConvertToAttributes(status), status.stx_blksize};
   });
 }
 
 Future<> LinuxNodeAccess::LockPath(const NodePath& path) {
   return threads_.Submit([this, path] {
-    FileDescriptor directory = OpenByHandle(path.directory);
+    FileDescriptor directory = OpenByHandle(path.node);
     const char* name = ".";
     if (!directory.IsOpen()) {
       const size_t name_offset = path.text.rfind('/') + 1;

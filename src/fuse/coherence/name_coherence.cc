@@ -111,8 +111,8 @@ bool NameCoherence::MayListEntry(KernelNodeId parent, const EntryReply& entry) c
          !directories_.NeedsMove(entry.target.inode, parent);
 }
 
-NameCoherence::Timeouts NameCoherence::GrantEntry(const Request& request, KernelNodeId node,
-                                                  const EntryReply& entry) {
+NameCoherence::Grant NameCoherence::GrantEntry(const Request& request, KernelNodeId node,
+                                               const EntryReply& entry) {
   const TimePoint now = GetTime();
   const AttributeReply& target = entry.target;
   const EntryKey key{entry.name.empty() ? KernelNodeId{} : request.node, entry.name};
@@ -122,10 +122,16 @@ NameCoherence::Timeouts NameCoherence::GrantEntry(const Request& request, Kernel
   const bool may_revalidate = is_lookup && permissions_.GetFileType(node) != 0;
   // No invalidation makes the kernel discard the reply to a change of a node that it has.
   const bool is_revocable = request.opcode != FUSE_SETATTR && request.opcode != FUSE_LINK;
+  const bool is_directory = S_ISDIR(target.attributes.mode);
+  if (node && key.parent && !is_directory) links_.AddEntry(key, node);
+  const auto link_count = ChooseLinkCount(request, node, target.attributes.link_count);
+  Grant grant{.link_count = link_count.value_or(target.attributes.link_count)};
+  const bool discards_reply = !is_change && (!link_count || permissions_.FindMarkedChange(node));
+  if (discards_reply) device_.InvalidateAttributes(node.value);
   if (is_change) {
     const KernelNodeId locked_node = is_revocable ? request.node : node;
     grants_.ConfirmLockedReply(locked_node, now);
-    permissions_.RecordChangeReply(
+    grant.marker = permissions_.RecordChangeReply(
         node, target.attributes,
         {grants_.GetLockedReply(request.thread, locked_node), locked_node});
     grants_.RemoveName(key);
@@ -134,36 +140,35 @@ NameCoherence::Timeouts NameCoherence::GrantEntry(const Request& request, Kernel
     permissions_.RecordReply(node, target.attributes,
                              request.opcode == FUSE_GETATTR ? KernelNodeId{} : request.node);
   }
-  Timeouts timeouts;
   // A handler can be suspended between its read of `entry` and its reply.
-  if (target.read_time <= last_revocation_time_) return timeouts;
+  if (target.read_time <= last_revocation_time_) return grant;
   // Without a grant, a successful move is confirmed by a request on the directory.
-  if (key.parent && !MayListEntry(key.parent, entry)) return timeouts;
-  if (node && is_revocable && !target.is_discarded && !nodes_.IsRetired(node) &&
+  if (key.parent && !MayListEntry(key.parent, entry)) return grant;
+  if (node && is_revocable && !target.is_discarded && !discards_reply &&
+      links_.GetRemovalState(node) == KernelLinks::RemovalState::kNone && !nodes_.IsRetired(node) &&
       (node != kRootNode || has_root_permissions_) &&
       permissions_.AreInstalled(node, target.attributes)) {
-    timeouts.attributes = grants_.GrantAttributes(request.thread, node, key.parent,
-                                                  target.cache_group, target.valid_until, now);
-    if (timeouts.attributes > 0s) ClearUnlockedThreads(node);
+    grant.attribute_timeout = grants_.GrantAttributes(request.thread, node, key.parent,
+                                                      target.cache_group, target.valid_until, now);
+    if (grant.attribute_timeout > 0s) ClearUnlockedThreads(node);
   }
   if (key.parent && !nodes_.IsRetired(key.parent)) {
-    timeouts.name = grants_.GrantName(request.thread, key,
-                                      {target.inode, entry.valid_until, may_revalidate}, now);
+    grant.name_timeout = grants_.GrantName(request.thread, key,
+                                           {target.inode, entry.valid_until, may_revalidate}, now);
     if (request.thread == 0 && may_revalidate && entry.valid_until > now)
       tasks_.Spawn(CacheName(key));
   }
   RunActions();
-  return timeouts;
+  return grant;
 }
 
 // No request confirms a reply to a caller without a thread id, so a thread of the mount repeats its
 // lookup, and gets the grant.
 Task<> NameCoherence::CacheName(EntryKey key) {
   if (caching_names_.size() >= kMaxCachingNameCount) co_return;
-  const auto parent = FindPath(key.parent);
-  if (!parent || !caching_names_.insert(key).second) co_return;
-  const std::string path = parent->text.empty() ? key.name : parent->text + "/" + key.name;
-  co_await device_.GetNodeAccess().RefreshPath({path});
+  const auto path = FindEntryPath(key);
+  if (!path || !caching_names_.insert(key).second) co_return;
+  co_await device_.GetNodeAccess().RefreshPath(*path);
   caching_names_.erase(key);
 }
 
@@ -196,10 +201,18 @@ Task<Status> NameCoherence::ChangeEntries(pid_t thread, std::vector<KernelNodeId
   co_return status;
 }
 
-void NameCoherence::RecordRemoval(const EntryKey& key) {
+void NameCoherence::RecordRemoval(const EntryKey& key, bool is_directory) {
   RecordInodeChange(key.parent);
   RecordInodeChange(directories_.FindNode(key));
+  if (is_directory) RetireRemovedDirectory(directories_.FindNode(key));
   grants_.RemoveName(key);
+  links_.RemoveEntry(key);
+}
+
+// The kernel marks its node as removed for good, even if another host has just moved that directory
+// and the request has removed another.
+void NameCoherence::RetireRemovedDirectory(KernelNodeId node) {
+  if (node && !nodes_.IsRetired(node)) nodes_.Retire(nodes_.GetInode(node));
 }
 
 void NameCoherence::RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange) {
@@ -207,6 +220,10 @@ void NameCoherence::RecordRename(const EntryKey& source, const EntryKey& target,
     RecordInodeChange(key->parent);
     RecordInodeChange(directories_.FindNode(*key));
   }
+  if (!is_exchange && directories_.FindNode(source)) {
+    RetireRemovedDirectory(directories_.FindNode(target));
+  }
+  links_.MoveEntry(source, target, is_exchange);
   directories_.RecordRename(source, target, is_exchange);
   grants_.MoveName(source, target, is_exchange, GetTime());
   RunActions();

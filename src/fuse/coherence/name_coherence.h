@@ -10,13 +10,14 @@
 #include "client/filesystem.h"
 #include "client/kernel/directory_nodes.h"
 #include "client/kernel/kernel_grants.h"
+#include "client/kernel/kernel_links.h"
 #include "client/kernel/kernel_permissions.h"
 #include "fuse/fuse_device.h"
 
 namespace hivefs {
 
 // Keeps the kernel's names and attributes coherent: it reports requests, replies and revocations to
-// KernelGrants, KernelPermissions and DirectoryNodes, and carries out their actions.
+// KernelGrants, KernelPermissions, KernelLinks and DirectoryNodes, and carries out their actions.
 class NameCoherence final : public KernelNameCache {
  public:
   using EntryKey = KernelGrants::EntryKey;
@@ -26,9 +27,11 @@ class NameCoherence final : public KernelNameCache {
     pid_t thread = 0;
     KernelNodeId node;
   };
-  struct Timeouts {
-    Duration attributes{};
-    Duration name{};
+  struct Grant {
+    uint32_t link_count = 0;
+    uint8_t marker = 0;  // See KernelPermissions::ChangeReply.
+    Duration attribute_timeout{};
+    Duration name_timeout{};
   };
 
   // `count_requests` returns the number of requests on a node whose handlers are running.
@@ -50,14 +53,18 @@ class NameCoherence final : public KernelNameCache {
   // False if a listing of `parent` must omit the attributes of `entry`.
   bool MayListEntry(KernelNodeId parent, const EntryReply& entry) const;
   // `entry` is part of the reply to `request`. Without a name, it is only attributes.
-  Timeouts GrantEntry(const Request& request, KernelNodeId node, const EntryReply& entry);
+  Grant GrantEntry(const Request& request, KernelNodeId node, const EntryReply& entry);
+  // Replaces GrantEntry for a lookup by the mount whose reply must not be discarded.
+  void PrepareOwnEntry(const Request& request, KernelNodeId node, Attributes& attributes);
 
   // Runs `change` of the entries of `directories`. The kernel's locks only exclude the changes that
   // use the same nodes, and this also excludes those through other nodes of the same inodes.
   Task<Status> ChangeEntries(pid_t thread, std::vector<KernelNodeId> directories,
                              Task<Status> change);
+  // Runs `change`, after whose success the kernel decrements the link count of its node for `key`.
+  Task<Status> RemoveLink(Request request, EntryKey key, Task<Status> change);
   // These directly precede the reply to a successful change.
-  void RecordRemoval(const EntryKey& key);
+  void RecordRemoval(const EntryKey& key, bool is_directory);
   void RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange);
   // The kernel updates only the node through which it has changed an inode.
   void RecordInodeChange(KernelNodeId node);
@@ -65,15 +72,15 @@ class NameCoherence final : public KernelNameCache {
   // Precedes the reply to a GETATTR, after which its caller may use any cached name of the node.
   Task<Status> RemoveOutdatedNames(Request request);
 
+  // Precedes a GETATTR, so that its reply need not be discarded, nor discards one to the mount.
+  Task<> FinishNodeChanges(KernelNodeId node);
+
+  const std::multiset<KernelNodeId>& open_directories() const { return open_directories_; }
   KernelPermissions& permissions() { return permissions_; }
   // Makes `expected` the permissions of the node of `request`, and returns their version once no
-  // reply to a change can restore others during `request`.
+  // reply to a change can restore others.
   Task<Result<uint32_t>> PreparePermissions(Request request, Attributes expected);
-  // A call that PreparePermissions has restarted waits in its LOOKUP until the mount has had the
-  // lock, which the call could otherwise take again first.
-  bool HasPendingLock(pid_t thread) const { return pending_locks_.contains(thread); }
-  Task<> WaitForPendingLock(pid_t thread);
-  // Like that of FileCoherence, for the other file types.
+  // Like that of FileCoherence. It reaches a regular file only by its handle.
   Task<bool> ReloadPermissions(KernelNodeId node, Attributes expected);
   // Directly precedes the reply to a GETATTR whose permissions are not installed. Fails with ESTALE
   // unless that reply will install them.
@@ -83,6 +90,8 @@ class NameCoherence final : public KernelNameCache {
   // A request that waits this long for a kernel lock gets ESTALE, since its caller may be the
   // holder.
   static constexpr Duration kKernelWaitTimeout = 10s;
+  // A RefreshNode has no effect if an invalidation or another reply overtakes it.
+  static constexpr int kMaxReloadCount = 4;
 
   using NameVersions = std::vector<KernelGrants::NameVersion>;
 
@@ -99,6 +108,21 @@ class NameCoherence final : public KernelNameCache {
   Task<> RunTimer();
   void ConfirmExitedThreads();
   std::optional<NodeAccess::NodePath> FindPath(KernelNodeId node) const;
+  std::optional<NodeAccess::NodePath> FindEntryPath(const EntryKey& key) const;
+  // Calls NodeAccess::RefreshPath with the handle of `node`. Returns nullopt unless that reaches
+  // it.
+  Task<std::optional<NodeAccess::PathTarget>> RefreshNode(KernelNodeId node,
+                                                          std::optional<NodeAccess::NodePath> path,
+                                                          Duration timeout);
+  // Returns true if it finds within `timeout` that the marked change of `node` is applied.
+  Task<bool> ReadMarker(KernelNodeId node, Duration timeout);
+  // Returns true once the kernel's count is at least 2.
+  Task<bool> RaiseLinkCount(KernelNodeId node, std::optional<NodeAccess::NodePath> path);
+  Task<> WaitForRaisedLinkCount(KernelNodeId node);
+  // Returns the count for the reply to `request`, or nullopt if the kernel must discard that reply.
+  std::optional<uint32_t> ChooseLinkCount(const Request& request, KernelNodeId node,
+                                          uint32_t true_count);
+  void RetireRemovedDirectory(KernelNodeId node);
   Task<CallKind> GetCallKind(pid_t thread);
   Task<> CacheName(EntryKey key);
   Status RefuseRequest(const Request& request, std::string_view reason);
@@ -121,19 +145,21 @@ class NameCoherence final : public KernelNameCache {
   NodeTable& nodes_ = filesystem_.GetNodeTable();
   KernelGrants grants_;
   KernelPermissions permissions_;
+  KernelLinks links_;
   DirectoryNodes directories_{nodes_};
   std::map<KernelNodeId, NotificationQueue> queues_;
   std::multimap<InodeId, KernelNodeId> changing_directories_;
   std::multimap<KernelNodeId, pid_t> waiting_threads_;  // Those in WaitUntilUnusable.
   std::multiset<KernelNodeId> open_directories_;
-  std::set<EntryKey> caching_names_;  // Those in CacheName.
-  std::map<pid_t, Future<>> pending_locks_;
+  std::set<EntryKey> caching_names_;           // Those in CacheName.
+  std::multiset<KernelNodeId> raising_nodes_;  // Those in RaiseLinkCount.
   TimePoint last_revocation_time_;
   // The root's initial mode in the kernel is 0. Its first lookup follows an applied GETATTR.
   bool has_root_permissions_ = false;
   bool is_timer_running_ = false;
   bool is_stopped_ = false;
   Notifier change_finished_;
+  Notifier raise_finished_;
   TaskScope tasks_;
 };
 

@@ -8,67 +8,97 @@
 namespace hivefs {
 namespace {
 
-// An attempt fails if an invalidation or an earlier reply overtakes it.
-constexpr int kMaxReloadCount = 4;
 constexpr Duration kLockPollInterval = 25ms;
-// The waiting LOOKUP may hold that lock itself.
-constexpr Duration kPendingLockTimeout = 1s;
+constexpr Duration kMarkerPollInterval = 1ms;
 
 }  // namespace
+
+Task<> NameCoherence::FinishNodeChanges(KernelNodeId node) {
+  if (permissions_.FindMarkedChange(node)) co_await ReadMarker(node, kLockPollInterval);
+  if (raising_nodes_.contains(node)) co_await WaitForRaisedLinkCount(node);
+}
 
 Task<Result<uint32_t>> NameCoherence::PreparePermissions(Request request, Attributes expected) {
   const KernelNodeId node = request.node;
   permissions_.RecordReply(node, expected);
   const uint32_t version = permissions_.GetVersion(node);
-  ConfirmExitedThreads();
-  for (KernelNodeId locked_node; (locked_node = permissions_.FindConflictingChange(node));) {
+  const TimePoint deadline = GetTime() + kKernelWaitTimeout;
+  while (true) {
+    ConfirmExitedThreads();
+    if (permissions_.FindMarkedChange(node)) {
+      if (co_await ReadMarker(node, kKernelWaitTimeout)) continue;
+      if (GetTime() >= deadline) permissions_.RemoveMarker(node);
+      co_await SleepFor(kMarkerPollInterval);
+      continue;
+    }
+    const KernelNodeId locked_node = permissions_.FindConflictingChange(node);
+    if (!locked_node) co_return version;
     const std::shared_ptr<const SentReply> reply = grants_.FindLockedReply(locked_node);
     const auto path = FindPath(locked_node);
     const Future<> lock = path ? device_.GetNodeAccess().LockPath(*path) : MakeReadyFuture(Unit{});
-    const TimePoint start_time = GetTime();
-    std::optional<CallKind> kind;
     // The holder may be waiting for a GETATTR, so any other confirmation ends the wait too.
-    while (!co_await AwaitFor(kLockPollInterval, lock) &&
-           GetTime() < start_time + kKernelWaitTimeout) {
-      if (!kind && locked_node == node) kind = co_await GetCallKind(request.thread);
+    while (!co_await AwaitFor(kLockPollInterval, lock) && GetTime() < deadline) {
       ConfirmExitedThreads();
       if (reply && reply->IsApplied()) break;
-      if (kind == CallKind::kDescriptorChange) co_return version;
-      if (kind == CallKind::kPathChange &&
-          !directories_.MayBeRepeatingCall(request.thread, GetTime())) {
-        pending_locks_.insert_or_assign(request.thread, lock);
-        break;
-      }
     }
     if (!reply || !reply->IsApplied()) {
       co_return RefuseRequest(request, "an unconfirmed reply can restore the old permissions");
     }
   }
-  co_return version;
 }
 
-Task<> NameCoherence::WaitForPendingLock(pid_t thread) {
-  if (const auto lock = pending_locks_.extract(thread))
-    co_await AwaitFor(kPendingLockTimeout, lock.mapped());
+// This needs no lock of `node`, whose holder may be waiting for a GETATTR.
+Task<bool> NameCoherence::ReadMarker(KernelNodeId node, Duration timeout) {
+  const auto change = permissions_.FindMarkedChange(node);
+  if (!change) co_return true;
+  const TimePoint deadline = GetTime() + timeout;
+  const auto actual = co_await RefreshNode(node, FindPath(node), timeout);
+  if (!actual) {
+    if (GetTime() < deadline) permissions_.RemoveMarker(node);  // The node is unreachable.
+    co_return false;
+  }
+  const bool is_applied =
+      actual->block_size == GetBlockSize(actual->attributes.mode, change->marker);
+  if (is_applied) permissions_.ConfirmChange(node, *change->reply);
+  co_return is_applied;
+}
+
+void NameCoherence::PrepareOwnEntry(const Request& request, KernelNodeId node,
+                                    Attributes& attributes) {
+  permissions_.RemoveMarker(node);
+  uint32_t& count = attributes.link_count;
+  count = ChooseLinkCount(request, node, count).value_or(count);
+}
+
+Task<std::optional<NodeAccess::PathTarget>> NameCoherence::RefreshNode(
+    KernelNodeId node, std::optional<NodeAccess::NodePath> path, Duration timeout) {
+  if (is_stopped_) co_return std::nullopt;
+  const NodeAccess::NodePath target{path ? path->text : "", node};
+  const auto actual = co_await AwaitFor(timeout, device_.GetNodeAccess().RefreshPath(target));
+  // A path leads to the current node.
+  if (!actual || actual->inode != nodes_.GetInode(node) || (path && nodes_.IsRetired(node))) {
+    co_return std::nullopt;
+  }
+  co_return actual;
 }
 
 Task<bool> NameCoherence::ReloadPermissions(KernelNodeId node, Attributes expected) {
-  for (int attempt = 0; attempt < kMaxReloadCount; ++attempt) {
-    const auto path = FindPath(node);
-    if (!path) break;
-    const auto actual =
-        co_await AwaitFor(kKernelWaitTimeout, device_.GetNodeAccess().RefreshPath(*path));
+  const bool is_file = S_ISREG(expected.mode);
+  for (int attempt = 0; attempt < (is_file ? 1 : kMaxReloadCount); ++attempt) {
+    const auto path = is_file ? std::nullopt : FindPath(node);
+    const auto actual = co_await RefreshNode(node, path, kKernelWaitTimeout);
     if (!actual) break;
-    if (actual->inode == nodes_.GetInode(node) && !nodes_.IsRetired(node) &&
-        expected.HasSamePermissions(actual->attributes)) {
-      co_return true;
-    }
+    if (expected.HasSamePermissions(actual->attributes)) co_return true;
   }
   co_return false;
 }
 
 Status NameCoherence::AdmitUnverifiedRequest(const Request& request, const Attributes& attributes) {
   using enum KernelPermissions::Verdict;
+  permissions_.RemoveMarker(request.node);
+  if (!ChooseLinkCount(request, request.node, attributes.link_count)) {
+    return RefuseRequest(request, "the kernel must discard the reply during a removal");
+  }
   const auto verdict = permissions_.AdmitUnverifiedRequest(request.node, request.thread);
   if (verdict == kInvalidateAndRefuse) device_.InvalidateAttributes(request.node.value);
   if (verdict != kAnswer) return RefuseRequest(request, "the new permissions cannot be verified");
@@ -85,6 +115,12 @@ std::optional<NodeAccess::NodePath> NameCoherence::FindPath(KernelNodeId node) c
   }
   const std::optional<std::string> path = directories_.FindPath(node);
   return path ? std::optional(NodeAccess::NodePath{*path, node}) : std::nullopt;
+}
+
+std::optional<NodeAccess::NodePath> NameCoherence::FindEntryPath(const EntryKey& key) const {
+  const auto parent = FindPath(key.parent);
+  if (!parent) return std::nullopt;
+  return NodeAccess::NodePath{parent->text.empty() ? key.name : parent->text + "/" + key.name};
 }
 
 }  // namespace hivefs

@@ -149,8 +149,7 @@ Task<CallKind> NameCoherence::GetCallKind(pid_t thread) {
 // The kernel repeats no fstat. So if `kind` is unknown and the directory is open, `request` must be
 // the only possible holder of the lock.
 bool NameCoherence::IsRepeatable(const Request& request, CallKind kind) const {
-  if (kind != CallKind::kUnknown)
-    return kind == CallKind::kEntryChange || kind == CallKind::kPathChange;
+  if (kind != CallKind::kUnknown) return kind == CallKind::kPathChange;
   const auto [begin, end] = waiting_threads_.equal_range(request.node);
   const auto may_hold_lock = [&](const auto& waiter) {
     return !IsUnlocked(request.node, waiter.second);

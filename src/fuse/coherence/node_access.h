@@ -20,10 +20,10 @@ namespace hivefs {
 // Which of RWF_APPEND and RWF_NOAPPEND a write call has. Its request does not say.
 enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
 
-// A thread's system call. After ESTALE, the kernel repeats a kEntryChange, which includes each
-// open, and a kPathChange. The latter and a kDescriptorChange, which uses no name, change xattrs or
-// times, and check the permissions of their inode under its lock.
-enum class CallKind : uint8_t { kUnknown, kEntryChange, kPathChange, kDescriptorChange, kOther };
+// A thread's system call. After ESTALE, the kernel repeats a kPathChange, which includes each
+// open. A kDescriptorChange changes xattrs or times, and uses no name. Both may check the
+// permissions of an inode under its lock.
+enum class CallKind : uint8_t { kUnknown, kPathChange, kDescriptorChange, kOther };
 
 struct ReaderState {
   bool may_be_reading = true;  // The thread may have taken pages, but not yet the file's size.
@@ -47,12 +47,13 @@ class NodeAccess {
 
   struct NodePath {
     std::string text;  // Below the root.
-    // If set, it is opened by its file handle where possible, since another host may have moved it.
-    KernelNodeId directory;
+    // If set, it is opened by its file handle where possible, which needs no name and no lock.
+    KernelNodeId node;
   };
   struct PathTarget {
     InodeId inode;  // 0 after a failure.
     Attributes attributes;
+    uint32_t block_size = 0;
   };
 
   // The name of NodeTable::kReservedNode in the root. It is too long for any other entry.
@@ -71,7 +72,8 @@ class NodeAccess {
   virtual bool IsOwnThread(pid_t /*thread_id*/) const { return false; }
   virtual bool HasExited(pid_t /*thread_id*/) const { return false; }
   // These two follow no symlink. RefreshPath ends with a GETATTR,
-  // and returns the size, mode and owners that the kernel then has. LockPath is like LockNode.
+  // and returns the size, mode, owners and link count that the kernel then has. LockPath is like
+  // LockNode, and accepts only the handle of a directory.
   virtual Future<PathTarget> RefreshPath(const NodePath& /*path*/) {
     return MakeReadyFuture(PathTarget{});
   }

@@ -42,6 +42,7 @@ Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
   if (lowers_size) {
     if (const auto size = request.context().files.GetLoweredSize(node)) {
       attributes.size = *size;
+      request.context().names.PrepareOwnEntry(request.GetHeader(), node, attributes);
       const fuse_entry_param entry{
           .ino = request.filesystem().GetNodeTable().AddLookup(inode).value,
           .attr = ConvertToStat({inode, attributes})};

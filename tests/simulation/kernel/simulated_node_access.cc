@@ -25,7 +25,15 @@ Attributes GetCachedAttributes(const Inode& inode) {
   const fuse_attr& cached = inode.attributes;
   Attributes attributes{.mode = cached.mode, .uid = cached.uid, .gid = cached.gid};
   attributes.size = cached.size;
+  attributes.link_count = cached.nlink;
   return attributes;
+}
+
+// Directories have no handles, so that the seeds also cover a mount that must use paths.
+std::shared_ptr<Inode> OpenByHandle(Kernel& kernel, KernelNodeId node) {
+  const auto found = kernel.inodes.find(node.value);
+  if (found == kernel.inodes.end() || S_ISDIR(found->second->attributes.mode)) return nullptr;
+  return found->second->shared_from_this();
 }
 
 Task<Unit> RemoveXattr(std::string path, std::string_view name, const Process& process) {
@@ -65,11 +73,16 @@ bool SimulatedNodeAccess::HasExited(pid_t thread_id) const {
 
 Future<NodeAccess::PathTarget> SimulatedNodeAccess::RefreshPath(const NodePath& path) {
   return RunThread([path](const Process& process) -> Task<PathTarget> {
-    const DentryResult dentry = co_await ResolvePath(process, "/" + path.text);
-    Inode& inode = *(dentry.ok() ? *dentry : process.kernel.root)->inode;
-    if (!(co_await RefreshAttributes(process, inode)).ok() || !dentry.ok()) co_return PathTarget{};
+    std::shared_ptr<Inode> inode = OpenByHandle(process.kernel, path.node);
+    DentryResult dentry = process.kernel.root;
+    if (!inode) {
+      dentry = co_await ResolvePath(process, "/" + path.text);
+      inode = (dentry.ok() ? *dentry : process.kernel.root)->inode;
+    }
+    if (!(co_await RefreshAttributes(process, *inode)).ok() || !dentry.ok()) co_return PathTarget{};
     co_await process.kernel.scheduler.AllowPreemption();
-    co_return PathTarget{InodeId{inode.attributes.ino}, GetCachedAttributes(inode)};
+    co_return PathTarget{InodeId{inode->attributes.ino}, GetCachedAttributes(*inode),
+                         inode->attributes.blksize};
   });
 }
 
@@ -136,7 +149,7 @@ Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
 
 // The model repeats each call that checks a directory, so none needs to be told apart.
 Future<CallKind> SimulatedNodeAccess::GetCallKind(pid_t /*thread_id*/) {
-  return kernel_.RunMountThread([]() -> Task<CallKind> { co_return CallKind::kEntryChange; });
+  return kernel_.RunMountThread([]() -> Task<CallKind> { co_return CallKind::kPathChange; });
 }
 
 }  // namespace hivefs::kernel_model

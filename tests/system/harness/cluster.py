@@ -1,11 +1,14 @@
 """A wrapper of `hivefs cluster`."""
 
+import contextlib
 import json
+import os
 import re
 import shutil
+import subprocess
 from pathlib import Path
 
-from harness.commands import run_command, run_hivefs, wait_until
+from harness.commands import HIVEFS, run_command, run_hivefs, wait_until
 
 CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|\*\*\* SIG")
 
@@ -46,6 +49,21 @@ class Cluster:
 
     def start(self, *targets):
         self.run_cluster_command("start", *targets)
+
+    @contextlib.contextmanager
+    def mount_in_pid_namespace(self, *command_prefix):
+        """Remounts host 0, so that callers have no thread id. Yields the new mount point."""
+        self.run_cluster_command("stop", "host-0")
+        mount = self.directory / "namespace-mount"
+        mount.mkdir()
+        command = [*command_prefix, "unshare", "--pid", "--kill-child", HIVEFS, "mount", mount]
+        daemon = subprocess.Popen([*command, "-f", "--config", self.get_config_path("host-0")])
+        try:
+            wait_until(lambda: os.path.ismount(mount), timeout=60)
+            yield mount
+        finally:
+            daemon.kill()
+            daemon.wait(30)
 
     def pause(self, *targets):
         self.run_cluster_command("pause", *targets)

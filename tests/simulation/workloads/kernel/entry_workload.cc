@@ -27,6 +27,7 @@ class EntryWorkload final : public ProcessWorkload {
         names_.try_emplace(path, context_, path, path == GetMovingPath(0) ? kMovingGroupId : 0);
       }
     }
+    HIVEFS_CO_TRY(co_await CreatePublicFile(mount, linked_path_));
     HIVEFS_CO_TRY(co_await mount.MakeDirectory(GetMovingPath(0)));
     HIVEFS_CO_TRY(co_await CreatePublicFile(mount, GetMovingPath(0) + "/child"));
     co_return co_await SetInitialAttributes(mount, GetMovingPath(0),
@@ -46,6 +47,9 @@ class EntryWorkload final : public ProcessWorkload {
   using Program = Task<Status> (EntryWorkload::*)(Job);
 
   Task<> RunRandomProcess(size_t host_index) override {
+    if (random_.GenerateBool(link_probability_)) {
+      return RunProcess(host_index, "link_file", std::bind_front(&EntryWorkload::LinkFile, this));
+    }
     if (!random_.GenerateBool(change_probability_)) {
       return RunProcess(host_index, "read_entries",
                         std::bind_front(&EntryWorkload::ReadEntries, this));
@@ -154,6 +158,25 @@ class EntryWorkload final : public ProcessWorkload {
     co_return Status();
   }
 
+  // The file keeps its first name, so each call succeeds.
+  Task<Status> LinkFile(Job job) {
+    const std::string path = PickPath({"/link-"}) + std::to_string(job.process.credentials().gid);
+    const bool adds_link = random_.GenerateBool(0.4);
+    for (uint64_t count = random_.GenerateBetween(1, 3); count > 0; --count) {
+      if (adds_link)
+        HIVEFS_CO_TRY(co_await job.process.Call("link " + path, LinkPath, linked_path_, path));
+      const fuse_attr attributes =
+          HIVEFS_CO_TRY(co_await job.process.Call("stat " + linked_path_, StatPath, linked_path_));
+      if (attributes.nlink < (adds_link && IsFaultFree() ? 2U : 1U)) {
+        context_.ReportViolation(
+            "own writes", fmt::format("{} has link count {}", linked_path_, attributes.nlink));
+      }
+      if (adds_link) HIVEFS_CO_TRY(co_await RemoveInode(job, path));
+      co_await SleepBriefly();
+    }
+    co_return Status();
+  }
+
   Task<Status> CreateInode(Job job, std::string path) {
     if (path.ends_with("directory"))
       co_return co_await job.process.Call("mkdir " + path, MakeDirectory, path);
@@ -202,6 +225,8 @@ class EntryWorkload final : public ProcessWorkload {
   }
 
   const std::array<std::string, 2> parents_{directory_ + "/a", directory_ + "/b"};
+  const std::string linked_path_ = directory_ + "/linked";
+  const double link_probability_ = random_.PickValue({0.0, 0.0, 0.1, 0.9});
   const double change_probability_ = random_.PickValue({0.1, 0.4, 0.8});
   std::map<std::string, RegisterHistory> names_;
 };

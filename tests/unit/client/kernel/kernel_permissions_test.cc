@@ -55,6 +55,32 @@ TEST_F(KernelPermissionsTest, UnappliedChangeCanRestoreOldPermissions) {
   EXPECT_TRUE(permissions_.AreInstalled(kNode, new_));
 }
 
+TEST_F(KernelPermissionsTest, MarkerIdentifiesTheLastChange) {
+  permissions_.RecordReply(kNode, old_);
+  const auto first_reply = RecordChange(old_, kNode);
+  const uint8_t first_marker = permissions_.FindMarkedChange(kNode).value().marker;
+  first_reply->Confirm({});
+  const auto last_reply = RecordChange(old_, kNode);
+  EXPECT_NE(permissions_.FindMarkedChange(kNode).value().marker, first_marker);
+  permissions_.RecordReply(kNode, new_);
+  permissions_.ConfirmChange(kNode, *first_reply);
+  EXPECT_EQ(permissions_.FindConflictingChange(kNode), kNode);
+  permissions_.ConfirmChange(kNode, *last_reply);
+  EXPECT_FALSE(permissions_.FindConflictingChange(kNode));
+  EXPECT_FALSE(permissions_.FindMarkedChange(kNode));
+}
+
+TEST_F(KernelPermissionsTest, LockHolderMayHaveSeenTheOwnerBeforeAnInstallation) {
+  permissions_.RecordReply(kNode, {.mode = S_IFREG, .uid = 7});
+  permissions_.RecordReply(kNode, {.mode = S_IFREG, .uid = 8});
+  EXPECT_TRUE(permissions_.TakeFormerOwners(kNode).contains(7));
+  ConfirmLastVersion();
+  EXPECT_TRUE(permissions_.TakeFormerOwners(kNode).contains(7));
+  EXPECT_TRUE(permissions_.TakeFormerOwners(kNode).empty());
+  RecordChange({.mode = S_IFREG, .uid = 9}, kNode);
+  EXPECT_TRUE(permissions_.TakeFormerOwners(kNode).empty());
+}
+
 TEST_F(KernelPermissionsTest, CreationConflictsOnlyWithALookupInAnotherDirectory) {
   for (const KernelNodeId parent : {kParent, KernelNodeId{11}}) {
     RecordChange(old_, kParent);

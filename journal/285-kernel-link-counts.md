@@ -1,0 +1,34 @@
+# The kernel's link counts
+
+## Problem
+
+With three local threads and one remote that linked and unlinked one file, 70 of 664 `link` calls returned `ENOENT`.
+`fuse_entry_unlinked` (Linux 6.1) decrements `i_nlink` when the caller resumes, and `vfs_link` refuses a count of 0 without a request.
+The count before the decrement is 1 instead of 2 in three ways:
+
+1. Another thread has applied a reply from after the removal.
+2. Another host has added a link, and the kernel has not asked since, or has discarded the reply.
+3. Another host has given the name to another file. The kernel decrements the count of the old one.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Repair the count afterwards | A `link` that is queued for the inode lock sees the 0 first. |
+| Discard replies during the removal | Covers only the first case. |
+| Always inflate the count of a linked file | A cached `stat` shows it, so such files could never be cached. |
+| Retire the node | Its open descriptors would get `ESTALE`. |
+| **Read a count of 2 back before answering, and keep it until the answer is applied** | Chosen. It costs one call of the mount for each removal that leaves a name, and two index entries for each name. |
+
+The reserved directory is looked up under the root's lock, which the caller holds for a name in the root. So the mount uses the
+file handle, or else the very name that is being removed, whose entries the caller pins.
+
+A discarded `GETATTR` needs an invalidation, which would also discard the mount's own reply. So it waits for that one.
+
+The kernel model already had the decrement and the check, but no workload used a file during the removal of its link.
+
+## Stress test
+
+Eight processes linked, unlinked, renamed, created and removed six names each of files and directories for 10 s, and checked counts with a
+`statx` that asks only for them. With none or three of them on a second host, and with and without thread ids and file
+handles, about 78,000 successful calls had no wrong result, and none took 0.8 s.
