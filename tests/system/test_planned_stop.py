@@ -36,7 +36,9 @@ def test_restart_repairs_only_the_bytes_written_meanwhile(start_cluster):
     nodes = list_nodes(cluster)
     assert 0 < nodes.pop("node-0")["repaired_bytes"] <= 4 * MIB
     # A holder that lags on a loaded machine repairs new chunks too. A move would copy 16 MiB.
-    repaired_bytes = [nodes[name]["repaired_bytes"] - nodes_before[name]["repaired_bytes"] for name in nodes]
+    repaired_bytes = [
+        nodes[name]["repaired_bytes"] - nodes_before[name]["repaired_bytes"] for name in nodes
+    ]
     assert sum(repaired_bytes) <= 4 * MIB
     assert_exact_replicas(cluster)
     assert {name: hash_file(cluster.get_mount(1) / name) for name in digests} == digests
@@ -48,7 +50,8 @@ def test_node_is_replaced_after_planned_stop_timeout(start_cluster):
     cluster.down()
     for index in range(4):
         path = cluster.get_config_path(f"node-{index}")
-        path.write_text(path.read_text().replace("[node]\n", '[node]\nplanned_stop_timeout = "3s"\n'))
+        text = path.read_text().replace("[node]\n", '[node]\nplanned_stop_timeout = "3s"\n')
+        path.write_text(text)
     cluster.up()
     wait_until(lambda: can_stop_node(cluster))
     cluster.run_cluster_command("stop", "node-0")
