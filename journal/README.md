@@ -187,6 +187,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [257](257-interrupted-exports.md) Interrupted exports
 - [258](258-congested-leader-and-live-owner.md) A congested leader took a live owner for silent
 - [259](259-evicted-owners-reads.md) An evicted owner read the next owner's version
+- [280](280-rollback-of-a-direct-write.md) The kernel's rollback of a failed direct write
 - [276](276-readers-of-a-discarded-version.md) Readers of a discarded version
 
 ## Operation

@@ -92,6 +92,9 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
         HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode()));
     change.permissions = GetPermissionsWithoutSetId(current.attributes.mode);
   }
+  if (change.is_write_rollback) {
+    HIVEFS_CO_TRY(request.context().files.AdmitWriteRollback(request.node(), *change.size));
+  }
   AttributeReply reply = HIVEFS_CO_TRY(
       co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change));
   co_await request.context().files.AssignSize(request.GetCall(), reply, change.size.has_value());
@@ -203,6 +206,8 @@ void AddAttributeOperations(fuse_lowlevel_ops& operations) {
                           fuse_file_info* file) {
     AttributeChange change = ConvertToChange(*values, fields);
     if (file != nullptr) change.handle = {file->fh};
+    // ftruncate also sets the modify time, and truncate names no handle.
+    change.is_write_rollback = change.handle && change.size && !change.modify_time;
     DispatchRequest<HandleSetAttributes>(request, inode, change);
   };
   operations.readlink = DispatchRequest<HandleReadSymlink>;

@@ -58,6 +58,19 @@ struct FileCoherence::WriteCall {
   }
 };
 
+Status FileCoherence::AdmitWriteRollback(KernelNodeId id, uint64_t size) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node) return Status::FromErrno(EBADF);
+  KernelFile& file = node->file;
+  const bool is_owned = HIVEFS_TRY(filesystem_.GetFileState(node->inode)).is_owned;
+  if (is_owned && (size == file.size() || !file.IsOutdatedSize(size))) return {};
+  // The successful requests of the write have not raised the kernel's size.
+  if (size < file.kernel_size().min()) file.RecordFailedWriteReply();
+  if (size != file.size()) file.AddOutdatedSizes({size, size + 1});
+  updater_.StartUpdate(node);
+  return Status::FromErrno(ESTALE, "another host may have changed the file's size");
+}
+
 bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {
   const FileNodePointer node = nodes_.Find(id);
   return node && node->file.HasOutdatedSizes();

@@ -1,0 +1,25 @@
+# The kernel's rollback of a failed direct write
+
+## Problem
+
+One of 80 history audits (power cuts, seed 7004) lost a confirmed append that a third host had already read. Another host's append had
+failed with `EBUSY` just before, after 1.12 s with a `write_wait` of 1 s, and that host's next record took the lost one's offset.
+
+The first guesses were a wrong bound on the kernel's size, and an outdated file map at the acquisition. Neither was the cause. After a failed
+`O_DIRECT` write beyond its size, the kernel sends a `SETATTR` with that size, to remove whatever a part of the write has added. The mount took it
+for an `ftruncate`, waited for the owner, and so cut off all that the owner had appended meanwhile. In the regression test, 0.1.0 empties the file.
+
+Only a cached handle or an asynchronous write takes that path. The audit met it because appenders beside a reader now get
+[cached handles](240-filling-the-last-page.md). The kernel model has no `O_DIRECT`.
+
+## Options
+
+The request is recognizable: `ftruncate` also sets the modify time, and `truncate` names no handle. A core dump sends the same request, for its new file.
+
+| Option | Outcome |
+|---|---|
+| Refuse each rollback | Rejected: a write of several requests that fails with `ENOSPC` would leave the file longer, also on a single host. |
+| Apply it if the host owns the file | Not enough: the failed write may itself have acquired the file, and the kernel's size is older than that. |
+| **Apply it if the host owns the file, and the size is not an outdated one** | Chosen. The ownership is pinned until the change. |
+
+The kernel ignores the refusal. It has not raised its size for the requests that did succeed, so a refusal also lowers the mount's bound on that size.

@@ -1,0 +1,41 @@
+"""The truncation with which the kernel reverts a failed O_DIRECT write removes no other bytes."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.posix import open_descriptor
+
+pytestmark = pytest.mark.kernel
+
+
+def write_unless_busy(descriptor, data, offset):
+    try:
+        os.pwrite(descriptor, data, offset)
+    except OSError as error:
+        assert error.errno == errno.EBUSY
+
+
+def test_failed_direct_write_keeps_the_appends_of_another_host(start_cluster):
+    cluster = start_cluster(write_wait="1s")
+    path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
+    with contextlib.ExitStack() as stack:
+        flags = os.O_RDWR | os.O_CREAT | os.O_DIRECT
+        descriptor = stack.enter_context(open_descriptor(path, flags))
+        # A descriptor that has used a lock yields its ownership.
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        executor = stack.enter_context(ThreadPoolExecutor())
+        with open_descriptor(remote_path, os.O_WRONLY | os.O_SYNC) as remote_descriptor:
+            os.write(remote_descriptor, b"first,")
+            write = executor.submit(write_unless_busy, descriptor, b"direct", 4096)
+            # The write fails after 1 s. Its truncation would wait another second for the owner.
+            time.sleep(1.5)
+            os.write(remote_descriptor, b"second")
+        write.result()
+    assert [each.read_bytes()[:12] for each in (path, remote_path)] == 2 * [b"first,second"]
