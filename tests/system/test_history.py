@@ -15,6 +15,7 @@ CLUSTER_OPTIONS = (
     {"nodes": 4, "journal_size": "8MiB"},
     {"nodes": 5, "journal_size": "64MiB", "write_wait": "2s"},
     {"nodes": 4, "journal_size": "16MiB", "write_wait": "1s", "replicas": 2},
+    {"nodes": 7, "racks": 3, "journal_size": "8MiB", "write_wait": "1s", "dead_node_timeout": "5s"},
 )
 # Their checks need a particular fault, or its coincidence with a call, which a run may lack.
 FAULT_PROMISES = {"drain", "monotonic reads", "offline writes", "visibility"}
