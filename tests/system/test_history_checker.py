@@ -212,6 +212,20 @@ def build_append_of_one_page(error):
     yield make_call("read_log", 1, 9, promise="durability", details=decode_log(content, True))
 
 
+@plant_violation("integrity", (True, 0), (False, 0), (True, 64))
+def build_append_at_outdated_size(case):
+    has_append_mode, missing_size = case
+    record_ids = ["a/0~2", "b/0~4", "c/0~1", "d/0~2"]
+    yield make_fault("kill", 2, 3)
+    for begin, record_id in enumerate(record_ids):
+        details = {"id": record_id, "has_append_mode": has_append_mode}
+        yield make_call("append", 0, begin, details=details, error="EIO" if begin == 2 else None)
+    records = list(map(encode_record, record_ids))
+    records[2] = records[2][: -len(records[0]) % PAGE_SIZE - missing_size]
+    details = decode_log(b"".join(records), True)
+    yield make_call("read_log", 1, 9, promise="durability", details=details)
+
+
 @plant_violation("open descriptors", ["a/0"], [])
 def build_followed_log(record_ids):
     yield from make_log()
@@ -306,6 +320,14 @@ def build_journal_loss(changes):
     details = {"exports": [["file", NEW_DIGEST]], "ids": ["a/0"], "digests": [OLD_DIGEST]}
     yield make_call("salvage", 0, 5, details={"damaged_paths": []} | details | changes)
     yield make_read(1, 30, changes.get("final_value", OLD_DIGEST), promise="durability")
+
+
+@plant_violation("salvage", (0, 2), (1, 2), (0, 0), (0, 4.5))
+def build_export_of_removed_file(removal):
+    yield from (make_write(0, 1, NEW_DIGEST), make_call("unlink", *removal, writes={"file": None}))
+    yield make_call("journal_loss", 0, 4, "evicted")
+    details = {"exports": [["file.incomplete", "other"]], "ids": [], "digests": []}
+    yield make_call("salvage", 0, 5, details=details)
 
 
 @plant_violation("close-to-open", "successor", "evicted")
@@ -406,6 +428,14 @@ def build_rerun_in_discarded_directory(case):
     yield make_call("rerun_job", 0, 2.5, end=4, details={"conflict": "ENOENT"})
 
 
+@plant_violation("killed callers", ("rmdir", 0), ("unlink", 0), ("rmdir", 2))
+def build_rerun_after_removal(case):
+    call, host_index = case
+    yield make_call("prepare_job", 1, 0)
+    yield from (make_call("kill_job", 1, 1, details={"call": call}), *make_running_eviction([]))
+    yield make_call("rerun_job", host_index, 2.5, end=4, details={"conflict": "ENOENT"})
+
+
 @plant_violation("atomic publication", ("read_published", None), ("read_published", 0))
 @plant_violation("open after unlink", ("read_retained", None), ("read_retained", -1))
 @plant_violation("clones", ("read_published", None), ("read_published", 4096))
@@ -473,12 +503,12 @@ def build_missing_source_during_eviction(source):
     yield make_call("publish_file", 0, 4, error="ENOENT", details={"source": source})
 
 
-@plant_violation("integrity", 100, 100 + PAGE_SIZE)
+@plant_violation("integrity", PAGE_SIZE, 2 * PAGE_SIZE)
 def build_short_append(written_size):
     yield make_call("full_pool", 0, 0)
     details = {"id": "record", "partial_value": written_size}
     yield make_call("append", 0, 0, error="ENOSPC", details=details)
-    details = {"ids": ["record"], "remainder": None, "cut_sizes": {"record": 100}}
+    details = {"ids": ["record"], "remainder": None, "cut_sizes": {"record": PAGE_SIZE}}
     yield make_call("read_log", 1, 20, promise="durability", details=details)
 
 
@@ -491,7 +521,7 @@ def build_append_cut_by_crash(changes):
     yield make_call("read_log", changes.get("reader", 0), 1.2, details=details)
     yield make_fault(changes.get("fault", "power_cut"), 2, 3, changes.get("target", "host-0"))
     yield make_call("append", 0, changes.get("next_append_time", 4), details={"id": "b/0"})
-    details = {"ids": ["a/0", "b/0"], "remainder": None, "cut_sizes": {"a/0": 100}}
+    details = {"ids": ["a/0", "b/0"], "remainder": None, "cut_sizes": {"a/0": PAGE_SIZE}}
     yield make_call("read_log", 1, 20, promise="durability", details=details)
 
 

@@ -65,9 +65,10 @@ def decode_records(content, offset=0):
 
 
 def decode_log(content, is_final):
-    """Like decode_records, but continues after a record that ends at its first page boundary.
+    """Like decode_records, but continues after a record that ends with its first request.
 
     The kernel sends a partial page as a request of its own, so a failed append can end there.
+    Its length depends on the kernel's size, which may be outdated.
     """
     record_ids, cut_sizes, offset = [], {}, 0
     while True:
@@ -76,9 +77,10 @@ def decode_log(content, is_final):
         if not (match := re.match(r"\w+ record (\S+) at offset (\d+)", remainder or "")):
             break
         record_id, begin = match[1], int(match[2])
-        offset = begin + -begin % PAGE_SIZE
-        is_prefix = encode_record(record_id).startswith(content[begin:offset])
-        if not (is_prefix and begin < offset < len(content) + is_final):
+        partial_page = content[begin : begin + PAGE_SIZE - 1]
+        size = len(os.path.commonprefix([partial_page, encode_record(record_id)]))
+        offset = begin + size - size % HEADER_SIZE
+        if not begin < offset < len(content) + is_final:
             break
         record_ids.append(record_id)
         cut_sizes[record_id] = offset - begin

@@ -25,9 +25,13 @@ def has_other_run(rerun, end, runs, history):
 
 
 def has_lost_own_directory(rerun, runs, timeline):
-    """The first of `runs` creates the job's directory, which an eviction can discard."""
+    """An eviction can discard a job's new directory, or the entries that its creator has added.
+
+    The first of `runs` creates it, and so does the one that follows an rmdir.
+    """
     is_missing = rerun.details["conflict"] == "ENOENT"
     is_discardable = rerun is runs[0] or (runs[0].host, runs[0].confirmed) == (rerun.host, math.inf)
+    is_discardable |= runs[runs.index(rerun) - 1].details.get("call") == "rmdir"
     return is_missing and is_discardable and timeline.is_evicted(rerun.host, rerun.end)
 
 
