@@ -9,17 +9,19 @@ namespace {
 
 constexpr Duration kServiceTimeout = 10s;
 
+// A pool also settles without a restarted node that the control leader has yet to reach. So the map
+// must be settled twice in a row, while all nodes answer.
 Task<ShardMap> WaitForSettledMap(ShardRouter& router) {
-  while (true) {
-    co_await WaitUntilHealthy(
-        router);  // A pool also settles without a node that is still starting.
+  for (uint64_t settled_version = 0;;) {
+    co_await WaitUntilHealthy(router);
+    if (settled_version != 0) co_await SleepFor(1s);  // New voters sync the end of their recovery.
     const auto placement = co_await router.Call(kControlShard, CheckPlacementRequest{});
-    if (placement.ok() && placement->is_settled) {
-      co_await WaitUntilHealthy(router);
-      co_await SleepFor(1s);  // The newest voters sync the end of their recovery.
+    if (!placement.ok() || !placement->is_settled) {
+      settled_version = 0;
+      co_await SleepFor(500ms);
+    } else if (std::exchange(settled_version, placement->map.version) == placement->map.version) {
       co_return placement->map;
     }
-    co_await SleepFor(500ms);
   }
 }
 
