@@ -24,6 +24,7 @@ The reserved directory is looked up under the root's lock, which the caller hold
 file handle, or else the very name that is being removed, whose entries the caller pins.
 
 A discarded `GETATTR` needs an invalidation, which would also discard the mount's own reply. So it waits for that one.
+The first version still failed if the other host had also changed the size, which discards every reply. The mount's own now keeps the old size.
 
 The kernel model already had the decrement and the check, but no workload used a file during the removal of its link.
 
@@ -32,3 +33,13 @@ The kernel model already had the decrement and the check, but no workload used a
 Eight processes linked, unlinked, renamed, created and removed six names each of files and directories for 10 s, and checked counts with a
 `statx` that asks only for them. With none or three of them on a second host, and with and without thread ids and file
 handles, about 78,000 successful calls had no wrong result, and none took 0.8 s.
+
+## Cost
+
+Three alternating runs on a busy machine, in µs for each of 1,000 files, together with 286. A container has no thread ids or file handles.
+
+| | Before | After | Before, in a container | After |
+|---|---|---|---|---|
+| Create, `chmod` and `stat` | 640, 917, 755 | 907, 710, 650 | 1428, 1337, 1046 | 1374, 1366, 1119 |
+| `link`, and `unlink` of the first name | 624, 693, 583 | 1044, 849, 719 | 1765, 1492, 473 | 2064, 2016, 1674 |
+| `unlink` of the last name | 277, 294, 231 | 235, 260, 210 | 807, 708, 357 | 822, 696, 597 |

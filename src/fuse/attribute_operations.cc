@@ -38,10 +38,14 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   const KernelNodeId node = request.node();
   const std::optional<uint64_t> initial_size = files.GetKnownSize(node);
   request.context().create_retries.RecordPermissionCheck(request.thread_id(), request.inode());
-  co_await names.FinishNodeChanges(node);
+  co_await names.ConfirmMarkedChange(node);
   HIVEFS_CO_TRY(co_await names.RemoveOutdatedNames(request.GetHeader()));
   AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+  if (names.IsRaisingLinkCount(node)) {
+    co_await names.WaitForRaisedLinkCount(node);
+    reply.valid_until = {};
+  }
   // The GETATTR of a permission check names no handle.
   bool is_verified = file.GetHandle() || names.permissions().AreInstalled(node, reply.attributes);
   if (!is_verified)

@@ -50,6 +50,9 @@ CallKind ReadCallKind(pid_t thread_id) {
     case SYS_open:
     case SYS_creat:
     case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_utime:
+    case SYS_utimes:
     case SYS_rmdir:
     case SYS_link:
     case SYS_symlink:

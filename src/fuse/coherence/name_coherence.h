@@ -63,6 +63,9 @@ class NameCoherence final : public KernelNameCache {
                              Task<Status> change);
   // Runs `change`, after whose success the kernel decrements the link count of its node for `key`.
   Task<Status> RemoveLink(Request request, EntryKey key, Task<Status> change);
+  // While this is true, an invalidation of `node` would discard a reply that the mount needs.
+  bool IsRaisingLinkCount(KernelNodeId node) const { return raising_nodes_.contains(node); }
+  Task<> WaitForRaisedLinkCount(KernelNodeId node);
   // These directly precede the reply to a successful change.
   void RecordRemoval(const EntryKey& key, bool is_directory);
   void RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange);
@@ -72,8 +75,8 @@ class NameCoherence final : public KernelNameCache {
   // Precedes the reply to a GETATTR, after which its caller may use any cached name of the node.
   Task<Status> RemoveOutdatedNames(Request request);
 
-  // Precedes a GETATTR, so that its reply need not be discarded, nor discards one to the mount.
-  Task<> FinishNodeChanges(KernelNodeId node);
+  // Precedes a GETATTR, so that its reply need not be discarded for a marker.
+  Task<> ConfirmMarkedChange(KernelNodeId node);
 
   const std::multiset<KernelNodeId>& open_directories() const { return open_directories_; }
   KernelPermissions& permissions() { return permissions_; }
@@ -118,7 +121,6 @@ class NameCoherence final : public KernelNameCache {
   Task<bool> ReadMarker(KernelNodeId node, Duration timeout);
   // Returns true once the kernel's count is at least 2.
   Task<bool> RaiseLinkCount(KernelNodeId node, std::optional<NodeAccess::NodePath> path);
-  Task<> WaitForRaisedLinkCount(KernelNodeId node);
   // Returns the count for the reply to `request`, or nullopt if the kernel must discard that reply.
   std::optional<uint32_t> ChooseLinkCount(const Request& request, KernelNodeId node,
                                           uint32_t true_count);

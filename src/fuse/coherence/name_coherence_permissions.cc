@@ -13,9 +13,8 @@ constexpr Duration kMarkerPollInterval = 1ms;
 
 }  // namespace
 
-Task<> NameCoherence::FinishNodeChanges(KernelNodeId node) {
+Task<> NameCoherence::ConfirmMarkedChange(KernelNodeId node) {
   if (permissions_.FindMarkedChange(node)) co_await ReadMarker(node, kLockPollInterval);
-  if (raising_nodes_.contains(node)) co_await WaitForRaisedLinkCount(node);
 }
 
 Task<Result<uint32_t>> NameCoherence::PreparePermissions(Request request, Attributes expected) {

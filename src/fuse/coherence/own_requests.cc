@@ -59,7 +59,15 @@ Task<Status> HandleOwnGetAttributes(FuseRequest& request) {
   }
   Attributes attributes =
       HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
-  request.context().files.PrepareAttributeReply(request.node(), attributes, /*is_entry=*/false);
+  FileCoherence& files = request.context().files;
+  const KernelNodeId node = request.node();
+  const std::optional<uint64_t> kernel_size = files.GetKnownSize(node);
+  // An update of the size may need the inode lock, which the caller of the removal holds.
+  if (kernel_size && request.context().names.IsRaisingLinkCount(node) && !files.HasWriter(node)) {
+    attributes.size = *kernel_size;
+  } else {
+    files.PrepareAttributeReply(node, attributes, /*is_entry=*/false);
+  }
   co_return request.ReplyAttributes(AttributeReply{request.inode(), attributes});
 }
 
