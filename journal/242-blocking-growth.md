@@ -1,0 +1,44 @@
+# Blocking growth instead of waiting for threads
+
+## Problem
+
+After [240](240-filling-the-last-page.md), 4 of 4,000 kernel seeds still read a wrong byte, all on hosts that also append. The
+wait for readers used `/proc` and timeouts. We decided that errors and slower writes are better than that.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Two live nodes, for direct writers and for cached handles | Not built. It would keep the speed of bulk writes, but names, permissions and the mount's own calls all assume one node. A yielded `O_RDWR` handle would still need the rule below. It can be added on top of it. |
+| Direct bulk writers, with direct readers beside them | A log could not be mapped shared, and another process's `sendfile` could make its writer fail. |
+| **Owners write through the cache. A drop of the padded page blocks growth until the readers of that time close.** | Chosen. It needs no thread id. |
+| `NOTIFY_STORE` within the size, to hide a waiting write without a drop | Not built. A late store could raise a size that has fallen. |
+
+## What went wrong on the way
+
+- A removal left out a last page whose `READ` had fetched its bytes before the change, but was answered afterwards. A short
+  `READ` now repeats after a change.
+- An `O_RDWR` handle without the ownership can be mapped if it is cached, and its `msync` can then fail. But as a direct handle,
+  its mere open blocked growth for every reader. So it is cached beside one.
+- An eviction just after each read was not enough: `tail -f` beside two appenders failed within 300 lines. The `READ` now takes
+  the inode lock first.
+- A page with the file's true bytes beyond the kernel's size has no padding, but a second append at an old size copies over them.
+- We refused any misplaced request with a whole page. In the middle of a call that is a short count, and the audit found
+  interleaved records. Only a first request is refused now.
+- A direct `O_RDWR` handle counted as a reader, since it could splice. A mapping through a second descriptor then blocked its
+  writes for good. It counts only once it has filled a page, which leaves the gap that docs/semantics.md lists.
+- The mappings of a retired node kept old bytes. Its pages are now dropped, and its reads fail.
+- A cancelled request's handler continues after the reply, and still counted as holding the page or inode lock.
+- A truncation's own drop could end just after its reply, and counted as forced. A thread that truncated and wrote through its
+  readers' descriptor then blocked itself. The inode lock now marks the end of a truncation.
+- An older fault appeared: after 250 ms without the inode lock, the size rose anyway. A descheduled append then copied its
+  bytes below the size, where readers saw them. With an appending handle, a higher size now needs the lock.
+
+## What ext4 shares
+
+`filemap_read` in Linux 6.1 reads the size and then copies, and takes no lock. `truncate_inode_partial_folio` zeroes the rest of
+the page in between, and a truncation, a punched hole or an `O_DIRECT` write drops a page that the call keeps. The old wait
+also covered those cases, and the model now leaves them out for another host's truncation too.
+
+## Results
+
