@@ -97,8 +97,8 @@ void CheckStoppedNodes(const PoolStatus& status, Warnings& warnings) {
     if (node.remaining_stop_seconds == 0) continue;
     warnings.push_back(
         {"node_stopped", PoolHealth::kDegraded,
-         fmt::format("{} is in a planned stop, and keeps its replicas for about {} more", node.name,
-                     FormatDuration(std::chrono::seconds(node.remaining_stop_seconds))),
+         fmt::format("{} is in a planned stop, and keeps its replicas for at most {} more",
+                     node.name, FormatDuration(std::chrono::seconds(node.remaining_stop_seconds))),
          status.reports.contains(node.id)
              ? "It has just returned. Wait before you stop another node."
              : "Start it before you stop another node. " + AdviseRemoval(status, node.id)});

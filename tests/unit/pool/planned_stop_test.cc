@@ -129,7 +129,7 @@ TEST_F(PlannedStopTest, ExpiresOnTimeAfterAChangeOfLeaderAndClockJumps) {
   const PoolStatus status = GetStatus();
   EXPECT_EQ(status.health, PoolHealth::kDegraded);
   EXPECT_THAT(FormatWarnings(status.warnings),
-              testing::ContainsRegex(GetNode(voters_[0]).name() + " .* for about (5.s|1m) more"));
+              testing::ContainsRegex(GetNode(voters_[0]).name() + " .* for at most (5.s|1m) more"));
   const NodeId leader = FindLeaderReport(status.reports, kControlShard)->node;
   const MoveLeaderRequest request{kControlShard, status.map.control_shard.nodes.back()};
   ASSERT_NE(leader, request.target);
