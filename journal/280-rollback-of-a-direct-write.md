@@ -14,7 +14,9 @@ Only a cached handle or an asynchronous write takes that path. The audit met it 
 
 ## Options
 
-The request is recognizable: `ftruncate` also sets the modify time, and `truncate` names no handle. A core dump sends the same request, for its new file.
+The first version assumed, from memory, that `ftruncate` also sets the modify time. The kernel omits that field, so both requests are equal, and
+each `ftruncate` without the ownership failed. 39 system tests and 60 audits missed that; the kernel model found it. A truncation now counts as a
+rollback if it is the handle's first after a failed `O_DIRECT` request, and names the current size or an outdated one.
 
 | Option | Outcome |
 |---|---|
@@ -23,3 +25,8 @@ The request is recognizable: `ftruncate` also sets the modify time, and `truncat
 | **Apply it if the host owns the file, and the size is not an outdated one** | Chosen. The ownership is pinned until the change. |
 
 The kernel ignores the refusal. It has not raised its size for the requests that did succeed, so a refusal also lowers the mount's bound on that size.
+
+## What remains
+
+- A real `ftruncate` that meets the same conditions fails once, with `ESTALE`.
+- A write that fails with `EFAULT` sends no request, so its rollback counts as an `ftruncate`.

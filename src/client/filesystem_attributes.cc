@@ -21,8 +21,9 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
   HostComponents& host = BeginOperation();
   if (change.handle) HIVEFS_CO_TRY(host.GetUsableFile(change.handle));
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host.reader.GetInode(inode));
+  // The truncation that reverts a failed write is valid only during the current ownership.
   std::optional<OwnershipPin> pin;
-  if (change.is_write_rollback) pin.emplace(*target);
+  if (change.handle && target->AcceptsRecords()) pin.emplace(*target);
   const Timestamp now = host.context.GetWallTime();
   if (change.access_time_is_now) change.access_time = now;
   if (change.modify_time_is_now || (change.size && !change.modify_time)) change.modify_time = now;

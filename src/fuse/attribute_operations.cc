@@ -95,8 +95,9 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
         HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode()));
     change.permissions = GetPermissionsWithoutSetId(current.attributes.mode);
   }
-  if (change.is_write_rollback) {
-    HIVEFS_CO_TRY(request.context().files.AdmitWriteRollback(request.node(), *change.size));
+  if (change.handle && change.size) {
+    HIVEFS_CO_TRY(
+        request.context().files.AdmitTruncation(request.GetCall(change.handle), *change.size));
   }
   AttributeReply reply = HIVEFS_CO_TRY(
       co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change));
@@ -209,8 +210,6 @@ void AddAttributeOperations(fuse_lowlevel_ops& operations) {
                           fuse_file_info* file) {
     AttributeChange change = ConvertToChange(*values, fields);
     if (file != nullptr) change.handle = {file->fh};
-    // ftruncate also sets the modify time, and truncate names no handle.
-    change.is_write_rollback = change.handle && change.size && !change.modify_time;
     DispatchRequest<HandleSetAttributes>(request, inode, change);
   };
   operations.readlink = DispatchRequest<HandleReadSymlink>;

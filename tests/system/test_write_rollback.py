@@ -14,6 +14,15 @@ from harness.posix import open_descriptor
 pytestmark = pytest.mark.kernel
 
 
+@contextlib.contextmanager
+def open_yielding_descriptor(path):
+    """A descriptor that has used a lock yields its ownership."""
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        yield descriptor
+
+
 def write_unless_busy(descriptor, data, offset):
     try:
         os.pwrite(descriptor, data, offset)
@@ -25,11 +34,7 @@ def test_failed_direct_write_keeps_the_appends_of_another_host(start_cluster):
     cluster = start_cluster(write_wait="1s")
     path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
     with contextlib.ExitStack() as stack:
-        flags = os.O_RDWR | os.O_CREAT | os.O_DIRECT
-        descriptor = stack.enter_context(open_descriptor(path, flags))
-        # A descriptor that has used a lock yields its ownership.
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        descriptor = stack.enter_context(open_yielding_descriptor(path))
         executor = stack.enter_context(ThreadPoolExecutor())
         with open_descriptor(remote_path, os.O_WRONLY | os.O_SYNC) as remote_descriptor:
             os.write(remote_descriptor, b"first,")
@@ -39,3 +44,12 @@ def test_failed_direct_write_keeps_the_appends_of_another_host(start_cluster):
             os.write(remote_descriptor, b"second")
         write.result()
     assert [each.read_bytes()[:12] for each in (path, remote_path)] == 2 * [b"first,second"]
+
+
+def test_ftruncate_to_an_outdated_size_takes_effect(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    with open_yielding_descriptor(path) as descriptor:
+        os.write(descriptor, b"old")
+        remote_path.write_bytes(b"new content")
+        os.ftruncate(descriptor, 3)
+    assert remote_path.read_bytes() == b"new"

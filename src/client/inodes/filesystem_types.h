@@ -92,8 +92,6 @@ struct AttributeChange {
   bool access_time_is_now = false;
   bool modify_time_is_now = false;
   FileHandleId handle;  // Of an ftruncate.
-  // `size` removes the bytes of a failed write, and is valid only during the current ownership.
-  bool is_write_rollback = false;
 };
 
 struct WriteFlags {

@@ -79,8 +79,8 @@ class FileCoherence final : public KernelFileCache {
   // True if a write without O_APPEND may be an append at the wrong offset.
   bool HasOutdatedSizes(KernelNodeId id);
   // After a failed O_DIRECT write beyond its size, the kernel truncates the file to that `size`,
-  // and ignores the result. Fails unless this would remove only bytes of that write.
-  Status AdmitWriteRollback(KernelNodeId id, uint64_t size);
+  // and ignores the result. Fails for such a truncation if it may remove another host's bytes.
+  Status AdmitTruncation(const Call& call, uint64_t size);
   // `prepare` precedes any write but a writeback, and may refuse it.
   Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
                      std::function<Task<Status>()> prepare);

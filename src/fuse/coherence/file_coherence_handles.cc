@@ -114,6 +114,7 @@ void FileCoherence::RemoveHandle(const Call& call) {
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) return;
   node->file.RemoveHandle(call.handle.value);
+  node->failed_direct_writers.erase(call.handle);
   if (node->file.handles().empty()) open_nodes_.erase(call.node);
   updater_.RunActions(node);
 }

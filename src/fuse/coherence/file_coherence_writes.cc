@@ -59,12 +59,13 @@ struct FileCoherence::WriteCall {
   }
 };
 
-Status FileCoherence::AdmitWriteRollback(KernelNodeId id, uint64_t size) {
-  const FileNodePointer node = nodes_.Find(id);
-  if (!node) return Status::FromErrno(EBADF);
+Status FileCoherence::AdmitTruncation(const Call& call, uint64_t size) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node || node->failed_direct_writers.erase(call.handle) == 0) return {};
   KernelFile& file = node->file;
+  // An ftruncate sends the same request. Only a `size` that the kernel may have had is suspect.
   const bool is_owned = HIVEFS_TRY(filesystem_.GetFileState(node->inode)).is_owned;
-  if (is_owned && (size == file.size() || !file.IsOutdatedSize(size))) return {};
+  if (size == file.size() ? is_owned : !file.IsOutdatedSize(size)) return {};
   // The successful requests of the write have not raised the kernel's size.
   if (size < file.kernel_size().min()) file.RecordFailedWriteReply();
   if (size != file.size()) file.AddOutdatedSizes({size, size + 1});
@@ -91,6 +92,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (has_direct_handle) write.path = kDirectHandle;
   if ((flags.open_flags & O_DIRECT) != 0) write.path = kDirectFlag;
   if (flags.is_writeback) write.path = kWriteback;
+  if (write.path == kDirectFlag) node->failed_direct_writers.insert(call.handle);
 
   if (write.path == kCached || write.path == kDirectHandle) {
     write.may_continue_call = file.last_write_end() == offset && node->has_local_growth;
@@ -132,6 +134,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   }
   co_await (status.ok() ? FinishWrite(write) : FinishRefusedWrite(write));
   write.ForgetCachedWrite();
+  if (status.ok() && write.path == kDirectFlag) node->failed_direct_writers.extract(call.handle);
   if (!status.ok() && flags.is_writeback) {
     writeback_errors_.RecordError(*node, status);
     co_return Status();

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "async/notifier.h"
+#include "client/inodes/filesystem_types.h"
 #include "client/kernel/kernel_file.h"
 #include "client/kernel/node_table.h"
 #include "fuse/coherence/revocable_buffer.h"
@@ -44,6 +46,8 @@ struct FileNode {
   // Direct writes that the host has not applied. A mapping could dirty a page that is read
   // meanwhile, and its writeback would undo the write.
   std::vector<FileRange> pending_direct_writes;
+  // One for each O_DIRECT request since the handle's last truncation that has failed or still may.
+  std::multiset<FileHandleId> failed_direct_writers;
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.
   bool is_confirming = false;
