@@ -28,6 +28,15 @@ The first version still failed if the other host had also changed the size, whic
 
 The kernel model already had the decrement and the check, but no workload used a file during the removal of its link.
 
+## Conditional removal
+
+We first handled a remote change that raced with the removal afterwards: by raising the count, or by retiring a directory's node. That left two
+wrong answers. Without file handles the node could be unreachable by then, and the processes in a moved directory kept the dead node.
+A request now names its expected orphan. If the hive refuses it, nothing has changed, so the mount can still raise the count or restart the call.
+It restarts none for an inode that is gone, or hosts that keep replacing one name would see `ESTALE`.
+Restarting for every node that a name had ever had failed the differential test, since a directory's move may have used the call's one
+restart. A node is now ruled out for a thread whose own lookup has found another.
+
 ## Stress test
 
 Eight processes linked, unlinked, renamed, created and removed six names each of files and directories for 10 s, and checked counts with a

@@ -61,10 +61,14 @@ class Filesystem {
                                        std::string target);
   Task<Result<EntryReply>> Link(InodeId inode, InodeId parent, std::string name,
                                 InterruptFlag interrupt = nullptr);
-  Task<Status> Unlink(InodeId parent, std::string name, InterruptFlag interrupt = nullptr);
-  Task<Status> RemoveDirectory(InodeId parent, std::string name, InterruptFlag interrupt = nullptr);
+  // With `expected_orphan`, these three give ESTALE unless they remove its last link.
+  Task<Status> Unlink(InodeId parent, std::string name, InterruptFlag interrupt = nullptr,
+                      InodeId expected_orphan = {});
+  Task<Status> RemoveDirectory(InodeId parent, std::string name, InterruptFlag interrupt = nullptr,
+                               InodeId expected_orphan = {});
   Task<Status> Rename(InodeId parent, std::string name, InodeId new_parent, std::string new_name,
-                      RenameMode mode = RenameMode::kReplace, InterruptFlag interrupt = nullptr);
+                      RenameMode mode = RenameMode::kReplace, InterruptFlag interrupt = nullptr,
+                      InodeId expected_orphan = {});
   // Lists up to `max_count` entries after `cookie` (0 at the start), dot names included. An empty
   // result is the end. Directories need no handle, and the kernel must not cache listings.
   Task<Result<std::vector<ListedEntry>>> ReadDirectory(InodeId directory, uint64_t cookie,

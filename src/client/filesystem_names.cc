@@ -108,24 +108,26 @@ Task<Result<EntryReply>> Filesystem::Link(InodeId inode, InodeId parent, std::st
   co_return host.reader.MakeEntryReply(*directory, name, target.get());
 }
 
-Task<Status> Filesystem::Unlink(InodeId parent, std::string name, InterruptFlag interrupt) {
+Task<Status> Filesystem::Unlink(InodeId parent, std::string name, InterruptFlag interrupt,
+                                InodeId expected_orphan) {
   return BeginOperation().names.Unlink(
       {parent, std::move(name), /*is_directory=*/false, host_->context.GetWallTime()},
-      std::move(interrupt));
+      std::move(interrupt), expected_orphan);
 }
 
-Task<Status> Filesystem::RemoveDirectory(InodeId parent, std::string name,
-                                         InterruptFlag interrupt) {
+Task<Status> Filesystem::RemoveDirectory(InodeId parent, std::string name, InterruptFlag interrupt,
+                                         InodeId expected_orphan) {
   return BeginOperation().names.Unlink(
       {parent, std::move(name), /*is_directory=*/true, host_->context.GetWallTime()},
-      std::move(interrupt));
+      std::move(interrupt), expected_orphan);
 }
 
 Task<Status> Filesystem::Rename(InodeId parent, std::string name, InodeId new_parent,
-                                std::string new_name, RenameMode mode, InterruptFlag interrupt) {
+                                std::string new_name, RenameMode mode, InterruptFlag interrupt,
+                                InodeId expected_orphan) {
   HostContext& context = BeginOperation().context;
   const RenameOperation operation{parent, name, new_parent, new_name, mode, context.GetWallTime()};
-  co_return co_await host_->names.Rename(operation, interrupt);
+  co_return co_await host_->names.Rename(operation, interrupt, expected_orphan);
 }
 
 Task<Result<std::vector<ListedEntry>>> Filesystem::ReadDirectory(InodeId directory, uint64_t cookie,

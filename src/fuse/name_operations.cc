@@ -51,20 +51,15 @@ Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId tar
   co_return request.ReplyEntry(entry);
 }
 
-Task<Status> HandleUnlink(FuseRequest& request, std::string name) {
+template <auto Remove>
+Task<Status> HandleRemove(FuseRequest& request, std::string name) {
   NameCoherence& names = request.context().names;
   const NameCoherence::EntryKey key{request.node(), std::move(name)};
-  HIVEFS_CO_TRY(co_await names.RemoveLink(
-      request.GetHeader(), key,
-      request.filesystem().Unlink(request.inode(), key.name, request.GetInterrupt())));
-  names.RecordRemoval(key, /*is_directory=*/false);
-  co_return Status();
-}
-
-Task<Status> HandleRemoveDirectory(FuseRequest& request, std::string name) {
-  HIVEFS_CO_TRY(
-      co_await request.filesystem().RemoveDirectory(request.inode(), name, request.GetInterrupt()));
-  request.context().names.RecordRemoval({request.node(), name}, /*is_directory=*/true);
+  HIVEFS_CO_TRY(co_await names.RemoveLink(request.GetHeader(), key, [&](InodeId expected_orphan) {
+    return (request.filesystem().*Remove)(request.inode(), key.name, request.GetInterrupt(),
+                                          expected_orphan);
+  }));
+  names.RecordRemoval(key);
   co_return Status();
 }
 
@@ -79,13 +74,13 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
   Filesystem& filesystem = request.filesystem();
   NameCoherence& names = request.context().names;
   const KernelNodeId target{new_parent};
-  Task<Status> rename =
-      filesystem.Rename(request.inode(), name, filesystem.GetNodeTable().GetInode(target), new_name,
-                        mode, request.GetInterrupt());
-  Task<Status> change =
-      mode == RenameMode::kReplace
-          ? names.RemoveLink(request.GetHeader(), {target, new_name}, std::move(rename))
-          : std::move(rename);
+  const auto rename = [&](InodeId expected_orphan) {
+    return filesystem.Rename(request.inode(), name, filesystem.GetNodeTable().GetInode(target),
+                             new_name, mode, request.GetInterrupt(), expected_orphan);
+  };
+  Task<Status> change = mode == RenameMode::kReplace
+                            ? names.RemoveLink(request.GetHeader(), {target, new_name}, rename)
+                            : rename({});
   HIVEFS_CO_TRY(co_await names.ChangeEntries(request.thread_id(), {request.node(), target},
                                              std::move(change)));
   names.RecordRename({request.node(), name}, {target, new_name}, mode == RenameMode::kExchange);
@@ -163,8 +158,8 @@ void AddNameOperations(fuse_lowlevel_ops& operations) {
   operations.link = [](fuse_req_t request, fuse_ino_t target, fuse_ino_t parent, const char* name) {
     DispatchRequest<kEntryChange<HandleLink>>(request, parent, name, KernelNodeId{target});
   };
-  operations.unlink = DispatchRequest<kEntryChange<HandleUnlink>>;
-  operations.rmdir = DispatchRequest<kEntryChange<HandleRemoveDirectory>>;
+  operations.unlink = DispatchRequest<kEntryChange<HandleRemove<&Filesystem::Unlink>>>;
+  operations.rmdir = DispatchRequest<kEntryChange<HandleRemove<&Filesystem::RemoveDirectory>>>;
   operations.rename = DispatchRequest<HandleRename>;
   operations.readdir = DispatchRequest<HandleReadDirectory<false>>;
   operations.readdirplus = DispatchRequest<HandleReadDirectory<true>>;

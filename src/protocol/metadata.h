@@ -161,6 +161,8 @@ struct ExecuteRequest {
   // The inodes whose names and entries the host keeps unchanged until the reply. Unless the list is
   // empty, a name that leads to any other inode of this owner gives kFailedPrecondition.
   std::vector<InodeId> locked_inodes;
+  // If set, the operation gives ESTALE unless it removes the last link of this inode.
+  InodeId expected_orphan;
 };
 
 struct SilentOwner {

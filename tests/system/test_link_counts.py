@@ -52,7 +52,7 @@ def test_remote_link_outlives_a_local_unlink(ordinary_or_container_mounts, new_s
 def test_directory_that_is_moved_during_rmdir_stays_usable(cluster, mounts):
     local, remote = mounts
     (remote / "name").mkdir()
-    with open_descriptor(local / "name", os.O_RDONLY), ThreadPoolExecutor(1) as pool:
+    with open_descriptor(local / "name", os.O_RDONLY) as directory, ThreadPoolExecutor(1) as pool:
         # Once the name is cached, the request is the first of its call.
         time.sleep(3)
         (local / "name").stat()
@@ -63,4 +63,32 @@ def test_directory_that_is_moved_during_rmdir_stays_usable(cluster, mounts):
         cluster.resume("host-0")
         removal.result()
         (local / "moved/file").touch()
+        assert os.listdir(directory) == ["file"]
         assert os.listdir(remote) == ["moved"]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_file_that_gets_a_name_during_unlink_keeps_its_count(
+    ordinary_or_container_mounts, is_replaced
+):
+    local, remote = ordinary_or_container_mounts
+    (local / "directory").mkdir()
+    with (
+        open(remote / "first", "wb") as writer,
+        open_descriptor(local / "first", os.O_PATH) as file,
+        open_descriptor(local / "directory", os.O_PATH) as directory,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        # The first call waits for the owner, and the second for the first.
+        removal = pool.submit((local / "first").unlink)
+        time.sleep(0.05)
+        link = pool.submit(os.link, f"/proc/self/fd/{file}", "third", dst_dir_fd=directory)
+        time.sleep(0.05)
+        os.link(remote / "first", remote / "second")
+        if is_replaced:
+            os.mknod(remote / "other")
+            (remote / "other").rename(remote / "first")
+        writer.close()
+        removal.result()
+        link.result()
+    assert (remote / "second").stat().st_nlink == 2

@@ -30,7 +30,8 @@ bool ChangesEntriesOf(const Operation& operation, InodeId directory) {
 
 Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation operation,
                                                     std::vector<InodeId> locked_inodes,
-                                                    InterruptFlag interrupt) {
+                                                    InterruptFlag interrupt,
+                                                    InodeId expected_orphan) {
   const ShardId shard = host_.GetShardOf(subject);
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilRegistered(shard));
   const uint64_t start_tick = host_.leases.TakeTick();
@@ -40,8 +41,9 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
   if (MayGrantOwnership(operation)) granting_ids_.insert(id);
 
   spdlog::trace("metadata.Execute {} on shard {}", operation.index(), shard);
-  const ExecuteRequest request{host_.mount, id, *unanswered.begin(), std::move(operation),
-                               std::move(locked_inodes)};
+  const ExecuteRequest request{
+      host_.mount,    id, *unanswered.begin(), std::move(operation), std::move(locked_inodes),
+      expected_orphan};
   Result<ExecuteReply> reply =
       co_await host_.router->Call(shard, request, kNoDeadline, std::move(interrupt));
   unanswered.erase(id);

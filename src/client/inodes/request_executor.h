@@ -17,7 +17,8 @@ class RequestExecutor {
   // `interrupt`.
   Task<Result<ExecuteReply>> Execute(InodeId subject, Operation operation,
                                      std::vector<InodeId> locked_inodes = {},
-                                     InterruptFlag interrupt = nullptr);
+                                     InterruptFlag interrupt = nullptr,
+                                     InodeId expected_orphan = {});
 
   uint64_t last_request_id() const { return last_request_id_; }
   // True if a request up to `request_id` is unanswered and may have granted an ownership.

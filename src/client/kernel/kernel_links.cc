@@ -5,6 +5,8 @@
 namespace hivefs {
 namespace {
 
+constexpr size_t kMaxExcludedThreadCount = 256;
+
 size_t HashKey(const KernelLinks::EntryKey& key) {
   return absl::HashOf(key.parent.value, key.name);
 }
@@ -14,14 +16,29 @@ size_t HashKey(const KernelLinks::EntryKey& key) {
 void KernelLinks::AddEntry(const EntryKey& key, KernelNodeId node) {
   const size_t hash = HashKey(key);
   if (entries_by_node_.emplace(node, hash).second) entries_by_key_.emplace(hash, node);
+  excluded_threads_.erase({node, hash});
 }
 
-std::vector<KernelNodeId> KernelLinks::ListNodes(const EntryKey& key) const {
+void KernelLinks::RecordLookup(pid_t thread, const EntryKey& key, KernelNodeId node) {
+  for (const KernelNodeId other_node : ListNodes(key)) {
+    if (other_node == node) continue;
+    std::vector<pid_t>& threads = excluded_threads_[{other_node, HashKey(key)}];
+    std::erase(threads, thread);
+    if (threads.size() == kMaxExcludedThreadCount) threads.erase(threads.begin());
+    threads.push_back(thread);
+  }
+}
+
+std::vector<KernelNodeId> KernelLinks::ListNodes(const EntryKey& key,
+                                                 std::optional<pid_t> thread) const {
   const size_t hash = HashKey(key);
   std::vector<KernelNodeId> nodes;
   for (auto entry = entries_by_key_.lower_bound({hash, {}});
        entry != entries_by_key_.end() && entry->first == hash; ++entry) {
-    nodes.push_back(entry->second);
+    const auto excluded = excluded_threads_.find({entry->second, hash});
+    if (excluded == excluded_threads_.end() || std::ranges::count(excluded->second, thread) == 0) {
+      nodes.push_back(entry->second);
+    }
   }
   return nodes;
 }
@@ -31,6 +48,7 @@ void KernelLinks::RemoveEntry(const EntryKey& key) {
   for (const KernelNodeId node : ListNodes(key)) {
     entries_by_key_.erase({hash, node});
     entries_by_node_.erase({node, hash});
+    excluded_threads_.erase({node, hash});
   }
 }
 
@@ -50,6 +68,7 @@ void KernelLinks::RemoveNode(KernelNodeId node) {
        entry != entries_by_node_.end() && entry->first == node;
        entry = entries_by_node_.erase(entry)) {
     entries_by_key_.erase({entry->second, node});
+    excluded_threads_.erase(*entry);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <vector>
 
 #include "client/kernel/kernel_grants.h"
@@ -10,7 +11,7 @@
 namespace hivefs {
 
 // The nodes whose link count the kernel may be about to decrement (docs/kernel.md). This class does
-// no I/O, and has no directories.
+// no I/O.
 class KernelLinks {
  public:
   using EntryKey = KernelGrants::EntryKey;
@@ -23,8 +24,12 @@ class KernelLinks {
 
   // For each entry of a reply.
   void AddEntry(const EntryKey& key, KernelNodeId node);
-  // Returns each node that the kernel's entry may have. A request to remove it names none.
-  std::vector<KernelNodeId> ListNodes(const EntryKey& key) const;
+  // The lookup of `thread` has found `node`, or 0, so that thread has no other node for `key`.
+  void RecordLookup(pid_t thread, const EntryKey& key, KernelNodeId node);
+  // Returns each node that the kernel's entry may have, for `thread` if that is set. A request to
+  // remove it names none.
+  std::vector<KernelNodeId> ListNodes(const EntryKey& key,
+                                      std::optional<pid_t> thread = std::nullopt) const;
   void RemoveEntry(const EntryKey& key);
   void MoveEntry(const EntryKey& source, const EntryKey& target, bool is_exchange);
   void RemoveNode(KernelNodeId node);
@@ -37,6 +42,8 @@ class KernelLinks {
   // Each entry is in both, with the hash of its key.
   absl::btree_set<std::pair<size_t, KernelNodeId>> entries_by_key_;
   absl::btree_set<std::pair<KernelNodeId, size_t>> entries_by_node_;
+  // The last threads that have found an element of `entries_by_node_` outdated.
+  absl::flat_hash_map<std::pair<KernelNodeId, size_t>, std::vector<pid_t>> excluded_threads_;
   absl::flat_hash_map<KernelNodeId, std::vector<std::shared_ptr<const Removal>>> removals_;
 };
 

@@ -34,6 +34,12 @@ bool IsKnownEntry(const HostInode& parent, const std::string& name, const HostIn
                            : !entry->inode && !entries.HasCollision(name);
 }
 
+// True if the removal of a name of `target`, which may be null, meets the caller's condition.
+bool MatchesOrphan(const HostInode* target, InodeId expected_orphan) {
+  return !expected_orphan || (target != nullptr && target->id() == expected_orphan &&
+                              (target->directory || target->state.attributes.link_count == 1));
+}
+
 void DropUnownedEntries(HostInode& inode) {
   if (!inode.directory || inode.IsOwned()) return;
   inode.directory->entries = {};
@@ -142,11 +148,14 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
   co_return inode;
 }
 
-Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation, InterruptFlag interrupt) {
-  co_return co_await RetryOutdatedResolution([&] { return TryUnlink(operation, interrupt); });
+Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation, InterruptFlag interrupt,
+                                     InodeId expected_orphan) {
+  co_return co_await RetryOutdatedResolution(
+      [&] { return TryUnlink(operation, interrupt, expected_orphan); });
 }
 
-Task<Status> NamespaceWriter::TryUnlink(UnlinkOperation operation, InterruptFlag interrupt) {
+Task<Status> NamespaceWriter::TryUnlink(UnlinkOperation operation, InterruptFlag interrupt,
+                                        InodeId expected_orphan) {
   InodeLocks::Guard guard(locks_);
   const Participants participants = HIVEFS_CO_TRY(co_await LockNames(guard, operation));
   const HostInodePointer& parent = participants[0];
@@ -154,14 +163,15 @@ Task<Status> NamespaceWriter::TryUnlink(UnlinkOperation operation, InterruptFlag
   co_await tree_removal_.PrepareRemoval(parent, operation.name);
   if (inode && !inode->directory && parent->IsOwned() && host_.pipeline->IsPoolFull() &&
       host_.pipeline->HasUncommittedRecords(parent->id())) {
-    co_return co_await UnlinkAheadOfRecords(operation, participants, interrupt);
+    co_return co_await UnlinkAheadOfRecords(operation, participants, interrupt, expected_orphan);
   }
   bool is_record = inode && IsKnownEntry(*parent, operation.name, inode.get()) &&
                    IsKnownRemovable(*inode, operation.is_directory) &&
-                   !host_.pipeline->IsPoolFull();
+                   MatchesOrphan(inode.get(), expected_orphan) && !host_.pipeline->IsPoolFull();
   if (is_record)
     is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
-  if (!is_record) co_return (co_await SendRequest(operation, participants, interrupt)).status();
+  if (!is_record)
+    co_return (co_await SendRequest(operation, participants, interrupt, expected_orphan)).status();
   SetOwnedEntry(*parent, operation.name, nullptr, operation.time);
   RemoveOwnedLink(*inode, operation.time);
   co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
@@ -171,10 +181,11 @@ Task<Status> NamespaceWriter::TryUnlink(UnlinkOperation operation, InterruptFlag
 // names are committed, the removal commutes with them, except for the directory's attributes.
 Task<Status> NamespaceWriter::UnlinkAheadOfRecords(UnlinkOperation operation,
                                                    Participants participants,
-                                                   InterruptFlag interrupt) {
+                                                   InterruptFlag interrupt,
+                                                   InodeId expected_orphan) {
   const HostInodePointer& parent = participants.front();
-  HIVEFS_CO_TRY(
-      co_await SendRequest(operation, participants, interrupt, /*awaits_directories=*/false));
+  HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt, expected_orphan,
+                                     /*awaits_directories=*/false));
   const SetAttributesOperation time_update{
       .inode = parent->id(), .modify_time = operation.time, .time = operation.time};
   std::ignore =
@@ -182,11 +193,14 @@ Task<Status> NamespaceWriter::UnlinkAheadOfRecords(UnlinkOperation operation,
   co_return Status();
 }
 
-Task<Status> NamespaceWriter::Rename(RenameOperation operation, InterruptFlag interrupt) {
-  co_return co_await RetryOutdatedResolution([&] { return TryRename(operation, interrupt); });
+Task<Status> NamespaceWriter::Rename(RenameOperation operation, InterruptFlag interrupt,
+                                     InodeId expected_orphan) {
+  co_return co_await RetryOutdatedResolution(
+      [&] { return TryRename(operation, interrupt, expected_orphan); });
 }
 
-Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag interrupt) {
+Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag interrupt,
+                                        InodeId expected_orphan) {
   InodeLocks::Guard guard(locks_);
   const Participants participants = HIVEFS_CO_TRY(co_await LockNames(guard, operation));
   const HostInodePointer& parent = participants[0];
@@ -203,18 +217,19 @@ Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag
     if (moved) HIVEFS_CO_TRY(host_.ReportLostChanges(moved->id()));
   }
   bool is_record = IsSimpleRename(operation, source.get(), replaced.get()) &&
+                   MatchesOrphan(replaced.get(), expected_orphan) &&
                    IsKnownEntry(*parent, operation.name, source.get()) &&
                    IsKnownEntry(*new_parent, operation.new_name, replaced.get());
   if (is_record)
     is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
   bool is_renamed = is_record;
-  if (!is_renamed && source && !replaced) {
+  if (!is_renamed && source && !replaced && !expected_orphan) {
     is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants, source, interrupt));
   }
   if (!is_renamed) {
     if (swapped) HIVEFS_CO_TRY(co_await host_.DrainForNewName(swapped));
     if (source) HIVEFS_CO_TRY(co_await host_.DrainForNewName(source));
-    HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
+    HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt, expected_orphan));
   }
   if (!is_record) co_return Status();
   SetOwnedEntry(*parent, operation.name, swapped.get(), operation.time);
@@ -352,6 +367,7 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation, Partici
 Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
                                                         Participants participants,
                                                         InterruptFlag interrupt,
+                                                        InodeId expected_orphan,
                                                         bool awaits_directories) {
   std::erase(participants, nullptr);
   for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
@@ -371,14 +387,15 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
   // The kernel holds the directory's lock meanwhile, so the wait for another owner is short.
   BusyRetry retry(std::min(kBusyOwnerTimeout, host_.options.write_wait));
   const std::vector<InodeId> locked_inodes = ListInodeIds(participants);
-  Result<ExecuteReply> reply =
-      co_await executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt);
+  Result<ExecuteReply> reply = co_await executor_.Execute(
+      locked_inodes.front(), operation, locked_inodes, interrupt, expected_orphan);
   while (!reply.ok()) {
     if (reply.status().code() == ErrorCode::kFailedPrecondition) {
       for (const HostInodePointer& inode : participants) DropUnownedEntries(*inode);
     }
     HIVEFS_CO_TRY(co_await retry.WaitAfter(reply.status()));
-    reply = co_await executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt);
+    reply = co_await executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt,
+                                       expected_orphan);
   }
 
   for (const EntryChange& change : ListEntryChanges(operation, reply->target, reply->replaced)) {

@@ -26,8 +26,10 @@ class NamespaceWriter {
   Task<Result<HostInodePointer>> Create(CreateOperation operation, uint32_t umask, bool is_opening,
                                         InterruptFlag interrupt);
   Task<Result<HostInodePointer>> Link(LinkOperation operation, InterruptFlag interrupt);
-  Task<Status> Unlink(UnlinkOperation operation, InterruptFlag interrupt);
-  Task<Status> Rename(RenameOperation operation, InterruptFlag interrupt);
+  Task<Status> Unlink(UnlinkOperation operation, InterruptFlag interrupt,
+                      InodeId expected_orphan = {});
+  Task<Status> Rename(RenameOperation operation, InterruptFlag interrupt,
+                      InodeId expected_orphan = {});
 
  private:
   // The inodes that an operation changes; the first is its `parent`. An absent one is nullptr.
@@ -39,8 +41,10 @@ class NamespaceWriter {
   };
 
   // These fail with kFailedPrecondition if a name has come to lead to another inode of this host.
-  Task<Status> TryUnlink(UnlinkOperation operation, InterruptFlag interrupt);
-  Task<Status> TryRename(RenameOperation operation, InterruptFlag interrupt);
+  Task<Status> TryUnlink(UnlinkOperation operation, InterruptFlag interrupt,
+                         InodeId expected_orphan);
+  Task<Status> TryRename(RenameOperation operation, InterruptFlag interrupt,
+                         InodeId expected_orphan);
   // Locks and returns the directories of the operation's names, followed by the names' targets.
   Task<Result<Participants>> LockNames(InodeLocks::Guard& guard, Operation operation);
   Task<Result<HostInodePointer>> ResolveName(HostInodePointer parent, std::string name);
@@ -48,7 +52,7 @@ class NamespaceWriter {
   Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation,
                                               InterruptFlag interrupt);
   Task<Status> UnlinkAheadOfRecords(UnlinkOperation operation, Participants participants,
-                                    InterruptFlag interrupt);
+                                    InterruptFlag interrupt, InodeId expected_orphan);
   bool IsOnOneShard(const Participants& participants) const;
   Status CheckOperation(const Operation& operation) const;
   // Returns false if the rename must wait for the commit.
@@ -59,7 +63,8 @@ class NamespaceWriter {
   Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants,
                                      InterruptFlag interrupt);
   Task<Result<ExecuteReply>> SendRequest(Operation operation, Participants participants,
-                                         InterruptFlag interrupt, bool awaits_directories = true);
+                                         InterruptFlag interrupt, InodeId expected_orphan = {},
+                                         bool awaits_directories = true);
 
   HostContext& host_;
   MetadataReader& reader_;

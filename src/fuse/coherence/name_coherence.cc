@@ -91,6 +91,7 @@ void NameCoherence::ForgetNode(KernelNodeId node, bool is_last) {
   if (!is_last) return;
   grants_.RemoveNode(node, GetTime());
   directories_.RemoveNode(node);
+  links_.RemoveNode(node);
 }
 
 KernelNodeId NameCoherence::AddLookup(const Request& request, const EntryReply& entry) {
@@ -122,8 +123,8 @@ NameCoherence::Grant NameCoherence::GrantEntry(const Request& request, KernelNod
   const bool may_revalidate = is_lookup && permissions_.GetFileType(node) != 0;
   // No invalidation makes the kernel discard the reply to a change of a node that it has.
   const bool is_revocable = request.opcode != FUSE_SETATTR && request.opcode != FUSE_LINK;
-  const bool is_directory = S_ISDIR(target.attributes.mode);
-  if (node && key.parent && !is_directory) links_.AddEntry(key, node);
+  if (is_lookup && key.parent) links_.RecordLookup(request.thread, key, node);
+  if (node && key.parent) links_.AddEntry(key, node);
   const auto link_count = ChooseLinkCount(request, node, target.attributes.link_count);
   Grant grant{.link_count = link_count.value_or(target.attributes.link_count)};
   const bool discards_reply = !is_change && (!link_count || permissions_.FindMarkedChange(node));
@@ -201,27 +202,17 @@ Task<Status> NameCoherence::ChangeEntries(pid_t thread, std::vector<KernelNodeId
   co_return status;
 }
 
-void NameCoherence::RecordRemoval(const EntryKey& key, bool is_directory) {
+void NameCoherence::RecordRemoval(const EntryKey& key) {
   RecordInodeChange(key.parent);
   RecordInodeChange(directories_.FindNode(key));
-  if (is_directory) RetireRemovedDirectory(directories_.FindNode(key));
   grants_.RemoveName(key);
   links_.RemoveEntry(key);
-}
-
-// The kernel marks its node as removed for good, even if another host has just moved that directory
-// and the request has removed another.
-void NameCoherence::RetireRemovedDirectory(KernelNodeId node) {
-  if (node && !nodes_.IsRetired(node)) nodes_.Retire(nodes_.GetInode(node));
 }
 
 void NameCoherence::RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange) {
   for (const EntryKey* key : {&source, &target}) {
     RecordInodeChange(key->parent);
     RecordInodeChange(directories_.FindNode(*key));
-  }
-  if (!is_exchange && directories_.FindNode(source)) {
-    RetireRemovedDirectory(directories_.FindNode(target));
   }
   links_.MoveEntry(source, target, is_exchange);
   directories_.RecordRename(source, target, is_exchange);

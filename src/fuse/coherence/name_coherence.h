@@ -61,13 +61,15 @@ class NameCoherence final : public KernelNameCache {
   // use the same nodes, and this also excludes those through other nodes of the same inodes.
   Task<Status> ChangeEntries(pid_t thread, std::vector<KernelNodeId> directories,
                              Task<Status> change);
-  // Runs `change`, after whose success the kernel decrements the link count of its node for `key`.
-  Task<Status> RemoveLink(Request request, EntryKey key, Task<Status> change);
+  // Runs `change`, after whose success the kernel decrements the link count of its node for `key`,
+  // or marks it as a removed directory.
+  using LinkRemoval = std::function<Task<Status>(InodeId expected_orphan)>;
+  Task<Status> RemoveLink(Request request, EntryKey key, LinkRemoval change);
   // While this is true, an invalidation of `node` would discard a reply that the mount needs.
   bool IsRaisingLinkCount(KernelNodeId node) const { return raising_nodes_.contains(node); }
   Task<> WaitForRaisedLinkCount(KernelNodeId node);
   // These directly precede the reply to a successful change.
-  void RecordRemoval(const EntryKey& key, bool is_directory);
+  void RecordRemoval(const EntryKey& key);
   void RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange);
   // The kernel updates only the node through which it has changed an inode.
   void RecordInodeChange(KernelNodeId node);
@@ -98,6 +100,7 @@ class NameCoherence final : public KernelNameCache {
 
   using NameVersions = std::vector<KernelGrants::NameVersion>;
 
+  struct RemovalCall;
   struct NotificationQueue {
     std::deque<KernelGrants::NameNotification> notifications;
     Notifier advanced;
@@ -119,12 +122,14 @@ class NameCoherence final : public KernelNameCache {
                                                           Duration timeout);
   // Returns true if it finds within `timeout` that the marked change of `node` is applied.
   Task<bool> ReadMarker(KernelNodeId node, Duration timeout);
-  // Returns true once the kernel's count is at least 2.
-  Task<bool> RaiseLinkCount(KernelNodeId node, std::optional<NodeAccess::NodePath> path);
+  // Returns the expected orphan, after it has made the removal harmless to all other nodes.
+  Task<Result<InodeId>> PrepareRemoval(RemovalCall& call, bool needs_refresh);
+  Task<Result<InodeId>> ResolveRemovedName(const RemovalCall& call);
+  // Succeeds once the kernel's count is at least 2, or if the mount can reach no node at all.
+  Task<Status> RaiseLinkCount(const RemovalCall& call, KernelNodeId node);
   // Returns the count for the reply to `request`, or nullopt if the kernel must discard that reply.
   std::optional<uint32_t> ChooseLinkCount(const Request& request, KernelNodeId node,
                                           uint32_t true_count);
-  void RetireRemovedDirectory(KernelNodeId node);
   Task<CallKind> GetCallKind(pid_t thread);
   Task<> CacheName(EntryKey key);
   Status RefuseRequest(const Request& request, std::string_view reason);

@@ -4,6 +4,7 @@
 
 #include "async/wait.h"
 #include "fuse/coherence/name_coherence.h"
+#include "protocol/shard_map.h"
 
 namespace hivefs {
 namespace {
@@ -11,37 +12,42 @@ namespace {
 using RemovalState = KernelLinks::RemovalState;
 
 constexpr uint32_t kSafeLinkCount = 2;
+constexpr int kMaxAttemptCount = 8;
 // Unlike a file handle, a path may need a lock that the removal's caller holds.
 constexpr Duration kPathTimeout = 100ms;
+constexpr Duration kRepeatedCallPathTimeout = 3s;
 // Most callers confirm their reply by then, with another request.
 constexpr Duration kConfirmationDelay = 5ms;
 
 }  // namespace
 
-Task<Status> NameCoherence::RemoveLink(Request request, EntryKey key, Task<Status> change) {
-  const auto removal = std::make_shared<KernelLinks::Removal>();
-  std::map<KernelNodeId, bool> is_raised;
-  const auto raise_link_counts = [&](uint32_t min_count, bool has_entry) -> Task<> {
-    for (const KernelNodeId node : links_.ListNodes(key)) {
-      const auto known = co_await filesystem_.GetKnownAttributes(nodes_.GetInode(node));
-      if (!known.ok() || known->link_count < min_count || permissions_.GetFileType(node) == 0)
-        continue;
-      if (!is_raised.contains(node)) links_.AddRemoval(node, removal);
-      if (is_raised[node]) continue;
-      const auto path = has_entry ? FindEntryPath(key) : FindPath(node);
-      is_raised[node] = co_await RaiseLinkCount(node, path);
-    }
-  };
-  co_await raise_link_counts(2, /*has_entry=*/true);
-  const Status status = co_await change;
-  // Another host may have added a link, or given the name to another file.
-  if (status.ok()) co_await raise_link_counts(1, /*has_entry=*/false);
-  if (is_raised.empty()) co_return status;
-  for (const auto& item : is_raised) grants_.RevokeNode(item.first, GetTime());
+struct NameCoherence::RemovalCall {
+  Request request;
+  EntryKey key;
+  std::vector<KernelNodeId> nodes;
+  std::set<KernelNodeId> raised_nodes;
+  std::shared_ptr<KernelLinks::Removal> removal = std::make_shared<KernelLinks::Removal>();
+};
+
+Task<Status> NameCoherence::RemoveLink(Request request, EntryKey key, LinkRemoval change) {
+  // A restarted call has looked the name up, but so may another caller without a thread id.
+  std::optional<pid_t> thread;
+  if (request.thread != 0 || directories_.MayBeRepeatingCall(0, GetTime())) thread = request.thread;
+  RemovalCall call{request, key, links_.ListNodes(key, thread)};
+  Status status;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const auto orphan = co_await PrepareRemoval(call, attempt > 0 || call.nodes.size() > 1);
+    status = orphan.status();
+    if (!status.ok()) break;
+    status = co_await change(*orphan);
+    if (!*orphan || status.ToErrno() != ESTALE) break;
+  }
+  if (call.raised_nodes.empty()) co_return status;
+  for (const KernelNodeId node : call.raised_nodes) grants_.RevokeNode(node, GetTime());
   RunActions();
-  removal->reply = status.ok() ? grants_.GetLockedReply(request.thread, request.node)
-                               : std::make_shared<SentReply>(GetTime());
-  tasks_.Spawn([this, removal, directory = request.node]() -> Task<> {
+  call.removal->reply = status.ok() ? grants_.GetLockedReply(request.thread, request.node)
+                                    : std::make_shared<SentReply>(GetTime());
+  tasks_.Spawn([this, removal = call.removal, directory = request.node]() -> Task<> {
     co_await SleepFor(kConfirmationDelay);
     if (!removal->reply->IsApplied()) ConfirmExitedThreads();
     if (removal->reply->IsApplied()) co_return;
@@ -50,21 +56,76 @@ Task<Status> NameCoherence::RemoveLink(Request request, EntryKey key, Task<Statu
   co_return status;
 }
 
+Task<Result<InodeId>> NameCoherence::PrepareRemoval(RemovalCall& call, bool needs_refresh) {
+  InodeId named_inode;
+  if (needs_refresh) named_inode = HIVEFS_CO_TRY(co_await ResolveRemovedName(call));
+  InodeId orphan;
+  for (const KernelNodeId node : call.nodes) {
+    if (call.raised_nodes.contains(node) || permissions_.GetFileType(node) == 0) continue;
+    const InodeId inode = nodes_.GetInode(node);
+    Result<Attributes> attributes = Attributes();
+    if (needs_refresh) {
+      const Status status = co_await filesystem_.RefreshFile(inode);
+      if (!status.ok()) attributes = status;
+    }
+    if (attributes.ok()) attributes = co_await filesystem_.GetKnownAttributes(inode);
+    if (attributes.status().ToErrno() == ESTALE) continue;
+    HIVEFS_CO_TRY(attributes.status());
+    // The kernel cannot have forgotten the node that the caller has.
+    if (attributes->link_count == 0 || permissions_.GetFileType(node) == 0) continue;
+    const bool is_directory = S_ISDIR(attributes->mode);
+    if ((!needs_refresh || inode == named_inode) && (is_directory || attributes->link_count == 1)) {
+      orphan = inode;
+    } else if (is_directory) {
+      co_return RefuseRequest(call.request, "another host has moved the directory");
+    } else {
+      call.raised_nodes.insert(node);
+      links_.AddRemoval(node, call.removal);
+      HIVEFS_CO_TRY(co_await RaiseLinkCount(call, node));
+    }
+  }
+  co_return orphan;
+}
+
+Task<Result<InodeId>> NameCoherence::ResolveRemovedName(const RemovalCall& call) {
+  const std::vector<ResolvedName> names = HIVEFS_CO_TRY(
+      co_await filesystem_.ResolveNames(nodes_.GetInode(call.key.parent), {call.key.name}));
+  if (!names[0].inode &&
+      (call.request.opcode == FUSE_UNLINK || call.request.opcode == FUSE_RMDIR)) {
+    co_return Status::FromErrno(ENOENT);
+  }
+  co_return names[0].inode;
+}
+
 // The result stays valid, since the kernel then discards the replies to all earlier requests.
-Task<bool> NameCoherence::RaiseLinkCount(KernelNodeId node,
-                                         std::optional<NodeAccess::NodePath> path) {
+Task<Status> NameCoherence::RaiseLinkCount(const RemovalCall& call, KernelNodeId node) {
   const auto position = raising_nodes_.insert(node);
   const absl::Cleanup end_raise = [&] {
     raising_nodes_.erase(position);
     raise_finished_.NotifyAll();
   };
-  for (int attempt = 0; attempt < kMaxReloadCount; ++attempt) {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const Duration timeout = attempt == 0 ? kPathTimeout : kRepeatedCallPathTimeout;
     auto actual = co_await RefreshNode(node, std::nullopt, kKernelWaitTimeout);
-    if (!actual && path) actual = co_await RefreshNode(node, path, kPathTimeout);
-    if (!actual) break;
-    if (actual->attributes.link_count >= kSafeLinkCount) co_return true;
+    if (!actual) {
+      const InodeId named_inode = HIVEFS_CO_TRY(co_await ResolveRemovedName(call));
+      if (named_inode == nodes_.GetInode(node)) {
+        actual = co_await RefreshNode(node, FindEntryPath(call.key), timeout);
+      }
+    }
+    if (!actual) actual = co_await RefreshNode(node, FindPath(node), timeout);
+    if (!actual) {
+      if (attempt == 0 && directories_.MayBeRepeatingCall(call.request.thread, GetTime())) continue;
+      break;
+    }
+    if (actual->attributes.link_count >= kSafeLinkCount) co_return Status();
+    co_await SleepFor(1ms * (1 << attempt));  // An update of the size may have discarded the reply.
   }
-  co_return false;
+  // No LINK uses a retired node.
+  if (permissions_.GetFileType(node) == 0 || nodes_.IsRetired(node)) co_return Status();
+  if (!co_await RefreshNode({kRootInode.value}, std::nullopt, kKernelWaitTimeout))
+    co_return Status();
+  co_return RefuseRequest(call.request, "the kernel's link count cannot be raised");
 }
 
 Task<> NameCoherence::WaitForRaisedLinkCount(KernelNodeId node) {

@@ -38,6 +38,19 @@ Outcome MakeOutcome(const Plan& plan) {
   return outcome;
 }
 
+Status AddLinkConditions(const ExecuteRequest& request, Plan& plan) {
+  bool is_expected = !request.expected_orphan;
+  for (Step& step : plan.steps) {
+    auto* link = std::get_if<LinkStep>(&step);
+    if (link == nullptr) continue;
+    link->is_unlocked = !request.locked_inodes.empty() &&
+                        std::ranges::count(request.locked_inodes, link->inode) == 0;
+    link->expects_orphan = link->delta < 0 && link->inode == request.expected_orphan;
+    is_expected |= link->expects_orphan;
+  }
+  return is_expected ? Status() : Status::FromErrno(ESTALE, "the expected orphan lacks the name");
+}
+
 }  // namespace
 
 Task<Result<ExecuteReply>> Executor::Handle(ExecuteRequest request) {
@@ -89,7 +102,7 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
     if (auto outcome = HIVEFS_CO_TRY(FindOutcome(context_.tables, key))) {
       co_return *std::move(outcome);
     }
-    Status status = co_await TryOperation(key, request.operation, request.locked_inodes);
+    Status status = co_await TryOperation(key, request);
     if (!status.ok() && !IsRetryable(status)) {
       // The log makes a failure final, so that a late duplicate cannot succeed. It also confirms
       // that this replica led when it read the state.
@@ -99,20 +112,18 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
   }
 }
 
-Task<Status> Executor::TryOperation(const RequestKey& key, Operation operation,
-                                    const std::vector<InodeId>& locked_inodes) {
+Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest& request) {
+  Operation operation = request.operation;
   const auto* lock = std::get_if<SetLockOperation>(&operation);
   if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
 
   Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
+  HIVEFS_CO_TRY(AddLinkConditions(request, plan));
   Outcome outcome = MakeOutcome(plan);
   Steps local_steps;
   local_steps.reserve(plan.steps.size());
   std::map<ShardId, Steps> remote_steps;
   for (Step& step : plan.steps) {
-    if (auto* link = std::get_if<LinkStep>(&step); link != nullptr && !locked_inodes.empty()) {
-      link->is_unlocked = std::ranges::count(locked_inodes, link->inode) == 0;
-    }
     const ShardId shard = context_.GetShardOf(GetSubject(step));
     (shard == context_.replica.GetShardId() ? local_steps : remote_steps[shard])
         .push_back(std::move(step));

@@ -30,8 +30,7 @@ class Executor {
 
   Task<Result<Outcome>> ExecuteOnce(ExecuteRequest request);
   // On success the request has a stored outcome.
-  Task<Status> TryOperation(const RequestKey& key, Operation operation,
-                            const std::vector<InodeId>& locked_inodes);
+  Task<Status> TryOperation(const RequestKey& key, const ExecuteRequest& request);
   Task<Result<Plan>> MakePlan(JournalId journal, Operation& operation);
   Task<Status> AdmitIncompleteEntry(JournalId journal, const Operation& operation,
                                     const StoredEntry& entry);

@@ -41,6 +41,9 @@ Status CheckLinkStep(Tables& tables, JournalId journal, const Inode& inode, cons
     return step.delta > 0 ? Status::FromErrno(ENOENT)
                           : MakeError(ErrorCode::kConflict, "inode {} was unlinked", step.inode);
   }
+  if (step.expects_orphan && !inode.IsDirectory() && inode.attributes.link_count > 1) {
+    return Status::FromErrno(ESTALE, "the expected orphan has another link");
+  }
   if (step.delta > 0 && inode.attributes.link_count >= kMaxLinkCount) {
     return Status::FromErrno(EMLINK);
   }

@@ -30,7 +30,8 @@ struct LinkStep {
   Timestamp time;
   // Only in the logs of release 0.1.0: the caller's ownership of this generation ends.
   uint64_t released_generation = 0;
-  bool is_unlocked = false;  // `inode` is missing from ExecuteRequest::locked_inodes.
+  bool is_unlocked = false;     // `inode` is missing from ExecuteRequest::locked_inodes.
+  bool expects_orphan = false;  // `inode` is ExecuteRequest::expected_orphan.
 };
 
 // Serializes the moves of directories between parents.

@@ -18,6 +18,16 @@ TEST(KernelLinksTest, EntryKeepsEachNodeUntilItIsForgotten) {
   EXPECT_EQ(links.ListNodes({kParent, "name"}), std::vector{kSecond});
 }
 
+TEST(KernelLinksTest, LookupExcludesOtherNodesOnlyForItsThread) {
+  KernelLinks links;
+  links.AddEntry({kParent, "name"}, kFirst);
+  links.RecordLookup(7, {kParent, "name"}, {});
+  EXPECT_TRUE(links.ListNodes({kParent, "name"}, 7).empty());
+  EXPECT_EQ(links.ListNodes({kParent, "name"}, 8), std::vector{kFirst});
+  links.AddEntry({kParent, "name"}, kFirst);
+  EXPECT_EQ(links.ListNodes({kParent, "name"}, 7), std::vector{kFirst});
+}
+
 TEST(KernelLinksTest, NodesFollowARename) {
   for (const bool is_exchange : {false, true}) {
     KernelLinks links;
