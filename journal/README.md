@@ -195,3 +195,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 
 - [236](236-health-and-metrics.md) What health means, advice that works, and request metrics
 - [238](238-trying-the-manual.md) Trying the deployment guide and the runbook
+- [277](277-planned-stops.md) Planned stops
