@@ -117,6 +117,7 @@ void FileCoherence::RecordRequest(const Call& call, uint32_t opcode) {
   if (!node) return;
   KernelFile& file = node->file;
   file.ConfirmOpen(call.handle.value);
+  if (node->truncated_reader_ids.erase(call.thread_id) > 0) node->changed.NotifyAll();
   const bool has_returned = file.IsUnconfirmedThread(call.thread_id) && !MayContinueWrite(opcode) &&
                             !file.HasLockedRequest() && node->cached_write_count == 0;
   if (file.kernel_size().HasUnconfirmedReply() && (has_returned || HoldsInodeLock(opcode))) {

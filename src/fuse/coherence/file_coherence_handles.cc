@@ -187,6 +187,11 @@ Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
     if (file.MayReplyToRead(range, data_end)) {
       if (change_count == file.pages().change_count()) file.RecordCurrentBytes(range);
       if (data_end < range.end) file.RecordShortRead(range.end);
+      if (data_end < range.end && (ticket || data_end == range.begin || file.IsShrinking() ||
+                                   file.kernel_size().GetAwaitedSize())) {
+        node->truncated_reader_ids.insert(call.thread_id);
+        node->truncated_read_time = GetTime();
+      }
       if (node->MayAppendAtOldSize()) file.RecordReadBeyondSize(range);
       if (range.end > file.kernel_size().min()) updater_.ScheduleEviction(node);
       // For a partial page, the kernel would first zero all of it, also if it is still mapped.

@@ -221,6 +221,7 @@ Task<Status> FileCoherence::PrepareExtension(WriteCall& write) {
   KernelFile& file = write.node->file;
   const auto [offset, end] = write.range;
   if (end <= file.kernel_size().min()) co_return Status();
+  co_await updater_.WaitForTruncatedReads(write.node);
   const FileRange copied = write.path == WriteCall::Path::kCached ? write.range : FileRange{};
   const bool is_misplaced = !copied.IsEmpty() && write.is_append && offset != file.size();
   // A read call also takes up-to-date pages beyond the size, such as those that a write has filled.

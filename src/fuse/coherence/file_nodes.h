@@ -62,6 +62,9 @@ struct FileNode {
   bool has_yielded = false;   // Or lacked the ownership, since the last append at the true size.
   bool is_abandoned = false;  // Retired because it cannot grow. Its pages follow no change.
   bool is_evicting = false;
+  // Threads whose READ a truncation has shortened, and that have sent no request since.
+  std::set<pid_t> truncated_reader_ids;
+  TimePoint truncated_read_time;
   uint32_t failed_write_count = 0;  // Each leaves the padded page cached, but not up to date.
   bool has_local_growth = false;    // A call has returned without raising the kernel's size fully.
 

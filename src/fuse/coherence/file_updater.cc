@@ -217,6 +217,7 @@ Task<bool> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page, b
 
 // The kernel sets the size, and then waits for the lock of the last page.
 Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
+  co_await WaitForTruncatedReads(node);
   if (action.may_have_size) {
     if (co_await HasSize(node, action.size)) co_return;
   }

@@ -48,6 +48,7 @@ class FileUpdater {
   // Precedes a reply that raises the size. The file must change before the caller next suspends.
   Task<Status> PrepareGrowth(FileNodePointer node, FileRange cached_write,
                              bool is_padding_outdated);
+  Task<> WaitForTruncatedReads(FileNodePointer node);
   // An append at an old size would hold the padded page. So it stays evicted while one is possible.
   void ScheduleEviction(const FileNodePointer& node);
   void CountGrowthDelay() { ++growth_delay_count_; }

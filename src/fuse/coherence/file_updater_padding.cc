@@ -12,6 +12,7 @@ namespace {
 // A page that is mapped or in a pipe is never evicted.
 constexpr int kMaxEvictionCount = 8;
 constexpr Duration kFillRetryInterval = 10ms;
+constexpr Duration kTruncatedReadTimeout = 100ms;
 constexpr Duration kDelayCountInterval = 250ms;
 
 using Handle = KernelFile::Handle;
@@ -194,6 +195,17 @@ Task<Status> FileUpdater::PrepareGrowth(FileNodePointer node, FileRange cached_w
   CountGrowthDelay();
   const bool may_succeed = node->GetBlockedTime() < 2 * kBlockedGrowthTimeout;
   co_return Status::FromErrno(may_succeed ? EINTR : ESTALE, "a reader may have an old last page");
+}
+
+// A truncation and a regrowth give a descheduled reader zeros on any filesystem. A READ reply makes
+// that far more likely, since its thread sleeps with the page. This wait is no proof, and only
+// lowers the probability.
+Task<> FileUpdater::WaitForTruncatedReads(FileNodePointer node) {
+  const TimePoint deadline = node->truncated_read_time + kTruncatedReadTimeout;
+  while (!node->truncated_reader_ids.empty() && GetTime() < deadline) {
+    co_await AwaitUntil(deadline, node->changed.Wait());
+  }
+  node->truncated_reader_ids.clear();
 }
 
 Task<> FileUpdater::WaitForReaders(FileNodePointer node, TimePoint deadline) {
