@@ -42,3 +42,21 @@ also covered those cases, and the model now leaves them out for another host's t
 
 ## Results
 
+One stream of `bench/main_job.py`, in committed GB/s; tmpfs, ten cores of a very busy machine, alternated. The builds also
+differ in other changes.
+
+| Row | Direct | Cached |
+|---|---|---|
+| `stream-100`, 1 GiB | 1.55, 1.59, 1.24 | 0.76, 0.86, 1.02 |
+| `write-odd`, 256 MiB | 0.34, 0.40, 0.40 | 0.35, 0.21, 0.21 |
+
+So exactness costs up to half the speed of bulk writes. Two live nodes could restore it.
+
+None of 13,500 fresh kernel seeds read a wrong byte. In nine, a store to a mapping was refused with `ESTALE`. Just before, 6,000
+append seeds with frequent long preemptions all passed. In earlier runs, about 140 processes in each 1,000 seeds failed with the
+allowed errors of blocked growth, 30 of them in seeds without faults.
+
+The truncation tests read zeros in 1 of 200 runs under load. With the wait of 100 ms after a shortened `READ`, 300 runs passed.
+
+The audit needed two changes. A copy into a partial last page is now a sequence of writes, so it is limited to one of them.
+And `tar` reports no error number if its mount dies between two requests of a write.
