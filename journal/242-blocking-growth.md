@@ -56,6 +56,9 @@ None of 13,500 fresh kernel seeds read a wrong byte. In nine, a store to a mappi
 append seeds with frequent long preemptions all passed. In earlier runs, about 140 processes in each 1,000 seeds failed with the
 allowed errors of blocked growth, 30 of them in seeds without faults.
 
+One of 12,000 earlier seeds saw a refused append in a mapping, beyond the size, 30 us after its return. Only a `READ` after the
+reply removes those bytes without a drop.
+
 The truncation tests read zeros in 1 of 200 runs under load. With the wait of 100 ms after a shortened `READ`, 300 runs passed.
 
 The audit needed two changes. A copy into a partial last page is now a sequence of writes, so it is limited to one of them.
