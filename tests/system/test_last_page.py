@@ -87,6 +87,17 @@ def test_local_growth_keeps_a_held_page(mounts, extension):
             assert os.pread(reader, 100, 0) == b"new" + bytes(5)
 
 
+def test_truncation_writes_no_zeros_to_a_held_page(mounts):
+    path, remote_path = (mount / "log" for mount in mounts)
+    content = b"x" * 3000
+    for flags, target in ((os.O_RDONLY, path), (os.O_RDONLY, remote_path), (os.O_RDWR, None)):
+        path.write_bytes(content)
+        with open_descriptor(path, flags) as reader, hold_first_page(reader, 3000) as read_page:
+            os.truncate(target or reader, 100)
+            assert path.read_bytes() == content[:100]
+            assert read_page() == content, target
+
+
 def test_append_at_an_old_size_waits_for_the_reader_of_a_held_page(mounts):
     remote_path, path = (mount / "log" for mount in mounts)
     with (

@@ -64,6 +64,9 @@ def test_nodes_without_their_first_disks_keep_their_containers(start_cluster, ha
     with hide_directories([cluster.directory / node / "disk-0" for node in NODES]):
         for _ in range(2):
             cluster.start(*NODES)
+            # GC compacts, so a node that takes its containers for empty would delete them now.
+            cluster.run_admin("gc", "--wait", "--timeout=3s", check=False)
+            assert list_containers(cluster.directory) >= containers
             wait_until(lambda: has_warning(cluster, "majority_lost"))
             time.sleep(COMPACTION_SECONDS)
             cluster.kill(*NODES)
