@@ -179,6 +179,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [226](226-emulated-machine.md) Testing on Debian's kernel, under systemd and autofs
 - [227](227-build-time.md) Build time
 - [228](228-verification-after-the-fault-fixes.md) Verification after the fault fixes
+- [293](293-regression-tests-on-0.1.0.md) Running the regression tests on 0.1.0
 - [248](248-installing-permissions.md) Installing permissions, and replies without a deadline
 - [249](249-lock-holders-and-outdated-names.md) Lock holders and outdated names
 - [285](285-kernel-link-counts.md) The kernel's link counts
