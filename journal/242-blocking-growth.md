@@ -63,3 +63,6 @@ The truncation tests read zeros in 1 of 200 runs under load. With the wait of 10
 
 The audit needed two changes. A copy into a partial last page is now a sequence of writes, so it is limited to one of them.
 And `tar` reports no error number if its mount dies between two requests of a write.
+
+The simulator did not detect the removal of the block on growth in about five minutes of seeds. That mutation is gone, and two
+unit tests of `KernelFile` cover the rule.
