@@ -312,7 +312,10 @@ Status FileCoherence::AcceptPageFill(KernelNodeId id) {
   }
   node->file.ConfirmReplies();
   node->page_fill->is_written = true;
-  node->file.RecordWriteReply(node->page_fill->range.end, /*is_direct=*/false);
+  const uint64_t end = node->page_fill->range.end;
+  node->file.RecordWriteReply(end, /*is_direct=*/false);
+  // An append that waits for the inode lock starts at `end`.
+  if (end != node->file.size()) node->file.AddOutdatedSizes({end, end + 1});
   node->file.SetUnconfirmedThread(0);
   return {};
 }
