@@ -1,5 +1,7 @@
 # Blocking growth instead of waiting for threads
 
+This design was built in commit `17571fc`, and then [reverted](#why-it-was-reverted).
+
 ## Problem
 
 After [240](240-filling-the-last-page.md), 4 of 4,000 kernel seeds still read a wrong byte, all on hosts that also append. The
@@ -11,7 +13,7 @@ wait for readers used `/proc` and timeouts. We decided that errors and slower wr
 |---|---|
 | Two live nodes, for direct writers and for cached handles | Not built. It would keep the speed of bulk writes, but names, permissions and the mount's own calls all assume one node. A yielded `O_RDWR` handle would still need the rule below. It can be added on top of it. |
 | Direct bulk writers, with direct readers beside them | A log could not be mapped shared, and another process's `sendfile` could make its writer fail. |
-| **Owners write through the cache. A drop of the padded page blocks growth until the readers of that time close.** | Chosen. It needs no thread id. |
+| **Owners write through the cache. A drop of the padded page blocks growth until the readers of that time close.** | Built. It needs no thread id. |
 | `NOTIFY_STORE` within the size, to hide a waiting write without a drop | Not built. A late store could raise a size that has fallen. |
 
 ## What went wrong on the way
@@ -66,3 +68,22 @@ And `tar` reports no error number if its mount dies between two requests of a wr
 
 The simulator did not detect the removal of the block on growth in about five minutes of seeds. That mutation is gone, and two
 unit tests of `KernelFile` cover the rule.
+
+## Why it was reverted
+
+| | Before | With this design |
+|---|---|---|
+| History audits that fail, of 60 on virtual machines | 0 | 27 |
+| `write-100`, committed GB/s on a busy machine | 3.8, 5.7 | 2.5, 3.1 |
+| `write-80` | 2.3, 3.9 | 2.0, 2.5 |
+
+The audits found overwritten appends, a refused append's bytes after a later open, and wrong bytes after a page boundary for
+20 s. The kernel model had shown none of them: it has no `RWF_APPEND`, and its new allowance accepted each error for which the
+mount reported blocked growth. Healthy hosts also got new errors, for example for an append to a log that a reader had mapped.
+And five kinds of wrong bytes still remained, so the design was not exact either.
+
+We chose it on the argument that exactness is worth any cost, before we had measured the cost or run the audit. Both took
+under ten minutes, and belong before the merge of any change to page coherence.
+
+The option that is left is two live nodes: one for direct writers, and one for cached handles, which follows each write as it
+follows another host's.

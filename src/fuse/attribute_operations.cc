@@ -54,6 +54,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   const bool has_waited =
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
   if (has_waited) reply.valid_until = {};
+  files.RecordReader(request.GetCall(file.GetHandle()));
   reply.is_discarded = !files.PrepareAttributeReply(node, reply.attributes, /*is_entry=*/false);
   if (!is_verified && !request.IsAnswered()) {
     // A write or a change of the size would make the kernel discard the reply.

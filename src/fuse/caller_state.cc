@@ -60,6 +60,11 @@ bool IsProcOfOwnNamespace() {
   return ReadStatusFields("/proc/self")["NStgid"] == std::to_string(getpid());
 }
 
+std::string ReadSchedulerState(pid_t thread_id) {
+  if (!IsProcOfOwnNamespace()) return "";
+  return ReadStatusFields(fmt::format("/proc/{0}/task/{0}", thread_id))["State"];
+}
+
 CallerState ReadCallerState(pid_t thread_id) {
   const std::string directory = fmt::format("/proc/{0}/task/{0}", thread_id);
   StatusFields fields = ReadStatusFields(directory);

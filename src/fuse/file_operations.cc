@@ -54,7 +54,8 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   };
   OpenReply reply = HIVEFS_CO_TRY(
       co_await filesystem.Open(request.GetCaller(), request.inode(), flags, prepare_truncation));
-  Status status = co_await request.context().files.AddHandle(request.node(), reply, flags);
+  Status status =
+      co_await request.context().files.AddHandle(request.node(), reply, flags, request.thread_id());
   if (status.ok() && (flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);
   const fuse_file_info info = BuildFileInfo(reply);
   if (!status.ok() || !request.SendReply(fuse_reply_open, &info)) {
@@ -76,7 +77,8 @@ Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, F
   }
   const fuse_entry_param entry = request.GrantEntry(reply.entry);
   const KernelNodeId node{entry.ino};
-  const Status status = co_await files.AddHandle(node, reply.file, file.info.flags);
+  const Status status =
+      co_await files.AddHandle(node, reply.file, file.info.flags, request.thread_id());
   const fuse_file_info info = BuildFileInfo(reply.file);
   if (!status.ok() || !request.SendReply(fuse_reply_create, &entry, &info)) {
     co_await ReleaseHandle(request.context(), node, reply.file.handle);
@@ -167,8 +169,8 @@ Task<Status> HandleAllocate(FuseRequest& request, int mode, uint64_t offset, uin
                                                                length, request.GetInterrupt());
   const uint64_t end = status.ok() ? offset + length : 0;
   const bool writes_zeros = (mode & ~FALLOC_FL_KEEP_SIZE) != 0;
-  HIVEFS_CO_TRY(co_await request.context().files.FinishRangeChange(
-      request.GetCall(), {writes_zeros ? offset : end, end}, (mode & FALLOC_FL_KEEP_SIZE) == 0));
+  co_await request.context().files.FinishRangeChange(
+      request.GetCall(), {writes_zeros ? offset : end, end}, (mode & FALLOC_FL_KEEP_SIZE) == 0);
   co_return status;
 }
 
@@ -208,19 +210,14 @@ Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseF
                              FuseFile destination, size_t length, int /*flags*/) {
   constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
   length = std::min<uint64_t>(length, kMaxLength);
-  // After this error, the kernel copies the bytes with reads and writes.
-  if (request.context().files.MayDropPadding({destination_node},
-                                             {destination_offset, destination_offset + length})) {
-    co_return Status::FromErrno(EOPNOTSUPP);
-  }
   const Result<uint64_t> copied_bytes = co_await request.filesystem().CopyFileRange(
       {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset, length},
       request.GetInterrupt());
   const uint64_t changed_bytes = copied_bytes.ok() ? *copied_bytes : length;
-  HIVEFS_CO_TRY(co_await request.context().files.FinishRangeChange(
+  co_await request.context().files.FinishRangeChange(
       {{destination_node}, {}, request.thread_id()},
       {destination_offset, destination_offset + changed_bytes},
-      copied_bytes.ok() && changed_bytes > 0));
+      copied_bytes.ok() && changed_bytes > 0);
   HIVEFS_CO_TRY(copied_bytes.status());
   request.SendReply(fuse_reply_write, changed_bytes);
   co_return Status();

@@ -86,9 +86,7 @@ fuse_req_t FuseRequest::BeginReply(int error_number) {
 }
 
 void FuseRequest::ReplyErrno(int error_number) {
-  if (IsAnswered()) return;
-  if (on_error_reply_) on_error_reply_();
-  fuse_reply_err(BeginReply(error_number), error_number);
+  if (!IsAnswered()) fuse_reply_err(BeginReply(error_number), error_number);
 }
 
 fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) const {
@@ -108,7 +106,9 @@ fuse_entry_param FuseRequest::GrantTimeouts(KernelNodeId node, const EntryReply&
   const NameCoherence::Grant grant = context_.names.GrantEntry(GetHeader(), node, entry);
   parameters.attr.st_nlink = grant.link_count;
   parameters.attr.st_blksize = GetBlockSize(parameters.attr.st_mode, grant.marker);
-  parameters.attr_timeout = std::chrono::duration<double>(grant.attribute_timeout).count();
+  if (!context_.files.TracksReaders(node)) {
+    parameters.attr_timeout = std::chrono::duration<double>(grant.attribute_timeout).count();
+  }
   parameters.entry_timeout = std::chrono::duration<double>(grant.name_timeout).count();
   return parameters;
 }

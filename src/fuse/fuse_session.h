@@ -33,7 +33,6 @@ class FuseSession {
   // True if no other thread uses the libfuse session.
   bool IsIdle();
   void StopReading() { tasks_.CancelAll(); }
-  const FileCoherence& files() const { return files_; }
 
  private:
   Task<> ReceiveRequests();

@@ -16,16 +16,12 @@ constexpr size_t kMaxOutdatedRangeCount = 64;
 KernelFile::KernelFile(const Summary& summary)
     : size_(summary.size),
       kernel_size_(summary.kernel_size),
-      pages_(summary.may_have_pages, summary.has_outdated_pages, summary.padded),
+      pages_(summary.may_have_pages, summary.has_outdated_pages),
       unconfirmed_thread_id_(summary.unconfirmed_thread_id) {}
 
 KernelFile::Summary KernelFile::Summarize() const {
-  return {size_,
-          kernel_size_,
-          pages_.MayExist(),
-          pages_.HasOutdatedRange(),
-          unconfirmed_thread_id_,
-          pages_.padded()};
+  return {size_, kernel_size_, pages_.MayExist(), pages_.HasOutdatedRange(),
+          unconfirmed_thread_id_};
 }
 
 uint64_t KernelFile::RequestUpdate() {
@@ -44,63 +40,8 @@ bool KernelFile::MayBeTruncatedByOpen() const {
   return HasHandle([](const Handle& handle) { return handle.truncation_token.has_value(); });
 }
 
-FileRange KernelFile::GetPaddedRange() const {
-  return {std::max(pages_.padded().begin, GetPageRange(kernel_size_.min()).begin),
-          std::min(pages_.padded().end, GetPaddingRange(kernel_size_.max()).end)};
-}
-
-std::vector<FileRange> KernelFile::ExcludePadding(FileRange range) const {
-  if (IsShrinking()) return ExcludeRange({range}, {});
-  range.end = std::min(range.end, GetPageRange(size_).begin);
-  return ExcludeRange({range}, GetPaddedRange().IsEmpty() ? FileRange{} : GetPaddedRange());
-}
-
-void KernelFile::RecordShortRead(uint64_t end) {
-  const FileRange padded = GetPaddedRange();
-  pages_.RecordPadding(padded.IsEmpty() ? size_ : std::min(padded.begin, size_), end);
-  RecordPossibleDrop();
-}
-
-void KernelFile::RecordReadBeyondSize(FileRange range) {
-  if (range.end <= kernel_size_.min()) return;
-  const FileRange padded = GetPaddedRange();
-  const uint64_t begin = std::min(std::max(range.begin, kernel_size_.min()), size_);
-  pages_.RecordPadding(padded.IsEmpty() ? begin : std::min(padded.begin, begin), range.end);
-  RecordPossibleDrop();
-}
-
-bool KernelFile::MayWriteBackOldBytes(FileRange range) const {
-  return dropped_ticket_ < rewrite_ticket_ &&
-         std::ranges::any_of(
-             rewritten_ranges_, [range](FileRange old) { return old.Overlaps(range); });
-}
-
-void KernelFile::RecordCurrentBytes(FileRange range) {
-  if (dropped_ticket_ < rewrite_ticket_) rewritten_ranges_ = ExcludeRange(rewritten_ranges_, range);
-}
-
-bool KernelFile::IsShrinking() const {
-  return (has_shrunk_ && MayBeTooLong()) ||
-         (pages_.WasPaddingDropped() && !is_last_drop_forced_ && HasHandle(&Handle::WritesPages));
-}
-
-void KernelFile::BeginForcedDrop() {
-  is_last_drop_forced_ = true;
-  ++forced_drop_count_;
-  RecordPossibleDrop();
-}
-
-// The kernel drops pages for a direct handle's write or private mapping, before any request.
-void KernelFile::RecordPossibleDrop() {
-  if (GetPaddedRange().IsEmpty() || !(HasForcedDrop() || HasHandle(&Handle::is_direct))) return;
-  for (auto& [id, handle] : handles_) handle.may_have_dropped_page |= handle.IsReader();
-}
-
-uint64_t KernelFile::FindReader() const {
-  for (const auto& [id, handle] : handles_) {
-    if (handle.IsReader()) return id;
-  }
-  return 0;
+bool KernelFile::MayBeTruncatingPages() const {
+  return lowering_lookup_count_ > 0 || kernel_size_.GetAwaitedSize() || MayBeTruncatedByOpen();
 }
 
 // The kernel itself drops all pages for an open with O_TRUNC, and to map a direct handle.
@@ -114,20 +55,12 @@ bool KernelFile::MayLackCachedWrite() const {
 void KernelFile::SetHandle(uint64_t id, Handle handle) {
   if (handle.WritesPages() && !HasHandle(&Handle::WritesPages)) pages_.ResetWriteRace();
   handles_[id] = handle;
-  if (!IsShrinking()) RecordPossibleDrop();
   if (handle.is_writable && !handle.truncation_token) RecordPossibleAppendOffsets();
-}
-
-void KernelFile::RecordPageRead(uint64_t id) {
-  if (const auto found = handles_.find(id); found != handles_.end()) {
-    found->second.has_filled_pages = true;
-  }
 }
 
 void KernelFile::RecordTruncatingOpen(uint64_t id) {
   RecordPossibleAppendOffsets();
   RestartLowering();
-  pages_.RemovePadding(kWholeFile, pages_.padding_version());
   handles_.at(id).truncation_token = kernel_size_.RecordTruncatingOpen();
 }
 
@@ -142,6 +75,7 @@ void KernelFile::ConfirmOpen(uint64_t id) {
 void KernelFile::RemoveHandle(uint64_t id) {
   ConfirmOpen(id);
   handles_.erase(id);
+  if (!HasHandle(&Handle::is_readable)) pages_.TakePaddedPage(kWholeFile);
   if (HasHandle(&Handle::is_writable)) return;
   kernel_size_.ConfirmWrites();
   has_unconfirmed_direct_write_ = false;
@@ -150,14 +84,6 @@ void KernelFile::RemoveHandle(uint64_t id) {
 
 void KernelFile::RecordChange(FileRange range, uint64_t size) {
   pages_.MarkOutdated(range);
-  if (size < size_) {
-    has_shrunk_ = true;
-    is_last_drop_forced_ = false;
-    const FileRange padded = pages_.padded();
-    if (pages_.MayExist()) {
-      pages_.RecordPadding(padded.IsEmpty() ? size : std::min(padded.begin, size), size_);
-    }
-  }
   size_ = size;
   unpadded_size_ = std::min(unpadded_size_, size);
   if (removal_size_) removal_size_ = std::min(*removal_size_, size);
@@ -168,9 +94,7 @@ void KernelFile::RecordRemoteChange(uint64_t size, bool is_rewritten) {
   RecordChange(kWholeFile, size);
   RecordPossibleAppendOffsets();
   if (!handles_.empty()) RequestUpdate();
-  if (!is_rewritten || !HasHandle(&Handle::WritesPages)) return;
-  rewrite_ticket_ = requested_ticket_;
-  rewritten_ranges_ = {kWholeFile};
+  if (is_rewritten && HasHandle(&Handle::WritesPages)) rewrite_ticket_ = requested_ticket_;
 }
 
 void KernelFile::RecordExtension(uint64_t end) {
@@ -194,7 +118,6 @@ void KernelFile::RecordWriteReply(uint64_t end, bool is_direct) {
 void KernelFile::RecordAssignment(uint64_t size) {
   HIVEFS_CHECK(!is_storing_, "a store could undo the assignment of size {}", size);
   RestartLowering();
-  if (size < kernel_size_.min()) pages_.RemovePadding(kWholeFile, pages_.padding_version());
   kernel_size_.RecordAssignment(size);
   outdated_sizes_.clear();
   if (size != size_) AddOutdatedSizes({size, size + 1});
@@ -214,7 +137,6 @@ void KernelFile::ConfirmRepliesBeforeWrite(FileRange range) {
 void KernelFile::EndLockedRequest() {
   HIVEFS_CHECK(locked_request_count_ > 0, "EndLockedRequest has no matching BeginLockedRequest");
   --locked_request_count_;
-  pages_.ForgetPaddingDrop();
 }
 
 bool KernelFile::MayApplySize(uint64_t size) const {

@@ -18,7 +18,6 @@ namespace hivefs {
 // 2. No LOOKUP or GETATTR reply to an application changes the size (MayApplySize).
 // 3. The size is raised only after the pages of all shorter versions are gone or filled.
 // 4. The size is lowered only while the page at the new size is absent.
-// 5. The size is not raised while a reader may have a padded page that was dropped.
 class KernelFile {
  public:
   // What remains of a file that has no handle, request or action.
@@ -28,7 +27,6 @@ class KernelFile {
     bool may_have_pages = false;
     bool has_outdated_pages = false;
     pid_t unconfirmed_thread_id = 0;
-    FileRange padded;
   };
 
   struct Handle {
@@ -37,22 +35,17 @@ class KernelFile {
     bool is_direct = false;
     bool is_executable = false;
     std::optional<uint32_t> truncation_token;  // Set until the kernel has applied its O_TRUNC.
-    bool is_answered = false;                  // Its open, so a call may be using it.
-    bool appends = false;                      // It has had O_APPEND.
-    bool has_filled_pages = false;  // For a direct handle, by a splice or a private mapping.
-    bool may_have_dropped_page = false;
+    std::optional<pid_t> opener_id;            // Of a thread. Set once the open is answered.
 
-    bool IsReader() const { return is_answered && (ReadsPages() || has_filled_pages); }
     bool ReadsPages() const { return is_readable && !is_direct; }
     bool WritesPages() const { return is_writable && !is_direct; }
     bool MayDirtyPages() const { return is_readable && WritesPages(); }  // Through a mapping.
-    bool AppendsToPages() const { return appends && WritesPages(); }
     bool WritesDirectly() const { return is_writable && is_direct; }
   };
 
   struct Action {
     enum class Kind : uint8_t {
-      kRemovePages,   // Drops `range`, but evicts or fills a padded page if it can.
+      kRemovePages,   // Drops `range`, but evicts or fills `padded_page` if it can.
       kRaiseSize,     // To `size`, which the kernel lacks unless `may_have_size`.
       kDropLastPage,  // The page at `size`, unless a READ request has locked it.
       kProbeSize,     // Reads the kernel's size.
@@ -63,6 +56,7 @@ class KernelFile {
 
     Kind kind;
     FileRange range;
+    std::optional<FileRange> padded_page;
     uint64_t size = 0;
     uint64_t ticket = 0;
     uint32_t epoch = 0;
@@ -101,44 +95,13 @@ class KernelFile {
   // Returns the kernel's size, if only one value is possible.
   std::optional<uint64_t> GetKnownSize() const;
   bool MayBeTruncatedByOpen() const;
+  // True if a thread that has lowered the size may still be dropping pages.
+  bool MayBeTruncatingPages() const;
   bool IsStoringSize() const { return is_storing_; }
-
-  // The pages that a read call may have, and whose padding a higher size would expose.
-  FileRange GetPaddedRange() const;
-  // Returns the parts of `range` that have no padding, and get none without a truncation.
-  std::vector<FileRange> ExcludePadding(FileRange range) const;
-  bool HasOutdatedPadding() const { return size_ > kernel_size_.min() && !HasCurrentPages(); }
-  // True if the padded page may not be the one into which a cached write has copied.
-  bool MayHaveReplacedPadding() const {
-    return pages_.WasPaddingDropped() || HasHandle(&Handle::is_direct);
-  }
-  // Precedes a READ reply that ends below the `end` of its request.
-  void RecordShortRead(uint64_t end);
-  // Bytes beyond the kernel's size count as padding too if an append may copy over them.
-  void RecordReadBeyondSize(FileRange range);
-  // These enclose a drop of the padded page that is no part of a truncation.
-  void BeginForcedDrop();
-  void EndForcedDrop() { --forced_drop_count_; }
-  bool HasForcedDrop() const { return forced_drop_count_ > 0; }
-  bool IsGrowthBlocked() const { return HasHandle(&Handle::may_have_dropped_page); }
-  // The kernel has yet to apply a truncation, which drops the padded page on any filesystem.
-  // Or a cached write that overlaps that drop may still be in progress.
-  bool IsShrinking() const;
-  // kRemovePages is waiting for a write that needs the inode lock.
-  void SetAwaitsFill(bool awaits_fill) { awaits_fill_ = awaits_fill; }
-  // True if the update cannot continue until the holder of the inode lock has returned.
-  bool AwaitsLock() const;
-  bool AwaitsReaders() const {
-    return kernel_size_.min() < size_ && !MayBeTooLong() && IsGrowthBlocked();
-  }
-  // Returns the id of a handle for which IsReader is true, or 0.
-  uint64_t FindReader() const;
 
   // `handle` replaces an earlier one with that `id`.
   void SetHandle(uint64_t id, Handle handle);
   void RecordTruncatingOpen(uint64_t id);
-  void RecordPageRead(uint64_t id);
-  void RecordAppendMode(uint64_t id) { handles_.at(id).appends = true; }
   // A request has named the handle, so its open has returned.
   void ConfirmOpen(uint64_t id);
   void RemoveHandle(uint64_t id);
@@ -153,9 +116,7 @@ class KernelFile {
   // The same for any change that no request of this kernel has made.
   void RecordRemoteChange(uint64_t size, bool is_rewritten);
   // True if a dirty page may have bytes that another host has replaced since.
-  bool MayWriteBackOldBytes(FileRange range = kWholeFile) const;
-  // The pages have received the current bytes of `range`, from a READ reply or a cached write.
-  void RecordCurrentBytes(FileRange range);
+  bool MayWriteBackOldBytes() const { return dropped_ticket_ < rewrite_ticket_; }
   // A request has written up to `end`, at the offset that the kernel chose.
   void RecordExtension(uint64_t end);
   // Precedes a reply that raises the kernel's size to at least `end`.
@@ -193,7 +154,6 @@ class KernelFile {
   void AddOutdatedSizes(FileRange sizes);
   void ClearOutdatedSizes() { outdated_sizes_.clear(); }
 
-  uint64_t last_write_end() const { return last_write_end_; }
   uint64_t size() const { return size_; }
   const KernelSize& kernel_size() const { return kernel_size_; }
   KernelPages& pages() { return pages_; }
@@ -217,11 +177,9 @@ class KernelFile {
   void RestartLowering();
   void RefuseUpdate();
   void RecordPossibleAppendOffsets();
-  void RecordPossibleDrop();
   bool MayBeTooLong() const;
   bool NeedsLockToResize() const;
   bool MayResize() const;
-  bool MayExposeAppend() const;
 
   uint64_t size_;  // The true one.
   KernelSize kernel_size_;
@@ -236,7 +194,6 @@ class KernelFile {
   uint64_t applied_ticket_ = 0;  // The kernel also has a size that the file has had since.
   uint64_t refused_ticket_ = 0;
   uint64_t rewrite_ticket_ = 0;
-  std::vector<FileRange> rewritten_ranges_;  // Those without RecordCurrentBytes since that ticket.
 
   // Set during kRemovePages: the lowest size that the file has had since its start.
   std::optional<uint64_t> removal_size_;
@@ -249,10 +206,6 @@ class KernelFile {
   bool is_probing_ = false;
   bool has_backed_off_ = false;
   bool is_storing_ = false;
-  bool has_shrunk_ = kernel_size_.max() > size_;
-  bool awaits_fill_ = false;
-  bool is_last_drop_forced_ = false;
-  uint32_t forced_drop_count_ = 0;
   bool has_unconfirmed_direct_write_ = false;
 
   LockState lock_ = LockState::kFree;

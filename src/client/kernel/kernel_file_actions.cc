@@ -36,8 +36,11 @@ std::optional<KernelFile::Action> KernelFile::TakePageAction() {
   if (removal_size_ || !pages_.HasOutdatedRange() || !is_requested) return std::nullopt;
   removal_size_ = size_;
   pages_.BeginDrop();
-  return Action{
-      .kind = Kind::kRemovePages, .range = pages_.TakeOutdatedRange(), .ticket = requested_ticket_};
+  const FileRange range = pages_.TakeOutdatedRange();
+  return Action{.kind = Kind::kRemovePages,
+                .range = range,
+                .padded_page = pages_.BeginPaddingRemoval(range),
+                .ticket = requested_ticket_};
 }
 
 std::optional<KernelFile::Action> KernelFile::TakeLoweringAction() {
@@ -57,7 +60,7 @@ std::optional<KernelFile::Action> KernelFile::TakeLoweringAction() {
   if (lowering_) {
     if (!lowering_->is_last_page_dropped) return std::nullopt;
     ++lowering_lookup_count_;
-    pages_.BeginDrop(/*includes_padding=*/true);
+    pages_.BeginDrop();
     return StartProbe(Kind::kLowerSize);
   }
   // If the size is in fact lower, a reply with `size_` would raise it over a padded page.
@@ -83,9 +86,8 @@ KernelFile::Action KernelFile::StartProbe(Kind kind) {
 
 std::optional<KernelFile::Action> KernelFile::TakeRaisingAction() {
   RestartLowering();
-  has_shrunk_ = false;
   if (applied_ticket_ == dropped_ticket_ || kernel_size_.min() >= unpadded_size_ || is_storing_ ||
-      lowering_lookup_count_ > 0 || !MayResize() || MayExposeAppend() || IsGrowthBlocked()) {
+      lowering_lookup_count_ > 0 || !MayResize()) {
     return std::nullopt;
   }
   HIVEFS_CHECK(unpadded_size_ <= size_, "cannot raise the size {} to {}", size_, unpadded_size_);
@@ -103,12 +105,8 @@ std::optional<KernelFile::Action> KernelFile::TakeLockAction() {
   const bool has_true_size = kernel_size_.Equals(size_);
   // Under the inode lock, no write call is in progress.
   if (has_true_size && lock_ == LockState::kHeld) outdated_sizes_.clear();
-  if (HoldsLock()) pages_.ForgetPaddingDrop();
-  const bool is_resizing = IsUpdateRequested() && !awaits_fill_ && !AwaitsReaders() &&
-                           (!has_true_size || lowering_lookup_count_ > 0);
-  const bool needs_lock = lock_demand_ > 0 || (HoldsLock() && is_storing_) ||
-                          (pages_.HasEndedPaddingDrop() && HasHandle(&Handle::WritesPages)) ||
-                          (has_true_size && HasOutdatedSizes()) ||
+  const bool is_resizing = IsUpdateRequested() && (!has_true_size || lowering_lookup_count_ > 0);
+  const bool needs_lock = lock_demand_ > 0 || (has_true_size && HasOutdatedSizes()) ||
                           (is_resizing && (HoldsLock() || NeedsLockToResize()));
   if (!needs_lock && HoldsLock()) lock_ = LockState::kReleasing;
   if (!needs_lock || lock_ != LockState::kFree) return std::nullopt;
@@ -121,6 +119,7 @@ void KernelFile::CompleteAction(const Action& action, std::optional<uint64_t> ob
     case Kind::kRemovePages:
       HIVEFS_CHECK(removal_size_.has_value(), "kRemovePages is not in progress");
       pages_.EndDrop();
+      pages_.EndPaddingRemoval();
       dropped_ticket_ = action.ticket;
       unpadded_size_ = *std::exchange(removal_size_, std::nullopt);
       break;
@@ -138,7 +137,7 @@ void KernelFile::CompleteAction(const Action& action, std::optional<uint64_t> ob
       break;
     case Kind::kLowerSize:
       --lowering_lookup_count_;
-      pages_.EndDrop(/*includes_padding=*/true);
+      pages_.EndDrop();
       [[fallthrough]];
     case Kind::kProbeSize:
       CompleteProbe(action, observed_size);
@@ -230,16 +229,6 @@ bool KernelFile::NeedsLockToResize() const {
   if (locked_request_count_ > 0 || kernel_size_.GetAwaitedSize() == size_) return false;
   return kernel_size_.MayRevertFrom(size_) || HasHandle(&Handle::WritesPages) ||
          (attempt_count_ > 2 && HasHandle(&Handle::is_writable));
-}
-
-// The holder of the lock may be an append that has taken its offset, but has sent no request yet.
-bool KernelFile::MayExposeAppend() const {
-  return lock_ == LockState::kTimedOut && locked_request_count_ == 0 &&
-         HasHandle(&Handle::AppendsToPages);
-}
-
-bool KernelFile::AwaitsLock() const {
-  return awaits_fill_ || (MayExposeAppend() && kernel_size_.min() < size_ && !MayBeTooLong());
 }
 
 bool KernelFile::MayResize() const {

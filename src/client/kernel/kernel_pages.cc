@@ -19,7 +19,6 @@ std::vector<FileRange> ExcludeRange(const std::vector<FileRange>& ranges, FileRa
 
 void KernelPages::MarkOutdated(FileRange range) {
   if (!may_exist_ || range.IsEmpty()) return;
-  ++change_count_;
   if (outdated_.IsEmpty()) outdated_ = range;
   outdated_ = {std::min(outdated_.begin, range.begin), std::max(outdated_.end, range.end)};
 }
@@ -34,11 +33,14 @@ void KernelPages::BeginRead(FileRange range) {
   reads_.push_back(range);
 }
 
-void KernelPages::EndRead(FileRange range) {
+void KernelPages::EndRead(FileRange range, uint64_t data_end) {
   const auto found = std::ranges::find(reads_, range);
   HIVEFS_CHECK(found != reads_.end(), "no read of offset {} is in progress", range.begin);
   reads_.erase(found);
   if (range.Overlaps(partly_written_page_)) partly_written_page_ = {};
+  if (data_end < range.end && data_end % kKernelPageSize != 0) {
+    padded_page_ = GetPageRange(data_end);
+  }
 }
 
 bool KernelPages::IsBeingRead(FileRange range) const {
@@ -51,35 +53,29 @@ std::vector<FileRange> KernelPages::ExcludeReads(std::vector<FileRange> ranges) 
   return ranges;
 }
 
-void KernelPages::RecordPadding(uint64_t size, uint64_t end) {
-  padded_ = {GetPageRange(size).begin, std::max(padded_.end, GetPaddingRange(end).end)};
-  ++padding_version_;
+void KernelPages::AssumePadding(uint64_t size) {
+  if (MayExist() && !padded_page_ && size % kKernelPageSize != 0) padded_page_ = GetPageRange(size);
 }
 
-void KernelPages::RemovePadding(FileRange range, uint64_t version) {
-  if (version != padding_version_ || !range.Overlaps(GetPageRange(padded_.begin))) return;
-  padded_.begin = GetPaddingRange(range.end).end;
-  if (padded_.IsEmpty()) padded_ = {};
+std::optional<FileRange> KernelPages::TakePaddedPage(FileRange range) {
+  if (!padded_page_ || !padded_page_->Overlaps(range)) return std::nullopt;
+  return std::exchange(padded_page_, std::nullopt);
 }
 
-FileRange KernelPages::TakePaddingBeyond(uint64_t size) {
-  const FileRange surplus{std::max(padded_.begin, GetPaddingRange(size).end), padded_.end};
-  padded_.end = std::min(padded_.end, surplus.begin);
-  if (padded_.IsEmpty()) padded_ = {};
-  return surplus;
+std::optional<FileRange> KernelPages::BeginPaddingRemoval(FileRange range) {
+  const std::optional<FileRange> page = TakePaddedPage(range);
+  is_removing_padding_ = page.has_value();
+  return page;
 }
 
-void KernelPages::BeginDrop(bool includes_padding) {
-  if (includes_padding) ++padding_drop_count_;
+void KernelPages::BeginDrop() {
   ++drop_count_;
   was_dropped_ = true;
 }
 
-void KernelPages::EndDrop(bool includes_padding) {
+void KernelPages::EndDrop() {
   HIVEFS_CHECK(drop_count_ > 0, "EndDrop has no matching BeginDrop");
   --drop_count_;
-  if (includes_padding) --padding_drop_count_;
-  was_padding_dropped_ |= includes_padding;
 }
 
 void KernelPages::BeginCachedWrite(FileRange range) {
@@ -88,7 +84,6 @@ void KernelPages::BeginCachedWrite(FileRange range) {
 }
 
 void KernelPages::ResetWriteRace() {
-  ForgetPaddingDrop();
   was_dropped_ = drop_count_ > 0;
   was_read_ = !reads_.empty();
 }

@@ -38,41 +38,35 @@ std::vector<FileRange> ExcludeRange(const std::vector<FileRange>& ranges, FileRa
 // The part of a KernelFile that knows which pages the kernel may have, and which are outdated.
 class KernelPages {
  public:
-  KernelPages(bool may_exist, bool are_outdated, FileRange padded)
-      : may_exist_(may_exist),
-        outdated_(are_outdated ? kWholeFile : FileRange{}),
-        padded_(padded) {}
+  KernelPages(bool may_exist, bool are_outdated)
+      : may_exist_(may_exist), outdated_(are_outdated ? kWholeFile : FileRange{}) {}
 
   bool MayExist() const { return may_exist_ || drop_count_ > 0; }
   bool HasOutdatedRange() const { return !outdated_.IsEmpty(); }
   void MarkOutdated(FileRange range);
-  uint64_t change_count() const { return change_count_; }
   // The caller drops the result.
   FileRange TakeOutdatedRange();
 
   // A READ request keeps the pages of `range` locked, and not up to date, until its reply.
   void BeginRead(FileRange range);
-  void EndRead(FileRange range);
+  // `data_end` is the end of the reply's bytes, or `range.end` after an error.
+  void EndRead(FileRange range, uint64_t data_end);
   bool IsBeingRead(FileRange range) const;
   std::vector<FileRange> ExcludeReads(std::vector<FileRange> ranges) const;
 
-  // The pages from that of `size` up to the offset `end` may be up to date, although the file ends
-  // at `size`.
-  void RecordPadding(uint64_t size, uint64_t end);
-  // The pages of `range` have been removed since padding_version was `version`.
-  void RemovePadding(FileRange range, uint64_t version);
-  // The caller drops the result. Only a truncation leaves such pages beyond the kernel's `size`.
-  FileRange TakePaddingBeyond(uint64_t size);
-  FileRange padded() const { return padded_; }
-  uint64_t padding_version() const { return padding_version_; }
+  // The last page of a file of `size` bytes may remain from the reads of closed handles.
+  void AssumePadding(uint64_t size);
+  // Returns and forgets the page that the kernel has last padded with zeros, if it is in `range`.
+  std::optional<FileRange> TakePaddedPage(FileRange range);
+  // The same for a caller that removes the result, and then calls EndPaddingRemoval.
+  std::optional<FileRange> BeginPaddingRemoval(FileRange range);
+  void EndPaddingRemoval() { is_removing_padding_ = false; }
+  bool MayHavePadding() const { return padded_page_ || is_removing_padding_; }
+  const std::optional<FileRange>& padded_page() const { return padded_page_; }
 
   // These enclose anything that removes pages although a write call may be using them.
-  void BeginDrop(bool includes_padding = false);
-  void EndDrop(bool includes_padding = false);
-  bool WasPaddingDropped() const { return padding_drop_count_ > 0 || was_padding_dropped_; }
-  bool HasEndedPaddingDrop() const { return was_padding_dropped_; }
-  // The inode lock's holder is no cached write.
-  void ForgetPaddingDrop() { was_padding_dropped_ = false; }
+  void BeginDrop();
+  void EndDrop();
   bool WasDropped() const { return was_dropped_; }
   bool WasRead() const { return was_read_; }
   // No cached write is in progress, or the host has just applied the only one.
@@ -81,20 +75,16 @@ class KernelPages {
   // A cached write keeps its last page locked if it covers only a part of it, and that page is not
   // up to date. A READ of the page during the write proves that it has not.
   void BeginCachedWrite(FileRange range);
-  FileRange partly_written_page() const { return partly_written_page_; }
   bool MayBeLockedByWrite() const { return !partly_written_page_.IsEmpty(); }
 
  private:
   bool may_exist_;
   FileRange outdated_;
-  uint64_t change_count_ = 0;
-  FileRange padded_;
-  uint64_t padding_version_ = 0;
   std::vector<FileRange> reads_;
+  std::optional<FileRange> padded_page_;
   FileRange partly_written_page_;
   uint32_t drop_count_ = 0;
-  uint32_t padding_drop_count_ = 0;
-  bool was_padding_dropped_ = false;
+  bool is_removing_padding_ = false;
   bool was_dropped_ = false;  // Both since ResetWriteRace.
   bool was_read_ = false;
 };

@@ -25,14 +25,14 @@ Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flag
     Close(handle);
     co_return status;
   }
-  co_return ChooseCaching(handle, *file);
+  co_return ChooseCaching(handle, *file, flags);
 }
 
 OpenReply HandleTable::OpenNewFile(const HostInodePointer& inode, int flags) {
   const FileHandleId handle = AddHandle(inode, flags);
   OpenFile& file = *files_.at(handle);
   file.holds_ownership = file.is_writable;
-  return ChooseCaching(handle, file);
+  return ChooseCaching(handle, file, flags);
 }
 
 FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
@@ -107,17 +107,20 @@ Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int
   co_return Status();
 }
 
-OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file) {
+OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int flags) {
   HostInode& inode = *file.inode;
   if (!inode.content) inode.content = host_.contents.OpenContent(inode.state);
   if (file.only_appends) file.first_append_deadline = GetTime() + kAppendOwnerTimeout;
   // A store to a mapping cannot wait for the ownership, and a direct handle cannot be mapped
   // shared.
   const bool lacks_ownership = file.is_writable && !file.holds_ownership;
+  // The page cache only adds a copy for a write-only handle, which cannot be mapped at all.
+  const bool is_bulk_writer =
+      (flags & O_ACCMODE) == O_WRONLY && (inode.handles.size() == 1 || (flags & O_APPEND) != 0);
   // Linux 6.1 takes the inode lock for a flush, and a write holds it while it awaits the ownership.
   const bool may_await_write = !inode.IsOwned() && inode.HasWritableHandle();
   return {.handle = handle,
-          .direct_io = lacks_ownership,
+          .direct_io = lacks_ownership || is_bulk_writer,
           .skips_flush = may_await_write && !file.is_writable && !inode.has_locks};
 }
 

@@ -31,7 +31,7 @@ class HandleTable {
   Task<Status> PrepareFile(Caller caller, OpenFilePointer file, int flags, Duration write_wait,
                            std::function<Task<>()> prepare_truncation);
   Task<Status> AcquireAtOpen(Caller caller, OpenFilePointer file, int flags, Duration write_wait);
-  OpenReply ChooseCaching(FileHandleId handle, OpenFile& file);
+  OpenReply ChooseCaching(FileHandleId handle, OpenFile& file, int flags);
 
   HostContext& host_;
   MetadataReader& reader_;

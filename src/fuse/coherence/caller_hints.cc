@@ -98,6 +98,38 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
                                                             : AppendFlag::kMayAppend;
 }
 
+// Between its pages and the size, a read call has no interruptible sleep and cannot be stopped.
+std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
+  if (kill(thread_id, 0) != 0 && errno == ESRCH) return ReaderState{.may_be_reading = false};
+  const std::string state = ReadSchedulerState(thread_id);
+  if (state.empty()) return std::nullopt;
+  if (state.find_first_of("STtZX") == 0) return ReaderState{.may_be_reading = false};
+  const auto read_file = [thread_id](const char* name) {
+    const Result<std::string> contents =
+        ReadFileContents(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
+    return contents.ok() ? *contents : "";
+  };
+  ReaderState reader{.cpu_time = std::strtoll(read_file("schedstat").c_str(), nullptr, 10) * 1ns};
+  // Without scheduler statistics, nothing would end the wait for a computing thread.
+  reader.is_runnable = !state.starts_with('D') && reader.cpu_time > 0s;
+  if (!state.starts_with('D')) return reader;
+  // Any other call may be waiting for the inode lock, whose holder is waiting for this result.
+  constexpr std::array kReadingCalls{
+      SYS_read,     SYS_readv,  SYS_pread64,         SYS_preadv,    SYS_preadv2,
+      SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_io_submit, SYS_io_uring_enter};
+  int64_t call_number = 0;
+  if (std::istringstream(read_file("syscall")) >> call_number) {
+    reader.may_be_reading = std::ranges::count(kReadingCalls, call_number) > 0;
+  }
+  // That holder may also have locked a page. A read call that waits for one has no other.
+  const std::string function_name = read_file("wchan");
+  if (function_name.starts_with("folio_wait_bit") ||
+      function_name.starts_with("wait_on_page_bit")) {
+    reader.may_be_reading = false;
+  }
+  return reader;
+}
+
 bool MayHoldLease(pid_t thread_id) {
   std::error_code error;
   std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread_id), error);

@@ -17,12 +17,9 @@ constexpr Duration kDirtyPageTimeout = 250ms;
 constexpr Duration kWritebackTimeout = 5s;
 constexpr Duration kConfirmationDelay = 5ms;
 constexpr Duration kWriteCallTimeout = 1s;
-constexpr Duration kEvictionTimeout = 100ms;
 constexpr int kMaxPermissionReloadCount = 10;
 // A read or a seek then continues at the old size, so that lseek(SEEK_END) releases the inode lock.
-constexpr Duration kReaderGrowthTimeout = 10ms;
-// If growth is blocked for this long, they fail instead, so that the readers close the file.
-constexpr Duration kOldSizeTimeout = 1s;
+constexpr Duration kReaderFillTimeout = 10ms;
 
 using Handle = KernelFile::Handle;
 
@@ -58,7 +55,9 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
     table_.Retire(inode);
     return false;
   }
+  updater_.TrackReaders(*node);
   node->RevokeFill(/*shrinks=*/size < file.size());
+  node->has_surplus_pages |= size < file.size() && file.pages().MayExist();
   file.RecordRemoteChange(size, is_rewritten);
   updater_.RunActions(node);
   return true;
@@ -78,21 +77,12 @@ Task<bool> FileCoherence::FinishWrites(InodeId inode) {
   if (!node) co_return true;
   // The holder of the inode lock may be waiting for the end of this release.
   if (!co_await AwaitFor(kWritebackTimeout, updater_.WriteBackPages(node))) co_return false;
-  KernelFile& file = node->file;
-  const bool needs_eviction =
-      file.HasHandle(&Handle::AppendsToPages) && !file.GetPaddedRange().IsEmpty();
-  std::optional<InodeLockDemand> demand;
-  if (needs_eviction || file.kernel_size().HasUnconfirmedReply() || file.HasLockedRequest() ||
-      node->cached_write_count > 0) {
-    demand.emplace(updater_, node);
-    if (!co_await AwaitFor(kWriteCallTimeout, updater_.WaitForLock(node))) co_return false;
+  if (!node->file.kernel_size().HasUnconfirmedReply() && !node->file.HasLockedRequest() &&
+      node->cached_write_count == 0) {
+    co_return true;
   }
-  node->has_yielded |= file.HasHandle(&Handle::is_writable);
-  updater_.ScheduleEviction(node);
-  const TimePoint deadline = GetTime() + kEvictionTimeout;
-  while (demand && node->is_evicting && GetTime() < deadline)
-    co_await AwaitUntil(deadline, node->changed.Wait());
-  co_return true;
+  const InodeLockDemand demand(updater_, node);
+  co_return (co_await AwaitFor(kWriteCallTimeout, updater_.WaitForLock(node))).has_value();
 }
 
 Task<> FileCoherence::RefreshOpenFiles() {
@@ -113,11 +103,11 @@ Task<> FileCoherence::RefreshOpenFiles() {
 // An update confirms replies by taking the inode lock. It cannot while the lock's holder waits for
 // the mount, so each request also confirms what its arrival proves.
 void FileCoherence::RecordRequest(const Call& call, uint32_t opcode) {
+  updater_.readers().RemoveThread(call.thread_id);
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) return;
   KernelFile& file = node->file;
   file.ConfirmOpen(call.handle.value);
-  if (node->truncated_reader_ids.erase(call.thread_id) > 0) node->changed.NotifyAll();
   const bool has_returned = file.IsUnconfirmedThread(call.thread_id) && !MayContinueWrite(opcode) &&
                             !file.HasLockedRequest() && node->cached_write_count == 0;
   if (file.kernel_size().HasUnconfirmedReply() && (has_returned || HoldsInodeLock(opcode))) {
@@ -152,13 +142,17 @@ bool FileCoherence::PrepareAttributeReply(KernelNodeId id, Attributes& attribute
   return false;
 }
 
-// A new node can grow. But a write through the old one would not reach its pages.
-void FileCoherence::RetireBlockedNode(const FileNodePointer& node) {
-  const KernelFile& file = node->file;
-  if (!file.AwaitsReaders() || file.HasHandle(&Handle::is_writable) || IsRetired(*node)) return;
-  table_.Retire(node->inode);
-  node->is_abandoned = true;
-  std::ignore = updater_.StartDrop(node, {kWholeFile});
+bool FileCoherence::TracksReaders(KernelNodeId id) const {
+  const auto found = open_nodes_.find(id);
+  return found != open_nodes_.end() && found->second->tracks_readers;
+}
+
+void FileCoherence::RecordReader(const Call& call) {
+  if (!call.handle || !open_nodes_.contains(call.node)) return;
+  FileNode& node = *open_nodes_.at(call.node);
+  const auto found = node.file.handles().find(call.handle.value);
+  if (found == node.file.handles().end() || !found->second.ReadsPages()) return;
+  updater_.readers().Add(node, call.handle, call.thread_id);
 }
 
 // Reads end at the kernel's size, and Linux 7.3 reports no higher one after a discarded reply.
@@ -169,26 +163,12 @@ Task<Result<bool>> FileCoherence::UpdateSize(Call call) {
   if (node->file.GetKnownSize() == node->file.size()) co_return false;
   // The GETATTR of a read or a seek names a handle, and its caller uses the kernel's size.
   const TimePoint deadline = GetTime() + kRefusedSizeTimeout;
-  // For a handle that cannot read, it is a seek, which holds the inode lock.
-  std::optional<LockedRequest> locked_request;
-  const auto handle = node->file.handles().find(call.handle.value);
-  if (handle != node->file.handles().end() && !handle->second.is_readable) {
-    locked_request.emplace(node->file);
-  }
-  const auto watch = call.WatchCancellation([&] { locked_request.reset(); });
-  const bool accepts_old_size = call.handle && !node->has_local_growth;
-  const TimePoint growth_deadline = accepts_old_size ? GetTime() + kReaderGrowthTimeout : deadline;
-  while (!co_await updater_.Update(node, growth_deadline)) {
-    if (node->file.AwaitsLock() || node->file.AwaitsReaders()) {
-      if (accepts_old_size && node->GetBlockedTime() < kOldSizeTimeout) break;
-      updater_.CountGrowthDelay();
-      RetireBlockedNode(node);
-      co_return Status::FromErrno(ESTALE, "a reader may have an old last page");
-    }
-    if (!call.handle) break;
+  const TimePoint fill_deadline = call.handle ? GetTime() + kReaderFillTimeout : deadline;
+  while (!co_await updater_.Update(node, fill_deadline)) {
+    if (node->awaits_fill && !call.handle) co_return Status::FromErrno(ESTALE);
+    if (node->awaits_fill || !call.handle) break;
     if (node->is_unreachable || GetTime() >= deadline) co_return Status::FromErrno(ESTALE);
   }
-  while (locked_request && node->file.IsStoringSize()) co_await node->changed.Wait();
   co_return true;
 }
 
@@ -225,23 +205,14 @@ Task<> FileCoherence::AssignSize(Call call, AttributeReply& reply, bool is_trunc
   const LockedRequest locked_request(file);
   if (is_truncation) {
     RecordTruncation(*node, size);
-    // A reply with a higher size would drop the padded page, so an update raises the size first.
-    const bool may_be_padded = file.HasHandle(&Handle::is_readable) &&
-                               !GetPaddingRange(file.kernel_size().max()).IsEmpty();
-    if (size > file.kernel_size().max() && (may_be_padded || file.IsGrowthBlocked())) {
-      is_truncation = false;
-      node->has_local_growth = true;
-      co_await updater_.Update(node, GetTime() + kDirtyPageTimeout);
-    }
   } else if (!file.handles().empty()) {
     while (!file.GetKnownSize() && !file.MayBeTruncatedByOpen()) {
-      if (!co_await updater_.Update(node, /*growth_deadline=*/GetTime())) break;
+      if (!co_await updater_.Update(node, /*fill_deadline=*/GetTime())) break;
     }
   }
   while (file.IsStoringSize()) co_await node->changed.Wait();
   // A call that does not change the size leaves the kernel's size to an update.
-  if (!is_truncation)
-    size = file.GetKnownSize().value_or(std::min(file.size(), file.kernel_size().max()));
+  if (!is_truncation) size = file.GetKnownSize().value_or(file.size());
   file.RecordAssignment(size);
   file.SetUnconfirmedThread(call.thread_id);
   if (!file.handles().empty()) co_await PrepareTruncationReply(node, size);
@@ -270,6 +241,7 @@ void FileCoherence::RecordTruncation(FileNode& node, uint64_t size) {
   if (IsRetired(node)) RecordRemoteChange(node.inode, size, /*is_rewritten=*/false);
   node.RevokeFill(/*shrinks=*/true);
   node.file.RecordChange({}, size);
+  updater_.readers().RecordForcedDrop(node.id);
 }
 
 // The kernel assigns `size` first. Only then does it zero the rest of that page, and drop the
@@ -300,19 +272,11 @@ Task<> FileCoherence::HoldInodeLock(KernelNodeId id) {
   while (node->file.HoldsLock()) co_await node->changed.Wait();
 }
 
-FileHandleId FileCoherence::FindReader(KernelNodeId id) {
-  const FileNodePointer node = nodes_.Find(id);
-  return FileHandleId{node ? node->file.FindReader() : 0};
-}
-
 Status FileCoherence::AcceptPageFill(KernelNodeId id) {
   const FileNodePointer node = nodes_.Find(id);
-  if (!node || !node->page_fill || node->page_fill->is_truncated || node->file.IsGrowthBlocked()) {
-    return Status::FromErrno(ESTALE);
-  }
+  if (!node || !node->page_fill || node->page_fill->is_truncated) return Status::FromErrno(ESTALE);
   node->file.ConfirmReplies();
-  node->page_fill->is_written = true;
-  const uint64_t end = node->page_fill->range.end;
+  const uint64_t end = node->page_fill->end;
   node->file.RecordWriteReply(end, /*is_direct=*/false);
   // An append that waits for the inode lock starts at `end`.
   if (end != node->file.size()) node->file.AddOutdatedSizes({end, end + 1});

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/cleanup/cleanup.h>
-
 #include <map>
 #include <ranges>
 
@@ -21,15 +19,6 @@ class FileCoherence final : public KernelFileCache {
     KernelNodeId node;
     FileHandleId handle;
     pid_t thread_id = 0;
-    // Is called before an error reply. A cancelled request is answered while its handler continues,
-    // and its caller then releases its locks.
-    std::function<void()>* on_error_reply = nullptr;
-
-    // Sets that callback until the result is destroyed.
-    [[nodiscard]] auto WatchCancellation(std::function<void()> callback) const {
-      *on_error_reply = std::move(callback);
-      return absl::Cleanup([slot = on_error_reply] { *slot = nullptr; });
-    }
   };
 
   FileCoherence(Filesystem& filesystem, FuseDevice& device);
@@ -55,6 +44,10 @@ class FileCoherence final : public KernelFileCache {
     const FileNodePointer node = nodes_.Find(id);
     return node ? node->file.GetKnownSize() : std::nullopt;
   }
+  // True if the kernel must not cache the node's attributes.
+  bool TracksReaders(KernelNodeId id) const;
+  // Precedes the reply to a GETATTR request, which may be part of a read call.
+  void RecordReader(const Call& call);
   // For GETATTR, after the host has read the attributes. Returns true if it had to wait.
   Task<Result<bool>> UpdateSize(Call call);
   // Precedes the reply to SETATTR or LINK, whose size the kernel applies unconditionally. It may
@@ -67,7 +60,7 @@ class FileCoherence final : public KernelFileCache {
   Task<> PrepareTruncatingOpen(KernelNodeId id, std::optional<InodeLockDemand>& demand);
   // Precedes the reply to OPEN or CREATE. It may change `reply`. RemoveHandle also follows an
   // error.
-  Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags);
+  Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags, pid_t thread_id);
   void RemoveHandle(const Call& call);
   // True if the pages may have bytes of a write through this handle whose request was withdrawn.
   bool MayHaveWithdrawnWrite(const Call& call);
@@ -85,17 +78,12 @@ class FileCoherence final : public KernelFileCache {
   Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
                      std::function<Task<Status>()> prepare);
   // Precedes the reply to FALLOCATE or COPY_FILE_RANGE, which has changed the bytes of `range`.
-  Task<Status> FinishRangeChange(Call call, FileRange range, bool may_extend);
-  // The kernel drops each page that COPY_FILE_RANGE writes to. True if a reader's may be padded.
-  bool MayDropPadding(KernelNodeId id, FileRange range);
-  // Rises whenever a request waits or fails because a reader may have an old last page.
-  uint64_t GetGrowthDelayCount() const { return updater_.growth_delay_count(); }
+  Task<> FinishRangeChange(Call call, FileRange range, bool may_extend);
   WritebackErrors& writeback_errors() { return writeback_errors_; }
 
   // For the requests of NodeAccess.
   std::optional<uint64_t> GetLoweredSize(KernelNodeId id);
   Task<> HoldInodeLock(KernelNodeId id);
-  FileHandleId FindReader(KernelNodeId id);
   Status AcceptPageFill(KernelNodeId id);
 
  private:
@@ -105,20 +93,14 @@ class FileCoherence final : public KernelFileCache {
   static constexpr Duration kRefusedSizeTimeout = 5s;
 
   bool IsRetired(const FileNode& node) const { return table_.IsRetired(node.id); }
-  void RetireBlockedNode(const FileNodePointer& node);
   void ScheduleConfirmation(const FileNodePointer& node);
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
-  Task<> HideWaitingWrite(WriteCall& write, bool is_owned);
   Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Result<bool>> IsAppend(WriteCall& write);
-  Task<Status> PrepareExtension(WriteCall& write);
   Task<> FinishWrite(WriteCall& write);
-  Task<> DropCopiedBytes(WriteCall& write, bool includes_padding);
-  // Refills those that a failed write has marked as not up to date.
-  Task<> ReadPaddedPages(FileNodePointer node);
   Task<> FinishRefusedWrite(WriteCall& write);
-  Task<> FinishUncachedChange(FileNodePointer node, FileRange range);
+  Task<> FinishUncachedChange(FileNodePointer node, FileRange range, uint64_t old_size);
   Task<> RefreshOpenFiles();
 
   Filesystem& filesystem_;

@@ -49,7 +49,6 @@ struct FileCoherence::WriteCall {
   Path path = Path::kCached;
   bool is_append = false;
   bool may_be_misplaced = false;
-  bool may_continue_call = false;
   std::shared_ptr<CachedWrite> cached_write;           // Set for kCached.
   std::shared_ptr<const CachedWrite> contained_write;  // Whose bytes this writeback may have.
 
@@ -88,19 +87,20 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   WriteCall write{
       node, call.thread_id, {offset, offset + data.size()}, (flags.open_flags & O_APPEND) != 0};
   const bool has_direct_handle = file.handles().at(call.handle.value).is_direct;
-  if (write.has_append_mode) file.RecordAppendMode(call.handle.value);
   if (has_direct_handle) write.path = kDirectHandle;
   if ((flags.open_flags & O_DIRECT) != 0) write.path = kDirectFlag;
   if (flags.is_writeback) write.path = kWriteback;
   if (write.path == kDirectFlag) node->failed_direct_writers.insert(call.handle);
 
   if (write.path == kCached || write.path == kDirectHandle) {
-    write.may_continue_call = file.last_write_end() == offset && node->has_local_growth;
     file.ConfirmRepliesBeforeWrite(write.range);
+  }
+  // Since Linux 6.6, the kernel has dropped the pages of an uncached write.
+  if (write.path == kDirectHandle || write.path == kDirectFlag) {
+    updater_.readers().RecordForcedDrop(call.node);
   }
   std::optional<LockedRequest> locked_request;
   if (write.path == kDirectHandle) locked_request.emplace(file);
-  const auto watch = call.WatchCancellation([&] { locked_request.reset(); });
   if (write.path == kCached) ++node->cached_write_count;
   if (write.path == kWriteback) ++node->writeback_count;
   const absl::Cleanup end_write = [&] {
@@ -116,9 +116,15 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (write.path == kCached) {
     file.pages().BeginCachedWrite(write.range);
     node->cached_write = write.cached_write = std::make_shared<CachedWrite>(write.range);
+    // Readers must not see the bytes while the write waits, because it may be refused or cancelled.
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
-    scope.emplace().Spawn(HideWaitingWrite(write, is_owned));
-  } else if (has_direct_handle && file.HasHandle(&Handle::MayDirtyPages)) {
+    scope.emplace().Spawn([&, is_owned]() -> Task<> {
+      if (is_owned) co_await SleepFor(kThrottledWriteDelay);
+      const Future<> drop = updater_.StartDrop(node, {write.range});
+      co_await drop;
+      write.ForgetCachedWrite();
+    });
+  } else if (has_direct_handle && file.HasHandle(&Handle::WritesPages)) {
     // Not every kernel writes back a mapped page first. Its later writeback would undo this write.
     co_await updater_.DropPages(node, write.range);
   }
@@ -145,30 +151,11 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   co_return sync_status;
 }
 
-// Readers must not see the bytes while the write waits, because it may be refused or cancelled.
-Task<> FileCoherence::HideWaitingWrite(WriteCall& write, bool is_owned) {
-  const FileNodePointer& node = write.node;
-  const KernelFile& file = node->file;
-  if (is_owned) co_await SleepFor(kThrottledWriteDelay);
-  // The drop of a padded page blocks growth, so it is for writes that may well be refused.
-  const bool is_padded = write.range.Overlaps(file.GetPaddedRange());
-  const bool drops_padding = is_padded && !is_owned && !node->has_exclusive_lock &&
-                             write.range.end <= file.kernel_size().min();
-  const Future<> drop = updater_.StartDrop(
-      node, drops_padding ? std::vector{write.range} : file.ExcludePadding(write.range));
-  co_await drop;
-  if (!is_padded || drops_padding) write.ForgetCachedWrite();
-}
-
 Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data,
                                        WriteFlags flags) {
   // Filesystem::Write must not suspend after its change, which FinishWrite records.
   flags.open_flags &= ~O_SYNC;
-  flags.is_append = [&]() -> Task<Result<bool>> {
-    const bool is_append = HIVEFS_CO_TRY(co_await IsAppend(write));
-    if (!flags.is_writeback) HIVEFS_CO_TRY(co_await PrepareExtension(write));
-    co_return is_append;
-  };
+  flags.is_append = [&] { return IsAppend(write); };
   const uint64_t offset = write.range.begin;
   const auto other = flags.is_writeback ? write.node->cached_write : nullptr;
   if (!other || !other->range.Overlaps(write.range)) {
@@ -198,11 +185,7 @@ Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
         co_return Status::FromErrno(ESTALE, "the mapped page has bytes of a failed write");
       }
     }
-    const auto& fill = write.node->page_fill;
-    if (!file.MayWriteBackOldBytes(write.range) &&
-        !(fill && fill->MayHaveOverwritten(write.range))) {
-      co_return false;
-    }
+    if (!file.MayWriteBackOldBytes()) co_return false;
     co_return Status::FromErrno(ESTALE, "another host has changed the mapped file");
   }
   if (offset == file.size()) co_return write.is_append = write.has_append_mode;
@@ -217,25 +200,6 @@ Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
   co_return false;
 }
 
-Task<Status> FileCoherence::PrepareExtension(WriteCall& write) {
-  KernelFile& file = write.node->file;
-  const auto [offset, end] = write.range;
-  if (end <= file.kernel_size().min()) co_return Status();
-  co_await updater_.WaitForTruncatedReads(write.node);
-  const FileRange copied = write.path == WriteCall::Path::kCached ? write.range : FileRange{};
-  const bool is_misplaced = !copied.IsEmpty() && write.is_append && offset != file.size();
-  // A read call also takes up-to-date pages beyond the size, such as those that a write has filled.
-  // It cannot reach those of a later request, since the call's first page stays not up to date.
-  write.may_be_misplaced = is_misplaced && !write.may_continue_call &&
-                           GetPaddingRange(offset).IsEmpty() && !file.IsShrinking() &&
-                           file.HasHandle(&Handle::IsReader) && end - offset >= kKernelPageSize;
-  if (write.may_be_misplaced) co_return Status::FromErrno(EINTR);
-  const bool is_padding_outdated =
-      is_misplaced || file.HasOutdatedPadding() ||
-      (file.MayHaveReplacedPadding() && copied.Overlaps(file.GetPaddedRange()));
-  co_return co_await updater_.PrepareGrowth(write.node, copied, is_padding_outdated);
-}
-
 Task<> FileCoherence::FinishWrite(WriteCall& write) {
   using enum WriteCall::Path;
   const FileNodePointer& node = write.node;
@@ -243,7 +207,6 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
   const auto [offset, end] = write.range;
   const uint64_t old_size = file.size();
   const uint64_t old_kernel_size = file.kernel_size().min();
-  node->RevokeFill(/*shrinks=*/false);
   if (write.path == kWriteback) {
     // It extends the file only if it was sent before an open with O_TRUNC.
     if (end > old_size) file.RecordRemoteChange(end, /*is_rewritten=*/false);
@@ -259,33 +222,25 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
     file.RecordExtension(end);
   }
   if (write.path != kCached) {
-    co_await FinishUncachedChange(node, range);
+    co_await FinishUncachedChange(node, range, old_size);
   } else {
     file.pages().RecordCachedWrite();
-    if (!is_misplaced) file.RecordCurrentBytes(range);
     // The reply raises the kernel's size, which exposes the padding of an outdated last page.
     const bool extends = end > old_kernel_size;
     if (is_misplaced || file.MayLackCachedWrite() || (extends && !file.HasCurrentPages())) {
-      const bool replaces_padding = !extends && (is_misplaced || file.MayHaveReplacedPadding());
-      co_await DropCopiedBytes(write, replaces_padding);
-      co_await updater_.DropUnpaddedPages(node, {old_kernel_size, GetPageRange(offset).begin});
+      co_await updater_.DropWrittenPages(node, write.range);
+      co_await updater_.DropPages(node, {old_kernel_size, GetPageRange(offset).begin});
     }
+    // A direct write whose caller is killed can drop the padded page and send no request.
+    if (file.HasHandle(&Handle::WritesDirectly)) {
+      updater_.readers().RecordForcedDrop(node->id);
+    }
+    if (extends) co_await updater_.WaitForReaders(*node);
   }
-  node->has_local_growth |= is_misplaced;
-  if (write.is_append && !is_misplaced) node->has_yielded = false;
   file.RecordWriteReply(end, write.path != kCached);
   file.SetUnconfirmedThread(write.path == kDirectFlag ? 0 : write.thread_id);
   if (file.HasOutdatedSizes()) file.RequestUpdate();
   updater_.RunActions(node);
-}
-
-Task<> FileCoherence::DropCopiedBytes(WriteCall& write, bool includes_padding) {
-  const KernelFile& file = write.node->file;
-  const std::vector<FileRange> ranges = file.ExcludePadding(write.range);
-  co_await updater_.DropWrittenPages(write.node, write.range, ranges);
-  if (includes_padding && write.range.Overlaps(file.GetPaddedRange())) {
-    co_await updater_.ReleasePadding(write.node, write.range);
-  }
 }
 
 Task<> FileCoherence::FinishRefusedWrite(WriteCall& write) {
@@ -294,26 +249,13 @@ Task<> FileCoherence::FinishRefusedWrite(WriteCall& write) {
   KernelFile& file = node->file;
   // The kernel keeps refused bytes in clean pages. Those of a writeback are locked until the reply.
   if (write.path == kWriteback) file.RecordChange(write.range, file.size());
-  if (write.path == kCached) {
-    // No read call returns bytes beyond the size. A READ after the reply replaces those in place.
-    const bool is_visible = write.range.begin < file.kernel_size().max();
-    co_await DropCopiedBytes(write, /*includes_padding=*/is_visible);
-    if (write.range.Overlaps(file.GetPaddedRange())) {
-      ++node->failed_write_count;
-      tasks_.Spawn([this, node]() -> Task<> {
-        const InodeLockDemand demand(updater_, node);
-        co_await updater_.WaitForLock(node);
-        co_await ReadPaddedPages(node);
-        --node->failed_write_count;
-      });
-    }
-  }
+  if (write.path == kCached) co_await updater_.DropWrittenPages(node, write.range);
   if (write.may_be_misplaced) {
     // The error ends the call, so a repeated one takes the size that the kernel has by then.
     const LockedRequest locked_request(file);
     const TimePoint deadline =
         write.path == kDirectHandle ? kNoDeadline : GetTime() + kAppendCorrectionTimeout;
-    co_await AwaitUntil(deadline, updater_.Update(node, /*growth_deadline=*/GetTime()));
+    co_await AwaitUntil(deadline, updater_.Update(node));
     if (file.kernel_size().Equals(file.size())) file.ClearOutdatedSizes();
   }
   // The kernel sends the next part of an O_DIRECT write despite the error.
@@ -321,45 +263,33 @@ Task<> FileCoherence::FinishRefusedWrite(WriteCall& write) {
   updater_.StartUpdate(node);
 }
 
-bool FileCoherence::MayDropPadding(KernelNodeId id, FileRange range) {
-  const FileNodePointer node = nodes_.Find(id);
-  if (!node || !node->file.HasHandle(&Handle::ReadsPages)) return false;
-  const uint64_t size = node->file.kernel_size().max();
-  return !GetPaddingRange(size).IsEmpty() && range.Overlaps(GetPageRange(size));
-}
-
-Task<Status> FileCoherence::FinishRangeChange(Call call, FileRange range, bool may_extend) {
+Task<> FileCoherence::FinishRangeChange(Call call, FileRange range, bool may_extend) {
   const FileNodePointer node = nodes_.Find(call.node);
-  if (!node) co_return Status();
+  if (!node) co_return;
   KernelFile& file = node->file;
   file.ConfirmReplies();
-  node->RevokeFill(/*shrinks=*/false);
   const LockedRequest locked_request(file);
-  Status status;
-  if (may_extend && range.end > file.kernel_size().min()) {
-    const bool is_outdated = file.HasOutdatedPadding() || range.Overlaps(file.GetPaddedRange());
-    status = co_await updater_.PrepareGrowth(node, {}, is_outdated);
-    may_extend = status.ok();
-  }
+  const uint64_t old_size = file.size();
   if (may_extend) file.RecordExtension(range.end);
   // Another host may have changed the file while the request synced the journal.
   const Result<FileState> state = filesystem_.GetFileState(node->inode);
   if (state.ok() && state->size != file.size()) file.RecordRemoteChange(state->size, false);
-  co_await FinishUncachedChange(node, range);
+  co_await FinishUncachedChange(node, range, old_size);
   if (may_extend) file.RecordWriteReply(range.end, /*is_direct=*/false);
   file.SetUnconfirmedThread(call.thread_id);
   updater_.RunActions(node);
-  co_return status;
 }
 
 // Without a readable handle, the next open drops the outdated pages.
-Task<> FileCoherence::FinishUncachedChange(FileNodePointer node, FileRange range) {
+Task<> FileCoherence::FinishUncachedChange(FileNodePointer node, FileRange range,
+                                           uint64_t old_size) {
   KernelFile& file = node->file;
   file.RecordChange(range, file.size());
   if (!file.HasHandle(&Handle::is_readable)) co_return;
-  ++node->uncached_change_count;
   co_await updater_.UpdatePages(node);
-  --node->uncached_change_count;
+  if (file.size() > old_size || range.end > file.kernel_size().min()) {
+    co_await updater_.WaitForReaders(*node);
+  }
 }
 
 }  // namespace hivefs

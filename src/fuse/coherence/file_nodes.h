@@ -11,17 +11,12 @@
 
 namespace hivefs {
 
-// A cached write by the mount itself, which updates a page in place and then raises the size.
+// A cached write by the mount itself, which updates a page in place and raises the size to `end`.
 struct PageFill {
   std::shared_ptr<RevocableBuffer> bytes;
-  FileRange range;
+  uint64_t end = 0;
   bool is_truncated = false;  // The file has shrunk since `bytes` were read.
-  bool is_started = false;
   bool is_written = false;
-
-  bool MayHaveOverwritten(FileRange stored) const {
-    return range.Overlaps(stored) && (is_written || (is_started && !bytes->is_revoked()));
-  }
 };
 
 struct CachedWrite {
@@ -43,6 +38,8 @@ struct FileNode {
   std::shared_ptr<const CachedWrite> cached_write;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.
   uint64_t raced_write_count = 0;
+  // The attributes are not cached, so each read call beyond the size sends a GETATTR request.
+  bool tracks_readers = false;
   // Direct writes that the host has not applied. A mapping could dirty a page that is read
   // meanwhile, and its writeback would undo the write.
   std::vector<FileRange> pending_direct_writes;
@@ -53,28 +50,17 @@ struct FileNode {
   bool is_confirming = false;
   bool is_refreshing = false;
 
-  std::shared_ptr<PageFill> page_fill;     // Set until its system call returns.
-  uint64_t change_count = 0;               // Of the calls of RevokeFill.
-  uint32_t uncached_change_count = 0;      // Requests that wait for the removal of their pages.
-  uint32_t growth_wait_count = 0;          // Calls of FileUpdater::PrepareGrowth.
-  uint32_t waiting_open_count = 0;         // Opens that wait for those, or for a forced drop.
-  std::optional<TimePoint> blocked_since;  // The first wait since KernelFile::IsGrowthBlocked.
-  bool has_yielded = false;   // Or lacked the ownership, since the last append at the true size.
-  bool is_abandoned = false;  // Retired because it cannot grow. Its pages follow no change.
-  bool is_evicting = false;
-  // Threads whose READ a truncation has shortened, and that have sent no request since.
-  std::set<pid_t> truncated_reader_ids;
-  TimePoint truncated_read_time;
-  uint32_t failed_write_count = 0;  // Each leaves the padded page cached, but not up to date.
-  bool has_local_growth = false;    // A call has returned without raising the kernel's size fully.
+  std::shared_ptr<PageFill> page_fill;  // Set until its system call returns.
+  uint64_t change_count = 0;            // Of the calls of RevokeFill.
+  bool was_truncated = false;
+  bool has_surplus_pages = false;  // Pages that were beyond the end of the file may be cached.
+  bool awaits_fill = false;
+  bool delays_opens = false;  // A removal covers the last page, because it has found no reader.
 
-  bool MayAppendAtOldSize() const {
-    return has_yielded && file.HasHandle(&KernelFile::Handle::AppendsToPages);
-  }
-  Duration GetBlockedTime() const { return blocked_since ? GetTime() - *blocked_since : 0s; }
   // Precedes each change of the file's bytes that no fill may overwrite.
   void RevokeFill(bool shrinks) {
     ++change_count;
+    was_truncated |= shrinks;
     if (!page_fill) return;
     page_fill->bytes->Revoke();
     page_fill->is_truncated |= shrinks;

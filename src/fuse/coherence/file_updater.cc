@@ -26,8 +26,6 @@ Task<> SleepBeforeAttempt(uint32_t attempt_count) {
 
 void FileUpdater::RunActions(const FileNodePointer& node) {
   if (is_stopped_) return;
-  node->has_local_growth &= node->file.kernel_size().min() < node->file.size();
-  if (node->blocked_since && !node->file.IsGrowthBlocked()) node->blocked_since.reset();
   while (const auto action = node->file.TakeAction()) tasks_.Spawn(RunAction(node, *action));
   node->changed.NotifyAll();
 }
@@ -37,26 +35,34 @@ void FileUpdater::Stop() {
   tasks_.CancelAll();
 }
 
+void FileUpdater::TrackReaders(FileNode& node) {
+  if (node.tracks_readers || !node.file.HasHandle(&KernelFile::Handle::ReadsPages)) return;
+  node.tracks_readers = true;
+  device_.InvalidateAttributes(node.id.value);
+  for (const auto& [id, handle] : node.file.handles()) {
+    if (!handle.ReadsPages() || !handle.opener_id) continue;
+    readers_.Add(node, {id}, *handle.opener_id);
+    readers_.AddUntracked(node, {id});
+  }
+}
+
+Task<> FileUpdater::WaitForReaders(const FileNode& node) {
+  return readers_.Wait(node.id, device_.GetNodeAccess());
+}
+
 void FileUpdater::StartUpdate(const FileNodePointer& node) {
   if (!node->file.IsCurrent()) node->file.RequestUpdate();
   RunActions(node);
 }
 
-Task<bool> FileUpdater::Update(FileNodePointer node, TimePoint growth_deadline) {
+Task<bool> FileUpdater::Update(FileNodePointer node, TimePoint fill_deadline) {
   KernelFile& file = node->file;
   if (file.IsCurrent()) co_return true;
   const uint64_t ticket = file.RequestUpdate();
   RunActions(node);
   while (!file.IsUpdated(ticket) && !file.IsRefused(ticket)) {
-    if (file.AwaitsReaders() && file.HasUpdatedPages(ticket)) {
-      const TimePoint deadline =
-          std::min(growth_deadline, GetTime() + kBlockedGrowthTimeout - node->GetBlockedTime());
-      co_await WaitForReaders(node, deadline);
-      if (file.AwaitsReaders() && GetTime() >= deadline) break;
-    } else {
-      if (file.AwaitsLock() && GetTime() >= growth_deadline) break;
-      co_await AwaitUntil(file.AwaitsLock() ? growth_deadline : kNoDeadline, node->changed.Wait());
-    }
+    if (node->awaits_fill && GetTime() >= fill_deadline) break;
+    co_await node->changed.Wait();
   }
   co_return file.IsUpdated(ticket);
 }
@@ -85,7 +91,7 @@ Task<> FileUpdater::RunAction(FileNodePointer node, Action action) {
   std::optional<uint64_t> observed_size;
   switch (action.kind) {
     case Action::Kind::kRemovePages:
-      co_await RemovePages(node, action.range);
+      co_await RemovePages(node, action);
       break;
     case Action::Kind::kRaiseSize:
       co_await RaiseSize(node, action);
@@ -127,19 +133,11 @@ Future<> FileUpdater::StartDrop(const FileNodePointer& node, std::vector<FileRan
   const Promise<> finished;
   if (is_stopped_) return finished.GetFuture();
   tasks_.Spawn([this, node, finished, ranges = std::move(ranges)]() -> Task<> {
-    KernelFile& file = node->file;
-    const bool includes_padding = std::ranges::any_of(ranges, [&](FileRange range) {
-      return range.end > GetPageRange(file.size()).begin || range.Overlaps(file.GetPaddedRange());
-    });
-    const bool is_forced = includes_padding && !file.IsShrinking();
-    const uint64_t version = file.pages().padding_version();
-    file.pages().BeginDrop(includes_padding);
-    if (is_forced) file.BeginForcedDrop();
+    node->file.pages().BeginDrop();
+    readers_.RecordForcedDrop(node->id);
     co_await InvalidatePages(*node, ranges);
-    for (const FileRange range : ranges) file.pages().RemovePadding(range, version);
-    file.pages().EndDrop(includes_padding);
-    if (is_forced) file.EndForcedDrop();
-    if (includes_padding) RunActions(node);
+    node->file.pages().EndDrop();
+    readers_.RecordForcedDrop(node->id);
     finished.SetValue();
   });
   return finished.GetFuture();
@@ -159,14 +157,12 @@ Task<> FileUpdater::DropPages(FileNodePointer node, FileRange range) {
 }
 
 // The write keeps its last page locked if it covers only a part of it, and that is not up to date.
-Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange written,
-                                     std::vector<FileRange> ranges) {
+Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
   ++node->raced_write_count;
+  const FileRange last_page = GetPageRange(range.end - 1);
   const KernelPages& pages = node->file.pages();
-  const FileRange last_page =
-      pages.MayBeLockedByWrite() ? GetPageRange(written.end - 1) : FileRange{};
-  for (const FileRange range : ExcludeRange(ranges, last_page)) co_await DropPages(node, range);
-  if (std::ranges::none_of(ranges, std::bind_front(&FileRange::Overlaps, last_page))) co_return;
+  if (!pages.MayBeLockedByWrite()) co_return co_await DropPages(node, range);
+  co_await DropPages(node, {range.begin, last_page.begin});
   const Promise<> finished;
   TaskScope scope;
   scope.Spawn([&]() -> Task<> {
@@ -184,19 +180,10 @@ Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange written,
   co_await finished.GetFuture();
 }
 
-Task<> FileUpdater::DropUnpaddedPages(FileNodePointer node, FileRange range) {
-  for (const FileRange part : node->file.ExcludePadding(range)) co_await DropPages(node, part);
-}
-
-Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
-  if (!node->file.HasHandle(&KernelFile::Handle::MayDirtyPages)) co_return;
-  co_await DropUnpaddedPages(node, kWholeFile);
-  co_await SyncPages(node);
-}
-
 // Linux 6.1 writes back a copy of a page, so a drop does not wait for a writeback that has started.
-Task<> FileUpdater::SyncPages(FileNodePointer node) {
-  if (!node->file.HasHandle(&KernelFile::Handle::MayDirtyPages)) co_return;
+Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
+  if (!node->file.HasHandle(&KernelFile::Handle::WritesPages)) co_return;
+  co_await DropPages(node, kWholeFile);
   if (!is_stopped_) co_await device_.GetNodeAccess().SyncNode(node->id);
   while (node->writeback_count > 0) co_await node->changed.Wait();
 }
@@ -217,7 +204,7 @@ Task<bool> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page, b
 
 // The kernel sets the size, and then waits for the lock of the last page.
 Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
-  co_await WaitForTruncatedReads(node);
+  co_await WaitForReaders(*node);
   if (action.may_have_size) {
     if (co_await HasSize(node, action.size)) co_return;
   }
@@ -244,6 +231,7 @@ Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Actio
     RunActions(node);
     result = co_await probe;
   }
+  readers_.RecordForcedDrop(node->id);
   node->is_unreachable = !result->has_value();
   co_return node->is_unreachable ? std::nullopt : std::optional((*result)->size);
 }

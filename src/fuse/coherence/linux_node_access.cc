@@ -217,24 +217,16 @@ Future<NodeAccess::PageState> LinuxNodeAccess::EvictPage(KernelNodeId node, File
   });
 }
 
-Future<> LinuxNodeAccess::ReadPage(KernelNodeId node, uint64_t offset) {
-  return threads_.Submit([this, node, offset] {
-    char byte = 0;
-    std::ignore = pread(OpenNode(node).get(), &byte, 1, static_cast<off_t>(offset));
-    return Unit{};
-  });
-}
-
-Future<> LinuxNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
-                                   const std::shared_ptr<RevocableBuffer>& bytes) {
+Future<bool> LinuxNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
+                                       const std::shared_ptr<RevocableBuffer>& bytes) {
   return threads_.Submit([this, node, offset, bytes] {
     // A write beyond this limit would raise SIGXFSZ.
     rlimit limit{};
-    if (getrlimit(RLIMIT_FSIZE, &limit) == 0 && offset + bytes->size() <= limit.rlim_cur) {
-      const FileDescriptor file = OpenNode(node, O_WRONLY);
-      std::ignore = pwrite(file.get(), bytes->data(), bytes->size(), static_cast<off_t>(offset));
-    }
-    return Unit{};
+    if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || offset + bytes->size() > limit.rlim_cur)
+      return false;
+    const FileDescriptor file = OpenNode(node, O_WRONLY);
+    return pwrite(file.get(), bytes->data(), bytes->size(), static_cast<off_t>(offset)) ==
+           static_cast<ssize_t>(bytes->size());
   });
 }
 
@@ -244,6 +236,10 @@ Future<AppendFlag> LinuxNodeAccess::GetAppendFlag(pid_t thread_id) {
 
 Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadCallKind(thread_id); });
+}
+
+Future<std::optional<ReaderState>> LinuxNodeAccess::GetReaderState(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return ReadReaderState(thread_id); });
 }
 
 bool LinuxNodeAccess::StartFileJob(KernelNodeId node, pid_t reader,

@@ -27,11 +27,11 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<> LockNode(KernelNodeId node) override;
   Future<> SyncNode(KernelNodeId node) override;
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
-  Future<> ReadPage(KernelNodeId node, uint64_t offset) override;
-  Future<> FillPage(KernelNodeId node, uint64_t offset,
-                    const std::shared_ptr<RevocableBuffer>& bytes) override;
+  Future<bool> FillPage(KernelNodeId node, uint64_t offset,
+                        const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
+  Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
   bool StartReadahead(KernelNodeId node, pid_t reader, FileRange range,
                       uint64_t step_bytes) override;
   bool StartWriteback(KernelNodeId node, pid_t reader, FileRange range) override;

@@ -25,6 +25,12 @@ enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
 // permissions of an inode under its lock.
 enum class CallKind : uint8_t { kUnknown, kPathChange, kDescriptorChange, kOther };
 
+struct ReaderState {
+  bool may_be_reading = true;  // The thread may have taken pages, but not yet the file's size.
+  Duration cpu_time{};
+  bool is_runnable = true;
+};
+
 // System calls of the mount's process on its own nodes, for effects that no notification has. Each
 // looks its node up in the directory NodeTable::kReservedNode, under the result of FormatNodeName.
 // Any of them may fail; this class itself reaches no node. Methods do not block.
@@ -87,14 +93,10 @@ class NodeAccess {
                                       bool /*awaits_lock*/) {
     return MakeReadyFuture(PageState::kUnknown);
   }
-  // Makes a cached write, which takes the inode lock.
-  virtual Future<> FillPage(KernelNodeId /*node*/, uint64_t /*offset*/,
-                            const std::shared_ptr<RevocableBuffer>& /*bytes*/) {
-    return MakeReadyFuture(Unit{});
-  }
-  // Reads one byte, which refills its page in place if that is not up to date.
-  virtual Future<> ReadPage(KernelNodeId /*node*/, uint64_t /*offset*/) {
-    return MakeReadyFuture(Unit{});
+  // Makes a cached write, which takes the inode lock. Returns true if it has written all `bytes`.
+  virtual Future<bool> FillPage(KernelNodeId /*node*/, uint64_t /*offset*/,
+                                const std::shared_ptr<RevocableBuffer>& /*bytes*/) {
+    return MakeReadyFuture(false);
   }
   // A hint about the caller of a WRITE request, which saves it a repeated call.
   virtual Future<AppendFlag> GetAppendFlag(pid_t /*thread_id*/) {
@@ -102,6 +104,10 @@ class NodeAccess {
   }
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
+  }
+  // A hint that shortens the wait for a read call. It is absent if /proc hides the thread.
+  virtual Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) {
+    return MakeReadyFuture(std::optional<ReaderState>());
   }
   // These return false if they start nothing. They must not break a lease of the thread `reader`.
   // `step_bytes` is at most the kernel's readahead limit.

@@ -76,8 +76,7 @@ Status HandleOwnOpen(FuseRequest& request, int flags) {
   fuse_file_info info{};
   info.fh = kBorrowedHandleBit;
   if ((flags & NodeAccess::kProbeFlag) == 0) {
-    const FileHandleId handle = request.context().page_prefetcher.FindHandle(request.node());
-    info.fh |= (handle ? handle : request.context().files.FindReader(request.node())).value;
+    info.fh |= request.context().page_prefetcher.FindHandle(request.node()).value;
   }
   info.keep_cache = 1;
   info.noflush = 1;

@@ -27,11 +27,9 @@ Task<> ApplyAttributes(Inode& inode, fuse_attr_out reply, RequestStart start) {
   const Kernel& kernel = inode.kernel;
   if (inode.attribute_version > start.attribute_version || inode.is_size_unstable) co_return;
   const fuse_attr old = StoreAttributes(inode, reply);
-  if (reply.attr.size < old.size) ++inode.truncation_count;
   if (old.size != reply.attr.size) {
     co_await TruncatePages(inode, reply.attr.size);
     if (!kernel.HasCapability(FUSE_EXPLICIT_INVAL_DATA)) co_await InvalidatePages(inode);
-    if (reply.attr.size < old.size) ++inode.truncation_count;
   } else if (kernel.HasCapability(FUSE_AUTO_INVAL_DATA) &&
              (old.mtime != reply.attr.mtime || old.mtimensec != reply.attr.mtimensec)) {
     co_await InvalidatePages(inode);
@@ -141,12 +139,10 @@ Task<Status> SetAttributes(const Process& process, Inode& inode, fuse_setattr_in
   inode.kernel.scheduler.WakeThreads();
   const auto reply = DecodeStruct<fuse_attr_out>(HIVEFS_CO_TRY(bytes));
   inode.has_cached_acl = false;
-  const uint64_t old_size = StoreAttributes(inode, reply).size;
-  if (old_size == reply.attr.size) co_return Status();
-  if (reply.attr.size < old_size) ++inode.truncation_count;
+  if (StoreAttributes(inode, reply).size == reply.attr.size) co_return Status();
+  if (inode.is_size_unstable) ++inode.truncation_count;
   co_await TruncatePages(inode, reply.attr.size);
   co_await InvalidatePages(inode);
-  if (reply.attr.size < old_size) ++inode.truncation_count;
   co_return Status();
 }
 

@@ -68,7 +68,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   TimePoint attribute_expiry;
   uint32_t invalid_attributes = kAllAttributes;
   bool is_size_unstable = false;  // A truncation or an extending cached write is in progress.
-  uint64_t truncation_count = 0;  // Rises at the start and the end of a fall of the size.
+  uint64_t truncation_count = 0;  // Only those by this kernel's processes.
   bool has_cached_acl = false;
   bool has_no_capabilities = false;
 
@@ -158,6 +158,8 @@ struct Kernel {
   // The ids exceed those of all real threads, so that no probe of /proc finds one.
   pid_t last_thread_id = 10'000'000;
   std::map<pid_t, const Thread*> threads;
+  std::multiset<pid_t> page_reader_ids;  // Of the threads in the page loop of a cached read.
+  std::set<pid_t> page_waiter_ids;       // Of the threads that wait to read a locked page.
 
   ThreadScheduler scheduler;
   std::map<uint64_t, Inode*> inodes;  // By node id.

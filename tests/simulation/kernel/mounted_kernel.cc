@@ -17,10 +17,6 @@ void MountedKernel::Start() {
   });
 }
 
-uint64_t MountedKernel::GetGrowthDelayCount() const {
-  return kernel_ != nullptr ? files_->GetGrowthDelayCount() : 0;
-}
-
 Task<Status> MountedKernel::ServeKernel(SimulatedMount& mount) {
   SimulatedFuseDevice device(simulator_, host_.name(), options_);
   FuseSession session(host_.process(), mount.filesystem(), device,
@@ -29,7 +25,6 @@ Task<Status> MountedKernel::ServeKernel(SimulatedMount& mount) {
   const bool is_connected = (co_await session.Start(eventfd(0, 0))).ok();
   HIVEFS_CHECK(is_connected);
   kernel_ = &device.kernel();
-  files_ = &session.files();
   const absl::Cleanup unmount = [this] { kernel_ = nullptr; };
   co_await session.WaitUntilDisconnected();
   co_return Status();

@@ -3,10 +3,6 @@
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/kernel/kernel.h"
 
-namespace hivefs {
-class FileCoherence;
-}
-
 namespace hivefs::kernel_model {
 
 // Serves each mount of a host to a new kernel, through the production FuseSession. The end of the
@@ -21,7 +17,6 @@ class MountedKernel {
 
   const SimulatedHost& host() const { return host_; }
   Kernel* kernel() const { return kernel_; }  // Null while the host is not mounted.
-  uint64_t GetGrowthDelayCount() const;       // See FileCoherence.
 
  private:
   Task<Status> ServeKernel(SimulatedMount& mount);
@@ -30,7 +25,6 @@ class MountedKernel {
   SimulatedHost& host_;
   const KernelOptions options_;
   Kernel* kernel_ = nullptr;
-  const FileCoherence* files_ = nullptr;  // Valid with `kernel_`.
   TaskScope tasks_;
 };
 

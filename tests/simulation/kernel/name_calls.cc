@@ -39,8 +39,7 @@ Task<Connection::Reply> ChangeDirectory(const Process& process, fuse_opcode opco
 Task<> TruncateOpenedFile(Inode& inode) {
   inode.attributes.size = 0;
   ++inode.truncation_count;
-  co_await TruncatePages(inode, 0);
-  ++inode.truncation_count;
+  return TruncatePages(inode, 0);
 }
 
 Task<FileResult> FinishOpen(std::shared_ptr<Dentry> dentry, int flags, fuse_open_out reply) {

@@ -156,8 +156,10 @@ Task<Result<std::shared_ptr<Page>>> ReadPage(const Process& process, File& file,
     std::shared_ptr<Page> page = FindPage(inode, index);
     if (page && page->is_up_to_date) co_return page;
     if (page && page->is_locked) {
+      inode.kernel.page_waiter_ids.insert(process.id);
       co_await inode.kernel.scheduler.WaitUntil(
           [&] { return !page->is_locked || process.is_killed; });
+      inode.kernel.page_waiter_ids.erase(process.id);
       continue;
     }
     page = co_await LockOrCreatePage(inode, index);

@@ -120,30 +120,23 @@ Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, 
   });
 }
 
-Future<> SimulatedNodeAccess::SyncNode(KernelNodeId node) {
-  return RunThread([=](const Process& process) -> Task<Unit> {
-    const auto file = co_await OpenPath(process, GetNodePath(node), O_RDONLY | O_NONBLOCK);
-    if (file.ok()) std::ignore = co_await SyncFile(process, **file);
-    co_return Unit{};
-  });
-}
-
-Future<> SimulatedNodeAccess::ReadPage(KernelNodeId node, uint64_t offset) {
-  return RunThread([=](const Process& process) -> Task<Unit> {
-    const auto file = co_await OpenPath(process, GetNodePath(node), O_RDONLY | O_NONBLOCK);
-    if (file.ok()) std::ignore = co_await ReadFile(process, **file, offset, 1);
-    co_return Unit{};
-  });
-}
-
-Future<> SimulatedNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
-                                       const std::shared_ptr<RevocableBuffer>& bytes) {
+Future<bool> SimulatedNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
+                                           const std::shared_ptr<RevocableBuffer>& bytes) {
   const std::string copy(bytes->data(), bytes->size());
-  return RunThread([=](Process process) -> Task<Unit> {
+  return RunThread([=](Process process) -> Task<bool> {
     const auto file = co_await OpenPath(process, GetNodePath(node), O_WRONLY | O_NONBLOCK);
+    if (!file.ok()) co_return false;
     process.is_buffer_unreadable = [&] { return bytes->is_revoked(); };
-    if (file.ok()) std::ignore = co_await WriteFile(process, **file, offset, copy);
-    co_return Unit{};
+    const Result<size_t> count = co_await WriteFile(process, **file, offset, copy);
+    co_return count.ok();
+  });
+}
+
+// The workloads sleep between their calls.
+Future<std::optional<ReaderState>> SimulatedNodeAccess::GetReaderState(pid_t thread_id) {
+  return kernel_.RunMountThread([this, thread_id]() -> Task<std::optional<ReaderState>> {
+    co_return ReaderState{kernel_.page_reader_ids.contains(thread_id) &&
+                          !kernel_.page_waiter_ids.contains(thread_id)};
   });
 }
 

@@ -17,12 +17,11 @@ class SimulatedNodeAccess final : public NodeAccess {
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
   Future<> LockNode(KernelNodeId node) override;
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
-  Future<> SyncNode(KernelNodeId node) override;
-  Future<> ReadPage(KernelNodeId node, uint64_t offset) override;
-  Future<> FillPage(KernelNodeId node, uint64_t offset,
-                    const std::shared_ptr<RevocableBuffer>& bytes) override;
+  Future<bool> FillPage(KernelNodeId node, uint64_t offset,
+                        const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
+  Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
 
  private:
   static constexpr pid_t kFirstThreadId = 20'000'000;

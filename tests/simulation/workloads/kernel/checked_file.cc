@@ -111,8 +111,7 @@ Task<Status> CheckedFile::LoadBlock(uint64_t index) {
   const auto result = co_await job_.process.Call(
       fmt::format("load block {}", index), LoadMappedBytes, *file_, index * kBlockSize, kBlockSize);
   std::string bytes;
-  if (result.status().ToErrno() != EFAULT || job_.has_blocked_growth())
-    bytes = HIVEFS_CO_TRY(result);
+  if (result.status().ToErrno() != EFAULT) bytes = HIVEFS_CO_TRY(result);
   history_.CheckBytes(reader, index, index + 1, bytes == BuildBlock(index, 0) ? "" : bytes);
   co_return Status();
 }

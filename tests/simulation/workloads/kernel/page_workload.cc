@@ -87,9 +87,8 @@ class PageWorkload final : public BlockWorkload {
     for (uint64_t count = random_.GenerateBetween(1, 3); count > 0; --count) {
       co_await SleepBriefly();
       const uint64_t max_begin = std::max(written_end, GetMaxWriteBegin());
-      // A store beyond the end of the file is lost, so it needs a file that cannot shrink. It
-      // also needs the ownership, which a write has taken.
-      if (is_readable && written_end > 0 && !history_.allows_holes && max_begin > 0 &&
+      // A store beyond the end of the file is lost, so it needs a file that cannot shrink.
+      if (is_readable && !history_.allows_holes && max_begin > 0 &&
           random_.GenerateBool(store_probability_)) {
         HIVEFS_CO_TRY(co_await file.StoreBlock(random_.GenerateBelow(max_begin)));
       } else {

@@ -56,23 +56,14 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
   const MountedKernel& mount = scenario_->mounts[host_index];
   if (mount.kernel() == nullptr) co_return;
   const bool has_visible_id = !random_.GenerateBool(invisible_id_probability_);
-  const auto has_blocked_growth = [&mount, count = mount.GetGrowthDelayCount()] {
-    return mount.GetGrowthDelayCount() != count;
-  };
-  // A file cannot grow until the readers of a dropped last page close it (docs/semantics.md).
-  const auto check_latency = [this, count = CountGrowthDelays()](const std::string& call,
-                                                                 Duration duration) mutable {
-    const uint64_t old_count = std::exchange(count, CountGrowthDelays());
-    CheckLatency(call, duration, /*may_await_readers=*/count != old_count);
-  };
   const Status status = co_await UserProcess::Start(
       *mount.kernel(),
       {.credentials = {user_id, ++last_group_id_},
        .has_visible_id = has_visible_id,
        .kill_probability = kill_probability_,
        .signal_probability = signal_probability_,
-       .on_return = check_latency},
-      [&](UserProcess& process) { return program({process, mount.host(), has_blocked_growth}); });
+       .on_return = std::bind_front(&ProcessWorkload::CheckLatency, this)},
+      [&](UserProcess& process) { return program({process, mount.host()}); });
   if (status.code() == ErrorCode::kOutcomeUnknown) {
     context_.CountEvent("fault.killed_caller");
     // A successor conflicts with what remains of the killed process's calls.
@@ -82,11 +73,6 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
     }
   } else if (status.ToErrno() == EINTR && signal_probability_ > 0) {
     context_.CountEvent("error.interrupted");
-  } else if ((status.ToErrno() == ESTALE || status.ToErrno() == EFAULT ||
-              status.ToErrno() == EINTR) &&
-             has_blocked_growth()) {
-    context_.CountEvent(IsFaultFree() ? "error.blocked_growth_without_faults"
-                                      : "error.blocked_growth");
   } else {
     context_.CheckError(status, name);
   }
@@ -99,19 +85,9 @@ Task<> ProcessWorkload::SleepBriefly() {
                                            : random_.PickValue<Duration>({10us, 10us, 2ms})));
 }
 
-uint64_t ProcessWorkload::CountGrowthDelays() const {
-  uint64_t count = 0;
-  for (const MountedKernel& mount : scenario_->mounts) count += mount.GetGrowthDelayCount();
-  return count;
-}
-
-void ProcessWorkload::CheckLatency(const std::string& call, Duration duration,
-                                   bool may_await_readers) {
+void ProcessWorkload::CheckLatency(const std::string& call, Duration duration) {
   context_.CountEvent("workload.system_call");
   if (scenario_->is_fault_free && duration > kMaxFaultFreeLatency && call != kWaitingLockCall) {
-    if (may_await_readers) {
-      return context_.CountEvent("workload.stall_by_blocked_growth");
-    }
     context_.ReportViolation("no stall", fmt::format("{} took {} ms", call, duration / 1ms));
   }
 }

@@ -17,8 +17,6 @@ struct Scenario {
 struct Job {
   UserProcess& process;
   const SimulatedHost& host;
-  // True if the host has blocked the growth of a file since the start of the process.
-  std::function<bool()> has_blocked_growth;
 };
 
 // Runs `write`, which makes one pwrite. The mount cannot tell a hidden caller's pwrite at an old
@@ -54,8 +52,7 @@ class ProcessWorkload : public Workload {
   bool IsFaultFree() const { return scenario_->is_fault_free; }
 
  private:
-  uint64_t CountGrowthDelays() const;
-  void CheckLatency(const std::string& call, Duration duration, bool may_await_readers);
+  void CheckLatency(const std::string& call, Duration duration);
 
   const std::shared_ptr<Scenario> scenario_;
   const double kill_probability_ = random_.PickValue({0.0, 0.02, 0.1});

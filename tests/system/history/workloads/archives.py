@@ -49,9 +49,6 @@ def run_program(*arguments, ignored_error=None, input=b""):
     messages = process.stderr.decode().splitlines()
     for message in messages:
         number = ERROR_NUMBERS.get(message.rpartition(": ")[2], errno.EPROTO)
-        # tar names no error for a write that fails in its second request. Only a dead mount may.
-        if ": Wrote only " in message:
-            number = errno.ENOTCONN
         if number != ignored_error:
             raise OSError(number, message)
     assert messages or process.returncode == 0, process

@@ -139,13 +139,8 @@ class ImageWriter(ImageWorkload):
             expected = expected[: len(content)] if mode == PUNCH_HOLE_MODE else expected
             return kind, lambda: call_fallocate(descriptor, mode, offset, length), expected
         source = self.random.randrange(min(offset, len(content)))
-        is_write = kind == "pwrite"
         if kind == "clone_range":
             data = content[source:offset]
-            # The kernel copies into a partial last page through a pipe, with a write for each fill.
-            page_indexes = range(offset // PAGE_SIZE, (offset + len(data) - 1) // PAGE_SIZE + 1)
-            if len(content) % PAGE_SIZE and len(content) // PAGE_SIZE in page_indexes:
-                data, is_write = data[: 15 * PAGE_SIZE], True
         else:
             is_shared = self.random.random() < 0.1
             data = pick_segment(self.random) if is_shared else self.random.randbytes(length)
@@ -160,7 +155,7 @@ class ImageWriter(ImageWorkload):
                     size += os.copy_file_range(descriptor, descriptor, *arguments)
 
         versions = [overwrite_range(content, offset, data)]
-        if is_write and offset % PAGE_SIZE:
+        if kind == "pwrite" and offset % PAGE_SIZE:
             versions.append(overwrite_range(content, offset, data[: -offset % PAGE_SIZE]))
         return kind, transfer_data, *versions
 

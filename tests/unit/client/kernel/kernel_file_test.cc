@@ -19,8 +19,7 @@ class KernelFileTest : public testing::Test {
   KernelFileTest() {
     file_.SetHandle(kReader, {});
     file_.pages().BeginRead(kFirstPages);
-    file_.RecordShortRead(kFirstPages.end);
-    file_.pages().EndRead(kFirstPages);
+    file_.pages().EndRead(kFirstPages, kOldSize);
   }
 
   uint64_t ChangeRemotely(uint64_t size) {
@@ -51,7 +50,7 @@ class KernelFileTest : public testing::Test {
 TEST_F(KernelFileTest, RaisesTheSizeOnlyAfterThePaddedPageIsGone) {
   const uint64_t ticket = ChangeRemotely(6000);
   const Action removal = TakeAction(kRemovePages);
-  EXPECT_EQ(file_.GetPaddedRange(), GetPageRange(kOldSize));
+  EXPECT_EQ(removal.padded_page, GetPageRange(kOldSize));
   ExpectUpdated(ticket, false);
   EXPECT_FALSE(file_.MayApplySize(6000));
   EXPECT_FALSE(file_.MayReplyToRead(kFirstPages, kOldSize));
@@ -61,35 +60,11 @@ TEST_F(KernelFileTest, RaisesTheSizeOnlyAfterThePaddedPageIsGone) {
   EXPECT_TRUE(file_.MayApplySize(6000));
 }
 
-TEST_F(KernelFileTest, ForcedDropBlocksGrowthUntilItsReadersClose) {
-  file_.SetHandle(kReader, {.is_answered = true});
-  const uint64_t ticket = ChangeRemotely(6000);
-  EXPECT_EQ(file_.ExcludePadding(kWholeFile), std::vector{GetPageRange(0)});
-  file_.BeginForcedDrop();
-  file_.pages().RemovePadding(kWholeFile, file_.pages().padding_version());
-  file_.EndForcedDrop();
-  file_.SetHandle(kReader + 1, {.is_answered = true});
-  RunAction(kRemovePages);
-  ExpectUpdated(ticket, false);
-  file_.RemoveHandle(kReader);
-  RunAction(kRaiseSize);
-  ExpectUpdated(ticket);
-}
-
-TEST_F(KernelFileTest, DirectHandleBesideAPaddedPageBlocksGrowth) {
-  file_.SetHandle(kReader, {.is_answered = true});
-  EXPECT_FALSE(file_.IsGrowthBlocked());
-  file_.SetHandle(kWriter, {.is_readable = false, .is_writable = true, .is_direct = true});
-  file_.RemoveHandle(kWriter);
-  EXPECT_TRUE(file_.IsGrowthBlocked());
-}
-
 TEST_F(KernelFileTest, GrowthDuringARemovalNeedsAnotherRemoval) {
   ChangeRemotely(6000);
   const Action first_removal = TakeAction(kRemovePages);
   file_.pages().BeginRead(kFirstPages);
-  file_.RecordShortRead(kFirstPages.end);
-  file_.pages().EndRead(kFirstPages);
+  file_.pages().EndRead(kFirstPages, 6000);
   const uint64_t ticket = ChangeRemotely(7000);
   file_.CompleteAction(first_removal);
   const Action second_removal = TakeAction(kRemovePages);
@@ -216,7 +191,7 @@ TEST_F(KernelFileTest, ReadOfItsLastPageProvesThatAWriteHasNotLockedIt) {
   for (const FileRange page : {GetPageRange(0), GetPageRange(4500)}) {
     EXPECT_TRUE(pages.MayBeLockedByWrite());
     pages.BeginRead(page);
-    pages.EndRead(page);
+    pages.EndRead(page, page.end);
   }
   EXPECT_FALSE(pages.MayBeLockedByWrite());
 }
@@ -252,8 +227,7 @@ TEST_F(KernelFileTest, DetectsPagesThatWereRefilledDuringACachedWrite) {
   file_.pages().EndDrop();
   EXPECT_FALSE(file_.MayLackCachedWrite());
   file_.pages().BeginRead(kFirstPages);
-  file_.RecordShortRead(kFirstPages.end);
-  file_.pages().EndRead(kFirstPages);
+  file_.pages().EndRead(kFirstPages, kOldSize);
   EXPECT_TRUE(file_.MayLackCachedWrite());
   file_.pages().ResetWriteRace();
   EXPECT_FALSE(file_.MayLackCachedWrite());
