@@ -72,10 +72,18 @@ GcDriver::GcDriver(ShardRouter& router, Replica& replica, ControlState& state, D
 
 Task<Result<GcProgress>> GcDriver::HandleRequest(RunGcRequest /*request*/) {
   const auto map = router_.GetShardMap();
-  HIVEFS_CO_TRY(
-      CollectValues(co_await CallShards(router_, map->metadata_shards, RechunkFilesRequest{})));
-  HIVEFS_CO_TRY(
-      CollectValues(co_await CallShards(router_, map->metadata_shards, ReapOrphansRequest{})));
+  const auto call_shards = [&](const auto& request) {
+    return CallShards(router_, map->metadata_shards, request);
+  };
+  const std::vector<RechunkFilesReply> replies =
+      HIVEFS_CO_TRY(CollectValues(co_await call_shards(RechunkFilesRequest{.only_recalls = true})));
+  if (std::ranges::any_of(replies, &RechunkFilesReply::has_files)) {
+    // Re-chunking keeps shared chunks, so it needs reference counts without the deleted files.
+    HIVEFS_CO_TRY(CollectValues(co_await call_shards(ReapOrphansRequest{})));
+    HIVEFS_CO_TRY(co_await RunFreshEpoch());
+    HIVEFS_CO_TRY(CollectValues(co_await call_shards(RechunkFilesRequest{})));
+  }
+  HIVEFS_CO_TRY(CollectValues(co_await call_shards(ReapOrphansRequest{})));
   // The first epoch condemns a chunk, and the second deletes it.
   HIVEFS_CO_TRY(co_await RunFreshEpoch());
   HIVEFS_CO_TRY(co_await RunFreshEpoch());

@@ -52,10 +52,18 @@ struct PullDeltasRequest {
   uint32_t max_count = kMaxReplyDeltaCount;
 };
 
-// Re-chunks every unowned file that needs it. Leaders also do this periodically for idle files.
+struct RechunkFilesReply {
+  bool has_files = false;  // A file awaits re-chunking, or keeps parts of shared chunks.
+};
+
+// Re-chunks every unowned file that needs it, and whose references a finished epoch has counted.
+// Leaders also do this periodically for idle files.
 struct RechunkFilesRequest {
   static constexpr Method kMethod{"metadata.RechunkFiles", kAdminRoles};
-  using Reply = EmptyReply;
+  using Reply = RechunkFilesReply;
+
+  // Only makes the owners commit and release those files, for a request after the next epoch.
+  bool only_recalls = false;
 };
 
 }  // namespace hivefs

@@ -3,13 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/state/file_map.h"
+#include "protocol/control.h"
 
 namespace hivefs::metadata {
 namespace {
 
 constexpr Duration kInterval = 30s;
+constexpr Duration kSharingScanInterval = 600s;
 constexpr Duration kTransferTimeout = 30s;
 constexpr Duration kBackgroundDelayPerByte = 20ns;
+constexpr Duration kBackgroundDelayPerExtent = 200us;
 constexpr size_t kBatchExtentCount = 128;
 constexpr size_t kMinFlushSize = 4 * kMiB;
 
@@ -22,62 +25,146 @@ Rechunker::Rechunker(const ShardContext& context, HostCaller& hosts)
       fetcher_(context.environment, context.router),
       uploader_(context.environment, context.router),
       mount_{.journal = {context.replica.GetShardId().value}} {
-  scope_.Spawn(RunPeriodically());
+  scope_.Spawn(RunPeriodically(kRechunkTag, kInterval));
+  scope_.Spawn(RunPeriodically(kSharingTag, kSharingScanInterval));
 }
 
-Task<Result<EmptyReply>> Rechunker::Handle(RechunkFilesRequest /*request*/) {
+Task<Result<RechunkFilesReply>> Rechunker::Handle(RechunkFilesRequest request) {
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   ++request_count_;
   const absl::Cleanup end_request = [this] { --request_count_; };
-  HIVEFS_CO_TRY(co_await scope_.Submit([this] { return RechunkFiles(UINT64_MAX); }));
-  co_return EmptyReply{};
+  if (request.only_recalls) {
+    HIVEFS_CO_TRY(co_await scope_.Submit([this] { return RecallFiles(); }));
+  } else {
+    // A rewritten file waits for the next epoch, so the pass that does both jobs comes first.
+    for (const char tag : {kSharingTag, kRechunkTag}) {
+      HIVEFS_CO_TRY(co_await scope_.Submit([this, tag] { return RechunkFiles(tag, UINT64_MAX); }));
+    }
+  }
+  co_return RechunkFilesReply{FindNextFile(kRechunkTag) || FindNextFile(kSharingTag)};
 }
 
-Task<> Rechunker::RunPeriodically() {
+Task<> Rechunker::RunPeriodically(char tag, Duration interval) {
   while (true) {
     const uint64_t idle_version = context_.tables.log_index();
-    co_await SleepFor(kInterval);
-    if (const Status status = co_await RechunkFiles(idle_version); !status.ok()) {
+    co_await SleepFor(interval);
+    if (const Status status = co_await RechunkFiles(tag, idle_version); !status.ok()) {
       spdlog::debug("shard {}: re-chunking failed: {}", mount_.journal, status.message());
     }
   }
 }
 
-Task<Status> Rechunker::RechunkFiles(uint64_t max_content_version) {
+InodeId Rechunker::FindNextFile(char tag, InodeId after) {
+  const std::vector<InodeId> next = context_.tables.ListInodes(MakeKey(tag), after, 1);
+  return next.empty() ? InodeId{} : next.front();
+}
+
+Rechunker::Checkpoint Rechunker::MakeCheckpoint() {
+  // With no unsealed delta, the open epoch may never run.
+  const MetadataStatistics& statistics = context_.tables.statistics();
+  return {context_.tables.log_index(),
+          statistics.sealed_epoch + (statistics.unsealed_delta_count == 0 ? 0 : 1)};
+}
+
+Task<Status> Rechunker::UpdateCountedVersion() {
+  const ControlStatus control = HIVEFS_CO_TRY(co_await context_.router.Call(
+      kControlShard, GetControlStatusRequest{}, GetTime() + kTransferTimeout));
+  // The checkpoint waits for its epoch, or a busy shard would always be one epoch ahead.
+  const Checkpoint latest = MakeCheckpoint();
+  if (latest.epoch <= std::max(checkpoint_.epoch, control.gc.finished_epoch)) checkpoint_ = latest;
+  if (checkpoint_.epoch <= control.gc.finished_epoch) {
+    counted_version_ = std::exchange(checkpoint_, latest).log_index;
+  }
+  co_return Status();
+}
+
+Task<Status> Rechunker::RecallFiles() {
+  // An owner would release a closed file only after its idle timeout.
+  for (const char tag : {kSharingTag, kRechunkTag}) {
+    for (InodeId id = FindNextFile(tag); id; id = FindNextFile(tag, id)) {
+      std::ignore = co_await hosts_.RecallForRead(id, {});
+      co_await YieldToLoop();
+    }
+  }
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  for (InodeId id;;) {
-    const std::vector<InodeId> next = context_.tables.ListInodes(MakeKey(kRechunkTag), id, 1);
-    if (next.empty()) break;
-    id = next.front();
+  checkpoint_ = MakeCheckpoint();
+  co_return co_await ReleasePrepares();
+}
+
+Task<Status> Rechunker::RechunkFiles(char tag, uint64_t max_content_version) {
+  if (FindNextFile(tag)) HIVEFS_CO_TRY(co_await UpdateCountedVersion());
+  for (InodeId id = FindNextFile(tag); id; id = FindNextFile(tag, id)) {
     co_await YieldToLoop();
-    if (context_.tables.FindInode(id).value_or(Inode{}).content_version > max_content_version) {
+    const Semaphore::Permit permit = co_await mutex_.Acquire();
+    Inode inode = context_.tables.FindInode(id).value_or(Inode{id});
+    if (inode.content_version > std::min(max_content_version, counted_version_) ||
+        inode.owner.journal) {
       continue;
     }
-    const Status status = co_await RechunkFile(id);
+    const Status status = co_await RechunkFile(std::move(inode), tag == kSharingTag);
     if (!status.ok() && status.code() != ErrorCode::kConflict) {
       spdlog::warn("inode {} was not re-chunked: {}", id, status.message());
     }
   }
-  // A failure or an earlier leader may have left a Prepare.
-  if (!context_.tables.ListInodes(MakeKey(kPrepareTag, mount_.journal), {}, 1).empty()) {
-    HIVEFS_CO_TRY(co_await Register());
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  co_return co_await ReleasePrepares();
+}
+
+// A failure or an earlier leader may have left a Prepare.
+Task<Status> Rechunker::ReleasePrepares() {
+  if (context_.tables.ListInodes(MakeKey(kPrepareTag, mount_.journal), {}, 1).empty()) {
+    co_return Status();
+  }
+  co_return co_await Register();
+}
+
+Task<Status> Rechunker::RechunkFile(Inode inode, bool scans_remainders) {
+  RemainderScan scan;
+  if (scans_remainders) {
+    scan = HIVEFS_CO_TRY(co_await ScanRemainders(inode));
+    if (!scan.has_remainders) {
+      HIVEFS_CO_TRY(co_await context_.Propose(MarkSharingCommand{inode.id, /*is_sharing=*/false}));
+    }
+  }
+  // SharedChunks needs ascending offsets.
+  std::vector<FileRange> ranges;
+  std::ranges::merge(inode.rechunk_ranges, scan.unshared_ranges, std::back_inserter(ranges));
+  SharedChunks shared_chunks(context_, inode.id);
+  for (const FileRange& range : ranges) {
+    if (uploader_.IsPoolFull()) co_return Status();
+    HIVEFS_CO_TRY(co_await RechunkRange(inode, range, shared_chunks));
+    if (std::erase(inode.rechunk_ranges, range) == 0) continue;
+    HIVEFS_CO_TRY(co_await context_.Propose(RechunkCommand{inode.id, inode.content_version}));
   }
   co_return Status();
 }
 
-Task<Status> Rechunker::RechunkFile(InodeId id) {
-  // An owner would release a closed file only after its idle timeout.
-  if (request_count_ > 0) std::ignore = co_await hosts_.RecallForRead(id, {});
-  while (true) {
-    const Inode inode = context_.tables.FindInode(id).value_or(Inode{});
-    if (inode.rechunk_ranges.empty() || inode.owner.journal || uploader_.IsPoolFull()) break;
-    HIVEFS_CO_TRY(co_await RechunkFirstRange(inode));
+Task<Result<Rechunker::RemainderScan>> Rechunker::ScanRemainders(const Inode& inode) {
+  SharedChunks shared_chunks(context_, inode.id);
+  RemainderScan scan;
+  std::vector<FileRange>& ranges = scan.unshared_ranges;
+  for (uint64_t offset = 0;;) {
+    std::vector<Extent> extents =
+        HIVEFS_CO_TRY(ListExtents({inode.id, inode.content_version}, offset, kBatchExtentCount));
+    if (extents.empty()) co_return scan;
+    offset = extents.back().GetEnd();
+    co_await PauseBackgroundWork(extents.size() * kBackgroundDelayPerExtent);
+    std::erase_if(extents, std::not_fn(IsRemainder));
+    HIVEFS_CO_TRY(co_await shared_chunks.ClassifyExtents(extents));
+    for (const Extent& extent : extents) {
+      scan.has_remainders = true;
+      if (shared_chunks.IsShared(extent)) continue;
+      if (ranges.empty() || extent.file_offset > ranges.back().second + kMaxChunkSize) {
+        ranges.emplace_back(extent.file_offset, extent.GetEnd());
+      } else {
+        ranges.back().second = extent.GetEnd();
+      }
+    }
   }
-  co_return Status();
 }
 
-Task<Status> Rechunker::RechunkFirstRange(const Inode& inode) {
-  const auto [flagged_begin, flagged_end] = inode.rechunk_ranges.front();
+Task<Status> Rechunker::RechunkRange(Inode& inode, FileRange range, SharedChunks& shared_chunks) {
+  const auto [flagged_begin, flagged_end] = range;
   Stream stream{inode.id, inode.content_version, flagged_end};
   // A change cannot move a boundary that is this far before it.
   const uint64_t margin = uint64_t{2} * parameters_.min_hole_size;
@@ -88,16 +175,8 @@ Task<Status> Rechunker::RechunkFirstRange(const Inode& inode) {
   if (!starts_in_hole) stream.offset = extents.front().file_offset;
 
   while (!extents.empty() && !stream.is_converged) {
-    const BufferList contents = HIVEFS_CO_TRY(co_await FetchExtents(extents));
-    for (size_t index = 0; index < extents.size(); ++index) {
-      HIVEFS_CO_TRY(co_await AppendHole(stream, extents[index].file_offset));
-      stream.bytes.push_back(contents[index]);
-    }
-    stream.bytes = {JoinBuffers(stream.bytes)};
-    if (stream.GetEnd() > flagged_end || GetTotalSize(stream.bytes) >= kMinFlushSize) {
-      HIVEFS_CO_TRY(co_await FlushStream(stream, /*is_final=*/false));
-    }
-    if (request_count_ == 0) co_await SleepFor(GetTotalSize(contents) * kBackgroundDelayPerByte);
+    HIVEFS_CO_TRY(co_await FindKeptExtents(inode.id, extents, shared_chunks));
+    HIVEFS_CO_TRY(co_await AppendExtents(stream, extents, shared_chunks));
     extents = HIVEFS_CO_TRY(
         ListExtents(stream, stream.GetEnd(), std::min(2 * extents.size(), kBatchExtentCount)));
   }
@@ -105,7 +184,58 @@ Task<Status> Rechunker::RechunkFirstRange(const Inode& inode) {
     HIVEFS_CO_TRY(co_await AppendHole(stream, inode.attributes.size));
     HIVEFS_CO_TRY(co_await FlushStream(stream, /*is_final=*/true));
   }
-  co_return (co_await context_.Propose(RechunkCommand{inode.id, stream.content_version})).status();
+  inode.content_version = stream.content_version;
+  co_return Status();
+}
+
+Task<Status> Rechunker::FindKeptExtents(InodeId id, const std::vector<Extent>& extents,
+                                        SharedChunks& shared_chunks) {
+  // Whole shared chunks do not mark a file: two files that received equal blocks in different
+  // orders have those too, and both must end with the chunks of a sequential write.
+  if (!context_.tables.IsSharing(id)) {
+    std::vector<Extent> remainders;
+    std::ranges::copy_if(extents, std::back_inserter(remainders), IsRemainder);
+    HIVEFS_CO_TRY(co_await shared_chunks.ClassifyExtents(remainders));
+    if (std::ranges::none_of(
+            remainders, [&](const Extent& extent) { return shared_chunks.IsShared(extent); })) {
+      co_return Status();
+    }
+    HIVEFS_CO_TRY(co_await context_.Propose(MarkSharingCommand{id, /*is_sharing=*/true}));
+  }
+  co_return co_await shared_chunks.ClassifyExtents(extents);
+}
+
+Task<Status> Rechunker::AppendExtents(Stream& stream, const std::vector<Extent>& extents,
+                                      const SharedChunks& shared_chunks) {
+  std::vector<Extent> unshared = extents;
+  std::erase_if(unshared, [&](const Extent& extent) { return shared_chunks.IsShared(extent); });
+  const BufferList contents = HIVEFS_CO_TRY(co_await FetchExtents(unshared));
+  auto content = contents.begin();
+  for (const Extent& extent : extents) {
+    if (!shared_chunks.IsShared(extent)) {
+      HIVEFS_CO_TRY(co_await AppendHole(stream, extent.file_offset));
+      stream.bytes.push_back(*content++);
+      continue;
+    }
+    // Both ends of a kept extent are boundaries.
+    HIVEFS_CO_TRY(co_await FlushStream(stream, /*is_final=*/true));
+    stream.offset = extent.GetEnd();
+    stream.follows_hole = false;
+    stream.is_converged = stream.offset > stream.flagged_end;
+    if (stream.is_converged) break;
+  }
+  stream.bytes = {JoinBuffers(stream.bytes)};
+  if (stream.GetEnd() > stream.flagged_end || GetTotalSize(stream.bytes) >= kMinFlushSize) {
+    HIVEFS_CO_TRY(co_await FlushStream(stream, /*is_final=*/false));
+  }
+  co_await PauseBackgroundWork(std::max(GetTotalSize(contents) * kBackgroundDelayPerByte,
+                                        extents.size() * kBackgroundDelayPerExtent));
+  co_return Status();
+}
+
+Task<> Rechunker::PauseBackgroundWork(Duration delay) const {
+  if (request_count_ == 0) co_await SleepFor(delay);
+  co_await YieldToLoop();
 }
 
 Task<Result<BufferList>> Rechunker::FetchExtents(const std::vector<Extent>& extents) {

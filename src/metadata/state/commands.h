@@ -139,6 +139,12 @@ struct RechunkCommand {
   std::optional<RangeUpdate> range;  // nullopt reports the first of rechunk_ranges complete.
 };
 
+// Records whether re-chunking has kept remainders of shared chunks in the file.
+struct MarkSharingCommand {
+  InodeId inode;
+  bool is_sharing = false;
+};
+
 bool HasGarbage(Tables& tables);
 
 Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command);
@@ -146,6 +152,7 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command);
 Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const MarkSharingCommand& command);
 
 // Departed journals (presence_command.cc).
 
@@ -188,10 +195,11 @@ void QueueRepairs(Tables& tables, const Steps& steps);
 Result<EmptyReply> ApplyCommand(ShardState& state, const RepairRequest& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const EndRepairCommand& command);
 
-using Command = std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand,
-                             ForgetJournalRequest, ExecuteCommand, BeginCommand, DecideCommand,
-                             EndCommand, VoteRequest, ResolveRequest, AllocateSerialsRequest,
-                             StartTermCommand, ReapCommand, RemoveGarbageCommand, SealRequest,
-                             RechunkCommand, SetPresenceCommand, RepairRequest, EndRepairCommand>;
+using Command =
+    std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand, ForgetJournalRequest,
+                 ExecuteCommand, BeginCommand, DecideCommand, EndCommand, VoteRequest,
+                 ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
+                 RemoveGarbageCommand, SealRequest, RechunkCommand, SetPresenceCommand,
+                 RepairRequest, EndRepairCommand, MarkSharingCommand>;
 
 }  // namespace hivefs::metadata

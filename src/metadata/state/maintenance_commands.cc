@@ -100,4 +100,9 @@ Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command) 
   return inode->content_version;
 }
 
+Result<EmptyReply> ApplyCommand(ShardState& state, const MarkSharingCommand& command) {
+  state.tables.MarkSharing(command.inode, command.is_sharing);
+  return EmptyReply{};
+}
+
 }  // namespace hivefs::metadata

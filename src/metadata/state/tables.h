@@ -76,6 +76,9 @@ class Tables {
   // Sets the inode's version.
   void PutInode(Inode inode);
   void DeleteInode(const Inode& inode);
+  // See MarkSharingCommand. The mark outlives its inode, until the re-chunker removes it.
+  bool IsSharing(InodeId id) { return store_.Get(MakeKey(kSharingTag, id)).has_value(); }
+  void MarkSharing(InodeId id, bool is_sharing);
 
   // Returns the entry with the cookie of `name`. After a collision its name differs.
   std::optional<StoredEntry> FindEntryByCookie(InodeId directory, std::string_view name);

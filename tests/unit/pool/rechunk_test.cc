@@ -1,4 +1,5 @@
 #include "chunking/chunker.h"
+#include "protocol/control.h"
 #include "unit/pool/pool_fixture.h"
 
 namespace hivefs {
@@ -66,6 +67,131 @@ TEST_P(RechunkTest, AnyWriteOrderEndsAsSequentialChunks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RechunkTest, testing::Range<uint64_t>(0, 40));
+
+class SharedRechunkTest : public RechunkTest {
+ protected:
+  static constexpr uint64_t kBlockSize = 4 * kKiB;
+  static constexpr uint64_t kBlockCount = 1024;
+  static constexpr uint64_t kFileSize = kBlockCount * kBlockSize;
+  static constexpr uint64_t kOverwriteCount = 50;
+
+  SharedRechunkTest() { content_ = random_.GenerateBytes(kFileSize); }
+
+  // The new file becomes inode_.
+  void CreateWithContent(const std::string& name, std::string_view content) {
+    const CreateReply created = CreateFile(name);
+    inode_ = created.entry.target.inode;
+    for (uint64_t offset = 0; offset < content.size(); offset += kMiB) {
+      WriteBytes(created.file.handle, offset, content.substr(offset, kMiB));
+    }
+    CloseAndDrain(created.file.handle);
+  }
+
+  // Writes the blocks of content_ at `offsets` to inode_.
+  void WriteBlocks(const std::vector<uint64_t>& offsets) {
+    const FileHandleId handle = RunOnHost([&] { return host_->Open({}, inode_, O_RDWR); }).handle;
+    for (const uint64_t offset : offsets) {
+      WriteBytes(handle, offset, std::string_view(content_).substr(offset, kBlockSize));
+      RunOnHost([&] { return host_->Sync(handle); });
+    }
+    CloseAndDrain(handle);
+  }
+
+  std::vector<uint64_t> ShuffleBlockOffsets(uint64_t begin) {
+    std::vector<uint64_t> offsets;
+    for (uint64_t offset = begin; offset < content_.size(); offset += kBlockSize) {
+      offsets.push_back(offset);
+      std::swap(offsets.back(), offsets[random_.GenerateBelow(offsets.size())]);
+    }
+    return offsets;
+  }
+
+  void OverwriteRandomBlocks() {
+    std::vector<uint64_t> offsets = ShuffleBlockOffsets(0);
+    offsets.resize(kOverwriteCount);
+    for (const uint64_t offset : offsets) {
+      content_.replace(offset, kBlockSize, random_.GenerateBytes(kBlockSize));
+    }
+    WriteBlocks(offsets);
+  }
+
+  void CreateOverwrittenCopy() {
+    CreateWithContent("base", content_);
+    CreateWithContent("copy", content_);
+    OverwriteRandomBlocks();
+  }
+
+  void RemoveBase() {
+    RunOnHost([&] { return host_->Unlink(kRootInode, "base"); });
+    RunOnHost([&] { return host_->Drain(); });
+  }
+
+  // Starts an epoch every 70 s, without a request for re-chunking.
+  void RunEpochs(int epoch_count) {
+    for (int index = 0; index < epoch_count; ++index) {
+      simulator_.RunFor(70s);
+      ASSERT_OK(Await(router_->Call(kControlShard, StartGcRequest{})));
+    }
+  }
+
+  uint64_t GetDistinctBytes() {
+    uint64_t byte_count = 0;
+    for (const ShardInfo& shard : map_.chunk_shards) {
+      byte_count +=
+          Await(router_->Call(shard.id, GetChunkShardStatisticsRequest{}))->distinct_bytes;
+    }
+    return byte_count;
+  }
+};
+
+TEST_P(SharedRechunkTest, OverwritesOfACopyCostTheirSizeUntilTheBaseIsRemoved) {
+  CreateOverwrittenCopy();
+  CollectGarbage();
+  EXPECT_EQ(GetDistinctBytes(), kFileSize + (kOverwriteCount * kBlockSize));
+
+  if (GetParam() % 2 == 1) OverwriteRandomBlocks();
+  RemoveBase();
+  CollectGarbage();
+  ExpectSequentialChunks();
+  EXPECT_EQ(GetDistinctBytes(), kFileSize);
+  EXPECT_TRUE(Audit().findings.IsClean());
+}
+
+TEST_P(SharedRechunkTest, BackgroundWorkKeepsSharedChunksUntilTheBaseIsRemoved) {
+  CreateOverwrittenCopy();
+  RunEpochs(5);
+  EXPECT_EQ(GetDistinctBytes(), kFileSize + (kOverwriteCount * kBlockSize));
+
+  RemoveBase();
+  RunEpochs(15);
+  ExpectSequentialChunks();
+  EXPECT_EQ(GetDistinctBytes(), kFileSize);
+}
+
+TEST_P(SharedRechunkTest, UnsharedPartOfACopyIsMerged) {
+  CreateOverwrittenCopy();
+  content_ += random_.GenerateBytes(kMiB);
+  WriteBlocks(ShuffleBlockOffsets(kFileSize));
+  CollectGarbage();
+  EXPECT_EQ(GetDistinctBytes(), content_.size() + (kOverwriteCount * kBlockSize));
+  EXPECT_LE(
+      std::ranges::count_if(GetExtents(inode_),
+                            [](const Extent& extent) { return extent.file_offset >= kFileSize; }),
+      kMiB / map_.chunking.min_size);
+}
+
+TEST_P(SharedRechunkTest, EqualBlocksInDifferentOrdersEndAsEqualChunks) {
+  content_.resize(kMiB);
+  for (const char* name : {"first", "second"}) {
+    CreateWithContent(name, "");
+    WriteBlocks(ShuffleBlockOffsets(0));
+  }
+  CollectGarbage();
+  ExpectSequentialChunks();
+  EXPECT_EQ(GetDistinctBytes(), content_.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedRechunkTest, testing::Range<uint64_t>(0, 4));
 
 }  // namespace
 }  // namespace hivefs

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "metadata/leader/shard_context.h"
+
+namespace hivefs::metadata {
+
+// A remainder maps only a part of its chunk, typically because the rest was overwritten.
+inline bool IsRemainder(const Extent& extent) { return extent.length != extent.chunk_size; }
+
+// Finds the chunks of one file that have references besides its nearby extents, so that replacing
+// those extents would not free them. The index's counts must include the file's last write. A wrong
+// answer costs space, never data.
+class SharedChunks {
+ public:
+  SharedChunks(const ShardContext& context, InodeId inode) : context_(context), inode_(inode) {}
+
+  // Classifies the chunks of the sorted `extents`. The answers for nearby extents of earlier calls
+  // are kept, because the counts do not yet reflect that the caller has replaced those.
+  Task<Status> ClassifyExtents(std::vector<Extent> extents);
+  // False for an unclassified chunk.
+  bool IsShared(const Extent& extent) const;
+
+ private:
+  struct Chunk {
+    int64_t other_reference_count = 0;
+    uint64_t file_offset = 0;  // Of its last classified extent.
+  };
+
+  // Returns the number of extents of each chunk in the file range [begin, end).
+  absl::flat_hash_map<ChunkHash, int64_t> CountExtents(uint64_t begin, uint64_t end) const;
+  Task<Status> AddIndexCounts(ShardId shard, std::vector<ChunkHash> hashes);
+
+  const ShardContext& context_;
+  const InodeId inode_;
+  absl::flat_hash_map<ChunkHash, Chunk> chunks_;
+};
+
+}  // namespace hivefs::metadata
