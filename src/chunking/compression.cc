@@ -1,8 +1,10 @@
 #include "chunking/compression.h"
 
 #include <lz4.h>
+#include <zstd.h>
 
 #include <array>
+#include <memory>
 
 #include "chunking/parameters.h"
 
@@ -10,6 +12,8 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kMinCompressibleSize = 128;
+// See journal/271-stored-bytes.md.
+constexpr int kZstdLevel = 3;
 
 // Tests whether 512 sampled bytes are uniformly distributed, by counting the pairs of equal bytes.
 // Uniform bytes give 511 pairs, with a standard deviation of 23.
@@ -28,10 +32,41 @@ bool IsSampleUniform(std::string_view bytes) {
   return pair_count <= kMaxUniformPairCount;
 }
 
+// Returns the size of the frame, or nullopt if it does not fit `output`.
+std::optional<size_t> EncodeZstdFrame(const Buffer& bytes, const MutableBuffer& output) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  HIVEFS_CHECK(context != nullptr);
+  const size_t size = ZSTD_compressCCtx(context.get(), output.data(), output.size(), bytes.data(),
+                                        bytes.size(), kZstdLevel);
+  if (ZSTD_isError(size) != 0) return std::nullopt;
+  return size;
+}
+
+// Returns whether `frame` fills `output` exactly. A decoder that is called once uses `output` as
+// its window, so no field of the frame selects the size of an allocation.
+bool DecodeZstdFrame(const Buffer& frame, const MutableBuffer& output) {
+  // Any other magic number could select one of the library's decoders for obsolete formats.
+  constexpr std::string_view kFrameMagic = "\x28\xb5\x2f\xfd";
+  if (!frame.view().starts_with(kFrameMagic) ||
+      ZSTD_findFrameCompressedSize(frame.data(), frame.size()) != frame.size()) {
+    return false;
+  }
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  HIVEFS_CHECK(context != nullptr);
+  return ZSTD_decompressDCtx(context.get(), output.data(), output.size(), frame.data(),
+                             frame.size()) == output.size();
+}
+
 }  // namespace
 
+bool IsLikelyCompressible(std::string_view bytes) {
+  return bytes.size() >= kMinCompressibleSize && !IsSampleUniform(bytes);
+}
+
 CompressedBytes CompressChunk(Buffer bytes) {
-  if (bytes.size() >= kMinCompressibleSize && !IsSampleUniform(bytes.view())) {
+  if (IsLikelyCompressible(bytes.view())) {
     const MutableBuffer output(bytes.size() - bytes.size() / 8);
     const int size =
         LZ4_compress_default(bytes.data(), output.data(), static_cast<int>(bytes.size()),
@@ -39,6 +74,20 @@ CompressedBytes CompressChunk(Buffer bytes) {
     if (size > 0) return {Compression::kLz4, output.Share(0, size)};
   }
   return {Compression::kNone, std::move(bytes)};
+}
+
+CompressedBytes RecompressChunk(CompressedBytes received, const Buffer& bytes) {
+  if (received.compression == Compression::kZstd || !IsLikelyCompressible(bytes.view())) {
+    return received;
+  }
+  const MutableBuffer output(received.bytes.size() - received.bytes.size() / 16);
+  const std::optional<size_t> size = EncodeZstdFrame(bytes, output);
+  if (!size) return received;
+  // Every replica stores this frame, and the host then drops its copy of the chunk.
+  Buffer frame = output.Share(0, *size);
+  const MutableBuffer decoded(bytes.size());
+  if (!DecodeZstdFrame(frame, decoded) || decoded.Share() != bytes) return received;
+  return {Compression::kZstd, std::move(frame)};
 }
 
 Result<Buffer> DecompressChunk(Compression compression, Buffer bytes, uint32_t uncompressed_size) {
@@ -50,6 +99,10 @@ Result<Buffer> DecompressChunk(Compression compression, Buffer bytes, uint32_t u
       const int size = LZ4_decompress_safe(bytes.data(), output.data(),
                                            static_cast<int>(bytes.size()), capacity);
       if (size == capacity) return output.Share();
+    }
+    if (compression == Compression::kZstd) {
+      const MutableBuffer output(uncompressed_size);
+      if (DecodeZstdFrame(bytes, output)) return output.Share();
     }
   }
   return MakeError(ErrorCode::kCorruption,

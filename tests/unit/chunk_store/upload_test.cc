@@ -85,12 +85,13 @@ TEST_F(ChunkUploadTest, RejectsMalformedUploads) {
   StartPool({.chunk_shard_count = 2});
   const EncodedChunk valid = MakeChunks(1).front();
   const ShardId shard = map_.GetChunkShard(valid.descriptor.hash).id;
-  TestChunks malformed(5, valid);
+  TestChunks malformed(6, valid);
   malformed[0].bytes = MakeChunks(1).front().bytes;
   malformed[1].descriptor.size = kMaxChunkSize + 1;
   malformed[2].descriptor.size += 1;
   malformed[3].compression = Compression::kLz4;
   malformed[4].bytes = {};
+  malformed[5].compression = Compression::kZstd;
   for (const EncodedChunk& chunk : malformed) {
     EXPECT_EQ(Await(router_->Call(shard, UploadRequest{{chunk}})).status().code(),
               ErrorCode::kInvalidArgument);
@@ -118,6 +119,23 @@ TEST_F(ChunkUploadTest, CompressesWhereItPays) {
   EXPECT_EQ(shard.distinct_bytes, 72 * kKiB);
   EXPECT_GT(shard.stored_bytes, 8 * kKiB);
   EXPECT_LT(shard.stored_bytes, 9 * kKiB);
+}
+
+TEST_F(ChunkUploadTest, LeaderRecompressesForAllReplicas) {
+  StartPool();
+  // Random letters have few repeats for LZ4, but only four bits of entropy each.
+  TestChunks chunks;
+  for (int index = 0; index < 32; ++index) {
+    std::string letters = random_.GenerateBytes(index % 2 == 0 ? 64 * kKiB : 48 * kKiB);
+    for (char& letter : letters) letter = static_cast<char>('a' + (letter & 15));
+    letters.resize(64 * kKiB, ' ');
+    chunks.push_back(MakeChunk(letters));
+  }
+  ASSERT_OK(StoreChunks(chunks));
+  ExpectExactReplicas(chunks);
+  for (size_t node_index = 0; node_index < nodes_.size(); ++node_index) {
+    EXPECT_LT(GetNodeStatistics(node_index).shards.at(0).stored_bytes, kMiB);
+  }
 }
 
 TEST_F(ChunkUploadTest, IsNotAcknowledgedWithoutAMajorityOfSyncedCopies) {

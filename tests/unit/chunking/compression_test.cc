@@ -44,5 +44,39 @@ TEST(CompressionTest, RejectsMalformedInput) {
   }
 }
 
+TEST(CompressionTest, RecompressionShrinksLz4) {
+  const Buffer text = MakeText();
+  const CompressedBytes received = CompressChunk(text);
+  const CompressedBytes stored = RecompressChunk(received, text);
+  EXPECT_EQ(stored.compression, Compression::kZstd);
+  EXPECT_LT(stored.bytes.size(), received.bytes.size() / 2);
+  EXPECT_EQ(*DecompressChunk(stored.compression, stored.bytes, text.size()), text);
+}
+
+TEST(CompressionTest, RecompressionSharesBytesThatShrinkLittle) {
+  std::mt19937_64 random(1);
+  std::string content = DrawBytes(random, 65536);
+  for (size_t offset = 0; offset < content.size(); offset += 2048)
+    content.replace(offset, 16, 16, 'x');
+  ASSERT_TRUE(IsLikelyCompressible(content));
+  const Buffer bytes = Buffer::FromString(content);
+  const CompressedBytes stored = RecompressChunk({Compression::kNone, bytes}, bytes);
+  EXPECT_EQ(stored.compression, Compression::kNone);
+  EXPECT_EQ(stored.bytes.data(), bytes.data());
+}
+
+TEST(CompressionTest, RejectsAllButOneZstdFrameOfTheGivenSize) {
+  const Buffer text = MakeText();
+  const Buffer frame = RecompressChunk({Compression::kNone, text}, text).bytes;
+  for (const auto& [bytes, size] :
+       {std::pair(frame, text.size() - 1), std::pair(frame, text.size() + 1),
+        std::pair(Buffer(), size_t{0}), std::pair(frame.Slice(0, frame.size() - 1), text.size()),
+        std::pair(JoinBuffers({frame, frame}), 2 * text.size()),
+        std::pair(CompressChunk(text).bytes, text.size())}) {
+    EXPECT_EQ(DecompressChunk(Compression::kZstd, bytes, size).status().code(),
+              ErrorCode::kCorruption);
+  }
+}
+
 }  // namespace
 }  // namespace hivefs
