@@ -43,7 +43,7 @@ def install_packages(root: Path, variant: str, packages: str) -> None:
 
 
 def create_image(image: Path, tree: Path, size: str = IMAGE_SIZE) -> None:
-    run_command("mke2fs", "-q", "-t", "ext4", "-b", 4096, "-d", tree, image, size)
+    run_command("/sbin/mke2fs", "-q", "-t", "ext4", "-b", 4096, "-d", tree, image, size)
 
 
 def convert_to_qcow2(image: Path) -> None:
@@ -101,6 +101,13 @@ def build_frame(output_directory: Path, index: int) -> None:
     (output_directory / f"frame-{index}").write_bytes(os.urandom(FRAME_SIZE))
 
 
+def create_part_directories(corpus: Path) -> list[Path]:
+    directories = [corpus / name for name in ("images", "toolchains", "frames")]
+    for directory in directories:
+        directory.mkdir(parents=True)
+    return directories
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("corpus", type=Path, help="the output directory")
@@ -119,14 +126,11 @@ def main() -> None:
     )
     parser.add_argument("--frames", type=int, default=64, help="count of 8 MiB files")
     arguments = parser.parse_args()
-    images, toolchains, frames = (
-        arguments.corpus / name for name in ("images", "toolchains", "frames")
-    )
-    for directory in (images, toolchains, frames):
-        directory.mkdir(parents=True)
+    images, toolchains, frames = create_part_directories(arguments.corpus)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         jobs = [executor.submit(build_role_images, images, role) for role in arguments.roles]
-        jobs += [executor.submit(build_toolchain, toolchains, name) for name in arguments.toolchains]
+        for package in arguments.toolchains:
+            jobs.append(executor.submit(build_toolchain, toolchains, package))
         jobs += [executor.submit(build_frame, frames, index) for index in range(arguments.frames)]
     for job in jobs:
         job.result()

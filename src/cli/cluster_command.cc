@@ -96,6 +96,7 @@ void AddUpCommand(CLI::App& cluster) {
       ->check(CLI::Range(1, 64));
   command.add_option("--metadata-shards", options.metadata_shard_count, "As for `hivefs init`");
   command.add_option("--chunk-shards", options.chunk_shard_count, "As for `hivefs init`");
+  AddSizeOption(command, "--chunk-size", options.mean_chunk_size, "As for `hivefs init`");
   AddDurationOption(command, "--write-wait", options.write_wait, "Sets mount.write_wait");
   AddSizeOption(command, "--node-capacity", options.node_capacity_bytes, "Sets node.capacity");
   AddDurationOption(command, "--gc-interval", options.gc_interval, "Sets node.gc_interval");

@@ -60,6 +60,8 @@ void AddInitCommand(CLI::App& program) {
                      "Fixed for the pool's lifetime (default: 1 per node, or 2 below 6 nodes)");
   command.add_option("--chunk-shards", arguments->layout.chunk_shard_count,
                      "Fixed for the pool's lifetime (default: 2 per node)");
+  AddSizeOption(command, "--chunk-size", arguments->layout.mean_chunk_size,
+                "The mean, fixed for the pool's lifetime: 16KiB, 32KiB or 64KiB (default)");
   SetAction(command, [arguments] { return InitializePool(*arguments); });
 }
 

@@ -121,7 +121,8 @@ Status CreatePool(const std::string& directory, const ClusterOptions& options) {
       .pool = GeneratePoolId(),
       .replica_count = options.replica_count.value_or(std::min(kDefaultReplicaCount, node_count)),
       .metadata_shard_count = options.metadata_shard_count,
-      .chunk_shard_count = options.chunk_shard_count};
+      .chunk_shard_count = options.chunk_shard_count,
+      .mean_chunk_size = options.mean_chunk_size};
   const ClusterShape shape{.directory = GetAbsolutePath(directory),
                            .ip_address = DeriveLoopbackAddress(layout.pool),
                            .node_count = node_count,
@@ -170,6 +171,11 @@ Result<ClusterShape> LoadShape(const std::string& directory, const ClusterOption
     return MakeError(ErrorCode::kInvalidArgument,
                      "this cluster was created with --replicas {}, which cannot change",
                      map.replica_count);
+  }
+  if (options.mean_chunk_size && options.mean_chunk_size != map.chunking.mean_size) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this cluster was created with --chunk-size {}, which cannot change",
+                     map.chunking.mean_size);
   }
   ClusterShape shape{.directory = GetAbsolutePath(directory),
                      .ip_address = DeriveLoopbackAddress(map.pool),

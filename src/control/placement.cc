@@ -413,6 +413,11 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout) {
   if (chunk_count == 0) chunk_count = node_count * 2;
   HIVEFS_TRY(CheckCount("metadata shard", metadata_count, kMaxMetadataShardCount));
   HIVEFS_TRY(CheckCount("chunk shard", chunk_count, kMaxChunkShardCount));
+  const uint64_t chunk_size = layout.mean_chunk_size.value_or(ChunkingParameters().mean_size);
+  if (chunk_size != 16 * kKiB && chunk_size != 32 * kKiB && chunk_size != 64 * kKiB) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the chunk size is {} bytes; expected 16KiB, 32KiB or 64KiB", chunk_size);
+  }
 
   std::set<NodeId> node_ids;
   for (const NodeInfo& node : layout.nodes) node_ids.insert(node.id);
@@ -426,6 +431,8 @@ Result<ShardMap> CreateInitialShardMap(const PoolLayout& layout) {
                .metadata_shards = SplitRange(first_id, metadata_count, kInodeSlotCount),
                .chunk_shards = SplitRange(first_id + metadata_count, chunk_count, kHashPrefixCount),
                .last_node_id = *node_ids.rbegin()};
+  map.chunking.mean_size = chunk_size;
+  map.chunking.min_size = chunk_size / 2;
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
     Placer placer(map, shards, node_ids);
     placer.AssignReplicas();

@@ -20,6 +20,7 @@ struct PoolLayout {
   // 0 selects a count that suits the number of nodes.
   uint32_t metadata_shard_count = 0;
   uint32_t chunk_shard_count = 0;
+  std::optional<uint64_t> mean_chunk_size;
 };
 
 // Returns version 1 of a pool's map. The replicas of a shard are in distinct racks where possible,
