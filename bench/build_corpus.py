@@ -7,6 +7,7 @@ It needs root, mmdebstrap, qemu-img and loop devices, and uses this machine's De
 import argparse
 import contextlib
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -94,6 +95,7 @@ def archive_tree(tree: Path) -> None:
 def build_toolchain(output_directory: Path, package: str) -> None:
     """Builds a tree of `package` with all its dependencies, and a tar file of that tree."""
     install_packages(output_directory / package, "extract", package)
+    shutil.rmtree(output_directory / package / "dev")  # diff cannot compare device files.
     archive_tree(output_directory / package)
 
 
