@@ -97,10 +97,7 @@ Task<Status> Rechunker::RechunkFiles(char tag, uint64_t max_content_version) {
     co_await YieldToLoop();
     const Semaphore::Permit permit = co_await mutex_.Acquire();
     Inode inode = context_.tables.FindInode(id).value_or(Inode{id});
-    if (inode.content_version > std::min(max_content_version, counted_version_) ||
-        inode.owner.journal) {
-      continue;
-    }
+    if (inode.content_version > max_content_version || inode.owner.journal) continue;
     const Status status = co_await RechunkFile(std::move(inode), tag == kSharingTag);
     if (!status.ok() && status.code() != ErrorCode::kConflict) {
       spdlog::warn("inode {} was not re-chunked: {}", id, status.message());
@@ -119,24 +116,38 @@ Task<Status> Rechunker::ReleasePrepares() {
 }
 
 Task<Status> Rechunker::RechunkFile(Inode inode, bool scans_remainders) {
-  RemainderScan scan;
-  if (scans_remainders) {
-    scan = HIVEFS_CO_TRY(co_await ScanRemainders(inode));
-    if (!scan.has_remainders) {
-      HIVEFS_CO_TRY(co_await context_.Propose(MarkSharingCommand{inode.id, /*is_sharing=*/false}));
-    }
+  if (inode.content_version > counted_version_) {
+    if (!inode.rechunk_ranges.empty()) co_return Status();
+    co_return co_await AdvanceSharingMark(inode, /*adds_chunks=*/false);
   }
+  RemainderScan scan{.has_remainders = true};
+  if (scans_remainders) scan = HIVEFS_CO_TRY(co_await ScanRemainders(inode));
   // SharedChunks needs ascending offsets.
   std::vector<FileRange> ranges;
   std::ranges::merge(inode.rechunk_ranges, scan.unshared_ranges, std::back_inserter(ranges));
   SharedChunks shared_chunks(context_, inode.id);
   for (const FileRange& range : ranges) {
     if (uploader_.IsPoolFull()) co_return Status();
-    HIVEFS_CO_TRY(co_await RechunkRange(inode, range, shared_chunks));
+    Stream stream{inode.id, inode.content_version, range.second};
+    HIVEFS_CO_TRY(co_await RechunkRange(inode, range.first, stream, &shared_chunks));
     if (std::erase(inode.rechunk_ranges, range) == 0) continue;
     HIVEFS_CO_TRY(co_await context_.Propose(RechunkCommand{inode.id, inode.content_version}));
   }
-  co_return Status();
+  co_return co_await AdvanceSharingMark(inode, /*adds_chunks=*/!scan.has_remainders);
+}
+
+Task<Status> Rechunker::AdvanceSharingMark(Inode& inode, bool adds_chunks) {
+  const std::optional<uint64_t> offset = context_.tables.FindSharingOffset(inode.id);
+  if (!offset || uploader_.IsPoolFull()) co_return Status();
+  Stream stream{inode.id, inode.content_version, kMaxFileSize};
+  stream.adds_chunks = adds_chunks;
+  const Status status = co_await RechunkRange(inode, *offset, stream, nullptr);
+  if (!stream.stop_offset) {
+    HIVEFS_CO_TRY(status);
+  } else if (stream.stop_offset <= offset) {
+    co_return Status();
+  }
+  co_return (co_await context_.Propose(MarkSharingCommand{inode.id, stream.stop_offset})).status();
 }
 
 Task<Result<Rechunker::RemainderScan>> Rechunker::ScanRemainders(const Inode& inode) {
@@ -163,9 +174,8 @@ Task<Result<Rechunker::RemainderScan>> Rechunker::ScanRemainders(const Inode& in
   }
 }
 
-Task<Status> Rechunker::RechunkRange(Inode& inode, FileRange range, SharedChunks& shared_chunks) {
-  const auto [flagged_begin, flagged_end] = range;
-  Stream stream{inode.id, inode.content_version, flagged_end};
+Task<Status> Rechunker::RechunkRange(Inode& inode, uint64_t flagged_begin, Stream& stream,
+                                     SharedChunks* shared_chunks) {
   // A change cannot move a boundary that is this far before it.
   const uint64_t margin = uint64_t{2} * parameters_.min_hole_size;
   stream.offset = std::max(std::min(flagged_begin, inode.attributes.size), margin) - margin;
@@ -175,7 +185,9 @@ Task<Status> Rechunker::RechunkRange(Inode& inode, FileRange range, SharedChunks
   if (!starts_in_hole) stream.offset = extents.front().file_offset;
 
   while (!extents.empty() && !stream.is_converged) {
-    HIVEFS_CO_TRY(co_await FindKeptExtents(inode.id, extents, shared_chunks));
+    if (shared_chunks != nullptr) {
+      HIVEFS_CO_TRY(co_await FindKeptExtents(stream, extents, *shared_chunks));
+    }
     HIVEFS_CO_TRY(co_await AppendExtents(stream, extents, shared_chunks));
     extents = HIVEFS_CO_TRY(
         ListExtents(stream, stream.GetEnd(), std::min(2 * extents.size(), kBatchExtentCount)));
@@ -188,11 +200,12 @@ Task<Status> Rechunker::RechunkRange(Inode& inode, FileRange range, SharedChunks
   co_return Status();
 }
 
-Task<Status> Rechunker::FindKeptExtents(InodeId id, const std::vector<Extent>& extents,
+Task<Status> Rechunker::FindKeptExtents(const Stream& stream, const std::vector<Extent>& extents,
                                         SharedChunks& shared_chunks) {
   // Whole shared chunks do not mark a file: two files that received equal blocks in different
   // orders have those too, and both must end with the chunks of a sequential write.
-  if (!context_.tables.IsSharing(id)) {
+  const std::optional<uint64_t> offset = context_.tables.FindSharingOffset(stream.inode);
+  if (!offset) {
     std::vector<Extent> remainders;
     std::ranges::copy_if(extents, std::back_inserter(remainders), IsRemainder);
     HIVEFS_CO_TRY(co_await shared_chunks.ClassifyExtents(remainders));
@@ -200,19 +213,24 @@ Task<Status> Rechunker::FindKeptExtents(InodeId id, const std::vector<Extent>& e
             remainders, [&](const Extent& extent) { return shared_chunks.IsShared(extent); })) {
       co_return Status();
     }
-    HIVEFS_CO_TRY(co_await context_.Propose(MarkSharingCommand{id, /*is_sharing=*/true}));
+  }
+  if (!offset || stream.offset < *offset) {
+    HIVEFS_CO_TRY(co_await context_.Propose(MarkSharingCommand{stream.inode, stream.offset}));
   }
   co_return co_await shared_chunks.ClassifyExtents(extents);
 }
 
 Task<Status> Rechunker::AppendExtents(Stream& stream, const std::vector<Extent>& extents,
-                                      const SharedChunks& shared_chunks) {
+                                      const SharedChunks* shared_chunks) {
+  const auto is_kept = [&](const Extent& extent) {
+    return shared_chunks != nullptr && shared_chunks->IsShared(extent);
+  };
   std::vector<Extent> unshared = extents;
-  std::erase_if(unshared, [&](const Extent& extent) { return shared_chunks.IsShared(extent); });
+  std::erase_if(unshared, is_kept);
   const BufferList contents = HIVEFS_CO_TRY(co_await FetchExtents(unshared));
   auto content = contents.begin();
   for (const Extent& extent : extents) {
-    if (!shared_chunks.IsShared(extent)) {
+    if (!is_kept(extent)) {
       HIVEFS_CO_TRY(co_await AppendHole(stream, extent.file_offset));
       stream.bytes.push_back(*content++);
       continue;
@@ -225,7 +243,8 @@ Task<Status> Rechunker::AppendExtents(Stream& stream, const std::vector<Extent>&
     if (stream.is_converged) break;
   }
   stream.bytes = {JoinBuffers(stream.bytes)};
-  if (stream.GetEnd() > stream.flagged_end || GetTotalSize(stream.bytes) >= kMinFlushSize) {
+  if (!stream.adds_chunks || stream.GetEnd() > stream.flagged_end ||
+      GetTotalSize(stream.bytes) >= kMinFlushSize) {
     HIVEFS_CO_TRY(co_await FlushStream(stream, /*is_final=*/false));
   }
   co_await PauseBackgroundWork(std::max(GetTotalSize(contents) * kBackgroundDelayPerByte,
@@ -294,6 +313,15 @@ Task<Status> Rechunker::FlushStream(Stream& stream, bool is_final) {
         HIVEFS_CO_TRY(ListExtents(stream, last.file_offset, 1)) == std::vector{last};
   }
   if (old_extents == range.extents) co_return Status();
+  if (!stream.adds_chunks) {
+    const ChunkCounts counts =
+        HIVEFS_CO_TRY(co_await FetchReferenceCounts(context_.router, range.extents));
+    if (std::ranges::any_of(counts, [](const auto& entry) { return entry.second <= 0; })) {
+      stream.stop_offset = range.offset;
+      co_return MakeError(ErrorCode::kConflict, "inode {} needs new chunks at offset {}",
+                          stream.inode, range.offset);
+    }
+  }
   const Status status = co_await PushRange(stream, std::move(range), std::move(chunks));
   // A new mount epoch releases the Prepare and restarts the ids, whatever has committed.
   if (!status.ok()) mount_.epoch = 0;

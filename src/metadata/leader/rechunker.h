@@ -15,7 +15,8 @@ namespace hivefs::metadata {
 //
 // Rewriting the remainder of a shared chunk would store its bytes twice. A file with such a
 // remainder is marked as sharing. It keeps all its extents of shared chunks, and is scanned
-// periodically for remainders whose other references have gone.
+// periodically for remainders whose other references have gone. Once another file holds the chunks
+// of a sequential write, it takes those.
 class Rechunker {
  public:
   Rechunker(const ShardContext& context, HostCaller& hosts);
@@ -32,6 +33,8 @@ class Rechunker {
     BufferList bytes;
     bool follows_hole = false;
     bool is_converged = false;  // Past flagged_end, a new chunk has equalled the old one.
+    bool adds_chunks = true;    // Otherwise the stream stops before a chunk that has no reference.
+    std::optional<uint64_t> stop_offset;  // Where it has done so.
 
     uint64_t GetEnd() const { return offset + GetTotalSize(bytes); }
   };
@@ -57,14 +60,17 @@ class Rechunker {
   // Skips files that changed after `max_content_version`.
   Task<Status> RechunkFiles(char tag, uint64_t max_content_version);
   Task<Status> RechunkFile(Inode inode, bool scans_remainders);
+  // Re-chunks a sharing file from its mark on, shared chunks too, and advances or removes the mark.
+  Task<Status> AdvanceSharingMark(Inode& inode, bool adds_chunks);
   Task<Result<RemainderScan>> ScanRemainders(const Inode& inode);
-  // Updates inode.content_version.
-  Task<Status> RechunkRange(Inode& inode, FileRange range, SharedChunks& shared_chunks);
+  // Updates inode.content_version. Without `shared_chunks` it keeps no extent.
+  Task<Status> RechunkRange(Inode& inode, uint64_t flagged_begin, Stream& stream,
+                            SharedChunks* shared_chunks);
   // Afterwards `shared_chunks` reports those of `extents` as shared that the file keeps.
-  Task<Status> FindKeptExtents(InodeId id, const std::vector<Extent>& extents,
+  Task<Status> FindKeptExtents(const Stream& stream, const std::vector<Extent>& extents,
                                SharedChunks& shared_chunks);
   Task<Status> AppendExtents(Stream& stream, const std::vector<Extent>& extents,
-                             const SharedChunks& shared_chunks);
+                             const SharedChunks* shared_chunks);
   Task<Result<BufferList>> FetchExtents(const std::vector<Extent>& extents);
   // Advances the stream over the hole that ends at `offset`.
   Task<Status> AppendHole(Stream& stream, uint64_t offset);

@@ -9,6 +9,12 @@ namespace hivefs::metadata {
 // A remainder maps only a part of its chunk, typically because the rest was overwritten.
 inline bool IsRemainder(const Extent& extent) { return extent.length != extent.chunk_size; }
 
+using ChunkCounts = absl::flat_hash_map<ChunkHash, int64_t>;
+
+// Returns the index's reference count for each chunk of `extents`.
+Task<Result<ChunkCounts>> FetchReferenceCounts(ShardRouter& router,
+                                               const std::vector<Extent>& extents);
+
 // Finds the chunks of one file that have references besides its nearby extents, so that replacing
 // those extents would not free them. The index's counts must include the file's last write. A wrong
 // answer costs space, never data.
@@ -24,13 +30,12 @@ class SharedChunks {
 
  private:
   struct Chunk {
-    int64_t other_reference_count = 0;
+    bool is_shared = false;
     uint64_t file_offset = 0;  // Of its last classified extent.
   };
 
   // Returns the number of extents of each chunk in the file range [begin, end).
-  absl::flat_hash_map<ChunkHash, int64_t> CountExtents(uint64_t begin, uint64_t end) const;
-  Task<Status> AddIndexCounts(ShardId shard, std::vector<ChunkHash> hashes);
+  ChunkCounts CountExtents(uint64_t begin, uint64_t end) const;
 
   const ShardContext& context_;
   const InodeId inode_;

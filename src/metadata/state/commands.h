@@ -139,10 +139,11 @@ struct RechunkCommand {
   std::optional<RangeUpdate> range;  // nullopt reports the first of rechunk_ranges complete.
 };
 
-// Records whether re-chunking has kept remainders of shared chunks in the file.
+// Records whether re-chunking has kept extents of shared chunks in the file.
 struct MarkSharingCommand {
   InodeId inode;
-  bool is_sharing = false;
+  // The boundaries before it are those of a sequential write. nullopt removes the mark.
+  std::optional<uint64_t> offset;
 };
 
 bool HasGarbage(Tables& tables);

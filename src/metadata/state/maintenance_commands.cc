@@ -101,7 +101,12 @@ Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command) 
 }
 
 Result<EmptyReply> ApplyCommand(ShardState& state, const MarkSharingCommand& command) {
-  state.tables.MarkSharing(command.inode, command.is_sharing);
+  const std::string key = MakeKey(kSharingTag, command.inode);
+  if (command.offset) {
+    state.tables.Put(key, *command.offset);
+  } else {
+    state.tables.Delete(key);
+  }
   return EmptyReply{};
 }
 

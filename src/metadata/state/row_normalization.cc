@@ -39,6 +39,7 @@ Result<std::string> ReencodeRow(std::string_view key, size_t part_count, std::st
 Result<std::string> NormalizeRow(std::string_view key, std::string_view value) {
   switch (key.empty() ? '\0' : key.front()) {
     case kSharingTag:
+      return ReencodeRow<uint64_t>(key, 1, value);
     case kRechunkTag:
       return ReencodeRow<void>(key, 1, value);
     case kDeltaTag:

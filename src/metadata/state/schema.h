@@ -10,7 +10,7 @@ namespace hivefs::metadata {
 
 // A key is a tag followed by the listed parts.
 inline constexpr char kRepairedTag = 'A';     // RepairId of an applied step -> nothing
-inline constexpr char kSharingTag = 'B';      // inode -> nothing
+inline constexpr char kSharingTag = 'B';      // inode -> file offset
 inline constexpr char kRechunkTag = 'C';      // inode -> nothing
 inline constexpr char kDeltaTag = 'D';        // row number -> vector<ReferenceDelta>
 inline constexpr char kEntryTag = 'E';        // directory, cookie -> StoredEntry

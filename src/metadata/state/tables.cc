@@ -154,14 +154,6 @@ std::shared_ptr<const Inode> Tables::CacheInode(std::shared_ptr<const Inode> ino
   return inode;
 }
 
-void Tables::MarkSharing(InodeId id, bool is_sharing) {
-  if (is_sharing) {
-    store_.Put(MakeKey(kSharingTag, id), {});
-  } else {
-    Delete(MakeKey(kSharingTag, id));
-  }
-}
-
 void Tables::UncacheInode(InodeId id) {
   inode_cache_.erase(id);
   old_inode_cache_.erase(id);

@@ -77,8 +77,9 @@ class Tables {
   void PutInode(Inode inode);
   void DeleteInode(const Inode& inode);
   // See MarkSharingCommand. The mark outlives its inode, until the re-chunker removes it.
-  bool IsSharing(InodeId id) { return store_.Get(MakeKey(kSharingTag, id)).has_value(); }
-  void MarkSharing(InodeId id, bool is_sharing);
+  std::optional<uint64_t> FindSharingOffset(InodeId id) {
+    return Find<uint64_t>(MakeKey(kSharingTag, id));
+  }
 
   // Returns the entry with the cookie of `name`. After a collision its name differs.
   std::optional<StoredEntry> FindEntryByCookie(InodeId directory, std::string_view name);

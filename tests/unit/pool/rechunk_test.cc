@@ -193,5 +193,26 @@ TEST_P(SharedRechunkTest, EqualBlocksInDifferentOrdersEndAsEqualChunks) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedRechunkTest, testing::Range<uint64_t>(0, 4));
 
+class SequentialCopyRechunkTest : public SharedRechunkTest {};
+
+TEST_P(SequentialCopyRechunkTest, SharingFileTakesTheChunksOfItsSequentialCopy) {
+  content_.resize(kMiB);
+  CreateOverwrittenCopy();
+  for (int round = 0; round < 3; ++round) {
+    const FileHandleId handle = RunOnHost([&] { return host_->Open({}, inode_, O_RDWR); }).handle;
+    for (int count = 0; count < 3; ++count) ApplyRandomChange(handle);
+    CloseAndDrain(handle);
+    if (random_.GenerateBool()) CollectGarbage();
+    if (round == 0) continue;
+    const InodeId sharing_inode = inode_;
+    CreateWithContent(fmt::format("sequential-{}", round), content_);
+    CollectGarbage();
+    inode_ = sharing_inode;
+    ASSERT_NO_FATAL_FAILURE(ExpectSequentialChunks()) << "round " << round;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SequentialCopyRechunkTest, testing::Range<uint64_t>(0, 30));
+
 }  // namespace
 }  // namespace hivefs
