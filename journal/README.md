@@ -45,6 +45,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [042](042-repair-and-surplus-copies.md) Repair, damage and surplus copies
 - [043](043-upload-flow-control.md) Upload flow control and the full pool
 - [070](070-chunking.md) Chunking
+- [271](271-stored-bytes.md) Stored bytes of images and toolchains
 - [071](071-hashing.md) BLAKE3 at odd lengths, and compression
 - [133](133-offers-without-a-barrier.md) Offers without a read barrier
 - [135](135-disk-queue-depth.md) The depth of the disk's queue
@@ -57,6 +58,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 
 - [002](002-references-and-gc.md) References and garbage collection
 - [005](005-audit-and-rechunking.md) Online fsck and re-chunking
+- [270](270-rechunking-shared-files.md) Re-chunking files that share chunks
 - [154](154-counting-and-fsck-at-scale.md) Reference counting, restart and fsck at 2 billion chunks
 - [216](216-gc-after-data-loss.md) GC after an accepted data loss
 
