@@ -147,6 +147,17 @@ def test_archived_pool_opens_and_its_journal_is_replayed(archived_cluster):
     archived_cluster.assert_consistent()
 
 
+def test_a_new_copy_is_deduplicated_against_an_archived_pool(archived_cluster):
+    archived_cluster.drain(0)
+    write_file(archived_cluster.get_mount(0) / "copy", COMMITTED_FILES["text"])
+    archived_cluster.drain(0)
+    original, copy = (
+        archived_cluster.query_admin("info", path)["extents"]
+        for path in ("/directory/text", "/copy")
+    )
+    assert [extent["hash"] for extent in copy] == [extent["hash"] for extent in original]
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as cluster_directory, contextlib.ExitStack() as cleanup:
         cleanup.callback(Cluster(cluster_directory).down)
