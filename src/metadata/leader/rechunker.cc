@@ -93,9 +93,14 @@ Task<Status> Rechunker::RecallFiles() {
 
 Task<Status> Rechunker::RechunkFiles(char tag, uint64_t max_content_version) {
   if (FindNextFile(tag)) HIVEFS_CO_TRY(co_await UpdateCountedVersion());
+  std::optional<Semaphore::Permit> permit = co_await mutex_.Acquire();
   for (InodeId id = FindNextFile(tag); id; id = FindNextFile(tag, id)) {
     co_await YieldToLoop();
-    const Semaphore::Permit permit = co_await mutex_.Acquire();
+    // A scan can take hours, so a whole pass over the flagged files may run between two files.
+    if (tag == kSharingTag) {
+      permit.reset();
+      permit.emplace(co_await mutex_.Acquire());
+    }
     Inode inode = context_.tables.FindInode(id).value_or(Inode{id});
     if (inode.content_version > max_content_version || inode.owner.journal) continue;
     const Status status = co_await RechunkFile(std::move(inode), tag == kSharingTag);
@@ -103,7 +108,6 @@ Task<Status> Rechunker::RechunkFiles(char tag, uint64_t max_content_version) {
       spdlog::warn("inode {} was not re-chunked: {}", id, status.message());
     }
   }
-  const Semaphore::Permit permit = co_await mutex_.Acquire();
   co_return co_await ReleasePrepares();
 }
 
