@@ -186,6 +186,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [249](249-lock-holders-and-outdated-names.md) Lock holders and outdated names
 - [285](285-kernel-link-counts.md) The kernel's link counts
 - [286](286-marked-replies.md) Confirming a change without its lock, and following a new owner
+- [289](289-exact-removals-and-links.md) Three wrong answers on names
+- [290](290-overwritten-name-timeouts.md) A caller that keeps its own names uncached
 - [252](252-calls-by-path-after-an-eviction.md) Calls by path after an eviction
 - [256](256-three-failing-seeds.md) Three failing seeds
 - [257](257-interrupted-exports.md) Interrupted exports

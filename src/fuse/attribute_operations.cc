@@ -36,6 +36,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   NameCoherence& names = request.context().names;
   FileCoherence& files = request.context().files;
   const KernelNodeId node = request.node();
+  HIVEFS_CO_TRY(co_await names.WaitForOwnLookups(node));
   const std::optional<uint64_t> initial_size = files.GetKnownSize(node);
   request.context().create_retries.RecordPermissionCheck(request.thread_id(), request.inode());
   co_await names.ConfirmMarkedChange(node);

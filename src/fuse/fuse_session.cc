@@ -22,8 +22,12 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
                          FuseSessionOptions options)
     : options_(std::move(options)),
       device_(device),
-      names_(filesystem, device,
-             [this](KernelNodeId node) { return dispatcher_.CountRunningRequests(node); }),
+      names_(
+          filesystem, device,
+          [this](KernelNodeId node) { return dispatcher_.CountRunningRequests(node); },
+          [this](KernelNodeId node) {
+            return std::ranges::count(files_.ListOpenNodes(), node) > 0;
+          }),
       create_retries_(filesystem),
       files_(filesystem, device),
       dispatcher_({environment, device, filesystem, names_, create_retries_, write_intake_,

@@ -55,10 +55,11 @@ template <auto Remove>
 Task<Status> HandleRemove(FuseRequest& request, std::string name) {
   NameCoherence& names = request.context().names;
   const NameCoherence::EntryKey key{request.node(), std::move(name)};
-  HIVEFS_CO_TRY(co_await names.RemoveLink(request.GetHeader(), key, [&](InodeId expected_orphan) {
-    return (request.filesystem().*Remove)(request.inode(), key.name, request.GetInterrupt(),
-                                          expected_orphan);
-  }));
+  HIVEFS_CO_TRY(co_await names.RemoveLink(
+      request.GetHeader(), key, request.GetInterrupt(), [&](InodeId expected_orphan) {
+        return (request.filesystem().*Remove)(request.inode(), key.name, request.GetInterrupt(),
+                                              expected_orphan);
+      }));
   names.RecordRemoval(key);
   co_return Status();
 }
@@ -78,9 +79,11 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
     return filesystem.Rename(request.inode(), name, filesystem.GetNodeTable().GetInode(target),
                              new_name, mode, request.GetInterrupt(), expected_orphan);
   };
-  Task<Status> change = mode == RenameMode::kReplace
-                            ? names.RemoveLink(request.GetHeader(), {target, new_name}, rename)
-                            : rename({});
+  Task<Status> change =
+      mode == RenameMode::kReplace
+          ? names.RemoveLink(request.GetHeader(), {target, new_name}, request.GetInterrupt(),
+                             rename, NameCoherence::EntryKey{request.node(), name})
+          : rename({});
   HIVEFS_CO_TRY(co_await names.ChangeEntries(request.thread_id(), {request.node(), target},
                                              std::move(change)));
   names.RecordRename({request.node(), name}, {target, new_name}, mode == RenameMode::kExchange);

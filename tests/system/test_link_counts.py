@@ -1,14 +1,39 @@
 """The kernel's own decrement of a link count never reaches an application."""
 
+import errno
 import os
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.commands import run_command
 from harness.posix import open_descriptor
 
 pytestmark = pytest.mark.kernel
+
+# Executes its arguments with a seccomp filter under which fsopen (430) fails with EPERM.
+DENY_FSOPEN = """
+import ctypes, os, struct, sys
+instructions = [(0x20, 0, 0, 0), (0x15, 0, 1, 430), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *item) for item in instructions))
+program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 22, 2
+assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program) == 0
+os.execvp(sys.argv[1], sys.argv[1:])
+"""
+
+
+@pytest.fixture
+def unreachable_mounts(cluster, mounts, tmp_path):
+    """Like `mounts`, but the first can reach none of its own nodes."""
+    bind_path = tmp_path / "bind"
+    bind_path.mkdir()
+    with cluster.mount_in_pid_namespace(sys.executable, "-c", DENY_FSOPEN) as mount:
+        run_command("mount", "--bind", "--make-private", mount, bind_path)
+        run_command("umount", "-i", "--lazy", mount)
+        yield bind_path, mounts[1]
 
 
 @pytest.mark.parametrize("removal", ["unlink", "rename"])
@@ -92,3 +117,64 @@ def test_file_that_gets_a_name_during_unlink_keeps_its_count(
         removal.result()
         link.result()
     assert (remote / "second").stat().st_nlink == 2
+
+
+def test_unreachable_node_gives_link_no_enoent(unreachable_mounts):
+    local, remote = unreachable_mounts
+    (remote / "first").write_bytes(bytes(5000))
+    with open_descriptor(local / "first", os.O_PATH):
+        os.link(remote / "first", remote / "second")
+        # The kernel discards each reply with the new size, and so the new count.
+        os.truncate(remote / "first", 0)
+        (local / "first").unlink()
+        os.link(local / "second", local / "third")
+    assert sorted(os.listdir(remote)) == ["second", "third"]
+
+
+def test_unreachable_open_file_loses_a_link_only_with_a_known_count(unreachable_mounts):
+    local, remote = unreachable_mounts
+    (remote / "first").write_bytes(b"content")
+    with open(local / "first", "rb") as file:
+        os.link(remote / "first", remote / "second")
+        with pytest.raises(OSError, match=os.strerror(errno.ESTALE)):
+            (local / "first").unlink()
+        os.link(local / "first", local / "third")
+        for name in ("first", "second", "third"):
+            os.utime(file.fileno())
+            (local / name).unlink()
+        assert file.read() == b"content"
+
+
+def test_lookup_by_another_caller_without_a_thread_id_leaves_a_moved_directory_usable(
+    cluster, mounts
+):
+    remote = mounts[1]
+
+    def replace_directory(name):
+        (remote / name).rename(remote / f"moved-{name}")
+        (remote / name).mkdir()
+
+    for name in ("first", "second"):
+        (remote / name).mkdir()
+    with (
+        cluster.mount_in_pid_namespace() as local,
+        open_descriptor(local / "first", os.O_PATH),
+        open_descriptor(local / "second", os.O_RDONLY) as directory,
+        ThreadPoolExecutor(3) as pool,
+    ):
+        replace_directory("first")
+        (local / "first").rmdir()  # This call is restarted.
+        with open(remote / "second/busy", "wb"):
+            # The first call waits for the owner, and the second for the first, after its lookup.
+            calls = [pool.submit(os.unlink, "busy", dir_fd=directory)]
+            time.sleep(0.05)
+            calls.append(pool.submit((local / "second").rmdir))
+            time.sleep(0.3)
+            replace_directory("second")
+            calls.append(pool.submit((local / "second").exists))
+            time.sleep(0.1)
+        for call in calls:
+            call.result()
+        (local / "moved-second/file").touch()
+        assert os.listdir(directory) == ["file"]
+        assert sorted(os.listdir(remote)) == ["moved-first", "moved-second"]

@@ -32,6 +32,14 @@ def measure_longest_pause(thread_count, duration, run_step):
     return max(later - earlier for earlier, later in itertools.pairwise(sorted(times)))
 
 
+def count_sleeps_during_stat_calls(path, call_count):
+    """Each request puts the caller to sleep."""
+    initial_count = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    for _ in range(call_count):
+        path.stat()
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - initial_count
+
+
 def test_parallel_mkdir_waits_for_no_timeout(mounts):
     def measure_round(directory):
         directory.mkdir()
@@ -91,16 +99,25 @@ def test_caller_outside_the_pid_namespace_gets_cached_and_current_answers(cluste
         assert path.exists()
         time.sleep(2 * EXPIRY_SECONDS)
 
-        # Each request puts the caller to sleep.
-        sleep_count = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
-        for _ in range(1000):
-            path.stat()
-        assert resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - sleep_count < 1000
+        assert count_sleeps_during_stat_calls(path, 1000) < 1000
 
         (remote / "show/shot/file").rename(remote / "show/shot/renamed")
         assert not path.exists()
         (remote / "show").chmod(0o700)
         assert stat.S_IMODE((local / "show").stat().st_mode) == 0o700
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="unshare needs root")
+def test_loop_outside_the_pid_namespace_does_not_keep_its_names_uncached(cluster, mounts):
+    """Each reply to the caller races with the reply that grants the name to the mount's thread."""
+    names = [f"{index}/shot/frames" for index in range(40)]
+    for name in names:
+        (mounts[1] / name).mkdir(parents=True)
+    with cluster.mount_in_pid_namespace() as local:
+        assert all((local / name).exists() for name in names)
+        time.sleep(2 * EXPIRY_SECONDS)
+        for name in names:
+            assert count_sleeps_during_stat_calls(local / name, 1000) < 1000
 
 
 @pytest.mark.kernel

@@ -169,6 +169,24 @@ def test_link_into_the_root_follows_a_remote_chmod(ordinary_or_container_mounts)
         run_command(sys.executable, "-I", "-c", script, cwd=local)
 
 
+@pytest.mark.parametrize("evicts_entries", [False, True])
+def test_link_into_the_root_without_a_lookup_follows_a_remote_chmod(
+    ordinary_or_container_mounts, evicts_entries
+):
+    local, remote = ordinary_or_container_mounts
+    remote.chmod(0o777)
+    (remote / "file").touch()
+    with open_descriptor(local / "file", os.O_PATH) as file:
+        if evicts_entries:
+            run_command("mount", "-i", "-o", "remount", local)
+        (remote / "file").chmod(0o666)
+        script = (
+            f"import os; os.setuid({OTHER_USER}); "
+            f"os.link('/proc/self/fd/{file}', 'link', dst_dir_fd=os.open('.', os.O_PATH))"
+        )
+        subprocess.run([sys.executable, "-I", "-c", script], cwd=local, pass_fds=[file], check=True)
+
+
 def test_former_owner_cannot_change_the_mode_through_a_descriptor(mounts):
     local, remote = (mount / "file" for mount in mounts)
     remote.touch(0o600)

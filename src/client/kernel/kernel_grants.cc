@@ -299,6 +299,11 @@ KernelGrants::NameState KernelGrants::GetNameState(const NameVersion& version, T
   return name->is_expired ? NameState::kRenewable : NameState::kUsable;
 }
 
+InodeId KernelGrants::FindUsableInode(const EntryKey& key, TimePoint now) {
+  const Name* name = FindName(key);
+  return name != nullptr && IsUsable(name->replies, now) ? name->grant.inode : InodeId{};
+}
+
 bool KernelGrants::HasUnconfirmedReply(const NameVersion& version, bool needs_revalidation) {
   const Name* name = FindName(version);
   return name != nullptr &&

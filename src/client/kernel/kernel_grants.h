@@ -101,6 +101,7 @@ class KernelGrants {
   // `group`, without a request.
   void RevokeNode(KernelNodeId node, TimePoint now);
   void RevokeGroup(InodeId group, TimePoint now);
+  void RevokeAttributes(KernelNodeId id, TimePoint now);
   void CompleteInvalidation(KernelNodeId node, bool is_effective, TimePoint now);
   void CompleteNotification(const NameNotification& notification);
 
@@ -110,6 +111,8 @@ class KernelGrants {
   void RecordCorrectName(const NameVersion& version, TimePoint valid_until);
   void RecordOutdatedName(const NameVersion& version, TimePoint now);
   NameState GetNameState(const NameVersion& version, TimePoint now);
+  // Returns the inode that the kernel may find for `key` without a request, or 0.
+  InodeId FindUsableInode(const EntryKey& key, TimePoint now);
   // True while a reply is unconfirmed, so that no timeout ends the name. With `needs_revalidation`,
   // only a reply counts that can be applied without the directory's lock.
   bool HasUnconfirmedReply(const NameVersion& version, bool needs_revalidation);
@@ -155,7 +158,6 @@ class KernelGrants {
   void InsertName(const EntryKey& key, Name name, TimePoint now);
   static TimePoint GetNameLimit(Node& directory, TimePoint now);
   void NotifyName(const EntryKey& key, Name& name, bool is_outdated, TimePoint now);
-  void RevokeAttributes(KernelNodeId id, TimePoint now);
   void EndAttributeGrant(KernelNodeId id, Node& node);
   void ScheduleCheck(KernelNodeId id, Node& node, TimePoint time);
   void CheckNode(KernelNodeId id, TimePoint now);

@@ -20,6 +20,7 @@ void KernelLinks::AddEntry(const EntryKey& key, KernelNodeId node) {
 }
 
 void KernelLinks::RecordLookup(pid_t thread, const EntryKey& key, KernelNodeId node) {
+  if (thread == 0) return;
   for (const KernelNodeId other_node : ListNodes(key)) {
     if (other_node == node) continue;
     std::vector<pid_t>& threads = excluded_threads_[{other_node, HashKey(key)}];
@@ -44,12 +45,14 @@ std::vector<KernelNodeId> KernelLinks::ListNodes(const EntryKey& key,
 }
 
 void KernelLinks::RemoveEntry(const EntryKey& key) {
+  for (const KernelNodeId node : ListNodes(key)) RemoveEntry(key, node);
+}
+
+void KernelLinks::RemoveEntry(const EntryKey& key, KernelNodeId node) {
   const size_t hash = HashKey(key);
-  for (const KernelNodeId node : ListNodes(key)) {
-    entries_by_key_.erase({hash, node});
-    entries_by_node_.erase({node, hash});
-    excluded_threads_.erase({node, hash});
-  }
+  entries_by_key_.erase({hash, node});
+  entries_by_node_.erase({node, hash});
+  excluded_threads_.erase({node, hash});
 }
 
 void KernelLinks::MoveEntry(const EntryKey& source, const EntryKey& target, bool is_exchange) {
@@ -62,7 +65,12 @@ void KernelLinks::MoveEntry(const EntryKey& source, const EntryKey& target, bool
   for (const KernelNodeId node : replaced) AddEntry(source, node);
 }
 
-void KernelLinks::RemoveNode(KernelNodeId node) {
+void KernelLinks::ForgetNode(KernelNodeId node, bool is_last) {
+  const auto bound = count_bounds_.find(node);
+  if (bound != count_bounds_.end() && (is_last || bound->second.is_assigned)) {
+    count_bounds_.erase(bound);
+  }
+  if (!is_last) return;
   removals_.erase(node);
   for (auto entry = entries_by_node_.lower_bound({node, 0});
        entry != entries_by_node_.end() && entry->first == node;
@@ -88,6 +96,27 @@ KernelLinks::RemovalState KernelLinks::GetRemovalState(KernelNodeId node) {
   const bool is_running =
       std::ranges::any_of(removals, [](const auto& item) { return !item->reply; });
   return is_running ? RemovalState::kRunning : RemovalState::kAnswered;
+}
+
+void KernelLinks::RecordLinkCount(KernelNodeId node, uint32_t link_count, ReplyKind kind) {
+  if (kind != ReplyKind::kOther && link_count > 1) {
+    count_bounds_[node] = {link_count, kind == ReplyKind::kAssigning};
+    return;
+  }
+  const bool precedes_decrement =
+      link_count > 1 && GetRemovalState(node) == RemovalState::kAnswered;
+  LowerCountBound(node, precedes_decrement ? link_count - 1 : link_count);
+}
+
+void KernelLinks::RecordDecrement(KernelNodeId node) {
+  if (HasSecondLink(node)) LowerCountBound(node, count_bounds_.at(node).min_count - 1);
+}
+
+void KernelLinks::LowerCountBound(KernelNodeId node, uint32_t link_count) {
+  const auto bound = count_bounds_.find(node);
+  if (bound == count_bounds_.end()) return;
+  bound->second.min_count = std::min(bound->second.min_count, link_count);
+  if (link_count <= 1) count_bounds_.erase(bound);
 }
 
 }  // namespace hivefs

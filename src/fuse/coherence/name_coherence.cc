@@ -15,7 +15,6 @@ using NameState = KernelGrants::NameState;
 // revocations, which therefore cannot wait indefinitely for that lock.
 constexpr Duration kRevocationTimeout = 20ms;
 constexpr size_t kNotificationBatchSize = 64;
-constexpr size_t kMaxCachingNameCount = 8;
 constexpr KernelNodeId kRootNode{kRootInode.value};
 
 // False for a request that the kernel can send in the background, or while it applies a reply.
@@ -44,8 +43,12 @@ bool NeedsTimer(const KernelGrants& grants) {
 }  // namespace
 
 NameCoherence::NameCoherence(Filesystem& filesystem, FuseDevice& device,
-                             std::function<size_t(KernelNodeId)> count_requests)
-    : filesystem_(filesystem), device_(device), count_requests_(std::move(count_requests)) {
+                             std::function<size_t(KernelNodeId)> count_requests,
+                             std::function<bool(KernelNodeId)> is_open_file)
+    : filesystem_(filesystem),
+      device_(device),
+      count_requests_(std::move(count_requests)),
+      is_open_file_(std::move(is_open_file)) {
   filesystem_.SetKernelNameCache(this);
 }
 
@@ -88,10 +91,14 @@ void NameCoherence::RecordRequest(const Request& request) {
 
 void NameCoherence::ForgetNode(KernelNodeId node, bool is_last) {
   permissions_.ForgetNode(node, is_last);
+  links_.ForgetNode(node, is_last);
   if (!is_last) return;
   grants_.RemoveNode(node, GetTime());
   directories_.RemoveNode(node);
-  links_.RemoveNode(node);
+  if (node != NodeTable::kReservedNode) return;
+  has_reserved_entry_ = false;
+  grants_.RevokeAttributes(kRootNode, GetTime());
+  RunActions();
 }
 
 KernelNodeId NameCoherence::AddLookup(const Request& request, const EntryReply& entry) {
@@ -128,7 +135,13 @@ NameCoherence::Grant NameCoherence::GrantEntry(const Request& request, KernelNod
   const auto link_count = ChooseLinkCount(request, node, target.attributes.link_count);
   Grant grant{.link_count = link_count.value_or(target.attributes.link_count)};
   const bool discards_reply = !is_change && (!link_count || permissions_.FindMarkedChange(node));
-  if (discards_reply) device_.InvalidateAttributes(node.value);
+  if (discards_reply) {
+    device_.InvalidateAttributes(node.value);
+  } else if (node && !S_ISDIR(target.attributes.mode)) {
+    using enum KernelLinks::ReplyKind;
+    const auto kind = permissions_.GetFileType(node) == 0 ? kCreating : kOther;
+    links_.RecordLinkCount(node, grant.link_count, is_revocable ? kind : kAssigning);
+  }
   if (is_change) {
     const KernelNodeId locked_node = is_revocable ? request.node : node;
     grants_.ConfirmLockedReply(locked_node, now);
@@ -161,16 +174,6 @@ NameCoherence::Grant NameCoherence::GrantEntry(const Request& request, KernelNod
   }
   RunActions();
   return grant;
-}
-
-// No request confirms a reply to a caller without a thread id, so a thread of the mount repeats its
-// lookup, and gets the grant.
-Task<> NameCoherence::CacheName(EntryKey key) {
-  if (caching_names_.size() >= kMaxCachingNameCount) co_return;
-  const auto path = FindEntryPath(key);
-  if (!path || !caching_names_.insert(key).second) co_return;
-  co_await device_.GetNodeAccess().RefreshPath(*path);
-  caching_names_.erase(key);
 }
 
 Status NameCoherence::RefuseRequest(const Request& request, std::string_view reason) {

@@ -36,7 +36,8 @@ class NameCoherence final : public KernelNameCache {
 
   // `count_requests` returns the number of requests on a node whose handlers are running.
   NameCoherence(Filesystem& filesystem, FuseDevice& device,
-                std::function<size_t(KernelNodeId)> count_requests);
+                std::function<size_t(KernelNodeId)> count_requests,
+                std::function<bool(KernelNodeId)> is_open_file);
   ~NameCoherence() override { Stop(); }
   // No further notification starts.
   void Stop();
@@ -62,9 +63,10 @@ class NameCoherence final : public KernelNameCache {
   Task<Status> ChangeEntries(pid_t thread, std::vector<KernelNodeId> directories,
                              Task<Status> change);
   // Runs `change`, after whose success the kernel decrements the link count of its node for `key`,
-  // or marks it as a removed directory.
+  // or marks it as a removed directory. `source` is that of a rename.
   using LinkRemoval = std::function<Task<Status>(InodeId expected_orphan)>;
-  Task<Status> RemoveLink(Request request, EntryKey key, LinkRemoval change);
+  Task<Status> RemoveLink(Request request, EntryKey key, InterruptFlag interrupt,
+                          LinkRemoval change, std::optional<EntryKey> source = std::nullopt);
   // While this is true, an invalidation of `node` would discard a reply that the mount needs.
   bool IsRaisingLinkCount(KernelNodeId node) const { return raising_nodes_.contains(node); }
   Task<> WaitForRaisedLinkCount(KernelNodeId node);
@@ -77,6 +79,8 @@ class NameCoherence final : public KernelNameCache {
   // Precedes the reply to a GETATTR, after which its caller may use any cached name of the node.
   Task<Status> RemoveOutdatedNames(Request request);
 
+  // Precedes a GETATTR, so that the kernel has the mount's entries in `directory` before a walk.
+  Task<Status> WaitForOwnLookups(KernelNodeId directory);
   // Precedes a GETATTR, so that its reply need not be discarded for a marker.
   Task<> ConfirmMarkedChange(KernelNodeId node);
 
@@ -101,6 +105,11 @@ class NameCoherence final : public KernelNameCache {
   using NameVersions = std::vector<KernelGrants::NameVersion>;
 
   struct RemovalCall;
+  struct CachingName {
+    uint32_t lookup_count = 0;  // Of callers without a thread id.
+    bool delays_walks = false;
+    bool needs_repetition = false;
+  };
   struct NotificationQueue {
     std::deque<KernelGrants::NameNotification> notifications;
     Notifier advanced;
@@ -125,13 +134,16 @@ class NameCoherence final : public KernelNameCache {
   // Returns the expected orphan, after it has made the removal harmless to all other nodes.
   Task<Result<InodeId>> PrepareRemoval(RemovalCall& call, bool needs_refresh);
   Task<Result<InodeId>> ResolveRemovedName(const RemovalCall& call);
-  // Succeeds once the kernel's count is at least 2, or if the mount can reach no node at all.
+  Task<> WaitForNameTimeout(const RemovalCall& call, InodeId inode);
+  void RemoveUnusableEntries(const EntryKey& key);
+  // Succeeds once the kernel's count is at least 2.
   Task<Status> RaiseLinkCount(const RemovalCall& call, KernelNodeId node);
   // Returns the count for the reply to `request`, or nullopt if the kernel must discard that reply.
   std::optional<uint32_t> ChooseLinkCount(const Request& request, KernelNodeId node,
                                           uint32_t true_count);
   Task<CallKind> GetCallKind(pid_t thread);
   Task<> CacheName(EntryKey key);
+  Task<> CacheReservedDirectory();
   Status RefuseRequest(const Request& request, std::string_view reason);
   Task<> SendNotifications(KernelNodeId directory);
   // Returns false if `directory` has no notification, or none completes by `deadline`.
@@ -149,6 +161,7 @@ class NameCoherence final : public KernelNameCache {
   Filesystem& filesystem_;
   FuseDevice& device_;
   const std::function<size_t(KernelNodeId)> count_requests_;
+  const std::function<bool(KernelNodeId)> is_open_file_;
   NodeTable& nodes_ = filesystem_.GetNodeTable();
   KernelGrants grants_;
   KernelPermissions permissions_;
@@ -158,15 +171,18 @@ class NameCoherence final : public KernelNameCache {
   std::multimap<InodeId, KernelNodeId> changing_directories_;
   std::multimap<KernelNodeId, pid_t> waiting_threads_;  // Those in WaitUntilUnusable.
   std::multiset<KernelNodeId> open_directories_;
-  std::set<EntryKey> caching_names_;           // Those in CacheName.
-  std::multiset<KernelNodeId> raising_nodes_;  // Those in RaiseLinkCount.
+  std::map<EntryKey, CachingName> caching_names_;  // Those in CacheName.
+  std::multiset<KernelNodeId> raising_nodes_;      // Those in RaiseLinkCount.
   TimePoint last_revocation_time_;
+  TimePoint reserved_lookup_deadline_;  // Set during CacheReservedDirectory.
+  bool has_reserved_entry_ = false;
   // The root's initial mode in the kernel is 0. Its first lookup follows an applied GETATTR.
   bool has_root_permissions_ = false;
   bool is_timer_running_ = false;
   bool is_stopped_ = false;
   Notifier change_finished_;
   Notifier raise_finished_;
+  Notifier own_lookup_finished_;
   TaskScope tasks_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "async/wait.h"
 #include "fuse/coherence/name_coherence.h"
+#include "protocol/metadata.h"
 #include "protocol/shard_map.h"
 
 namespace hivefs {
@@ -29,11 +30,20 @@ struct NameCoherence::RemovalCall {
   std::shared_ptr<KernelLinks::Removal> removal = std::make_shared<KernelLinks::Removal>();
 };
 
-Task<Status> NameCoherence::RemoveLink(Request request, EntryKey key, LinkRemoval change) {
-  // A restarted call has looked the name up, but so may another caller without a thread id.
-  std::optional<pid_t> thread;
-  if (request.thread != 0 || directories_.MayBeRepeatingCall(0, GetTime())) thread = request.thread;
-  RemovalCall call{request, key, links_.ListNodes(key, thread)};
+Task<Status> NameCoherence::RemoveLink(Request request, EntryKey key, InterruptFlag interrupt,
+                                       LinkRemoval change, std::optional<EntryKey> source) {
+  RemovalCall call{request, key, links_.ListNodes(key, request.thread)};
+  // The kernel looks the target up after the source, and sends no request if it finds the same
+  // node.
+  if (source && !call.nodes.empty() && !nodes_.IsRetired(key.parent)) {
+    std::set<InodeId> moved_inodes;
+    for (const KernelNodeId node : links_.ListNodes(*source))
+      moved_inodes.insert(nodes_.GetInode(node));
+    std::erase_if(call.nodes, [&](KernelNodeId node) {
+      return S_ISDIR(permissions_.GetFileType(node)) &&
+             moved_inodes == std::set{nodes_.GetInode(node)};
+    });
+  }
   Status status;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const auto orphan = co_await PrepareRemoval(call, attempt > 0 || call.nodes.size() > 1);
@@ -41,6 +51,11 @@ Task<Status> NameCoherence::RemoveLink(Request request, EntryKey key, LinkRemova
     if (!status.ok()) break;
     status = co_await change(*orphan);
     if (!*orphan || status.ToErrno() != ESTALE) break;
+  }
+  if (status.ok()) {
+    for (const KernelNodeId node : call.nodes) links_.RecordDecrement(node);
+  } else if (!interrupt->IsCancelled()) {
+    RemoveUnusableEntries(key);
   }
   if (call.raised_nodes.empty()) co_return status;
   for (const KernelNodeId node : call.raised_nodes) grants_.RevokeNode(node, GetTime());
@@ -77,6 +92,7 @@ Task<Result<InodeId>> NameCoherence::PrepareRemoval(RemovalCall& call, bool need
     if ((!needs_refresh || inode == named_inode) && (is_directory || attributes->link_count == 1)) {
       orphan = inode;
     } else if (is_directory) {
+      if (call.request.thread == 0) co_await WaitForNameTimeout(call, inode);
       co_return RefuseRequest(call.request, "another host has moved the directory");
     } else {
       call.raised_nodes.insert(node);
@@ -95,6 +111,24 @@ Task<Result<InodeId>> NameCoherence::ResolveRemovedName(const RemovalCall& call)
     co_return Status::FromErrno(ENOENT);
   }
   co_return names[0].inode;
+}
+
+// Nothing identifies the lookup of a restarted call without a thread id. That call succeeds only if
+// RemoveUnusableEntries has removed the node of `inode`.
+Task<> NameCoherence::WaitForNameTimeout(const RemovalCall& call, InodeId inode) {
+  const TimePoint deadline = GetTime() + 2 * kLeaseDuration;
+  while (grants_.FindUsableInode(call.key, GetTime()) == inode && GetTime() < deadline) {
+    co_await SleepFor(kConfirmationDelay);
+  }
+}
+
+// For a request whose caller holds the directory's lock. The next holder looks `key` up again, and
+// gets its node from a later reply unless the name is cached.
+void NameCoherence::RemoveUnusableEntries(const EntryKey& key) {
+  const InodeId usable_inode = grants_.FindUsableInode(key, GetTime());
+  for (const KernelNodeId node : links_.ListNodes(key)) {
+    if (nodes_.GetInode(node) != usable_inode) links_.RemoveEntry(key, node);
+  }
 }
 
 // The result stays valid, since the kernel then discards the replies to all earlier requests.
@@ -121,10 +155,19 @@ Task<Status> NameCoherence::RaiseLinkCount(const RemovalCall& call, KernelNodeId
     if (actual->attributes.link_count >= kSafeLinkCount) co_return Status();
     co_await SleepFor(1ms * (1 << attempt));  // An update of the size may have discarded the reply.
   }
-  // No LINK uses a retired node.
-  if (permissions_.GetFileType(node) == 0 || nodes_.IsRetired(node)) co_return Status();
-  if (!co_await RefreshNode({kRootInode.value}, std::nullopt, kKernelWaitTimeout))
+  if (permissions_.GetFileType(node) == 0 || links_.HasSecondLink(node)) co_return Status();
+  // A restarted call finds no retired node.
+  if (nodes_.IsRetired(node) && directories_.MayBeRepeatingCall(call.request.thread, GetTime())) {
     co_return Status();
+  }
+  // If the mount can reach no node, the restarted call gets a new one with the current count. The
+  // users of a FIFO or socket, and the descriptors of a file, must share one node.
+  if (!co_await RefreshNode({kRootInode.value}, std::nullopt, kKernelWaitTimeout)) {
+    const uint32_t type = permissions_.GetFileType(node);
+    if ((S_ISREG(type) || S_ISLNK(type)) && !nodes_.IsRetired(node) && !is_open_file_(node)) {
+      nodes_.Retire(nodes_.GetInode(node));
+    }
+  }
   co_return RefuseRequest(call.request, "the kernel's link count cannot be raised");
 }
 

@@ -1,0 +1,75 @@
+// Lookups by a thread of the mount, which put entries into the kernel's cache.
+
+#include "async/wait.h"
+#include "fuse/coherence/name_coherence.h"
+#include "protocol/shard_map.h"
+
+namespace hivefs {
+namespace {
+
+constexpr size_t kMaxCachingNameCount = 8;
+constexpr uint32_t kMaxUndelayedLookupCount = 8;
+// The caller of the waiting GETATTR may hold a lock that the mount's lookup needs.
+constexpr Duration kNameLookupTimeout = 10ms;
+constexpr Duration kReservedLookupTimeout = 100ms;
+
+}  // namespace
+
+// No request confirms a reply to a caller without a thread id, so a thread of the mount repeats its
+// lookup, and gets the grant.
+Task<> NameCoherence::CacheName(EntryKey key) {
+  if (caching_names_.size() >= kMaxCachingNameCount && !caching_names_.contains(key)) co_return;
+  const auto path = FindEntryPath(key);
+  if (!path) co_return;
+  const auto [position, is_new] = caching_names_.try_emplace(key);
+  CachingName& state = position->second;
+  // The caller's reply resets the granted timeout to 0. A caller in a loop would do so after each
+  // grant, so its next walk waits in a GETATTR of the directory. It also waits for a delayed
+  // thread.
+  if (++state.lookup_count > kMaxUndelayedLookupCount || grants_.FindUsableInode(key, GetTime())) {
+    state.delays_walks = true;
+    state.needs_repetition = !is_new;
+    grants_.RevokeAttributes(key.parent, GetTime());
+    RunActions();
+  }
+  if (!is_new) co_return;
+  do {
+    co_await device_.GetNodeAccess().RefreshPath(*path);
+  } while (std::exchange(state.needs_repetition, false) && !is_stopped_);
+  caching_names_.erase(position);
+  own_lookup_finished_.NotifyAll();
+}
+
+// Only the lookup of an uncached name needs the root's lock. A caller that waits for a call of the
+// mount may hold that, but checks the root's permissions before it takes the lock.
+Task<> NameCoherence::CacheReservedDirectory() {
+  if (is_stopped_ || std::exchange(has_reserved_entry_, true)) co_return;
+  reserved_lookup_deadline_ = GetTime() + kReservedLookupTimeout;
+  const NodeAccess::NodePath path{NodeAccess::GetDirectoryName()};
+  co_await device_.GetNodeAccess().RefreshPath(path);
+  reserved_lookup_deadline_ = {};
+  own_lookup_finished_.NotifyAll();
+}
+
+Task<Status> NameCoherence::WaitForOwnLookups(KernelNodeId directory) {
+  if (directory.value == kRootInode.value) {
+    if (!has_reserved_entry_) {
+      // A thread of the mount that waited for the hive would make umount(2) fail with EBUSY.
+      HIVEFS_CO_TRY(co_await filesystem_.GetKnownAttributes(kRootInode));
+      tasks_.Spawn(CacheReservedDirectory());
+    }
+    while (GetTime() < reserved_lookup_deadline_) {
+      co_await AwaitUntil(reserved_lookup_deadline_, own_lookup_finished_.Wait());
+    }
+  }
+  const auto delays_walk = [directory](const auto& item) {
+    return item.first.parent == directory && item.second.delays_walks;
+  };
+  const TimePoint deadline = GetTime() + kNameLookupTimeout;
+  while (std::ranges::any_of(caching_names_, delays_walk) && GetTime() < deadline) {
+    co_await AwaitUntil(deadline, own_lookup_finished_.Wait());
+  }
+  co_return Status();
+}
+
+}  // namespace hivefs
