@@ -41,3 +41,12 @@ write's own lock. A `READ` during the write now refutes that, and the write wait
 This misses a `READ` that is answered between the write's copy and its request. That needs the writer to be descheduled
 through a drop and that `READ`, and then the reader through the probe. No seed has shown it. Seed 272214 passes, but
 its schedule now differs before the failure.
+
+## A writeback that reverted a cached write
+
+Seed 172514 lost a confirmed write, and a real kernel does so too. The write's page was dropped and read again before the
+host applied it. A mapping dirtied that page, and the drop after the write then wrote its old bytes back.
+
+A direct write makes such a `READ` wait, but a cached write's page can be read before its request exists. So a writeback
+now omits the write's range until the page has been read again. Ending that at the write's reply would be too early on Linux
+6.1, whose drop does not wait for a writeback that has started.

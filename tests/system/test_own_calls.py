@@ -24,6 +24,7 @@ def test_link_in_the_root_follows_a_remote_append(mounts):
             file.write(b"second")
         # No lookup reveals the append earlier. `src_dir_fd` selects linkat.
         os.link(f"/proc/self/fd/{reader}", mounts[0] / "link", src_dir_fd=reader)
+        assert os.fstat(reader).st_size == 11
         assert os.read(reader, 100) == b"second"
 
 

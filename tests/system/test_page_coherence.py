@@ -140,6 +140,27 @@ def test_outdated_mapped_page_does_not_overwrite_a_remote_write(mounts):
 
 
 @pytest.mark.kernel
+def test_store_to_a_refilled_page_does_not_revert_a_waiting_write(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    path.write_bytes(b"." * 8192)
+    with (
+        open(path, "r+b") as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        fcntl.flock(file, fcntl.LOCK_SH)
+        fcntl.flock(file, fcntl.LOCK_UN)
+        with open_descriptor(remote_path, os.O_WRONLY):
+            assert path.read_bytes() == mapping[:]
+            write = pool.submit(os.pwrite, file.fileno(), b"write", 0)
+            time.sleep(1)
+            mapping[5:10] = b"store"
+        assert write.result() == 5
+        mapping.flush()
+    assert [path.read_bytes()[:10], remote_path.read_bytes()[:10]] == [b"writestore"] * 2
+
+
+@pytest.mark.kernel
 def test_stores_under_a_lock_reach_the_next_holder(mounts):
     (mounts[0] / "counter").write_bytes(b"\0")
     with contextlib.ExitStack() as stack:

@@ -37,6 +37,7 @@ void KernelPages::EndRead(FileRange range, uint64_t data_end) {
   const auto found = std::ranges::find(reads_, range);
   HIVEFS_CHECK(found != reads_.end(), "no read of offset {} is in progress", range.begin);
   reads_.erase(found);
+  RecordRefill(range);
   if (range.Overlaps(partly_written_page_)) partly_written_page_ = {};
   if (data_end < range.end && data_end % kKernelPageSize != 0) {
     padded_page_ = GetPageRange(data_end);
@@ -78,7 +79,14 @@ void KernelPages::EndDrop() {
   --drop_count_;
 }
 
+std::vector<FileRange> KernelPages::ExcludeMissedWrites(FileRange range) const {
+  std::vector<FileRange> parts{range};
+  for (const FileRange write : missed_writes_) parts = ExcludeRange(parts, write);
+  return parts;
+}
+
 void KernelPages::BeginCachedWrite(FileRange range) {
+  RecordRefill(range);
   const FileRange page = GetPageRange(range.end - 1);
   partly_written_page_ = range.begin <= page.begin && range.end == page.end ? FileRange{} : page;
 }

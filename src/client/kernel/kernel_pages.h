@@ -77,11 +77,19 @@ class KernelPages {
   void BeginCachedWrite(FileRange range);
   bool MayBeLockedByWrite() const { return !partly_written_page_.IsEmpty(); }
 
+  // The caller drops the pages of `range`, which may lack a write of it. A mapping may have dirtied
+  // them, so a writeback must omit `range` until a READ or a cached write has refilled it. Both
+  // wait for the earlier writebacks of their pages.
+  void RecordMissedWrite(FileRange range) { missed_writes_.push_back(range); }
+  void RecordRefill(FileRange range) { missed_writes_ = ExcludeRange(missed_writes_, range); }
+  std::vector<FileRange> ExcludeMissedWrites(FileRange range) const;
+
  private:
   bool may_exist_;
   FileRange outdated_;
   std::vector<FileRange> reads_;
   std::optional<FileRange> padded_page_;
+  std::vector<FileRange> missed_writes_;
   FileRange partly_written_page_;
   uint32_t drop_count_ = 0;
   bool is_removing_padding_ = false;

@@ -280,6 +280,7 @@ Status FileCoherence::AcceptPageFill(KernelNodeId id) {
   node->file.RecordWriteReply(end, /*is_direct=*/false);
   // An append that waits for the inode lock starts at `end`.
   if (end != node->file.size()) node->file.AddOutdatedSizes({end, end + 1});
+  node->file.pages().RecordRefill(GetPageRange(node->page_fill->end - 1));
   node->file.SetUnconfirmedThread(0);
   return {};
 }

@@ -97,6 +97,7 @@ class FileCoherence final : public KernelFileCache {
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
   Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
+  Task<Status> ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Result<bool>> IsAppend(WriteCall& write);
   Task<> FinishWrite(WriteCall& write);
   Task<> FinishRefusedWrite(WriteCall& write);

@@ -49,8 +49,7 @@ struct FileCoherence::WriteCall {
   Path path = Path::kCached;
   bool is_append = false;
   bool may_be_misplaced = false;
-  std::shared_ptr<CachedWrite> cached_write;           // Set for kCached.
-  std::shared_ptr<const CachedWrite> contained_write;  // Whose bytes this writeback may have.
+  std::shared_ptr<CachedWrite> cached_write;  // Set for kCached.
 
   // The pages no longer have unapplied bytes of this write.
   void ForgetCachedWrite() const {
@@ -155,22 +154,46 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
                                        WriteFlags flags) {
   // Filesystem::Write must not suspend after its change, which FinishWrite records.
   flags.open_flags &= ~O_SYNC;
+  if (flags.is_writeback) co_return co_await ApplyWriteback(write, handle, std::move(data), flags);
   flags.is_append = [&] { return IsAppend(write); };
-  const uint64_t offset = write.range.begin;
-  const auto other = flags.is_writeback ? write.node->cached_write : nullptr;
-  if (!other || !other->range.Overlaps(write.range)) {
-    co_return co_await filesystem_.Write(handle, offset, std::move(data), flags);
+  co_return co_await filesystem_.Write(handle, write.range.begin, std::move(data), flags);
+}
+
+// Which bytes are valid is known only once the host has the ownership and could apply them. If some
+// are not, that attempt is abandoned, and the others are written separately.
+Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data,
+                                           WriteFlags flags) {
+  FileNode& node = *write.node;
+  const auto other = node.cached_write;
+  const bool may_contain_other = other && other->range.Overlaps(write.range);
+  Status result;
+  for (std::vector<FileRange> parts{write.range}; !parts.empty();) {
+    const FileRange part = parts.back();
+    parts.pop_back();
+    bool is_split = false;
+    flags.is_append = [&]() -> Task<Result<bool>> {
+      while (may_contain_other && !other->is_applied.has_value()) {
+        co_await node.changed.Wait();
+      }
+      if (node.file.MayWriteBackOldBytes()) {
+        co_return Status::FromErrno(ESTALE, "another host has changed the mapped file");
+      }
+      std::vector<FileRange> valid = node.file.pages().ExcludeMissedWrites(part);
+      if (may_contain_other && !other->is_applied.value_or(false)) {
+        valid = ExcludeRange(valid, other->range);
+        result = Status::FromErrno(ESTALE, "a failed write may have overwritten mapped stores");
+      }
+      is_split = valid.size() != 1 || valid.front() != part;
+      if (!is_split) co_return false;
+      parts.insert(parts.end(), valid.begin(), valid.end());
+      co_return Status::FromErrno(EAGAIN);
+    };
+    const Status status = co_await filesystem_.Write(
+        handle, part.begin, data.Slice(part.begin - write.range.begin, part.end - part.begin),
+        flags);
+    if (!is_split) HIVEFS_CO_TRY(status);
   }
-  write.contained_write = other;
-  const Status status = co_await filesystem_.Write(handle, offset, data, flags);
-  write.contained_write.reset();
-  if (other->is_applied.value_or(true)) co_return status;
-  // The error remains, because the failed write may have overwritten earlier stores.
-  for (const auto [begin, end] : ExcludeRange({write.range}, other->range)) {
-    std::ignore =
-        co_await filesystem_.Write(handle, begin, data.Slice(begin - offset, end - begin), flags);
-  }
-  co_return status;
+  co_return result;
 }
 
 // The host has the ownership, so the file's size is the true one. A request has neither RWF_APPEND
@@ -178,16 +201,6 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
 Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
   const KernelFile& file = write.node->file;
   const uint64_t offset = write.range.begin;
-  if (write.path == WriteCall::Path::kWriteback) {
-    if (const auto& other = write.contained_write) {
-      while (!other->is_applied.has_value()) co_await write.node->changed.Wait();
-      if (!*other->is_applied) {
-        co_return Status::FromErrno(ESTALE, "the mapped page has bytes of a failed write");
-      }
-    }
-    if (!file.MayWriteBackOldBytes()) co_return false;
-    co_return Status::FromErrno(ESTALE, "another host has changed the mapped file");
-  }
   if (offset == file.size()) co_return write.is_append = write.has_append_mode;
   const bool may_be_old_size = write.has_append_mode
                                    ? file.HasOutdatedSizes() || file.GetKnownSize() != file.size()
@@ -228,6 +241,9 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
     // The reply raises the kernel's size, which exposes the padding of an outdated last page.
     const bool extends = end > old_kernel_size;
     if (is_misplaced || file.MayLackCachedWrite() || (extends && !file.HasCurrentPages())) {
+      if (!is_misplaced && file.HasHandle(&Handle::MayDirtyPages)) {
+        file.pages().RecordMissedWrite(range);
+      }
       co_await updater_.DropWrittenPages(node, write.range);
       co_await updater_.DropPages(node, {old_kernel_size, GetPageRange(offset).begin});
     }
