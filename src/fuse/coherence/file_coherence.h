@@ -96,6 +96,7 @@ class FileCoherence final : public KernelFileCache {
   void ScheduleConfirmation(const FileNodePointer& node);
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
+  Task<> HideWaitingWrite(WriteCall& write, bool is_owned);
   Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Status> ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Result<bool>> IsAppend(WriteCall& write);

@@ -115,14 +115,8 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (write.path == kCached) {
     file.pages().BeginCachedWrite(write.range);
     node->cached_write = write.cached_write = std::make_shared<CachedWrite>(write.range);
-    // Readers must not see the bytes while the write waits, because it may be refused or cancelled.
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
-    scope.emplace().Spawn([&, is_owned]() -> Task<> {
-      if (is_owned) co_await SleepFor(kThrottledWriteDelay);
-      const Future<> drop = updater_.StartDrop(node, {write.range});
-      co_await drop;
-      write.ForgetCachedWrite();
-    });
+    scope.emplace().Spawn(HideWaitingWrite(write, is_owned));
   } else if (has_direct_handle && file.HasHandle(&Handle::WritesPages)) {
     // Not every kernel writes back a mapped page first. Its later writeback would undo this write.
     co_await updater_.DropPages(node, write.range);
@@ -148,6 +142,14 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   const Status sync_status = co_await filesystem_.Sync(call.handle);
   if (!sync_status.ok()) file.RecordFailedWriteReply();
   co_return sync_status;
+}
+
+// Readers must not see the bytes while the write waits, because it may be refused or cancelled.
+Task<> FileCoherence::HideWaitingWrite(WriteCall& write, bool is_owned) {
+  if (is_owned) co_await SleepFor(kThrottledWriteDelay);
+  const Future<> drop = updater_.StartDrop(write.node, {write.range});
+  co_await drop;
+  write.ForgetCachedWrite();
 }
 
 Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data,
