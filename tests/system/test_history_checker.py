@@ -212,14 +212,15 @@ def build_append_of_one_page(error):
     yield make_call("read_log", 1, 9, promise="durability", details=decode_log(content, True))
 
 
-@plant_violation("integrity", (True, 0), (False, 0), (True, 64))
+@plant_violation("integrity", (True, 0, 1), (False, 0, 1), (True, 64, 1), (True, 0, 0))
 def build_append_at_outdated_size(case):
-    has_append_mode, missing_size = case
+    has_append_mode, missing_size, second_host = case
     record_ids = ["a/0~2", "b/0~4", "c/0~1", "d/0~2"]
     yield make_fault("kill", 2, 3)
     for begin, record_id in enumerate(record_ids):
-        details = {"id": record_id, "has_append_mode": has_append_mode}
-        yield make_call("append", 0, begin, details=details, error="EIO" if begin == 2 else None)
+        details = {"id": record_id, "has_append_mode": has_append_mode, "open_time": 0}
+        host = second_host if begin == 1 else 0
+        yield make_call("append", host, begin, details=details, error="EIO" if begin == 2 else None)
     records = list(map(encode_record, record_ids))
     records[2] = records[2][: -len(records[0]) % PAGE_SIZE - missing_size]
     details = decode_log(b"".join(records), True)

@@ -196,7 +196,7 @@ class SeedRun {
     // A host that mounted while a shard was unavailable may have learned of its eviction too late.
     co_await WaitUntilHealthy(cluster_.router());
     for (SimulatedHost& host : cluster_.hosts()) host.process().Kill();
-    HIVEFS_CO_TRY(co_await StartAndDrainHosts(/*may_have_refused_records=*/true));
+    HIVEFS_CO_TRY(co_await StartAndDrainHosts());
     co_await SleepFor(20s);  // Idle hosts reconnect to restarted nodes.
     const auto hosts = HIVEFS_CO_TRY(co_await ListHosts(cluster_.router(), 0, kNoDeadline));
     for (const HostSummary& host : hosts) {
@@ -236,16 +236,18 @@ class SeedRun {
       co_return Status();
     };
     HIVEFS_CO_TRY(co_await cluster_.StartNewHost().RunApplication(verify_files));
-    co_return co_await StartAndDrainHosts(/*may_have_refused_records=*/false);
+    co_return co_await StartAndDrainHosts();
   }
 
   // The first drain after a replay reports the export of refused records with EIO.
-  Task<Status> StartAndDrainHosts(bool may_have_refused_records) {
+  Task<Status> StartAndDrainHosts() {
+    constexpr const char* kRefusalEvent = "branch.records_refused";
     const auto drain = [](SimulatedMount& mount) { return mount.filesystem().Drain(); };
     for (SimulatedHost& host : cluster_.hosts()) {
+      const uint64_t earlier_refusal_count = event_counts_.at(kRefusalEvent);
       host.Start();
       Status status = co_await host.RunApplication(drain);
-      if (may_have_refused_records && status.ToErrno() == EIO) {
+      if (status.ToErrno() == EIO && event_counts_.at(kRefusalEvent) > earlier_refusal_count) {
         status = co_await host.RunApplication(drain);
       }
       HIVEFS_CO_TRY(status);

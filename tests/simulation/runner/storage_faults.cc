@@ -67,9 +67,9 @@ Task<> FaultSchedule::DamageNodeDisk() {
 Task<> FaultSchedule::ShortenSnapshotScans() {
   SimulatedNode& source = PickNode();
   SimulatedNode& target = PickNode();
-  if (cluster_.options().replica_count < 2 || &source == &target) co_return;
   // Another node keeps flipped bits if an outage has interrupted their scrub.
-  if (damaged_node_ != nullptr && damaged_node_ != &target) co_return;
+  const uint32_t damaged_count = damaged_node_ != nullptr && damaged_node_ != &target ? 2 : 1;
+  if (cluster_.options().replica_count <= damaged_count || &source == &target) co_return;
   co_await WaitUntilHealthy(cluster_.router());
   RecordFault("short_scans", source.name());
   SimulatedDiskOptions& options = source.process().disk().options();

@@ -48,13 +48,13 @@ def may_be_cut_by_crash(append, read, appends_by_id, history):
     return has_crashed and append.confirmed == math.inf and not was_committed
 
 
-def is_cut_at_page_boundary(append, read):
+def is_cut_at_page_boundary(append, read, history):
     """An O_APPEND descriptor that has yielded divides its write as at an earlier size."""
     record_id, cut_sizes = append.details["id"], read.details["cut_sizes"]
     earlier_ids = read.details["ids"][: read.details["ids"].index(record_id)]
     sizes = (cut_sizes.get(each) or len(encode_record(each)) for each in earlier_ids)
     offsets = list(itertools.accumulate(sizes, initial=0))
-    if not append.details.get("has_append_mode"):
+    if not may_have_yielded(append, append.end, history):
         offsets = offsets[-1:]
     return any((offset + cut_sizes[record_id]) % PAGE_SIZE == 0 for offset in offsets)
 
@@ -73,7 +73,7 @@ def check_records(read, appends_by_id, history, report):
         if append := appends_by_id.get(record_id):
             is_valid = may_be_cut(append, size, read, history.timeline)
             is_valid = is_valid or may_be_cut_by_crash(append, read, appends_by_id, history)
-            is_valid = is_valid and is_cut_at_page_boundary(append, read)
+            is_valid = is_valid and is_cut_at_page_boundary(append, read, history)
             report.require(is_valid, "integrity", "a record is cut short", append, read)
     latest_begin = read.end + history.clock_error
     are_known = all(
