@@ -26,7 +26,14 @@ rollback if it is the handle's first after a failed `O_DIRECT` request, and name
 
 The kernel ignores the refusal. It has not raised its size for the requests that did succeed, so a refusal also lowers the mount's bound on that size.
 
+## The caller's system call
+
+That rule alone still lost data: a write from an invalid address emptied a file that another host had just written and closed. It also refused a real
+`ftruncate` after a failed overwrite, which has no rollback. For a suspect size, the mount therefore reads the caller's system call from `/proc`.
+
 ## What remains
+
+Where `/proc` does not show the call, and the second also with io_uring:
 
 - A real `ftruncate` that meets the same conditions fails once, with `ESTALE`.
 - A write that fails with `EFAULT` sends no request, so its rollback counts as an `ftruncate`.

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -51,5 +52,28 @@ def test_ftruncate_to_an_outdated_size_takes_effect(mounts):
     with open_yielding_descriptor(path) as descriptor:
         os.write(descriptor, b"old")
         remote_path.write_bytes(b"new content")
+        os.ftruncate(descriptor, 3)
+    assert remote_path.read_bytes() == b"new"
+
+
+def test_direct_write_from_an_invalid_address_keeps_the_data_of_another_host(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    with open_yielding_descriptor(path) as descriptor, mmap.mmap(-1, 4096, prot=0) as buffer:
+        remote_path.write_bytes(b"remote")
+        with pytest.raises(OSError, match=f"Errno {errno.EFAULT}"):
+            os.write(descriptor, buffer)
+    assert remote_path.read_bytes() == b"remote"
+
+
+def test_ftruncate_after_a_failed_direct_overwrite_takes_effect(start_cluster):
+    cluster = start_cluster(write_wait="1s")
+    path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
+    with open_yielding_descriptor(path) as descriptor:
+        os.write(descriptor, b"old")
+        with open_descriptor(remote_path, os.O_WRONLY | os.O_SYNC) as remote_descriptor:
+            os.write(remote_descriptor, b"new")
+            # This write does not extend the file, so no rollback follows it.
+            with pytest.raises(OSError, match=f"Errno {errno.EBUSY}"):
+                os.pwrite(descriptor, b"d", 0)
         os.ftruncate(descriptor, 3)
     assert remote_path.read_bytes() == b"new"

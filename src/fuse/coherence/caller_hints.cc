@@ -40,6 +40,12 @@ std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
   return fields && IsProcOfOwnNamespace() ? std::optional(call) : std::nullopt;
 }
 
+bool IsWriteWithoutFlags(int64_t call_number) {
+  constexpr std::array kCallNumbers{SYS_write,   SYS_writev,   SYS_pwrite64,
+                                    SYS_pwritev, SYS_sendfile, SYS_splice};
+  return std::ranges::count(kCallNumbers, call_number) > 0;
+}
+
 }  // namespace
 
 CallKind ReadCallKind(pid_t thread_id) {
@@ -78,8 +84,13 @@ CallKind ReadCallKind(pid_t thread_id) {
       return CallKind::kDescriptorChange;
     case SYS_utimensat:
       return call->arguments[1] == 0 ? CallKind::kDescriptorChange : CallKind::kPathChange;
+    case SYS_ftruncate:
+      return CallKind::kFtruncate;
+    case SYS_pwritev2:
+    case SYS_io_submit:
+      return CallKind::kWrite;
     default:
-      return CallKind::kOther;
+      return IsWriteWithoutFlags(call->number) ? CallKind::kWrite : CallKind::kOther;
   }
 }
 
@@ -92,10 +103,7 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
     if ((arguments[5] & kNoAppendBit) != 0) return AppendFlag::kNoAppend;
     return (arguments[5] & RWF_APPEND) != 0 ? AppendFlag::kMayAppend : AppendFlag::kNone;
   }
-  constexpr std::array kCallsWithoutFlags{SYS_write,   SYS_writev,   SYS_pwrite64,
-                                          SYS_pwritev, SYS_sendfile, SYS_splice};
-  return std::ranges::count(kCallsWithoutFlags, number) > 0 ? AppendFlag::kNone
-                                                            : AppendFlag::kMayAppend;
+  return IsWriteWithoutFlags(number) ? AppendFlag::kNone : AppendFlag::kMayAppend;
 }
 
 // Between its pages and the size, a read call has no interruptible sleep and cannot be stopped.

@@ -73,7 +73,7 @@ class FileCoherence final : public KernelFileCache {
   bool HasOutdatedSizes(KernelNodeId id);
   // After a failed O_DIRECT write beyond its size, the kernel truncates the file to that `size`,
   // and ignores the result. Fails for such a truncation if it may remove another host's bytes.
-  Status AdmitTruncation(const Call& call, uint64_t size);
+  Task<Status> AdmitTruncation(Call call, uint64_t size);
   // `prepare` precedes any write but a writeback, and may refuse it.
   Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
                      std::function<Task<Status>()> prepare);

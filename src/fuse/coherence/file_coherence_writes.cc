@@ -57,18 +57,24 @@ struct FileCoherence::WriteCall {
   }
 };
 
-Status FileCoherence::AdmitTruncation(const Call& call, uint64_t size) {
+Task<Status> FileCoherence::AdmitTruncation(Call call, uint64_t size) {
   const FileNodePointer node = nodes_.Find(call.node);
-  if (!node || node->failed_direct_writers.erase(call.handle) == 0) return {};
+  if (!node) co_return Status();
+  const bool follows_failed_request = node->failed_direct_writers.erase(call.handle) != 0;
   KernelFile& file = node->file;
   // An ftruncate sends the same request. Only a `size` that the kernel may have had is suspect.
-  const bool is_owned = HIVEFS_TRY(filesystem_.GetFileState(node->inode)).is_owned;
-  if (size == file.size() ? is_owned : !file.IsOutdatedSize(size)) return {};
+  const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
+  if (size == file.size() ? is_owned : !file.IsOutdatedSize(size)) co_return Status();
+  // A write that fails with EFAULT has sent no request.
+  const CallKind kind = co_await device_.GetNodeAccess().GetCallKind(call.thread_id);
+  const bool is_rollback =
+      kind == CallKind::kWrite || (follows_failed_request && kind != CallKind::kFtruncate);
+  if (!is_rollback) co_return Status();
   // The successful requests of the write have not raised the kernel's size.
   if (size < file.kernel_size().min()) file.RecordFailedWriteReply();
   if (size != file.size()) file.AddOutdatedSizes({size, size + 1});
   updater_.StartUpdate(node);
-  return Status::FromErrno(ESTALE, "another host may have changed the file's size");
+  co_return Status::FromErrno(ESTALE, "another host may have changed the file's size");
 }
 
 bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {
@@ -90,7 +96,6 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if ((flags.open_flags & O_DIRECT) != 0) write.path = kDirectFlag;
   if (flags.is_writeback) write.path = kWriteback;
   if (write.path == kDirectFlag) node->failed_direct_writers.insert(call.handle);
-
   if (write.path == kCached || write.path == kDirectHandle) {
     file.ConfirmRepliesBeforeWrite(write.range);
   }

@@ -23,7 +23,14 @@ enum class AppendFlag : uint8_t { kNone, kMayAppend, kNoAppend };
 // A thread's system call. After ESTALE, the kernel repeats a kPathChange, which includes each
 // open. A kDescriptorChange changes xattrs or times, and uses no name. Both may check the
 // permissions of an inode under its lock.
-enum class CallKind : uint8_t { kUnknown, kPathChange, kDescriptorChange, kOther };
+enum class CallKind : uint8_t {
+  kUnknown,
+  kPathChange,
+  kDescriptorChange,
+  kWrite,
+  kFtruncate,
+  kOther,
+};
 
 struct ReaderState {
   bool may_be_reading = true;  // The thread may have taken pages, but not yet the file's size.
