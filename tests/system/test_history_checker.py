@@ -323,14 +323,6 @@ def build_journal_loss(changes):
     yield make_read(1, 30, changes.get("final_value", OLD_DIGEST), promise="durability")
 
 
-@plant_violation("salvage", (0, 2), (1, 2), (0, 0), (0, 4.5))
-def build_export_of_removed_file(removal):
-    yield from (make_write(0, 1, NEW_DIGEST), make_call("unlink", *removal, writes={"file": None}))
-    yield make_call("journal_loss", 0, 4, "evicted")
-    details = {"exports": [["file.incomplete", "other"]], "ids": [], "digests": []}
-    yield make_call("salvage", 0, 5, details=details)
-
-
 @plant_violation("close-to-open", "successor", "evicted")
 def build_replay_after_eviction(value):
     yield from (make_write(0, 0, "evicted"), make_fault("power_cut", 1, 4))

@@ -69,10 +69,13 @@ bool ContinueEviction(Tables& tables, JournalId journal) {
   for (const InodeId id : ids) {
     if (cost >= kMaxCommandCost) return false;
     Inode inode = tables.FindInode(id).value_or(Inode());
-    const bool needs_copy = inode.IsRegularFile() && inode.attributes.link_count > 0;
+    const bool is_linked = inode.attributes.link_count > 0;
+    // The journal may also have records of an orphan, whose export would be marked as incomplete.
+    const bool needs_copy = inode.IsRegularFile() && !inode.is_discarded &&
+                            (is_linked || tables.has_rules(RuleVersion::k2));
     if (needs_copy && !ExtendCopy(tables, inode, cost)) return false;
     cost += kInodeCost;
-    if (needs_copy) RemoveIncompleteEntry(tables, inode);
+    if (needs_copy && is_linked) RemoveIncompleteEntry(tables, inode);
     ReleaseInode(tables, journal, id);
   }
   return true;

@@ -83,15 +83,6 @@ def list_surviving_digests(history, loss, salvage):
     return set(map(extract_digest, values))
 
 
-def is_removed_by_owner(loss, path_writes):
-    """An eviction retains no version of a file that has no name."""
-    earlier_writes = [(call, value) for call, value in path_writes if call.begin < loss.begin]
-    return any(
-        (call.host, call.kind, value) == (loss.host, "unlink", None)
-        for call, value in earlier_writes[-1:]
-    )
-
-
 def check_exports(loss, salvage, writes, report):
     """Returns the paths of the files that are logged as damaged, or marked as incomplete."""
     incomplete_paths = set(salvage.details["damaged_paths"] if loss.path == "damaged" else ())
@@ -99,8 +90,7 @@ def check_exports(loss, salvage, writes, report):
         path = SUFFIX_PATTERN.sub("", name)
         if ".incomplete" in name:
             incomplete_paths.add(path)
-            has_cause = loss.path == "damaged" or is_removed_by_owner(loss, writes[path])
-            report.require(has_cause, "salvage", f"{name} lacks data", loss, salvage)
+            report.require(loss.path == "damaged", "salvage", f"{name} lacks data", loss, salvage)
         elif digests := {extract_digest(value) for _, value in writes[path]} - {None}:
             description = f"the export {name} is {digest}, never written"
             report.require(digest in digests, "salvage", description, loss, salvage)
