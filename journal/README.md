@@ -194,6 +194,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [258](258-congested-leader-and-live-owner.md) A congested leader took a live owner for silent
 - [259](259-evicted-owners-reads.md) An evicted owner read the next owner's version
 - [280](280-rollback-of-a-direct-write.md) The kernel's rollback of a failed direct write
+- [281](281-rounds-with-five-voters.md) Rounds of seeds and audits with five voters
 - [276](276-readers-of-a-discarded-version.md) Readers of a discarded version
 
 ## Operation
