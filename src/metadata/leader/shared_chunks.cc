@@ -37,18 +37,21 @@ Task<Result<ChunkCounts>> FetchReferenceCounts(ShardRouter& router,
 }
 
 Task<Status> SharedChunks::ClassifyExtents(std::vector<Extent> extents) {
+  constexpr uint64_t kMaxSpaceAmplification = 3;
   if (extents.empty()) co_return Status();
   // All remainders of one overwritten chunk are within kMaxChunkSize of each other.
   const uint64_t begin =
       std::max<uint64_t>(extents.front().file_offset, kMaxChunkSize) - kMaxChunkSize;
   absl::erase_if(chunks_, [&](const auto& entry) { return entry.second.file_offset < begin; });
-  auto extent_counts = CountExtents(begin, extents.back().file_offset + kMaxChunkSize);
+  auto usages = MeasureUsage(begin, extents.back().file_offset + kMaxChunkSize);
   std::vector<Extent> unclassified = extents;
   std::erase_if(unclassified, [&](const Extent& extent) { return chunks_.contains(extent.hash); });
   ChunkCounts reference_counts =
       HIVEFS_CO_TRY(co_await FetchReferenceCounts(context_.router, unclassified));
   for (const Extent& extent : extents) {
-    const Chunk chunk{.is_shared = reference_counts[extent.hash] > extent_counts[extent.hash]};
+    const ChunkUsage usage = usages[extent.hash];
+    const Chunk chunk{.is_shared = reference_counts[extent.hash] > usage.extent_count &&
+                                   usage.mapped_bytes * kMaxSpaceAmplification > extent.chunk_size};
     chunks_.emplace(extent.hash, chunk).first->second.file_offset = extent.file_offset;
   }
   co_return Status();
@@ -59,18 +62,22 @@ bool SharedChunks::IsShared(const Extent& extent) const {
   return entry != chunks_.end() && entry->second.is_shared;
 }
 
-ChunkCounts SharedChunks::CountExtents(uint64_t begin, uint64_t end) const {
+absl::flat_hash_map<ChunkHash, SharedChunks::ChunkUsage> SharedChunks::MeasureUsage(
+    uint64_t begin, uint64_t end) const {
   constexpr size_t kReadExtentCount = 256;
   const std::shared_ptr<const Inode> inode = context_.tables.ShareInode(inode_);
-  ChunkCounts counts;
+  absl::flat_hash_map<ChunkHash, ChunkUsage> usages;
   for (uint64_t offset = begin; offset < std::min(end, kMaxFileSize);) {
     const GetExtentsReply page = ReadExtents(context_.tables, *inode, offset, kReadExtentCount);
     for (const Extent& extent : page.extents) {
-      if (extent.file_offset < end) ++counts[extent.hash];
+      if (extent.file_offset >= end) break;
+      ChunkUsage& usage = usages[extent.hash];
+      ++usage.extent_count;
+      usage.mapped_bytes += extent.length;
     }
     offset = page.end_offset;
   }
-  return counts;
+  return usages;
 }
 
 }  // namespace hivefs::metadata

@@ -18,6 +18,10 @@ Task<Result<ChunkCounts>> FetchReferenceCounts(ShardRouter& router,
 // Finds the chunks of one file that have references besides its nearby extents, so that replacing
 // those extents would not free them. The index's counts must include the file's last write. A wrong
 // answer costs space, never data.
+//
+// A chunk of which the file maps at most a third counts as unshared, because its other references
+// may be remainders too. So a kept chunk is smaller than three times its mapped bytes, and a
+// needless rewrite adds at most half of the overwritten bytes.
 class SharedChunks {
  public:
   SharedChunks(const ShardContext& context, InodeId inode) : context_(context), inode_(inode) {}
@@ -34,8 +38,13 @@ class SharedChunks {
     uint64_t file_offset = 0;  // Of its last classified extent.
   };
 
-  // Returns the number of extents of each chunk in the file range [begin, end).
-  ChunkCounts CountExtents(uint64_t begin, uint64_t end) const;
+  struct ChunkUsage {
+    int64_t extent_count = 0;
+    uint64_t mapped_bytes = 0;
+  };
+
+  // Sums the extents of each chunk in the file range [begin, end).
+  absl::flat_hash_map<ChunkHash, ChunkUsage> MeasureUsage(uint64_t begin, uint64_t end) const;
 
   const ShardContext& context_;
   const InodeId inode_;

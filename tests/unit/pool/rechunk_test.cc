@@ -106,9 +106,9 @@ class SharedRechunkTest : public RechunkTest {
     return offsets;
   }
 
-  void OverwriteRandomBlocks() {
+  void OverwriteRandomBlocks(uint64_t block_count = kOverwriteCount) {
     std::vector<uint64_t> offsets = ShuffleBlockOffsets(0);
-    offsets.resize(kOverwriteCount);
+    offsets.resize(block_count);
     for (const uint64_t offset : offsets) {
       content_.replace(offset, kBlockSize, random_.GenerateBytes(kBlockSize));
     }
@@ -119,6 +119,21 @@ class SharedRechunkTest : public RechunkTest {
     CreateWithContent("base", content_);
     CreateWithContent("copy", content_);
     OverwriteRandomBlocks();
+  }
+
+  // Clones inode_. The new file becomes inode_.
+  void CreateClone(const std::string& name) {
+    const FileHandleId source = RunOnHost([&] { return host_->Open({}, inode_, O_RDONLY); }).handle;
+    const CreateReply created = CreateFile(name);
+    inode_ = created.entry.target.inode;
+    for (uint64_t offset = 0; offset < content_.size();) {
+      const CopyRange range{source, offset, created.file.handle, offset, content_.size() - offset};
+      const uint64_t length = RunOnHost([&] { return host_->CopyFileRange(range); });
+      ASSERT_GT(length, 0);
+      offset += length;
+    }
+    CloseAndDrain(source);
+    CloseAndDrain(created.file.handle);
   }
 
   void RemoveBase() {
@@ -168,6 +183,32 @@ TEST_P(SharedRechunkTest, BackgroundWorkKeepsSharedChunksUntilTheBaseIsRemoved) 
   EXPECT_EQ(GetDistinctBytes(), kFileSize);
 }
 
+TEST_P(SharedRechunkTest, ClonesDoNotKeepMostlyOverwrittenChunksOfARemovedBase) {
+  const uint64_t block_count = kBlockCount * (80 + (5 * GetParam())) / 100;
+  CreateWithContent("base", content_);
+  CreateClone("first");
+  if (GetParam() % 2 == 1) {
+    OverwriteRandomBlocks();
+    CollectGarbage();  // Marks the file as sharing.
+  }
+  OverwriteRandomBlocks(block_count);
+  CreateClone("second");
+  RemoveBase();
+  CollectGarbage();
+  CollectGarbage();  // A file takes the other's new chunks once an epoch has counted them.
+  EXPECT_LE(GetDistinctBytes(), kFileSize * 5 / 4);
+  EXPECT_TRUE(Audit().findings.IsClean());
+}
+
+TEST_P(SharedRechunkTest, DenseOverwritesOfACloneCostAtMostOneAndAHalfTimesTheirSize) {
+  const uint64_t block_count = kBlockCount * (40 + (10 * GetParam())) / 100;
+  CreateWithContent("base", content_);
+  CreateClone("clone");
+  OverwriteRandomBlocks(block_count);
+  CollectGarbage();
+  EXPECT_LE(GetDistinctBytes(), kFileSize + (block_count * kBlockSize * 3 / 2));
+}
+
 TEST_P(SharedRechunkTest, UnsharedPartOfACopyIsMerged) {
   CreateOverwrittenCopy();
   content_ += random_.GenerateBytes(kMiB);
@@ -189,6 +230,41 @@ TEST_P(SharedRechunkTest, EqualBlocksInDifferentOrdersEndAsEqualChunks) {
   CollectGarbage();
   ExpectSequentialChunks();
   EXPECT_EQ(GetDistinctBytes(), content_.size());
+}
+
+TEST_P(SharedRechunkTest, FlaggedFilesDoNotAlternateWithTheScanOfSharingFiles) {
+  constexpr int kFileCount = 8;
+  // Scanning one of these files takes about 100 ms.
+  CreateOverwrittenCopy();
+  OverwriteRandomBlocks(kBlockCount / 3);
+  for (int index = 0; index < kFileCount; ++index) CreateClone(fmt::format("clone-{}", index));
+  CollectGarbage();
+
+  // The first scan skips the new files. An epoch counts the flagged files just before the second
+  // scan starts, at 1,200 s.
+  simulator_.RunFor(1160s - simulator_.scheduler().elapsed_time());
+  std::vector<InodeId> flagged_inodes;
+  for (int index = 0; index < kFileCount; ++index) {
+    CreateWithContent(fmt::format("flagged-{}", index), "");
+    WriteBlocks({kBlockSize, 0});
+    flagged_inodes.push_back(inode_);
+  }
+  simulator_.RunFor(25s);
+  for (const ShardInfo& shard : map_.metadata_shards) {
+    ASSERT_OK(Await(router_->Call(shard.id, RechunkFilesRequest{.only_recalls = true})));
+  }
+  ASSERT_OK(Await(router_->Call(kControlShard, StartGcRequest{})));
+  const auto wait_until_merged = [&](InodeId inode) {
+    while (GetExtents(inode).size() > 1 && simulator_.scheduler().elapsed_time() < 1220s) {
+      simulator_.RunFor(10ms);
+    }
+    return simulator_.scheduler().elapsed_time();
+  };
+  const Duration first_time = wait_until_merged(flagged_inodes.front());
+  ASSERT_GT(first_time, 1200s);
+  ASSERT_LT(first_time, 1210s);
+  const Duration last_time = wait_until_merged(flagged_inodes.back());
+  EXPECT_LT(last_time - first_time, 400ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedRechunkTest, testing::Range<uint64_t>(0, 4));
