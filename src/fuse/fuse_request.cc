@@ -86,7 +86,9 @@ fuse_req_t FuseRequest::BeginReply(int error_number) {
 }
 
 void FuseRequest::ReplyErrno(int error_number) {
-  if (!IsAnswered()) fuse_reply_err(BeginReply(error_number), error_number);
+  if (IsAnswered()) return;
+  if (on_error_reply_) on_error_reply_();
+  fuse_reply_err(BeginReply(error_number), error_number);
 }
 
 fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) const {

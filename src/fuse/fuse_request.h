@@ -60,8 +60,8 @@ class FuseRequest {
   FuseRequestExtras& extras() { return extras_; }
   Caller GetCaller();
   NameCoherence::Request GetHeader() const { return {extras_.opcode, thread_id_, node_}; }
-  FileCoherence::Call GetCall(FileHandleId handle = {}) const {
-    return {node_, handle, thread_id_};
+  FileCoherence::Call GetCall(FileHandleId handle = {}) {
+    return {node_, handle, thread_id_, &on_error_reply_};
   }
 
   const InterruptFlag& GetInterrupt();
@@ -96,6 +96,7 @@ class FuseRequest {
   FuseRequestExtras extras_;
   Caller caller_;
   pid_t thread_id_;
+  std::function<void()> on_error_reply_;
   const TimePoint arrival_time_ = GetTime();
   absl::InlinedVector<FileHandleId, 2> handles_;
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <map>
 #include <ranges>
 
@@ -19,6 +21,15 @@ class FileCoherence final : public KernelFileCache {
     KernelNodeId node;
     FileHandleId handle;
     pid_t thread_id = 0;
+    // Is called before an error reply. A cancelled request is answered while its handler continues,
+    // and its caller then releases its locks.
+    std::function<void()>* on_error_reply = nullptr;
+
+    // Sets that callback until the result is destroyed.
+    [[nodiscard]] auto WatchCancellation(std::function<void()> callback) const {
+      *on_error_reply = std::move(callback);
+      return absl::Cleanup([slot = on_error_reply] { *slot = nullptr; });
+    }
   };
 
   FileCoherence(Filesystem& filesystem, FuseDevice& device);

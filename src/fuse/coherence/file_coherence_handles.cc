@@ -142,7 +142,12 @@ Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
   KernelFile& file = node->file;
   uint64_t reply_end = range.end;
   file.pages().BeginRead(range);
-  const absl::Cleanup end_read = [&] { file.pages().EndRead(range, reply_end); };
+  bool has_page_locks = true;
+  const auto end_read = [&] {
+    if (std::exchange(has_page_locks, false)) file.pages().EndRead(range, reply_end);
+  };
+  const absl::Cleanup cleanup = end_read;
+  const auto watch = call.WatchCancellation(end_read);
   const TimePoint start_time = GetTime();
   for (std::optional<uint64_t> ticket;;) {
     const uint64_t raced_write_count = node->raced_write_count;
@@ -153,6 +158,7 @@ Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
                                [range](FileRange write) { return write.Overlaps(range); })) {
       co_await node->changed.Wait();
     }
+    if (!has_page_locks) co_return Status::FromErrno(EINTR);
     if (raced_write_count != node->raced_write_count) continue;
     const uint64_t data_end = range.begin + GetTotalSize(data);
     if (file.MayReplyToRead(range, data_end)) {

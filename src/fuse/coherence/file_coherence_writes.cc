@@ -105,6 +105,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   }
   std::optional<LockedRequest> locked_request;
   if (write.path == kDirectHandle) locked_request.emplace(file);
+  const auto watch = call.WatchCancellation([&] { locked_request.reset(); });
   if (write.path == kCached) ++node->cached_write_count;
   if (write.path == kWriteback) ++node->writeback_count;
   const absl::Cleanup end_write = [&] {
