@@ -41,6 +41,7 @@ def test_truncation_drops_the_page_of_a_cancelled_read(cluster, mounts):
             reader.stdout.readline()
             wait_until(lambda: "(running)" not in read_status(reader.pid))
             reader.kill()
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)  # Other pages need the nodes.
         os.pwrite(descriptor, content, 0)
         with hold_first_page(descriptor, len(content)) as read_page:
             os.ftruncate(descriptor, 100)

@@ -36,10 +36,12 @@ class KernelFile {
     bool is_executable = false;
     std::optional<uint32_t> truncation_token;  // Set until the kernel has applied its O_TRUNC.
     std::optional<pid_t> opener_id;            // Of a thread. Set once the open is answered.
+    bool appends = false;                      // It has had O_APPEND.
 
     bool ReadsPages() const { return is_readable && !is_direct; }
     bool WritesPages() const { return is_writable && !is_direct; }
     bool MayDirtyPages() const { return is_readable && WritesPages(); }  // Through a mapping.
+    bool AppendsToPages() const { return appends && WritesPages(); }
     bool WritesDirectly() const { return is_writable && is_direct; }
   };
 
@@ -78,6 +80,8 @@ class KernelFile {
   bool RecordLockAcquired();
   // The holder of the inode lock may be waiting for the update, which then proceeds without it.
   void RecordLockTimeout();
+  // The holder is probably no append. Beside a cached appender, a higher size needs this too.
+  void RecordBlockedLockHolder() { is_lock_holder_blocked_ = true; }
   bool HoldsLock() const { return lock_ == LockState::kHeld; }
   bool HasLockFailed() const { return lock_ == LockState::kFailed; }
   // The inode lock is taken, and kept while the sum of `delta` is positive.
@@ -102,6 +106,7 @@ class KernelFile {
   // `handle` replaces an earlier one with that `id`.
   void SetHandle(uint64_t id, Handle handle);
   void RecordTruncatingOpen(uint64_t id);
+  void RecordAppendMode(uint64_t id) { handles_.at(id).appends = true; }
   // A request has named the handle, so its open has returned.
   void ConfirmOpen(uint64_t id);
   void RemoveHandle(uint64_t id);
@@ -180,6 +185,7 @@ class KernelFile {
   bool MayBeTooLong() const;
   bool NeedsLockToResize() const;
   bool MayResize() const;
+  bool MayExposeAppend() const;
 
   uint64_t size_;  // The true one.
   KernelSize kernel_size_;
@@ -209,6 +215,7 @@ class KernelFile {
   bool has_unconfirmed_direct_write_ = false;
 
   LockState lock_ = LockState::kFree;
+  bool is_lock_holder_blocked_ = false;  // Since the last kLockInode began.
   int lock_demand_ = 0;
   uint32_t locked_request_count_ = 0;
 };

@@ -87,7 +87,7 @@ KernelFile::Action KernelFile::StartProbe(Kind kind) {
 std::optional<KernelFile::Action> KernelFile::TakeRaisingAction() {
   RestartLowering();
   if (applied_ticket_ == dropped_ticket_ || kernel_size_.min() >= unpadded_size_ || is_storing_ ||
-      lowering_lookup_count_ > 0 || !MayResize()) {
+      lowering_lookup_count_ > 0 || !MayResize() || MayExposeAppend()) {
     return std::nullopt;
   }
   HIVEFS_CHECK(unpadded_size_ <= size_, "cannot raise the size {} to {}", size_, unpadded_size_);
@@ -111,6 +111,7 @@ std::optional<KernelFile::Action> KernelFile::TakeLockAction() {
   if (!needs_lock && HoldsLock()) lock_ = LockState::kReleasing;
   if (!needs_lock || lock_ != LockState::kFree) return std::nullopt;
   lock_ = LockState::kRequested;
+  is_lock_holder_blocked_ = false;
   return Action{Kind::kLockInode};
 }
 
@@ -229,6 +230,12 @@ bool KernelFile::NeedsLockToResize() const {
   if (locked_request_count_ > 0 || kernel_size_.GetAwaitedSize() == size_) return false;
   return kernel_size_.MayRevertFrom(size_) || HasHandle(&Handle::WritesPages) ||
          (attempt_count_ > 2 && HasHandle(&Handle::is_writable));
+}
+
+// The holder of the lock may be an append that has taken its offset, but has sent no request yet.
+bool KernelFile::MayExposeAppend() const {
+  return lock_ == LockState::kTimedOut && !is_lock_holder_blocked_ && !HasLockedRequest() &&
+         HasHandle(&Handle::AppendsToPages);
 }
 
 bool KernelFile::MayResize() const {

@@ -107,6 +107,12 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
 }
 
 // Between its pages and the size, a read call has no interruptible sleep and cannot be stopped.
+bool MayBeInLockingCall(pid_t thread_id) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call || call->number == SYS_lseek) return true;
+  return call->number != SYS_openat && ReadCallKind(thread_id) != CallKind::kOther;
+}
+
 std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
   if (kill(thread_id, 0) != 0 && errno == ESRCH) return ReaderState{.may_be_reading = false};
   const std::string state = ReadSchedulerState(thread_id);

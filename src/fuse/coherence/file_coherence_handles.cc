@@ -90,7 +90,8 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
                 .is_writable = is_writable,
                 .is_direct = reply.direct_io,
                 .is_executable = is_executable,
-                .truncation_token = file.handles().at(reply.handle.value).truncation_token};
+                .truncation_token = file.handles().at(reply.handle.value).truncation_token,
+                .appends = (flags & O_APPEND) != 0};
   reply.direct_io = handle.is_direct =
       !is_updated || ChooseDirectMode(file, handle, thread_id, is_owned);
   if (is_writable) node->RevokeFill(/*shrinks=*/false);

@@ -92,6 +92,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   WriteCall write{
       node, call.thread_id, {offset, offset + data.size()}, (flags.open_flags & O_APPEND) != 0};
   const bool has_direct_handle = file.handles().at(call.handle.value).is_direct;
+  if (write.has_append_mode) file.RecordAppendMode(call.handle.value);
   if (has_direct_handle) write.path = kDirectHandle;
   if ((flags.open_flags & O_DIRECT) != 0) write.path = kDirectFlag;
   if (flags.is_writeback) write.path = kWriteback;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kBlockedCallDelay = 1ms;
 // A request does not tell whether its caller holds the inode lock; that of lseek(SEEK_END) does.
 constexpr Duration kInodeLockTimeout = 250ms;
+// The same if the holder may be a descheduled append.
+constexpr Duration kAppendLockTimeout = 4s;
 constexpr int kMaxLockedPageProbeCount = 16;
 constexpr Duration kUnknownPageTimeout = 100ms;
 // A call of NodeAccess may need the root's lock, whose holder may be waiting for its result.
@@ -238,13 +240,23 @@ Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Actio
 
 Task<> FileUpdater::LockInode(FileNodePointer node) {
   const Future<> call = device_.GetNodeAccess().LockNode(node->id);
+  const TimePoint append_deadline = GetTime() + kAppendLockTimeout;
   while (!co_await AwaitFor(kInodeLockTimeout, call)) {
     if (node->cached_write_count > 0 || GetTime() < node->cached_write_time + kInodeLockTimeout) {
       continue;
     }
     node->file.RecordLockTimeout();
+    if (GetTime() >= append_deadline) node->file.RecordBlockedLockHolder();
     RunActions(node);
   }
+}
+
+Task<> FileUpdater::DetectBlockedLockHolder(FileNodePointer node, pid_t thread_id) {
+  co_await SleepFor(kInodeLockTimeout);
+  if (is_stopped_) co_return;
+  if (!co_await device_.GetNodeAccess().MayHoldInodeLock(thread_id)) co_return;
+  node->file.RecordBlockedLockHolder();
+  RunActions(node);
 }
 
 }  // namespace hivefs

@@ -112,6 +112,8 @@ class NodeAccess {
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
   }
+  // A hint about the caller of a GETATTR request on a regular file.
+  virtual Future<bool> MayHoldInodeLock(pid_t /*thread_id*/) { return MakeReadyFuture(false); }
   // A hint that shortens the wait for a read call. It is absent if /proc hides the thread.
   virtual Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) {
     return MakeReadyFuture(std::optional<ReaderState>());

@@ -140,6 +140,19 @@ TEST_F(KernelFileTest, ResizesUnderTheInodeLockIfAHandleWritesPages) {
   EXPECT_FALSE(file_.HasOutdatedSizes());
 }
 
+TEST_F(KernelFileTest, LockTimeoutRaisesNoSizeOverAPossibleAppend) {
+  file_.SetHandle(kWriter, {.is_writable = true, .appends = true});
+  file_.RecordBlockedLockHolder();  // An earlier one.
+  const uint64_t ticket = ChangeRemotely(6000);
+  RunAction(kRemovePages);
+  TakeAction(kLockInode);
+  file_.RecordLockTimeout();
+  ExpectUpdated(ticket, false);
+  file_.RecordBlockedLockHolder();
+  RunAction(kRaiseSize);
+  ExpectUpdated(ticket);
+}
+
 TEST_F(KernelFileTest, RaisesNoSizeThatAnUnappliedReplyWouldUndo) {
   file_.RecordAssignment(kOldSize);
   const uint64_t ticket = ChangeRemotely(6000);

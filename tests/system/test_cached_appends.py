@@ -1,0 +1,131 @@
+"""The bytes that a cached append copies to the kernel's size appear at no wrong offset."""
+
+import concurrent.futures
+import contextlib
+import errno
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from harness.commands import wait_until
+from harness.files import MIB, generate_blocks, write_file
+from harness.posix import expect_errno, open_descriptor
+from test_failed_writes import read_status
+from test_kernel_size import hold_lock, open_on_each_host
+
+pytestmark = pytest.mark.kernel
+
+APPEND_FLAGS = os.O_RDWR | os.O_APPEND
+# Pairs of a file's size and an append's length.
+SIZES = [(size, length) for size in (0, 100, 4096) for length in (50, 4096, 10_000)]
+APPENDER = """
+import mmap, os, sys
+buffer = mmap.mmap(os.open(sys.argv[2], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+print(flush=True)
+input()
+os.write(int(sys.argv[1]), buffer)
+"""
+
+
+@contextlib.contextmanager
+def delay_append(cluster, descriptor, content):
+    """The append takes the inode lock and its offset. Its buffer is on host 2, which is paused."""
+    buffer_path = cluster.get_mount(2) / "buffer"
+    buffer_path.write_bytes(content)
+    mount_pid = cluster.list_targets()["host-2"]["pid"]
+    command = [sys.executable, "-I", "-c", APPENDER, str(descriptor), buffer_path]
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(command, pass_fds=[descriptor], **options) as appender:
+        appender.stdout.readline()
+        os.kill(mount_pid, signal.SIGSTOP)
+        try:
+            wait_until(lambda: "(stopped)" in read_status(mount_pid))
+            appender.stdin.write(b"\n")
+            time.sleep(0.2)
+            yield
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+
+
+def test_size_does_not_rise_over_the_offset_of_a_delayed_append(start_cluster):
+    cluster = start_cluster(hosts=3)
+    mounts = [cluster.get_mount(index) for index in range(2)]
+    read_end, write_end = os.pipe()
+
+    def splice_log():
+        with open_descriptor(mounts[0] / "log", os.O_RDONLY) as reader:
+            return os.splice(reader, write_end, 11)
+
+    with (
+        open(read_end, "rb", buffering=0) as pipe,
+        open(write_end, "wb"),
+        open_on_each_host(mounts, APPEND_FLAGS) as (local, remote),
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        os.write(remote, b"old ")
+        assert (mounts[0] / "log").read_bytes() == b"old "
+        with delay_append(cluster, local, b"LOCAL"):
+            os.write(remote, b"remote ")
+            splice = pool.submit(splice_log)
+            concurrent.futures.wait([splice], timeout=1)
+        assert pipe.read(splice.result()) == b"old remote "
+    assert (mounts[0] / "log").read_bytes() == b"old remote LOCAL"
+
+
+def test_seek_of_an_appender_does_not_await_its_own_inode_lock(mounts):
+    """Without the hint from /proc, each seek would take 4 s."""
+    seconds = []
+    with open_on_each_host(mounts, APPEND_FLAGS) as (local, remote):
+        for size in range(1, 4):
+            os.write(remote, b"x")
+            start_time = time.monotonic()
+            wait_until(lambda size=size: os.lseek(local, 0, os.SEEK_END) == size)
+            seconds.append(time.monotonic() - start_time)
+    assert sorted(seconds)[1] < 4
+
+
+def test_growth_exposes_no_append_that_a_full_pool_has_refused(start_cluster):
+    cluster = start_cluster(node_capacity="128MiB", journal_size="8MiB")
+    mount, remote_mount = cluster.get_mount(0), cluster.get_mount(1)
+    with contextlib.ExitStack() as stack:
+        descriptors = []
+        for index, (size, _) in enumerate(SIZES):
+            path = mount / str(index)
+            path.write_bytes(b"o" * size)
+            descriptors.append(stack.enter_context(open_descriptor(path, APPEND_FLAGS)))
+        cluster.drain(0)
+        with expect_errno(errno.ENOSPC):
+            write_file(mount / "filler", generate_blocks(512 * MIB))
+        for descriptor, (_, length) in zip(descriptors, SIZES, strict=True):
+            with expect_errno(errno.ENOSPC):
+                os.write(descriptor, b"X" * length)
+    for index, (size, _) in enumerate(SIZES):
+        assert (mount / str(index)).read_bytes() == b"o" * size
+    for index, (size, _) in enumerate(SIZES):
+        os.truncate(remote_mount / str(index), 20_000)
+        assert (mount / str(index)).read_bytes() == (b"o" * size).ljust(20_000, b"\0")
+
+
+@pytest.mark.parametrize("is_refused", [False, True], ids=["misplaced", "refused"])
+def test_growth_exposes_no_page_that_an_append_has_left_beyond_the_size(start_cluster, is_refused):
+    cluster = start_cluster(write_wait="1s")
+    mounts = [cluster.get_mount(index) for index in range(2)]
+    with open_on_each_host(mounts, APPEND_FLAGS) as (local, remote):
+        for size, length in SIZES:
+            os.ftruncate(remote, 0)
+            os.write(remote, b"o" * size)
+            expected = (mounts[0] / "log").read_bytes() + b"remote"
+            os.write(remote, b"remote")
+            if is_refused:
+                with hold_lock(remote), expect_errno(errno.EBUSY):
+                    os.write(local, b"X" * length)
+            else:
+                record = os.urandom(length)
+                os.write(local, record)
+                expected += record
+            os.write(remote, b"n" * 20_000)
+            assert (mounts[0] / "log").read_bytes() == expected + b"n" * 20_000
