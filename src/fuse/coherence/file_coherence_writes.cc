@@ -145,10 +145,12 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
     writeback_errors_.RecordError(*node, status);
     co_return Status();
   }
-  if (!status.ok() || !is_synchronous) co_return status;
-  const Status sync_status = co_await filesystem_.Sync(call.handle);
-  if (!sync_status.ok()) file.RecordFailedWriteReply();
-  co_return sync_status;
+  if (status.ok() && is_synchronous) {
+    status = co_await filesystem_.Sync(call.handle);
+    if (!status.ok()) file.RecordFailedWriteReply();
+  }
+  if (locked_request) co_await FileUpdater::WaitForSizeStore(node);
+  co_return status;
 }
 
 // Readers must not see the bytes while the write waits, because it may be refused or cancelled.
@@ -303,6 +305,7 @@ Task<> FileCoherence::FinishRangeChange(Call call, FileRange range, bool may_ext
   if (may_extend) file.RecordWriteReply(range.end, /*is_direct=*/false);
   file.SetUnconfirmedThread(call.thread_id);
   updater_.RunActions(node);
+  co_await FileUpdater::WaitForSizeStore(node);
 }
 
 // Without a readable handle, the next open drops the outdated pages.

@@ -82,6 +82,12 @@ Task<bool> FileUpdater::WaitForLock(FileNodePointer node) {
   co_return node->file.HoldsLock();
 }
 
+Task<> FileUpdater::WaitForSizeStore(FileNodePointer node) {
+  while (node->file.IsStoringSize() && node->file.HasHandle(&KernelFile::Handle::AppendsToPages)) {
+    co_await node->changed.Wait();
+  }
+}
+
 Future<std::optional<Attributes>> FileUpdater::GetKernelAttributes(const FileNode& node,
                                                                    uint32_t mark_count) {
   if (is_stopped_) return MakeReadyFuture(std::optional<Attributes>());

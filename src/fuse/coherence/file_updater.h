@@ -31,6 +31,8 @@ class FileUpdater {
   Task<> UpdatePages(FileNodePointer node);
   // Waits for the inode lock, which ChangeLockDemand has requested. Returns false without it.
   Task<bool> WaitForLock(FileNodePointer node);
+  // Precedes a reply after which a cached append could take a size that is about to rise.
+  static Task<> WaitForSizeStore(FileNodePointer node);
   // Runs while a GETATTR request of `thread_id` waits for Update.
   Task<> DetectBlockedLockHolder(FileNodePointer node, pid_t thread_id);
 
