@@ -163,13 +163,10 @@ Task<Result<bool>> FileCoherence::UpdateSize(Call call) {
   if (node->file.GetKnownSize() == node->file.size()) co_return false;
   // The GETATTR of a read or a seek names a handle, and its caller uses the kernel's size.
   const TimePoint deadline = GetTime() + kRefusedSizeTimeout;
-  const TimePoint fill_deadline = call.handle ? GetTime() + kReaderFillTimeout : deadline;
+  const TimePoint fill_deadline = call.handle ? GetTime() + kReaderFillTimeout : kNoDeadline;
   TaskScope scope;
-  if (node->file.HasHandle(&Handle::AppendsToPages)) {
-    scope.Spawn(updater_.DetectBlockedLockHolder(node, call.thread_id));
-  }
+  scope.Spawn(updater_.DetectBlockedLockHolder(node, call.thread_id));
   while (!co_await updater_.Update(node, fill_deadline)) {
-    if (node->awaits_fill && !call.handle) co_return Status::FromErrno(ESTALE);
     if (node->awaits_fill || !call.handle) break;
     if (node->is_unreachable || GetTime() >= deadline) co_return Status::FromErrno(ESTALE);
   }

@@ -52,6 +52,7 @@ struct FileNode {
 
   std::shared_ptr<PageFill> page_fill;  // Set until its system call returns.
   uint64_t change_count = 0;            // Of the calls of RevokeFill.
+  TimePoint fill_deadline;              // After it, the page is invalidated instead.
   bool was_truncated = false;
   bool has_surplus_pages = false;  // Pages that were beyond the end of the file may be cached.
   bool awaits_fill = false;

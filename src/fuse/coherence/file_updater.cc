@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kBlockedCallDelay = 1ms;
 // A request does not tell whether its caller holds the inode lock; that of lseek(SEEK_END) does.
 constexpr Duration kInodeLockTimeout = 250ms;
-// The same if the holder may be a descheduled append.
-constexpr Duration kAppendLockTimeout = 4s;
 constexpr int kMaxLockedPageProbeCount = 16;
 constexpr Duration kUnknownPageTimeout = 100ms;
 // A call of NodeAccess may need the root's lock, whose holder may be waiting for its result.
@@ -246,7 +244,7 @@ Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Actio
 
 Task<> FileUpdater::LockInode(FileNodePointer node) {
   const Future<> call = device_.GetNodeAccess().LockNode(node->id);
-  const TimePoint append_deadline = GetTime() + kAppendLockTimeout;
+  const TimePoint append_deadline = GetTime() + kGrowthLockTimeout;
   while (!co_await AwaitFor(kInodeLockTimeout, call)) {
     if (node->cached_write_count > 0 || GetTime() < node->cached_write_time + kInodeLockTimeout) {
       continue;
@@ -262,6 +260,7 @@ Task<> FileUpdater::DetectBlockedLockHolder(FileNodePointer node, pid_t thread_i
   if (is_stopped_) co_return;
   if (!co_await device_.GetNodeAccess().MayHoldInodeLock(thread_id)) co_return;
   node->file.RecordBlockedLockHolder();
+  node->fill_deadline = GetTime();
   RunActions(node);
 }
 

@@ -51,6 +51,9 @@ class FileUpdater {
  private:
   using Action = KernelFile::Action;
 
+  // For the inode lock, if a fill needs it or its holder may be a descheduled append.
+  static constexpr Duration kGrowthLockTimeout = 4s;
+
   Task<> RunAction(FileNodePointer node, Action action);
   Future<int> InvalidatePages(const FileNode& node, const std::vector<FileRange>& ranges);
   Task<> RemovePages(FileNodePointer node, Action action);

@@ -81,12 +81,17 @@ Task<bool> FileUpdater::RefreshPage(FileNodePointer node, FileRange page) {
   KernelFile& file = node->file;
   const absl::Cleanup end_wait = [&] { node->awaits_fill = false; };
   std::shared_ptr<PageFill> fill;
+  node->fill_deadline = GetTime() + kGrowthLockTimeout;
   while (CanKeepLastPage(*node)) {
     if (fill && fill->is_written) {
       file.pages().AssumePadding(fill->end);
       co_return true;
     }
     if (fill && fill != node->page_fill && !fill->bytes->is_revoked()) break;
+    if (GetTime() >= node->fill_deadline) {
+      node->RevokeFill(/*shrinks=*/false);
+      break;
+    }
     if (co_await WaitUntilEvicted(node, page, /*awaits_lock=*/true, /*max_attempt_count=*/1)) {
       if (!CanKeepLastPage(*node)) break;
       if (!file.pages().padded_page()) readers_.RecordEviction(node->id);
