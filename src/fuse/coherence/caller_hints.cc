@@ -106,13 +106,14 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
   return IsWriteWithoutFlags(number) ? AppendFlag::kNone : AppendFlag::kMayAppend;
 }
 
-// Between its pages and the size, a read call has no interruptible sleep and cannot be stopped.
+// A seek, or a change of a name or an xattr, can send GETATTR under the inode lock.
 bool MayBeInLockingCall(pid_t thread_id) {
   const std::optional<SystemCall> call = ReadSystemCall(thread_id);
   if (!call || call->number == SYS_lseek) return true;
   return call->number != SYS_openat && ReadCallKind(thread_id) != CallKind::kOther;
 }
 
+// Between its pages and the size, a read call has no interruptible sleep and cannot be stopped.
 std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
   if (kill(thread_id, 0) != 0 && errno == ESRCH) return ReaderState{.may_be_reading = false};
   const std::string state = ReadSchedulerState(thread_id);
