@@ -210,6 +210,10 @@ Task<bool> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page, b
 
 // The kernel sets the size, and then waits for the lock of the last page.
 Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
+  // A killed append may have copied into a reader's last page, and sent no request.
+  if (node->file.HasHandle(&KernelFile::Handle::AppendsToPages)) {
+    readers_.RecordForcedDrop(node->id);
+  }
   co_await WaitForReaders(*node);
   if (action.may_have_size) {
     if (co_await HasSize(node, action.size)) co_return;
