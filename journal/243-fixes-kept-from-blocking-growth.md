@@ -11,6 +11,7 @@ We checked each against the restored code.
 | A cancelled request counts as the holder of its locks | Yes | A truncation skipped the page of a cancelled `READ`, and so zeroed it under a reader. |
 | A `setxattr` waits for a fill that needs its own inode lock | Yes | `fsetxattr` got `ESTALE` after 5 s. |
 | A store of the size outlasts the direct write whose lock permitted it | Yes, newly found | In one kernel seed, the next append took the old size, and a reader saw its bytes there. |
+| A killed append copies into a page that a reader has, and the size then rises | Yes, newly found | One seed of a temporary simulator, with only appends and more preemptions. Growth now waits for that reader, and the seed passes. |
 | The mappings of a retired node keep old bytes | No | Only that design retired a node for growth. A running program and a discarded version keep their pages on purpose. |
 | A removal omits a last page whose `READ` has old bytes | No | After growth that `READ` repeats. Otherwise the eviction's probe waits for its reply, and the page is then evicted or filled. |
 | A refused append stays readable, or pages beyond the size survive growth | Not reproduced | Nine pairs of size and length, each with `ENOSPC`, `EBUSY` and a misplaced append. This code drops all pages of such a write. |
@@ -30,4 +31,5 @@ A fill now has the same two limits, after which the page is invalidated and grow
 ## Without a test
 
 A direct write, a range change and an appender's open now wait for a store in progress. No system test can delay that
-notification, and unrelated changes soon gave the seed another schedule. Nor does a test cover the inode lock of a cancelled direct write.
+notification, and unrelated changes soon gave the seed another schedule. Nor does a test cover the killed append, or the inode lock
+of a cancelled direct write.
