@@ -33,3 +33,9 @@ A fill now has the same two limits, after which the page is invalidated and grow
 A direct write, a range change and an appender's open now wait for a store in progress. No system test can delay that
 notification, and unrelated changes soon gave the seed another schedule. Nor does a test cover the killed append, or the inode lock
 of a cancelled direct write.
+
+## Results
+
+Of 400 fresh kernel seeds, one read the zeros of a padded page. Four history audits on a very busy machine found no wrong answer, but
+one failed with a stall. A crash had ended a scan of a large file after 42 s, so the scan had not recorded its longest read. Completed
+scans of that file took up to 104 s, with no read over 2.2 s. So this is probably a false alarm of the checker.
