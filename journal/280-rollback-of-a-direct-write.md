@@ -31,9 +31,19 @@ The kernel ignores the refusal. It has not raised its size for the requests that
 That rule alone still lost data: a write from an invalid address emptied a file that another host had just written and closed. It also refused a real
 `ftruncate` after a failed overwrite, which has no rollback. For a suspect size, the mount therefore reads the caller's system call from `/proc`.
 
+## Without the system call
+
+The loss remained with io_uring, and where `/proc` does not show the caller. There, such a truncation now fails with `EINTR` if its handle
+was opened or has written with `O_DIRECT`, or if the caller is in another system call. If the size looks current, the mount first acquires
+the file, because a refusal would otherwise repeat for ever.
+
+| Rejected evidence of an `ftruncate` | Reason, from the source of Linux 6.1 |
+|---|---|
+| `FATTR_KILL_SUIDGID` | It depends only on the caller's capabilities. |
+| `FATTR_CTIME` | It needs the writeback cache. |
+| A preceding `GETXATTR` of `security.capability` | A write sends it too, and both omit it once the kernel knows that it is absent. |
+
 ## What remains
 
-Where `/proc` does not show the call, and the second also with io_uring:
-
-- A real `ftruncate` that meets the same conditions fails once, with `ESTALE`.
-- A write that fails with `EFAULT` sends no request, so its rollback counts as an `ftruncate`.
+FUSE does not report `F_SETFL`. If that sets `O_DIRECT` for a caller that `/proc` does not show, and the handle's first direct write fails
+with `EFAULT`, the rollback is applied. Refusing that too would give `EINTR` to ordinary programs in containers.

@@ -42,3 +42,6 @@ An eviction retained no version of a file without a name. Its records were still
 | Seed 1195386 | A drain reported a refused record, as specified. | The debugger showed two injected releases between the owner's last mount and the refusal. |
 | Audits 7003, 7029 | The checker expected an append's first request to end at a page boundary of the file. The kernel divides it at its own, outdated size. | In 7029, that size gives the 2,624 bytes that the call returned, and the lengths add up to the log's. In 7003, the suspect bytes are the record's own. |
 | Audit 7035 | A job recreated its directory after an `rmdir`, and an eviction discarded its file. The checker allowed that only for a first run. | The file was exported. |
+
+The stored histories of 7003 and 7029 still fail the checker, because a history has the worker's decoding of each read, not its bytes.
+With the bytes rebuilt from the appends and decoded again, both pass. They still fail with 64 zero bytes, and 7029 with a cut 64 bytes earlier.

@@ -98,8 +98,8 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
     change.permissions = GetPermissionsWithoutSetId(current.attributes.mode);
   }
   if (change.handle && change.size) {
-    HIVEFS_CO_TRY(co_await request.context().files.AdmitTruncation(request.GetCall(change.handle),
-                                                                   *change.size));
+    HIVEFS_CO_TRY(co_await request.context().files.AdmitTruncation(
+        request.GetCall(change.handle), *change.size, request.GetCaller().interrupt));
   }
   AttributeReply reply = HIVEFS_CO_TRY(
       co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change));

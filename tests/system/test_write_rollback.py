@@ -1,6 +1,7 @@
 """The truncation with which the kernel reverts a failed O_DIRECT write removes no other bytes."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -16,9 +17,9 @@ pytestmark = pytest.mark.kernel
 
 
 @contextlib.contextmanager
-def open_yielding_descriptor(path):
+def open_yielding_descriptor(path, flags=os.O_DIRECT):
     """A descriptor that has used a lock yields its ownership."""
-    with open_descriptor(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT) as descriptor:
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT | flags) as descriptor:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         fcntl.flock(descriptor, fcntl.LOCK_UN)
         yield descriptor
@@ -47,21 +48,46 @@ def test_failed_direct_write_keeps_the_appends_of_another_host(start_cluster):
     assert [each.read_bytes()[:12] for each in (path, remote_path)] == 2 * [b"first,second"]
 
 
-def test_ftruncate_to_an_outdated_size_takes_effect(mounts):
-    path, remote_path = (mount / "file" for mount in mounts)
+@pytest.mark.parametrize("content", [b"new", b"new content", b"n"])
+def test_ftruncate_to_an_outdated_size_takes_effect(ordinary_or_container_mounts, content):
+    path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
     with open_yielding_descriptor(path) as descriptor:
         os.write(descriptor, b"old")
+        remote_path.write_bytes(content)
+        os.ftruncate(descriptor, 3)  # Repeats the call after EINTR.
+    assert remote_path.read_bytes() == content[:3].ljust(3, b"\0")
+
+
+@pytest.mark.parametrize(
+    ("ordinary_or_container_mounts", "flags"),
+    [("ordinary", os.O_DIRECT), ("container", 0)],
+    indirect=["ordinary_or_container_mounts"],
+)
+def test_recognized_ftruncate_needs_no_repetition(ordinary_or_container_mounts, flags):
+    path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
+    with open_yielding_descriptor(path, flags) as descriptor:
+        os.write(descriptor, b"old")
         remote_path.write_bytes(b"new content")
-        os.ftruncate(descriptor, 3)
+        assert ctypes.CDLL(None).ftruncate(descriptor, ctypes.c_long(3)) == 0
     assert remote_path.read_bytes() == b"new"
 
 
-def test_direct_write_from_an_invalid_address_keeps_the_data_of_another_host(mounts):
-    path, remote_path = (mount / "file" for mount in mounts)
-    with open_yielding_descriptor(path) as descriptor, mmap.mmap(-1, 4096, prot=0) as buffer:
+@pytest.mark.parametrize("open_flags", [os.O_DIRECT, 0], ids=["open", "fcntl"])
+def test_direct_write_from_an_invalid_address_keeps_the_data_of_another_host(
+    ordinary_or_container_mounts, open_flags
+):
+    path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
+    with (
+        open_yielding_descriptor(path, open_flags) as descriptor,
+        mmap.mmap(-1, 4096, prot=0) as buffer,
+    ):
+        if not open_flags:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            os.write(descriptor, b"old")
         remote_path.write_bytes(b"remote")
-        with pytest.raises(OSError, match=f"Errno {errno.EFAULT}"):
-            os.write(descriptor, buffer)
+        for _ in range(3):
+            with pytest.raises(OSError, match=f"Errno {errno.EFAULT}"):
+                os.write(descriptor, buffer)
     assert remote_path.read_bytes() == b"remote"
 
 

@@ -84,7 +84,8 @@ class FileCoherence final : public KernelFileCache {
   bool HasOutdatedSizes(KernelNodeId id);
   // After a failed O_DIRECT write beyond its size, the kernel truncates the file to that `size`,
   // and ignores the result. Fails for such a truncation if it may remove another host's bytes.
-  Task<Status> AdmitTruncation(Call call, uint64_t size);
+  // The error is EINTR, because the call may be an ftruncate, which then has to be repeated.
+  Task<Status> AdmitTruncation(Call call, uint64_t size, InterruptFlag interrupt);
   // `prepare` precedes any write but a writeback, and may refuse it.
   Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
                      std::function<Task<Status>()> prepare);

@@ -57,24 +57,40 @@ struct FileCoherence::WriteCall {
   }
 };
 
-Task<Status> FileCoherence::AdmitTruncation(Call call, uint64_t size) {
+Task<Status> FileCoherence::AdmitTruncation(Call call, uint64_t size, InterruptFlag interrupt) {
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) co_return Status();
   const bool follows_failed_request = node->failed_direct_writers.erase(call.handle) != 0;
   KernelFile& file = node->file;
   // An ftruncate sends the same request. Only a `size` that the kernel may have had is suspect.
-  const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
-  if (size == file.size() ? is_owned : !file.IsOutdatedSize(size)) co_return Status();
-  // A write that fails with EFAULT has sent no request.
+  const auto is_suspect = [&] {
+    if (size != file.size()) return file.IsOutdatedSize(size);
+    const Result<FileState> state = filesystem_.GetFileState(node->inode);
+    return !state.ok() || !state->is_owned;
+  };
+  if (!is_suspect()) co_return Status();
   const CallKind kind = co_await device_.GetNodeAccess().GetCallKind(call.thread_id);
-  const bool is_rollback =
-      kind == CallKind::kWrite || (follows_failed_request && kind != CallKind::kFtruncate);
-  if (!is_rollback) co_return Status();
-  // The successful requests of the write have not raised the kernel's size.
-  if (size < file.kernel_size().min()) file.RecordFailedWriteReply();
-  if (size != file.size()) file.AddOutdatedSizes({size, size + 1});
+  if (kind == CallKind::kFtruncate) co_return Status();
+  if (kind == CallKind::kWrite || follows_failed_request) {
+    // The successful requests of the write have not raised the kernel's size.
+    if (size < file.kernel_size().min()) file.RecordFailedWriteReply();
+    if (size != file.size()) file.AddOutdatedSizes({size, size + 1});
+  } else {
+    // A write that fails with EFAULT has sent no request. kOther includes io_uring.
+    if (kind != CallKind::kOther && !node->direct_flag_handles.contains(call.handle)) {
+      co_return Status();
+    }
+    // An empty allocation only acquires the ownership, which makes `file.size()` the true size.
+    while (size == file.size() && is_suspect()) {
+      HIVEFS_CO_TRY(
+          co_await filesystem_.Allocate(call.handle, FALLOC_FL_KEEP_SIZE, 0, 0, interrupt));
+    }
+    if (size == file.size()) co_return Status();
+    // The caller holds the inode lock, so each later call takes the kernel's current size.
+    if (file.kernel_size().Equals(file.size())) file.ClearOutdatedSizes();
+  }
   updater_.StartUpdate(node);
-  co_return Status::FromErrno(ESTALE, "another host may have changed the file's size");
+  co_return Status::FromErrno(EINTR, "another host may have changed the file's size");
 }
 
 bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {
@@ -96,7 +112,10 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (has_direct_handle) write.path = kDirectHandle;
   if ((flags.open_flags & O_DIRECT) != 0) write.path = kDirectFlag;
   if (flags.is_writeback) write.path = kWriteback;
-  if (write.path == kDirectFlag) node->failed_direct_writers.insert(call.handle);
+  if (write.path == kDirectFlag) {
+    node->direct_flag_handles.insert(call.handle);
+    node->failed_direct_writers.insert(call.handle);
+  }
   if (write.path == kCached || write.path == kDirectHandle) {
     file.ConfirmRepliesBeforeWrite(write.range);
   }

@@ -45,6 +45,7 @@ struct FileNode {
   std::vector<FileRange> pending_direct_writes;
   // One for each O_DIRECT request since the handle's last truncation that has failed or still may.
   std::multiset<FileHandleId> failed_direct_writers;
+  std::set<FileHandleId> direct_flag_handles;  // Their open or a write had O_DIRECT.
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.
   bool is_confirming = false;
