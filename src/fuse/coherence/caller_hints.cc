@@ -138,10 +138,8 @@ std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
   }
   // That holder may also have locked a page. A read call that waits for one has no other.
   const std::string function_name = read_file("wchan");
-  if (function_name.starts_with("folio_wait_bit") ||
-      function_name.starts_with("wait_on_page_bit")) {
-    reader.may_be_reading = false;
-  }
+  reader.awaits_page =
+      function_name.starts_with("folio_wait_bit") || function_name.starts_with("wait_on_page_bit");
   return reader;
 }
 

@@ -36,6 +36,7 @@ struct ReaderState {
   bool may_be_reading = true;  // The thread may have taken pages, but not yet the file's size.
   Duration cpu_time{};
   bool is_runnable = true;
+  bool awaits_page = false;  // Its call has no page now, but can take one without a request.
 };
 
 // System calls of the mount's process on its own nodes, for effects that no notification has. Each

@@ -91,6 +91,12 @@ Task<> PaddedPageReaders::WaitForReader(Reader reader, NodeAccess& access) {
       if (state) {
         if (!initial_cpu_time) initial_cpu_time = state->cpu_time;
         if (!state->may_be_reading || state->cpu_time > *initial_cpu_time + kMaxCpuTime) break;
+        if (state->awaits_page) {
+          for (Reader& other : readers_) {
+            if (other == reader) other.page_use = PageUse::kMayHaveCachedPage;
+          }
+          break;
+        }
         if (state->is_runnable) deadline = kNoDeadline;
       } else {
         deadline -= kReaderTimeout - kUnknownReaderTimeout;

@@ -28,17 +28,20 @@ bool IsErrorOfRequest(const Status& status, fuse_opcode opcode) {
 Task<Connection::Reply> Connection::SendRequest(const Thread& thread, Message message) {
   co_await scheduler_.AllowPreemption();
   const auto reply = std::make_shared<std::optional<Reply>>();
-  const auto request =
-      QueueRequest(unread_requests_, thread, std::move(message), [this, reply](const Reply& value) {
-        *reply = value;
-        scheduler_.WakeThreads();
-      });
+  waiting_thread_ids_.insert(thread.id);
+  const auto request = QueueRequest(unread_requests_, thread, std::move(message),
+                                    [this, reply, thread_id = thread.id](const Reply& value) {
+                                      waiting_thread_ids_.erase(thread_id);
+                                      *reply = value;
+                                      scheduler_.WakeThreads();
+                                    });
   co_await scheduler_.WaitUntil([&] { return *reply || thread.has_signal; });
   if (!*reply) {
     request->is_interrupted = true;
     if (unanswered_requests_.contains(request->header.unique)) QueueInterrupt(*request);
     co_await scheduler_.WaitUntil([&] { return *reply || thread.is_killed; });
     if (request->header.opcode != FUSE_FLUSH && std::erase(unread_requests_, request) > 0) {
+      waiting_thread_ids_.erase(thread.id);
       co_return Status::FromErrno(EINTR);
     }
     co_await scheduler_.WaitUntil([&] { return reply->has_value(); });

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "simulation/kernel/thread.h"
 
@@ -47,6 +48,8 @@ class Connection {
   // `on_reply` runs inside the mount's write of the reply.
   void SendBackgroundRequest(const Thread& thread, Message message, ReplyCallback on_reply);
   void SendForget(uint64_t node_id, uint64_t lookup_count);
+  // True if a SendRequest of that thread sleeps.
+  bool AwaitsReply(pid_t thread_id) const { return waiting_thread_ids_.contains(thread_id); }
 
   // The mount's side. INTERRUPT and FORGET overtake other requests.
   std::optional<std::string> TakeMessage();
@@ -74,6 +77,7 @@ class Connection {
   Queue forgets_;
   Queue unread_requests_;
   std::map<uint64_t, std::shared_ptr<Request>> unanswered_requests_;
+  std::set<pid_t> waiting_thread_ids_;
   Notifier has_message_;
 };
 

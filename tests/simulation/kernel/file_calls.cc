@@ -40,12 +40,12 @@ Task<Result<std::string>> ReadPageBatch(const Process& process, File& file, uint
 Task<Result<std::string>> ReadCached(const Process& process, File& file, uint64_t offset,
                                      size_t length) {
   const uint64_t end = offset + length;
-  if (process.kernel.HasCapability(FUSE_AUTO_INVAL_DATA) || end > file.inode.attributes.size) {
-    HIVEFS_CO_TRY(co_await GetAttributes(process, file.inode, kSizeAttribute, &file));
-  }
   std::multiset<pid_t>& reader_ids = process.kernel.page_reader_ids;
   const auto reader = reader_ids.insert(process.id);
   const absl::Cleanup remove_reader = [&] { reader_ids.erase(reader); };
+  if (process.kernel.HasCapability(FUSE_AUTO_INVAL_DATA) || end > file.inode.attributes.size) {
+    HIVEFS_CO_TRY(co_await GetAttributes(process, file.inode, kSizeAttribute, &file));
+  }
   std::string bytes;
   while (bytes.size() < length) {
     const auto batch = co_await ReadPageBatch(process, file, offset + bytes.size(), end);

@@ -55,6 +55,16 @@ TEST_F(PaddedPageReadersTest, WaitForAnUninterruptibleSleepHasATimeout) {
   EXPECT_FALSE(IsWaitingAfter(2s));
 }
 
+TEST_F(PaddedPageReadersTest, WaitsForAReaderThatAwaitedAPageAtTheLastDrop) {
+  access_.state = ReaderState{.awaits_page = true};
+  readers_.Add(node_, kHandle, kThreadId);
+  DropPageAndStartWait();
+  EXPECT_FALSE(IsWaitingAfter(1ms));
+  access_.state = ReaderState();
+  DropPageAndStartWait();
+  EXPECT_TRUE(IsWaitingAfter(1s));
+}
+
 TEST_F(PaddedPageReadersTest, DoesNotWaitForAComputingThread) {
   readers_.Add(node_, kHandle, kThreadId);
   DropPageAndStartWait();
