@@ -171,8 +171,8 @@ Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
       if (!device_.GetNodeAccess().IsOwnThread(call.thread_id)) {
         readers.Add(*node, call.handle, call.thread_id);
       }
+      if (data_end < range.end || file.HasOutdatedSizes()) readers.RecordPaddedPage(call.node);
       if (data_end < range.end) {
-        readers.RecordPaddedPage(call.node);
         // A call from before a truncation can cache a page beyond the size.
         node->has_surplus_pages |=
             node->was_truncated && GetPageRange(range.end - 1).begin >= file.kernel_size().min();

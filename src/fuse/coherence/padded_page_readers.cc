@@ -25,9 +25,11 @@ void PaddedPageReaders::Add(FileNode& node, FileHandleId handle, pid_t thread_id
            (reader.handle == handle && reader.thread_id == thread_id &&
             reader.page_use != PageUse::kMayHaveDroppedPage);
   });
-  readers_.push_back(
-      {node.id, handle, thread_id, now + (thread_id != 0 ? kReaderTimeout : kUnknownReaderTimeout),
-       node.file.pages().MayHavePadding() ? PageUse::kMayHaveCachedPage : PageUse::kNone});
+  // An append at an outdated size copies its bytes also into a page without padding.
+  const bool may_have_page = node.file.pages().MayHavePadding() || node.file.HasOutdatedSizes();
+  readers_.push_back({node.id, handle, thread_id,
+                      now + (thread_id != 0 ? kReaderTimeout : kUnknownReaderTimeout),
+                      may_have_page ? PageUse::kMayHaveCachedPage : PageUse::kNone});
 }
 
 void PaddedPageReaders::AddUntracked(FileNode& node, FileHandleId handle) {

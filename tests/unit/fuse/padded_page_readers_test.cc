@@ -65,6 +65,15 @@ TEST_F(PaddedPageReadersTest, WaitsForAReaderThatAwaitedAPageAtTheLastDrop) {
   EXPECT_TRUE(IsWaitingAfter(1s));
 }
 
+TEST_F(PaddedPageReadersTest, WaitsForTheReaderOfAFullPageWhileAnAppendMayBeMisplaced) {
+  node_.file.pages().TakePaddedPage(kWholeFile);
+  node_.file.SetHandle(2, {.is_writable = true});
+  node_.file.RecordRemoteChange(5000, /*is_rewritten=*/false);
+  readers_.Add(node_, kHandle, kThreadId);
+  DropPageAndStartWait();
+  EXPECT_TRUE(IsWaitingAfter(1s));
+}
+
 TEST_F(PaddedPageReadersTest, DoesNotWaitForAComputingThread) {
   readers_.Add(node_, kHandle, kThreadId);
   DropPageAndStartWait();
