@@ -86,4 +86,4 @@ We chose it on the argument that exactness is worth any cost, before we had meas
 under ten minutes, and belong before the merge of any change to page coherence.
 
 The option that is left is two live nodes: one for direct writers, and one for cached handles, which follows each write as it
-follows another host's.
+follows another host's. Journal [295](295-two-live-nodes.md) has its results.

@@ -138,6 +138,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [241](241-bytes-of-failed-writes.md) The bytes of failed cached writes
 - [242](242-blocking-growth.md) Blocking growth instead of waiting for threads (reverted)
 - [243](243-fixes-kept-from-blocking-growth.md) The fixes that we kept from the blocking of growth
+- [295](295-two-live-nodes.md) Two live nodes for one inode (not merged)
+- [296](296-holes-in-the-wait-for-readers.md) Two holes in the wait for readers
 - [245](245-writeback-errors.md) Reporting failed writebacks from the mount
 - [246](246-truncating-opens.md) Truncating an open file only under the inode lock
 - [247](247-deadlocks-of-own-calls.md) Two deadlocks of the mount's calls on its own nodes
