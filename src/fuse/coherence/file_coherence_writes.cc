@@ -51,6 +51,12 @@ struct FileCoherence::WriteCall {
   bool may_be_misplaced = false;
   std::shared_ptr<CachedWrite> cached_write;  // Set for kCached.
 
+  static Path SelectPath(const WriteFlags& flags, bool has_direct_handle) {
+    if (flags.is_writeback) return Path::kWriteback;
+    if ((flags.open_flags & O_DIRECT) != 0) return Path::kDirectFlag;
+    return has_direct_handle ? Path::kDirectHandle : Path::kCached;
+  }
+
   // The pages no longer have unapplied bytes of this write.
   void ForgetCachedWrite() const {
     if (node->cached_write == cached_write) node->cached_write.reset();
@@ -109,9 +115,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
       node, call.thread_id, {offset, offset + data.size()}, (flags.open_flags & O_APPEND) != 0};
   const bool has_direct_handle = file.handles().at(call.handle.value).is_direct;
   if (write.has_append_mode) file.RecordAppendMode(call.handle.value);
-  if (has_direct_handle) write.path = kDirectHandle;
-  if ((flags.open_flags & O_DIRECT) != 0) write.path = kDirectFlag;
-  if (flags.is_writeback) write.path = kWriteback;
+  write.path = WriteCall::SelectPath(flags, has_direct_handle);
   if (write.path == kDirectFlag) {
     node->direct_flag_handles.insert(call.handle);
     node->failed_direct_writers.insert(call.handle);
