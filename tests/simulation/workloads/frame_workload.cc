@@ -69,11 +69,13 @@ class FrameWorkload final : public Workload {
 
   Task<Status> ReadFrame(const SimulatedHost* reader, SimulatedMount& mount, Frame& frame) {
     const Duration start_time = context_.GetElapsedTime();
+    // A host's caches, like its kernel's, get the new name only with the reply to its rename.
+    const bool overlaps_own_rename = reader == frame.host && frame.is_being_renamed;
     const Result<std::string> content = co_await mount.ReadFile(directory_ + "/" + frame.name);
     if (content.status().ToErrno() != ENOENT && HIVEFS_CO_TRY(content) != frame.content) {
       context_.ReportViolation("atomic rename", fmt::format("frame {} is partial", frame.name));
     }
-    CheckPresence(reader, frame, content.ok(), start_time);
+    if (!overlaps_own_rename) CheckPresence(reader, frame, content.ok(), start_time);
     co_return Status();
   }
 
