@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import fcntl
+import mmap
 import os
 import time
 
@@ -17,19 +18,26 @@ def test_write_completes_while_invalidations_of_other_files_are_blocked(mounts):
         concurrent.futures.ThreadPoolExecutor(2 * BLOCKED_FILE_COUNT + 1) as pool,
         contextlib.ExitStack() as remote_stack,
     ):
-        files = []
+        files, owners = [], []
         for name in map(str, range(BLOCKED_FILE_COUNT)):
             file = local_stack.enter_context(open(local / name, "w+b", buffering=0))
             fcntl.lockf(file, fcntl.LOCK_EX)
             fcntl.lockf(file, fcntl.LOCK_UN)
             owner = remote_stack.enter_context(open(remote / name, "r+b", buffering=0))
             fcntl.lockf(owner, fcntl.LOCK_EX, 1)
-            owner.write(b"remote")
+            owner.write(b"x" * 2 * mmap.PAGESIZE)
             os.fsync(owner.fileno())
+            assert os.fstat(file.fileno()).st_size == 2 * mmap.PAGESIZE
+            assert os.pread(file.fileno(), 1, mmap.PAGESIZE) == b"x"
             files.append(file)
+            owners.append(owner)
         # Each write locks a page and waits for the ownership. Each lock then invalidates that page.
         blocked = [pool.submit(os.pwrite, file.fileno(), b"local", 1) for file in files]
         time.sleep(REQUEST_ARRIVAL_SECONDS)
+        # The mount polls open files, so it could apply an earlier change before the page is locked.
+        for owner in owners:
+            os.pwrite(owner.fileno(), b"REMOTE", 0)
+            os.fsync(owner.fileno())
         blocked += [pool.submit(fcntl.lockf, file, fcntl.LOCK_SH, 1, 1) for file in files]
         time.sleep(REQUEST_ARRIVAL_SECONDS)
 
