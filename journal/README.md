@@ -198,6 +198,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [259](259-evicted-owners-reads.md) An evicted owner read the next owner's version
 - [280](280-rollback-of-a-direct-write.md) The kernel's rollback of a failed direct write
 - [281](281-rounds-with-five-voters.md) Rounds of seeds and audits with five voters
+- [297](297-verification-of-the-narrowed-gaps.md) Verification after the narrowed kernel gaps, five voters and zstd
 - [276](276-readers-of-a-discarded-version.md) Readers of a discarded version
 
 ## Operation
