@@ -33,8 +33,22 @@ def may_be_cut(append, size, read, timeline):
     return not append.has_succeeded and size >= min_size
 
 
+def is_exported_by_eviction(append, latest_time, history):
+    """True if an eviction before `latest_time` has moved the whole record to lost+found."""
+    return any(
+        (loss.host, loss.path) == (append.host, "evicted")
+        and append.end < loss.end
+        and loss.begin < latest_time
+        and append.details["id"] in salvage.details.get("ids", ())
+        for loss, salvage in zip(history.journal_losses, history.by_kind["salvage"])
+    )
+
+
 def may_be_cut_by_crash(append, read, appends_by_id, history):
-    """A crash may cut the last surviving write, unless it was durable or read by another host."""
+    """A crash may cut the last surviving write, unless it was durable or read by another host.
+
+    So may an eviction, which leaves the committed requests of that write in the file.
+    """
     record_id, record_ids = append.details["id"], read.details["ids"]
     later_appends = map(appends_by_id.get, record_ids[record_ids.index(record_id) + 1 :])
     latest_crash_time = min(each.end for each in (read, *later_appends) if each)
@@ -45,6 +59,7 @@ def may_be_cut_by_crash(append, read, appends_by_id, history):
         for other in history.list_successes("read_log")
     )
     has_crashed = history.timeline.crashes[append.host].overlaps(append.end, latest_crash_time)
+    has_crashed = has_crashed or is_exported_by_eviction(append, latest_crash_time, history)
     return has_crashed and append.confirmed == math.inf and not was_committed
 
 
