@@ -5,9 +5,10 @@
 | 60 history audits, seeds 9,007 to 9,036 | Pass |
 | The audit on 7 machines | Passes |
 | Simulator seeds 1,400,001 to 1,500,000 | One fails: 1470327 |
+| Seeds 1,500,001 to 1,600,000, with that checker corrected | Pass |
 | Kernel seeds 1,000,001 to 1,010,000 | 1004933 reads zeros in a log. 1000797, 1002590, 1002617, 1004198 and 1006467 have a call of 0.8 to 1.2 s. None is diagnosed. |
 
-## Two tests that were wrong
+## Three tests that were wrong
 
 **Seed 1470327** had no fault. A host's `rename` had committed, another host had seen the new name, and the first
 host still found it absent, because its reply had not arrived. Visibility is promised from the call's return, and the
@@ -17,6 +18,13 @@ kernel's cached absent name gives the same answer. The checker now skips only th
 in its setup reproduces that, also on ac9cb37, and the calls that return are the locks. The mount's poll of open files
 had applied the remote change, so the locks needed no invalidation. A second remote write alone did not help; probably
 the mount then knew of no cached page. The test now also caches another page first, and passes with delays of up to 4 s.
+
+**A journal-fault audit** under ThreadSanitizer found an append cut at a page boundary. An owner beside a reader now
+writes through the cache, so the kernel sent it as two requests. Only the first had committed when its host was cut off
+and evicted. The export's digest equals that of the whole log. The checker allowed such a cut only after a crash. Our
+first correction would also have accepted an export with the same cut; it now requires the whole record there.
+
+With the machine at a load of about 100, two audits under ThreadSanitizer also exceeded the 300 s limit of a test.
 
 ## Speed
 

@@ -518,6 +518,17 @@ def build_append_cut_by_crash(changes):
     yield make_call("read_log", 1, 20, promise="durability", details=details)
 
 
+@plant_violation("integrity", {}, {"whole_ids": []}, {"evicted_host": 1})
+def build_append_cut_by_eviction(changes):
+    host = changes.get("evicted_host", 0)
+    yield make_call("append", 0, 1, confirmed=math.inf, details={"id": "a/0"})
+    yield make_call("journal_loss", host, 3, "evicted", end=6)
+    details = {"exports": [], "ids": ["a/0"], "digests": [], "damaged_paths": []}
+    yield make_call("salvage", host, 7, details=details | {"whole_ids": ["a/0"]} | changes)
+    details = {"ids": ["a/0"], "remainder": None, "cut_sizes": {"a/0": PAGE_SIZE}}
+    yield make_call("read_log", 1, 20, promise="durability", details=details)
+
+
 @plant_violation("no spurious errors", {}, {"modes": (True, False)}, {"modes": (False, True)})
 @plant_violation("no spurious errors", {}, {"fault_end": 1}, {"target": "host-0"}, {"end": 5.4})
 def build_append_timeout_after_yielding(changes):

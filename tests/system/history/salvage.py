@@ -45,18 +45,20 @@ def record_salvage(recorder, host, log):
     reported_paths = re.findall(r"journal damage affects /(\S+):", last_salvage_log)
     damaged_paths = list(map(resolve_image_link, reported_paths))
     with recorder.record_call("salvage", host=host) as result:
-        exports, record_ids, committed_digests = [], [], []
+        exports, record_ids, whole_ids, committed_digests = [], [], [], []
         for path in list_regular_files(EXPORT_DIRECTORY):
             if path.suffix == ".partial":
                 continue
             exports.append([resolve_image_link("/".join(path.parts[2:])), describe_content(path)])
             if path.parent.name == "logs":
-                record_ids += decode_log(path.read_bytes(), is_final=True)["ids"]
+                records = decode_log(path.read_bytes(), is_final=True)
+                record_ids += records["ids"]
+                whole_ids += [each for each in records["ids"] if each not in records["cut_sizes"]]
         for path in list_private_files(host):
             with contextlib.suppress(FileNotFoundError):
                 committed_digests.append(describe_content(path))
         result["details"] = {"exports": exports, "ids": record_ids, "digests": committed_digests}
-        result["details"]["damaged_paths"] = damaged_paths
+        result["details"] |= {"damaged_paths": damaged_paths, "whole_ids": whole_ids}
         if os.path.exists(EXPORT_DIRECTORY):
             shutil.rmtree(EXPORT_DIRECTORY)
     return damaged_paths + [path.removesuffix(".incomplete") for path, _ in exports]

@@ -39,7 +39,7 @@ def is_exported_by_eviction(append, latest_time, history):
         (loss.host, loss.path) == (append.host, "evicted")
         and append.end < loss.end
         and loss.begin < latest_time
-        and append.details["id"] in salvage.details.get("ids", ())
+        and append.details["id"] in salvage.details.get("whole_ids", ())
         for loss, salvage in zip(history.journal_losses, history.by_kind["salvage"])
     )
 
