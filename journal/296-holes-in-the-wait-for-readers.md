@@ -13,3 +13,5 @@ Afterwards none of the 800 seeds failed. With only the first and the third chang
 so some of the 14 may have been the model's fault alone.
 
 Our first change of the model also counted a thread that still awaited its `GETATTR` reply. The growth and that request then waited for each other.
+
+Direct handles for callers outside the mount's PID namespace are in commit `b2c9a26`, which is not merged.
