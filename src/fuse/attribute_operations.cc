@@ -97,6 +97,8 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
         HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode()));
     change.permissions = GetPermissionsWithoutSetId(current.attributes.mode);
   }
+  ContentChange truncation;
+  if (change.size) truncation = co_await request.context().files.BeginChange(request.node());
   if (change.handle && change.size) {
     HIVEFS_CO_TRY(co_await request.context().files.AdmitTruncation(
         request.GetCall(change.handle), *change.size, request.GetCaller().interrupt));
@@ -104,6 +106,7 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
   AttributeReply reply = HIVEFS_CO_TRY(
       co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change));
   co_await request.context().files.AssignSize(request.GetCall(), reply, change.size.has_value());
+  co_await FinishChange(request.context(), std::move(truncation));
   co_await UpdatePermissions(filesystem, reply);
   co_return request.ReplyAttributes(reply);
 }

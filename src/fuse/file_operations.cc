@@ -43,25 +43,38 @@ Task<> ReleaseHandle(FuseContext& context, KernelNodeId node, FileHandleId handl
   co_await context.filesystem.Release(handle);
 }
 
-Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
-  if (IsOwnRequest(request)) co_return HandleOwnOpen(request, file.info.flags);
+Task<Status> OpenHandle(FuseRequest& request, int flags) {
+  FuseContext& context = request.context();
   Filesystem& filesystem = request.filesystem();
   if (filesystem.GetNodeTable().IsRetired(request.node())) co_return Status::FromErrno(ESTALE);
-  const int flags = file.info.flags;
+  const OpenRouter::OpenPointer open = HIVEFS_CO_TRY(co_await context.files.BeginOpen(
+      request.GetCall(), flags, context.names.MayRestartCall(request.thread_id())));
+  ContentChange truncation;
   std::optional<InodeLockDemand> lock_demand;
-  const auto prepare_truncation = [&] {
-    return request.context().files.PrepareTruncatingOpen(request.node(), lock_demand);
+  const auto prepare_truncation = [&]() -> Task<> {
+    co_await context.files.PrepareTruncatingOpen(request.node(), lock_demand);
+    truncation = co_await context.files.BeginChange(request.node());
   };
   OpenReply reply = HIVEFS_CO_TRY(
       co_await filesystem.Open(request.GetCaller(), request.inode(), flags, prepare_truncation));
-  Status status =
-      co_await request.context().files.AddHandle(request.node(), reply, flags, request.thread_id());
+  Status status = co_await context.files.AddHandle(request.node(), reply, open);
   if (status.ok() && (flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);
+  co_await FinishChange(context, std::move(truncation));
   const fuse_file_info info = BuildFileInfo(reply);
   if (!status.ok() || !request.SendReply(fuse_reply_open, &info)) {
     co_await ReleaseHandle(request.context(), request.node(), reply.handle);
   }
   co_return status;
+}
+
+Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
+  if (IsOwnRequest(request)) co_return HandleOwnOpen(request, file.info.flags);
+  const Status status = co_await OpenHandle(request, file.info.flags);
+  NameCoherence& names = request.context().names;
+  names.RecordCallEnd(request.thread_id());
+  // A refusal of thread 0 would prevent the restart of every such caller's open.
+  if (status.ToErrno() != ESTALE || request.thread_id() == 0) co_return status;
+  co_return names.RefuseRequest(request.GetHeader(), status.message());
 }
 
 Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
@@ -77,8 +90,10 @@ Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, F
   }
   const fuse_entry_param entry = request.GrantEntry(reply.entry);
   const KernelNodeId node{entry.ino};
-  const Status status =
-      co_await files.AddHandle(node, reply.file, file.info.flags, request.thread_id());
+  const auto open = co_await files.BeginOpen({node, {}, request.thread_id()}, file.info.flags,
+                                             /*may_restart=*/false);
+  Status status = open.status();
+  if (status.ok()) status = co_await files.AddHandle(node, reply.file, *open);
   const fuse_file_info info = BuildFileInfo(reply.file);
   if (!status.ok() || !request.SendReply(fuse_reply_create, &entry, &info)) {
     co_await ReleaseHandle(request.context(), node, reply.file.handle);
@@ -113,16 +128,19 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
                    .interrupt = request.GetInterrupt()};
   FileCoherence& files = request.context().files;
   Semaphore::Permit append_lock;
+  ContentChange change;
   if (!flags.is_writeback) {
     const bool may_append =
         (flags.open_flags & O_APPEND) != 0 || files.HasOutdatedSizes(request.node());
     append_lock =
         HIVEFS_CO_TRY(co_await request.filesystem().LockAppends(file.GetHandle(), may_append));
+    change = co_await files.BeginChange(request.node(), (flags.open_flags & O_APPEND) != 0);
     flags.queue_time = GetTime() - request.arrival_time();
   }
   HIVEFS_CO_TRY(co_await files.Write(request.GetCall(file.GetHandle()), offset,
                                      std::move(request.extras().write_data), flags,
                                      [&request] { return RemovePrivileges(request); }));
+  co_await FinishChange(request.context(), std::move(change));
   request.SendReply(fuse_reply_write, size);
   co_return Status();
 }
@@ -165,12 +183,15 @@ Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) 
 
 Task<Status> HandleAllocate(FuseRequest& request, int mode, uint64_t offset, uint64_t length,
                             FuseFile file) {
+  if ((file.info.fh & kBorrowedHandleBit) != 0) co_return Status();  // Of ReportModification.
+  ContentChange change = co_await request.context().files.BeginChange(request.node());
   const Status status = co_await request.filesystem().Allocate(file.GetHandle(), mode, offset,
                                                                length, request.GetInterrupt());
   const uint64_t end = status.ok() ? offset + length : 0;
   const bool writes_zeros = (mode & ~FALLOC_FL_KEEP_SIZE) != 0;
   co_await request.context().files.FinishRangeChange(
       request.GetCall(), {writes_zeros ? offset : end, end}, (mode & FALLOC_FL_KEEP_SIZE) == 0);
+  co_await FinishChange(request.context(), std::move(change));
   co_return status;
 }
 
@@ -210,6 +231,7 @@ Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseF
                              FuseFile destination, size_t length, int /*flags*/) {
   constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
   length = std::min<uint64_t>(length, kMaxLength);
+  ContentChange change = co_await request.context().files.BeginChange({destination_node});
   const Result<uint64_t> copied_bytes = co_await request.filesystem().CopyFileRange(
       {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset, length},
       request.GetInterrupt());
@@ -218,6 +240,7 @@ Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseF
       {{destination_node}, {}, request.thread_id()},
       {destination_offset, destination_offset + changed_bytes},
       copied_bytes.ok() && changed_bytes > 0);
+  co_await FinishChange(request.context(), std::move(change));
   HIVEFS_CO_TRY(copied_bytes.status());
   request.SendReply(fuse_reply_write, changed_bytes);
   co_return Status();
@@ -264,6 +287,11 @@ Task<Status> HandleFlock(FuseRequest& request, FuseFile file, int operation) {
 }
 
 }  // namespace
+
+Task<> FinishChange(FuseContext& context, ContentChange change) {
+  if (change) context.names.RecordInodeChange(change->id);
+  return context.files.FinishChange(std::move(change));
+}
 
 void AddFileOperations(fuse_lowlevel_ops& operations) {
   operations.open = DispatchRequest<HandleOpen>;

@@ -17,6 +17,9 @@ std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode);
 // owners from before a wait of its handler.
 Task<> UpdatePermissions(Filesystem& filesystem, AttributeReply& reply);
 
+// Ends `change`, which may be null, and waits until the inode's other live node has it.
+Task<> FinishChange(FuseContext& context, ContentChange change);
+
 // The libfuse callback for the coroutine `Handler(FuseRequest&, parameters...)`. The arguments are
 // valid only during the callback, so the handler's parameters are owning types that they convert
 // to.

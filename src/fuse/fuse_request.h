@@ -59,7 +59,11 @@ class FuseRequest {
   TimePoint arrival_time() const { return arrival_time_; }
   FuseRequestExtras& extras() { return extras_; }
   Caller GetCaller();
-  NameCoherence::Request GetHeader() const { return {extras_.opcode, thread_id_, node_}; }
+  NameCoherence::Request GetHeader() const {
+    return {extras_.opcode, thread_id_, node_, selects_twin_};
+  }
+  // The entry in the reply then names the twin of its inode.
+  void SelectTwin() { selects_twin_ = true; }
   FileCoherence::Call GetCall(FileHandleId handle = {}) {
     return {node_, handle, thread_id_, &on_error_reply_};
   }
@@ -97,6 +101,7 @@ class FuseRequest {
   Caller caller_;
   pid_t thread_id_;
   std::function<void()> on_error_reply_;
+  bool selects_twin_ = false;
   const TimePoint arrival_time_ = GetTime();
   absl::InlinedVector<FileHandleId, 2> handles_;
 };

@@ -23,6 +23,7 @@ Task<Status> HandleLookup(FuseRequest& request, std::string name) {
       !IsOwnRequest(request)) {
     co_await InstallEntryPermissions(context, entry);
   }
+  if (context.files.SelectsTwin(entry.target.inode, request.thread_id())) request.SelectTwin();
   co_return request.ReplyEntry(entry);
 }
 
@@ -48,6 +49,7 @@ Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId tar
   co_await request.context().files.AssignSize({target, {}, request.thread_id()}, entry.target,
                                               /*is_truncation=*/false);
   co_await UpdatePermissions(request.filesystem(), entry.target);
+  if (nodes.IsTwin(target)) request.SelectTwin();
   co_return request.ReplyEntry(entry);
 }
 

@@ -90,8 +90,8 @@ void KernelFile::RecordChange(FileRange range, uint64_t size) {
   if (lowering_ && lowering_->size > size) CancelLowering();
 }
 
-void KernelFile::RecordRemoteChange(uint64_t size, bool is_rewritten) {
-  RecordChange(kWholeFile, size);
+void KernelFile::RecordRemoteChange(uint64_t size, bool is_rewritten, FileRange range) {
+  RecordChange(range, size);
   RecordPossibleAppendOffsets();
   if (!handles_.empty()) RequestUpdate();
   if (is_rewritten && HasHandle(&Handle::WritesPages)) rewrite_ticket_ = requested_ticket_;

@@ -118,8 +118,8 @@ class KernelFile {
 
   // The bytes of `range` have changed, but not in the pages. The file now has `size` bytes.
   void RecordChange(FileRange range, uint64_t size);
-  // The same for any change that no request of this kernel has made.
-  void RecordRemoteChange(uint64_t size, bool is_rewritten);
+  // The same for any change that no request on this node has made.
+  void RecordRemoteChange(uint64_t size, bool is_rewritten, FileRange range = kWholeFile);
   // True if a dirty page may have bytes that another host has replaced since.
   bool MayWriteBackOldBytes() const { return dropped_ticket_ < rewrite_ticket_; }
   // A request has written up to `end`, at the offset that the kernel chose.

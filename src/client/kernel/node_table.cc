@@ -16,6 +16,11 @@ KernelNodeId NodeTable::GetCurrentNode(InodeId inode) const {
   return found == replacements_.end() ? KernelNodeId{inode.value} : found->second.current;
 }
 
+KernelNodeId NodeTable::FindTwin(InodeId inode) const {
+  const auto found = replacements_.find(inode);
+  return found == replacements_.end() ? KernelNodeId{} : found->second.twin;
+}
+
 bool NodeTable::IsKnown(InodeId inode) const {
   return replacements_.contains(inode) || nodes_.contains(KernelNodeId{inode.value});
 }
@@ -38,6 +43,12 @@ KernelNodeId NodeTable::AddRetiredLookup(InodeId inode, KernelNodeId node) {
   return node;
 }
 
+KernelNodeId NodeTable::AddTwinLookup(InodeId inode) {
+  if (!IsKnown(inode)) replacements_[inode] = {.current = {inode.value}, .node_count = 0};
+  const KernelNodeId twin = AddRetiredLookup(inode, FindTwin(inode));
+  return replacements_.at(inode).twin = twin;
+}
+
 bool NodeTable::RemoveLookups(KernelNodeId node, uint64_t count) {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return false;
@@ -45,6 +56,7 @@ bool NodeTable::RemoveLookups(KernelNodeId node, uint64_t count) {
   lookup_count -= std::min(count, lookup_count);
   if (lookup_count > 0) return false;
   const auto replacement = replacements_.find(found->second.inode);
+  if (IsTwin(node)) replacement->second.twin = {};
   if (replacement != replacements_.end() && --replacement->second.node_count == 0) {
     replacements_.erase(replacement);
   }
@@ -53,9 +65,10 @@ bool NodeTable::RemoveLookups(KernelNodeId node, uint64_t count) {
 }
 
 void NodeTable::Retire(InodeId inode) {
-  if (!nodes_.contains(GetCurrentNode(inode))) return;
+  if (!nodes_.contains(GetCurrentNode(inode)) && !FindTwin(inode)) return;
   ++last_replacement_.value;
   replacements_[inode].current = last_replacement_;
+  replacements_[inode].twin = {};
 }
 
 }  // namespace hivefs

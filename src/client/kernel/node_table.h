@@ -11,6 +11,7 @@ using KernelNodeId = Id<struct KernelNodeIdTag>;
 
 // The nodes that the kernel may have. An inode's node id is its inode number, unless that node is
 // retired. Replies never name a retired node, so a new lookup replaces the kernel's entry for it.
+// A regular file may also have a twin: a second live node, which only restarted opens get.
 class NodeTable {
  public:
   // No inode number and no id from this table has this value.
@@ -19,7 +20,13 @@ class NodeTable {
   InodeId GetInode(KernelNodeId node) const;
   // Returns the node that a reply must name for `inode`.
   KernelNodeId GetCurrentNode(InodeId inode) const;
-  bool IsRetired(KernelNodeId node) const { return GetCurrentNode(GetInode(node)) != node; }
+  bool IsCurrent(KernelNodeId node) const { return GetCurrentNode(GetInode(node)) == node; }
+  // Returns 0 if `inode` has no twin.
+  KernelNodeId FindTwin(InodeId inode) const;
+  bool IsTwin(KernelNodeId node) const {
+    return node > kReservedNode && FindTwin(GetInode(node)) == node;
+  }
+  bool IsRetired(KernelNodeId node) const { return !IsCurrent(node) && !IsTwin(node); }
   // True if the kernel may have any node of `inode`, which is not the root.
   bool IsKnown(InodeId inode) const;
 
@@ -27,9 +34,11 @@ class NodeTable {
   KernelNodeId AddLookup(InodeId inode);
   // The same for a directory below a retired one. `node` is a retired node, or 0 for a new one.
   KernelNodeId AddRetiredLookup(InodeId inode, KernelNodeId node);
+  // The same for the twin of `inode`, which it creates if necessary.
+  KernelNodeId AddTwinLookup(InodeId inode);
   // For FORGET. Returns true if the kernel no longer has `node`.
   bool RemoveLookups(KernelNodeId node, uint64_t count);
-  // Retires the current node of `inode`, if the kernel may have that node.
+  // Retires the current node and the twin of `inode`, if the kernel may have either.
   void Retire(InodeId inode);
 
  private:
@@ -40,6 +49,7 @@ class NodeTable {
   struct Replacement {
     KernelNodeId current;
     size_t node_count = 1;  // Of the inode, in nodes_.
+    KernelNodeId twin;
   };
 
   absl::flat_hash_map<KernelNodeId, Node> nodes_;

@@ -5,6 +5,8 @@
 
 #include <linux/fuse.h>
 
+#include <list>
+
 #include "async/wait.h"
 
 namespace hivefs {
@@ -32,6 +34,11 @@ bool HoldsInodeLock(uint32_t opcode) {
 // A write call sets the size after its last request. It sends a READ if its buffer is a mapping.
 bool MayContinueWrite(uint32_t opcode) { return opcode == FUSE_WRITE || opcode == FUSE_READ; }
 
+bool MayHaveWriteCall(const FileNodePointer& node) {
+  return node->file.kernel_size().HasUnconfirmedReply() || node->file.HasLockedRequest() ||
+         node->cached_write_count > 0;
+}
+
 }  // namespace
 
 FileCoherence::FileCoherence(Filesystem& filesystem, FuseDevice& device)
@@ -46,43 +53,51 @@ void FileCoherence::Stop() {
 }
 
 bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rewritten) {
-  const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
-  if (!node) return true;
-  KernelFile& file = node->file;
   // All mappings of a node share its pages, so a running program keeps the node to itself.
-  if (is_rewritten && file.HasHandle(&Handle::is_executable) &&
-      !file.HasHandle(&Handle::is_writable)) {
+  if (is_rewritten && HasLiveHandle(inode, &Handle::is_executable) &&
+      !HasLiveHandle(inode, &Handle::is_writable)) {
     table_.Retire(inode);
     return false;
   }
-  updater_.TrackReaders(*node);
-  node->RevokeFill(/*shrinks=*/size < file.size());
-  node->has_surplus_pages |= size < file.size() && file.pages().MayExist();
-  file.RecordRemoteChange(size, is_rewritten);
-  updater_.RunActions(node);
+  for (const FileNodePointer& node : ListLiveNodes(inode)) {
+    RecordOutsideChange(node, kWholeFile, size, is_rewritten);
+  }
   return true;
 }
 
+void FileCoherence::RecordOutsideChange(const FileNodePointer& node, FileRange range, uint64_t size,
+                                        bool is_rewritten) {
+  KernelFile& file = node->file;
+  updater_.TrackReaders(*node);
+  node->RevokeFill(/*shrinks=*/size < file.size());
+  node->has_surplus_pages |= size < file.size() && file.pages().MayExist();
+  file.RecordRemoteChange(size, is_rewritten, range);
+  updater_.RunActions(node);
+}
+
 bool FileCoherence::RetireMappedNode(InodeId inode) {
-  const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
-  if (!node || !node->file.HasHandle(&Handle::MayDirtyPages)) return false;
-  RecordRemoteChange(inode, node->file.size(), /*is_rewritten=*/true);
+  if (!HasLiveHandle(inode, &Handle::MayDirtyPages)) return false;
+  RecordRemoteChange(inode, ListLiveNodes(inode).front()->file.size(), /*is_rewritten=*/true);
   table_.Retire(inode);
   return true;
 }
 
 // A large write call holds the inode lock from its first request to its last.
 Task<bool> FileCoherence::FinishWrites(InodeId inode) {
-  const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
-  if (!node) co_return true;
-  // The holder of the inode lock may be waiting for the end of this release.
-  if (!co_await AwaitFor(kWritebackTimeout, updater_.WriteBackPages(node))) co_return false;
-  if (!node->file.kernel_size().HasUnconfirmedReply() && !node->file.HasLockedRequest() &&
-      node->cached_write_count == 0) {
-    co_return true;
+  std::list<InodeLockDemand> demands;
+  const std::vector<FileNodePointer> live_nodes = ListLiveNodes(inode);
+  for (const FileNodePointer& node : live_nodes) {
+    // The holder of the inode lock may be waiting for the end of this release.
+    if (!co_await AwaitFor(kWritebackTimeout, updater_.WriteBackPages(node))) co_return false;
   }
-  const InodeLockDemand demand(updater_, node);
-  co_return (co_await AwaitFor(kWriteCallTimeout, updater_.WaitForLock(node))).has_value();
+  if (std::ranges::none_of(live_nodes, MayHaveWriteCall)) co_return true;
+  for (const FileNodePointer& node : live_nodes) {
+    // The writer of the other node may be waiting for a fill, which needs this lock.
+    if (live_nodes.size() > 1 && !node->file.HasHandle(&Handle::is_writable)) continue;
+    demands.emplace_back(updater_, node);
+    if (!co_await AwaitFor(kWriteCallTimeout, updater_.WaitForLock(node))) co_return false;
+  }
+  co_return true;
 }
 
 Task<> FileCoherence::RefreshOpenFiles() {
@@ -241,7 +256,9 @@ void FileCoherence::ScheduleConfirmation(const FileNodePointer& node) {
 void FileCoherence::RecordTruncation(FileNode& node, uint64_t size) {
   if (IsRetired(node)) RecordRemoteChange(node.inode, size, /*is_rewritten=*/false);
   node.RevokeFill(/*shrinks=*/true);
+  const uint64_t old_size = node.file.size();
   node.file.RecordChange({}, size);
+  RecordChangeOfOtherNode(node, size < old_size ? kWholeFile : FileRange{});
   updater_.readers().RecordForcedDrop(node.id);
 }
 

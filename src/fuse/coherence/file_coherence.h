@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "client/filesystem.h"
+#include "client/kernel/open_router.h"
 #include "fuse/coherence/file_updater.h"
 #include "fuse/coherence/writeback_errors.h"
 
@@ -65,13 +66,22 @@ class FileCoherence final : public KernelFileCache {
   // change `reply`.
   Task<> AssignSize(Call call, AttributeReply& reply, bool is_truncation);
 
+  // These enclose each request that can change the bytes or the size, except for a writeback.
+  // FinishChange may come between another method and the reply.
+  Task<ContentChange> BeginChange(KernelNodeId id, bool is_append = false);
+  Task<> FinishChange(ContentChange change);
+
+  // Precedes Filesystem::Open. This and AddHandle fail with ESTALE if the open needs the other
+  // node.
+  Task<Result<OpenRouter::OpenPointer>> BeginOpen(Call call, int flags, bool may_restart);
+  bool SelectsTwin(InodeId inode, pid_t thread_id) const;
   // Precedes the reply to CREATE, which assigns a size without the inode lock.
   Status PrepareCreatedNode(InodeId inode);
   // Precedes the truncation of an open with O_TRUNC. `demand` lasts until the reply.
   Task<> PrepareTruncatingOpen(KernelNodeId id, std::optional<InodeLockDemand>& demand);
   // Precedes the reply to OPEN or CREATE. It may change `reply`. RemoveHandle also follows an
   // error.
-  Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags, pid_t thread_id);
+  Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, OpenRouter::OpenPointer open);
   void RemoveHandle(const Call& call);
   // True if the pages may have bytes of a write through this handle whose request was withdrawn.
   bool MayHaveWithdrawnWrite(const Call& call);
@@ -105,6 +115,20 @@ class FileCoherence final : public KernelFileCache {
   static constexpr Duration kRefusedSizeTimeout = 5s;
 
   bool IsRetired(const FileNode& node) const { return table_.IsRetired(node.id); }
+  // Returns the other live node of the inode of `node`, or nullptr.
+  FileNodePointer FindOtherNode(const FileNode& node);
+  std::vector<FileNodePointer> ListLiveNodes(InodeId inode);
+  template <typename Predicate>
+  bool HasLiveHandle(InodeId inode, Predicate predicate) {
+    return std::ranges::any_of(ListLiveNodes(inode), [&](const FileNodePointer& node) {
+      return node->file.HasHandle(predicate);
+    });
+  }
+  Status RouteOpen(const OpenRouter::OpenPointer& open, bool lacks_ownership);
+  void RecordOutsideChange(const FileNodePointer& node, FileRange range, uint64_t size,
+                           bool is_rewritten);
+  // Follows the record of a change of `range` in `node`.
+  void RecordChangeOfOtherNode(FileNode& node, FileRange range);
   void ScheduleConfirmation(const FileNodePointer& node);
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
@@ -122,6 +146,8 @@ class FileCoherence final : public KernelFileCache {
   NodeTable& table_ = filesystem_.GetNodeTable();
   FileNodes nodes_{table_};
   std::map<KernelNodeId, FileNodePointer> open_nodes_;
+  OpenRouter router_;
+  absl::flat_hash_map<FileHandleId, OpenRouter::OpenPointer> opens_;
   WritebackErrors writeback_errors_;
   FileUpdater updater_{filesystem_, device_};
   TaskScope tasks_;

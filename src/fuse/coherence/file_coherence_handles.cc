@@ -6,8 +6,6 @@
 namespace hivefs {
 namespace {
 
-// __FMODE_EXEC, which the kernel adds to the flags of the opens that execve makes.
-constexpr int kExecuteFlag = 0x20;
 constexpr Duration kReadRetryInterval = 100ms;
 // Longer than a write waits for the ownership by default.
 constexpr Duration kDelayedReadTimeout = 60s;
@@ -15,22 +13,10 @@ constexpr Duration kOutdatedAppendTimeout = 250ms;
 
 using Handle = KernelFile::Handle;
 
-// A direct write drops the padded page, whereas a cached one fills it in place. Nothing shows the
-// end of a read call whose thread has no id, so such threads avoid that drop whenever they can.
-// `handle.is_direct` is the mode that the handle would have by itself.
-bool ChooseDirectMode(const KernelFile& file, const Handle& handle, pid_t thread_id,
-                      bool is_owned) {
-  if (!handle.is_writable) return thread_id == 0 && file.HasHandle(&Handle::WritesDirectly);
-  if (!handle.is_direct || handle.is_readable || !is_owned) return handle.is_direct;
-  return thread_id != 0 &&
-         !file.HasHandle([](const Handle& other) { return other.opener_id && other.ReadsPages(); });
-}
-
 }  // namespace
 
 Status FileCoherence::PrepareCreatedNode(InodeId inode) {
-  const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
-  if (node && !node->file.handles().empty()) return Status::FromErrno(ESTALE);
+  if (HasLiveHandle(inode, [](const Handle&) { return true; })) return Status::FromErrno(ESTALE);
   table_.Retire(inode);
   return {};
 }
@@ -46,8 +32,9 @@ Task<> FileCoherence::PrepareTruncatingOpen(KernelNodeId id,
   co_await updater_.WaitForLock(node);
 }
 
-Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int flags,
-                                      pid_t thread_id) {
+Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply,
+                                      OpenRouter::OpenPointer open) {
+  const int flags = open->flags;
   const FileNodePointer node = nodes_.Find(id);
   if (!node) co_return Status::FromErrno(ESTALE);
   KernelFile& file = node->file;
@@ -55,6 +42,9 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   const bool is_executable = (flags & kExecuteFlag) != 0;
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
   const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
+  HIVEFS_CO_TRY(RouteOpen(open, reply.direct_io && (!is_owned || (flags & O_ACCMODE) == O_RDWR)));
+  opens_[reply.handle] = open;
+  reply.direct_io = open->IsDirect();
   if (is_writable) {
     updater_.TrackReaders(*node);
     // An eviction now saves a later drop its wait for the page's readers. Beside another writer, it
@@ -66,8 +56,8 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   }
   // It counts as a reader from now on, so that a direct write drops the pages that it replaces.
   // A handle that can dirty pages also waits for the direct writes that have not seen it.
-  const bool may_undo_write =
-      is_writable && !reply.direct_io && file.HasHandle(&Handle::WritesDirectly);
+  const bool may_undo_write = is_writable && !reply.direct_io &&
+                              (file.HasHandle(&Handle::WritesDirectly) || FindOtherNode(*node));
   file.SetHandle(reply.handle.value, {.is_writable = may_undo_write});
   open_nodes_.emplace(id, node);
   if ((flags & O_DIRECT) != 0) node->direct_flag_handles.insert(reply.handle);
@@ -93,15 +83,14 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
                 .is_executable = is_executable,
                 .truncation_token = file.handles().at(reply.handle.value).truncation_token,
                 .appends = (flags & O_APPEND) != 0};
-  reply.direct_io = handle.is_direct =
-      !is_updated || ChooseDirectMode(file, handle, thread_id, is_owned);
+  reply.direct_io = handle.is_direct = !is_updated || open->IsDirect();
   if (is_writable) node->RevokeFill(/*shrinks=*/false);
   file.SetHandle(reply.handle.value, handle);
   if (handle.ReadsPages()) file.pages().AssumePadding(file.kernel_size().min());
   if (file.handles().size() > 1 && file.HasHandle(&Handle::is_writable)) {
     updater_.TrackReaders(*node);
   }
-  handle.opener_id = thread_id;
+  handle.opener_id = open->thread_id;
   file.SetHandle(reply.handle.value, handle);
   if (handle.AppendsToPages() && !truncates) co_await FileUpdater::WaitForSizeStore(node);
   while (node->delays_opens && handle.is_readable && !truncates) co_await node->changed.Wait();
@@ -113,6 +102,7 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
 
 void FileCoherence::RemoveHandle(const Call& call) {
   writeback_errors_.RemoveHandle(call.handle);
+  opens_.erase(call.handle);
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) return;
   // A killed caller's direct write may have dropped the padded page without a request.

@@ -148,11 +148,21 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
     co_await updater_.DropPages(node, write.range);
   }
 
+  const FileNodePointer other_node = flags.is_writeback ? nullptr : FindOtherNode(*node);
+  std::optional<PendingDirectWrite> other_pending_write;
+  if (other_node) {
+    other_pending_write.emplace(*other_node, write.range);
+    if (other_node->file.HasHandle(&Handle::MayDirtyPages)) {
+      co_await updater_.DropPages(other_node, write.range);
+    }
+  }
+
   const bool is_synchronous = !flags.is_writeback && (flags.open_flags & O_DSYNC) != 0;
   Status status;
   if (!flags.is_writeback) status = co_await prepare();
   if (status.ok()) status = co_await ApplyWrite(write, call.handle, std::move(data), flags);
   pending_write.reset();
+  other_pending_write.reset();
   if (write.cached_write) {
     write.cached_write->is_applied = status.ok();
     node->changed.NotifyAll();
@@ -253,6 +263,7 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
   if (write.path == kWriteback) {
     // It extends the file only if it was sent before an open with O_TRUNC.
     if (end > old_size) file.RecordRemoteChange(end, /*is_rewritten=*/false);
+    RecordChangeOfOtherNode(*node, write.range);
     co_return updater_.RunActions(node);
   }
 
@@ -264,6 +275,7 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
   } else {
     file.RecordExtension(end);
   }
+  RecordChangeOfOtherNode(*node, range);
   if (write.path != kCached) {
     co_await FinishUncachedChange(node, range, old_size);
   } else {
@@ -320,6 +332,7 @@ Task<> FileCoherence::FinishRangeChange(Call call, FileRange range, bool may_ext
   // Another host may have changed the file while the request synced the journal.
   const Result<FileState> state = filesystem_.GetFileState(node->inode);
   if (state.ok() && state->size != file.size()) file.RecordRemoteChange(state->size, false);
+  RecordChangeOfOtherNode(*node, range);
   co_await FinishUncachedChange(node, range, old_size);
   if (may_extend) file.RecordWriteReply(range.end, /*is_direct=*/false);
   file.SetUnconfirmedThread(call.thread_id);

@@ -27,7 +27,10 @@ void FileNodes::Deactivate(const FileNode& node) {
   summary->second = node.file.Summarize();
   // Nothing can lower the size of this node, but a new one starts with the true size.
   const bool is_too_long = node.file.kernel_size().max() > node.file.size();
-  if (node.is_unreachable && is_too_long && !table_.IsRetired(node.id)) table_.Retire(node.inode);
+  if (node.is_unreachable && is_too_long && table_.IsCurrent(node.id) &&
+      !table_.FindTwin(node.inode)) {
+    table_.Retire(node.inode);
+  }
 }
 
 }  // namespace hivefs

@@ -46,6 +46,8 @@ struct FileNode {
   // One for each O_DIRECT request since the handle's last truncation that has failed or still may.
   std::multiset<FileHandleId> failed_direct_writers;
   std::set<FileHandleId> direct_flag_handles;  // Their open or a write had O_DIRECT.
+  uint32_t content_change_count = 0;  // Of the ContentChange objects.
+  bool may_continue_append = false;
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.
   bool is_confirming = false;
@@ -82,6 +84,8 @@ class LockedRequest {
 };
 
 using FileNodePointer = std::shared_ptr<FileNode>;
+// While it exists, no change of the bytes or the size begins through the inode's other live node.
+using ContentChange = std::shared_ptr<const FileNode>;
 
 // The state of each regular file that the kernel may have. Unused ones keep only a summary.
 class FileNodes {

@@ -92,6 +92,11 @@ Future<std::optional<Attributes>> FileUpdater::GetKernelAttributes(const FileNod
   return device_.GetNodeAccess().GetAttributes(node.id, mark_count);
 }
 
+Future<> FileUpdater::ReportModification(const FileNode& node) {
+  if (is_stopped_) return MakeReadyFuture(Unit{});
+  return device_.GetNodeAccess().ReportModification(node.id);
+}
+
 Task<> FileUpdater::RunAction(FileNodePointer node, Action action) {
   const TimePoint start_time = GetTime();
   std::optional<uint64_t> observed_size;

@@ -39,6 +39,8 @@ class FileUpdater {
   Future<std::optional<Attributes>> GetKernelAttributes(const FileNode& node,
                                                         uint32_t mark_count = 0);
 
+  Future<> ReportModification(const FileNode& node);
+
   // Starts to write back and drop the pages of `range`.
   Future<> StartDrop(const FileNodePointer& node, std::vector<FileRange> ranges);
   // The same, until each page has been dropped or locked by a READ request.

@@ -230,6 +230,13 @@ Future<bool> LinuxNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
   });
 }
 
+Future<> LinuxNodeAccess::ReportModification(KernelNodeId node) {
+  return threads_.Submit([this, node] {
+    fallocate(OpenNode(node, O_WRONLY).get(), FALLOC_FL_KEEP_SIZE, 0, 1);
+    return Unit{};
+  });
+}
+
 Future<AppendFlag> LinuxNodeAccess::GetAppendFlag(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadAppendFlag(thread_id); });
 }

@@ -29,6 +29,7 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
   Future<bool> FillPage(KernelNodeId node, uint64_t offset,
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
+  Future<> ReportModification(KernelNodeId node) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   Future<bool> MayHoldInodeLock(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;

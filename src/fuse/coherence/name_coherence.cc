@@ -103,6 +103,7 @@ void NameCoherence::ForgetNode(KernelNodeId node, bool is_last) {
 
 KernelNodeId NameCoherence::AddLookup(const Request& request, const EntryReply& entry) {
   const InodeId inode = entry.target.inode;
+  if (request.selects_twin) return nodes_.AddTwinLookup(inode);
   if (!S_ISDIR(entry.target.attributes.mode)) return nodes_.AddLookup(inode);
   const KernelNodeId old_node = nodes_.GetCurrentNode(inode);
   // After a failed move, the kernel would repeat a mkdir that has taken effect.
@@ -154,6 +155,7 @@ NameCoherence::Grant NameCoherence::GrantEntry(const Request& request, KernelNod
     permissions_.RecordReply(node, target.attributes,
                              request.opcode == FUSE_GETATTR ? KernelNodeId{} : request.node);
   }
+  if (nodes_.IsTwin(node)) return grant;
   // A handler can be suspended between its read of `entry` and its reply.
   if (target.read_time <= last_revocation_time_) return grant;
   // Without a grant, a successful move is confirmed by a request on the directory.
@@ -224,7 +226,7 @@ void NameCoherence::RecordRename(const EntryKey& source, const EntryKey& target,
 }
 
 void NameCoherence::RecordInodeChange(KernelNodeId node) {
-  if (!nodes_.IsRetired(node)) return;
+  if (nodes_.IsCurrent(node)) return;
   last_revocation_time_ = GetTime();
   grants_.RevokeNode(nodes_.GetCurrentNode(nodes_.GetInode(node)), GetTime());
   RunActions();

@@ -26,6 +26,7 @@ class NameCoherence final : public KernelNameCache {
     uint32_t opcode = 0;
     pid_t thread = 0;
     KernelNodeId node;
+    bool selects_twin = false;  // For the entry in its reply.
   };
   struct Grant {
     uint32_t link_count = 0;
@@ -48,6 +49,13 @@ class NameCoherence final : public KernelNameCache {
   // Precedes the handler of each request.
   void RecordRequest(const Request& request);
   void ForgetNode(KernelNodeId node, bool is_last);
+
+  // True unless the kernel may already have restarted the call of `thread`, which it does once.
+  bool MayRestartCall(pid_t thread) const {
+    return !directories_.MayBeRepeatingCall(thread, GetTime());
+  }
+  Status RefuseRequest(const Request& request, std::string_view reason);
+  void RecordCallEnd(pid_t thread) { directories_.RecordCallEnd(thread); }
 
   // Returns the node for `entry` in the reply to `request`, and counts the lookup.
   KernelNodeId AddLookup(const Request& request, const EntryReply& entry);
@@ -144,7 +152,6 @@ class NameCoherence final : public KernelNameCache {
   Task<CallKind> GetCallKind(pid_t thread);
   Task<> CacheName(EntryKey key);
   Task<> CacheReservedDirectory();
-  Status RefuseRequest(const Request& request, std::string_view reason);
   Task<> SendNotifications(KernelNodeId directory);
   // Returns false if `directory` has no notification, or none completes by `deadline`.
   Task<bool> WaitForNotification(KernelNodeId directory, TimePoint deadline);

@@ -143,7 +143,7 @@ Task<Status> NameCoherence::RaiseLinkCount(const RemovalCall& call, KernelNodeId
     auto actual = co_await RefreshNode(node, std::nullopt, kKernelWaitTimeout);
     if (!actual) {
       const InodeId named_inode = HIVEFS_CO_TRY(co_await ResolveRemovedName(call));
-      if (named_inode == nodes_.GetInode(node)) {
+      if (named_inode == nodes_.GetInode(node) && !nodes_.IsTwin(node)) {
         actual = co_await RefreshNode(node, FindEntryPath(call.key), timeout);
       }
     }

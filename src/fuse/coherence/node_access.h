@@ -106,6 +106,8 @@ class NodeAccess {
                                 const std::shared_ptr<RevocableBuffer>& /*bytes*/) {
     return MakeReadyFuture(false);
   }
+  // Causes IN_MODIFY for the watchers of `node`, with a FALLOCATE request that changes nothing.
+  virtual Future<> ReportModification(KernelNodeId /*node*/) { return MakeReadyFuture(Unit{}); }
   // A hint about the caller of a WRITE request, which saves it a repeated call.
   virtual Future<AppendFlag> GetAppendFlag(pid_t /*thread_id*/) {
     return MakeReadyFuture(AppendFlag::kMayAppend);

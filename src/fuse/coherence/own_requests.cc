@@ -39,12 +39,14 @@ Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
   const InodeId inode = nodes.GetInode(node);
   Attributes attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(inode));
   if (nodes.IsRetired(node)) co_return Status::FromErrno(ENOENT);
+  if (nodes.IsTwin(node)) request.SelectTwin();
   if (lowers_size) {
     if (const auto size = request.context().files.GetLoweredSize(node)) {
       attributes.size = *size;
       request.context().names.PrepareOwnEntry(request.GetHeader(), node, attributes);
       const fuse_entry_param entry{
-          .ino = request.filesystem().GetNodeTable().AddLookup(inode).value,
+          .ino =
+              request.context().names.AddLookup(request.GetHeader(), {{inode, attributes}}).value,
           .attr = ConvertToStat({inode, attributes})};
       request.SendReply(fuse_reply_entry, &entry);
       co_return Status();
