@@ -70,11 +70,8 @@ Task<Status> OpenHandle(FuseRequest& request, int flags) {
 Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   if (IsOwnRequest(request)) co_return HandleOwnOpen(request, file.info.flags);
   const Status status = co_await OpenHandle(request, file.info.flags);
-  NameCoherence& names = request.context().names;
-  names.RecordCallEnd(request.thread_id());
-  // A refusal of thread 0 would prevent the restart of every such caller's open.
-  if (status.ToErrno() != ESTALE || request.thread_id() == 0) co_return status;
-  co_return names.RefuseRequest(request.GetHeader(), status.message());
+  request.context().names.RecordCallEnd(request.thread_id());
+  co_return status;
 }
 
 Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {

@@ -71,6 +71,8 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   const Status status = co_await handler;
   if (status.ToErrno() == EIO) spdlog::error("inode {}: {}", request->inode(), status.message());
   if (status.ToErrno() == ESTALE) {
+    // For thread 0, this would prevent the restart of every such caller's open.
+    if (request->thread_id() != 0) context_.names.RecordRefusal(request->thread_id());
     spdlog::debug("opcode {} of thread {} on inode {}: {}", request->extras().opcode,
                   request->thread_id(), request->inode(), status.message());
   }

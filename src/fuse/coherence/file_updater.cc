@@ -246,7 +246,7 @@ Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Actio
     RunActions(node);
     result = co_await probe;
   }
-  readers_.RecordForcedDrop(node->id);
+  if (action.lookup_count > 0 || node->was_truncated) readers_.RecordForcedDrop(node->id);
   node->is_unreachable = !result->has_value();
   co_return node->is_unreachable ? std::nullopt : std::optional((*result)->size);
 }

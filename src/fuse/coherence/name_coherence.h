@@ -54,7 +54,7 @@ class NameCoherence final : public KernelNameCache {
   bool MayRestartCall(pid_t thread) const {
     return !directories_.MayBeRepeatingCall(thread, GetTime());
   }
-  Status RefuseRequest(const Request& request, std::string_view reason);
+  void RecordRefusal(pid_t thread) { directories_.RecordRefusal(thread, GetTime()); }
   void RecordCallEnd(pid_t thread) { directories_.RecordCallEnd(thread); }
 
   // Returns the node for `entry` in the reply to `request`, and counts the lookup.
@@ -152,6 +152,7 @@ class NameCoherence final : public KernelNameCache {
   Task<CallKind> GetCallKind(pid_t thread);
   Task<> CacheName(EntryKey key);
   Task<> CacheReservedDirectory();
+  Status RefuseRequest(const Request& request, std::string_view reason);
   Task<> SendNotifications(KernelNodeId directory);
   // Returns false if `directory` has no notification, or none completes by `deadline`.
   Task<bool> WaitForNotification(KernelNodeId directory, TimePoint deadline);
