@@ -16,10 +16,11 @@ constexpr Duration kOutdatedAppendTimeout = 250ms;
 using Handle = KernelFile::Handle;
 
 // A direct write drops the padded page, whereas a cached one fills it in place. Nothing shows the
-// end of a read call whose thread has no id, so such threads avoid that drop whenever they can.
+// end of a read call whose thread has no id, so such threads read no pages.
 // `handle.is_direct` is the mode that the handle would have by itself.
 bool ChooseDirectMode(const KernelFile& file, const Handle& handle, pid_t thread_id,
                       bool is_owned) {
+  if (thread_id == 0 && !handle.is_executable) return true;
   if (!handle.is_writable) return thread_id == 0 && file.HasHandle(&Handle::WritesDirectly);
   if (!handle.is_direct || handle.is_readable || !is_owned) return handle.is_direct;
   return thread_id != 0 &&
