@@ -8,6 +8,15 @@
 | Seeds 1,500,001 to 1,600,000, with that checker corrected | Pass |
 | Kernel seeds 1,000,001 to 1,010,000 | 1004933 reads zeros in a log. 1000797, 1002590, 1002617, 1004198 and 1006467 have a call of 0.8 to 1.2 s. None is diagnosed. |
 
+## Open: `fsck --deep` after a slow node
+
+Ten runs of the main job had 12 nodes, one link at 200 Mbit/s for 38 s, and killed jobs. All verified their data. The
+nine whose rate we recorded committed 0.50 to 0.71 GB/s, with a lag under 1.4 s; a healthy run gave 0.72.
+
+In the two slowest, the `fsck --deep` after `gc --wait` failed. We lost both messages. One printed no report, which
+suggests an error of the command and not a finding. In the other, the node was still marked as slow, and a second
+`fsck --deep` some seconds later was clean. The comparison of chunk indexes and the five voters are new in that path.
+
 ## Three tests that were wrong
 
 **Seed 1470327** had no fault. A host's `rename` had committed, another host had seen the new name, and the first
