@@ -69,8 +69,8 @@ def test_truncation_writes_no_zeros_to_a_held_page(mounts):
             assert read_page() == content, target
 
 
-def test_seek_to_the_end_follows_a_log_whose_last_page_is_mapped(mounts):
-    """The seek holds the inode lock, which the fill of that page needs."""
+@contextlib.contextmanager
+def map_remotely_grown_log(mounts):
     remote_path, path = (mount / "log" for mount in mounts)
     remote_path.write_bytes(b"first")
     with (
@@ -79,19 +79,18 @@ def test_seek_to_the_end_follows_a_log_whose_last_page_is_mapped(mounts):
     ):
         assert mapping[:] == b"first"
         open_and_write(remote_path, os.O_WRONLY, b"FIRST, second")
+        yield reader, mapping
+
+
+def test_seek_to_the_end_follows_a_log_whose_last_page_is_mapped(mounts):
+    """The seek holds the inode lock, which the fill of that page needs."""
+    with map_remotely_grown_log(mounts) as (reader, mapping):
         wait_until(lambda: os.lseek(reader, 0, os.SEEK_END) == 13, VISIBILITY_TIMEOUT)
         assert (mapping[:], os.pread(reader, 100, 0)) == (b"FIRST", b"FIRST, second")
 
 
 def test_xattr_change_follows_a_log_whose_last_page_is_mapped(mounts):
     """Its permission check holds the inode lock, and cannot continue at the old size."""
-    remote_path, path = (mount / "log" for mount in mounts)
-    remote_path.write_bytes(b"first")
-    with (
-        open_descriptor(path, os.O_RDONLY) as reader,
-        mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping,
-    ):
-        assert mapping[:] == b"first"
-        open_and_write(remote_path, os.O_WRONLY, b"FIRST, second")
+    with map_remotely_grown_log(mounts) as (reader, mapping):
         os.setxattr(reader, "user.name", b"value")
         assert (mapping[:], os.pread(reader, 100, 0)) == (b"FIRST", b"FIRST, second")
