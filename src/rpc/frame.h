@@ -15,7 +15,7 @@
 
 namespace hivefs {
 
-inline constexpr uint32_t kWireVersion = 2;
+inline constexpr uint32_t kWireVersion = 3;
 inline constexpr size_t kMaxRpcPayloadSize = 64 * kMiB;
 
 enum class RpcFrameType : uint32_t {

@@ -13,7 +13,7 @@ from harness.commands import run_hivefs, wait_until
 from harness.files import MIB, generate_bytes, hash_file, write_file
 
 FRAME_HEADER = struct.Struct("<IIIIQ")  # docs/formats/wire.md
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 HELLO_FRAME = FRAME_HEADER.pack(0x45564948, 0, WIRE_VERSION, 0, 0)
 REQUEST_FRAME_TYPE = 2
 

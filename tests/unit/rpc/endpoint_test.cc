@@ -325,7 +325,7 @@ TEST_F(RpcEndpointTest, MalformedMessageClosesOnlyItsConnection) {
   ReadUntilClosed(*SendRawHeaders({kHello, {.payload_size = kMaxRpcPayloadSize + 1}}));
   EXPECT_THAT(ReadUntilClosed(*SendRawHeaders({RpcFrameHeader{}})), HasSubstr("not a hello"));
   EXPECT_THAT(ReadUntilClosed(*SendRawHeaders({{.type = RpcFrameType::kHello, .method_id = 99}})),
-              HasSubstr("wire versions 99 and 2"));
+              HasSubstr("wire versions 99 and 3"));
   const auto undecodable = host_.Submit([this] {
     return host_endpoint_.CallRaw(kAddress, {}, EchoRequest::kMethod, {Buffer::CopyFrom("\xff")});
   });
