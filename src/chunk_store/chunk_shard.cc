@@ -44,6 +44,7 @@ ChunkShard::ChunkShard(ChunkNodeContext& node, ChunkShardRegistry& registry, Rep
   ServeRequest(*this, &ChunkShard::HandleListRecords);
   ServeRequest(*this, &ChunkShard::HandleCollect);
   ServeRequest(*this, &ChunkShard::HandleGetStatistics);
+  scope_.Spawn(CatchUpAfterStart());
   scope_.Spawn(RunRepairLoop());
   scope_.Spawn(RunScrubLoop());
   registry_.AttachShard(context_.id, *this, scope_);
@@ -110,7 +111,7 @@ ChunkShardStatistics ChunkShard::GetStatistics() {
       .stored_bytes = context_.copies.GetStoredBytes(),
       .repair_count = context_.copies.GetRepairCount(),
       .unrepairable_count = repairer_.GetUnrepairableCount(),
-      .is_complete = repairer_.IsComplete(),
+      .is_complete = has_caught_up_ && repairer_.IsComplete(),
       .applied_index = context_.replica.GetAppliedIndex()};
 }
 
@@ -174,7 +175,15 @@ Task<Status> ChunkShard::CatchUpWithLeader() {
     }
     co_await SleepFor(5ms);
   }
+  has_caught_up_ = true;
   co_return Status();
+}
+
+Task<> ChunkShard::CatchUpAfterStart() {
+  while (!has_caught_up_) {
+    co_await SleepFor(kRepairDelay);
+    std::ignore = co_await CatchUpWithLeader();
+  }
 }
 
 Task<> ChunkShard::RunRepairLoop() {

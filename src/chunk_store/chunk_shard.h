@@ -56,6 +56,7 @@ class ChunkShard final : public StateMachine {
 
   // Waits until this replica has applied every entry that committed before the call.
   Task<Status> CatchUpWithLeader();
+  Task<> CatchUpAfterStart();
   Task<> RunRepairLoop();
   Task<> RunScrubLoop();
   // Verifies up to `copy_count` copies after `cursor`. Returns the next cursor, nullopt at the end.
@@ -70,6 +71,8 @@ class ChunkShard final : public StateMachine {
   CopyAuditor auditor_{context_, reader_};
   ChunkCollector collector_{context_};
   ChunkRepairer repairer_{context_, reader_};
+  // Until then the index may lack chunks that the pool had before this replica was opened.
+  bool has_caught_up_ = false;
   std::vector<std::unique_ptr<HandlerRegistration>> handlers_;
   TaskScope scope_;
 };

@@ -1,13 +1,32 @@
 #include "chunk_store/container_recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include "async/semaphore.h"
-#include "base/codec.h"
 #include "base/key.h"
 
 namespace hivefs {
 namespace {
 
 constexpr uint64_t kConcurrentRecoveryCount = 16;
+
+Task<Result<uint64_t>> GetFileSize(Disk& disk, std::string path) {
+  const std::shared_ptr<File> file =
+      HIVEFS_CO_TRY(co_await disk.OpenFile(std::move(path), {.read_only = true}));
+  co_return co_await file->GetSize();
+}
+
+// The checkpoint has a size too, but the file may be an earlier, shorter version.
+Task<Status> MeasureContainer(ContainerTable& table, ContainerId id, Semaphore& slots) {
+  const Semaphore::Permit slot = co_await slots.Acquire();
+  const Result<uint64_t> size = co_await GetFileSize(table.GetDisk(), table.GetPath(id));
+  if (size.ok()) {
+    table.GrowContainer(id, *size, false);
+  } else {
+    spdlog::warn("the copies in a container will be repaired: {}", size.status().message());
+  }
+  co_return Status();
+}
 
 Task<Status> RecoverContainer(ContainerTable& table, ContainerId id, ContainerPin pin,
                               ChunkShardRegistry& registry, Semaphore& slots,
@@ -69,9 +88,9 @@ Task<Status> RecoverContainers(ContainerTable& table, size_t disk_index, KeyValu
       co_return MakeError(ErrorCode::kInvalidArgument, "container {} is also in {}",
                           table.GetPath(*id), directory);
     }
-    if (const std::optional<std::string> size = store.Get(MakeContainerCheckpointKey(*id))) {
-      table.GrowContainer(*id, *Decode<uint64_t>(*size), false);
+    if (store.Get(MakeContainerCheckpointKey(*id))) {
       table.MarkCheckpointed(*id);
+      scans.push_back(MeasureContainer(table, *id, slots));
     } else {
       scans.push_back(
           RecoverContainer(table, *id, std::move(pin), registry, slots, has_log_entries));

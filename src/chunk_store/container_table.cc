@@ -183,6 +183,13 @@ bool ContainerTable::IsAvailable(ContainerId id) const {
   return container != containers_.end() && disk_spaces_[container->second.disk_index];
 }
 
+bool ContainerTable::ContainsCopy(const ChunkLocation& location) const {
+  const std::lock_guard lock(mutex_);
+  const auto container = containers_.find(location.container);
+  return container != containers_.end() && disk_spaces_[container->second.disk_index] &&
+         uint64_t{location.offset} + location.stored_size <= container->second.size;
+}
+
 std::vector<ContainerSummary> ContainerTable::ListContainers() const {
   // A location is counted before its pin is released, and counting needs the mutex. So the
   // live_bytes of an unpinned container can only fall, once it is verified.

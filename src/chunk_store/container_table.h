@@ -54,6 +54,8 @@ class ContainerTable {
   void AddLiveBytes(ContainerId id, int64_t delta);
   // False if the container is unknown or on a failed disk.
   bool IsAvailable(ContainerId id) const;
+  // Also false if the container ends before the copy, as one from a backup can.
+  bool ContainsCopy(const ChunkLocation& location) const;
   std::vector<ContainerSummary> ListContainers() const;
   // Empty for an unknown container.
   std::string GetPath(ContainerId id) const;

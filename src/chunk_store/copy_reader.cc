@@ -151,7 +151,7 @@ Task<Result<LocateChunksReply>> CopyReader::HandleLocate(LocateChunksRequest req
   for (const ChunkHash& hash : request.hashes) {
     std::optional<ChunkCopy>& copy = reply.copies.emplace_back();
     const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
-    if (!location || shard_.copies.NeedsRepair(hash)) continue;
+    if (!location || !shard_.copies.HoldsIndexedChunk(hash)) continue;
     copy = ChunkCopy{.path = shard_.node.containers.GetPath(location->container),
                      .offset = location->offset,
                      .stored_size = location->stored_size};

@@ -6,6 +6,7 @@ namespace hivefs {
 namespace {
 
 constexpr std::string_view kFlagsKey = "f";
+constexpr char kEndOffsetTag = 'e';
 constexpr char kRepairTag = 'r';
 constexpr char kUsageTag = 'u';
 constexpr size_t kMaxSparseHashCount = 65536;
@@ -25,7 +26,6 @@ CopyTable::CopyTable(ShardStore& store, ChunkTable& table, ContainerTable& conta
       usage_(usage),
       flags_(FindStoredValue<Flags>(store, kFlagsKey).value_or(Flags())) {
   const ContainerUsageMap previous_usage = std::exchange(usage_, {});
-  bool has_lost_container = false;
   ScanTable(store_, kUsageTag, [&](std::string_view key, std::string_view value) {
     const ContainerId container{ParseKeyPart<uint64_t>(key, 1)};
     const ContainerUsage stored = *Decode<ContainerUsage>(value);
@@ -33,9 +33,15 @@ CopyTable::CopyTable(ShardStore& store, ChunkTable& table, ContainerTable& conta
     copy_count_ += stored.copy_count;
     stored_bytes_ += stored.stored_bytes;
     containers_.AddLiveBytes(container, stored.GetLiveBytes());
-    has_lost_container |= !containers_.IsAvailable(container);
     return true;
   });
+  bool has_absent_copies = false;
+  for (const auto& [container, stored] : usage_) {
+    // Release 0.2.0 stored no end offsets.
+    const uint32_t end_offset = end_offsets_[container] =
+        FindStoredValue<uint32_t>(store_, MakeKey(kEndOffsetTag, container)).value_or(UINT32_MAX);
+    has_absent_copies |= !containers_.ContainsCopy({.container = container, .offset = end_offset});
+  }
   for (const auto& [container, previous] : previous_usage) {
     containers_.AddLiveBytes(container, -previous.GetLiveBytes());
   }
@@ -44,7 +50,7 @@ CopyTable::CopyTable(ShardStore& store, ChunkTable& table, ContainerTable& conta
     return true;
   });
   ResetVerdicts();
-  if (has_lost_container) RequestReconciliation();
+  if (has_absent_copies) RequestReconciliation();
 }
 
 Task<> CopyTable::PrefetchLocations(std::vector<ChunkHash> hashes) const {
@@ -73,7 +79,7 @@ bool CopyTable::HoldsIndexedChunk(const ChunkHash& hash) const {
   // Without flags, every indexed chunk has an available location or is in the repair queue.
   if (flags_ == Flags()) return true;
   const std::optional<ChunkLocation> location = FindLocation(hash);
-  return location && containers_.IsAvailable(location->container);
+  return location && containers_.ContainsCopy(*location);
 }
 
 void CopyTable::PutLocation(const ChunkHash& hash, const ChunkLocation& location) {
@@ -184,17 +190,25 @@ void CopyTable::CountLocation(const ChunkLocation& location, int sign) {
   ContainerUsage& usage = usage_[location.container];
   usage.copy_count += sign;
   usage.stored_bytes += sign * location.stored_size;
-  if (usage.copy_count == 0) usage_.erase(location.container);
+  uint32_t& end_offset = end_offsets_[location.container];
+  end_offset = std::max(end_offset, location.offset + location.stored_size);
+  if (usage.copy_count == 0) {
+    usage_.erase(location.container);
+    end_offsets_.erase(location.container);
+  }
   if (!is_batching_) SaveUsage();
 }
 
 void CopyTable::SaveUsage() {
   if (!unsaved_container_) return;
   const std::string key = MakeKey(kUsageTag, *unsaved_container_);
+  const std::string end_offset_key = MakeKey(kEndOffsetTag, *unsaved_container_);
   if (const auto usage = usage_.find(*unsaved_container_); usage != usage_.end()) {
     store_.Put(key, EncodeToString(usage->second));
+    store_.Put(end_offset_key, EncodeToString(end_offsets_.at(usage->first)));
   } else {
     store_.Delete(key);
+    store_.Delete(end_offset_key);
   }
   unsaved_container_.reset();
 }

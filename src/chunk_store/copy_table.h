@@ -74,7 +74,7 @@ class CopyTable {
   // Records that this replica, as no holder, lacks an indexed chunk.
   void MarkSparse();
   bool IsSparse() const { return flags_.is_sparse; }
-  // A reconciliation compares all locations with the index.
+  // A reconciliation compares all locations with the index and with the containers' sizes.
   void RequestReconciliation();
   bool NeedsReconciliation() const { return flags_.needs_reconciliation; }
   void BeginReconciliation();
@@ -105,6 +105,8 @@ class CopyTable {
   ChunkTable& table_;
   ContainerTable& containers_;
   ContainerUsageMap& usage_;
+  // For each container in `usage_`: no copy ends after this offset.
+  absl::btree_map<ContainerId, uint32_t> end_offsets_;
   std::optional<ContainerId> unsaved_container_;
   bool is_batching_ = false;
   Flags flags_;

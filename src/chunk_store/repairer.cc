@@ -78,7 +78,7 @@ Task<Result<ConfirmCopiesReply>> ChunkRepairer::HandleConfirmCopies(ConfirmCopie
   ConfirmCopiesReply reply;
   for (const ChunkHash& hash : request.hashes) {
     const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
-    const bool is_held = location && shard_.node.containers.IsAvailable(location->container) &&
+    const bool is_held = location && shard_.node.containers.ContainsCopy(*location) &&
                          !shard_.copies.NeedsRepair(hash);
     reply.is_held.push_back(is_held ? 1 : 0);
   }
@@ -130,8 +130,8 @@ std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkH
         const auto& [entry, location] = row.values;
         if (!entry || Decode<ChunkIndexEntry>(*entry)->size == 0) {
           unindexed_hashes.push_back(row.hash);
-        } else if (!location || !shard_.node.containers.IsAvailable(
-                                    Decode<ChunkLocation>(*location)->container)) {
+        } else if (!location ||
+                   !shard_.node.containers.ContainsCopy(*Decode<ChunkLocation>(*location))) {
           absent_hashes.push_back(row.hash);
         }
       });
@@ -217,7 +217,7 @@ Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(
     if (shard_.index.GetEntry(hash).size == 0) {
       shard_.copies.EraseChunk(hash);
     } else if (copies[index].ok() &&
-               !shard_.node.containers.IsAvailable(copies[index]->location.container)) {
+               !shard_.node.containers.ContainsCopy(copies[index]->location)) {
       records.push_back({.shard = shard_.id,
                          .chunk = copies[index]->chunk,
                          .checksum = copies[index]->location.checksum});

@@ -32,7 +32,8 @@ struct ChunkShardStatistics {
   uint64_t stored_bytes = 0;        // The held chunks, after compression.
   uint64_t repair_count = 0;        // Chunks in the repair queue.
   uint64_t unrepairable_count = 0;  // Those of which no replica has an intact copy.
-  // The replica is a holder, and durably has every repairable chunk of its applied entries.
+  // The replica is a holder, has caught up since its start, and durably has every repairable chunk
+  // of its applied entries.
   bool is_complete = false;
   uint64_t applied_index = 0;
 };
