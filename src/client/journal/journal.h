@@ -80,7 +80,7 @@ class Journal {
                                              Buffer payload) = 0;
   virtual Sequence GetNextSequence() const = 0;
 
-  // Makes all earlier appends durable. Concurrent callers share one write and one sync.
+  // Makes all earlier appends durable. Concurrent callers share the writes and syncs.
   virtual Task<Status> Sync() = 0;
   // The same for the appends up to the record `sequence`; returns at once if they are durable.
   virtual Task<Status> SyncThrough(Sequence sequence) = 0;

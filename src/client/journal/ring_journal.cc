@@ -140,8 +140,6 @@ void RingJournal::CloseGroup(bool is_durable_write) {
 
 Task<> RingJournal::WriteGroup(std::shared_ptr<Group> group, bool is_durable) {
   const uint64_t position = group->entries.front().header.position;
-  last_group_position_ = position;
-  recorded_synced_position_ = synced_.position;
   auto encode = [group, salt = durable_.salt, synced_position = synced_.position] {
     return EncodeJournalGroup(group->entries, salt, synced_position);
   };
@@ -180,18 +178,20 @@ void RingJournal::UpdateFreeSpace() {
 }
 
 Task<Status> RingJournal::SyncThrough(Sequence sequence) {
-  if (sequence <= synced_.sequence) return SyncToPosition(0);
+  if (sequence <= durable_.synced_sequence) return SyncToPosition(0);
   const auto record =
       std::ranges::lower_bound(records_, sequence, {}, &JournalRecordLocation::sequence);
   return SyncToPosition(record == records_.end() ? head_.position : record->position + 1);
 }
 
+// Recovery tells damage from a torn write only before the superblock's synced position. So no sync
+// is confirmed until a second one has made that position durable.
 Task<Status> RingJournal::SyncToPosition(uint64_t position) {
   if (position > requested_sync_position_) {
     requested_sync_position_ = position;
     sync_requested_.NotifyAll();
   }
-  while (error_.ok() && synced_.position < position) co_await progress_.Wait();
+  while (error_.ok() && durable_.synced_position < position) co_await progress_.Wait();
   co_return error_;
 }
 
@@ -227,14 +227,7 @@ Task<Status> RingJournal::RunSyncCycle() {
   if (requested_sync_position_ > closed_position_) CloseGroup();
   // A group that passes the write limit waits for this cycle, and is synced by the next.
   const uint64_t position = closed_position_ <= durable_.write_limit ? requested_sync_position_ : 0;
-  // Each sync records the preceding one, so that only the last can pass as a torn tail. Groups that
-  // were encoded before the preceding sync ended cannot do so.
-  const bool is_sync_unrecorded =
-      position > synced_.position &&
-      (position <= last_group_position_ || recorded_synced_position_ < synced_.position);
-  if (IsSuperblockDue() || is_sync_unrecorded) {
-    HIVEFS_CO_TRY(co_await file_.WriteSuperblock(BuildSuperblock()));
-  }
+  if (IsSuperblockDue()) HIVEFS_CO_TRY(co_await file_.WriteSuperblock(BuildSuperblock()));
   while (error_.ok() && written_.position < position) co_await progress_.Wait();
   const Cursor written = written_;
   HIVEFS_CO_TRY(co_await file_.Sync());
@@ -258,28 +251,29 @@ void RingJournal::FinishSync(const Status& status) {
 }
 
 Task<> RingJournal::RunTimerLoop() {
-  // A later group proves that the appends before this position were synced.
-  uint64_t confirmed_position = appended_position_;
+  // A later group has the labels of the records before this position.
+  uint64_t labeled_position = appended_position_;
   for (Status status; status.ok();) {
-    if (confirmed_position == appended_position_ && durable_.tail_position == tail_position_) {
+    if (labeled_position == appended_position_ && durable_.tail_position == tail_position_) {
       co_await timer_requested_.Wait();
     }
     const uint64_t position = appended_position_;
     co_await SleepFor(options_.sync_delay);
     const Semaphore::Permit permit = co_await timer_mutex_.Acquire();
-    if (position != appended_position_ || synced_.position < position) {
+    if (position != appended_position_ || durable_.synced_position < position) {
       status = co_await Sync();
       continue;
     }
-    // The journal is idle. Without a successor, damage to the last group would pass as a torn tail.
-    if (confirmed_position < position && tail_position_ < position) CloseGroup();
-    confirmed_position = position;
+    // The journal is idle. Only a successor identifies the records of a damaged group.
+    if (labeled_position < position && tail_position_ < position) CloseGroup();
+    labeled_position = position;
     status = co_await Checkpoint();
   }
 }
 
 bool RingJournal::IsSuperblockDue() const {
   return requested_generation_ > durable_.generation ||
+         durable_.synced_position < std::min(requested_sync_position_, synced_.position) ||
          head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
          GetSyncedTail() - durable_.tail_position >= durable_.capacity / 16 ||
          (space_->HasWaiters() && GetSyncedTail() > reusable_position_);

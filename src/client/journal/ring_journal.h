@@ -39,7 +39,7 @@ class RingJournal final : public Journal {
 
   Task<Status> Sync() override { return SyncToPosition(head_.position); }
   Task<Status> SyncThrough(Sequence sequence) override;
-  Sequence GetSyncedSequence() const override { return synced_.sequence; }
+  Sequence GetSyncedSequence() const override { return durable_.synced_sequence; }
 
   Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) override;
 
@@ -96,9 +96,7 @@ class RingJournal final : public Journal {
   uint64_t tail_position_;
   // The tail in the older slot. Space before it is free even if the newer slot is lost.
   uint64_t reusable_position_;
-  uint64_t appended_position_;             // The end of the last chunk or record.
-  uint64_t last_group_position_ = 0;       // The start of the last closed group.
-  uint64_t recorded_synced_position_ = 0;  // In the headers of that group.
+  uint64_t appended_position_;  // The end of the last chunk or record.
   uint64_t requested_sync_position_ = 0;
   uint64_t requested_generation_ = 0;
   std::deque<JournalRecordLocation> records_;  // From the superblock's tail on.

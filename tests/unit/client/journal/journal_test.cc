@@ -8,7 +8,7 @@ namespace {
 
 class JournalTest : public JournalFixture {};
 
-TEST_F(JournalTest, ConcurrentCallersShareOneBlockAndOneSync) {
+TEST_F(JournalTest, ConcurrentCallersShareOneBlockAndOneSuperblock) {
   OpenJournal();
   const SimulatedDiskCounts before = disk_.counts();
   std::vector<Task<Status>> syncs;
@@ -16,8 +16,8 @@ TEST_F(JournalTest, ConcurrentCallersShareOneBlockAndOneSync) {
     syncs.push_back(journal_->SyncThrough(AppendRecord(inode).sequence));
   }
   ASSERT_OK(Await(AwaitAllOk(std::move(syncs))));
-  EXPECT_EQ(disk_.counts().sync_count - before.sync_count, 1);
-  EXPECT_EQ(disk_.counts().written_bytes - before.written_bytes, kDiskBlockSize);
+  EXPECT_EQ(disk_.counts().sync_count - before.sync_count, 2);
+  EXPECT_EQ(disk_.counts().written_bytes - before.written_bytes, kDiskBlockSize + kJournalSlotSize);
 }
 
 TEST_F(JournalTest, SyncsWithoutRequestAndThenStaysIdle) {
@@ -187,11 +187,30 @@ TEST_F(JournalDamageTest, LostLabelsAreReported) {
   EXPECT_TRUE(recovery.damage[0].has_unidentified_records);
 }
 
-TEST_F(JournalDamageTest, LastGroupIsTornTail) {
+TEST_F(JournalDamageTest, EveryFlippedByteOfTheLastSyncIsDamage) {
+  CutPower();
+  const SimulatedDiskImage snapshot = disk_.TakeSnapshot();
+  for (uint64_t offset = 0; offset < sizeof(JournalEntryHeader) + 100; ++offset) {
+    disk_.FlipBit(options_.path, GetFileOffset(2 * kDiskBlockSize + offset));
+    const JournalRecovery recovery = OpenJournal();
+    ASSERT_EQ(recovery.damage.size(), 1) << offset;
+    const bool has_header = offset >= sizeof(JournalEntryHeader);
+    EXPECT_EQ(FormatRecoveredInodes(recovery), has_header ? "1 2 3 4 5! 6" : "1 2 3 4 6");
+    EXPECT_EQ(recovery.damage[0].has_unidentified_records, !has_header);
+    journal_.reset();
+    disk_.RestoreSnapshot(snapshot);
+  }
+}
+
+TEST_F(JournalDamageTest, GroupOfUnfinishedSyncIsTornTail) {
+  const std::string slots = disk_.ReadFile(options_.path).substr(0, kJournalRingOffset);
+  AppendRecord(7);
+  SyncJournal();
   KillProcess();
-  OverwriteFile(GetFileOffset(2 * kDiskBlockSize), 10);
+  disk_.WriteFile(options_.path, slots);
+  OverwriteFile(GetFileOffset(3 * kDiskBlockSize), 10);
   const JournalRecovery recovery = OpenJournal();
-  EXPECT_EQ(FormatRecoveredInodes(recovery), "1 2 3 4");
+  EXPECT_EQ(FormatRecoveredInodes(recovery), "1 2 3 4 5 6");
   EXPECT_EQ(recovery.torn_bytes, kDiskBlockSize);
   EXPECT_TRUE(recovery.damage.empty());
 }
