@@ -1,28 +1,6 @@
 #include "client/operations/entry_changes.h"
 
-#include "base/overloaded.h"
-
 namespace hivefs {
-
-std::vector<EntryChange> ListEntryChanges(const Operation& operation, InodeId target,
-                                          InodeId replaced) {
-  using Changes = std::vector<EntryChange>;
-  return std::visit(
-      Overloaded{
-          [&](const CreateOperation& create) {
-            return Changes{{create.parent, create.name, target}};
-          },
-          [&](const LinkOperation& link) { return Changes{{link.parent, link.name, target}}; },
-          [&](const UnlinkOperation& unlink) { return Changes{{unlink.parent, unlink.name, {}}}; },
-          [&](const RenameOperation& rename) {
-            // Renaming a name onto another link of the same inode keeps both.
-            const bool keeps_name = rename.mode == RenameMode::kExchange || target == replaced;
-            return Changes{{rename.parent, rename.name, keeps_name ? replaced : InodeId{}},
-                           {rename.new_parent, rename.new_name, target}};
-          },
-          [](const auto& /*other*/) { return Changes(); }},
-      operation);
-}
 
 void SetOwnedEntry(HostInode& parent, const std::string& name, HostInode* target, Timestamp time) {
   DirectoryCache& entries = parent.directory->entries;

@@ -3,21 +3,11 @@
 // The effect of namespace operations on a host's cached inodes.
 
 #include <string>
-#include <vector>
 
 #include "client/inodes/host_inode.h"
+#include "client/push/record_entries.h"
 
 namespace hivefs {
-
-struct EntryChange {
-  InodeId directory;
-  std::string name;
-  InodeId inode;  // 0 removes the name.
-};
-
-// `target` and `replaced` are as in ExecuteReply.
-std::vector<EntryChange> ListEntryChanges(const Operation& operation, InodeId target,
-                                          InodeId replaced);
 
 // The parts of a journaled operation, on owned inodes. A null `target` removes the name.
 void SetOwnedEntry(HostInode& parent, const std::string& name, HostInode* target, Timestamp time);

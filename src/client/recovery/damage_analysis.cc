@@ -27,13 +27,34 @@ std::set<Sequence> ListGaps(const std::vector<PendingRecord>& records,
   return gaps;
 }
 
+bool HasDivergedName(const PendingRecord& record, const EntryTargets& entries) {
+  return std::ranges::any_of(ListPreviousEntries(record.payload), [&](const EntryChange& expected) {
+    const auto actual = entries.find(expected.GetKey());
+    return actual != entries.end() && actual->second != expected.inode;
+  });
+}
+
 }  // namespace
+
+std::set<EntryKey> ListNamesAfterDamage(const std::vector<PendingRecord>& records,
+                                        Sequence watermark) {
+  std::set<EntryKey> names;
+  bool follows_damage = false;
+  for (const PendingRecord& record : records) {
+    follows_damage |= record.IsSkipRecord() || HasLostChunk(record);
+    if (!follows_damage || record.GetSequence() <= watermark) continue;
+    for (const EntryChange& change : ListEntryChanges(record.payload))
+      names.insert(change.GetKey());
+  }
+  return names;
+}
 
 // Damage at or below the watermark counts too, for inodes that are still owned: an interrupted
 // salvage may have committed its skip record.
 std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
                                      const RegisterReply& registration,
-                                     const std::vector<JournalDamage>& damage) {
+                                     const std::vector<JournalDamage>& damage,
+                                     EntryTargets entries) {
   std::set<InodeId> owned;
   for (const OwnedInode& inode : registration.owned_inodes) owned.insert(inode.inode);
   std::set<InodeId> affected;
@@ -50,14 +71,20 @@ std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
     if (has_gaps || pending.IsSkipRecord()) record.predecessor = predecessor;
     predecessor = std::max(predecessor, record.sequence);
 
-    if (pending.IsSkipRecord() || HasLostChunk(pending) || pending.ChangesAnyInode(affected)) {
+    if (pending.IsSkipRecord() || HasLostChunk(pending) || pending.ChangesAnyInode(affected) ||
+        (!is_applied && HasDivergedName(pending, entries))) {
       for (const InodeId inode : ListSubjectInodes(pending.payload)) {
         if (!is_applied || owned.contains(inode)) affected.insert(inode);
       }
       record.operation = {};
       pending.chunks.clear();
-    } else if (const auto* create = std::get_if<CreateOperation>(&record.operation)) {
-      if (!is_applied) owned.insert(create->inode);
+    } else if (!is_applied) {
+      if (const auto* create = std::get_if<CreateOperation>(&record.operation)) {
+        owned.insert(create->inode);
+      }
+      for (const EntryChange& change : ListEntryChanges(pending.payload)) {
+        if (entries.contains(change.GetKey())) entries[change.GetKey()] = change.inode;
+      }
     }
   }
   if (!gaps.empty()) affected.insert(owned.begin(), owned.end());

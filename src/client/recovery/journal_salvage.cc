@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include "async/wait.h"
 #include "client/push/push_session.h"
 #include "client/push/registration.h"
 #include "client/recovery/damage_analysis.h"
@@ -14,6 +15,7 @@ namespace hivefs {
 namespace {
 
 constexpr uint64_t kMemoryBytes = 64 * kMiB;
+constexpr uint64_t kConcurrentLookupCount = 64;
 
 class JournalSalvage {
  public:
@@ -108,7 +110,13 @@ class JournalSalvage {
     for (const RetainedFile& file : registration.retained_files) {
       if (!contents_.damage.empty()) registration.owned_inodes.push_back({file.inode});
     }
-    const std::set<InodeId> affected = SkipDamagedRecords(chain, registration, contents_.damage);
+    EntryTargets entries;
+    if (registration.outcome != RegisterOutcome::kEvicted) {
+      entries = HIVEFS_CO_TRY(
+          co_await LookUpNames(shard, ListNamesAfterDamage(chain, registration.watermark)));
+    }
+    const std::set<InodeId> affected =
+        SkipDamagedRecords(chain, registration, contents_.damage, std::move(entries));
     UnappliedRecords unapplied{.journal = old_id_,
                                .records = CopyShardRecords(shard, registration.watermark),
                                .incomplete_inodes = affected,
@@ -137,6 +145,26 @@ class JournalSalvage {
                              .is_outdated = true};
     refused.follows_gap = status.code() == ErrorCode::kConflict;
     co_return co_await ExportFiles(session_, GenerateExportName(old_id_), std::move(refused));
+  }
+
+  // Reads as the old id, which owns the directories, so that the shard recalls none of them.
+  Task<Result<EntryTargets>> LookUpNames(ShardId shard, std::set<EntryKey> names) {
+    EntryTargets entries;
+    Semaphore concurrency(kConcurrentLookupCount);
+    const auto look_up_name = [&](EntryKey name) -> Task<Status> {
+      const Semaphore::Permit permit = co_await concurrency.Acquire();
+      const LookupRequest request{{request_.mount}, name.first, name.second};
+      const Result<LookupReply> reply = co_await router_.Call(shard, request);
+      // ESTALE is the answer for a directory whose creation has not committed.
+      if (reply.status().ToErrno() != ESTALE) HIVEFS_CO_TRY(reply.status());
+      entries[name] = reply.ok() && reply->entry ? reply->entry->inode : InodeId{};
+      co_return Status();
+    };
+    std::vector<Task<Status>> lookups;
+    lookups.reserve(names.size());
+    for (const EntryKey& name : names) lookups.push_back(look_up_name(name));
+    HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(lookups)));
+    co_return entries;
   }
 
   // The journal is already empty, so an error must not repeat the salvage.

@@ -1,0 +1,80 @@
+// A damaged record has changed names, which later intact records use.
+
+#include "unit/client/recovery/recovery_fixture.h"
+
+namespace hivefs {
+namespace {
+
+class DamagedNamesTest : public RecoveryFixture {
+ protected:
+  DamagedNamesTest() {
+    MakeDirectory(0, "/job");
+    for (const std::string name : {"log", "next", "other"}) WritePath("/job/" + name, name);
+    DrainHost(0);
+    IsolateHost();
+  }
+
+  void RemovePath(const std::string& path) {
+    RunOnHost(0, [&](auto& mount) { return mount.Remove(path); });
+  }
+  // Damages the first entry that has `bytes`.
+  void ReplayWithDamage(std::string_view bytes) {
+    simulator_.RunFor(200ms);
+    StopHost();
+    DamageBytes(GetProcess(0), bytes);
+    StartHost();
+  }
+  ContentsByPath ReadJobFiles() {
+    const InodeId directory = GetInodeId("/job");
+    ContentsByPath files;
+    for (const std::string& name :
+         RunOnHost(1, [&](auto& mount) { return mount.ListDirectory(directory); })) {
+      files[name] = ReadPath(1, "/job/" + name);
+    }
+    return files;
+  }
+};
+
+TEST_F(DamagedNamesTest, ARenameDoesNotReplaceAFileWhoseOwnRenameIsLost) {
+  ASSERT_EQ(TryRename("/job/log", "/job/log.rotated"), 0);
+  ASSERT_EQ(TryRename("/job/next", "/job/log"), 0);
+  ASSERT_EQ(TryRename("/job/other", "/job/moved"), 0);
+  ReplayWithDamage("log.rotated");
+  EXPECT_EQ(ReadJobFiles(), (ContentsByPath{{"log", "log"}, {"next", "next"}, {"moved", "other"}}));
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/job/log.incomplete", "next"}}));
+}
+
+TEST_F(DamagedNamesTest, ARenameDoesNotReplaceAFileWhoseOwnRenameIsSkipped) {
+  WriteDurably(OpenPath(0, "/job/log"), 3, " damaged bytes");
+  ASSERT_EQ(TryRename("/job/log", "/job/log.rotated"), 0);
+  ASSERT_EQ(TryRename("/job/next", "/job/log"), 0);
+  ReplayWithDamage("damaged bytes");
+  EXPECT_EQ(ReadJobFiles(), (ContentsByPath{{"log", "log"}, {"next", "next"}, {"other", "other"}}));
+}
+
+TEST_F(DamagedNamesTest, AnUnlinkAfterALostExchangeRemovesNoOtherFile) {
+  ASSERT_EQ(GetErrno([](SimulatedMount& mount) {
+              return mount.Rename("/job/log", "/job/next", RenameMode::kExchange);
+            }),
+            0);
+  RemovePath("/job/log");
+  simulator_.RunFor(200ms);
+  StopHost();
+  // The exchange has the last copy of that name.
+  SimulatedDisk& disk = GetProcess(0).disk();
+  disk.FlipBit("/journal", disk.ReadFile("/journal").rfind("next"));
+  StartHost();
+  EXPECT_EQ(ReadJobFiles(), (ContentsByPath{{"log", "log"}, {"next", "next"}, {"other", "other"}}));
+}
+
+TEST_F(DamagedNamesTest, AFileThatIsCreatedUnderAnOccupiedNameIsExported) {
+  ASSERT_EQ(TryRename("/job/log", "/job/log.rotated"), 0);
+  WritePath("/job/log", "new log");
+  RemovePath("/job/other");
+  ReplayWithDamage("log.rotated");
+  EXPECT_EQ(ReadJobFiles(), (ContentsByPath{{"log", "log"}, {"next", "next"}}));
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/job/log.incomplete", "new log"}}));
+}
+
+}  // namespace
+}  // namespace hivefs
