@@ -62,8 +62,9 @@ void CheckHosts(const std::vector<HostSummary>& hosts, std::vector<PoolWarning>&
   if (const auto exporting = SelectHosts(hosts, HasUnreportedLoss)) {
     warnings.push_back({"host_exported", PoolHealth::kOk,
                         "some earlier changes could not be committed on " + exporting->names,
-                        "The synced ones are in /lost+found. The next drain on such a host reports "
-                        "the loss, and ends this warning."});
+                        "The synced ones are in /lost+found, and the host's log names damaged "
+                        "ones. Once the jobs that wrote them have ended, run `hivefs drain "
+                        "MOUNTPOINT --acknowledge-loss` there; until then each drain fails."});
   }
   if (const auto offline = SelectHosts(hosts, IsOfflineWriter)) {
     warnings.push_back(

@@ -13,9 +13,11 @@ namespace {
 struct DrainArguments {
   std::string mount_point;
   std::optional<Duration> timeout;
+  bool acknowledges_loss = false;
 };
 
 Status RunDrain(const DrainArguments& arguments) {
+  if (arguments.acknowledges_loss) HIVEFS_TRY(AcknowledgeMountLoss(arguments.mount_point));
   auto drain =
       std::async(std::launch::async, RequestMountDrain, arguments.mount_point, arguments.timeout);
   bool has_progress_line = false;
@@ -37,6 +39,8 @@ const CommandRegistration kDrainCommand([](CLI::App& program) {
   command.add_option("MOUNTPOINT", arguments->mount_point, "A hivefs mount")->required();
   AddDurationOption(command, "--timeout", arguments->timeout,
                     "Fail after this many seconds (default: no limit)");
+  command.add_flag("--acknowledge-loss", arguments->acknowledges_loss,
+                   "First clear the error that each drain gives after a loss of changes");
   SetAction(command, [arguments] { return RunDrain(*arguments); });
 });
 

@@ -159,7 +159,13 @@ Task<Status> ServeMount(LinuxEnvironment& environment, const MountArguments& arg
       outcome.value_or(std::nullopt)
           .value_or(Status(ErrorCode::kTimeout, "the hive did not answer in time"));
   if (status.ok()) {
-    spdlog::info("unmounted; all changes are committed");
+    if (filesystem->GetHostStatus().has_unreported_loss) {
+      spdlog::error(
+          "unmounted with an empty journal, but some changes could not be committed; see "
+          "/lost+found");
+    } else {
+      spdlog::info("unmounted; all changes are committed");
+    }
     co_return status;
   }
   co_return MakeError(

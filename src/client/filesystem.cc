@@ -60,10 +60,14 @@ uint64_t Filesystem::GetLossCount() const { return host_->loss_count; }
 Task<Status> Filesystem::Drain() {
   HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
   HIVEFS_CO_TRY(co_await host_->context.pipeline->Drain());
-  if (!std::exchange(host_->context.has_unreported_loss, false)) co_return Status();
+  if (!host_->context.pipeline->journal().HasLostChanges()) co_return Status();
   co_return Status::FromErrno(
-      EIO, "some changes could not be committed; the synced ones are in /lost+found");
+      EIO,
+      "some changes of this host could not be committed; see /lost+found and the mount's log. "
+      "Each drain fails until `hivefs drain --acknowledge-loss`");
 }
+
+void Filesystem::AcknowledgeLoss() { host_->context.pipeline->journal().SetLostChanges(false); }
 
 Task<Status> Filesystem::Shutdown() {
   for (const FileHandleId handle : host_->handles.ListHandles()) host_->handles.Close(handle);
@@ -84,7 +88,7 @@ HostStatus Filesystem::GetHostStatus() {
   HostStatus status{.operation_count = host_->operation_count,
                     .is_read_only = host_->context.options.read_only,
                     .write_error = host_->context.pipeline->GetFailure().message(),
-                    .has_unreported_loss = host_->context.has_unreported_loss};
+                    .has_unreported_loss = host_->context.pipeline->journal().HasLostChanges()};
   host_->context.pipeline->FillStatus(status);
   host_->context.contents.FillStatus(status);
   return status;

@@ -42,9 +42,10 @@ class Filesystem {
   void SetKernelNameCache(KernelNameCache* cache);
   void SetKernelFileCache(KernelFileCache* cache);
   NodeTable& GetNodeTable();
-  // Completes once all earlier changes are committed in the hive. Fails once with EIO if an
-  // eviction or a refusal has kept some from that.
+  // Completes once all earlier changes are committed in the hive. If an eviction, a refusal or
+  // journal damage has kept some from that, it fails with EIO until AcknowledgeLoss.
   Task<Status> Drain();
+  void AcknowledgeLoss();
   // Closes all handles, drains, and releases all ownerships and locks. The caller bounds the wait.
   Task<Status> Shutdown();
   HostStatus GetHostStatus();

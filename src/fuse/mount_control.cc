@@ -22,6 +22,7 @@ namespace hivefs {
 namespace {
 
 constexpr std::string_view kStatusName = "system.hivefs.status";
+constexpr std::string_view kAcknowledgeName = "system.hivefs.acknowledge-loss";
 // Followed by the timeout in milliseconds, or by nothing.
 constexpr std::string_view kDrainPrefix = "system.hivefs.drain.";
 constexpr size_t kMaxReplyBytes = 32 * kKiB;
@@ -112,6 +113,16 @@ Task<> ReplyAtDeadlineOrInterrupt(FuseRequest& request, TimePoint deadline) {
           FormatBacklog(request.filesystem().GetHostStatus()))});
 }
 
+// The error is for all jobs of the host, so none of them may end it.
+Status AcknowledgeLoss(FuseRequest& request) {
+  if (const uint32_t uid = request.GetCaller().uid; uid != 0 && uid != geteuid()) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "only root or the mount's user can acknowledge a loss, not user id {}", uid);
+  }
+  request.filesystem().AcknowledgeLoss();
+  return {};
+}
+
 }  // namespace
 
 Result<HostStatus> QueryMountStatus(const std::string& path) {
@@ -127,19 +138,29 @@ Status RequestMountDrain(const std::string& path, std::optional<Duration> timeou
   return HIVEFS_TRY(CallMount<DrainReply>(path, name, timeout)).status;
 }
 
+Status AcknowledgeMountLoss(const std::string& path) {
+  return HIVEFS_TRY(CallMount<DrainReply>(path, std::string(kAcknowledgeName), kAnswerTimeout))
+      .status;
+}
+
 std::string FormatBacklog(const HostStatus& status) {
   return fmt::format("{} records ({})", status.backlog_record_count,
                      FormatSize(status.backlog_bytes));
 }
 
 bool IsMountControlName(std::string_view xattr_name) {
-  return xattr_name == kStatusName || xattr_name.starts_with(kDrainPrefix);
+  return xattr_name == kStatusName || xattr_name == kAcknowledgeName ||
+         xattr_name.starts_with(kDrainPrefix);
 }
 
 Task<Status> HandleMountControl(FuseRequest& request, std::string xattr_name, size_t capacity) {
   if (capacity < kMaxReplyBytes) co_return Status::FromErrno(ERANGE);
   if (xattr_name == kStatusName) {
     SendControlReply(request, request.filesystem().GetHostStatus());
+    co_return Status();
+  }
+  if (xattr_name == kAcknowledgeName) {
+    SendControlReply(request, DrainReply{AcknowledgeLoss(request)});
     co_return Status();
   }
   uint32_t timeout_ms = 0;

@@ -18,6 +18,8 @@ class FuseRequest;
 Result<HostStatus> QueryMountStatus(const std::string& path);
 // Returns once all earlier changes are committed, or fails with kTimeout.
 Status RequestMountDrain(const std::string& path, std::optional<Duration> timeout);
+// Lets drains succeed again after a loss of changes. Only root and the mount's user may call it.
+Status AcknowledgeMountLoss(const std::string& path);
 
 // For example "3 records (1.50 MiB)".
 std::string FormatBacklog(const HostStatus& status);

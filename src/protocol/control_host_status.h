@@ -22,7 +22,7 @@ struct HostStatus {
   uint64_t operation_count = 0;
   bool is_read_only = false;
   std::string write_error;           // Why every write fails, or empty.
-  bool has_unreported_loss = false;  // Changes were exported or dropped since the last drain.
+  bool has_unreported_loss = false;  // Changes are lost, and no operator has acknowledged that.
 };
 
 // From a node to a mounted host (ShardId 0).

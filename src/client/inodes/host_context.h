@@ -38,7 +38,6 @@ struct HostContext {
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
   // See ApplyOwnershipLoss. Each of these errors is reported once.
   std::set<InodeId> inodes_with_lost_changes;
-  bool has_unreported_loss = false;
 
   ShardId GetShardOf(InodeId inode) const {
     return router->GetShardMap()->GetMetadataShard(inode).id;

@@ -10,7 +10,7 @@ void RecordLostChanges(HostContext& host, InodeId id) {
     if (const HostInodePointer inode = host.inodes.Find(id)) id = inode->state.parent;
   }
   host.inodes_with_lost_changes.merge(ids);
-  host.has_unreported_loss = true;
+  host.pipeline->journal().SetLostChanges(true);
 }
 
 // All mappings of a node share its pages, and the kernel writes those back through any writable

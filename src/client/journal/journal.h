@@ -98,6 +98,11 @@ class Journal {
   // Syncs all appends and the tail, so that the next Open finds no released record.
   virtual Task<Status> Checkpoint() = 0;
 
+  // Whether some changes of this host will never commit, and no operator has acknowledged that. The
+  // flag survives mounts and changes of the id. It is stored soon, at the latest by a Checkpoint.
+  virtual bool HasLostChanges() const = 0;
+  virtual void SetLostChanges(bool has_lost_changes) = 0;
+
   virtual uint64_t GetCapacityBytes() const = 0;
   virtual uint64_t GetUsedBytes() const = 0;
 };

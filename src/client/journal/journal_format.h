@@ -36,6 +36,7 @@ struct JournalSuperblock {
   uint64_t write_limit = 0;  // No byte at or after this position has been written.
   // Random values that identify the latest mounts, newest first. Unused ones are 0.
   std::array<uint64_t, 128> mount_nonces{};
+  uint64_t has_lost_changes = 0;  // See Journal::HasLostChanges.
 };
 
 // Returns a whole slot.

@@ -273,6 +273,7 @@ Task<> RingJournal::RunTimerLoop() {
 
 bool RingJournal::IsSuperblockDue() const {
   return requested_generation_ > durable_.generation ||
+         has_lost_changes_ != (durable_.has_lost_changes != 0) ||
          durable_.synced_position < std::min(requested_sync_position_, synced_.position) ||
          head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
          GetSyncedTail() - durable_.tail_position >= durable_.capacity / 16 ||
@@ -290,7 +291,13 @@ JournalSuperblock RingJournal::BuildSuperblock() {
   superblock.synced_position = synced_.position;
   superblock.synced_sequence = synced_.sequence;
   superblock.write_limit = head_.position + kJournalWriteLimitStep;
+  superblock.has_lost_changes = has_lost_changes_ ? 1 : 0;
   return superblock;
+}
+
+void RingJournal::SetLostChanges(bool has_lost_changes) {
+  has_lost_changes_ = has_lost_changes;
+  sync_requested_.NotifyAll();
 }
 
 void RingJournal::ReleaseBefore(uint64_t position) {

@@ -40,9 +40,16 @@ ExportSession::ExportSession(Environment& environment, ShardRouter& router, Jour
                              MountId mount)
     : environment_(environment),
       router_(router),
+      journal_(journal),
       mount_(mount),
       monitor_(router, [this] { pusher_.EnqueueDeferredChunks(); }),
       pusher_(environment, router, journal, monitor_, kMaxUploadBytes, [](uint64_t /*size*/) {}) {}
+
+Task<> ExportSession::RecordLostChanges() {
+  journal_.SetLostChanges(true);
+  // A failed journal keeps all its records, and must not prevent their export.
+  std::ignore = co_await journal_.Checkpoint();
+}
 
 Task<Result<std::string>> ExportSession::CreateOutputDirectory(std::string name) {
   // Any host may have created /lost+found, and then failed while it owned the directory.

@@ -14,7 +14,7 @@ inline constexpr Sequence kLastExportSequence{0, UINT64_MAX};
 // Returns `name` + `suffix`, with `name` shortened if the result would be too long.
 std::string AppendNameSuffix(const std::string& name, const std::string& suffix);
 
-// Creates files in the hive without appending to the journal, from which it only reads chunks.
+// Creates files in the hive without appending to the journal, from which it reads chunks.
 class ExportSession {
  public:
   // `mount` has a new journal id, under which nothing else is sent while the session is in use.
@@ -25,6 +25,8 @@ class ExportSession {
   ChunkUploader& GetUploader() { return pusher_.uploader(); }
   Timestamp GetWallTime() const { return environment_.GetWallTime(); }
 
+  // Durably sets Journal::HasLostChanges. It precedes whatever discards or skips the records.
+  Task<> RecordLostChanges();
   // Creates /lost+found/`name`, or /lost+found-`name` if that is refused, and returns its path.
   Task<Result<std::string>> CreateOutputDirectory(std::string name);
   // Returns the directory at the absolute `path`. Missing ones are created, private to root, and
@@ -51,6 +53,7 @@ class ExportSession {
 
   Environment& environment_;
   ShardRouter& router_;
+  Journal& journal_;
   const MountId mount_;
   ShardMonitor monitor_;
   ChunkPusher pusher_;

@@ -117,6 +117,12 @@ class JournalSalvage {
     }
     const std::set<InodeId> affected =
         SkipDamagedRecords(chain, registration, contents_.damage, std::move(entries));
+    // An eviction keeps no list of the directories that unidentified records may have changed.
+    if (!affected.empty() ||
+        (registration.outcome == RegisterOutcome::kEvicted &&
+         std::ranges::any_of(contents_.damage, &JournalDamage::has_unidentified_records))) {
+      co_await session_.RecordLostChanges();
+    }
     UnappliedRecords unapplied{.journal = old_id_,
                                .records = CopyShardRecords(shard, registration.watermark),
                                .incomplete_inodes = affected,

@@ -127,7 +127,7 @@ Task<> JournalSupervisor::SalvageWhenFenced() {
 // Changes wait meanwhile, because the new session is not registered.
 Task<> JournalSupervisor::Salvage(JournalContents contents, bool delays_reads) {
   const absl::Cleanup notify = [this] { salvage_ended_.NotifyAll(); };
-  uint64_t record_count = 0;
+  uint64_t record_count = contents.damage.size();  // A drain waits for unidentified records too.
   for (const auto& [id, records] : contents.records) record_count += records.size();
   CreateSession(record_count);
   for (auto& [id, shard] : pipeline_.session().shards()) {

@@ -295,6 +295,7 @@ Task<Status> ExportFiles(ExportSession& session, std::string directory_name,
     return unapplied.IsSelected(record);
   };
   if (std::ranges::none_of(unapplied.records, is_exported)) co_return Status();
+  co_await session.RecordLostChanges();
   const std::string output_directory =
       HIVEFS_CO_TRY(co_await session.CreateOutputDirectory(directory_name));
   HIVEFS_CO_TRY(co_await ExportNameChanges(session, output_directory, unapplied));

@@ -239,18 +239,17 @@ class SeedRun {
     co_return co_await StartAndDrainHosts();
   }
 
-  // The first drain after a replay reports the export of refused records with EIO.
+  // Only a journal fault may cost a host its changes.
   Task<Status> StartAndDrainHosts() {
-    constexpr const char* kRefusalEvent = "branch.records_refused";
-    const auto drain = [](SimulatedMount& mount) { return mount.filesystem().Drain(); };
+    const auto drain = [this](SimulatedMount& mount) -> Task<Status> {
+      const Status status = co_await mount.filesystem().Drain();
+      if (kind_ != SeedKind::kJournalFaults || status.ToErrno() != EIO) co_return status;
+      mount.filesystem().AcknowledgeLoss();
+      co_return co_await mount.filesystem().Drain();
+    };
     for (SimulatedHost& host : cluster_.hosts()) {
-      const uint64_t earlier_refusal_count = event_counts_.at(kRefusalEvent);
       host.Start();
-      Status status = co_await host.RunApplication(drain);
-      if (status.ToErrno() == EIO && event_counts_.at(kRefusalEvent) > earlier_refusal_count) {
-        status = co_await host.RunApplication(drain);
-      }
-      HIVEFS_CO_TRY(status);
+      HIVEFS_CO_TRY(co_await host.RunApplication(drain));
     }
     co_return Status();
   }

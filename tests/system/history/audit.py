@@ -85,8 +85,8 @@ class Audit:
     def get_elapsed_seconds(self):
         return time.monotonic() - self._start_time
 
-    def drain_host(self, host):
-        record_drain(self.recorder, self.workers.mounts[host], host)
+    def drain_host(self, host, acknowledges_loss=False):
+        return record_drain(self.recorder, self.workers.mounts[host], host, acknowledges_loss)
 
     @contextlib.contextmanager
     def enter_workload(self, workload_class, host):

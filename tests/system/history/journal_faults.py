@@ -116,9 +116,11 @@ class JournalFaults:
         return self._recorder.record_call("journal_loss", cause, host=host)
 
     def _record_salvage(self, host):
-        self._audit.drain_host(host)
+        has_loss = self._audit.drain_host(host, acknowledges_loss=True)
         with contextlib.chdir(self._audit.workers.mounts[host]):
-            return record_salvage(self._recorder, host, self._cluster.read_log(host))
+            paths = record_salvage(self._recorder, host, self._cluster.read_log(host))
+        assert has_loss or not paths, f"the drain of {host} hides the loss of {paths}"
+        return paths
 
     def _evict_host(self, host, *flags):
         """Another host must then get the ownership and the locks that `host` may have held."""

@@ -13,11 +13,17 @@ from harness.commands import run_hivefs
 from history.checks.timeline import VISIBILITY_SECONDS
 
 
-def record_drain(recorder, mount, host):
+def record_drain(recorder, mount, host, acknowledges_loss=False):
+    """Returns whether it has acknowledged a loss."""
     with recorder.record_call("drain", host=host) as result:
-        process = run_hivefs("drain", mount, "--timeout", VISIBILITY_SECONDS, check=False)
+        command = ("drain", mount, "--timeout", VISIBILITY_SECONDS)
+        process = run_hivefs(*command, check=False)
+        has_loss = acknowledges_loss and "--acknowledge-loss" in process.stderr
+        if has_loss:
+            process = run_hivefs(*command, "--acknowledge-loss", check=False)
         if process.returncode != 0:
             result["error"] = process.stderr
+    return has_loss
 
 
 def compute_replica_checksum(replica):

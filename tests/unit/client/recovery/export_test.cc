@@ -180,7 +180,7 @@ TEST_F(ExportTest, AHostMountsAndReadsWhileItsExportCannotBeStored) {
   EXPECT_EQ(ReadPath(0, "/file"), "base");
   EXPECT_EQ(GetHostStatus(0).backlog_record_count, 1U);
   fails_writes = false;
-  DrainHost(0);
+  ExpectReportedLoss();
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file", "base synced"}}));
   for (SimulatedNode& node : cluster_.nodes())
     node.process().disk().options().inject_error = nullptr;
@@ -228,7 +228,7 @@ TEST_F(RunningEvictedHostTest, ExportsItsFilesAndContinues) {
   EvictHost();
   ReconnectHost();
   EXPECT_EQ(ReadPath(0, "/file"), "base");
-  EXPECT_EQ(TryDrain(), EIO);
+  ExpectReportedLoss();
   CommitFile(0, "/file", "rewritten");
   EXPECT_EQ(TryWrite(file), EIO);
   EXPECT_EQ(GetErrno([&](auto& mount) { return mount.Close(file.handle); }), EIO);
@@ -258,7 +258,7 @@ TEST_F(RunningEvictedHostTest, ARenameDoesNotSilentlyPublishLostChanges) {
   WritePath("/other", "");
   EXPECT_EQ(TryRename("/output/temporary", "/output/frame"), EIO);
   EXPECT_EQ(TryRename("/output", "/published"), EIO);
-  EXPECT_EQ(TryDrain(), EIO);
+  ExpectReportedLoss();
   EXPECT_EQ(TryRename("/output", "/failed"), 0);
   EXPECT_EQ(TryDrain(), 0);
 }

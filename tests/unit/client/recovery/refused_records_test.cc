@@ -85,7 +85,7 @@ TEST_F(RefusedRecordsTest, DoNotBlockAReplayOrPublishTheirFile) {
   EXPECT_EQ(GetErrno([](auto& mount) { return mount.ResolvePath("/shot/frame"); }), ENOENT);
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/shot/frame.incomplete", "frame"}}));
   EXPECT_EQ(TryRename("/shot/temporary", "/shot/frame"), EIO);
-  EXPECT_EQ(TryDrain(), EIO);
+  ExpectReportedLoss();
   CommitFile(0, "/shot/frame", "again");
 }
 
@@ -124,8 +124,7 @@ TEST_F(RefusedRecordsTest, DoNotAffectANewOwnershipThatBeginsDuringTheReplay) {
   const OpenReply reply =
       RunOnHost(0, [&](auto& mount) { return mount.filesystem().Open({}, inode, O_RDWR); });
   WriteDurably({0, reply.handle}, 0, "next");
-  EXPECT_EQ(TryDrain(), EIO);
-  EXPECT_EQ(TryDrain(), 0);
+  ExpectReportedLoss();
   EXPECT_EQ(ReadPath(1, "/file"), "next");
 }
 
@@ -148,7 +147,7 @@ TEST_F(RefusedRecordsTest, AChunkThatIsDamagedAfterTheRecoveryCostsOnlyItsFile) 
   EXPECT_EQ(ReadPath(1, "/other"), "other");
   EXPECT_EQ(ReadExports(),
             (ContentsByPath{{"/file.incomplete", std::string(5000, '\0') + "second"}}));
-  EXPECT_EQ(TryDrain(), EIO);
+  ExpectReportedLoss();
   CommitFile(0, "/file", "rewritten");
 }
 

@@ -1,0 +1,75 @@
+"""`drain` does not succeed for changes that will never commit."""
+
+import ctypes
+import os
+
+import pytest
+
+from harness.commands import run_hivefs, wait_until
+from harness.offline_writes import open_while_partitioned, write_durably
+
+OTHER_USER = 12345
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(fault_injection=True, journal_size="8MiB")
+
+
+def assert_loss_is_reported(cluster):
+    for _ in range(2):
+        result = run_hivefs("drain", cluster.get_mount(0), "--timeout", 60, check=False)
+        assert result.returncode == 1 and "could not be committed" in result.stderr
+    assert "host_exported" in {warning["code"] for warning in cluster.get_status()["warnings"]}
+
+
+def acknowledge_loss_as_other_user(mount):
+    """Sends the request of `drain --acknowledge-loss`, whose program that user may not reach."""
+    descriptor = os.open(mount, os.O_RDONLY)
+    if (child := os.fork()) == 0:
+        try:
+            os.setuid(OTHER_USER)
+            reply = ctypes.create_string_buffer(1 << 15)
+            name = b"system.hivefs.acknowledge-loss"
+            ctypes.CDLL(None).fgetxattr(descriptor, name, reply, ctypes.c_size_t(len(reply)))
+            os._exit(0 if b"only root" in reply.raw else 1)
+        finally:
+            os._exit(1)
+    os.close(descriptor)
+    assert os.waitpid(child, 0)[1] == 0
+
+
+def test_each_drain_fails_until_the_loss_is_acknowledged(cluster, mounts):
+    with open(mounts[0] / "frame", "wb") as file:
+        cluster.partition("host-0")
+        write_durably(file.fileno(), b"synced")
+    cluster.run_admin("host", "evict", "host-0", "--force")
+    assert "timed out" in run_hivefs("drain", mounts[0], "--timeout", 0.1, check=False).stderr
+    cluster.heal("host-0")
+    wait_until(lambda: "exported 1 files" in cluster.read_log("host-0"))
+    assert_loss_is_reported(cluster)
+
+    cluster.run_cluster_command("stop", "host-0")
+    assert "all changes are committed" not in cluster.read_log("host-0")
+    cluster.start("host-0")
+    if os.geteuid() == 0:
+        acknowledge_loss_as_other_user(mounts[0])
+    assert_loss_is_reported(cluster)
+
+    run_hivefs("drain", mounts[0], "--acknowledge-loss")
+    cluster.cut_power("host-0")
+    cluster.start("host-0")
+    cluster.drain(0)
+
+
+@pytest.mark.parametrize("fault", ["eviction", "damage"])
+def test_a_salvage_at_the_mount_fails_the_drain(cluster, fault):
+    with open_while_partitioned(cluster, ["frame"]) as descriptors:
+        write_durably(descriptors["frame"], b"synced bytes")
+    if fault == "eviction":
+        cluster.run_admin("host", "evict", "host-0")
+    else:
+        journal = cluster.directory / "host-0/journal"
+        journal.write_bytes(journal.read_bytes().replace(b"synced bytes", b"damage bytes"))
+    cluster.start("host-0")
+    assert_loss_is_reported(cluster)
