@@ -5,7 +5,7 @@
 namespace hivefs {
 namespace {
 
-// Two nodes fail, which leaves some shards without a majority. The parameter selects the nodes.
+// A majority of the voters of one shard fails. The parameter selects the shard.
 class PartialOutageTest : public OpenFileFixture<SeededSimulationTest> {
  protected:
   PartialOutageTest()
@@ -45,13 +45,14 @@ TEST_P(PartialOutageTest, DelaysWritersOnlyUntilItIsDetected) {
   DrainHost(0);
   const auto map = cluster_.router().GetShardMap();
   const auto& shards = GetParam() % 2 == 0 ? map->metadata_shards : map->chunk_shards;
+  const std::span voters = shards[GetParam() / 2].nodes;
   for (SimulatedNode& node : cluster_.nodes()) {
-    if (std::ranges::count(std::span(shards[GetParam() / 2].nodes).first(2), node.GetInfo().id) > 0)
+    if (std::ranges::count(voters.first((voters.size() / 2) + 1), node.GetInfo().id) > 0)
       node.process().Kill();
   }
   EXPECT_OK(Await(AwaitAllOk(std::move(writers))));
   EXPECT_LT(max_latency_ / 1ms, 2000);
-  EXPECT_GT(GetHostStatus(0).backlog_record_count, 0U);
+  EXPECT_GT(GetHostStatus(0).backlog_age_ms, 5000U);
   for (SimulatedNode& node : cluster_.nodes()) node.Start();
   DrainHost(0);
 }
