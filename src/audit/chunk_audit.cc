@@ -31,18 +31,42 @@ Task<Result<TallyPage>> ListIndex(ShardRouter& router, AuditShardRequest request
   co_return page;
 }
 
-// A node that stays unreachable, or has no replica of the shard, holds nothing for a reader.
-Task<Result<TallyPage>> ListCopies(ShardRouter& router, AuditShardRequest request, NodeInfo node,
-                                   bool is_holder, ListReplicaRecordsRequest listing,
+// What the listings of one shard's copies have in common.
+struct CopyListings {
+  ShardRouter& router;
+  std::shared_ptr<const ShardMap> map;
+  ShardInfo shard;
+  bool is_deep = false;
+  std::map<NodeId, std::string> errors;  // Of the shard's replicas whose listing has failed.
+
+  bool IsHolder(NodeId node) const {
+    return std::ranges::count(GetHolderNodes(*map, shard), node) > 0;
+  }
+  // Other voters then receive the copies of that node, and drop them once it has its own.
+  bool HasSlowHolder() const {
+    return std::ranges::any_of(router.GetShardMap()->nodes, [this](const NodeInfo& node) {
+      return node.is_slow && IsHolder(node.id);
+    });
+  }
+};
+
+Task<Result<TallyPage>> ListCopies(CopyListings& listings, NodeInfo node,
+                                   ListReplicaRecordsRequest listing,
                                    std::optional<ChunkHash> after_hash) {
+  const bool is_holder = listings.IsHolder(node.id);
+  const bool is_voter = std::ranges::count(listings.shard.nodes, node.id) > 0;
   listing.after_hash = after_hash;
-  auto reply = co_await router.GetEndpoint().Call(node.address, request.shard, listing);
+  auto reply =
+      co_await listings.router.GetEndpoint().Call(node.address, listings.shard.id, listing);
   for (const TimePoint deadline = GetTime() + kHolderTimeout;
        is_holder && !reply.ok() && GetTime() < deadline;) {
     co_await SleepFor(kRetryDelay);
-    reply = co_await router.GetEndpoint().Call(node.address, request.shard, listing);
+    reply = co_await listings.router.GetEndpoint().Call(node.address, listings.shard.id, listing);
   }
-  if (!reply.ok()) co_return TallyPage{.is_end = true};
+  if (!reply.ok()) {
+    if (listings.shard.HasReplicaOn(node.id)) listings.errors[node.id] = reply.status().message();
+    co_return TallyPage{.is_end = true};
+  }
   TallyPage page{.is_end = reply->is_end};
   for (const ReplicaRecord& record : reply->records) {
     Tally& tally = page.tallies.emplace_back(record.hash, Tally()).second;
@@ -50,25 +74,24 @@ Task<Result<TallyPage>> ListCopies(ShardRouter& router, AuditShardRequest reques
       ++tally.corrupt_count;
     } else {
       ++(is_holder ? tally.intact_count : tally.surplus_count);
+      tally.voter_surplus_count = is_voter && !is_holder ? 1 : 0;
     }
   }
   co_return page;
 }
 
-std::vector<TallySource> MakeCopySources(ShardRouter& router, const ShardInfo& shard,
-                                         const AuditShardRequest& request, uint32_t page_count) {
-  const auto map = router.GetShardMap();
+std::vector<TallySource> MakeCopySources(CopyListings& listings, uint32_t page_count) {
   std::vector<TallySource> sources;
-  for (const NodeInfo& node : map->nodes) {
-    const bool is_holder = std::ranges::count(GetHolderNodes(*map, shard), node.id) > 0;
-    const ListReplicaRecordsRequest listing{{}, page_count, request.is_deep, GenerateRandom()};
-    sources.emplace_back(
-        std::bind_front(ListCopies, std::ref(router), request, node, is_holder, listing));
+  for (const NodeInfo& node : listings.map->nodes) {
+    if (listings.errors.contains(node.id)) continue;
+    const ListReplicaRecordsRequest listing{{}, page_count, listings.is_deep, GenerateRandom()};
+    sources.emplace_back(std::bind_front(ListCopies, std::ref(listings), node, listing));
   }
   return sources;
 }
 
-// A chunk that only a Prepare references may have been uploaded after its copies were listed.
+// A chunk that only a Prepare references may have been uploaded after its copies were listed, and
+// a slow holder may have replaced another voter's copy between their listings.
 Task<Status> ListCopiesAgain(std::vector<TallySource> sources, ChunkHash hash, Tally& tally) {
   ChunkHash previous_hash = hash;
   for (uint8_t& byte : std::views::reverse(previous_hash.bytes)) {
@@ -78,15 +101,41 @@ Task<Status> ListCopiesAgain(std::vector<TallySource> sources, ChunkHash hash, T
   if (page.tallies.empty() || page.tallies.front().first != hash) co_return Status();
   tally.intact_count = page.tallies.front().second.intact_count;
   tally.surplus_count = page.tallies.front().second.surplus_count;
+  tally.voter_surplus_count = page.tallies.front().second.voter_surplus_count;
   co_return Status();
 }
 
+// Returns true if the nodes that did not answer may have the copies that `tally` lacks.
+bool ReportUncheckedCopies(const ChunkHash& hash, const Tally& tally, const CopyListings& listings,
+                           AuditFindings& findings) {
+  const bool has_copy = tally.intact_count + tally.surplus_count > 0;
+  std::vector<UncheckedNode> nodes;
+  for (const auto& [node, error] : listings.errors) {
+    if (!has_copy || listings.IsHolder(node)) nodes.push_back({node, error});
+  }
+  if (nodes.empty() ||
+      (has_copy && tally.intact_count + nodes.size() < listings.map->replica_count)) {
+    return false;
+  }
+  ++findings.unchecked_chunks;
+  for (const UncheckedNode& node : nodes) findings.AddUncheckedNode(node);
+  if (!has_copy) findings.unreachable_hashes.push_back(hash);
+  return true;
+}
+
+void ReportMissingChunk(const ChunkHash& hash, std::string description, AuditFindings& findings) {
+  ++findings.missing_chunks;
+  findings.missing_hashes.push_back(hash);
+  findings.AddChunkProblem({hash, std::move(description), /*is_data_lost=*/true});
+}
+
 // A chunk with no reference at the seal is garbage or still being written, so only damage counts.
-void CheckChunk(const ChunkHash& hash, const Tally& tally, uint32_t replica_count,
-                AuditFindings& findings) {
-  const auto report = [&](uint64_t& counter, std::string description, bool is_data_lost = false) {
+void CheckChunk(const ChunkHash& hash, Tally tally, const CopyListings& listings,
+                bool has_slow_holder, AuditFindings& findings) {
+  const uint32_t replica_count = listings.map->replica_count;
+  const auto report = [&](uint64_t& counter, std::string description) {
     ++counter;
-    findings.AddChunkProblem({hash, std::move(description), is_data_lost});
+    findings.AddChunkProblem({hash, std::move(description)});
   };
   if (tally.recount != tally.indexed_count) {
     report(
@@ -99,9 +148,17 @@ void CheckChunk(const ChunkHash& hash, const Tally& tally, uint32_t replica_coun
   if (!tally.is_stored) return;
   ++findings.chunk_count;
   if (tally.recount <= 0) return;
+  if (has_slow_holder) {
+    tally.intact_count = std::min(replica_count, tally.intact_count + tally.voter_surplus_count);
+    tally.surplus_count -= tally.voter_surplus_count;
+  }
+  if (tally.intact_count < replica_count &&
+      ReportUncheckedCopies(hash, tally, listings, findings)) {
+    return;
+  }
   const uint32_t copy_count = tally.intact_count + tally.surplus_count;
   if (copy_count == 0) {
-    report(findings.missing_chunks, "no intact replica", /*is_data_lost=*/true);
+    ReportMissingChunk(hash, "no intact replica", findings);
   } else if (tally.intact_count < replica_count) {
     report(findings.under_replicated_chunks,
            fmt::format("{} of {} replicas", tally.intact_count, replica_count));
@@ -139,29 +196,35 @@ Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard
       MakeRecountSources(router, {request.audit.number, RecountKind::kExtents, range}),
       std::back_inserter(sources));
   // The scans must precede the index pages: a chunk is stored before an extent names it.
-  HIVEFS_CO_TRY(co_await TallyJoin(sources).ReadPage());
+  HIVEFS_CO_TRY(co_await TallyJoin(sources, request.after_hash).ReadPage());
   sources.emplace_back(std::bind_front(ListIndex, std::ref(router), request));
-  std::ranges::move(MakeCopySources(router, shard, request, kPageCount),
-                    std::back_inserter(sources));
+  CopyListings listings{router, map, shard, request.is_deep};
+  std::ranges::move(MakeCopySources(listings, kPageCount), std::back_inserter(sources));
 
   AuditFindings findings;
-  TallyJoin join(sources);
-  for (TallyPage page; !page.is_end;) {
+  bool has_slow_holder = listings.HasSlowHolder();
+  TallyJoin join(sources, request.after_hash);
+  for (TallyPage page; !page.is_end && !findings.last_hash;) {
     page = HIVEFS_CO_TRY(co_await join.ReadPage());
+    has_slow_holder |= listings.HasSlowHolder();
     std::vector<ChunkHash> unindexed_hashes;
     for (auto& [hash, tally] : page.tallies) {
-      if (tally.is_stored && tally.recount > 0 && tally.extent_count == 0 &&
-          tally.intact_count < map->replica_count && findings.IsClean()) {
-        HIVEFS_CO_TRY(
-            co_await ListCopiesAgain(MakeCopySources(router, shard, request, 1), hash, tally));
+      const uint32_t usable_count =
+          tally.intact_count + (has_slow_holder ? tally.voter_surplus_count : 0);
+      if (tally.is_stored && tally.recount > 0 && (tally.extent_count == 0 || has_slow_holder) &&
+          usable_count < map->replica_count && findings.IsClean()) {
+        HIVEFS_CO_TRY(co_await ListCopiesAgain(MakeCopySources(listings, 1), hash, tally));
       }
-      CheckChunk(hash, tally, map->replica_count, findings);
-      if (tally.is_stored) continue;
-      if (tally.extent_count > 0) {
-        ++findings.missing_chunks;
-        findings.AddChunkProblem({hash, "a file uses it, but it is not stored", true});
-      } else if (tally.intact_count + tally.surplus_count > 0) {
+      CheckChunk(hash, tally, listings, has_slow_holder, findings);
+      if (!tally.is_stored && tally.extent_count > 0) {
+        ReportMissingChunk(hash, "a file uses it, but it is not stored", findings);
+      } else if (!tally.is_stored && tally.intact_count + tally.surplus_count > 0) {
         unindexed_hashes.push_back(hash);
+      }
+      if (findings.missing_hashes.size() + findings.unreachable_hashes.size() >=
+          request.max_hash_count) {
+        findings.last_hash = hash;
+        break;
       }
     }
     HIVEFS_CO_TRY(

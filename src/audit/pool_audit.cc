@@ -15,8 +15,8 @@ constexpr size_t kConcurrentShardsPerNode = 2;
 constexpr int kMaxAttemptCount = 3;
 constexpr Duration kRetryDelay = 1s;
 
-Task<Status> AuditShard(ShardRouter& router, const ShardInfo& shard, AuditShardRequest request,
-                        AuditFindings& findings) {
+Task<Result<AuditFindings>> AuditShardPart(ShardRouter& router, const ShardInfo& shard,
+                                           AuditShardRequest request) {
   const auto map = router.GetShardMap();
   Status status = MakeError(ErrorCode::kUnavailable, "shard {} has no node", shard.id);
   request.shard = shard.id;
@@ -25,14 +25,21 @@ Task<Status> AuditShard(ShardRouter& router, const ShardInfo& shard, AuditShardR
     if (attempt >= shard.nodes.size()) co_await SleepFor(kRetryDelay);
     const NodeInfo* node = map->FindNode(shard.nodes[attempt % shard.nodes.size()]);
     if (node == nullptr) continue;
-    const auto reply = co_await router.GetEndpoint().Call(node->address, {}, request);
+    auto reply = co_await router.GetEndpoint().Call(node->address, {}, request);
+    if (reply.ok()) co_return reply;
     status = reply.status();
-    if (reply.ok()) {
-      findings.Merge(*reply);
-      break;
-    }
   }
   co_return status;
+}
+
+Task<Status> AuditShard(ShardRouter& router, const ShardInfo& shard, AuditShardRequest request,
+                        AuditFindings& findings) {
+  do {
+    const AuditFindings part = HIVEFS_CO_TRY(co_await AuditShardPart(router, shard, request));
+    findings.Merge(part);
+    request.after_hash = part.last_hash;
+  } while (request.after_hash);
+  co_return Status();
 }
 
 Task<Result<AuditFindings>> AuditShards(ShardRouter& router, AuditShardRequest request,
@@ -56,7 +63,7 @@ Task<Result<AuditFindings>> AuditShards(ShardRouter& router, AuditShardRequest r
 }
 
 // Fails with kFailedPrecondition if the hold was lost, as in a change of the control leader.
-Task<Result<AuditFindings>> AuditOneEpoch(ShardRouter& router, bool is_deep,
+Task<Result<AuditFindings>> AuditOneEpoch(ShardRouter& router, bool is_deep, uint32_t page_count,
                                           const std::function<void(std::string)>& report_step) {
   const HoldGcRequest hold{GenerateRandom(), kHoldDurationMs};
   report_step("delivering reference counts");
@@ -67,8 +74,8 @@ Task<Result<AuditFindings>> AuditOneEpoch(ShardRouter& router, bool is_deep,
       co_await SleepFor(kHoldRenewalInterval);
     } while ((co_await router.Call(kControlShard, hold)).ok());
   });
-  Result<AuditFindings> findings =
-      co_await AuditShards(router, {{hold.holder_id, epoch}, {}, is_deep}, report_step);
+  Result<AuditFindings> findings = co_await AuditShards(
+      router, {{hold.holder_id, epoch}, {}, is_deep, {}, page_count}, report_step);
   renewal.CancelAll();
   const HoldGcReply last = HIVEFS_CO_TRY(co_await router.Call(kControlShard, hold));
   HIVEFS_CO_TRY(co_await router.Call(kControlShard, HoldGcRequest{hold.holder_id, 0}));
@@ -79,19 +86,33 @@ Task<Result<AuditFindings>> AuditOneEpoch(ShardRouter& router, bool is_deep,
   co_return findings;
 }
 
-Task<Result<std::vector<InodeId>>> FindFiles(ShardRouter& router, const AuditFindings& findings,
-                                             bool only_data_loss) {
-  FindChunkUsersRequest request;
-  for (const ChunkProblem& problem : findings.chunk_problems) {
-    if (problem.is_data_lost || !only_data_loss) request.hashes.push_back(problem.hash);
+Task<Status> FindFilesOfShard(ShardRouter& router, ShardId shard, FindChunkUsersRequest request,
+                              std::set<InodeId>& files) {
+  while (true) {
+    const std::vector<InodeId> page = HIVEFS_CO_TRY(co_await router.Call(shard, request));
+    files.insert(page.begin(), page.end());
+    if (page.size() < request.max_count) co_return Status();
+    request.after_inode = page.back();
   }
-  std::vector<InodeId> files;
-  if (request.hashes.empty()) co_return files;
+}
+
+// Returns every file that uses one of `hashes`.
+Task<Result<std::vector<InodeId>>> FindFiles(ShardRouter& router, std::span<const ChunkHash> hashes,
+                                             uint32_t page_count) {
   const auto map = router.GetShardMap();
-  const auto replies =
-      HIVEFS_CO_TRY(CollectValues(co_await CallShards(router, map->metadata_shards, request)));
-  for (const auto& reply : replies) std::ranges::copy(reply, std::back_inserter(files));
-  co_return files;
+  std::set<InodeId> files;
+  while (!hashes.empty()) {
+    const auto page = hashes.first(std::min<size_t>(hashes.size(), page_count));
+    hashes = hashes.subspan(page.size());
+    std::vector<Task<Status>> tasks;
+    tasks.reserve(map->metadata_shards.size());
+    for (const ShardInfo& shard : map->metadata_shards) {
+      tasks.push_back(
+          FindFilesOfShard(router, shard.id, {{page.begin(), page.end()}, {}, page_count}, files));
+    }
+    HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(tasks)));
+  }
+  co_return std::vector(files.begin(), files.end());
 }
 
 }  // namespace
@@ -115,26 +136,36 @@ Task<Result<std::vector<std::string>>> CompareAllReplicas(ShardRouter& router) {
 
 Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
                                   std::function<void(std::string)> report_step,
-                                  std::optional<Timestamp> repair_time) {
+                                  std::optional<Timestamp> repair_time, uint32_t page_count) {
   std::vector<std::string> replica_problems;
   if (is_deep) {
     report_step("comparing the replicas");
     replica_problems = HIVEFS_CO_TRY(co_await CompareAllReplicas(router));
   }
-  Result<AuditFindings> findings = co_await AuditOneEpoch(router, is_deep, report_step);
+  Result<AuditFindings> findings = co_await AuditOneEpoch(router, is_deep, page_count, report_step);
   for (int attempt = 1;
        attempt < kMaxAttemptCount && findings.status().code() == ErrorCode::kFailedPrecondition;
        ++attempt) {
-    findings = co_await AuditOneEpoch(router, is_deep, report_step);
+    findings = co_await AuditOneEpoch(router, is_deep, page_count, report_step);
   }
   PoolAudit result{HIVEFS_CO_TRY(std::move(findings))};
   result.findings.replica_problems = std::move(replica_problems);
   report_step("finding the affected paths");
   HIVEFS_CO_TRY(co_await audit::ConfirmSuspectInodes(router, result.findings, repair_time));
   result.damaged_files =
-      HIVEFS_CO_TRY(co_await FindFiles(router, result.findings, /*only_data_loss=*/true));
-  result.affected_files =
-      HIVEFS_CO_TRY(co_await FindFiles(router, result.findings, /*only_data_loss=*/false));
+      HIVEFS_CO_TRY(co_await FindFiles(router, result.findings.missing_hashes, page_count));
+  result.unreachable_files =
+      HIVEFS_CO_TRY(co_await FindFiles(router, result.findings.unreachable_hashes, page_count));
+  std::vector<ChunkHash> other_hashes;
+  for (const ChunkProblem& problem : result.findings.chunk_problems) {
+    if (!problem.is_data_lost) other_hashes.push_back(problem.hash);
+  }
+  const std::vector<InodeId> other_files =
+      HIVEFS_CO_TRY(co_await FindFiles(router, other_hashes, page_count));
+  std::set affected(other_files.begin(), other_files.end());
+  affected.insert(result.damaged_files.begin(), result.damaged_files.end());
+  affected.insert(result.unreachable_files.begin(), result.unreachable_files.end());
+  result.affected_files.assign(affected.begin(), affected.end());
   co_return result;
 }
 

@@ -9,8 +9,12 @@ namespace hivefs {
 
 struct PoolAudit {
   AuditFindings findings;
-  std::vector<InodeId> damaged_files;   // They use a chunk with no intact replica.
-  std::vector<InodeId> affected_files;  // They use a chunk with any problem.
+  // All that use a chunk with no intact replica.
+  std::vector<InodeId> damaged_files;
+  // All that use a chunk of which only an unchecked node may have an intact replica.
+  std::vector<InodeId> unreachable_files;
+  // Both of those, and the files that use a chunk of `findings.chunk_problems`.
+  std::vector<InodeId> affected_files;
 };
 
 // Sends a CompareReplicasRequest to every shard, and describes each replica that differs.
@@ -20,6 +24,7 @@ Task<Result<std::vector<std::string>>> CompareAllReplicas(ShardRouter& router);
 // work. It needs a leader for every shard. For `repair_time`, see ConfirmSuspectInodes.
 Task<Result<PoolAudit>> AuditPool(ShardRouter& router, bool is_deep,
                                   std::function<void(std::string)> report_step,
-                                  std::optional<Timestamp> repair_time = std::nullopt);
+                                  std::optional<Timestamp> repair_time = std::nullopt,
+                                  uint32_t page_count = kAuditPageCount);
 
 }  // namespace hivefs

@@ -9,6 +9,8 @@
 namespace hivefs {
 namespace {
 
+constexpr Duration kPathTimeout = 1ms;  // For each path, in addition to kCommandTimeout.
+
 struct FsckArguments {
   std::string config_path;
   bool is_deep = false;
@@ -20,9 +22,9 @@ struct FsckArguments {
 Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit) {
   const AuditFindings& findings = audit.findings;
   std::vector<InodeId> inodes = audit.affected_files;
-  std::ranges::copy(audit.damaged_files, std::back_inserter(inodes));
   for (const InodeProblem& problem : findings.inode_problems) inodes.push_back(problem.inode);
-  auto paths = co_await FindInodePaths(router, inodes, GetTime() + kCommandTimeout);
+  auto paths = co_await FindInodePaths(router, inodes,
+                                       GetTime() + kCommandTimeout + kPathTimeout * inodes.size());
   const auto list_paths = [&](const std::vector<InodeId>& files) {
     std::set<std::string> names;
     for (const InodeId file : files) names.insert(EscapeName(paths[file]));
@@ -35,6 +37,11 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit) {
   for (const InodeProblem& problem : findings.inode_problems) {
     problems.push_back(EscapeName(paths[problem.inode] + " " + problem.description));
   }
+  std::vector<std::string> unchecked_nodes;
+  unchecked_nodes.reserve(findings.unchecked_nodes.size());
+  for (const auto& [node, error] : findings.unchecked_nodes) {
+    unchecked_nodes.push_back(EscapeName(router.GetShardMap()->GetNodeName(node) + ": " + error));
+  }
   co_return JsonValue{{"chunk_count", findings.chunk_count},
                       {"missing_chunks", findings.missing_chunks},
                       {"corrupt_replicas", findings.corrupt_replicas},
@@ -43,8 +50,12 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit) {
                       {"reference_count_mismatches", findings.reference_count_mismatches},
                       {"namespace_errors", findings.namespace_errors},
                       {"differing_replicas", findings.replica_problems.size()},
+                      {"unchecked_chunks", findings.unchecked_chunks},
+                      {"omitted_problems", findings.CountOmittedProblems()},
                       {"problems", problems},
+                      {"unchecked_nodes", unchecked_nodes},
                       {"affected_paths", list_paths(audit.affected_files)},
+                      {"unreachable_paths", list_paths(audit.unreachable_files)},
                       {"damaged_paths", list_paths(audit.damaged_files)}};
 }
 
@@ -78,6 +89,12 @@ Task<Status> CheckPool(ShardRouter& router, const FsckArguments& arguments) {
     PrintReport(report);
   }
   if (audit.findings.IsClean()) co_return Status();
+  if (report.at("problems").empty()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the copies of {} chunks could not be checked. Start or reconnect the "
+                        "unchecked nodes, and run fsck again",
+                        audit.findings.unchecked_chunks);
+  }
   co_return MakeError(ErrorCode::kCorruption,
                       "the pool is not clean. Start any node that is down, run `hivefs gc --wait` "
                       "to repair replicas, and write damaged files again from their source");

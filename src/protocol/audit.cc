@@ -30,7 +30,23 @@ void AuditFindings::AddInodeProblem(InodeProblem problem) {
   if (inode_problems.size() < kMaxAuditExampleCount) inode_problems.push_back(std::move(problem));
 }
 
+void AuditFindings::AddUncheckedNode(const UncheckedNode& unchecked) {
+  if (std::ranges::count(unchecked_nodes, unchecked.node, &UncheckedNode::node) == 0) {
+    unchecked_nodes.push_back(unchecked);
+  }
+}
+
+uint64_t AuditFindings::CountOmittedProblems() const {
+  return missing_chunks + corrupt_replicas + under_replicated_chunks + over_replicated_chunks +
+         reference_count_mismatches + namespace_errors - chunk_problems.size() -
+         inode_problems.size();
+}
+
 void AuditFindings::Merge(const AuditFindings& other) {
+  unchecked_chunks += other.unchecked_chunks;
+  for (const UncheckedNode& unchecked : other.unchecked_nodes) AddUncheckedNode(unchecked);
+  std::ranges::copy(other.missing_hashes, std::back_inserter(missing_hashes));
+  std::ranges::copy(other.unreachable_hashes, std::back_inserter(unreachable_hashes));
   chunk_count += other.chunk_count;
   missing_chunks += other.missing_chunks;
   corrupt_replicas += other.corrupt_replicas;

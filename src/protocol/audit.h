@@ -7,6 +7,8 @@
 namespace hivefs {
 
 inline constexpr size_t kMaxAuditExampleCount = 1000;
+// The hashes or inodes in one message of a complete list.
+inline constexpr uint32_t kAuditPageCount = 256 * 1024;
 
 struct AuditId {
   uint64_t number = 0;  // Random.
@@ -37,12 +39,14 @@ struct PullRecountRequest {
   PullDeltasRequest page;
 };
 
-// To a metadata leader: at most kMaxAuditExampleCount files that use one of the chunks.
+// To a metadata leader: the next files, in ascending order, that use one of the chunks.
 struct FindChunkUsersRequest {
   static constexpr Method kMethod{"metadata.FindChunkUsers", kAdminRoles};
   using Reply = std::vector<InodeId>;
 
   std::vector<ChunkHash> hashes;
+  InodeId after_inode;
+  uint32_t max_count = kAuditPageCount;
 };
 
 struct FoundEntry {
@@ -81,6 +85,12 @@ struct ChunkProblem {
   bool is_data_lost = false;
 };
 
+// A node whose copies the audit needed, but could not list.
+struct UncheckedNode {
+  NodeId node;
+  std::string error;
+};
+
 struct InodeProblem {
   InodeId inode;
   std::string description;
@@ -100,13 +110,25 @@ struct AuditFindings {
   std::vector<std::string> replica_problems;  // One for each replica that differs.
   // Inodes whose links did not add up, which a concurrent operation may explain.
   std::vector<InodeId> suspect_inodes;
+  // Chunks with too few known copies, of which `unchecked_nodes` may have the others.
+  uint64_t unchecked_chunks = 0;
+  std::vector<UncheckedNode> unchecked_nodes;
+  // Complete lists: the `missing_chunks`, and the `unchecked_chunks` with no known copy.
+  std::vector<ChunkHash> missing_hashes;
+  std::vector<ChunkHash> unreachable_hashes;
+  // In the reply for one shard: its audit must continue after this hash.
+  std::optional<ChunkHash> last_hash;
 
   void AddChunkProblem(ChunkProblem problem);
   // Also counts a namespace error.
   void AddInodeProblem(InodeProblem problem);
+  void AddUncheckedNode(const UncheckedNode& unchecked);
   void Merge(const AuditFindings& other);
+  // Returns the number of problems that are only counted.
+  uint64_t CountOmittedProblems() const;
   bool IsClean() const {
-    return chunk_problems.empty() && inode_problems.empty() && replica_problems.empty();
+    return chunk_problems.empty() && inode_problems.empty() && replica_problems.empty() &&
+           unchecked_chunks == 0;
   }
 };
 
@@ -118,6 +140,8 @@ struct AuditShardRequest {
   AuditId audit;
   ShardId shard;
   bool is_deep = false;
+  std::optional<ChunkHash> after_hash;
+  uint32_t max_hash_count = kAuditPageCount;  // Of the reply's complete lists.
 };
 
 }  // namespace hivefs

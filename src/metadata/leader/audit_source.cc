@@ -148,9 +148,9 @@ Task<Result<std::vector<InodeId>>> AuditSource::Handle(FindChunkUsersRequest req
     const auto row = context_.tables.OpenIterator(MakeKey(tag));
     co_await VisitRows(*row, [&] {
       for (const ExtentRun& run : DecodeRuns(*row)) {
-        if (users.size() < kMaxAuditExampleCount && hashes.contains(run.first.hash)) {
-          users.insert(GetKeyInode(*row));
-        }
+        if (GetKeyInode(*row) <= request.after_inode || !hashes.contains(run.first.hash)) continue;
+        users.insert(GetKeyInode(*row));
+        if (users.size() > request.max_count) users.erase(std::prev(users.end()));
       }
     });
   }

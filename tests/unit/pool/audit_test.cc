@@ -45,7 +45,7 @@ class AuditTest : public MountedPoolTest {
 
   // Missing, corrupt, under-replicated, over-replicated, count mismatches, namespace errors.
   using Counts = std::array<uint64_t, 6>;
-  Counts CountProblems() {
+  Counts CountProblems(uint64_t unchecked_count = 0) {
     audit_ = Audit();
     const AuditFindings& findings = audit_.findings;
     const Counts counts = {findings.missing_chunks,
@@ -54,7 +54,8 @@ class AuditTest : public MountedPoolTest {
                            findings.over_replicated_chunks,
                            findings.reference_count_mismatches,
                            findings.namespace_errors};
-    EXPECT_EQ(findings.IsClean(), counts == Counts());
+    EXPECT_EQ(findings.IsClean(), counts == Counts() && findings.unchecked_chunks == 0);
+    EXPECT_EQ(findings.unchecked_chunks, unchecked_count);
     return counts;
   }
 
@@ -117,11 +118,51 @@ TEST_F(AuditTest, ReportsAMissingReplica) {
   const std::string path = LocateCopy(1, chunk_)->path;
   nodes_[1]->Kill();
   ASSERT_OK(Await(nodes_[1]->disk().RemoveFile(path)));
-  EXPECT_EQ(CountProblems(), (Counts{0, 0, 1, 0, 0, 0}));
+  EXPECT_EQ(CountProblems(/*unchecked_count=*/1), Counts());
+  ASSERT_EQ(audit_.findings.unchecked_nodes.size(), 1);
+  EXPECT_EQ(audit_.findings.unchecked_nodes[0].node, map_.nodes[1].id);
+  EXPECT_TRUE(audit_.affected_files.empty());
   StartNode(1);
   simulator_.RunFor(5s);
   CollectGarbage();
   EXPECT_EQ(CountProblems(), Counts());
+}
+
+TEST_F(AuditTest, ReportsACorruptReplicaBesideASilentHolder) {
+  DamageCopy(0, chunk_);
+  nodes_[1]->Kill();
+  EXPECT_EQ(CountProblems(), (Counts{0, 1, 1, 0, 0, 0}));
+}
+
+TEST_F(AuditTest, DoesNotCallAChunkLostThatASilentHolderMayHave) {
+  DamageCopy(0, chunk_);
+  DamageCopy(2, chunk_);
+  nodes_[1]->Kill();
+  EXPECT_EQ(CountProblems(/*unchecked_count=*/1), (Counts{0, 2, 0, 0, 0, 0}));
+  EXPECT_TRUE(audit_.damaged_files.empty());
+  EXPECT_EQ(audit_.unreachable_files, std::vector{inode_});
+}
+
+TEST_F(AuditTest, NamesEveryDamagedFile) {
+  const TestChunks chunks = MakeChunks(kMaxAuditExampleCount + 10, 64);
+  std::vector<InodeId> expected;
+  // Each chunk has two files, so the files of one page of chunks need several pages.
+  for (size_t index = 0; index < 2 * chunks.size(); ++index) {
+    const CreateReply created = CreateFile(std::to_string(index));
+    expected.push_back(created.entry.target.inode);
+    WriteBytes(created.file.handle, 0, chunks[index / 2].bytes.view());
+    CloseAndDrain(created.file.handle);
+  }
+  CollectGarbage();
+  for (const EncodedChunk& chunk : chunks) {
+    for (size_t index = 0; index < nodes_.size(); ++index) DamageCopy(index, chunk);
+  }
+  audit_ = *Await(AuditPool(*router_, true, [](auto /*step*/) {}, {}, /*page_count=*/300));
+  EXPECT_EQ(audit_.findings.missing_chunks, chunks.size());
+  EXPECT_EQ(audit_.findings.chunk_count, chunks.size() + 1);
+  EXPECT_EQ(audit_.findings.CountOmittedProblems(), 4 * chunks.size() - kMaxAuditExampleCount);
+  std::ranges::sort(expected);
+  EXPECT_EQ(audit_.damaged_files, expected);
 }
 
 TEST_F(AuditTest, ReportsExtraReplicas) {

@@ -1,0 +1,27 @@
+"""fsck does not report the copies that stand in for those of a slow holder."""
+
+import itertools
+import os
+import time
+
+from harness.commands import wait_until
+from harness.files import KIB, write_file
+from harness.threads import repeat_in_threads
+
+
+def test_fsck_is_clean_during_writes(start_cluster):
+    cluster = start_cluster(nodes=5, hosts=1, fault_injection=True)
+    cluster.partition("node-1", delay_ms=200)
+    indexes = itertools.count()
+
+    def list_slow_warnings():
+        return [item for item in cluster.get_status()["warnings"] if item["code"] == "node_slow"]
+
+    def write_next_file():
+        write_file(cluster.get_mount(0) / str(next(indexes)), os.urandom(256 * KIB))
+        time.sleep(0.05)
+
+    wait_until(list_slow_warnings, 60)
+    with repeat_in_threads(write_next_file, 1):
+        wait_until(lambda: cluster.get_status()["logical_bytes"] > 4096 * KIB)
+        assert cluster.query_admin("fsck", "--deep")["chunk_count"] > 0
