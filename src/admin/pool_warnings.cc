@@ -372,6 +372,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
 
 bool CanStopNode(const PoolStatus& status) {
   return std::ranges::all_of(status.warnings, [](const PoolWarning& warning) {
+    if (warning.code == "link_down") return false;  // The pool may depend on the relay.
     return warning.health == PoolHealth::kOk || warning.code == "pool_full" ||
            warning.code.starts_with("host_");
   });

@@ -33,6 +33,7 @@ def test_work_continues_while_a_link_is_cut(start_cluster, target, peers, one_wa
         assert time.monotonic() - start_time < 15
     wait_until(lambda: "relaying through" in cluster.read_log(target))
     assert "link_down" in [warning["code"] for warning in cluster.get_status()["warnings"]]
+    assert not cluster.get_status()["can_stop_node"]
     cluster.assert_consistent()
     cluster.heal(target)
     wait_until(lambda: "needs no relay any more" in cluster.read_log(target))
