@@ -99,19 +99,23 @@ Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role
   return WriteMemberFiles(admin, name, role, std::move(settings));
 }
 
-Status WriteCredential(const Config& admin, Role role, const std::string& name,
-                       const std::string& path) {
+Result<std::string> ReadAuthority(const Config& admin) {
   if (admin.authority_path.empty()) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "{} has no `authority` key, so it cannot issue credentials; use the "
                      "admin.toml that `hivefs init` wrote",
                      admin.path);
   }
+  return ReadFileContents(admin.authority_path);
+}
+
+Status WriteCredential(const Config& admin, Role role, const std::string& name,
+                       const std::string& path) {
+  const std::string authority = HIVEFS_TRY(ReadAuthority(admin));
   if (path == admin.authority_path) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is the pool's authority; name another file",
                      path);
   }
-  const std::string authority = HIVEFS_TRY(ReadFileContents(admin.authority_path));
   const std::string credential = HIVEFS_TRY(IssueCredential(authority, role, name));
   HIVEFS_TRY(CreateLocalDirectories(GetParentPath(path)));
   return ReplaceFileContents(path, credential);

@@ -37,6 +37,9 @@ Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId n
 Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role role,
                               Config settings);
 
+// Returns the PEM text of the pool's authority.
+Result<std::string> ReadAuthority(const Config& admin);
+
 // Replaces the file at `path` by a new credential from the authority of `admin`.
 Status WriteCredential(const Config& admin, Role role, const std::string& name,
                        const std::string& path);

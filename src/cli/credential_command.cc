@@ -37,11 +37,28 @@ Status PrintCredentials(const CredentialArguments& arguments) {
   return {};
 }
 
+// Returns the identities of the files, if all of them belong to the pool of `admin`.
+Result<std::vector<Identity>> ReadPoolIdentities(const Config& admin,
+                                                 const std::vector<std::string>& paths) {
+  const CredentialInfo own = HIVEFS_TRY(InspectCredentialFile(admin.credential_path));
+  std::vector<Identity> identities;
+  for (const std::string& path : paths) {
+    const CredentialInfo info = HIVEFS_TRY(InspectCredentialFile(path));
+    if (info.authority_digest != own.authority_digest) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       "credential {} belongs to another pool than {}", path, admin.path);
+    }
+    identities.push_back(info.identity);
+  }
+  return identities;
+}
+
 Status RenewCredentials(const CredentialArguments& arguments) {
   const Config admin = HIVEFS_TRY(LoadConfig(arguments.config_path));
-  for (const std::string& path : arguments.paths) {
-    const Identity identity = HIVEFS_TRY(InspectCredentialFile(path)).identity;
-    HIVEFS_TRY(WriteCredential(admin, identity.role, identity.name, GetAbsolutePath(path)));
+  const auto identities = HIVEFS_TRY(ReadPoolIdentities(admin, arguments.paths));
+  for (size_t index = 0; index < identities.size(); ++index) {
+    HIVEFS_TRY(WriteCredential(admin, identities[index].role, identities[index].name,
+                               GetAbsolutePath(arguments.paths[index])));
   }
   return PrintCredentials(arguments);
 }
@@ -62,9 +79,9 @@ Status IssueCredentials(const CredentialArguments& arguments) {
 }
 
 Task<Status> RevokeOlderCredentials(ShardRouter& router, const CredentialArguments& arguments) {
-  for (const std::string& path : arguments.paths) {
-    const CredentialInfo info = HIVEFS_CO_TRY(InspectCredentialFile(path));
-    const Identity& identity = info.identity;
+  const Config admin = HIVEFS_CO_TRY(LoadConfig(arguments.config_path));
+  const auto identities = HIVEFS_CO_TRY(ReadPoolIdentities(admin, arguments.paths));
+  for (const Identity& identity : identities) {
     const RevokeCredentialsRequest request{identity.GetRevocationKey(), identity.issue_time};
     HIVEFS_CO_TRY(co_await router.Call(kControlShard, request, GetTime() + kCommandTimeout));
     fmt::print("Revoked the credentials of {} {} that were issued before {:%FT%TZ}.\n",

@@ -39,6 +39,8 @@ Result<Config> UpdateNodeAddresses(const std::string& config_path, const ShardMa
 }
 
 Task<Status> AddNode(ShardRouter& router, const NodeArguments& arguments) {
+  // A node without a credential could never start.
+  HIVEFS_CO_TRY(ReadAuthority(HIVEFS_CO_TRY(LoadConfig(arguments.config_path))));
   const NodeId next_id{router.GetShardMap()->last_node_id.value + 1};
   const NodeInfo node = ParseNodeSpecification(arguments.node, next_id);
   const ShardMap map = HIVEFS_CO_TRY(

@@ -20,6 +20,10 @@ Status ValidateIdentityName(std::string_view name) {
   const auto is_allowed = [](char byte) {
     return absl::ascii_isalnum(byte) || byte == '.' || byte == '_' || byte == '-';
   };
+  if (name == "." || name == "..") {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "invalid name {:?}: it cannot name a directory of its own", name);
+  }
   if (!name.empty() && name.size() <= kMaxNameLength && std::ranges::all_of(name, is_allowed))
     return {};
   return MakeError(ErrorCode::kInvalidArgument,

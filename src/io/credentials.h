@@ -15,7 +15,7 @@ namespace hivefs {
 
 inline constexpr std::chrono::days kDefaultCredentialLifetime{3650};
 
-// A name has 1 to 64 letters, digits, '.', '_' or '-'.
+// A name has 1 to 64 letters, digits, '.', '_' or '-', and is not "." or "..".
 Status ValidateIdentityName(std::string_view name);
 
 // Returns the PEM text of a new authority: its private key and self-signed certificate.
@@ -29,6 +29,7 @@ Result<std::string> IssueCredential(std::string_view authority_pem, Role role,
 struct CredentialInfo {
   Identity identity;
   Timestamp expiry_time;
+  std::string authority_digest;  // Equal for the credentials of one pool.
 };
 
 // Checks that the key, certificate and authority of `credential_pem` match and have not expired.

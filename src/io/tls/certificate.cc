@@ -117,7 +117,11 @@ Result<CredentialInfo> VerifyCertificateBundle(const CertificateBundle& bundle) 
   tm expiry{};
   CheckOpenSsl(ASN1_TIME_to_tm(X509_get0_notAfter(bundle.certificate.get()), &expiry));
   Identity identity = HIVEFS_TRY(GetCertificateIdentity(*bundle.certificate));
-  return CredentialInfo{.identity = std::move(identity), .expiry_time = {timegm(&expiry)}};
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  CheckOpenSsl(X509_pubkey_digest(bundle.authority.get(), EVP_sha256(), digest.data(), nullptr));
+  return CredentialInfo{.identity = std::move(identity),
+                        .expiry_time = {timegm(&expiry)},
+                        .authority_digest = {digest.begin(), digest.end()}};
 }
 
 Result<Identity> GetCertificateIdentity(const X509& certificate) {

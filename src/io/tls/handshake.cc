@@ -21,9 +21,7 @@ void StoreTrafficSecret(const SSL* connection, const char* text) {
                                      text + line.rfind(' ') + 1, '\0'));
 }
 
-Result<OpenSslPointer<SSL_CTX, SSL_CTX_free>> CreateContext(std::string_view credential_pem) {
-  const CertificateBundle bundle = HIVEFS_TRY(ParseCertificateBundle(credential_pem));
-  HIVEFS_TRY(VerifyCertificateBundle(bundle));
+Result<OpenSslPointer<SSL_CTX, SSL_CTX_free>> CreateContext(const CertificateBundle& bundle) {
   OpenSslPointer<SSL_CTX, SSL_CTX_free> owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
   CheckOpenSsl(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION));
@@ -79,9 +77,17 @@ Status TlsHandshaker::LoadCredential() {
   const std::lock_guard lock(mutex_);
   if (std::exchange(last_read_pem_, text) == text) return {};
   if (!pem.ok()) return pem.status().WithContext("credential");
-  auto context = CreateContext(text);
-  if (!context.ok()) return context.status().WithContext("credential " + path_);
-  context_ = *std::move(context);
+  return ReplaceCredential(text).WithContext("credential " + path_);
+}
+
+Status TlsHandshaker::ReplaceCredential(std::string_view pem) {
+  const CertificateBundle bundle = HIVEFS_TRY(ParseCertificateBundle(pem));
+  const CredentialInfo info = HIVEFS_TRY(VerifyCertificateBundle(bundle));
+  if (context_ && info.authority_digest != authority_digest_) {
+    return {ErrorCode::kPermissionDenied, "it belongs to another pool than the running process"};
+  }
+  context_ = HIVEFS_TRY(CreateContext(bundle));
+  authority_digest_ = info.authority_digest;
   return {};
 }
 

@@ -23,7 +23,8 @@ class TlsHandshaker {
  public:
   explicit TlsHandshaker(std::string credential_path) : path_(std::move(credential_path)) {}
 
-  // Reads the credential file. On an error, the previous credential stays in use.
+  // Reads the credential file. On an error, as for another pool's credential than the first, the
+  // previous one stays in use.
   Status LoadCredential();
 
   // Requires a loaded credential. Reads no byte beyond the handshake.
@@ -32,6 +33,7 @@ class TlsHandshaker {
  private:
   struct Handshake;
 
+  Status ReplaceCredential(std::string_view pem);
   // Returns SSL_ERROR_WANT_READ, SSL_ERROR_WANT_WRITE or, at the end, SSL_ERROR_NONE.
   Result<int> AdvanceHandshake(Handshake& handshake);
   OpenSslPointer<SSL, SSL_free> CreateConnection();
@@ -39,6 +41,7 @@ class TlsHandshaker {
   const std::string path_;
   std::mutex mutex_;
   std::optional<std::string> last_read_pem_;
+  std::string authority_digest_;
   OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
   // A handshake takes about 1 ms of CPU time, so hundreds at once would stall an event loop.
   ThreadPool threads_{"handshake", 1};

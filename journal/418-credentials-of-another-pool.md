@@ -1,0 +1,25 @@
+# Another pool's credentials were accepted
+
+Found by an independent tester (a model).
+
+## Symptom
+
+A running node loaded another pool's `node.pem`, and then served that pool's administrator. `credential revoke-older` took another pool's
+files, whose issue times revoked this pool's only valid credentials. `renew` overwrote such a file.
+
+## Cause
+
+A credential carries its authority's certificate, and was checked only against that.
+
+## Fix
+
+A process keeps the digest of its first authority's public key, and ignores a file with another. The two commands compare every file with
+the administrator's credential before they change anything. A node's disks do not record the authority, so a node that is
+*started* with a foreign credential still runs, although its peers refuse it.
+
+Two neighbouring defects are fixed too. `host add ..` told the operator to copy the directory with `authority.pem` to the host. `node add` without the
+authority added a node that could get no credential.
+
+## Test
+
+All cases of `test_foreign_credentials.py` fail on 0.2.0.

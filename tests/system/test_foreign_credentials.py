@@ -1,0 +1,52 @@
+"""Commands and running processes refuse the credentials of another pool."""
+
+import shutil
+import tomllib
+
+import pytest
+
+from harness.commands import run_hivefs
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=1, hosts=0, replicas=1)
+
+
+@pytest.fixture
+def other_pool(cluster, tmp_path):
+    """Its only node has the name and the address of the cluster's."""
+    [address] = tomllib.loads(cluster.admin_config.read_text())["nodes"]
+    run_hivefs("init", tmp_path / "other", "--replicas=1", f"--node={address}")
+    return tmp_path / "other"
+
+
+def test_a_running_node_ignores_the_credential(cluster, other_pool):
+    path = cluster.get_config_path("node-0").with_suffix(".pem")
+    shutil.copy(other_pool / "config/node-0/node.pem", path)
+    result = run_hivefs("node", "list", "--config", other_pool / "admin.toml", check=False)
+    assert result.returncode == 1
+    cluster.run_admin("node", "list")
+    assert "belongs to another pool than the running process" in cluster.read_log("node-0")
+
+
+@pytest.mark.parametrize("command", ["renew", "revoke-older"])
+def test_a_command_changes_nothing_if_one_file_is_foreign(cluster, other_pool, command):
+    paths = [pool / "config/node-0/node.pem" for pool in (cluster.directory, other_pool)]
+    expected = [path.read_bytes() for path in paths]
+    result = cluster.run_admin("credential", command, *paths, check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert f"{paths[1]} belongs to another pool" in result.stderr
+    assert [path.read_bytes() for path in paths] == expected
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("name", [".", ".."])
+def test_a_host_cannot_get_the_directory_of_other_credentials(cluster, name):
+    assert "invalid name" in cluster.run_admin("host", "add", name, check=False).stderr
+
+
+def test_a_node_is_not_added_without_the_authority(cluster):
+    (cluster.directory / "authority.pem").unlink()
+    assert cluster.run_admin("node", "add", "n1=127.0.0.1:1", check=False).returncode == 1
+    assert len(cluster.query_admin("node", "list")["nodes"]) == 1
