@@ -12,6 +12,7 @@
 #include "client/kernel/kernel_name_cache.h"
 #include "io/environment.h"
 #include "protocol/control_host_status.h"
+#include "protocol/posix_acl.h"
 
 namespace hivefs {
 
@@ -86,9 +87,11 @@ class Filesystem {
   Task<Result<std::string>> GetXattr(InodeId inode, std::string name);
   Task<Result<std::vector<std::string>>> ListXattrs(InodeId inode);
   // setxattr and removexattr. A POSIX ACL keeps the mode in step. Only the kernel knows the
-  // caller's groups and capabilities, so it decides `clears_set_group_id`.
+  // caller's groups and capabilities, so it decides `derivation.clears_set_group_id`.
   Task<Status> ChangeXattr(Caller caller, InodeId inode, XattrChange change,
-                           bool clears_set_group_id = false);
+                           AttributeDerivation derivation = {});
+  // Returns the ACLs that the host last knew for `inode`, if it is in its cache.
+  std::optional<AclValues> FindKnownAcls(InodeId inode) const;
 
   // Regular files. `flags` are those of open(2). If another host has just created the name and
   // O_EXCL is not set, Create opens a file of the caller's user id. Otherwise it fails with

@@ -2,7 +2,7 @@
 
 #include "client/filesystem.h"
 #include "client/host_components.h"
-#include "client/operations/posix_acl.h"
+#include "protocol/posix_acl.h"
 
 namespace hivefs {
 
@@ -16,6 +16,12 @@ Task<Result<Attributes>> Filesystem::GetKnownAttributes(InodeId inode) {
   co_return HIVEFS_CO_TRY(co_await host_->reader.GetKnownInode(inode))->state.attributes;
 }
 
+std::optional<AclValues> Filesystem::FindKnownAcls(InodeId inode) const {
+  const HostInodePointer target = host_->context.inodes.Find(inode);
+  if (!target || target->state.attributes.mode == 0) return std::nullopt;
+  return GetAclValues(target->state);
+}
+
 Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId inode,
                                                        AttributeChange change) {
   HostComponents& host = BeginOperation();
@@ -24,9 +30,11 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
   // The truncation that reverts a failed write is valid only during the current ownership.
   std::optional<OwnershipPin> pin;
   if (change.handle && target->AcceptsRecords()) pin.emplace(*target);
-  const Timestamp now = host.context.GetWallTime();
-  if (change.access_time_is_now) change.access_time = now;
-  if (change.modify_time_is_now || (change.size && !change.modify_time)) change.modify_time = now;
+  const AttributeDerivation derivation{
+      .clears_set_id_bits = change.clears_set_id_bits,
+      .access_time_is_now = change.access_time_is_now,
+      .modify_time_is_now = change.modify_time_is_now || (change.size && !change.modify_time),
+      .required_uid = change.required_uid};
   const SetAttributesOperation operation{.inode = inode,
                                          .permissions = change.permissions,
                                          .uid = change.uid,
@@ -34,7 +42,7 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
                                          .size = change.size,
                                          .access_time = change.access_time,
                                          .modify_time = change.modify_time,
-                                         .time = now};
+                                         .derivation = derivation};
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, operation, caller.interrupt));
   co_return host.reader.MakeAttributeReply(*target);
 }
@@ -62,18 +70,16 @@ Task<Result<std::vector<std::string>>> Filesystem::ListXattrs(InodeId inode) {
 }
 
 Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange change,
-                                     bool clears_set_group_id) {
+                                     AttributeDerivation derivation) {
   HostComponents& host = BeginOperation();
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host.reader.GetInode(inode));
-  const Attributes& attributes = target->state.attributes;
-  SetAttributesOperation operation{.inode = inode, .time = host.context.GetWallTime()};
+  SetAttributesOperation operation{.inode = inode, .derivation = derivation};
   // Removing an absent ACL succeeds.
-  if (change.name == kAccessAclName || change.name == kDefaultAclName) {
+  if (IsAclName(change.name)) {
     change.condition = XattrCondition::kNone;
   } else if (!change.value) {
     change.condition = XattrCondition::kPresent;
   }
-  if (clears_set_group_id) operation.permissions = attributes.mode & ALLPERMS & ~S_ISGID;
   operation.xattrs.push_back(std::move(change));
   HIVEFS_CO_TRY(co_await host.attributes.Apply(target, std::move(operation), caller.interrupt));
   co_return Status();

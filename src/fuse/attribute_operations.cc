@@ -47,6 +47,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
     co_await names.WaitForRaisedLinkCount(node);
     reply.valid_until = {};
   }
+  names.DropOutdatedAcls(node);
   // The GETATTR of a permission check names no handle.
   bool is_verified = file.GetHandle() || names.permissions().AreInstalled(node, reply.attributes);
   if (!is_verified)
@@ -69,17 +70,20 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
 }
 
 // For a change that only the owner or a privileged caller may make. The kernel checks that against
-// its cached owner, even if the attributes have expired.
-Task<Status> RefuseOutdatedOwnerCheck(FuseRequest& request) {
+// its cached owner, even if the attributes have expired. Returns the owner that the change
+// requires.
+Task<Result<std::optional<uint32_t>>> RefuseOutdatedOwnerCheck(FuseRequest& request) {
   const uint32_t user_id = request.GetCaller().uid;
-  if (user_id == 0) co_return Status();
+  if (user_id == 0) co_return std::optional<uint32_t>();
   AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
-  if (user_id == reply.attributes.uid) co_return Status();
+  if (user_id == reply.attributes.uid) co_return std::optional(user_id);
   KernelPermissions& permissions = request.context().names.permissions();
   HIVEFS_CO_TRY(co_await InstallPermissions(request.context(), request.GetHeader(), reply));
   // A caller that has passed the check without being the owner is privileged.
-  if (!permissions.TakeFormerOwners(request.node()).contains(user_id)) co_return Status();
+  if (!permissions.TakeFormerOwners(request.node()).contains(user_id)) {
+    co_return std::optional<uint32_t>();
+  }
   co_return Status::FromErrno(ESTALE, "the kernel may have checked an earlier owner");
 }
 
@@ -89,14 +93,10 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
   if (change.permissions || change.uid || change.gid ||
       (change.access_time && !change.access_time_is_now) ||
       (change.modify_time && !change.modify_time_is_now)) {
-    HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(request));
+    change.required_uid = HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(request));
   }
   Filesystem& filesystem = request.filesystem();
-  if (request.extras().clears_set_id_bits && !change.permissions) {
-    const AttributeReply current =
-        HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode()));
-    change.permissions = GetPermissionsWithoutSetId(current.attributes.mode);
-  }
+  change.clears_set_id_bits = request.extras().clears_set_id_bits;
   if (change.handle && change.size) {
     HIVEFS_CO_TRY(co_await request.context().files.AdmitTruncation(
         request.GetCall(change.handle), *change.size, request.GetCaller().interrupt));
@@ -131,9 +131,10 @@ Task<Status> HandleGetXattr(FuseRequest& request, std::string name, size_t capac
   if (name == "security.capability" && IsOwnRequest(request)) co_return Status::FromErrno(ENODATA);
   if (IsMountControlName(name)) co_return co_await HandleMountControl(request, name, capacity);
   if (name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
-  const std::string value =
-      HIVEFS_CO_TRY(co_await request.filesystem().GetXattr(request.inode(), std::move(name)));
-  co_return ReplyXattrBytes(request, value, capacity);
+  const Result<std::string> value = co_await request.filesystem().GetXattr(request.inode(), name);
+  if (IsAclName(name)) request.context().names.RecordAclReply(request.node());
+  HIVEFS_CO_TRY(value.status());
+  co_return ReplyXattrBytes(request, *value, capacity);
 }
 
 Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
@@ -150,12 +151,15 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   if (change.name == NodeAccess::kProbeXattrName) co_return Status::FromErrno(ENODATA);
-  if (change.name.starts_with("system.posix_acl_")) {
-    HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(request));
+  AttributeDerivation derivation{.clears_set_group_id = request.extras().clears_set_id_bits};
+  if (IsAclName(change.name)) {
+    derivation.required_uid = HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(request));
+  } else if (change.name.starts_with("system.") && (change.value || request.GetCaller().uid != 0)) {
+    // The kernel checks no permission in this namespace. Root may remove what a pool already has.
+    co_return Status::FromErrno(EOPNOTSUPP);
   }
   HIVEFS_CO_TRY(co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
-                                                          std::move(change),
-                                                          request.extras().clears_set_id_bits));
+                                                          std::move(change), derivation));
   request.context().names.RecordInodeChange(request.node());
   co_return Status();
 }
@@ -191,12 +195,6 @@ Task<Status> HandleGetSpace(FuseRequest& request) {
 }
 
 }  // namespace
-
-std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode) {
-  const uint32_t bits = S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0);
-  return S_ISDIR(mode) || (mode & bits) == 0 ? std::nullopt
-                                             : std::optional(mode & ALLPERMS & ~bits);
-}
 
 Task<> UpdatePermissions(Filesystem& filesystem, AttributeReply& reply) {
   const Result<Attributes> known = co_await filesystem.GetKnownAttributes(reply.inode);

@@ -4,6 +4,7 @@
 
 #include "fuse/coherence/own_requests.h"
 #include "fuse/fuse_operations.h"
+#include "protocol/inode_update.h"
 
 namespace hivefs {
 namespace {
@@ -19,9 +20,9 @@ Task<Status> RemovePrivileges(FuseRequest& request) {
   const InodeId inode = request.inode();
   if (request.extras().clears_set_id_bits) {
     const AttributeReply current = HIVEFS_CO_TRY(co_await filesystem.GetAttributes(inode));
-    if (const auto permissions = GetPermissionsWithoutSetId(current.attributes.mode)) {
+    if (GetPermissionsWithoutSetId(current.attributes.mode)) {
       HIVEFS_CO_TRY(co_await filesystem.SetAttributes(request.GetCaller(), inode,
-                                                      {.permissions = permissions}));
+                                                      {.clears_set_id_bits = true}));
       request.context().device.InvalidateAttributes(request.node().value);
     }
   }

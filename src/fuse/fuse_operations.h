@@ -10,9 +10,6 @@ void AddNameOperations(fuse_lowlevel_ops& operations);
 void AddAttributeOperations(fuse_lowlevel_ops& operations);
 void AddFileOperations(fuse_lowlevel_ops& operations);
 
-// Returns the permission bits without setuid and an effective setgid, or nullopt if that is no
-// change.
-std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode);
 // Directly precedes a reply that the kernel cannot discard, and that must not restore the mode and
 // owners from before a wait of its handler.
 Task<> UpdatePermissions(Filesystem& filesystem, AttributeReply& reply);

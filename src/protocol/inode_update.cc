@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/overloaded.h"
+#include "protocol/posix_acl.h"
 
 namespace hivefs {
 namespace {
@@ -121,7 +122,40 @@ Inode MakeInode(const CreateOperation& operation, InodeId id, JournalId journal)
           .xattrs = operation.xattrs};
 }
 
+std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode) {
+  const uint32_t bits = S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0);
+  return S_ISDIR(mode) || (mode & bits) == 0 ? std::nullopt
+                                             : std::optional(mode & ALLPERMS & ~bits);
+}
+
+Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operation,
+                                                 const Inode& inode) {
+  if (!operation.derivation) return operation;
+  const AttributeDerivation derivation = *operation.derivation;
+  operation.derivation.reset();
+  const Attributes& current = inode.attributes;
+  if (derivation.required_uid.value_or(current.uid) != current.uid) {
+    return Status::FromErrno(ESTALE, "the file's owner has changed since the permission check");
+  }
+  if (current.change_time != derivation.observed_change_time) {
+    operation.time = std::max(operation.time, current.change_time);
+  }
+  if (derivation.access_time_is_now) operation.access_time = operation.time;
+  if (derivation.modify_time_is_now) operation.modify_time = operation.time;
+  if (derivation.clears_set_id_bits && !operation.permissions) {
+    operation.permissions = GetPermissionsWithoutSetId(current.mode);
+  }
+  if (derivation.clears_set_group_id) {
+    operation.permissions = operation.permissions.value_or(current.mode & ALLPERMS) & ~S_ISGID;
+  }
+  HIVEFS_TRY(ReconcileAclAndMode(inode, operation));
+  return operation;
+}
+
 Status ApplySetAttributes(const SetAttributesOperation& operation, Inode& inode) {
+  if (operation.derivation) {
+    return ApplySetAttributes(HIVEFS_TRY(ResolveDerivation(operation, inode)), inode);
+  }
   if (operation.size && !inode.IsRegularFile()) {
     return Status::FromErrno(inode.IsDirectory() ? EISDIR : EINVAL);
   }

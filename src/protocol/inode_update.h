@@ -18,6 +18,14 @@ Status ValidateWrite(const WriteOperation& write);
 // Returns the new inode `id`. `journal` owns it if operation.acquire is set.
 Inode MakeInode(const CreateOperation& operation, InodeId id, JournalId journal);
 
+// Returns the permission bits without setuid and an effective setgid, or nullopt if that is no
+// change.
+std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode);
+
+// Returns `operation` with absolute values for `inode` in place of its derivation.
+Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operation,
+                                                 const Inode& inode);
+
 // These leave the file map and mapped_bytes to the caller. On an error, `inode` is unchanged.
 Status ApplySetAttributes(const SetAttributesOperation& operation, Inode& inode);
 void ApplyWriteAttributes(const WriteOperation& operation, Inode& inode);

@@ -7,6 +7,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/codec.h"
 #include "protocol/inode.h"
 
 namespace hivefs {
@@ -72,6 +73,20 @@ struct XattrChange {
   XattrCondition condition = XattrCondition::kNone;
 };
 
+// The parts of a change that depend on the inode. A change can wait for another host, so they are
+// derived only when it applies.
+struct AttributeDerivation {
+  bool clears_set_id_bits = false;   // As a write or a chown does.
+  bool clears_set_group_id = false;  // Also without the group's execute permission.
+  bool access_time_is_now = false;
+  bool modify_time_is_now = false;
+  // The caller's user id, if only its being the file's owner permits the change.
+  std::optional<uint32_t> required_uid;
+  // The inode's change time when the host read its clock. If another change has intervened, the
+  // operation's time is at least that of this other change.
+  Timestamp observed_change_time;
+};
+
 // chmod, chown, truncate, utimens, setxattr and removexattr, in any atomic combination.
 struct SetAttributesOperation {
   InodeId inode;
@@ -83,6 +98,8 @@ struct SetAttributesOperation {
   std::optional<Timestamp> modify_time;
   std::vector<XattrChange> xattrs;
   Timestamp time;
+  // Only in a request. With it, the mode and the access ACL are also kept in agreement.
+  Extension<AttributeDerivation> derivation;
 };
 
 // Replaces the file range [offset, offset + length) by `extents`, which are sorted, disjoint and

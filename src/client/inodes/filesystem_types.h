@@ -91,7 +91,9 @@ struct AttributeChange {
   std::optional<Timestamp> modify_time;
   bool access_time_is_now = false;
   bool modify_time_is_now = false;
-  FileHandleId handle;  // Of an ftruncate.
+  FileHandleId handle;                   // Of an ftruncate.
+  bool clears_set_id_bits = false;       // Unless `permissions` is set.
+  std::optional<uint32_t> required_uid;  // See AttributeDerivation.
 };
 
 struct WriteFlags {

@@ -1,7 +1,7 @@
 #include "client/operations/attribute_writer.h"
 
-#include "client/operations/posix_acl.h"
 #include "protocol/inode_update.h"
+#include "protocol/posix_acl.h"
 
 namespace hivefs {
 
@@ -9,7 +9,6 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
                                     InterruptFlag interrupt) {
   HIVEFS_CO_TRY(host_.CheckWritable());
   HIVEFS_CO_TRY(ValidateOperation(operation));
-  HIVEFS_CO_TRY(ReconcileAclAndMode(inode->state, operation));
   const auto start_attempt = [&] {
     if (!inode->AcceptsRecords()) return TrySendRequest(inode, operation, interrupt);
     return inode->content ? TryChangeContent(inode, operation, interrupt)
@@ -27,12 +26,22 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
   }
 }
 
+SetAttributesOperation AttributeWriter::AssignTime(SetAttributesOperation operation,
+                                                   const HostInode& inode) const {
+  operation.time = host_.GetWallTime();
+  AttributeDerivation derivation = operation.derivation.value_or(AttributeDerivation{});
+  derivation.observed_change_time = inode.state.attributes.change_time;
+  operation.derivation = derivation;
+  return operation;
+}
+
 Task<Result<bool>> AttributeWriter::TryChangeContent(HostInodePointer inode,
                                                      SetAttributesOperation operation,
                                                      InterruptFlag interrupt) {
   const std::shared_ptr<FileContent> content = inode->content;
   HIVEFS_CO_TRY(co_await content->WaitForCapacity(0));
   if (!inode->AcceptsRecords() || inode->content != content) co_return false;
+  operation = HIVEFS_CO_TRY(ResolveDerivation(AssignTime(operation, *inode), inode->state));
   HIVEFS_CO_TRY(BeginCommit(interrupt));
   HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
   content->SetAttributes(std::move(operation));
@@ -47,8 +56,14 @@ Task<Result<bool>> AttributeWriter::TryAppendRecord(HostInodePointer inode,
                                                     SetAttributesOperation operation,
                                                     InterruptFlag interrupt) {
   RecordPipeline& pipeline = *host_.pipeline;
+  operation = HIVEFS_CO_TRY(ResolveDerivation(AssignTime(operation, *inode), inode->state));
+  const Attributes initial_attributes = inode->state.attributes;
+  const AclValues initial_acls = GetAclValues(inode->state);
   JournalReservation reservation = HIVEFS_CO_TRY(co_await pipeline.Reserve(operation));
-  if (!inode->AcceptsRecords()) co_return false;
+  if (!inode->AcceptsRecords() || inode->state.attributes != initial_attributes ||
+      GetAclValues(inode->state) != initial_acls) {
+    co_return false;
+  }
   HIVEFS_CO_TRY(BeginCommit(interrupt));
   HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
   inode->last_change_time = GetTime();
@@ -64,7 +79,8 @@ Task<Result<bool>> AttributeWriter::TrySendRequest(HostInodePointer inode,
   if (inode->AcceptsRecords()) co_return false;
   // An earlier mount may have left changes.
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
-  HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), std::move(operation), {}, interrupt));
+  HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), AssignTime(std::move(operation), *inode),
+                                           {}, interrupt));
   co_return true;
 }
 

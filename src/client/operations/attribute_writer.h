@@ -12,15 +12,15 @@ class AttributeWriter {
       : host_(host), executor_(executor) {}
 
   // Waits up to the write wait for another owner. The change is durable on return, unless the file
-  // is open for writing. The state of `inode` is current.
+  // is open for writing. The state of `inode` is current. This sets the time of `operation`.
   Task<Status> Apply(HostInodePointer inode, SetAttributesOperation operation,
                      InterruptFlag interrupt);
 
  private:
-  // These return false if the ownership does not permit the method.
-  static Task<Result<bool>> TryChangeContent(HostInodePointer inode,
-                                             SetAttributesOperation operation,
-                                             InterruptFlag interrupt);
+  SetAttributesOperation AssignTime(SetAttributesOperation operation, const HostInode& inode) const;
+  // These return false if the ownership does not permit the method, or if it must be repeated.
+  Task<Result<bool>> TryChangeContent(HostInodePointer inode, SetAttributesOperation operation,
+                                      InterruptFlag interrupt);
   Task<Result<bool>> TryAppendRecord(HostInodePointer inode, SetAttributesOperation operation,
                                      InterruptFlag interrupt);
   Task<Result<bool>> TrySendRequest(HostInodePointer inode, SetAttributesOperation operation,

@@ -69,9 +69,9 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   if ((flags & O_TRUNC) == 0 || (file->is_writable && !file->holds_ownership)) co_return Status();
 
   if (prepare_truncation) co_await prepare_truncation();
-  const Timestamp now = host_.GetWallTime();
-  SetAttributesOperation truncation{
-      .inode = inode->id(), .size = 0, .modify_time = now, .time = now};
+  SetAttributesOperation truncation{.inode = inode->id(),
+                                    .size = 0,
+                                    .derivation = AttributeDerivation{.modify_time_is_now = true}};
   co_return co_await attributes_.Apply(inode, std::move(truncation), caller.interrupt);
 }
 

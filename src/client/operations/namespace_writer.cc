@@ -3,8 +3,8 @@
 #include <cerrno>
 
 #include "client/operations/entry_changes.h"
-#include "client/operations/posix_acl.h"
 #include "protocol/inode_update.h"
+#include "protocol/posix_acl.h"
 
 namespace hivefs {
 namespace {
@@ -387,15 +387,23 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
   // The kernel holds the directory's lock meanwhile, so the wait for another owner is short.
   BusyRetry retry(std::min(kBusyOwnerTimeout, host_.options.write_wait));
   const std::vector<InodeId> locked_inodes = ListInodeIds(participants);
-  Result<ExecuteReply> reply = co_await executor_.Execute(
-      locked_inodes.front(), operation, locked_inodes, interrupt, expected_orphan);
+  const auto start_attempt = [&] {
+    // A time from before a wait would move those of the inodes back.
+    std::visit(
+        [&](auto& change) {
+          if constexpr (requires { change.name; }) change.time = host_.GetWallTime();
+        },
+        operation);
+    return executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt,
+                             expected_orphan);
+  };
+  Result<ExecuteReply> reply = co_await start_attempt();
   while (!reply.ok()) {
     if (reply.status().code() == ErrorCode::kFailedPrecondition) {
       for (const HostInodePointer& inode : participants) DropUnownedEntries(*inode);
     }
     HIVEFS_CO_TRY(co_await retry.WaitAfter(reply.status()));
-    reply = co_await executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt,
-                                       expected_orphan);
+    reply = co_await start_attempt();
   }
 
   for (const EntryChange& change : ListEntryChanges(operation, reply->target, reply->replaced)) {

@@ -93,6 +93,7 @@ void NameCoherence::ForgetNode(KernelNodeId node, bool is_last) {
   permissions_.ForgetNode(node, is_last);
   links_.ForgetNode(node, is_last);
   if (!is_last) return;
+  kernel_acls_.erase(node);
   grants_.RemoveNode(node, GetTime());
   directories_.RemoveNode(node);
   if (node != NodeTable::kReservedNode) return;
@@ -130,6 +131,7 @@ NameCoherence::Grant NameCoherence::GrantEntry(const Request& request, KernelNod
   const bool may_revalidate = is_lookup && permissions_.GetFileType(node) != 0;
   // No invalidation makes the kernel discard the reply to a change of a node that it has.
   const bool is_revocable = request.opcode != FUSE_SETATTR && request.opcode != FUSE_LINK;
+  DropOutdatedAcls(node);
   if (is_lookup && key.parent) links_.RecordLookup(request.thread, key, node);
   if (node && key.parent) links_.AddEntry(key, node);
   const auto link_count = ChooseLinkCount(request, node, target.attributes.link_count);

@@ -91,6 +91,11 @@ class NameCoherence final : public KernelNameCache {
   Task<Result<uint32_t>> PreparePermissions(Request request, Attributes expected);
   // Like that of FileCoherence. It reaches a regular file only by its handle.
   Task<bool> ReloadPermissions(KernelNodeId node, Attributes expected);
+  // Directly precedes the reply to a GETXATTR of an ACL, which the kernel caches without a timeout.
+  void RecordAclReply(KernelNodeId node);
+  // Invalidates `node` if the kernel may have other ACLs than the host knows. That also discards
+  // the attributes of each reply in progress.
+  void DropOutdatedAcls(KernelNodeId node);
   // Directly precedes the reply to a GETATTR whose permissions are not installed. Fails with ESTALE
   // unless that reply will install them.
   Status AdmitUnverifiedRequest(const Request& request, const Attributes& attributes);
@@ -165,6 +170,7 @@ class NameCoherence final : public KernelNameCache {
   NodeTable& nodes_ = filesystem_.GetNodeTable();
   KernelGrants grants_;
   KernelPermissions permissions_;
+  absl::flat_hash_map<KernelNodeId, std::optional<AclValues>> kernel_acls_;
   KernelLinks links_;
   DirectoryNodes directories_{nodes_};
   std::map<KernelNodeId, NotificationQueue> queues_;

@@ -1,4 +1,4 @@
-// The installation of a node's new mode and owners, which precedes the reply to its GETATTR.
+// The installation of a node's new mode, owners and ACLs, which precedes the reply to its GETATTR.
 
 #include <cerrno>
 
@@ -15,6 +15,19 @@ constexpr Duration kMarkerPollInterval = 1ms;
 
 Task<> NameCoherence::ConfirmMarkedChange(KernelNodeId node) {
   if (permissions_.FindMarkedChange(node)) co_await ReadMarker(node, kLockPollInterval);
+}
+
+void NameCoherence::RecordAclReply(KernelNodeId node) {
+  DropOutdatedAcls(node);
+  kernel_acls_[node] = filesystem_.FindKnownAcls(nodes_.GetInode(node));
+}
+
+void NameCoherence::DropOutdatedAcls(KernelNodeId node) {
+  const auto found = kernel_acls_.find(node);
+  if (found == kernel_acls_.end()) return;
+  if (found->second && found->second == filesystem_.FindKnownAcls(nodes_.GetInode(node))) return;
+  kernel_acls_.erase(found);
+  if (!is_stopped_) device_.InvalidateAttributes(node.value);
 }
 
 Task<Result<uint32_t>> NameCoherence::PreparePermissions(Request request, Attributes expected) {
@@ -65,6 +78,7 @@ Task<bool> NameCoherence::ReadMarker(KernelNodeId node, Duration timeout) {
 void NameCoherence::PrepareOwnEntry(const Request& request, KernelNodeId node,
                                     Attributes& attributes) {
   permissions_.RemoveMarker(node);
+  DropOutdatedAcls(node);
   uint32_t& count = attributes.link_count;
   count = ChooseLinkCount(request, node, count).value_or(count);
 }

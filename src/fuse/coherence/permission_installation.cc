@@ -23,6 +23,7 @@ Task<bool> ReloadPermissions(FuseContext& context, KernelNodeId node, Attributes
 Task<> InstallKnownPermissions(FuseContext& context, KernelNodeId node) {
   const InodeId inode = context.filesystem.GetNodeTable().GetInode(node);
   const Result<Attributes> known = co_await context.filesystem.GetKnownAttributes(inode);
+  context.names.DropOutdatedAcls(node);
   if (!known.ok() || !context.names.permissions().LacksRemoteChange(node, *known)) co_return;
   AttributeReply reply{inode, *known};
   std::ignore = co_await InstallPermissions(context, {.thread = kNoThread, .node = node}, reply);

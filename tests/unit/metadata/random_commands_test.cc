@@ -52,6 +52,10 @@ class ValueGenerator {
     pair = {Generate<First>(), Generate<Second>()};
   }
   template <typename T>
+  void Fill(Extension<T>& value) {
+    Fill(static_cast<std::optional<T>&>(value));
+  }
+  template <typename T>
   void Fill(std::optional<T>& value) {
     if (random_.GenerateBool()) value = Generate<T>();
   }

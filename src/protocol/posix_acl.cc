@@ -1,4 +1,4 @@
-#include "client/operations/posix_acl.h"
+#include "protocol/posix_acl.h"
 
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
@@ -72,6 +72,14 @@ class Acl {
 };
 
 }  // namespace
+
+AclValues GetAclValues(const Inode& inode) {
+  const auto get_value = [&](const char* name) {
+    const auto found = inode.xattrs.find(name);
+    return found == inode.xattrs.end() ? std::string() : found->second;
+  };
+  return {get_value(kAccessAclName), get_value(kDefaultAclName)};
+}
 
 Status InheritPermissions(const Inode& parent, uint32_t umask, CreateOperation& operation) {
   if ((parent.attributes.mode & S_ISGID) != 0) {

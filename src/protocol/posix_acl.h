@@ -3,6 +3,7 @@
 // POSIX access control lists, stored as extended attributes in the kernel's format. The kernel
 // enforces them; the filesystem keeps the mode in step and applies default ACLs.
 
+#include <array>
 #include <string_view>
 
 #include "base/status.h"
@@ -12,6 +13,14 @@ namespace hivefs {
 
 inline constexpr const char* kAccessAclName = "system.posix_acl_access";
 inline constexpr const char* kDefaultAclName = "system.posix_acl_default";
+
+inline bool IsAclName(std::string_view name) {
+  return name == kAccessAclName || name == kDefaultAclName;
+}
+
+// The access ACL and the default ACL of an inode. An absent one is empty.
+using AclValues = std::array<std::string, 2>;
+AclValues GetAclValues(const Inode& inode);
 
 // Sets the group, permissions and ACLs that a new inode gets from `parent` or from `umask`.
 Status InheritPermissions(const Inode& parent, uint32_t umask, CreateOperation& operation);

@@ -1,0 +1,114 @@
+"""A change of attributes that waits for another host uses the inode and the clock at its end."""
+
+import contextlib
+import errno
+import os
+import stat
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.commands import run_command
+from harness.posix import USER_ID, expect_errno, requires_root, run_as_user
+
+pytestmark = requires_root
+
+START_SECONDS = 0.7  # A call that starts later only passes without testing its wait.
+
+
+@pytest.fixture
+def owner(mounts):
+    """The first host's open file, which is "file" on the second."""
+    with open(mounts[0] / "file", "wb", buffering=0) as file:
+        file.write(b"first")
+        yield file
+
+
+@contextlib.contextmanager
+def wait_for_owner(owner, function, *arguments):
+    """Starts the call, runs the block, and then closes `owner`. Yields the call's future."""
+    os.fsync(owner.fileno())
+    with ThreadPoolExecutor(1) as pool:
+        call = pool.submit(function, *arguments)
+        try:
+            time.sleep(START_SECONDS)
+            assert not call.done()
+            yield call
+        finally:
+            owner.close()
+        call.result()
+
+
+def read_acl(path):
+    return run_command("getfacl", "-cnpE", path).stdout.split()
+
+
+def test_chmod_keeps_the_removal_of_an_acl_entry(mounts, owner):
+    run_command("setfacl", "-m", "u:4001:rw,u:4002:rw", owner.name)
+    with wait_for_owner(owner, os.chmod, mounts[1] / "file", 0o640):
+        run_command("setfacl", "-x", "u:4001", owner.name)
+    assert read_acl(mounts[1] / "file")[1:] == [
+        "user:4002:rw-",
+        "group::r--",
+        "mask::r--",
+        "other::---",
+    ]
+
+
+def test_chmod_changes_the_mask_of_a_new_acl(mounts, owner):
+    with wait_for_owner(owner, os.chmod, mounts[1] / "file", 0o640):
+        run_command("setfacl", "-m", "u:4001:rw", owner.name)
+    assert "mask::r--" in read_acl(mounts[1] / "file")
+
+
+def test_setfacl_restores_no_set_id_bit(mounts, owner):
+    os.fchmod(owner.fileno(), 0o4755)
+    with wait_for_owner(owner, run_command, "setfacl", "-m", "u:4001:r", mounts[1] / "file"):
+        os.fchmod(owner.fileno(), 0o755)
+    assert stat.S_IMODE((mounts[1] / "file").stat().st_mode) == 0o755
+
+
+@pytest.mark.parametrize("initial_mode", [0o4777, 0o777])
+def test_chown_clears_the_set_id_bits_of_the_latest_mode(mounts, owner, initial_mode):
+    os.fchmod(owner.fileno(), initial_mode)
+    with wait_for_owner(owner, os.chown, mounts[1] / "file", USER_ID, USER_ID):
+        os.fchmod(owner.fileno(), 0o4700)
+    assert stat.S_IMODE((mounts[1] / "file").stat().st_mode) == 0o700
+
+
+def test_chmod_of_a_former_owner_fails(mounts, owner):
+    os.fchown(owner.fileno(), USER_ID, USER_ID)
+    os.fchmod(owner.fileno(), 0o600)
+    with wait_for_owner(owner, run_as_user, mounts[1], "chmod 666 file") as call:
+        os.fchown(owner.fileno(), 0, 0)
+    assert not call.result()
+    assert stat.S_IMODE((mounts[1] / "file").stat().st_mode) == 0o600
+
+
+@pytest.mark.parametrize("change", [os.utime, lambda path: os.truncate(path, 3)])
+def test_times_do_not_move_back(mounts, owner, change):
+    with wait_for_owner(owner, change, mounts[1] / "file"):
+        owner.write(b"second")
+        written = os.fstat(owner.fileno())
+    actual = (mounts[1] / "file").stat()
+    assert actual.st_mtime_ns >= written.st_mtime_ns
+    assert actual.st_ctime_ns >= written.st_ctime_ns
+
+
+def test_touch_resets_a_future_time(mounts):
+    (mounts[0] / "file").touch()
+    os.utime(mounts[0] / "file", (time.time() + 1e6,) * 2)
+    os.utime(mounts[1] / "file")
+    assert (mounts[0] / "file").stat().st_mtime <= time.time()
+
+
+def test_the_system_namespace_has_only_acls(mounts):
+    """The kernel checks no permission for these names."""
+    path = mounts[0] / "file"
+    path.touch(0o600)
+    for name in ("system.label", "system.posix_acl_other"):
+        assert not run_as_user(mounts[0], f"setfattr -n {name} -v value file")
+        with expect_errno(errno.EOPNOTSUPP):
+            os.setxattr(path, name, b"value")
+    assert os.listxattr(path) == []
