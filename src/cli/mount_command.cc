@@ -192,7 +192,9 @@ Status RunMount(MountArguments& arguments) {
   if (arguments.remount) return ChangeMountFlags(arguments.fuse);
   Config config = HIVEFS_TRY(LoadConfig(arguments.config_path));
   const FilesystemOptions options = HIVEFS_TRY(BuildFilesystemOptions(arguments, config));
-  arguments.fuse.mount_point = HIVEFS_TRY(PrepareMountPoint(arguments.fuse.mount_point));
+  const MountPoint mount_point = HIVEFS_TRY(PrepareMountPoint(arguments.fuse.mount_point));
+  arguments.fuse.mount_point = mount_point.path;
+  arguments.fuse.dead_device = mount_point.dead_device;
   if (options.read_only) arguments.fuse.kernel_options.SetFlag("ro");
   arguments.fuse.allows_polling = !arguments.no_polling;
   arguments.fuse.max_unanswered_write_bytes = std::max(options.memory_bytes / 4, 16 * kMiB);

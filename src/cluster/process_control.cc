@@ -86,8 +86,10 @@ Status AbortFuseConnection(const ClusterTarget& host) {
 // Detaches the mount of a host whose process has exited.
 Status RemoveStaleMount(const ClusterTarget& host) {
   struct statfs information{};
-  if (statfs(host.GetMountPath().c_str(), &information) == 0 || errno == ENOENT) return {};
-  return RunProgram({"fusermount3", "-u", "-z", host.GetMountPath()});
+  while (statfs(host.GetMountPath().c_str(), &information) != 0 && errno != ENOENT) {
+    HIVEFS_TRY(RunProgram({"fusermount3", "-u", "-z", host.GetMountPath()}));
+  }
+  return {};
 }
 
 Status StartTarget(const ClusterTarget& target) {

@@ -1,67 +1,38 @@
 #include "fuse/fuse_mount.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <filesystem>
 #include <fstream>
 
 #include "async/wait.h"
-#include "fuse/mount_control.h"
-#include "fuse/orphaned_connection.h"
+#include "io/posix_file.h"
 
 namespace hivefs {
 namespace {
 
 constexpr uint64_t kReadaheadBytes = 4 * kMiB;
 
-// Sends no request to a FUSE filesystem.
-Result<struct statx> GetCachedAttributes(const std::string& path) {
-  struct statx attributes{};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &attributes) != 0) {
-    return Status::FromErrno(errno, "mount point " + path);
-  }
-  return attributes;
-}
-
 // INIT can only lower the kernel's readahead of 128 KiB.
-void RaiseReadahead(const std::string& mount_point) {
-  const auto attributes = GetCachedAttributes(mount_point);
-  if (!attributes.ok()) return;
-  const std::string path = fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb",
-                                       attributes->stx_dev_major, attributes->stx_dev_minor);
+void RaiseReadahead(dev_t device) {
+  const std::string path =
+      fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device));
   if (!(std::ofstream(path) << kReadaheadBytes / kKiB << std::flush)) {
     spdlog::info("cannot write {}; sequential reads use the kernel's default readahead", path);
   }
 }
 
-Status ProbeMountPoint(const std::string& path) {
-  AbortOrphanedConnection(path);
-  const Status status = QueryMountStatus(path).status();
-  // The process may have been killed during the query.
-  return AbortOrphanedConnection(path) ? QueryMountStatus(path).status() : status;
+// The kernel reports an error on the device of an unmounted or aborted connection.
+bool IsConnected(int descriptor) {
+  pollfd state{.fd = descriptor};
+  return poll(&state, 1, 0) == 0;
 }
 
 }  // namespace
-
-Result<std::string> PrepareMountPoint(const std::string& path) {
-  Status status = ProbeMountPoint(path);
-  for (; status.code() == ErrorCode::kUnavailable; status = ProbeMountPoint(path)) {
-    if (umount2(path.c_str(), MNT_DETACH) != 0) {
-      return Status::FromErrno(
-          errno, fmt::format("{0} is a disconnected mount; run `fusermount3 -uz {0}`", path));
-    }
-  }
-  if (status.code() == ErrorCode::kTimeout) return status;
-  const struct statx attributes = HIVEFS_TRY(GetCachedAttributes(path));
-  if (!S_ISDIR(attributes.stx_mode)) return Status::FromErrno(ENOTDIR, "mount point " + path);
-  if (status.ok() && (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
-    return MakeError(ErrorCode::kBusy, "hivefs is already mounted at {}; unmount it first", path);
-  }
-  return std::filesystem::absolute(path).string();
-}
 
 FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options)
     : options_(std::move(options)),
@@ -73,28 +44,55 @@ Task<Status> FuseMount::Mount() {
   libfuse_session_ = session_.CreateLibfuseSession(options);
   if (libfuse_session_ == nullptr)
     co_return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", options);
-  if (fuse_session_mount(libfuse_session_, options_.mount_point.c_str()) != 0) {
-    co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "cannot mount at {}; this needs /dev/fuse, and root or the fuse3 package",
-                        options_.mount_point);
-  }
+  HIVEFS_CO_TRY(CreateKernelMount());
+  own_device_ = FindDevice(options_.mount_point);
   const int descriptor = fuse_session_fd(libfuse_session_);
   Status status = device_.Attach(options_.mount_point, descriptor);
   if (status.ok()) status = co_await session_.Start(descriptor);
   if (status.ok()) {
-    RaiseReadahead(options_.mount_point);
+    if (own_device_) RaiseReadahead(*own_device_);
     status = options_.kernel_options.ApplyRemainingFlags(options_.mount_point);
   }
-  if (!status.ok()) co_await Unmount();
+  if (!status.ok()) co_await EndConnection();
   co_return status;
 }
 
+// libfuse refuses a mount point that it cannot stat, but accepts an open device.
+Status FuseMount::CreateKernelMount() {
+  std::string target = options_.mount_point;
+  FileDescriptor device;
+  if (options_.dead_device) {
+    device = HIVEFS_TRY(OpenDescriptor("/dev/fuse", O_RDWR));
+    HIVEFS_TRY(options_.kernel_options.MountDevice(device.get(), options_.mount_point));
+    target = fmt::format("/dev/fd/{}", fcntl(device.get(), F_DUPFD_CLOEXEC, 0));
+  }
+  if (fuse_session_mount(libfuse_session_, target.c_str()) == 0) return {};
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "cannot mount at {}; this needs /dev/fuse, and root or the fuse3 package",
+                   options_.mount_point);
+}
+
 Task<> FuseMount::Unmount() {
+  co_await EndConnection();
+  if (options_.dead_device) DetachDeadMount(options_.mount_point, *options_.dead_device);
+}
+
+Task<> FuseMount::EndConnection() {
   session_.RefuseRequests();
   // An invalidation may wait for a request that has not been read yet, so reading continues.
   while (!session_.IsIdle() || !device_.IsIdle()) co_await SleepFor(1ms);
   session_.StopReading();
   device_.Detach();
+  const int descriptor = fuse_session_fd(libfuse_session_);
+  // The kernel reuses the device number of a connection that has ended.
+  const bool is_at_path =
+      FindDevice(options_.mount_point) == own_device_ && IsConnected(descriptor);
+  if (is_at_path && options_.dead_device) umount2(options_.mount_point.c_str(), MNT_DETACH);
+  if (!is_at_path || options_.dead_device) {
+    // This ends the connection. libfuse unmounts nothing for a device that has none.
+    const Result<FileDescriptor> unused_device = OpenDescriptor("/dev/fuse", O_RDWR);
+    if (!unused_device.ok() || dup3(unused_device->get(), descriptor, O_CLOEXEC) < 0) co_return;
+  }
   fuse_session_unmount(libfuse_session_);
 }
 

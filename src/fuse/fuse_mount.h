@@ -5,17 +5,15 @@
 #include "fuse/fuse_session.h"
 #include "fuse/linux_fuse_device.h"
 #include "fuse/mount_options.h"
+#include "fuse/mount_point.h"
 
 namespace hivefs {
 
 struct FuseMountOptions : FuseSessionOptions {
   KernelMountOptions kernel_options;
   bool allows_polling = true;
+  std::optional<dev_t> dead_device;  // See MountPoint.
 };
-
-// Detaches a mount at `path` whose process has died, and returns the absolute path. Fails if `path`
-// is no directory, or is the mount point of a running hivefs.
-Result<std::string> PrepareMountPoint(const std::string& path);
 
 // Mounts a FuseSession on /dev/fuse.
 class FuseMount {
@@ -31,10 +29,15 @@ class FuseMount {
   Task<> Unmount();
 
  private:
+  Status CreateKernelMount();
+  // Detaches only this mount, whatever else is at its path by now.
+  Task<> EndConnection();
+
   const FuseMountOptions options_;
   LinuxFuseDevice device_;
   FuseSession session_;
   fuse_session* libfuse_session_ = nullptr;
+  std::optional<dev_t> own_device_;
 };
 
 }  // namespace hivefs

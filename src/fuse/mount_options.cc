@@ -53,6 +53,15 @@ Status KernelMountOptions::ApplyRemainingFlags(const std::string& mount_point) c
   return (flags_ & MS_NOSYMFOLLOW) != 0 ? Remount(mount_point) : Status();
 }
 
+Status KernelMountOptions::MountDevice(int descriptor, const std::string& mount_point) const {
+  const std::string options =
+      fmt::format("fd={},rootmode=40000,user_id={},group_id={},default_permissions,allow_other",
+                  descriptor, getuid(), getgid());
+  if (mount(source_.c_str(), mount_point.c_str(), "fuse.hivefs", flags_, options.c_str()) == 0)
+    return {};
+  return Status::FromErrno(errno, "cannot mount at " + mount_point);
+}
+
 Status KernelMountOptions::Remount(const std::string& mount_point) const {
   if (mount(nullptr, mount_point.c_str(), nullptr, MS_REMOUNT | flags_, nullptr) == 0) return {};
   return Status::FromErrno(errno, "cannot set the mount flags of " + mount_point);

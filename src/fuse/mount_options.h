@@ -21,6 +21,8 @@ class KernelMountOptions {
   std::string FormatForLibfuse() const;
   // Gives a new mount the flags that libfuse does not know.
   Status ApplyRemainingFlags(const std::string& mount_point) const;
+  // Mounts the connection of the open /dev/fuse `descriptor`, as root and without libfuse.
+  Status MountDevice(int descriptor, const std::string& mount_point) const;
   Status Remount(const std::string& mount_point) const;
 
  private:

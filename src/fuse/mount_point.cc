@@ -1,0 +1,94 @@
+#include "fuse/mount_point.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+
+#include "fuse/mount_control.h"
+#include "fuse/orphaned_connection.h"
+
+namespace hivefs {
+namespace {
+
+Result<struct statx> GetCachedAttributes(const std::string& path) {
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_MNT_ID, &attributes) !=
+      0) {
+    return Status::FromErrno(errno, "mount point " + path);
+  }
+  return attributes;
+}
+
+Status ProbeMountPoint(const std::string& path) {
+  AbortOrphanedConnection(path);
+  const Status status = QueryMountStatus(path).status();
+  // The process may have been killed during the query.
+  return AbortOrphanedConnection(path) ? QueryMountStatus(path).status() : status;
+}
+
+// True if the mount `mount_id` is on top of a hivefs mount with the same mount point.
+bool CoversHivefsMount(uint64_t mount_id) {
+  struct Mount {
+    std::string parent_id;
+    std::string path;
+    bool is_hivefs = false;
+  };
+  std::map<std::string, Mount> mounts;
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    mounts[fields.at(0)] = {fields.at(1), fields.at(4),
+                            line.find(" - fuse.hivefs ") != std::string::npos};
+  }
+  const Mount& upper = mounts[std::to_string(mount_id)];
+  const Mount& lower = mounts[upper.parent_id];
+  return lower.is_hivefs && lower.path == upper.path;
+}
+
+}  // namespace
+
+Result<MountPoint> PrepareMountPoint(const std::string& path) {
+  while (true) {
+    const Status status = ProbeMountPoint(path);
+    if (status.code() == ErrorCode::kTimeout) return status;
+    const bool is_dead = status.code() == ErrorCode::kUnavailable;
+    const std::string dead_message =
+        fmt::format("{0} is a disconnected mount; run `fusermount3 -uz {0}`", path);
+    if (is_dead && geteuid() != 0) return Status::FromErrno(EPERM, dead_message);
+    const struct statx attributes = HIVEFS_TRY(GetCachedAttributes(path));
+    const bool is_mount_root = (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+    if (is_dead && (!is_mount_root || CoversHivefsMount(attributes.stx_mnt_id))) {
+      if (umount2(path.c_str(), MNT_DETACH) != 0) return Status::FromErrno(errno, dead_message);
+      continue;
+    }
+    if (!is_dead && !S_ISDIR(attributes.stx_mode)) {
+      return Status::FromErrno(ENOTDIR, "mount point " + path);
+    }
+    if (status.ok() && is_mount_root) {
+      return MakeError(ErrorCode::kBusy, "hivefs is already mounted at {}; unmount it first", path);
+    }
+    return MountPoint{std::filesystem::absolute(path), is_dead ? FindDevice(path) : std::nullopt};
+  }
+}
+
+void DetachDeadMount(const std::string& path, dev_t device) {
+  if (FindDevice(path) == device &&
+      QueryMountStatus(path).status().code() == ErrorCode::kUnavailable) {
+    umount2(path.c_str(), MNT_DETACH);
+  }
+}
+
+std::optional<dev_t> FindDevice(const std::string& path) {
+  const Result<struct statx> attributes = GetCachedAttributes(path);
+  if (!attributes.ok()) return std::nullopt;
+  return makedev(attributes->stx_dev_major, attributes->stx_dev_minor);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,30 @@
+#pragma once
+
+// A mount whose process has died gives ENOTCONN. It stays at its path, beneath the next mount, so
+// that no application reaches the bare directory and stores its files there.
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+
+namespace hivefs {
+
+struct MountPoint {
+  std::string path;                  // Absolute.
+  std::optional<dev_t> dead_device;  // Of the dead mount at `path`.
+};
+
+// Leaves at most one dead mount at `path`. Fails if `path` is no directory, or is the mount point
+// of a running hivefs.
+Result<MountPoint> PrepareMountPoint(const std::string& path);
+
+// Detaches the uppermost mount at `path`, if it has `device` and is dead.
+void DetachDeadMount(const std::string& path, dev_t device);
+
+// Returns the device number of the filesystem at `path`. It sends no request to a FUSE filesystem.
+std::optional<dev_t> FindDevice(const std::string& path);
+
+}  // namespace hivefs

@@ -1,0 +1,81 @@
+"""No application reaches the directory beneath a mount point unless the operator unmounts it."""
+
+import contextlib
+import errno
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.commands import HIVEFS, run_command, wait_until
+from harness.posix import expect_errno, open_descriptor, requires_root
+
+pytestmark = requires_root
+
+
+def count_mounts(path):
+    return Path("/proc/self/mounts").read_text().count(f" {path} ")
+
+
+@contextlib.contextmanager
+def run_mount_process(cluster, target, path, *flags):
+    config = cluster.get_config_path(target)
+    process = subprocess.Popen([HIVEFS, "mount", path, "-f", "--config", config, *flags])
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait(30)
+
+
+@pytest.mark.kernel
+def test_a_dead_mount_stays_until_the_next_one_serves(cluster, mounts):
+    path = mounts[0]
+    expected_names = set()
+
+    def create_file():
+        with contextlib.suppress(OSError):
+            (path / str(len(expected_names))).write_text("content")
+            expected_names.add(str(len(expected_names)))
+            return True
+
+    cluster.kill("host-0")
+    with run_mount_process(cluster, "host-0", path, "--journal-size=1K") as process:
+        assert process.wait(60) == 1
+    with expect_errno(errno.ENOTCONN):
+        os.mkdir(path / "directory")
+    for stop_signal in (signal.SIGKILL, signal.SIGKILL, signal.SIGTERM):
+        with run_mount_process(cluster, "host-0", path, "-o", "noexec") as process:
+            wait_until(create_file, 60, interval=0)
+            assert set(os.listdir(mounts[1])) == expected_names
+            assert count_mounts(path) == 2
+            assert os.statvfs(path).f_flag & os.ST_NOEXEC
+            process.send_signal(stop_signal)
+            process.wait(60)
+    assert (count_mounts(path), os.listdir(path)) == (0, [])
+
+
+def test_an_unmount_also_removes_the_dead_mount(cluster, mounts):
+    cluster.kill("host-0")
+    with run_mount_process(cluster, "host-0", mounts[0]) as process:
+        wait_until(lambda: os.path.ismount(mounts[0]), 60)
+        run_command("umount", mounts[0])
+        assert process.wait(60) == 0
+    assert count_mounts(mounts[0]) == 0
+
+
+def test_the_stop_of_a_detached_mount_leaves_its_successor(cluster, mounts):
+    path = mounts[0]
+    old_pid = cluster.list_targets()["host-0"]["pid"]
+    cluster.run_cluster_command("stop", "host-1")
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        run_command("umount", "--lazy", path)
+        with run_mount_process(cluster, "host-1", path):
+            wait_until(lambda: os.path.ismount(path), 60)
+            os.kill(old_pid, signal.SIGTERM)
+            wait_until(lambda: "all changes are committed" in cluster.read_log("host-0"))
+            assert os.path.ismount(path)
+        with expect_errno(errno.ENOTCONN):
+            os.fstatvfs(descriptor)
