@@ -43,6 +43,10 @@ bool IsEvictedWriter(const HostSummary& host) {
   return host.is_evicted && host.MayHoldUncommittedData();
 }
 
+bool IsPartlyEvicted(const HostSummary& host) {
+  return host.is_evicted && host.is_active_on_a_shard;
+}
+
 }  // namespace
 
 void CheckHosts(const std::vector<HostSummary>& hosts, std::vector<PoolWarning>& warnings) {
@@ -75,9 +79,17 @@ void CheckHosts(const std::vector<HostSummary>& hosts, std::vector<PoolWarning>&
                      "`hivefs host evict {}` unlocks those of that host.",
                      offline->first->name)});
   }
+  if (const auto partial = SelectHosts(hosts, IsPartlyEvicted)) {
+    warnings.push_back(
+        {"host_partly_evicted", PoolHealth::kOk,
+         "an eviction has reached only some shards, so files and locks may still be held by " +
+             partial->names,
+         fmt::format("Run `hivefs host evict {}` again.", partial->first->name)});
+  }
   if (const auto evicted = SelectHosts(hosts, IsEvictedWriter)) {
     warnings.push_back(
-        {"host_evicted", PoolHealth::kOk, "space is held for evicted hosts: " + evicted->names,
+        {"host_evicted", PoolHealth::kOk,
+         "evicted hosts may hold uncommitted writes, and space is held for them: " + evicted->names,
          fmt::format("Mount them again to export their writes to lost+found, or discard the writes "
                      "of one with `hivefs host forget {} --journal {} --accept-data-loss`.",
                      evicted->first->name, FormatJournalId(evicted->first->journal))});

@@ -47,6 +47,7 @@ std::string_view HostSummary::GetStateName() const {
 }
 
 bool HostSummary::MayHoldUncommittedData() const {
+  if (awaits_salvage) return true;
   if (status) return status->backlog_bytes != 0 || status->backlog_record_count != 0;
   return owned_inode_count != 0 || retained_file_count != 0 || prepare_count != 0;
 }
@@ -65,6 +66,8 @@ Task<Result<std::vector<HostSummary>>> ListHosts(ShardRouter& router, uint32_t m
       if (!summary.host_name.empty()) host.name = summary.host_name;
       host.journal = summary.mount.journal;
       host.is_evicted |= summary.is_evicted;
+      host.is_active_on_a_shard |= !summary.is_evicted;
+      host.awaits_salvage |= summary.awaits_salvage;
       host.prepare_count += summary.prepare_count;
       host.retained_file_count += summary.retained_file_count;
       host.owned_inode_count += summary.owned_inode_count;
@@ -81,7 +84,7 @@ Task<Result<std::vector<HostSummary>>> ListHosts(ShardRouter& router, uint32_t m
   std::vector<HostSummary> summaries;
   for (auto& [journal, host] : hosts) {
     // A forgotten journal stays fenced, and holds nothing.
-    if (host.is_evicted && !host.status && !host.MayHoldUncommittedData()) continue;
+    if (!host.is_active_on_a_shard && !host.status && !host.MayHoldUncommittedData()) continue;
     for (const InodeId inode : inodes_by_owner[journal])
       host.owned_paths.push_back(paths.at(inode));
     std::ranges::sort(host.owned_paths);

@@ -19,10 +19,12 @@ struct HostSummary {
   uint64_t retained_file_count = 0;
   uint64_t owned_inode_count = 0;
   std::vector<std::string> owned_paths;
+  bool awaits_salvage = false;
+  bool is_active_on_a_shard = false;  // Together with `is_evicted`: the eviction is incomplete.
 
   // "connected", "offline" or "evicted".
   std::string_view GetStateName() const;
-  // An offline host can have written only to inodes that it owns.
+  // An offline host can have written only to inodes that it owns, or owned at its eviction.
   bool MayHoldUncommittedData() const;
 };
 

@@ -46,7 +46,7 @@ Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
 
 Task<Result<EmptyReply>> Leader::EvictJournal(JournalId journal) {
   for (bool is_complete = false; !is_complete;) {
-    is_complete = HIVEFS_CO_TRY(co_await context_.Propose(EvictCommand{journal}));
+    is_complete = HIVEFS_CO_TRY(co_await context_.Propose(EvictCommand{journal, std::monostate{}}));
   }
   co_return EmptyReply{};
 }

@@ -187,6 +187,7 @@ Task<Result<ListJournalsReply>> ReadService::Handle(ListJournalsRequest request)
     std::vector<InodeId> inodes = tables.ListInodes(MakeKey(kOwnerTag, id));
     if (journal.is_evicted) {
       summary.retained_file_count = inodes.size();
+      summary.awaits_salvage = journal.awaits_salvage.has_value();
     } else {
       summary.owned_inode_count = inodes.size();
       inodes.resize(std::min<size_t>(inodes.size(), request.max_inode_count));

@@ -35,6 +35,7 @@ struct RegisterCommand {
 // Fences the journal and does a bounded part of its eviction. Returns whether that is complete.
 struct EvictCommand {
   JournalId journal;
+  Extension<std::monostate> tracks_salvage;  // Sets JournalState::awaits_salvage.
 };
 
 // kFenced unless `mount` is the registered one.
@@ -164,6 +165,8 @@ struct SetPresenceCommand {
 
 // True if the journal has no ownership, Prepare, lock or intent, so no operator needs to see it.
 bool CanDepart(Tables& tables, const IntentTable& intents, JournalId journal);
+// True if a key begins with `tag` and `journal`.
+bool HasJournalRows(Tables& tables, char tag, JournalId journal);
 
 Result<EmptyReply> ApplyCommand(ShardState& state, const SetPresenceCommand& command);
 

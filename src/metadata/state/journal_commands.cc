@@ -254,6 +254,9 @@ Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command
 Result<bool> ApplyCommand(ShardState& state, const EvictCommand& command) {
   JournalState journal = state.tables.GetJournal(command.journal);
   journal.is_evicted = true;
+  if (command.tracks_salvage && HasJournalRows(state.tables, kOwnerTag, command.journal)) {
+    journal.awaits_salvage.emplace();
+  }
   EndMount(state.tables, command.journal, journal);
   RemoveJournalLocks(state.tables, command.journal);
   state.tables.PutJournal(command.journal, std::move(journal));
@@ -268,6 +271,10 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ForgetJournalRequest& c
   }
   ReleasePrepares(tables, command.journal, UINT64_MAX);
   DropRetainedCopies(tables, command.journal);
+  if (JournalState journal = tables.GetJournal(command.journal); journal.awaits_salvage) {
+    journal.awaits_salvage.reset();
+    tables.PutJournal(command.journal, std::move(journal));
+  }
   return EmptyReply{};
 }
 

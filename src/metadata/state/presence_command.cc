@@ -2,12 +2,15 @@
 
 namespace hivefs::metadata {
 
+bool HasJournalRows(Tables& tables, char tag, JournalId journal) {
+  const std::string prefix = MakeKey(tag, journal);
+  return !tables.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty();
+}
+
 bool CanDepart(Tables& tables, const IntentTable& intents, JournalId journal) {
-  return !intents.HasIntentOfJournal(journal) &&
-         std::ranges::all_of(std::array{kOwnerTag, kPrepareTag, kLockHolderTag}, [&](char tag) {
-           const std::string prefix = MakeKey(tag, journal);
-           return tables.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty();
-         });
+  return !intents.HasIntentOfJournal(journal) && !tables.GetJournal(journal).awaits_salvage &&
+         std::ranges::none_of(std::array{kOwnerTag, kPrepareTag, kLockHolderTag},
+                              [&](char tag) { return HasJournalRows(tables, tag, journal); });
 }
 
 Result<EmptyReply> ApplyCommand(ShardState& state, const SetPresenceCommand& command) {

@@ -99,6 +99,9 @@ struct JournalState {
   std::map<Sequence, InodeId> incomplete_files;  // By awaited record; see incomplete_entries.h.
   uint64_t outbox_row = 0;                       // Of the last commit with records.
   JournalPresence presence = JournalPresence::kPresent;
+  // The journal owned an inode at its eviction, and is not forgotten. A directory leaves no
+  // retained copy, but the journal may have new files in it.
+  Extension<std::monostate> awaits_salvage;
 };
 
 struct OwnershipGrant {

@@ -1,3 +1,4 @@
+#include "admin/hosts.h"
 #include "protocol/metadata_admin.h"
 #include "unit/pool/pool_fixture.h"
 
@@ -14,6 +15,9 @@ class DepartureTest : public MountedPoolTest {
   }
 
   size_t CountListedJournals() { return CallRootShard(ListJournalsRequest{}).journals.size(); }
+  std::vector<HostSummary> ListAllHosts() {
+    return TakeValue(Await(ListHosts(*router_, 0, GetTime() + 10s)));
+  }
 };
 
 TEST_F(DepartureTest, UnmountedJournalIsUnlistedUntilItsNextMount) {
@@ -61,6 +65,29 @@ TEST_F(DepartureTest, DisconnectedOwnerStaysListed) {
   host_process_->Kill();
   simulator_.RunFor(62min);
   EXPECT_EQ(CountListedJournals(), 1);
+}
+
+TEST_F(DepartureTest, EvictedOwnerOfADirectoryStaysListedUntilItIsForgotten) {
+  RunOnHost([&] { return host_->MakeNode({}, kRootInode, "shot", S_IFDIR); });
+  host_process_->Kill();
+  const JournalId journal = ListAllHosts().at(0).journal;
+  ASSERT_OK(Await(EvictJournalOnAllShards(*router_, journal, kNoDeadline)));
+  simulator_.RunFor(62min);
+  const std::vector<HostSummary> hosts = ListAllHosts();
+  ASSERT_EQ(hosts.size(), 1);
+  EXPECT_TRUE(hosts[0].MayHoldUncommittedData());
+  ASSERT_OK(Await(ForgetJournalOnAllShards(*router_, journal, kNoDeadline)));
+  EXPECT_TRUE(ListAllHosts().empty());
+}
+
+TEST_F(DepartureTest, PartlyEvictedJournalStaysListed) {
+  ASSERT_GT(map_.metadata_shards.size(), 1);
+  const JournalId journal = ListAllHosts().at(0).journal;
+  host_process_->Kill();
+  CallRootShard(EvictJournalRequest{journal});
+  EXPECT_EQ(ListAllHosts().size(), 1);
+  ASSERT_OK(Await(EvictJournalOnAllShards(*router_, journal, kNoDeadline)));
+  EXPECT_TRUE(ListAllHosts().empty());
 }
 
 }  // namespace
