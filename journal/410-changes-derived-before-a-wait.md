@@ -32,3 +32,7 @@ The cost is a few bytes in each request. A create still inherits the default ACL
 ## Test
 
 `test_waiting_attribute_changes.py`. Six of its cases show this bug on 0.2.0.
+
+## Not changed
+
+A user's waiting `truncate -s 0` still applies after root's `chmod 600`. It opened the file while that was allowed, and a descriptor keeps its access.

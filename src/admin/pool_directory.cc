@@ -13,13 +13,13 @@ namespace hivefs {
 namespace {
 
 Result<Config> WriteMemberFiles(const Config& admin, const std::string& name, Role role,
-                                Config config) {
+                                Config config, const std::string& root_directory) {
   const std::string directory = GetMemberDirectory(admin, name);
   const std::string path_stem = directory + (role == Role::kNode ? "/node" : "/host");
   config.path = path_stem + ".toml";
   config.credential_path = path_stem + ".pem";
   HIVEFS_TRY(WriteCredential(admin, role, name, config.credential_path));
-  HIVEFS_TRY(SaveConfig(admin, config));
+  HIVEFS_TRY(SaveConfig(config, root_directory));
   return config;
 }
 
@@ -78,7 +78,7 @@ Config CreateDefaultHostSettings(const std::string& name) {
 }
 
 Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId node,
-                              Config settings) {
+                              Config settings, const std::string& root_directory) {
   HIVEFS_CHECK(settings.node.has_value());
   const std::string& name = map.FindNode(node)->name;
   const std::string map_path = GetMemberDirectory(admin, name) + "/pool.map";
@@ -90,13 +90,13 @@ Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId n
   }
   HIVEFS_TRY(CreateLocalDirectories(GetParentPath(map_path)));
   HIVEFS_TRY(ReplaceFileContents(map_path, EncodeShardMapFile(map)));
-  return WriteMemberFiles(admin, name, Role::kNode, std::move(settings));
+  return WriteMemberFiles(admin, name, Role::kNode, std::move(settings), root_directory);
 }
 
 Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role role,
-                              Config settings) {
+                              Config settings, const std::string& root_directory) {
   settings.node_addresses = admin.node_addresses;
-  return WriteMemberFiles(admin, name, role, std::move(settings));
+  return WriteMemberFiles(admin, name, role, std::move(settings), root_directory);
 }
 
 Result<std::string> ReadAuthority(const Config& admin) {
@@ -121,8 +121,9 @@ Status WriteCredential(const Config& admin, Role role, const std::string& name,
   return ReplaceFileContents(path, credential);
 }
 
-Status SaveConfig(const Config& admin, const Config& config) {
-  return ReplaceFileContents(config.path, FormatConfig(config, GetParentPath(admin.path)), 0644);
+Status SaveConfig(const Config& config, const std::string& root_directory) {
+  const std::string root = root_directory.empty() ? GetParentPath(config.path) : root_directory;
+  return ReplaceFileContents(config.path, FormatConfig(config, root), 0644);
 }
 
 std::vector<std::string> ListNodeAddresses(const ShardMap& map) {

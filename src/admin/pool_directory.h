@@ -31,11 +31,12 @@ Config CreateDefaultNodeSettings(std::vector<std::string> data_directories);
 Config CreateDefaultHostSettings(const std::string& name);
 
 // These write a new credential and a configuration file. `settings` supplies the optional keys,
-// and for a node its data directories, in which "{name}" stands for its name.
+// and for a node its data directories, in which "{name}" stands for its name. For `root_directory`,
+// see SaveConfig.
 Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId node,
-                              Config settings);
+                              Config settings, const std::string& root_directory = {});
 Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role role,
-                              Config settings);
+                              Config settings, const std::string& root_directory = {});
 
 // Returns the PEM text of the pool's authority.
 Result<std::string> ReadAuthority(const Config& admin);
@@ -43,7 +44,9 @@ Result<std::string> ReadAuthority(const Config& admin);
 // Replaces the file at `path` by a new credential from the authority of `admin`.
 Status WriteCredential(const Config& admin, Role role, const std::string& name,
                        const std::string& path);
-Status SaveConfig(const Config& admin, const Config& config);
+// Paths inside `root_directory` become relative. The default is the file's own directory, which is
+// all that the operator copies to another machine.
+Status SaveConfig(const Config& config, const std::string& root_directory = {});
 std::vector<std::string> ListNodeAddresses(const ShardMap& map);
 
 }  // namespace hivefs

@@ -135,6 +135,10 @@ Task<PoolStatus> CollectNodeReports(ShardRouter& router) {
         status.node_errors[node.id] = replies[index].status().message();
         continue;
       }
+      if (replies[index]->node != node.id) {
+        status.node_errors[node.id] = DescribeOtherNode(status.map, node, replies[index]->node);
+        continue;
+      }
       if (replies[index]->map_version > router.GetShardMap()->version) {
         auto map = co_await CallNode(router.GetEndpoint(), node, GetShardMapRequest{}, deadline);
         if (map.ok()) router.UpdateShardMap(*std::move(map));

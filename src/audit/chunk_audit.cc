@@ -5,6 +5,8 @@
 #include "async/wait.h"
 #include "audit/tally_join.h"
 #include "protocol/chunk_admin.h"
+#include "protocol/voter_roles.h"
+#include "rpc/fan_out.h"
 
 namespace hivefs::audit {
 namespace {
@@ -42,8 +44,10 @@ struct CopyListings {
   bool IsHolder(NodeId node) const {
     return std::ranges::count(GetHolderNodes(*map, shard), node) > 0;
   }
-  // Other voters then receive the copies of that node, and drop them once it has its own.
-  bool HasSlowHolder() const {
+  // True if voters that are no holders receive copies in normal operation, or in place of a slow
+  // holder. They drop them once all holders have their own.
+  bool HasTemporaryCopies() const {
+    if (GetBaseVoters(*map, shard).size() > map->replica_count) return true;
     return std::ranges::any_of(router.GetShardMap()->nodes, [this](const NodeInfo& node) {
       return node.is_slow && IsHolder(node.id);
     });
@@ -62,6 +66,9 @@ Task<Result<TallyPage>> ListCopies(CopyListings& listings, NodeInfo node,
        is_holder && !reply.ok() && GetTime() < deadline;) {
     co_await SleepFor(kRetryDelay);
     reply = co_await listings.router.GetEndpoint().Call(node.address, listings.shard.id, listing);
+  }
+  if (reply.ok() && reply->node != node.id) {
+    reply = Status(ErrorCode::kUnavailable, DescribeOtherNode(*listings.map, node, reply->node));
   }
   if (!reply.ok()) {
     if (listings.shard.HasReplicaOn(node.id)) listings.errors[node.id] = reply.status().message();
@@ -91,7 +98,7 @@ std::vector<TallySource> MakeCopySources(CopyListings& listings, uint32_t page_c
 }
 
 // A chunk that only a Prepare references may have been uploaded after its copies were listed, and
-// a slow holder may have replaced another voter's copy between their listings.
+// a holder may have replaced another voter's copy between their listings.
 Task<Status> ListCopiesAgain(std::vector<TallySource> sources, ChunkHash hash, Tally& tally) {
   ChunkHash previous_hash = hash;
   for (uint8_t& byte : std::views::reverse(previous_hash.bytes)) {
@@ -131,7 +138,7 @@ void ReportMissingChunk(const ChunkHash& hash, std::string description, AuditFin
 
 // A chunk with no reference at the seal is garbage or still being written, so only damage counts.
 void CheckChunk(const ChunkHash& hash, Tally tally, const CopyListings& listings,
-                bool has_slow_holder, AuditFindings& findings) {
+                bool has_temporary_copies, AuditFindings& findings) {
   const uint32_t replica_count = listings.map->replica_count;
   const auto report = [&](uint64_t& counter, std::string description) {
     ++counter;
@@ -148,7 +155,8 @@ void CheckChunk(const ChunkHash& hash, Tally tally, const CopyListings& listings
   if (!tally.is_stored) return;
   ++findings.chunk_count;
   if (tally.recount <= 0) return;
-  if (has_slow_holder) {
+  if (has_temporary_copies && tally.voter_surplus_count > 0) {
+    ++findings.unsettled_chunks;
     tally.intact_count = std::min(replica_count, tally.intact_count + tally.voter_surplus_count);
     tally.surplus_count -= tally.voter_surplus_count;
   }
@@ -202,20 +210,21 @@ Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard
   std::ranges::move(MakeCopySources(listings, kPageCount), std::back_inserter(sources));
 
   AuditFindings findings;
-  bool has_slow_holder = listings.HasSlowHolder();
+  bool has_temporary_copies = listings.HasTemporaryCopies();
   TallyJoin join(sources, request.after_hash);
   for (TallyPage page; !page.is_end && !findings.last_hash;) {
     page = HIVEFS_CO_TRY(co_await join.ReadPage());
-    has_slow_holder |= listings.HasSlowHolder();
+    has_temporary_copies |= listings.HasTemporaryCopies();
     std::vector<ChunkHash> unindexed_hashes;
     for (auto& [hash, tally] : page.tallies) {
       const uint32_t usable_count =
-          tally.intact_count + (has_slow_holder ? tally.voter_surplus_count : 0);
-      if (tally.is_stored && tally.recount > 0 && (tally.extent_count == 0 || has_slow_holder) &&
-          usable_count < map->replica_count && findings.IsClean()) {
+          tally.intact_count + (has_temporary_copies ? tally.voter_surplus_count : 0);
+      if (tally.is_stored && tally.recount > 0 &&
+          (tally.extent_count == 0 || has_temporary_copies) && usable_count < map->replica_count &&
+          findings.IsClean()) {
         HIVEFS_CO_TRY(co_await ListCopiesAgain(MakeCopySources(listings, 1), hash, tally));
       }
-      CheckChunk(hash, tally, listings, has_slow_holder, findings);
+      CheckChunk(hash, tally, listings, has_temporary_copies, findings);
       if (!tally.is_stored && tally.extent_count > 0) {
         ReportMissingChunk(hash, "a file uses it, but it is not stored", findings);
       } else if (!tally.is_stored && tally.intact_count + tally.surplus_count > 0) {

@@ -27,7 +27,7 @@ std::pair<uint32_t, uint32_t> GetVerifiedRange(const ChunkLocation& location, bo
 Task<Result<ListReplicaRecordsReply>> CopyAuditor::HandleListRecords(
     ListReplicaRecordsRequest request) {
   request.max_count = std::clamp<uint32_t>(request.max_count, 1, kMaxListedChunkCount);
-  ListReplicaRecordsReply reply;
+  ListReplicaRecordsReply reply{.node = shard_.node.options.node};
   while (reply.records.empty() && !reply.is_end) {
     const std::shared_ptr<const Window> window = co_await GetWindow(request);
     auto copies = co_await shard_.copies.ListLocations(request.after_hash, request.max_count);

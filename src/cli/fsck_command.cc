@@ -51,6 +51,7 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit) {
                       {"namespace_errors", findings.namespace_errors},
                       {"differing_replicas", findings.replica_problems.size()},
                       {"unchecked_chunks", findings.unchecked_chunks},
+                      {"unsettled_chunks", findings.unsettled_chunks},
                       {"omitted_problems", findings.CountOmittedProblems()},
                       {"problems", problems},
                       {"unchecked_nodes", unchecked_nodes},

@@ -27,7 +27,7 @@ Status InitializePool(const InitArguments& arguments) {
   const Config admin = HIVEFS_TRY(CreateAdminCredentials(arguments.directory, map));
   const Config settings = CreateDefaultNodeSettings(arguments.data_directories);
   for (const NodeInfo& node : map.nodes) HIVEFS_TRY(WriteNodeFiles(admin, map, node.id, settings));
-  HIVEFS_TRY(SaveConfig(admin, admin));
+  HIVEFS_TRY(SaveConfig(admin));
 
   fmt::print(
       "Created pool {:016x}: {} nodes, {} replicas, {} metadata shards, {} chunk shards.\n"

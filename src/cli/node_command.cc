@@ -34,7 +34,7 @@ Task<Result<NodeInfo>> FindNodeByName(ShardRouter& router, std::string name) {
 Result<Config> UpdateNodeAddresses(const std::string& config_path, const ShardMap& map) {
   Config admin = HIVEFS_TRY(LoadConfig(config_path));
   admin.node_addresses = ListNodeAddresses(map);
-  HIVEFS_TRY(SaveConfig(admin, admin));
+  HIVEFS_TRY(SaveConfig(admin));
   return admin;
 }
 

@@ -97,7 +97,9 @@ Status CreateNodeFiles(const Config& admin, const ClusterShape& shape, const Sha
   const Config config{.event_loop_count = std::clamp(core_share, 1U, 6U),
                       .worker_thread_count = std::clamp(core_share, 2U, 8U),
                       .node = node};
-  return WriteNodeFiles(admin, map, id, ApplyOptions(config, shape, target)).status();
+  return WriteNodeFiles(admin, map, id, ApplyOptions(config, shape, target),
+                        GetParentPath(admin.path))
+      .status();
 }
 
 Status CreateHostFiles(const Config& admin, const ClusterShape& shape, uint32_t index) {
@@ -111,7 +113,8 @@ Status CreateHostFiles(const Config& admin, const ClusterShape& shape, uint32_t 
     config.mount.memory_bytes =
         std::clamp(GetMemoryShare(2 * shape.host_count), 16 * kMiB, 128 * kMiB);
   }
-  return WriteHostFiles(admin, target.GetName(), Role::kHost, ApplyOptions(config, shape, target))
+  return WriteHostFiles(admin, target.GetName(), Role::kHost, ApplyOptions(config, shape, target),
+                        GetParentPath(admin.path))
       .status();
 }
 
@@ -135,7 +138,7 @@ Status CreatePool(const std::string& directory, const ClusterOptions& options) {
   for (uint32_t index = 0; index < node_count; ++index) {
     HIVEFS_TRY(CreateNodeFiles(admin, shape, map, map.nodes[index].id, index));
   }
-  return SaveConfig(admin, admin);
+  return SaveConfig(admin);
 }
 
 std::string GetRackCountPath(const std::string& directory) { return directory + "/rack-count"; }
@@ -211,7 +214,7 @@ Result<std::vector<NodeInfo>> ConfigureCluster(const std::string& directory,
                        "cluster down {}` first",
                        target.GetName(), directory);
     }
-    HIVEFS_TRY(SaveConfig(admin, updated_config));
+    HIVEFS_TRY(SaveConfig(updated_config, GetParentPath(admin.path)));
   }
   for (uint32_t index = 0; index < shape.host_count; ++index) {
     if (PathExists(shape.GetTarget(TargetKind::kHost, index).GetConfigPath())) continue;

@@ -44,6 +44,7 @@ uint64_t AuditFindings::CountOmittedProblems() const {
 
 void AuditFindings::Merge(const AuditFindings& other) {
   unchecked_chunks += other.unchecked_chunks;
+  unsettled_chunks += other.unsettled_chunks;
   for (const UncheckedNode& unchecked : other.unchecked_nodes) AddUncheckedNode(unchecked);
   std::ranges::copy(other.missing_hashes, std::back_inserter(missing_hashes));
   std::ranges::copy(other.unreachable_hashes, std::back_inserter(unreachable_hashes));

@@ -118,6 +118,7 @@ struct AuditFindings {
   std::vector<ChunkHash> unreachable_hashes;
   // In the reply for one shard: its audit must continue after this hash.
   std::optional<ChunkHash> last_hash;
+  uint64_t unsettled_chunks = 0;  // With a temporary copy on another voter, which is no problem.
 
   void AddChunkProblem(ChunkProblem problem);
   // Also counts a namespace error.

@@ -166,6 +166,7 @@ struct ReplicaRecord {
 struct ListReplicaRecordsReply {
   std::vector<ReplicaRecord> records;  // Sorted; not empty unless is_end.
   bool is_end = false;
+  NodeId node;  // The one that answers.
 };
 
 // Any replica answers, after applying what has committed. It lists its live copies, whether indexed

@@ -39,6 +39,11 @@ Task<Result<typename Request::Reply>> CallNode(RpcEndpoint& endpoint, NodeInfo n
                       node.address, Request::kMethod.name);
 }
 
+inline std::string DescribeOtherNode(const ShardMap& map, const NodeInfo& expected, NodeId actual) {
+  return fmt::format("its address {} leads to another node, {}", expected.address,
+                     map.GetNodeName(actual));
+}
+
 // Calls each of `nodes` once, and returns the results in their order.
 template <typename Request>
 auto CallNodes(RpcEndpoint& endpoint, const std::vector<NodeInfo>& nodes, const Request& request,

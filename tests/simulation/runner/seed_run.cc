@@ -259,6 +259,9 @@ class SeedRun {
     const bool scrubs = event_counts_.contains("fault.bit_flip");
     HIVEFS_CO_TRY(co_await SettlePool(router, scrubs, LogStep));
     const PoolAudit audit = HIVEFS_CO_TRY(co_await AuditPool(router, /*is_deep=*/true, LogStep));
+    if (const uint64_t count = audit.findings.unsettled_chunks; count > 0) {
+      co_return MakeError(ErrorCode::kCorruption, "{} chunks have a copy on a non-holder", count);
+    }
     if (audit.findings.IsClean()) co_return Status();
     co_return Status(ErrorCode::kCorruption, DescribeFindings(audit.findings));
   }

@@ -117,7 +117,9 @@ class Cluster:
     def assert_consistent(self):
         """Runs `gc --wait`, requires a clean `fsck --deep`, and returns its report."""
         self.collect_garbage()
-        return self.query_admin("fsck", "--deep")
+        report = self.query_admin("fsck", "--deep")
+        assert not report.get("unsettled_chunks"), report
+        return report
 
     def read_log(self, target):
         return (self.directory / "logs" / f"{target}.log").read_text(errors="backslashreplace")

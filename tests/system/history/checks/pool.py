@@ -7,6 +7,8 @@ FSCK_PROMISES = {
     "corrupt_replicas": "exact replicas",
     "under_replicated_chunks": "exact replicas",
     "over_replicated_chunks": "exact replicas",
+    "unchecked_chunks": "exact replicas",
+    "unsettled_chunks": "exact replicas",
     "reference_count_mismatches": "exact counts",
     "namespace_errors": "exact counts",
 }
