@@ -370,12 +370,16 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   return warnings;
 }
 
-bool CanStopNode(const PoolStatus& status) {
+bool HasFullRedundancy(const PoolStatus& status) {
   return std::ranges::all_of(status.warnings, [](const PoolWarning& warning) {
-    if (warning.code == "link_down") return false;  // The pool may depend on the relay.
     return warning.health == PoolHealth::kOk || warning.code == "pool_full" ||
            warning.code.starts_with("host_");
   });
+}
+
+bool CanStopNode(const PoolStatus& status) {
+  return HasFullRedundancy(status) &&
+         std::ranges::count(status.warnings, "link_down", &PoolWarning::code) == 0;
 }
 
 PoolWarning DescribeBlockedMove(std::string_view node_name) {

@@ -7,6 +7,8 @@ namespace hivefs {
 // Derives the warnings from the other fields of `status`, the most severe first.
 std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status);
 // True if the redundancy is complete. A full pool and a failed host degrade only the health.
+bool HasFullRedundancy(const PoolStatus& status);
+// Also requires that no link is down, since the pool may depend on the relay.
 bool CanStopNode(const PoolStatus& status);
 // The warning for a node that FindNodeBlockingMove returns.
 PoolWarning DescribeBlockedMove(std::string_view node_name);

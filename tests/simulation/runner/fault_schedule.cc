@@ -321,7 +321,7 @@ void FaultSchedule::RecordFault(std::string_view kind, std::string_view target) 
 Task<> WaitUntilHealthy(ShardRouter& router) {
   while (true) {
     const PoolStatus status = co_await CollectPoolStatus(router);
-    if (CanStopNode(status)) co_return;
+    if (HasFullRedundancy(status)) co_return;
     for (const PoolWarning& warning : status.warnings) spdlog::debug("status: {}", warning.message);
     co_await SleepFor(500ms);
   }
