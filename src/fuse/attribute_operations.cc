@@ -101,6 +101,8 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
     HIVEFS_CO_TRY(co_await request.context().files.AdmitTruncation(
         request.GetCall(change.handle), *change.size, request.GetCaller().interrupt));
   }
+  HIVEFS_CO_TRY(co_await request.context().files.PrepareAttributeChange(request.GetCall(), change,
+                                                                        request.GetInterrupt()));
   AttributeReply reply = HIVEFS_CO_TRY(
       co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change));
   co_await request.context().files.AssignSize(request.GetCall(), reply, change.size.has_value());

@@ -55,8 +55,8 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   };
   OpenReply reply = HIVEFS_CO_TRY(
       co_await filesystem.Open(request.GetCaller(), request.inode(), flags, prepare_truncation));
-  Status status =
-      co_await request.context().files.AddHandle(request.node(), reply, flags, request.thread_id());
+  Status status = co_await request.context().files.AddOpenedHandle(request.node(), reply, flags,
+                                                                   request.thread_id());
   if (status.ok() && (flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);
   const fuse_file_info info = BuildFileInfo(reply);
   if (!status.ok() || !request.SendReply(fuse_reply_open, &info)) {
@@ -95,6 +95,11 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
     request.context().page_prefetcher.RecordRead(handle,
                                                  {request.node(), request.thread_id(), offset, size,
                                                   (file.info.flags & O_ACCMODE) == O_RDWR});
+  }
+  // The kernel does this for O_DIRECT on a cached handle. An asynchronous read also occupies one of
+  // the background slots that a writeback needs.
+  if (!fills_pages && (file.info.flags & O_DIRECT) == 0) {
+    co_await request.context().files.WriteBackStores(request.GetCall(), {offset, offset + size});
   }
   Task<Result<BufferList>> read =
       fills_pages
@@ -166,13 +171,8 @@ Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) 
 
 Task<Status> HandleAllocate(FuseRequest& request, int mode, uint64_t offset, uint64_t length,
                             FuseFile file) {
-  const Status status = co_await request.filesystem().Allocate(file.GetHandle(), mode, offset,
-                                                               length, request.GetInterrupt());
-  const uint64_t end = status.ok() ? offset + length : 0;
-  const bool writes_zeros = (mode & ~FALLOC_FL_KEEP_SIZE) != 0;
-  co_await request.context().files.FinishRangeChange(
-      request.GetCall(), {writes_zeros ? offset : end, end}, (mode & FALLOC_FL_KEEP_SIZE) == 0);
-  co_return status;
+  return request.context().files.Allocate(request.GetCall(file.GetHandle()), mode,
+                                          {offset, offset + length}, request.GetInterrupt());
 }
 
 // Returns the first block from `offset` on that has no data, or else `size`.
@@ -192,6 +192,8 @@ Task<Result<uint64_t>> FindHoleBlock(Filesystem& filesystem, FileHandleId handle
 // Holes have any alignment, but only whole blocks are reported: qemu aborts on unaligned results.
 Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
+  co_await request.context().files.WriteBackStores(request.GetCall(),
+                                                   {GetBlockStart(offset), kWholeFile.end});
   const uint64_t size =
       HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode())).attributes.size;
   if (offset >= size) co_return Status::FromErrno(ENXIO);
@@ -211,16 +213,11 @@ Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseF
                              FuseFile destination, size_t length, int /*flags*/) {
   constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
   length = std::min<uint64_t>(length, kMaxLength);
-  const Result<uint64_t> copied_bytes = co_await request.filesystem().CopyFileRange(
+  const uint64_t copied_bytes = HIVEFS_CO_TRY(co_await request.context().files.CopyFileRange(
+      {{destination_node}, destination.GetHandle(), request.thread_id()},
       {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset, length},
-      request.GetInterrupt());
-  const uint64_t changed_bytes = copied_bytes.ok() ? *copied_bytes : length;
-  co_await request.context().files.FinishRangeChange(
-      {{destination_node}, {}, request.thread_id()},
-      {destination_offset, destination_offset + changed_bytes},
-      copied_bytes.ok() && changed_bytes > 0);
-  HIVEFS_CO_TRY(copied_bytes.status());
-  request.SendReply(fuse_reply_write, changed_bytes);
+      request.GetInterrupt()));
+  request.SendReply(fuse_reply_write, copied_bytes);
   co_return Status();
 }
 

@@ -108,6 +108,11 @@ fuse_entry_param FuseRequest::GrantTimeouts(KernelNodeId node, const EntryReply&
   const NameCoherence::Grant grant = context_.names.GrantEntry(GetHeader(), node, entry);
   parameters.attr.st_nlink = grant.link_count;
   parameters.attr.st_blksize = GetBlockSize(parameters.attr.st_mode, grant.marker);
+  // A store to a mapping can fill a hole at any time, and tar takes 0 blocks for a file of zeros.
+  if (parameters.attr.st_size > 0 && parameters.attr.st_blocks == 0 &&
+      context_.files.MayHaveDirtyPages(node)) {
+    parameters.attr.st_blocks = 1;
+  }
   if (!context_.files.TracksReaders(node)) {
     parameters.attr_timeout = std::chrono::duration<double>(grant.attribute_timeout).count();
   }

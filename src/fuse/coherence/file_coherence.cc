@@ -1,5 +1,5 @@
-// Remote changes and attributes. Handles are in file_coherence_handles.cc, and writes in
-// file_coherence_writes.cc.
+// Remote changes and attributes. Handles, writes, ranges and mappings are in the other files
+// file_coherence_*.cc.
 
 #include "fuse/coherence/file_coherence.h"
 
@@ -108,6 +108,12 @@ void FileCoherence::RecordRequest(const Call& call, uint32_t opcode) {
   if (!node) return;
   KernelFile& file = node->file;
   file.ConfirmOpen(call.handle.value);
+  if (opcode == FUSE_WRITE) ++node->write_request_count;
+  if (opcode == FUSE_RELEASE) {
+    node->barrier_handles.erase(call.handle.value);
+    node->partial_page_copiers.erase(call.handle);
+    node->changed.NotifyAll();
+  }
   const bool has_returned = file.IsUnconfirmedThread(call.thread_id) && !MayContinueWrite(opcode) &&
                             !file.HasLockedRequest() && node->cached_write_count == 0;
   if (file.kernel_size().HasUnconfirmedReply() && (has_returned || HoldsInodeLock(opcode))) {

@@ -89,11 +89,23 @@ class FileCoherence final : public KernelFileCache {
   // `prepare` precedes any write but a writeback, and may refuse it.
   Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
                      std::function<Task<Status>()> prepare);
-  // Precedes the reply to FALLOCATE or COPY_FILE_RANGE, which has changed the bytes of `range`.
-  Task<> FinishRangeChange(Call call, FileRange range, bool may_extend);
+  Task<Status> Allocate(Call call, int mode, FileRange range, InterruptFlag interrupt);
+  // `call` names the destination. After EOPNOTSUPP, the kernel copies through its pages.
+  Task<Result<uint64_t>> CopyFileRange(Call call, CopyRange copy, InterruptFlag interrupt);
   WritebackErrors& writeback_errors() { return writeback_errors_; }
 
+  // True if the kernel may have stores to a mapping that no request has shown yet.
+  bool MayHaveDirtyPages(KernelNodeId id) const;
+  // Waits until the host has answered the writeback of each earlier store to `range`. The caller of
+  // the request may hold the inode lock.
+  Task<> WriteBackStores(Call call, FileRange range);
+  // Directly precedes Filesystem::SetAttributes.
+  Task<Status> PrepareAttributeChange(Call call, AttributeChange change, InterruptFlag interrupt);
+  // Replaces AddHandle for an OPEN request, whose node may be mapped or the target of a copy.
+  Task<Status> AddOpenedHandle(KernelNodeId id, OpenReply& reply, int flags, pid_t thread_id);
+
   // For the requests of NodeAccess.
+  uint64_t AddBarrierHandle(KernelNodeId id);
   std::optional<uint64_t> GetLoweredSize(KernelNodeId id);
   Task<> HoldInodeLock(KernelNodeId id);
   Status AcceptPageFill(KernelNodeId id);
@@ -115,6 +127,10 @@ class FileCoherence final : public KernelFileCache {
   Task<> FinishWrite(WriteCall& write);
   Task<> FinishRefusedWrite(WriteCall& write);
   Task<> FinishUncachedChange(FileNodePointer node, FileRange range, uint64_t old_size);
+  Task<> FinishRangeChange(FileNodePointer node, pid_t thread_id, FileRange range, bool may_extend);
+  Task<> DropChangingPages(FileNodePointer node, FileRange range);
+  Task<> UpdateModifyTime(FileNodePointer node);
+  Task<bool> WaitForWritebackRequests(FileNodePointer node, FileRange range, pid_t thread_id);
   Task<> RefreshOpenFiles();
 
   Filesystem& filesystem_;
@@ -123,6 +139,7 @@ class FileCoherence final : public KernelFileCache {
   FileNodes nodes_{table_};
   std::map<KernelNodeId, FileNodePointer> open_nodes_;
   WritebackErrors writeback_errors_;
+  uint64_t barrier_count_ = 0;
   FileUpdater updater_{filesystem_, device_};
   TaskScope tasks_;
 };

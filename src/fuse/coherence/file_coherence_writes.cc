@@ -13,25 +13,6 @@ constexpr Duration kThrottledWriteDelay = 150ms;
 
 using Handle = KernelFile::Handle;
 
-// Keeps `range` in the node's `pending_direct_writes` while it exists.
-class PendingDirectWrite {
- public:
-  PendingDirectWrite(FileNode& node, FileRange range) : node_(node), range_(range) {
-    node_.pending_direct_writes.push_back(range_);
-  }
-  PendingDirectWrite(const PendingDirectWrite&) = delete;
-  PendingDirectWrite& operator=(const PendingDirectWrite&) = delete;
-  ~PendingDirectWrite() {
-    node_.pending_direct_writes.erase(std::ranges::find(node_.pending_direct_writes, range_));
-    if (node_.file.HasHandle(&Handle::WritesPages)) ++node_.raced_write_count;
-    node_.changed.NotifyAll();
-  }
-
- private:
-  FileNode& node_;
-  const FileRange range_;
-};
-
 }  // namespace
 
 struct FileCoherence::WriteCall {
@@ -311,24 +292,6 @@ Task<> FileCoherence::FinishRefusedWrite(WriteCall& write) {
   // The kernel sends the next part of an O_DIRECT write despite the error.
   if (write.path == kDirectFlag) file.AddOutdatedSizes({write.range.end, write.range.end + 1});
   updater_.StartUpdate(node);
-}
-
-Task<> FileCoherence::FinishRangeChange(Call call, FileRange range, bool may_extend) {
-  const FileNodePointer node = nodes_.Find(call.node);
-  if (!node) co_return;
-  KernelFile& file = node->file;
-  file.ConfirmReplies();
-  const LockedRequest locked_request(file);
-  const uint64_t old_size = file.size();
-  if (may_extend) file.RecordExtension(range.end);
-  // Another host may have changed the file while the request synced the journal.
-  const Result<FileState> state = filesystem_.GetFileState(node->inode);
-  if (state.ok() && state->size != file.size()) file.RecordRemoteChange(state->size, false);
-  co_await FinishUncachedChange(node, range, old_size);
-  if (may_extend) file.RecordWriteReply(range.end, /*is_direct=*/false);
-  file.SetUnconfirmedThread(call.thread_id);
-  updater_.RunActions(node);
-  co_await FileUpdater::WaitForSizeStore(node);
 }
 
 // Without a readable handle, the next open drops the outdated pages.

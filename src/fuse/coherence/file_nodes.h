@@ -46,6 +46,12 @@ struct FileNode {
   // One for each O_DIRECT request since the handle's last truncation that has failed or still may.
   std::multiset<FileHandleId> failed_direct_writers;
   std::set<FileHandleId> direct_flag_handles;  // Their open or a write had O_DIRECT.
+  // The handles of NodeAccess::WriteBackRange, until their RELEASE requests.
+  std::set<uint64_t> barrier_handles;
+  uint64_t write_request_count = 0;
+  // The destinations of copies after which the kernel may be about to discard a partial page.
+  std::set<FileHandleId> partial_page_copiers;
+  uint32_t mappable_open_count = 0;  // Of the unanswered opens that permit a writable mapping.
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.
   bool is_confirming = false;
@@ -79,6 +85,25 @@ class LockedRequest {
 
  private:
   KernelFile& file_;
+};
+
+// Keeps `range` in the node's `pending_direct_writes` while it exists.
+class PendingDirectWrite {
+ public:
+  PendingDirectWrite(FileNode& node, FileRange range) : node_(node), range_(range) {
+    node_.pending_direct_writes.push_back(range_);
+  }
+  PendingDirectWrite(const PendingDirectWrite&) = delete;
+  PendingDirectWrite& operator=(const PendingDirectWrite&) = delete;
+  ~PendingDirectWrite() {
+    node_.pending_direct_writes.erase(std::ranges::find(node_.pending_direct_writes, range_));
+    if (node_.file.HasHandle(&KernelFile::Handle::WritesPages)) ++node_.raced_write_count;
+    node_.changed.NotifyAll();
+  }
+
+ private:
+  FileNode& node_;
+  const FileRange range_;
 };
 
 using FileNodePointer = std::shared_ptr<FileNode>;

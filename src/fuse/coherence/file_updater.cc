@@ -92,6 +92,12 @@ Future<std::optional<Attributes>> FileUpdater::GetKernelAttributes(const FileNod
   return device_.GetNodeAccess().GetAttributes(node.id, mark_count);
 }
 
+Future<bool> FileUpdater::WriteBackRange(const FileNode& node, FileRange range,
+                                         std::optional<pid_t> lease_holder) {
+  if (is_stopped_) return MakeReadyFuture(false);
+  return device_.GetNodeAccess().WriteBackRange(node.id, range, lease_holder);
+}
+
 Task<> FileUpdater::RunAction(FileNodePointer node, Action action) {
   const TimePoint start_time = GetTime();
   std::optional<uint64_t> observed_size;

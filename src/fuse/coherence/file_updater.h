@@ -38,6 +38,8 @@ class FileUpdater {
 
   Future<std::optional<Attributes>> GetKernelAttributes(const FileNode& node,
                                                         uint32_t mark_count = 0);
+  Future<bool> WriteBackRange(const FileNode& node, FileRange range,
+                              std::optional<pid_t> lease_holder);
 
   // Starts to write back and drop the pages of `range`.
   Future<> StartDrop(const FileNodePointer& node, std::vector<FileRange> ranges);

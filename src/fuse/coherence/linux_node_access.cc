@@ -203,6 +203,17 @@ Future<> LinuxNodeAccess::SyncNode(KernelNodeId node) {
   });
 }
 
+Future<bool> LinuxNodeAccess::WriteBackRange(KernelNodeId node, FileRange range,
+                                             std::optional<pid_t> lease_holder) {
+  return threads_.Submit([this, node, range, lease_holder] {
+    if (lease_holder && MayHoldLease(*lease_holder)) return false;
+    const FileDescriptor file = OpenNode(node, O_RDONLY | kBarrierFlag);
+    return sync_file_range(file.get(), static_cast<off_t>(range.begin),
+                           static_cast<off_t>(range.end - range.begin),
+                           SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
+  });
+}
+
 Future<NodeAccess::PageState> LinuxNodeAccess::EvictPage(KernelNodeId node, FileRange page,
                                                          bool awaits_lock) {
   return threads_.Submit([this, node, awaits_lock, offset = static_cast<off_t>(page.begin)] {

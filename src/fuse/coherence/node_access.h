@@ -50,6 +50,7 @@ class NodeAccess {
   static constexpr char kLoweringMark = '-';
   // Marks the open of EvictPage, whose READ requests must fail with EBADF.
   static constexpr int kProbeFlag = O_DSYNC;
+  static constexpr int kBarrierFlag = O_APPEND;  // Marks the open of WriteBackRange.
 
   enum class PageState : uint8_t { kUnknown, kUpToDate, kNotUpToDate };
 
@@ -95,6 +96,12 @@ class NodeAccess {
   virtual Future<> LockNode(KernelNodeId /*node*/) { return MakeReadyFuture(Unit{}); }
   // Calls fsync, which takes the inode lock and waits for the replies to all writebacks.
   virtual Future<> SyncNode(KernelNodeId /*node*/) { return MakeReadyFuture(Unit{}); }
+  // Opens the node, queues the writeback of each dirty page of `range`, and closes it, without the
+  // inode lock. Returns false after a failure, or if it might break a lease of `lease_holder`.
+  virtual Future<bool> WriteBackRange(KernelNodeId /*node*/, FileRange /*range*/,
+                                      std::optional<pid_t> /*lease_holder*/) {
+    return MakeReadyFuture(false);
+  }
   // Removes `page` unless it is locked, mapped, dirty or used by a call. Returns its state then.
   // With `awaits_lock`, it first waits for a READ reply that is about to fill the page.
   virtual Future<PageState> EvictPage(KernelNodeId /*node*/, FileRange /*page*/,

@@ -75,7 +75,9 @@ Task<Status> HandleOwnGetAttributes(FuseRequest& request) {
 Status HandleOwnOpen(FuseRequest& request, int flags) {
   fuse_file_info info{};
   info.fh = kBorrowedHandleBit;
-  if ((flags & NodeAccess::kProbeFlag) == 0) {
+  if ((flags & NodeAccess::kBarrierFlag) != 0) {
+    info.fh = request.context().files.AddBarrierHandle(request.node());
+  } else if ((flags & NodeAccess::kProbeFlag) == 0) {
     info.fh |= request.context().page_prefetcher.FindHandle(request.node()).value;
   }
   info.keep_cache = 1;

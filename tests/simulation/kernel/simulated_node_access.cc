@@ -120,6 +120,18 @@ Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, 
   });
 }
 
+Future<bool> SimulatedNodeAccess::WriteBackRange(KernelNodeId node, FileRange range,
+                                                 std::optional<pid_t> /*lease_holder*/) {
+  return RunThread([=](const Process& process) -> Task<bool> {
+    const auto file =
+        co_await OpenPath(process, GetNodePath(node), O_RDONLY | O_NONBLOCK | kBarrierFlag);
+    if (!file.ok()) co_return false;
+    co_await kernel_model::StartWriteback((*file)->inode, range.begin / kPageSize,
+                                          (range.end - 1) / kPageSize);
+    co_return true;
+  });
+}
+
 Future<bool> SimulatedNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
                                            const std::shared_ptr<RevocableBuffer>& bytes) {
   const std::string copy(bytes->data(), bytes->size());

@@ -1,0 +1,96 @@
+// Stores to a shared mapping, which send no request until their writeback.
+
+#include <fcntl.h>
+
+#include "async/wait.h"
+#include "fuse/coherence/file_coherence.h"
+#include "fuse/coherence/own_requests.h"
+
+namespace hivefs {
+namespace {
+
+using Handle = KernelFile::Handle;
+
+// A call of NodeAccess may need the root's lock, whose holder may be waiting for the inode lock.
+constexpr Duration kWritebackCallTimeout = 1s;
+// No open file has a handle with this bit.
+constexpr uint64_t kBarrierHandleBit = kBorrowedHandleBit >> 1;
+
+}  // namespace
+
+bool FileCoherence::MayHaveDirtyPages(KernelNodeId id) const {
+  const auto found = open_nodes_.find(id);
+  return found != open_nodes_.end() && found->second->file.HasHandle(&Handle::MayDirtyPages);
+}
+
+// Linux 6.1 writes back a copy of a page, and only a holder of the inode lock can wait for that. It
+// sends a page's second copy after the reply to the first, so that needs a second round.
+Task<> FileCoherence::WriteBackStores(Call call, FileRange range) {
+  if (!MayHaveDirtyPages(call.node) || range.IsEmpty()) co_return;
+  const FileNodePointer node = nodes_.Find(call.node);
+  for (int round = 0; round < 2 && node->file.pages().MayExist(); ++round) {
+    const uint64_t write_request_count = node->write_request_count;
+    const bool was_idle = node->writeback_count == 0;
+    if (!co_await WaitForWritebackRequests(node, range, call.thread_id)) {
+      co_await updater_.DropPages(node, range);
+    }
+    while (node->writeback_count > 0) co_await node->changed.Wait();
+    if (was_idle && write_request_count == node->write_request_count) break;
+  }
+}
+
+// For a new reader, which would otherwise see the time change at its first seek. No byte depends on
+// this, so the open waits neither for the ownership nor beyond the timeout.
+Task<> FileCoherence::UpdateModifyTime(FileNodePointer node) {
+  if (!MayHaveDirtyPages(node->id) || !node->file.pages().MayExist()) co_return;
+  const Result<FileState> state = filesystem_.GetFileState(node->inode);
+  if (!state.ok() || !state->is_owned) co_return;
+  const TimePoint deadline = GetTime() + kWritebackCallTimeout;
+  if (!co_await WaitForWritebackRequests(node, kWholeFile, /*thread_id=*/0)) co_return;
+  while (node->writeback_count > 0 && GetTime() < deadline) {
+    co_await AwaitUntil(deadline, node->changed.Wait());
+  }
+}
+
+// A RELEASE request is in the same queue as the writebacks, and so arrives after the earlier ones.
+Task<bool> FileCoherence::WaitForWritebackRequests(FileNodePointer node, FileRange range,
+                                                   pid_t thread_id) {
+  // Beside a writable descriptor, only that one can have a lease, and only if it is the only one.
+  std::optional<pid_t> lease_holder;
+  if (node->file.handles().size() == 1 && thread_id != 0) lease_holder = thread_id;
+  const TimePoint deadline = GetTime() + kWritebackCallTimeout;
+  const Future<bool> call = updater_.WriteBackRange(*node, range, lease_holder);
+  if (!(co_await AwaitUntil(deadline, call)).value_or(false)) co_return false;
+  const uint64_t last_handle = kBorrowedHandleBit | kBarrierHandleBit | barrier_count_;
+  while (!node->barrier_handles.empty() && *node->barrier_handles.begin() <= last_handle) {
+    if (GetTime() >= deadline) co_return false;
+    co_await AwaitUntil(deadline, node->changed.Wait());
+  }
+  co_return true;
+}
+
+uint64_t FileCoherence::AddBarrierHandle(KernelNodeId id) {
+  const uint64_t handle = kBorrowedHandleBit | kBarrierHandleBit | ++barrier_count_;
+  if (const FileNodePointer node = nodes_.Find(id)) node->barrier_handles.insert(handle);
+  return handle;
+}
+
+Task<Status> FileCoherence::PrepareAttributeChange(Call call, AttributeChange change,
+                                                   InterruptFlag interrupt) {
+  if (!MayHaveDirtyPages(call.node) || table_.IsRetired(call.node)) co_return Status();
+  if (!change.size) {
+    // A later writeback would replace the time.
+    if (change.modify_time || change.modify_time_is_now) co_await WriteBackStores(call, kWholeFile);
+    co_return Status();
+  }
+  // The kernel blocks writebacks during a truncation. Without the ownership, the hive would make
+  // it, and the dirty pages would count as outdated. An empty allocation acquires the ownership.
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned) co_return Status();
+  const auto mappable = std::ranges::find_if(
+      node->file.handles(), [](const auto& item) { return item.second.MayDirtyPages(); });
+  co_return co_await filesystem_.Allocate(FileHandleId{mappable->first}, FALLOC_FL_KEEP_SIZE, 0, 0,
+                                          interrupt);
+}
+
+}  // namespace hivefs

@@ -1,0 +1,117 @@
+// FALLOCATE and COPY_FILE_RANGE, which change a range of a file without passing through its pages.
+// The kernel writes that range back first, but lets a mapping dirty it again during the request.
+
+#include <fcntl.h>
+
+#include "fuse/coherence/file_coherence.h"
+
+namespace hivefs {
+namespace {
+
+using Handle = KernelFile::Handle;
+
+// True if the pages of `range` also have other bytes of the file.
+bool HasPartialPage(const KernelFile& file, FileRange range) {
+  const bool reaches_end = range.end >= std::max(file.size(), file.kernel_size().max());
+  return range.begin % kKernelPageSize != 0 || (range.end % kKernelPageSize != 0 && !reaches_end);
+}
+
+}  // namespace
+
+Task<Status> FileCoherence::Allocate(Call call, int mode, FileRange range,
+                                     InterruptFlag interrupt) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node) co_return Status::FromErrno(EBADF);
+  const bool writes_zeros = (mode & ~FALLOC_FL_KEEP_SIZE) != 0;
+  FileRange changed_range{writes_zeros ? range.begin : range.end, range.end};
+  std::optional<PendingDirectWrite> pending_write;
+  if (writes_zeros) {
+    pending_write.emplace(*node, range);
+    co_await DropChangingPages(node, range);
+  }
+  const Status status = co_await filesystem_.Allocate(call.handle, mode, range.begin,
+                                                      range.end - range.begin, interrupt);
+  pending_write.reset();
+  if (!status.ok()) changed_range = {};
+  co_await FinishRangeChange(node, call.thread_id, changed_range,
+                             (mode & FALLOC_FL_KEEP_SIZE) == 0);
+  co_return status;
+}
+
+// After a successful reply, the kernel discards each page of the range, even if it is dirty. After
+// EOPNOTSUPP, it repeats the copy in small writes, which then change nothing.
+Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
+                                                    InterruptFlag interrupt) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node) co_return Status::FromErrno(EBADF);
+  KernelFile& file = node->file;
+  FileRange range{copy.destination_offset, copy.destination_offset + copy.length};
+  std::optional<PendingDirectWrite> pending_write(std::in_place, *node, range);
+  co_await DropChangingPages(node, range);
+  const Result<uint64_t> copied_bytes = co_await filesystem_.CopyFileRange(copy, interrupt);
+  pending_write.reset();
+  if (copied_bytes.ok()) range.end = range.begin + *copied_bytes;
+  const bool has_copied = copied_bytes.ok() && !range.IsEmpty();
+  const bool has_partial_page = has_copied && HasPartialPage(file, range);
+  const bool may_be_mapped =
+      file.HasHandle(&Handle::MayDirtyPages) || node->mappable_open_count > 0;
+  if (!has_partial_page || !may_be_mapped) {
+    if (has_partial_page) node->partial_page_copiers.insert(call.handle);
+    co_await FinishRangeChange(node, call.thread_id, range, has_copied);
+    co_return copied_bytes;
+  }
+  // The error raises no size, and a write at an outdated one would be refused.
+  const LockedRequest locked_request(file);
+  co_await FinishRangeChange(node, call.thread_id, range, /*may_extend=*/false);
+  co_await updater_.Update(node);
+  if (file.GetKnownSize() == file.size()) file.ClearOutdatedSizes();
+  co_return Status::FromErrno(EOPNOTSUPP);
+}
+
+Task<Status> FileCoherence::AddOpenedHandle(KernelNodeId id, OpenReply& reply, int flags,
+                                            pid_t thread_id) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (node && (flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY) co_await UpdateModifyTime(node);
+  if (!node || (flags & O_ACCMODE) != O_RDWR || reply.direct_io) {
+    co_return co_await AddHandle(id, reply, flags, thread_id);
+  }
+  ++node->mappable_open_count;
+  const absl::Cleanup end_open = [&] { --node->mappable_open_count; };
+  if (!node->partial_page_copiers.empty()) {
+    // A copy holds the inode lock until it has discarded its pages.
+    const InodeLockDemand demand(updater_, node);
+    if (co_await updater_.WaitForLock(node)) node->partial_page_copiers.clear();
+    reply.direct_io = !node->partial_page_copiers.empty();
+  }
+  // The kernel may have cached a block count of 0; see FuseRequest::GrantTimeouts.
+  const Attributes attributes = HIVEFS_CO_TRY(co_await filesystem_.GetKnownAttributes(node->inode));
+  const Status status = co_await AddHandle(id, reply, flags, thread_id);
+  if (attributes.size > 0 && attributes.mapped_bytes == 0) device_.InvalidateAttributes(id.value);
+  co_return status;
+}
+
+// Follows the start of a PendingDirectWrite. The later writeback of a page would undo the change.
+Task<> FileCoherence::DropChangingPages(FileNodePointer node, FileRange range) {
+  if (node->file.HasHandle(&Handle::WritesPages) && node->file.pages().MayExist()) {
+    co_await updater_.DropPages(node, range);
+  }
+}
+
+Task<> FileCoherence::FinishRangeChange(FileNodePointer node, pid_t thread_id, FileRange range,
+                                        bool may_extend) {
+  KernelFile& file = node->file;
+  file.ConfirmReplies();
+  const LockedRequest locked_request(file);
+  const uint64_t old_size = file.size();
+  if (may_extend) file.RecordExtension(range.end);
+  // Another host may have changed the file while the request synced the journal.
+  const Result<FileState> state = filesystem_.GetFileState(node->inode);
+  if (state.ok() && state->size != file.size()) file.RecordRemoteChange(state->size, false);
+  co_await FinishUncachedChange(node, range, old_size);
+  if (may_extend) file.RecordWriteReply(range.end, /*is_direct=*/false);
+  file.SetUnconfirmedThread(thread_id);
+  updater_.RunActions(node);
+  co_await FileUpdater::WaitForSizeStore(node);
+}
+
+}  // namespace hivefs
