@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxClonedPartCount = 4096;
 constexpr int kMaxCloneAttemptCount = 4;
+constexpr uint64_t kMaxCopiedBytes = 1 * kMiB;
 
 WriteOperation MakeCloneOperation(const std::vector<FilePart>& parts, const CloneRange& range) {
   const uint64_t length = parts.back().end - range.source_offset;
@@ -129,28 +130,34 @@ void FileContent::SetAttributes(SetAttributesOperation operation) {
 }
 
 Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange range, Timestamp time,
-                                              InterruptFlag interrupt) {
+                                              InterruptFlag interrupt, bool may_drain) {
   const uint64_t begin = std::min(range.source_offset, kMaxFileSize);
   const uint64_t end = begin + std::min(range.length, kMaxFileSize);
   HIVEFS_CO_TRY(co_await WaitForCapacity(0));
   const uint64_t generation = view_->GetOwnedGeneration();
-  bool has_drained = false;
   for (int attempt_count = 0; attempt_count < kMaxCloneAttemptCount;) {
     auto parts =
         HIVEFS_CO_TRY(co_await source.reader_->ResolveParts(begin, end, kMaxClonedPartCount));
     if (parts.empty()) co_return uint64_t{0};
-    // Only a concurrent write to the source shortens the clone.
     const auto uncommitted = std::ranges::find_if(parts, &FilePart::IsUncommittedData);
-    if (uncommitted != parts.end() &&
-        (!std::exchange(has_drained, true) || uncommitted == parts.begin())) {
+    if (uncommitted != parts.end() && std::exchange(may_drain, false)) {
       HIVEFS_CO_TRY(co_await source.Drain());
       continue;
+    }
+    // A writer can replace these bytes during each drain.
+    if (uncommitted == parts.begin()) {
+      const auto committed = std::ranges::find_if_not(parts, &FilePart::IsUncommittedData);
+      range.length = std::min(std::prev(committed)->end - begin, kMaxCopiedBytes);
+      co_return co_await CopyBytes(source, range, time, interrupt);
     }
     parts.erase(uncommitted, parts.end());
     WriteOperation write = MakeCloneOperation(parts, range);
     write.inode = view_->GetInode();
     write.time = time;
-    write.needs_rechunk = write.needs_rechunk || source.view_->NeedsRechunk();
+    // The start and the end of `source` force chunk boundaries, which are wrong anywhere else.
+    write.needs_rechunk = write.needs_rechunk || source.view_->NeedsRechunk() ||
+                          range.destination_offset != range.source_offset ||
+                          GetSize() > source.GetSize();
     auto chunks = HIVEFS_CO_TRY(co_await pipeline_.session().failure().AwaitUnlessFailed(
         ReferenceChunks(GetShard(), write.ranges.front().extents)));
     if (view_->GetOwnedGeneration() != generation)
@@ -165,6 +172,20 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
   }
   co_return Status::FromErrno(
       EIO, fmt::format("inode {} names a chunk that the hive lacks", source.view_->GetInode()));
+}
+
+Task<Result<uint64_t>> FileContent::CopyBytes(FileContent& source, CloneRange range, Timestamp time,
+                                              InterruptFlag interrupt) {
+  const uint64_t generation = view_->GetOwnedGeneration();
+  HIVEFS_CO_TRY(co_await WaitForCapacity(range.length));
+  Buffer data = JoinBuffers(HIVEFS_CO_TRY(co_await source.Read(range.source_offset, range.length)));
+  if (view_->GetOwnedGeneration() != generation) {
+    co_return Status::FromErrno(EIO, "the ownership is lost");
+  }
+  HIVEFS_CO_TRY(BeginCommit(interrupt));
+  const uint64_t length = data.size();
+  Write(range.destination_offset, std::move(data), time);
+  co_return length;
 }
 
 void FileContent::FinishWriting() {

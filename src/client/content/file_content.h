@@ -74,10 +74,11 @@ class FileContent {
   // Any attribute change of the owned file, so that it is ordered with the writes. It truncates or
   // extends the content if operation.size is set.
   void SetAttributes(SetAttributesOperation operation);
-  // Copies extents from `source`, which may be this file, and no bytes. Returns the copied length,
-  // which may be short, and is 0 only at the end of `source`. Needs the hive.
+  // Copies extents from `source`, which may be this file. It copies the bytes of those that are
+  // uncommitted, after one drain if `may_drain`. Returns the copied length, which may be short, and
+  // is 0 only at the end of `source`. Needs the hive.
   Task<Result<uint64_t>> CloneFrom(FileContent& source, CloneRange range, Timestamp time,
-                                   InterruptFlag interrupt = nullptr);
+                                   InterruptFlag interrupt = nullptr, bool may_drain = true);
   // Call when the last writable handle ends: joins a last chunk that forced cuts have divided.
   void FinishWriting();
 
@@ -90,6 +91,8 @@ class FileContent {
 
  private:
   Status CheckNotAbandoned() const;
+  Task<Result<uint64_t>> CopyBytes(FileContent& source, CloneRange range, Timestamp time,
+                                   InterruptFlag interrupt);
   FileWriter& GetWriter();
   ShardPipeline& GetShard() const;
 

@@ -106,8 +106,8 @@ Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer des
   while (copied_bytes < range.length) {
     const CloneRange rest{range.source_offset + copied_bytes,
                           range.destination_offset + copied_bytes, range.length - copied_bytes};
-    const Result<uint64_t> length =
-        co_await inode.content->CloneFrom(*source_content, rest, now, interrupt);
+    const Result<uint64_t> length = co_await inode.content->CloneFrom(
+        *source_content, rest, now, interrupt, /*may_drain=*/copied_bytes == 0);
     if (!length.ok() && copied_bytes == 0) co_return length;
     if (!length.ok() || *length == 0) break;
     RecordContentChange(inode, now);

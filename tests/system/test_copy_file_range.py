@@ -1,0 +1,52 @@
+"""Copies of a file that is being written, and the chunks of joined copies."""
+
+import os
+import time
+
+from harness.commands import run_command, wait_until
+from harness.files import MIB, generate_bytes, write_file
+from harness.posix import open_descriptor
+from harness.threads import repeat_in_threads
+
+
+def test_copy_of_a_continuously_written_file_ends(start_cluster):
+    cluster = start_cluster(fault_injection=True, hosts=1)
+    mount = cluster.get_mount(0)
+    content = generate_bytes(2 * MIB)
+    write_file(mount / "source", content)
+    cluster.drain(0)
+    cluster.partition("host-0", delay_ms=50)
+    deadline = time.monotonic() + 20
+    with open_descriptor(mount / "source", os.O_WRONLY) as descriptor:
+
+        def rewrite_block():
+            if time.monotonic() < deadline:
+                os.pwrite(descriptor, content[MIB : MIB + 4096], MIB)
+            time.sleep(0.001)
+
+        with repeat_in_threads(rewrite_block, 1):
+            run_command("cp", mount / "source", mount / "copy")
+            assert time.monotonic() < deadline
+    assert (mount / "copy").read_bytes() == content
+
+
+def test_joined_copies_end_as_the_chunks_of_a_sequential_write(start_cluster):
+    cluster = start_cluster(hosts=1)
+    mount = cluster.get_mount(0)
+    part_size = 30_000
+    content = generate_bytes(20 * part_size)
+    write_file(mount / "sequential", content)
+    with open_descriptor(mount / "joined", os.O_WRONLY | os.O_CREAT) as destination:
+        for offset in range(0, len(content), part_size):
+            write_file(mount / "part", content[offset : offset + part_size])
+            with open_descriptor(mount / "part", os.O_RDONLY) as source:
+                assert os.copy_file_range(source, destination, part_size) == part_size
+            (mount / "part").unlink()
+    cluster.drain(0)
+
+    def is_deduplicated():
+        cluster.collect_garbage()
+        return cluster.get_status()["distinct_bytes"] == len(content)
+
+    wait_until(is_deduplicated)
+    assert (mount / "joined").read_bytes() == content
