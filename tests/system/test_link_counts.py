@@ -178,3 +178,14 @@ def test_lookup_by_another_caller_without_a_thread_id_leaves_a_moved_directory_u
         (local / "moved-second/file").touch()
         assert os.listdir(directory) == ["file"]
         assert sorted(os.listdir(remote)) == ["moved-first", "moved-second"]
+
+
+def test_unlink_succeeds_after_another_host_has_relinked_the_name(mounts):
+    local, remote = mounts
+    for index in range(20):
+        for name in (f"link-{index}", f"file-{index}"):
+            (local / name).write_bytes(b"data")
+        (remote / f"link-{index}").unlink()
+        os.link(remote / f"file-{index}", remote / f"link-{index}")
+        (local / f"link-{index}").unlink()
+        assert (local / f"file-{index}").stat().st_nlink == 1

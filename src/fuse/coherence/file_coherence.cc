@@ -17,6 +17,8 @@ constexpr Duration kDirtyPageTimeout = 250ms;
 constexpr Duration kWritebackTimeout = 5s;
 constexpr Duration kConfirmationDelay = 5ms;
 constexpr Duration kWriteCallTimeout = 1s;
+// A probe may need the root's lock, which the caller of a removal may hold.
+constexpr Duration kSizeProbeTimeout = 100ms;
 constexpr int kMaxPermissionReloadCount = 10;
 // A read or a seek then continues at the old size, so that lseek(SEEK_END) releases the inode lock.
 constexpr Duration kReaderFillTimeout = 10ms;
@@ -146,6 +148,14 @@ bool FileCoherence::PrepareAttributeReply(KernelNodeId id, Attributes& attribute
   if (is_entry) attributes.size = std::clamp(attributes.size, bounds.min(), bounds.max());
   device_.InvalidateAttributes(id.value);
   return false;
+}
+
+Task<> FileCoherence::DetermineSize(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node || IsRetired(*node) || node->file.GetKnownSize()) co_return;
+  updater_.StartUpdate(node);
+  // The update of an open file may be waiting for the caller.
+  if (node->file.handles().empty()) co_await AwaitFor(kSizeProbeTimeout, updater_.Update(node));
 }
 
 bool FileCoherence::TracksReaders(KernelNodeId id) const {

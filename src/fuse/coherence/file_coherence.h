@@ -55,6 +55,8 @@ class FileCoherence final : public KernelFileCache {
     const FileNodePointer node = nodes_.Find(id);
     return node ? node->file.GetKnownSize() : std::nullopt;
   }
+  // Replies are discarded while GetKnownSize has no result. This starts to end that state.
+  Task<> DetermineSize(KernelNodeId id);
   // True if the kernel must not cache the node's attributes.
   bool TracksReaders(KernelNodeId id) const;
   // Precedes the reply to a GETATTR request, which may be part of a read call.

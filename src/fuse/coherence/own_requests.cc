@@ -57,10 +57,11 @@ Task<Status> HandleOwnGetAttributes(FuseRequest& request) {
   if (request.node() == NodeTable::kReservedNode) {
     co_return request.ReplyAttributes(GetDirectoryAttributes(request));
   }
-  Attributes attributes =
-      HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
   FileCoherence& files = request.context().files;
   const KernelNodeId node = request.node();
+  if (request.context().names.IsRaisingLinkCount(node)) co_await files.DetermineSize(node);
+  Attributes attributes =
+      HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
   const std::optional<uint64_t> kernel_size = files.GetKnownSize(node);
   // An update of the size may need the inode lock, which the caller of the removal holds.
   if (kernel_size && request.context().names.IsRaisingLinkCount(node) && !files.HasWriter(node)) {
