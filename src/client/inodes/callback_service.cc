@@ -73,12 +73,13 @@ Task<Result<RecallOutcome>> HostCallbackService::DrainOrRelease(RecallRequest re
   host_.inodes.ForgetOwnedName(*inode);
   auto reason = request.for_write ? ReleaseReason::kRemoteWrite : ReleaseReason::kRemoteRead;
   if (request.for_append) reason = ReleaseReason::kRemoteAppend;
+  for (OpenFile* handle : inode->handles) handle->expects_locks |= request.for_lock_holder;
   const TimePoint deadline = GetTime() + kHandleReleaseDelay;
   while (request.for_write && !OwnershipManager::CanRelease(*inode, reason) &&
          GetTime() < deadline) {
     co_await AwaitUntil(deadline, inode->changed.Wait());
   }
-  if (OwnershipManager::CanRelease(*inode, reason) &&
+  if (OwnershipManager::CanHandlesYield(*inode, reason) &&
       HIVEFS_CO_TRY(co_await ownership_.Release(inode, reason))) {
     co_return RecallOutcome::kReleased;
   }

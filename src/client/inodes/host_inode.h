@@ -37,7 +37,9 @@ struct OpenFile {
   bool holds_ownership = false;  // It keeps the host from releasing the inode.
   bool only_appends = false;     // It has O_WRONLY and O_APPEND, and has written nowhere else.
   bool uses_locks = false;
-  bool is_stale = false;  // The host has lost the ownership or the locks that it relied on.
+  bool has_changed_file = false;
+  bool expects_locks = false;  // A host with a lock on the file has asked for its ownership.
+  bool is_stale = false;       // The host has lost the ownership or the locks that it relied on.
   bool has_had_lock_conflict = false;
   // Until then it yields to no appender, so that the position after its first write is exact.
   TimePoint first_append_deadline;
@@ -102,6 +104,7 @@ struct HostInode {
   bool has_locks = false;
   std::unique_ptr<OwnedName> owned_name;  // Its key in HostDirectory::owned_names.
   TimePoint last_change_time;
+  TimePoint next_acquire_time;  // Until then, the host that has asked for it goes first.
   TimePoint last_lookup_time;
   TimePoint last_open_time;
   TimePoint early_rename_deadline;  // Set by its creation, and cleared by a drain or rename.

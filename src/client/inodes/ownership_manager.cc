@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kMaintenanceInterval = 250ms;
+constexpr Duration kMinYieldDelay = 2ms;
+constexpr Duration kMaxYieldDelay = 500ms;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ Task<Status> OwnershipManager::Acquire(HostInodePointer inode, bool for_append) 
   if (inode->AcceptsRecords()) co_return Status();
   const Transition transition = co_await Transition::Begin(inode);
   if (inode->AcceptsRecords()) co_return Status();
+  if (GetTime() < inode->next_acquire_time) co_await SleepUntil(inode->next_acquire_time);
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilReleasedByReplay(inode->id()));
   const auto entry_interest = inode->directory ? inode->directory->interest : nullptr;
   const ExecuteReply reply = HIVEFS_CO_TRY(
@@ -64,21 +67,27 @@ HostInodePointer OwnershipManager::BeginOwnership(const Inode& state) {
   return inode;
 }
 
-bool OwnershipManager::CanRelease(const HostInode& inode, ReleaseReason reason) {
+bool OwnershipManager::CanHandlesYield(const HostInode& inode, ReleaseReason reason) {
   const bool for_append = reason == ReleaseReason::kRemoteAppend;
   const bool may_yield = (for_append || reason == ReleaseReason::kRemoteWrite) && !inode.has_locks;
-  return inode.pin_count == 0 && std::ranges::all_of(inode.handles, [&](const OpenFile* handle) {
-           return !handle->holds_ownership ||
-                  (may_yield &&
-                   (handle->uses_locks || (for_append && handle->only_appends &&
-                                           handle->first_append_deadline <= GetTime())));
-         });
+  return std::ranges::all_of(inode.handles, [&](const OpenFile* handle) {
+    if (!handle->holds_ownership) return true;
+    const bool takes_turns =
+        for_append && handle->only_appends && handle->first_append_deadline <= GetTime();
+    const bool awaits_first_lock = handle->expects_locks && !handle->has_changed_file;
+    return may_yield && (handle->uses_locks || awaits_first_lock || takes_turns);
+  });
+}
+
+bool OwnershipManager::CanRelease(const HostInode& inode, ReleaseReason reason) {
+  return inode.pin_count == 0 && CanHandlesYield(inode, reason);
 }
 
 Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReason reason) {
   const Transition transition = co_await Transition::Begin(inode);
   if (!inode->IsOwned()) co_return true;
-  if (!CanRelease(*inode, reason)) co_return false;
+  // A throttled writer nearly always has a pin, which FinishWrites waits for.
+  if (!CanHandlesYield(*inode, reason)) co_return false;
   // Changes continue meanwhile, because these wait for requests that the kernel has in progress.
   co_await host_.RevokeKernelGrants(GetNarrowGroup(inode->id()));
   if (KernelFileCache* files = host_.inodes.kernel_files();
@@ -100,7 +109,14 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   }
   const OwnedInode owned{inode->id(), inode->state.owner.generation};
   EndOwnership(*inode);
+  const TimePoint start_time = GetTime();
   const Status status = co_await host_.pipeline->ReleaseOwnership(owned);
+  // The hive has no queue of acquisitions. The other host's one needs the reply to the recall and a
+  // revocation, each of which takes no longer than this release.
+  if (reason == ReleaseReason::kRemoteWrite || reason == ReleaseReason::kRemoteAppend) {
+    inode->next_acquire_time =
+        GetTime() + std::clamp(2 * (GetTime() - start_time), kMinYieldDelay, kMaxYieldDelay);
+  }
   FinishRelease(*inode);
   HIVEFS_CO_TRY(status);
   co_return true;

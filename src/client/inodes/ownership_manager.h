@@ -38,6 +38,8 @@ class OwnershipManager {
   // `state` is owned by this host: the reply to a create or an acquire, or a journaled create.
   HostInodePointer BeginOwnership(const Inode& state);
 
+  static bool CanHandlesYield(const HostInode& inode, ReleaseReason reason);
+  // The same, and no change is in progress.
   static bool CanRelease(const HostInode& inode, ReleaseReason reason);
   // Returns false if the host keeps the inode.
   Task<Result<bool>> Release(HostInodePointer inode, ReleaseReason reason);

@@ -1,0 +1,56 @@
+"""An owner yields a file to the hosts that share it through locks or appends."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import sqlite3
+import time
+
+import pytest
+
+from harness.posix import expect_errno, open_descriptor
+from harness.threads import repeat_in_threads
+
+
+@pytest.fixture
+def paths(start_cluster):
+    cluster = start_cluster(write_wait="2s")
+    return [cluster.get_mount(index) / "file" for index in range(2)]
+
+
+def connect_database(path):
+    return contextlib.closing(sqlite3.connect(path, isolation_level=None))
+
+
+def test_an_unused_connection_yields_its_database(paths):
+    with connect_database(paths[0]) as connection:
+        connection.execute("CREATE TABLE jobs (id)")
+    with connect_database(paths[0]) as unused, connect_database(paths[1]) as remote:
+        remote.execute("INSERT INTO jobs VALUES (1)")
+        unused.execute("INSERT INTO jobs VALUES (2)")
+        assert remote.execute("SELECT id FROM jobs").fetchall() == [(1,), (2,)]
+
+
+def test_a_writer_without_locks_does_not_yield_to_a_lock_holder(paths):
+    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT) as owner:
+        os.write(owner, b"old")
+        with open_descriptor(paths[1], os.O_RDWR) as remote:
+            fcntl.flock(remote, fcntl.LOCK_EX)
+            with expect_errno(errno.EBUSY):
+                os.write(remote, b"new")
+
+
+def test_a_busy_appender_gives_another_host_its_turn(mounts):
+    line_count = 10
+    with (
+        open_descriptor(mounts[0] / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT) as busy,
+        repeat_in_threads(lambda: os.write(busy, b"host 0\n" * 150), 1),
+    ):
+        deadline = time.monotonic() + 20
+        for _ in range(line_count):
+            time.sleep(0.2)
+            with open_descriptor(mounts[1] / "log", os.O_WRONLY | os.O_APPEND) as remote:
+                os.write(remote, b"host 1\n")
+            assert time.monotonic() < deadline
+    assert (mounts[0] / "log").read_bytes().count(b"host 1\n") == line_count
