@@ -5,7 +5,8 @@
  * the previous one. Nodes hold any prefix of the log, and know of its last
  * commit or not. Node 0 then returns with any earlier prefix and recovers. If
  * it is still a voter, its vote floor must cover every committed entry.
- * Elections are in raft_restart.pml.
+ * Elections are in raft_restart.pml. A sole voter also asks the nodes of the
+ * shard map, which only tests/unit/raft/fork_test.cc checks.
  * Each BUG_* macro removes one rule, and must produce a violation. */
 #define NODE_COUNT 5
 #define MAX_INDEX 4

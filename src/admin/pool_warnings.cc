@@ -148,6 +148,20 @@ void CheckDivergence(const NodeReports& reports, Warnings& warnings) {
   }
 }
 
+void CheckForks(const PoolStatus& status, Warnings& warnings) {
+  std::set<NodeId> nodes;
+  for (const auto& [node, report] : status.reports) {
+    if (std::ranges::any_of(report.replicas, &RaftReplicaStatus::has_forked)) nodes.insert(node);
+  }
+  if (nodes.empty()) return;
+  warnings.push_back(
+      {"history_forked", PoolHealth::kDegraded,
+       fmt::format("replicas on {} have stopped, because restored disks have given their shards "
+                   "two histories; files of either may be missing",
+                   SummarizeNodes(status.map, nodes)),
+       "Stop the hosts, and choose the history to keep: see \"Forked history\" in the runbook."});
+}
+
 void CheckUndecodableEntries(const PoolStatus& status, Warnings& warnings) {
   std::set<NodeId> nodes;
   PoolHealth health = PoolHealth::kDegraded;
@@ -345,6 +359,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   CheckSlowNodes(status, warnings);
   CheckLostMajorities(status, warnings);
   CheckDivergence(status.reports, warnings);
+  CheckForks(status, warnings);
   CheckUndecodableEntries(status, warnings);
   CheckEnlargedQuorums(status, warnings);
   CheckRestartWaits(status, warnings);

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "node/whole_file.h"
+
 namespace hivefs {
 namespace {
 
@@ -11,26 +13,6 @@ constexpr const char* kLockName = "/node.lock";
 constexpr const char* kStampName = "/node.stamp";
 constexpr const char* kShardMapName = "/pool.map";
 constexpr std::array kDataSubdirectories = {"/containers", "/store"};
-
-// Returns nullopt if the file is absent.
-Task<Result<std::optional<Buffer>>> ReadWholeFile(Disk& disk, std::string path) {
-  const auto file = co_await disk.OpenFile(path, {.read_only = true});
-  if (!file.ok() && file.status().ToErrno() == ENOENT) co_return std::nullopt;
-  HIVEFS_CO_TRY(file.status());
-  const uint64_t size = HIVEFS_CO_TRY(co_await (*file)->GetSize());
-  co_return HIVEFS_CO_TRY(co_await (*file)->Read(0, size));
-}
-
-Task<Status> ReplaceWholeFile(Disk& disk, std::string directory, std::string name,
-                              std::string content) {
-  const std::string temporary_path = directory + name + ".tmp";
-  const auto file = HIVEFS_CO_TRY(co_await disk.OpenFile(temporary_path, {.create = true}));
-  HIVEFS_CO_TRY(co_await file->Truncate(0));
-  HIVEFS_CO_TRY(co_await file->Write(0, BufferList(1, Buffer::FromString(std::move(content)))));
-  HIVEFS_CO_TRY(co_await file->Sync());
-  HIVEFS_CO_TRY(co_await disk.RenameFile(temporary_path, directory + name));
-  co_return co_await disk.SyncDirectory(directory);
-}
 
 Status CheckStamp(std::string_view content, const DirectoryStamp& expected) {
   const DirectoryStamp stamp = HIVEFS_TRY(DecodeStampFile(content));

@@ -44,6 +44,7 @@ class HiveNode final : public Node {
   Task<Status> StartComponents() {
     const std::optional<ShardMap> saved_map =
         HIVEFS_CO_TRY(co_await components_.directories.LoadShardMap());
+    co_await components_.restore_detector.CompareGenerations();
     HIVEFS_CO_TRY(StartNetwork(saved_map));
     HIVEFS_CO_TRY(co_await OpenStorage());
     reconciler_ = std::make_unique<Reconciler>(components_, saved_map ? saved_map->version : 0);
@@ -117,6 +118,8 @@ class HiveNode final : public Node {
         .node = options.id,
         .log_directory = first_directory + "/log",
         .has_held_replicas = components_.directories.has_held_replicas(),
+        .has_restored_disk = components_.restore_detector.is_restored(),
+        .last_node_id = components_.restore_detector.last_node_id(),
         .checkpoint_bytes = std::clamp(options.memory_bytes / 32, 32 * kMiB, 128 * kMiB),
         .retained_entry_bytes = options.memory_bytes / 16,
         .catch_up_entry_bytes = options.memory_bytes / 2,

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::string_view kStampMagic = "HIVENODE";
 constexpr std::string_view kDiskRecordMagic = "HIVEDISK";
+constexpr std::string_view kDiskGenerationMagic = "HIVEGENR";
 constexpr std::string_view kShardMapMagic = "HIVESMAP";
 // Covers everything in a data directory, the values of the key-value store and the Raft commands
 // included. Those are decoded without a version check of their own.
@@ -55,6 +56,14 @@ std::string EncodeDiskRecordFile(const DiskRecord& record) {
 
 Result<DiskRecord> DecodeDiskRecordFile(std::string_view content) {
   return Decode<DiskRecord>(HIVEFS_TRY(RemoveHeader(kDiskRecordMagic, content)));
+}
+
+std::string EncodeDiskGenerationFile(const DiskGeneration& generation) {
+  return AddHeader(kDiskGenerationMagic, EncodeToString(generation));
+}
+
+Result<DiskGeneration> DecodeDiskGenerationFile(std::string_view content) {
+  return Decode<DiskGeneration>(HIVEFS_TRY(RemoveHeader(kDiskGenerationMagic, content)));
 }
 
 std::string EncodeShardMapFile(const ShardMap& map) {

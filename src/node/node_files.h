@@ -22,11 +22,19 @@ struct DiskRecord {
   std::map<std::string, std::string> mount_points;  // By data directory.
 };
 
+// Kept on the first disk and, never ahead of that copy, in the state directory.
+struct DiskGeneration {
+  uint64_t number = 0;  // Grows as the disk changes.
+  NodeId last_node_id;  // Of the node's newest shard map.
+};
+
 // The decoders fail with kUnsupportedVersion for another format, and otherwise with kCorruption.
 std::string EncodeStampFile(const DirectoryStamp& stamp);
 Result<DirectoryStamp> DecodeStampFile(std::string_view content);
 std::string EncodeDiskRecordFile(const DiskRecord& record);
 Result<DiskRecord> DecodeDiskRecordFile(std::string_view content);
+std::string EncodeDiskGenerationFile(const DiskGeneration& generation);
+Result<DiskGeneration> DecodeDiskGenerationFile(std::string_view content);
 std::string EncodeShardMapFile(const ShardMap& map);
 Result<ShardMap> DecodeShardMapFile(std::string_view content);
 

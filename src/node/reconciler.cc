@@ -38,7 +38,7 @@ void Reconciler::ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas)
 Task<> Reconciler::FollowShardMap() {
   while (true) {
     if (!co_await AwaitFor(kPeerFetchInterval, map_confirmed_.Wait())) {
-      co_await FetchShardMapFromPeer();
+      co_await ExchangeShardMapWithPeer();
     }
     if (applied_map_ == components_.router->GetShardMap() && !has_deferred_replicas_) continue;
     const Status outcome = co_await ApplyShardMap();
@@ -46,13 +46,17 @@ Task<> Reconciler::FollowShardMap() {
   }
 }
 
-// A wiped or restored node may be a voter that the control group itself is waiting for.
-Task<> Reconciler::FetchShardMapFromPeer() {
+// A wiped or restored node may be a voter that the control group itself is waiting for. Its map
+// may list none of the other voters, so it cannot ask them.
+Task<> Reconciler::ExchangeShardMapWithPeer() {
   const auto known_map = components_.router->GetShardMap();
   const NodeInfo& peer = known_map->nodes[GenerateRandom() % known_map->nodes.size()];
   Result<ShardMap> map = co_await CallNode(*components_.endpoint, peer, GetShardMapRequest{},
                                            GetTime() + kPeerFetchInterval);
-  if (map.ok()) components_.router->UpdateShardMap(*std::move(map));
+  if (!map.ok()) co_return;
+  if (map->version < known_map->version)
+    components_.endpoint->Send(peer.address, ShardId{}, SyncNodeRequest{.map = *known_map});
+  components_.router->UpdateShardMap(*std::move(map));
 }
 
 Task<Status> Reconciler::ApplyShardMap() {
@@ -64,6 +68,7 @@ Task<Status> Reconciler::ApplyShardMap() {
     HIVEFS_CO_TRY(co_await components_.directories.SaveShardMap(*map));
     saved_map_version_ = map->version;
   }
+  co_await components_.restore_detector.RecordLastNodeId(map->last_node_id);
 
   // An unconfirmed map may be older than the stored replicas, so it removes none. Nor does it start
   // a sole voter, which no peer could tell that the shard has moved. Ids are never reused, so a map
@@ -77,7 +82,10 @@ Task<Status> Reconciler::ApplyShardMap() {
     if (!is_assigned && !raft.IsGroupOpen(shard->id) &&
         !std::ranges::binary_search(stored_shards, shard->id))
       continue;
-    const bool is_sole_voter = shard->nodes.size() == 1 && shard->id != kControlShard;
+    // A sole voter of the control group asks the other nodes of the map instead. If there are none,
+    // it starts with the second call, so that nodes which joined after a backup can be heard first.
+    const bool is_sole_voter = shard->id == kControlShard ? map->nodes.size() == 1 && !applied_map_
+                                                          : shard->nodes.size() == 1;
     const bool is_current = is_confirmed && map == components_.router->GetShardMap();
     if (!is_current && (!is_assigned || is_sole_voter)) {
       has_deferred_replicas = true;
@@ -96,6 +104,7 @@ Task<Status> Reconciler::ApplyShardMap() {
     HIVEFS_CO_TRY(co_await components_.directories.SaveDiskRecord());
     is_compaction_started_ = true;
     components_.chunk_store->StartCompaction();
+    tasks_.Spawn(components_.restore_detector.AdvanceGenerations(raft));
   }
   if (is_removed && (!applied_map_ || applied_map_->FindNode(node) != nullptr)) {
     spdlog::warn("this node has been removed from the pool, and can be stopped");

@@ -7,6 +7,7 @@
 #include "chunk_store/chunk_store.h"
 #include "node/data_directories.h"
 #include "node/node.h"
+#include "node/restore_detector.h"
 #include "raft/raft_host.h"
 
 namespace hivefs {
@@ -16,6 +17,7 @@ struct NodeComponents {
   Environment& environment;
   NodeOptions options;
   DataDirectories directories;
+  RestoreDetector restore_detector{environment.GetDisk(), options};
   std::unique_ptr<RpcEndpoint> endpoint;
   std::unique_ptr<ShardRouter> router;
   std::unique_ptr<KeyValueStore> store;
@@ -43,7 +45,7 @@ class Reconciler {
 
  private:
   Task<> FollowShardMap();
-  Task<> FetchShardMapFromPeer();
+  Task<> ExchangeShardMapWithPeer();
   Task<Status> ApplyShardMap();
   Task<Status> OpenReplica(const ShardMap& map, const ShardInfo& shard);
   std::vector<NodeId> GetInitialVoters(const ShardInfo& shard) const;

@@ -3,6 +3,7 @@
 #include "raft/core.h"
 
 #include "base/codec.h"
+#include "raft/history.h"
 
 namespace hivefs {
 namespace {
@@ -24,6 +25,7 @@ RaftCore::RaftCore(RaftCoreContext& context, NodeId self, RaftDurableState state
       memberships_(state.FindMemberships(applied)),
       memberships_at_removal_(std::move(state.memberships_at_removal)),
       log_(std::move(state.log)),
+      history_(applied.history.value_or(RaftHistory())),
       round_(context.GenerateRandom() >> kRoundHeadroomBits),
       role_round_(round_),
       written_hard_state_(state.hard_state),
@@ -33,6 +35,9 @@ RaftCore::RaftCore(RaftCoreContext& context, NodeId self, RaftDurableState state
       durable_index_(log_.GetLastIndex()) {
   HIVEFS_CHECK(log_.Contains(applied.position));
   AdvanceCommitIndex(std::max(state.commit_index, applied.position.index));
+  for (uint64_t index = applied.position.index + 1; index <= log_.GetLastIndex(); ++index) {
+    ExtendRaftHistory(history_, index, log_.GetEntry(index), commit_index_);
+  }
   election_time_ = context_.GetTime() + ((1 + GetElectionRank()) * kStartupElectionStagger);
   StartRecovery();
 }
@@ -202,6 +207,7 @@ void RaftCore::CompleteWrite(uint64_t serial) {
 
 void RaftCore::AppendEntry(RaftEntry entry) {
   AdoptRaftMembership(entry, memberships_);
+  ExtendRaftHistory(history_, log_.GetLastIndex() + 1, entry, commit_index_);
   log_.Append(std::move(entry));
   UpdateDiskCondition();
 }
@@ -249,7 +255,8 @@ RaftReplicaStatus RaftCore::GetStatus() const {
                            .commit_index = commit_index_,
                            .is_recovering = is_recovering_,
                            .is_membership_final = IsLeader() && IsMembershipFinal(),
-                           .has_lost_majority = HasLostMajority()};
+                           .has_lost_majority = HasLostMajority(),
+                           .has_forked = has_forked_};
   if (recovery_) status.awaited_nodes = recovery_->GetAwaitedNodes(memberships_);
   for (const auto& [node, progress] : followers_) {
     status.followers.push_back(

@@ -37,6 +37,9 @@ class RaftCoreContext {
   virtual bool IsNodeSlow(NodeId node) = 0;
   // See GetIndexOnlyVoters. Replicas need not agree on this either.
   virtual bool IsIndexOnlyVoter(NodeId node) = 0;
+  virtual RaftPlacement GetPlacement() = 0;
+  // See RaftHostOptions::has_restored_disk.
+  virtual bool HasRestoredDisk() = 0;
 };
 
 // The actions that a core asks of its driver. They may all start at once.
@@ -45,13 +48,14 @@ struct RaftOutput {
   std::vector<RaftMessage> messages;
   std::vector<NodeId> snapshot_targets;        // Answered with CompleteSnapshotTransfer.
   std::vector<RaftPosition> attachment_loads;  // Answered with CompleteAttachmentLoad.
+  bool must_rebuild = false;  // The replica is to be replaced by one with no state.
 };
 
 inline constexpr Duration kRaftTickInterval = 50ms;
 
 // The Raft protocol for one replica, with no I/O. Messages may be lost, repeated and reordered.
 // The definitions are in core.cc, core_election.cc, core_follower.cc, core_leader.cc,
-// core_replication.cc and core_recovery.cc.
+// core_replication.cc, core_recovery.cc and core_fork.cc.
 class RaftCore {
  public:
   // `state.log` contains `applied.position`.
@@ -95,9 +99,12 @@ class RaftCore {
   // recovery of its peers.
   void StopAppending();
 
-  // Ends a voter's recovery without the missing responses. Returns false if nothing changed.
+  // Ends a voter's recovery without the missing responses, or discards a forked log. Returns false
+  // if nothing changed.
   bool ConfirmDisk();
   bool CanConfirmDisk() const;
+  // True if ConfirmDisk would give up entries that may have committed.
+  bool WouldConfirmationLoseData() const;
   bool IsAwaitingPeers() const { return is_recovering_ || IsBehindVoteFloor(); }
 
   // The index that all members, or on the leader optionally only the responsive ones, have reached.
@@ -113,6 +120,7 @@ class RaftCore {
   NodeId leader() const { return leader_; }
   uint64_t term() const { return hard_state_.term; }
   RaftDiskCondition disk_condition() const { return hard_state_.disk_condition; }
+  bool has_forked() const { return has_forked_; }
   uint64_t commit_index() const { return commit_index_; }
   uint64_t durable_index() const { return durable_index_; }
   const RaftEntryLog& log() const { return log_; }
@@ -269,9 +277,20 @@ class RaftCore {
   void FinishRecovery(uint64_t highest_term, RaftVoteFloor vote_floor);
   void UpdateDiskCondition();
   bool HasLostMajority() const;
+  // True if this replica has no vote and no leader, so that the voters may all have lost their
+  // logs.
+  bool IsOrphaned() const;
+  bool MustFoundGroup() const;
+  void FoundGroup();
   RaftEligibility GetEligibility() const;
   RaftEligibility GetEligibilityDuringRecovery() const;
   bool IsBehindVoteFloor() const { return log_.GetLastPosition() < vote_floor_.position; }
+
+  // core_fork.cc
+  void HandleMessage(const RaftMessageHeader& header, RaftForkNotice notice);
+  // Returns false if the request must be ignored.
+  bool VerifyLeaderHistory(const RaftMessageHeader& header, const RaftAppendRequest& request);
+  void StopForkedReplica();
 
   RaftCoreContext& context_;
   const NodeId self_;
@@ -279,6 +298,7 @@ class RaftCore {
   RaftMemberships memberships_;
   const RaftMemberships memberships_at_removal_;
   RaftEntryLog log_;
+  RaftHistory history_;
   uint64_t commit_index_ = 0;
   RaftRole role_ = RaftRole::kFollower;
   NodeId leader_;
@@ -305,6 +325,8 @@ class RaftCore {
   int election_attempt_count_ = 0;  // Terms since this replica last knew a leader.
   std::map<NodeId, RaftEligibility> granted_votes_;
   bool has_stopped_appending_ = false;
+  uint64_t verified_term_ = 0;  // Of the last leader whose history matched `history_`.
+  bool has_forked_ = false;
 
   // Leading.
   std::map<NodeId, Progress> followers_;

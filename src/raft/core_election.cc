@@ -104,9 +104,16 @@ void RaftCore::StartCampaign(RaftRole role) {
 }
 
 void RaftCore::CountVotes() {
-  const auto get_vote = [this](NodeId voter) {
+  // Release 0.1.0 committed a change with half of an even number of earlier voters. An enlarged
+  // quorum may share only a restored disk with that half.
+  const bool has_legacy_log = history_.empty() && log_.GetLastPosition() > kRaftBootstrapPosition;
+  const bool needs_majority = has_legacy_log && (memberships_.committed.voters.size() % 2 == 0 ||
+                                                 membership().voters.size() % 2 == 0);
+  const auto get_vote = [&](NodeId voter) {
     const auto vote = granted_votes_.find(voter);
-    return vote == granted_votes_.end() ? RaftVoterValue{} : RaftVoterValue{1, vote->second};
+    const bool is_counted = vote != granted_votes_.end() &&
+                            (!needs_majority || vote->second == RaftEligibility::kMajority);
+    return is_counted ? RaftVoterValue{1, vote->second} : RaftVoterValue{};
   };
   if (GetRaftQuorumValue(memberships_, get_vote) == 0) return;
   if (role_ == RaftRole::kPreCandidate) {

@@ -26,7 +26,7 @@ bool IsWellFormed(const RaftAppendRequest& request, uint64_t leader_term) {
 }  // namespace
 
 bool RaftCore::AcceptLeader(NodeId leader, uint64_t term) {
-  if (term < hard_state_.term || !leader || leader == self_) return false;
+  if (term < hard_state_.term || !leader || leader == self_ || has_forked_) return false;
   if (term > hard_state_.term) BecomeFollower(term);
   if (leader_ && leader_ != leader) {
     // A voter has forgotten its vote, as after a wrong ConfirmDisk. The next term deposes both.
@@ -42,7 +42,10 @@ bool RaftCore::AcceptLeader(NodeId leader, uint64_t term) {
 }
 
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendRequest request) {
-  if (!IsWellFormed(request, header.term) || !AcceptLeader(header.sender, header.term)) return;
+  if (!IsWellFormed(request, header.term) || !VerifyLeaderHistory(header, request) ||
+      !AcceptLeader(header.sender, header.term)) {
+    return;
+  }
   leader_round_ = header.round;
   if (has_stopped_appending_) return;
   leader_replicated_index_ = request.replicated_index;
@@ -71,6 +74,8 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendRequest 
 void RaftCore::RemoveLogSuffix(uint64_t first_index) {
   log_.RemoveSuffix(first_index);
   const uint64_t last_index = first_index - 1;
+  std::erase_if(history_,
+                [&](const RaftTermRecord& record) { return record.position.index > last_index; });
   written_index_ = std::min(written_index_, last_index);
   durable_index_ = std::min(durable_index_, last_index);
   for (PendingWrite& write : pending_writes_) {
@@ -82,7 +87,7 @@ void RaftCore::RemoveLogSuffix(uint64_t first_index) {
 void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftHeartbeatRequest request) {
   if (!AcceptLeader(header.sender, header.term)) return;
   // A log that ends in the leader's term is a prefix of the leader's log.
-  if (log_.GetLastPosition().term == header.term) {
+  if (log_.GetLastPosition().term == header.term && verified_term_ == header.term) {
     AdvanceCommitIndex(std::min(request.commit_index, log_.GetLastIndex()));
   }
   SendMessage(header.sender, header.round, RaftHeartbeatResponse{});
@@ -100,6 +105,7 @@ std::optional<RaftWrite> RaftCore::InstallSnapshot(const RaftAppliedState& snaps
     return std::nullopt;
   }
   log_ = RaftEntryLog(position);
+  history_ = snapshot.history.value_or(RaftHistory());
   memberships_ = {.committed = snapshot.membership, .latest = snapshot.membership};
   commit_index_ = written_index_ = durable_index_ = position.index;
   pending_writes_.clear();

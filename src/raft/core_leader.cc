@@ -20,11 +20,14 @@ constexpr Duration kMaxTransferTargetLag = 500ms;
 void RaftCore::BecomeLeader() {
   role_ = RaftRole::kLeader;
   leader_ = self_;
+  verified_term_ = term();
   election_attempt_count_ = 0;
   UpdateFollowerSet();
   // Most followers are up to date, so streaming at once saves a round trip.
   for (auto& [node, progress] : followers_) progress.mode = ReplicationMode::kStreaming;
-  AppendEntry({.term = term(), .type = RaftEntryType::kNoOperation});
+  AppendEntry({.term = term(),
+               .type = RaftEntryType::kNoOperation,
+               .command = EncodeToBuffer(context_.GenerateRandom())});
   term_start_index_ = log_.GetLastIndex();
 }
 

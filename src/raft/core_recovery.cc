@@ -17,7 +17,8 @@ void RaftCore::StartRecovery() {
 
 void RaftCore::RunRecoveryTick() {
   const TimePoint now = context_.GetTime();
-  if (!IsAwaitingPeers()) recovery_.reset();
+  if (!IsAwaitingPeers() && !IsOrphaned()) recovery_.reset();
+  if (recovery_) recovery_->SetPlacement(context_.GetPlacement());
   FinishRecoveryIfComplete();
   if (recovery_) {
     if (now < recovery_request_time_) return;
@@ -26,7 +27,7 @@ void RaftCore::RunRecoveryTick() {
     for (const NodeId node : recovery_->GetRequestTargets(memberships_)) {
       SendMessage(node, recovery_->round(), RaftRecoveryRequest{});
     }
-  } else if (IsBehindVoteFloor() && !leader_ &&
+  } else if (((IsBehindVoteFloor() && !leader_) || IsOrphaned()) &&
              now >= recovery_request_time_ + kVoteFloorRefreshInterval) {
     // The reported entry may have been replaced since, so that no candidate can reach the floor.
     StartRecovery();
@@ -40,11 +41,13 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryReques
     ForgetPeer(header.sender);
   }
   const bool is_removed = disk_condition() == RaftDiskCondition::kRemovedFromGroup;
+  // No candidate of the other history could reach the end of a forked log.
   SendWhenDurable(
       header.sender, header.round,
-      RaftRecoveryResponse{.last = log_.GetLastPosition(),
-                           .memberships = is_removed ? memberships_at_removal_ : memberships_,
-                           .disk_condition = disk_condition()});
+      RaftRecoveryResponse{
+          .last = has_forked_ ? RaftPosition{} : log_.GetLastPosition(),
+          .memberships = is_removed ? memberships_at_removal_ : memberships_,
+          .disk_condition = has_forked_ ? RaftDiskCondition::kDamaged : disk_condition()});
 }
 
 void RaftCore::ForgetPeer(NodeId node) {
@@ -73,34 +76,66 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryRespon
 }
 
 void RaftCore::FinishRecoveryIfComplete() {
-  if (recovery_ && recovery_->IsComplete(memberships_, disk_condition())) {
+  if (recovery_ && recovery_->IsComplete(memberships_, disk_condition()) && !MustFoundGroup()) {
     FinishRecovery(recovery_->highest_term(), recovery_->GetVoteFloor());
   }
 }
 
 bool RaftCore::HasLostMajority() const {
-  return recovery_ && recovery_->HasLostMajority(memberships_, disk_condition());
+  return MustFoundGroup() ||
+         (recovery_ && recovery_->HasLostMajority(memberships_, disk_condition()));
+}
+
+bool RaftCore::IsOrphaned() const {
+  return !leader_ && !membership().HasVoter(self_) &&
+         ContainsNode(context_.GetPlacement().assigned_nodes, self_);
+}
+
+bool RaftCore::MustFoundGroup() const {
+  return recovery_ && !leader_ && recovery_->MustFoundGroup(memberships_, log_.GetLastPosition());
+}
+
+void RaftCore::FoundGroup() {
+  const RaftMembership founded{.position = {.term = term(), .index = log_.GetLastIndex() + 1},
+                               .voters = {self_}};
+  AppendEntry(
+      {.term = term(), .type = RaftEntryType::kMembership, .command = EncodeToBuffer(founded)});
+  AdvanceCommitIndex(founded.position.index);
 }
 
 RaftEligibility RaftCore::GetEligibility() const {
+  if (has_forked_) return RaftEligibility::kNone;
   return is_recovering_ ? GetEligibilityDuringRecovery() : RaftEligibility::kMajority;
 }
 
 RaftEligibility RaftCore::GetEligibilityDuringRecovery() const {
   const bool is_intact = disk_condition() == RaftDiskCondition::kIntact;
-  return is_intact ? RaftEligibility::kEnlargedQuorum : RaftEligibility::kNone;
+  const RaftEligibility eligibility = context_.HasRestoredDisk() ? RaftEligibility::kRestoredDisk
+                                                                 : RaftEligibility::kEnlargedQuorum;
+  return is_intact ? eligibility : RaftEligibility::kNone;
 }
 
 bool RaftCore::CanConfirmDisk() const {
-  return (IsAwaitingPeers() && membership().HasVoter(self_)) || HasLostMajority();
+  return (IsAwaitingPeers() && membership().HasVoter(self_)) || HasLostMajority() || has_forked_;
+}
+
+bool RaftCore::WouldConfirmationLoseData() const {
+  return has_forked_ || MustFoundGroup() ||
+         (CanConfirmDisk() && disk_condition() != RaftDiskCondition::kIntact);
 }
 
 bool RaftCore::ConfirmDisk() {
   if (!CanConfirmDisk()) return false;
+  if (has_forked_) {
+    output_.must_rebuild = true;
+    return true;
+  }
   const uint64_t highest_term = std::max(term(), recovery_ ? recovery_->highest_term() : 0);
-  if (disk_condition() != RaftDiskCondition::kIntact) {
+  const bool must_found_group = MustFoundGroup();
+  if (WouldConfirmationLoseData()) {
     BecomeFollower(((highest_term / kRaftTermsPerDataLoss) + 1) * kRaftTermsPerDataLoss);
   }
+  if (must_found_group) FoundGroup();
   // The peers that did respond still protect their entries.
   FinishRecovery(highest_term, recovery_ ? recovery_->GetVoteFloor() : RaftVoteFloor{});
   return true;

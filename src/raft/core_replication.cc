@@ -163,6 +163,7 @@ void RaftCore::SendProbe(NodeId node, Progress& progress) {
 
 void RaftCore::SendAppendRequest(NodeId node, Progress& progress, std::vector<RaftEntry> entries) {
   const RaftPosition previous = log_.GetPosition(progress.next_index - 1);
+  const bool sends_history = entries.empty() || progress.match_index == 0;
   progress.next_index += entries.size();
   progress.sent_commit_index = commit_index_;
   progress.next_probe_time = context_.GetTime() + kRetryInterval;
@@ -170,7 +171,9 @@ void RaftCore::SendAppendRequest(NodeId node, Progress& progress, std::vector<Ra
               RaftAppendRequest{.previous = previous,
                                 .entries = std::move(entries),
                                 .commit_index = commit_index_,
-                                .replicated_index = GetReplicatedIndex(/*responsive_only=*/false)});
+                                .replicated_index = GetReplicatedIndex(/*responsive_only=*/false),
+                                .history = sends_history ? history_ : RaftHistory(),
+                                .is_sole_voter = memberships_.committed.voters.size() == 1});
 }
 
 bool RaftCore::PrepareEntry(uint64_t index) {

@@ -132,6 +132,19 @@ bool RaftGroup::IsIndexOnlyVoter(NodeId node) {
   return std::ranges::count(index_only_voters_, node) != 0;
 }
 
+RaftPlacement RaftGroup::GetPlacement() {
+  const std::shared_ptr<const ShardMap> map = services_.router.GetShardMap();
+  const ShardInfo* shard = map->FindShard(shard_);
+  if (shard == nullptr) return {};
+  RaftPlacement placement{.assigned_nodes = shard->ListReplicaNodes()};
+  // The control leader confirms the map for the other shards, and cannot do so for its own.
+  if (shard_ != kControlShard) return placement;
+  placement.unverified_nodes = services_.monitor.ListUnverifiedNodes(*map);
+  if (services_.options.last_node_id > map->last_node_id)
+    placement.unverified_nodes.push_back(services_.options.last_node_id);
+  return placement;
+}
+
 void RaftGroup::CheckPeerLinks() {
   if (!core_.IsQuiescent()) GetMutableCore().RunTick();
 }
@@ -151,7 +164,15 @@ void RaftGroup::ReceiveMessage(RaftMessage message) {
                                     services_.options.received_attachment_bytes) {
     return;
   }
+  const NodeId sender = message.header.sender;
+  const bool had_forked = core_.has_forked();
   GetMutableCore().ReceiveMessage(std::move(message));
+  if (core_.has_forked() && !had_forked) {
+    spdlog::error(
+        "shard {} on node {} has stopped: its log and that of node {} have forked, with "
+        "different committed entries",
+        shard_, services_.options.node, sender);
+  }
 }
 
 Task<Status> RaftGroup::ReceiveSnapshotPage(RaftSnapshotPageRequest page) {
@@ -200,6 +221,7 @@ void RaftGroup::RunStep() {
   *is_step_scheduled_ = false;
   EndLostLeadership();
   RaftOutput output = core_.TakeOutput();
+  if (output.must_rebuild) services_.rebuild_replica(shard_);
   SendMessages(std::move(output.messages));
   if (output.write) SubmitWrite(std::move(*output.write));
   for (const NodeId target : output.snapshot_targets) leader_tasks_.Spawn(SendSnapshot(target));

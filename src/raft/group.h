@@ -74,6 +74,8 @@ class RaftGroup final : public Replica, private RaftCoreContext {
            (node != services_.options.node && map->HasNodeFlag(node, &NodeInfo::is_stopping));
   }
   bool IsIndexOnlyVoter(NodeId node) override;
+  RaftPlacement GetPlacement() override;
+  bool HasRestoredDisk() override { return services_.options.has_restored_disk; }
 
   template <typename Request>
   void ServeMessages();

@@ -79,8 +79,11 @@ void RaftGroupWriter::AppendReadyWrites() {
     RaftLogRecord record{
         .shard = shard_, .replica_id = state_.replica_id, .write = std::move(queue_.front().write)};
     queue_.pop_front();
+    const auto& [committed, latest] = core_.memberships();
+    const bool is_sole_copy = committed.voters.size() == 1 || latest.voters.size() == 1;
     scope_.Spawn(CompleteWrite(
-        record.write.serial, services_.log.Append(EncodeToBuffers(record), services_.loop_scope)));
+        record.write.serial,
+        services_.log.Append(EncodeToBuffers(record), is_sole_copy, services_.loop_scope)));
     state_.ApplyWrite(std::move(record.write));
   }
 }

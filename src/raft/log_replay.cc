@@ -17,6 +17,7 @@ using GroupStates = std::map<ShardId, RaftDurableState>;
 struct LogContent {
   std::map<uint64_t, std::vector<Buffer>> records_by_sequence;
   size_t segment_count = 0;
+  std::optional<uint64_t> synced_sequence;  // From the sync marker.
 };
 
 // The value starts with the format version, so that any later layout is recognized.
@@ -48,15 +49,20 @@ Task<Result<LogContent>> ReadLog(Disk& disk, std::string directory, RaftLogAncho
   LogContent content;
   const auto names = HIVEFS_CO_TRY(co_await disk.ListDirectory(directory));
   for (const std::string& name : names) {
-    if (!name.starts_with(RaftSharedLog::kSegmentPrefix)) continue;
-    ++content.segment_count;
+    const bool is_segment = name.starts_with(RaftSharedLog::kSegmentPrefix);
+    if (!is_segment && name != RaftSharedLog::kSyncMarkerName) continue;
+    if (is_segment) ++content.segment_count;
     const auto file = HIVEFS_CO_TRY(co_await disk.OpenFile(fmt::format("{}/{}", directory, name),
                                                            {.direct = true, .read_only = true}));
     const uint64_t size = HIVEFS_CO_TRY(co_await file->GetSize());
     const Buffer bytes = HIVEFS_CO_TRY(co_await file->Read(0, size));
     for (RaftLogFrame& frame : ParseRaftLogSegment(bytes, anchor.salt)) {
       if (frame.sequence < anchor.first_sequence) continue;
-      content.records_by_sequence[frame.sequence] = std::move(frame.records);
+      if (is_segment) {
+        content.records_by_sequence[frame.sequence] = std::move(frame.records);
+      } else {
+        content.synced_sequence = frame.sequence;
+      }
     }
   }
   co_return std::move(content);
@@ -67,6 +73,7 @@ Task<Result<LogContent>> ReadLog(Disk& disk, std::string directory, RaftLogAncho
 bool HasLostFrames(const LogContent& content, const RaftLogAnchor& anchor) {
   const auto& frames = content.records_by_sequence;
   return content.segment_count == 0 ||
+         (content.synced_sequence && !frames.contains(*content.synced_sequence)) ||
          (!frames.empty() && frames.rbegin()->first + 1 - anchor.first_sequence != frames.size());
 }
 

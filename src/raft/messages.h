@@ -14,6 +14,9 @@ struct RaftAppendRequest {
   std::vector<RaftEntry> entries;
   uint64_t commit_index = 0;
   uint64_t replicated_index = 0;  // All members have the entries up to this index.
+  // Empty in a request with entries for a follower that has already accepted one.
+  RaftHistory history;
+  bool is_sole_voter = false;  // The leader has committed its entries alone.
 };
 
 struct RaftAppendAccepted {
@@ -25,6 +28,9 @@ struct RaftAppendAccepted {
 struct RaftAppendRejected {
   RaftPosition hint;  // The follower's last entry that may match the leader's log.
 };
+
+// Tells a sole voter that the group has continued without it, so it must stop.
+struct RaftForkNotice {};
 
 // Confirms leadership for a read barrier.
 struct RaftHeartbeatRequest {
@@ -58,7 +64,7 @@ struct RaftRecoveryResponse {
 using RaftMessageBody =
     std::variant<RaftAppendRequest, RaftAppendAccepted, RaftAppendRejected, RaftHeartbeatRequest,
                  RaftHeartbeatResponse, RaftVoteRequest, RaftVoteResponse, RaftCampaignRequest,
-                 RaftRecoveryRequest, RaftRecoveryResponse>;
+                 RaftRecoveryRequest, RaftRecoveryResponse, RaftForkNotice>;
 
 struct RaftMessageHeader {
   NodeId sender;

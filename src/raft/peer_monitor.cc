@@ -58,6 +58,20 @@ Duration RaftPeerMonitor::GetSilenceDuration(NodeId node) const {
   return std::max<int64_t>(peer->second.silent_interval_count - 1, 0) * kHeartbeatInterval;
 }
 
+std::vector<NodeId> RaftPeerMonitor::ListUnverifiedNodes(const ShardMap& map) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<NodeId> nodes;
+  for (const NodeInfo& node : map.nodes) {
+    const auto peer = peers_.find(node.id);
+    if (node.id != self_ && (peer == peers_.end() || !peer->second.map_version))
+      nodes.push_back(node.id);
+  }
+  for (const auto& [node, peer] : peers_) {
+    if (peer.map_version > map.version) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 void RaftPeerMonitor::SetLinks(ShardId shard, uint64_t term, const std::vector<NodeId>& nodes) {
   const std::scoped_lock lock(mutex_);
   for (auto& [node, peer] : peers_) peer.announced_links.erase(shard);
@@ -70,7 +84,7 @@ Task<> RaftPeerMonitor::SendHeartbeats() {
     const std::shared_ptr<const ShardMap> map = router_.GetShardMap();
     for (const NodeInfo& node : map->nodes) {
       if (node.id == self_) continue;
-      router_.GetEndpoint().Send(node.address, ShardId{}, MakeHeartbeat(node.id));
+      router_.GetEndpoint().Send(node.address, ShardId{}, MakeHeartbeat(node.id, map->version));
       CountSilentInterval(*map, node);
     }
     CountCongestedIntervals();
@@ -78,13 +92,14 @@ Task<> RaftPeerMonitor::SendHeartbeats() {
   }
 }
 
-RaftNodeHeartbeatRequest RaftPeerMonitor::MakeHeartbeat(NodeId receiver) {
+RaftNodeHeartbeatRequest RaftPeerMonitor::MakeHeartbeat(NodeId receiver, uint64_t map_version) {
   const std::scoped_lock lock(mutex_);
   const Peer& peer = peers_[receiver];
   return {.sender = self_,
           .sequence = sequence_,
           .links = RaftLinks(peer.announced_links.begin(), peer.announced_links.end()),
-          .echoed_sequence = peer.received_sequence};
+          .echoed_sequence = peer.received_sequence,
+          .map_version = map_version};
 }
 
 void RaftPeerMonitor::CountSilentInterval(const ShardMap& map, const NodeInfo& node) {
@@ -184,6 +199,7 @@ void RaftPeerMonitor::ReceiveHeartbeat(RaftNodeHeartbeatRequest request) {
     Peer& peer = peers_[request.sender];
     peer.silent_interval_count = 0;
     peer.received_sequence = request.sequence;
+    peer.map_version = request.map_version;
     peer.delayed_heartbeat_count = 0;
     peer.round_trip_interval_count = sequence_ - request.echoed_sequence;
     if (std::exchange(peer.is_alive, true) && peer.received_links == request.links) return;

@@ -28,6 +28,8 @@ class RaftPeerMonitor {
   // True if heartbeats have had a long round trip to `node`, and a short one to most other peers.
   bool IsPeerCongested(NodeId node) const;
   Duration GetSilenceDuration(NodeId node) const;
+  // The other nodes of `map` that have sent no heartbeat yet, and all nodes with a newer map.
+  std::vector<NodeId> ListUnverifiedNodes(const ShardMap& map) const;
   // Replaces the links that this node announces for `shard`.
   void SetLinks(ShardId shard, uint64_t term, const std::vector<NodeId>& nodes);
 
@@ -40,13 +42,14 @@ class RaftPeerMonitor {
     int64_t delayed_heartbeat_count = 0;
     int64_t congested_interval_count = 0;
     uint64_t round_trip_interval_count = 0;  // Huge until the peer has heard this process.
+    std::optional<uint64_t> map_version;
     bool is_alive = false;
     RaftLinks received_links;
     absl::btree_map<ShardId, uint64_t> announced_links;
   };
 
   Task<> SendHeartbeats();
-  RaftNodeHeartbeatRequest MakeHeartbeat(NodeId receiver);
+  RaftNodeHeartbeatRequest MakeHeartbeat(NodeId receiver, uint64_t map_version);
   void CountSilentInterval(const ShardMap& map, const NodeInfo& node);
   void CountCongestedIntervals();
   std::vector<NodeInfo> SelectWitnesses(const ShardMap& map) const;

@@ -18,11 +18,15 @@ uint64_t ComputeQuorumValue(const std::vector<NodeId>& voters, RaftVoterValues g
                             bool allows_enlarged_quorum) {
   Values majority_values;
   Values enlarged_values;
+  uint64_t restored_value = 0;
   for (const NodeId voter : voters) {
     const auto [value, eligibility] = get_value(voter);
     if (eligibility == RaftEligibility::kMajority) majority_values.push_back(value);
-    if (eligibility != RaftEligibility::kNone) enlarged_values.push_back(value);
+    if (eligibility >= RaftEligibility::kEnlargedQuorum) enlarged_values.push_back(value);
+    if (eligibility == RaftEligibility::kRestoredDisk)
+      restored_value = std::max(restored_value, value);
   }
+  enlarged_values.push_back(restored_value);
   const uint64_t majority_value = GetValueReachedBy(majority_values, (voters.size() / 2) + 1);
   if (!allows_enlarged_quorum) return majority_value;
   return std::max(majority_value,

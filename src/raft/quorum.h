@@ -10,7 +10,8 @@ namespace hivefs {
 
 // The quorums in which a vote or an acknowledgement counts.
 enum class RaftEligibility : uint8_t {
-  kNone,            // The replica recovers from a disk that it knows to have lost state.
+  kNone,            // The replica recovers from an empty or damaged disk.
+  kRestoredDisk,    // It recovers from a restored disk. An enlarged quorum has at most one such.
   kEnlargedQuorum,  // It recovers from a disk that may be a restored copy.
   kMajority,
 };

@@ -18,6 +18,10 @@ struct RaftHostOptions {
   // The node has run before. A group of which it is an initial voter, and which the store lacks,
   // has then lost this replica, and is not founded again.
   bool has_held_replicas = false;
+  // The disk is known to be a restored copy. If false, it may still be one.
+  bool has_restored_disk = false;
+  // The node has had a shard map with this ShardMap::last_node_id, so a lower one is outdated.
+  NodeId last_node_id;
   uint64_t segment_bytes = 4 * kMiB;
   // The log size at which the key-value store is flushed and the segments are recycled.
   uint64_t checkpoint_bytes = 32 * kMiB;
@@ -99,7 +103,8 @@ class RaftHost {
 
   // The operator asserts that this node's disk is no restored copy, so the open replicas stop
   // waiting for other voters. Returns how many were waiting. If one is known to have started from
-  // an empty or damaged disk, fails with kFailedPrecondition unless `accept_data_loss` is set.
+  // an empty or damaged disk, or has forked and would be discarded, fails with kFailedPrecondition
+  // unless `accept_data_loss` is set.
   virtual Task<Result<uint64_t>> ConfirmDisk(bool accept_data_loss) = 0;
 
   // Flushes the key-value store and shrinks the log to its minimum size.

@@ -25,6 +25,13 @@ std::vector<const RaftMembership*> RaftRecovery::GetCurrentMemberships(
   return memberships;
 }
 
+bool RaftRecovery::MayBeSoleVoter(const RaftMemberships& local) const {
+  return std::ranges::any_of(GetCurrentMemberships(local),
+                             [this](const RaftMembership* membership) {
+                               return membership->voters.size() == 1 && membership->HasVoter(self_);
+                             });
+}
+
 std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) const {
   std::set<NodeId> nodes;
   for (const RaftMembership* membership : GetCurrentMemberships(local)) {
@@ -35,12 +42,16 @@ std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) co
       nodes.insert(membership->learners.begin(), membership->learners.end());
     }
   }
+  if (MayBeSoleVoter(local))
+    nodes.insert(placement_.assigned_nodes.begin(), placement_.assigned_nodes.end());
   return nodes;
 }
 
 std::set<NodeId> RaftRecovery::GetRequestTargets(const RaftMemberships& local) const {
   std::set<NodeId> nodes = GetRequiredNodes(local);
   nodes.insert(contacts_.begin(), contacts_.end());
+  if (!local.latest.HasVoter(self_))
+    nodes.insert(placement_.assigned_nodes.begin(), placement_.assigned_nodes.end());
   nodes.erase(self_);
   return nodes;
 }
@@ -59,6 +70,11 @@ std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) 
     };
     if (response == responses_.end() || std::ranges::any_of(memberships, is_outdated)) {
       nodes.push_back(node);
+    }
+  }
+  if (MayBeSoleVoter(local)) {
+    for (const NodeId node : placement_.unverified_nodes) {
+      if (!ContainsNode(nodes, node)) nodes.push_back(node);
     }
   }
   return nodes;
@@ -96,6 +112,18 @@ bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
     return membership->HasVoter(self_) &&
            2 * std::ranges::count_if(membership->voters, has_lost_state) >
                std::ssize(membership->voters);
+  });
+}
+
+bool RaftRecovery::MustFoundGroup(const RaftMemberships& local, RaftPosition last) const {
+  if (local.latest.HasVoter(self_) || !ContainsNode(placement_.assigned_nodes, self_)) return false;
+  const bool has_voter_responded = std::ranges::any_of(responses_, [](const auto& entry) {
+    const auto& [node, response] = entry;
+    return response.last.index != 0 && response.memberships.latest.HasVoter(node);
+  });
+  return !has_voter_responded && std::ranges::all_of(placement_.assigned_nodes, [&](NodeId node) {
+    return node == self_ || (HasResponse(node) &&
+                             std::pair(responses_.at(node).last, self_) < std::pair(last, node));
   });
 }
 

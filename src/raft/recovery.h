@@ -14,6 +14,14 @@ struct RaftVoteFloor {
   NodeId reporter;
 };
 
+// What a node knows about a group from outside that group's log.
+struct RaftPlacement {
+  // The nodes to which the shard map gives a replica.
+  std::vector<NodeId> assigned_nodes;
+  // The nodes that have, or may have, a newer shard map.
+  std::vector<NodeId> unverified_nodes;
+};
+
 // The restart rule (docs/consensus.md): collects the responses that tell a started replica what it
 // may have promised before its disk was emptied, damaged or restored.
 class RaftRecovery {
@@ -24,6 +32,7 @@ class RaftRecovery {
   // Identifies the requests and responses of this recovery.
   uint64_t round() const { return round_; }
 
+  void SetPlacement(RaftPlacement placement) { placement_ = std::move(placement); }
   // Notes a peer that contacted this replica, and so may know a newer membership. Returns true if
   // it is new.
   bool AddContact(NodeId node) { return contacts_.insert(node).second; }
@@ -37,6 +46,8 @@ class RaftRecovery {
   // True if this replica is one of a majority that has lost state, so that no peer need hold every
   // committed entry.
   bool HasLostMajority(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
+  // True if no assigned node has a log in which it votes, and this one has the most recent log.
+  bool MustFoundGroup(const RaftMemberships& local, RaftPosition last) const;
 
   uint64_t highest_term() const { return highest_term_; }
   // The greatest one. The replica's vote makes no majority for a candidate that is behind it.
@@ -45,12 +56,15 @@ class RaftRecovery {
  private:
   // The newest committed membership, and all later ones.
   std::vector<const RaftMembership*> GetCurrentMemberships(const RaftMemberships& local) const;
+  // True if this node may be the only voter, so that no peer in the log could report a change.
+  bool MayBeSoleVoter(const RaftMemberships& local) const;
   // Includes this node if it is a voter. Empty if no membership is known.
   std::set<NodeId> GetRequiredNodes(const RaftMemberships& local) const;
 
   NodeId self_;
   uint64_t round_;
   RaftMemberships memberships_at_removal_;
+  RaftPlacement placement_;
   uint64_t highest_term_ = 0;
   std::set<NodeId> contacts_;
   std::map<NodeId, RaftRecoveryResponse> responses_;

@@ -51,6 +51,8 @@ struct RaftReplicaStatus {
   bool has_diverged = false;
   // The replica started from an empty or damaged disk, and has not caught up since.
   bool has_lost_state = false;
+  // The replica has stopped, because its log and another one hold different committed entries.
+  bool has_forked = false;
 };
 
 }  // namespace hivefs

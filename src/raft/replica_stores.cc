@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/units.h"
+#include "raft/history.h"
 
 namespace hivefs {
 namespace {
@@ -101,10 +102,7 @@ RaftWriteBuffer& RaftReplicaStores::GetMutableBuffer() {
 void RaftReplicaStores::EndApply(uint64_t index, const RaftEntry& entry) {
   is_applying_ = false;
   must_write_applied_ = true;
-  applied_.state.position = {.term = entry.term, .index = index};
-  if (entry.type == RaftEntryType::kMembership) {
-    applied_.state.membership = *Decode<RaftMembership>(entry.command);
-  }
+  AdvanceRaftAppliedState(applied_.state, index, entry);
 }
 
 void RaftReplicaStores::PutCheckpoint(std::string_view checkpoint) {

@@ -74,6 +74,7 @@ struct RaftNodeHeartbeatRequest {
   uint64_t sequence = 0;  // Starts at a random value, and grows by 1 in each interval.
   RaftLinks links;
   uint64_t echoed_sequence = 0;  // Of the callee's last heartbeat that `sender` has received.
+  uint64_t map_version = 0;
 };
 
 // Returns the sequence of the last heartbeat of `node` that the callee has sent or received.

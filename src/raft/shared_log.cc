@@ -35,6 +35,17 @@ Task<Result<std::shared_ptr<File>>> OpenWrittenFile(Disk& disk, std::string path
   co_return file;
 }
 
+Task<Status> OverwriteBlocks(std::shared_ptr<File> file, uint64_t offset, Buffer frame) {
+  // A copy-on-write filesystem needs space for an overwrite. Each attempt writes the whole frame,
+  // so it does not depend on the pages of a failed sync.
+  for (bool is_first = true;; is_first = false) {
+    const Status status = co_await file->WriteAndSync(offset, {frame});
+    if (!IsDiskFull(status)) co_return status;
+    if (is_first) spdlog::error("waiting for disk space: {}", status.message());
+    co_await SleepFor(kFullDiskRetryInterval);
+  }
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<RaftSharedLog>>> RaftSharedLog::Create(Environment& environment,
@@ -43,6 +54,8 @@ Task<Result<std::unique_ptr<RaftSharedLog>>> RaftSharedLog::Create(Environment& 
   HIVEFS_CHECK(options.segment_bytes > 0 && options.segment_bytes % kDiskBlockSize == 0);
   Disk& disk = environment.GetDisk();
   auto log = std::make_unique<RaftSharedLog>(environment, options, salt);
+  log->sync_marker_ = HIVEFS_CO_TRY(co_await OpenWrittenFile(
+      disk, fmt::format("{}/{}", options.log_directory, kSyncMarkerName), kDiskBlockSize));
   while (log->spare_segments_.size() < kMinSegmentCount) {
     HIVEFS_CO_TRY(co_await log->AddSpareSegment());
   }
@@ -73,12 +86,13 @@ Task<Status> RaftSharedLog::AddSpareSegment() {
   co_return Status();
 }
 
-Future<> RaftSharedLog::Append(BufferList record, TaskScope& loop_scope) {
+Future<> RaftSharedLog::Append(BufferList record, bool is_sole_copy, TaskScope& loop_scope) {
   const Promise<> durable;
   bool had_writer = false;
   {
     const std::scoped_lock lock(mutex_);
-    queue_.push_back({.bytes = std::move(record), .durable = durable});
+    queue_.push_back(
+        {.bytes = std::move(record), .is_sole_copy = is_sole_copy, .durable = durable});
     had_writer = std::exchange(has_writer_, true);
   }
   if (!had_writer) loop_scope.Spawn(WriteQueuedRecords());
@@ -89,8 +103,12 @@ Task<> RaftSharedLog::WriteQueuedRecords() {
   // The other groups that received requests in the same network read join the first frame.
   co_await YieldToLoop();
   for (Batch batch = TakeBatch(); !batch.records.empty(); batch = TakeBatch()) {
-    const Status status = co_await WriteFrame(
-        batch.sequence, EncodeRaftLogFrame(salt_, batch.sequence, batch.records));
+    Status status = co_await WriteFrame(batch.sequence,
+                                        EncodeRaftLogFrame(salt_, batch.sequence, batch.records));
+    if (status.ok() && batch.has_sole_copy) {
+      status =
+          co_await OverwriteBlocks(sync_marker_, 0, EncodeRaftLogFrame(salt_, batch.sequence, {}));
+    }
     if (!status.ok()) {
       environment_.ExitWithError(status.WithContext("cannot write the Raft log"));
       co_return;
@@ -108,6 +126,7 @@ RaftSharedLog::Batch RaftSharedLog::TakeBatch() {
        queue_.pop_front()) {
     size += GetTotalSize(queue_.front().bytes);
     batch.records.push_back(std::move(queue_.front().bytes));
+    batch.has_sole_copy |= queue_.front().is_sole_copy;
     batch.promises.push_back(std::move(queue_.front().durable));
   }
   return batch;
@@ -130,14 +149,7 @@ Task<Status> RaftSharedLog::WriteFrame(uint64_t sequence, Buffer frame) {
   segment->last_sequence = sequence;
   written_bytes_ += frame.size();
   lock.unlock();
-  // A copy-on-write filesystem needs space for an overwrite. Each attempt writes the whole frame,
-  // so it does not depend on the pages of a failed sync.
-  for (bool is_first = true;; is_first = false) {
-    const Status status = co_await file->WriteAndSync(offset, {frame});
-    if (!IsDiskFull(status)) co_return status;
-    if (is_first) spdlog::error("waiting for disk space: {}", status.message());
-    co_await SleepFor(kFullDiskRetryInterval);
-  }
+  co_return co_await OverwriteBlocks(file, offset, std::move(frame));
 }
 
 RaftSharedLog::Segment* RaftSharedLog::SelectSegment(size_t frame_size) {

@@ -20,6 +20,8 @@ namespace hivefs {
 class RaftSharedLog {
  public:
   static constexpr std::string_view kSegmentPrefix = "segment-";
+  // Holds an empty frame with the sequence of the last synced frame that has a sole copy.
+  static constexpr std::string_view kSyncMarkerName = "sync-marker";
 
   // Starts an empty log at sequence 0, and reuses the files of an earlier one.
   static Task<Result<std::unique_ptr<RaftSharedLog>>> Create(Environment& environment,
@@ -30,7 +32,9 @@ class RaftSharedLog {
 
   // Completes, in call order, when `record` is durable. An I/O error ends the process. If the log
   // is idle, the calling loop does the writing, in `loop_scope`, which saves two thread switches.
-  Future<> Append(BufferList record, TaskScope& loop_scope);
+  // No peer could restore a record with `is_sole_copy`, so it also waits for the sync marker, which
+  // tells damage to the last frames from a torn write.
+  Future<> Append(BufferList record, bool is_sole_copy, TaskScope& loop_scope);
 
   Task<> WaitUntilCheckpointDue();
   // The result covers every record that is appended after this call.
@@ -51,6 +55,7 @@ class RaftSharedLog {
 
   struct QueuedRecord {
     BufferList bytes;
+    bool is_sole_copy = false;
     Promise<> durable;
   };
 
@@ -58,6 +63,7 @@ class RaftSharedLog {
     uint64_t sequence = 0;
     std::vector<BufferList> records;
     std::vector<Promise<>> promises;
+    bool has_sole_copy = false;
   };
 
   bool IsCheckpointDue() const;
@@ -73,6 +79,7 @@ class RaftSharedLog {
   Environment& environment_;
   const RaftHostOptions options_;
   const uint64_t salt_;
+  std::shared_ptr<File> sync_marker_;
   uint64_t next_file_number_ = 0;
   Notifier segments_changed_;
 

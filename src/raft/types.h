@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/codec.h"
 #include "base/ids.h"
 
 namespace hivefs {
@@ -54,7 +55,8 @@ enum class RaftEntryType : uint8_t { kCommand, kNoOperation, kMembership };
 struct RaftEntry {
   uint64_t term = 0;
   RaftEntryType type = RaftEntryType::kCommand;
-  Buffer command;  // For kMembership, the encoded RaftMembership.
+  // For kMembership, the encoded RaftMembership. For kNoOperation, RaftTermRecord::nonce.
+  Buffer command;
   bool has_attachment = false;
   BufferList attachment;  // Empty once released, and always in the stored log.
 };
@@ -79,6 +81,19 @@ struct RaftWrite {
   std::vector<RaftEntry> entries;
 };
 
+// The first entry of a term. After a restore, one node can lead the same term twice, so only the
+// random `nonce` tells the entries of the two processes apart.
+struct RaftTermRecord {
+  RaftPosition position;
+  uint64_t nonce = 0;
+
+  bool operator==(const RaftTermRecord&) const = default;
+};
+
+// The latest terms of a log, trimmed entries included, in order. Terms that a release before 0.3.0
+// led have no record.
+using RaftHistory = std::vector<RaftTermRecord>;
+
 // The log prefix whose effect a store or a snapshot holds.
 struct RaftAppliedState {
   RaftPosition position;
@@ -86,6 +101,7 @@ struct RaftAppliedState {
   // Unless 0, the rows derive from a snapshot at this index that no second replica has confirmed.
   // They share any damage of its sender, so they count in no majority of a comparison.
   uint64_t unverified_index = 0;
+  Extension<RaftHistory> history;
 };
 
 }  // namespace hivefs

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/codec.h"
+#include "raft/history.h"
 
 namespace hivefs {
 
@@ -29,6 +29,8 @@ class RaftCoreCluster::Node final : public RaftCoreContext {
   bool IsIndexOnlyVoter(NodeId node) override {
     return ContainsNode(cluster.index_only_voters_, node);
   }
+  RaftPlacement GetPlacement() override { return placement; }
+  bool HasRestoredDisk() override { return disk.is_known_restored; }
   RaftPeerLink GetPeerLink(NodeId node, uint64_t term) override {
     if (!cluster.IsRunning(node.value) || !cluster.CanReach(node.value, id.value)) {
       return RaftPeerLink::kSilent;
@@ -41,6 +43,7 @@ class RaftCoreCluster::Node final : public RaftCoreContext {
   RaftCoreCluster& cluster;
   const NodeId id;
   DiskImage disk = MakeEmptyDisk();
+  RaftPlacement placement;
   bool is_disk_stalled = false;
   std::unique_ptr<RaftCore> core;
   std::deque<RaftWrite> unsynced_writes;
@@ -144,6 +147,10 @@ void RaftCoreCluster::SetDiskStalled(uint32_t node, bool is_stalled) {
   nodes_.at(node)->is_disk_stalled = is_stalled;
 }
 
+void RaftCoreCluster::SetPlacement(uint32_t node, RaftPlacement placement) {
+  nodes_.at(node)->placement = std::move(placement);
+}
+
 bool RaftCoreCluster::CanReach(uint32_t sender, uint32_t receiver) const {
   return IsRunning(receiver) && !cut_links_.contains({sender, receiver});
 }
@@ -174,8 +181,11 @@ void RaftCoreCluster::ProcessOutput(uint32_t node) {
   for (const NodeId target : output.snapshot_targets) {
     source.snapshot_transfers.emplace_back(target, source.core->term());
   }
-  CheckLeadership(source);
-  CheckCommittedEntries(source);
+  if (!allows_forks_) {
+    EXPECT_FALSE(source.core->has_forked()) << "node " << node;
+    CheckLeadership(source);
+    CheckCommittedEntries(source);
+  }
   ApplyEntries(source);
   CompleteReads(source);
   for (const RaftPosition position : output.attachment_loads) {
@@ -185,6 +195,11 @@ void RaftCoreCluster::ProcessOutput(uint32_t node) {
     ++counters_.loaded_attachment_count;
   }
   if (!output.attachment_loads.empty()) ProcessOutput(node);
+  if (output.must_rebuild) {
+    RestartWithDisk(node,
+                    {.state = {.hard_state = {.term = source.core->term(),
+                                              .disk_condition = RaftDiskCondition::kDamaged}}});
+  }
 }
 
 void RaftCoreCluster::CheckLeadership(Node& node) {
@@ -219,11 +234,8 @@ void RaftCoreCluster::ApplyEntries(Node& node) {
   const RaftCore& core = *node.core;
   RaftAppliedState& applied = node.disk.applied;
   while (applied.position.index < std::min(core.commit_index(), core.durable_index())) {
-    applied.position = core.log().GetPosition(applied.position.index + 1);
-    const RaftEntry& entry = committed_.at(applied.position.index);
-    if (entry.type == RaftEntryType::kMembership) {
-      applied.membership = *Decode<RaftMembership>(entry.command);
-    }
+    const uint64_t index = applied.position.index + 1;
+    AdvanceRaftAppliedState(applied, index, core.log().GetEntry(index));
   }
 }
 

@@ -21,6 +21,7 @@ class RaftCoreCluster {
   struct DiskImage {
     RaftDurableState state;
     RaftAppliedState applied;
+    bool is_known_restored = false;
   };
 
   // Nodes 1 to `voter_count` are the initial voters. The others start as joining replicas.
@@ -51,6 +52,9 @@ class RaftCoreCluster {
   void SetDiskStalled(uint32_t node, bool is_stalled);
   void SetCongestedNode(uint32_t node) { congested_node_ = node; }  // 0 for none.
   void SetIndexOnlyVoters(std::vector<NodeId> nodes) { index_only_voters_ = std::move(nodes); }
+  void SetPlacement(uint32_t node, RaftPlacement placement);
+  // For faults beyond the promises: ends the checks of leaders and committed entries.
+  void AllowForks() { allows_forks_ = true; }
 
   uint64_t ProposeCommand(uint32_t node, bool has_attachment = false);
   void StartRead(uint32_t node);
@@ -100,6 +104,7 @@ class RaftCoreCluster {
   std::deque<RaftMessage> messages_;
   std::set<std::pair<uint32_t, uint32_t>> cut_links_;
   uint32_t congested_node_ = 0;
+  bool allows_forks_ = false;
   std::vector<NodeId> index_only_voters_;
   uint64_t proposal_count_ = 0;
   std::set<uint64_t> elected_terms_;

@@ -87,7 +87,8 @@ Task<> CounterService::IncrementValue() {
   if (!result.ok()) co_return;
   const auto value = std::any_cast<uint64_t>(*result);
   EXPECT_GT(value, earlier_value);
-  EXPECT_TRUE(attachment.empty() || history_.attachment_holders[name].size() >= 2);
+  EXPECT_TRUE(attachment.empty() ||
+              history_.attachment_holders[name].size() >= history_.min_attachment_copy_count);
   shard_.confirmed_value = std::max(shard_.confirmed_value, value);
 }
 

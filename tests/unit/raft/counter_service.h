@@ -20,6 +20,7 @@ struct CounterHistory {
 
   std::set<std::string> outdated_processes;  // They can decode no command.
   bool is_load_enabled = true;
+  size_t min_attachment_copy_count = 2;
   Duration request_interval = 20ms;
   std::map<ShardId, Shard> shards;
   std::map<std::string, std::set<std::string>> attachment_holders;  // By command.
@@ -27,7 +28,7 @@ struct CounterHistory {
 };
 
 // A replicated counter whose leader increments and reads it. It fails the test if replicas diverge,
-// a read is stale, or an increment is confirmed with fewer than two copies of its attachment.
+// a read is stale, or an increment is confirmed with too few copies of its attachment.
 class CounterService final : public StateMachine {
  public:
   static constexpr std::string_view kAttachmentDirectory = "/attachments";

@@ -131,6 +131,7 @@ TEST_F(RaftThreeVoterTest, LateResponseDoesNotRaiseTheEligibilityOfAnAcknowledge
   cluster_.DrainEvents();
   cluster_.RestartNode(2);
   const uint64_t index = cluster_.ProposeCommand(1);
+  for (int tick = 0; tick < 5; ++tick) cluster_.RunTick();  // A probe carries the leader's history.
   while (!cluster_.messages().empty()) {
     std::erase_if(cluster_.messages(), [](const RaftMessage& message) {
       return std::holds_alternative<RaftRecoveryRequest>(message.body);

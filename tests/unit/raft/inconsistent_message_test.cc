@@ -16,6 +16,8 @@ class RaftInconsistentMessageTest : public testing::Test, public RaftCoreContext
   }
   bool IsPeerCongested(NodeId /*node*/) override { return random_() % 4 == 0; }
   bool IsIndexOnlyVoter(NodeId /*node*/) override { return false; }
+  RaftPlacement GetPlacement() override { return {}; }
+  bool HasRestoredDisk() override { return false; }
   bool IsNodeSlow(NodeId /*node*/) override { return random_() % 4 == 0; }
 
  protected:
@@ -34,6 +36,8 @@ class RaftInconsistentMessageTest : public testing::Test, public RaftCoreContext
 
   RaftMessageBody DrawBody(RaftPosition position, uint64_t term) {
     RaftAppendRequest append{.previous = position, .commit_index = DrawNear(position.index)};
+    // A later term than the leader's is consistent with almost every log, so few replicas stop.
+    if (random_() % 2 == 0) append.history = {{.position = {DrawNear(term) + 3, UINT64_MAX}}};
     for (uint64_t index = position.index + 1; random_() % 2 == 0; ++index) {
       RaftEntry& entry = append.entries.emplace_back(RaftEntry{.term = DrawNear(term)});
       if (random_() % 16 != 0) continue;
@@ -62,7 +66,7 @@ TEST_F(RaftInconsistentMessageTest, KeepsTheLogConsistentAndNeverAborts) {
   int leader_step_count = 0;
   for (uint64_t seed = 1; seed <= 1000; ++seed) {
     random_.seed(seed);
-    auto [state, applied] = RaftCoreCluster(3, 3).CopyDisk(1);
+    auto [state, applied, is_known_restored] = RaftCoreCluster(3, 3).CopyDisk(1);
     RaftCore core(*this, NodeId{1}, state, applied);
     uint64_t round = 0;
     for (int step = 0; step < 300; ++step, now_ += kRaftTickInterval) {

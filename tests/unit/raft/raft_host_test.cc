@@ -372,6 +372,29 @@ TEST_F(RaftHostTest, DamagedLogIsRecognizedAndRecoversFromPeers) {
   ExpectCatchUp(2);
 }
 
+TEST_F(RaftHostTest, SoleVoterTellsDamageToItsLastFramesFromATornWrite) {
+  history_.min_attachment_copy_count = 1;
+  StartCluster({.node_count = 1, .voter_count = 1, .host = {.segment_bytes = 16 * kMiB}});
+  for (int cut = 0; cut < 20; ++cut) {
+    const uint64_t written_bytes = GetDisk(1).counts().written_bytes;
+    ASSERT_TRUE(
+        simulator_.RunUntil([&] { return GetDisk(1).counts().written_bytes > written_bytes; }));
+    GetProcess(1).CutPower();
+    cluster_->StartNode(1);
+    ASSERT_TRUE(WaitForIncrements(20));
+  }
+  const uint64_t frame_count = GetStatistics(1).log_sync_count;
+  GetProcess(1).Kill();
+  for (const std::string& path : GetDisk(1).ListFiles()) {
+    if (path.find("segment-") == std::string::npos) continue;
+    for (uint64_t frame = frame_count - 3; frame < frame_count; ++frame)
+      GetDisk(1).FlipBit(path, (frame * kDiskBlockSize) + 16);
+  }
+  cluster_->StartNode(1);
+  EXPECT_FALSE(WaitForIncrements(1, 3s));
+  EXPECT_TRUE(cluster_->GetStatus(1).has_lost_majority);
+}
+
 TEST_F(RaftHostTest, RefusesNewerFormat) {
   StartCluster();
   GetProcess(3).Kill();

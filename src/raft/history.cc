@@ -1,0 +1,50 @@
+#include "raft/history.h"
+
+namespace hivefs {
+namespace {
+
+const RaftTermRecord* FindTermRecord(const RaftHistory& history, uint64_t term) {
+  const auto record = std::ranges::find(
+      history, term, [](const RaftTermRecord& other) { return other.position.term; });
+  return record == history.end() ? nullptr : &*record;
+}
+
+}  // namespace
+
+void ExtendRaftHistory(RaftHistory& history, uint64_t index, const RaftEntry& entry,
+                       uint64_t commit_index) {
+  if (entry.type != RaftEntryType::kNoOperation) return;
+  const Result<uint64_t> nonce = Decode<uint64_t>(entry.command);
+  if (!nonce.ok()) return;
+  history.push_back({.position = {.term = entry.term, .index = index}, .nonce = *nonce});
+  while (history.size() > kRaftHistoryTermCount &&
+         history[kRaftHistoryTermCount].position.index <= commit_index) {
+    history.erase(history.begin());
+  }
+}
+
+void AdvanceRaftAppliedState(RaftAppliedState& applied, uint64_t index, const RaftEntry& entry) {
+  applied.position = {.term = entry.term, .index = index};
+  if (entry.type == RaftEntryType::kCommand) return;
+  if (entry.type == RaftEntryType::kMembership) {
+    applied.membership = *Decode<RaftMembership>(entry.command);
+  }
+  ExtendRaftHistory(applied.history ? *applied.history : applied.history.emplace(), index, entry,
+                    /*commit_index=*/index);
+}
+
+bool IsRaftHistoryForked(const RaftHistory& local, RaftPosition committed,
+                         const RaftHistory& leader) {
+  for (const RaftTermRecord& record : leader) {
+    const RaftTermRecord* local_record = FindTermRecord(local, record.position.term);
+    if (local_record != nullptr && *local_record != record) return true;
+    if (record.position.term > committed.term && record.position.index <= committed.index)
+      return true;
+  }
+  const bool may_be_dropped =
+      leader.size() >= kRaftHistoryTermCount && committed.term < leader.front().position.term;
+  return !may_be_dropped && (FindTermRecord(local, committed.term) == nullptr) !=
+                                (FindTermRecord(leader, committed.term) == nullptr);
+}
+
+}  // namespace hivefs

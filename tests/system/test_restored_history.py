@@ -1,0 +1,152 @@
+"""Nodes return with disks from before a growth or a move, or with fewer disks than a shard needs."""
+
+import os
+import shutil
+import time
+
+import pytest
+
+from harness.commands import run_command, wait_until
+from harness.files import KIB, generate_bytes, hash_file, write_file
+
+# Longer than a node listens for unknown peers, and than an election.
+ELECTION_SECONDS = 2.5
+
+
+class Backup:
+    """A copy of stopped nodes. A machine's backup also has the state directory."""
+
+    def __init__(self, cluster, nodes, is_whole_machine=False):
+        self.paths = [cluster.directory / node for node in nodes]
+        if is_whole_machine:
+            self.paths += [cluster.get_config_path(node).parent for node in nodes]
+        for path in self.paths:
+            run_command("cp", "-a", path, f"{path}.backup")
+
+    def restore(self):
+        for path in self.paths:
+            shutil.rmtree(path)
+            os.rename(f"{path}.backup", path)
+
+
+def create_files(cluster, prefix):
+    """Returns their paths. They are empty, because a pool of one node keeps one copy of a chunk."""
+    paths = [f"{prefix}-{index}/file" for index in range(8)]
+    for path in paths:
+        (cluster.get_mount(0) / path).parent.mkdir()
+        (cluster.get_mount(0) / path).touch()
+    cluster.drain(0)
+    return paths
+
+
+def assert_files_exist(cluster, paths):
+    cluster.wait_until_healthy()
+    cluster.start("host-0")
+    assert [path for path in paths if not (cluster.get_mount(0) / path).exists()] == []
+    cluster.assert_consistent()
+
+
+def has_warning(cluster, code):
+    return any(warning["code"] == code for warning in cluster.get_status()["warnings"])
+
+
+def count_elections(cluster, node):
+    return cluster.read_log(node).count("leads shard")
+
+
+def grow_and_restore_first_node(start_cluster, is_whole_machine):
+    """Leaves node 0 and the host stopped. Returns the cluster and its committed paths."""
+    cluster = start_cluster(nodes=1, hosts=1, metadata_shards=4)
+    cluster.kill("node-0")
+    backup = Backup(cluster, ["node-0"], is_whole_machine)
+    cluster.start("node-0")
+    paths = create_files(cluster, "before-growth")
+    cluster.up(nodes=3)
+    cluster.collect_garbage()
+    paths += create_files(cluster, "after-growth")
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.kill("node-0")
+    backup.restore()
+    return cluster, paths
+
+
+@pytest.mark.parametrize("is_reinstalled", [False, True], ids=["restored", "reinstalled"])
+def test_first_node_from_before_the_growth_joins_the_running_nodes(start_cluster, is_reinstalled):
+    cluster, paths = grow_and_restore_first_node(start_cluster, is_whole_machine=True)
+    if is_reinstalled:
+        shutil.rmtree(cluster.directory / "node-0")
+        for pattern in ("*.disks", "*.generation"):
+            for path in cluster.get_config_path("node-0").parent.glob(pattern):
+                path.unlink()
+    cluster.start("node-0")
+    assert_files_exist(cluster, paths)
+    assert not any("both lead" in log for log in cluster.read_logs().values())
+
+
+def test_restored_first_node_waits_for_nodes_that_its_map_lacks(start_cluster):
+    cluster, paths = grow_and_restore_first_node(start_cluster, is_whole_machine=False)
+    cluster.kill("node-1", "node-2")
+    election_count = count_elections(cluster, "node-0")
+    cluster.start("node-0")
+    time.sleep(ELECTION_SECONDS)
+    assert count_elections(cluster, "node-0") == election_count
+    assert has_warning(cluster, "restart_wait")
+    cluster.start("node-1", "node-2")
+    assert_files_exist(cluster, paths)
+
+
+def test_first_machine_that_led_alone_after_its_restore_is_stopped(start_cluster):
+    cluster, paths = grow_and_restore_first_node(start_cluster, is_whole_machine=True)
+    cluster.pause("node-1", "node-2")
+    election_count = count_elections(cluster, "node-0")
+    cluster.start("node-0")
+    wait_until(lambda: count_elections(cluster, "node-0") >= election_count + 5)
+    cluster.resume("node-1", "node-2")
+    wait_until(lambda: has_warning(cluster, "history_forked"))
+    assert cluster.run_admin("node", "confirm-disk", "node-0", check=False).returncode != 0
+
+    def discard_forked_replicas():
+        if has_warning(cluster, "history_forked"):
+            cluster.run_admin("node", "confirm-disk", "node-0", "--accept-data-loss")
+        return cluster.get_status()["health"] == "ok"
+
+    wait_until(discard_forked_replicas, timeout=60)
+    assert_files_exist(cluster, paths)
+
+
+def test_four_restored_voters_wait_for_the_paused_current_one(start_cluster):
+    cluster = start_cluster(nodes=5, hosts=1)
+    nodes = [f"node-{index}" for index in range(4)]
+    cluster.kill(*nodes)
+    backup = Backup(cluster, nodes)
+    cluster.start(*nodes)
+    paths = create_files(cluster, "after-backup")
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.wait_until_healthy()
+    cluster.kill(*nodes)
+    backup.restore()
+    cluster.pause("node-4")
+    cluster.start(*nodes)
+    time.sleep(ELECTION_SECONDS)
+    cluster.resume("node-4")
+    assert_files_exist(cluster, paths)
+
+
+def test_moved_sole_voter_serves_again_after_an_accepted_loss(start_cluster):
+    cluster = start_cluster(nodes=3, hosts=2, replicas=1)
+    cluster.up(nodes=4)
+    cluster.collect_garbage()
+    cluster.kill("node-3")
+    shutil.rmtree(cluster.directory / "node-3")
+    cluster.start("node-3")
+    wait_until(lambda: has_warning(cluster, "majority_lost"))
+
+    def accept_loss():
+        cluster.run_admin("node", "confirm-disk", "node-3", "--accept-data-loss", check=False)
+        return cluster.get_status()["leaderless_shard_count"] == 0
+
+    wait_until(accept_loss)
+    expected_hash = write_file(cluster.get_mount(0) / "new", generate_bytes(4096 * KIB, "new"))
+    cluster.drain(0)
+    assert hash_file(cluster.get_mount(1) / "new") == expected_hash
+    cluster.assert_consistent()
