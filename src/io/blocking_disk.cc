@@ -10,6 +10,25 @@
 #include <filesystem>
 
 namespace hivefs {
+namespace {
+
+// Whoever created an existing directory may not have synced its entry.
+Status SyncAncestors(const std::string& path) {
+  std::error_code error;
+  std::filesystem::path directory = std::filesystem::canonical(path.empty() ? "." : path, error);
+  if (error) return Status::FromErrno(error.value(), "cannot resolve " + path);
+  while (directory.has_relative_path()) {
+    directory = directory.parent_path();
+    const Status status = SyncDirectoryEntries(directory);
+    // An ancestor may be unreadable, or on a filesystem that has nothing to sync.
+    const int error_number = status.ToErrno();
+    if (error_number != EACCES && error_number != EINVAL && error_number != EROFS)
+      HIVEFS_TRY(status);
+  }
+  return {};
+}
+
+}  // namespace
 
 std::vector<iovec> MakeIoVectors(const BufferList& data) {
   std::vector<iovec> vectors;
@@ -128,7 +147,7 @@ Status BlockingDisk::CreateDirectories(const std::string& path) {
     }
     parent = directory;
   }
-  return {};
+  return SyncAncestors(path);
 }
 
 Result<std::vector<std::string>> BlockingDisk::ListDirectory(const std::string& path) {

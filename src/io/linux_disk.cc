@@ -195,6 +195,10 @@ class LinuxDisk final : public Disk {
   }
   Result<std::shared_ptr<File>> OpenFileBlocking(std::string path, OpenOptions options) override {
     auto file = HIVEFS_TRY(disk_.OpenFile(path, options));
+    // A filesystem may refuse or ignore O_DIRECT. A failed sync of the lock's previous holder has
+    // then left clean pages that the disk does not have.
+    if (options.direct && options.lock)
+      posix_fadvise(file->descriptor(), 0, 0, POSIX_FADV_DONTNEED);
     QueueDepthLimiter* const limiter = FindLimiter(*file);
     return std::make_shared<LinuxFile>(std::move(file), options.direct, threads_, use_io_ring_,
                                        limiter);
