@@ -106,6 +106,11 @@ std::set<JournalId> RpcConnectionTable::ListConnectedJournals() {
   return journals;
 }
 
+bool RpcConnectionTable::HasJournalTimedOut(JournalId journal) {
+  const std::lock_guard lock(mutex_);
+  return timed_out_journals_.contains(journal);
+}
+
 bool RpcConnectionTable::IsNodeAddress(const std::string& address) {
   const std::lock_guard lock(mutex_);
   return std::ranges::count(node_addresses_, address) > 0;
@@ -192,6 +197,7 @@ Status RpcConnectionTable::RegisterJournal(RpcConnection& connection, JournalId 
   }
   connections.emplace(connection.id(), connection.shared_from_this());
   announced_journals_[connection.id()] = journal;
+  timed_out_journals_.erase(journal);
   if (published_request_) connection.send_queue().PushOneWayRequest(*published_request_);
   return {};
 }
@@ -261,7 +267,9 @@ void RpcConnectionTable::UnregisterJournal(const RpcConnection& connection) {
   if (announcement.empty()) return;
   auto& connections = journal_connections_[announcement.mapped()];
   connections.erase(connection.id());
-  if (connections.empty()) journal_connections_.erase(announcement.mapped());
+  if (!connections.empty()) return;
+  journal_connections_.erase(announcement.mapped());
+  if (connection.IsUnresponsive()) timed_out_journals_.insert(announcement.mapped());
 }
 
 }  // namespace hivefs

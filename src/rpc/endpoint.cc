@@ -62,6 +62,9 @@ class StreamRpcEndpoint final : public RpcEndpoint {
   std::set<JournalId> ListConnectedJournals() override {
     return connections_->ListConnectedJournals();
   }
+  bool HasJournalTimedOut(JournalId journal) override {
+    return connections_->HasJournalTimedOut(journal);
+  }
 
   Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                BufferList request) override {

@@ -75,6 +75,8 @@ class RpcEndpoint {
   virtual std::vector<std::string> ListRelayedPeers() = 0;
   // The journals that hosts have announced on open connections.
   virtual std::set<JournalId> ListConnectedJournals() = 0;
+  // True if the journal's last connection ended after a silence, so that its mount may still run.
+  virtual bool HasJournalTimedOut(JournalId journal) = 0;
 
   virtual Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                        BufferList request) = 0;

@@ -92,9 +92,15 @@ Task<Status> Reaper::SendRepairs() {
 bool Reaper::IsAnyHostInGracePeriod(bool is_requested) const {
   const TimePoint now = GetTime();
   const bool may_postpone = !is_requested && now < last_complete_time_ + kMaxPostponement;
+  RpcEndpoint& endpoint = context_.router.GetEndpoint();
+  const std::set<JournalId> connected = endpoint.ListConnectedJournals();
   return std::ranges::any_of(silence_start_times_, [&](const auto& silence) {
-    return (may_postpone && now < silence.second + kSilenceGracePeriod) ||
-           (!hosts_.WasHeard(silence.first) && now < start_time_ + kReconnectGracePeriod);
+    const auto& [journal, silence_start_time] = silence;
+    if (connected.contains(journal)) return now < silence_start_time + kSilentHolderTimeout;
+    // A request skips the wait only for a mount that has closed its connection.
+    const bool is_awaited = may_postpone || (is_requested && endpoint.HasJournalTimedOut(journal));
+    return (is_awaited && now < silence_start_time + kSilenceGracePeriod) ||
+           (!hosts_.WasHeard(journal) && now < start_time_ + kReconnectGracePeriod);
   });
 }
 
@@ -165,7 +171,8 @@ Task<Reaper::HolderMap> Reaper::FindHolders(const std::vector<InodeId>& orphans,
     if (const auto& reply = replies[index]) {
       silence_start_times_.erase(journals[index]);
       for (const InodeId id : reply->open_inodes) holders[id].push_back(journals[index]);
-    } else if (context_.tables.GetJournal(journals[index]).presence == JournalPresence::kPresent) {
+    } else if (connected.contains(journals[index]) ||
+               context_.tables.GetJournal(journals[index]).presence == JournalPresence::kPresent) {
       silence_start_times_.try_emplace(journals[index], GetTime());
     }
   }

@@ -36,6 +36,25 @@ TEST_F(ReaperTest, PeriodicPassWaitsAMinuteForASilentHost) {
   EXPECT_EQ(CountOrphans(), 0);
 }
 
+TEST_F(ReaperTest, RequestedPassWaitsForAPausedHost) {
+  reader_process_.Pause();
+  RunOnHost([&] { return host_->Unlink(kRootInode, "file"); });
+  const ShardId shard = map_.GetMetadataShard(kRootInode).id;
+  EXPECT_EQ(Await(router_->Call(shard, ReapOrphansRequest{}, GetTime() + 30s)).status().code(),
+            ErrorCode::kTimeout);
+  reader_process_.Resume();
+  ASSERT_OK(Await(router_->Call(shard, ReapOrphansRequest{}, GetTime() + 10s)));
+  EXPECT_EQ(CountOrphans(), 1);
+}
+
+TEST_F(ReaperTest, RequestedPassDoesNotWaitForAKilledHost) {
+  reader_process_.Kill();
+  RunOnHost([&] { return host_->Unlink(kRootInode, "file"); });
+  const ShardId shard = map_.GetMetadataShard(kRootInode).id;
+  ASSERT_OK(Await(router_->Call(shard, ReapOrphansRequest{}, GetTime() + 15s)));
+  EXPECT_EQ(CountOrphans(), 0);
+}
+
 TEST_F(ReaperTest, EvictionEndsTheHoldOfASilentHost) {
   const ShardId shard = map_.GetMetadataShard(kRootInode).id;
   const auto journals = Await(router_->Call(shard, ListJournalsRequest{}))->journals;
