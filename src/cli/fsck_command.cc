@@ -107,8 +107,9 @@ void AddFsckCommand(CLI::App& program) {
   FsckArguments& arguments = SetPoolAction(command, CheckPool);
   command.add_flag("--deep", arguments.is_deep,
                    "Also hash every chunk, and compare the replicas of every shard");
-  command.add_flag("--repair", arguments.repairs_entries,
-                   "First link unreachable inodes as /recovered-N, and remove dangling entries");
+  command.add_flag(
+      "--repair", arguments.repairs_entries,
+      "First make entries and link counts agree; unreachable inodes become /recovered-N");
   AddDurationOption(command, "--timeout", arguments.timeout, "Stop waiting after this time");
   AddJsonFlag(command, arguments.use_json);
 }

@@ -21,6 +21,7 @@ Coordinator::Coordinator(const ShardContext& context) : context_(context) {
     active_numbers_.insert(number);
     scope_.Spawn([this, number]() -> Task<> { co_await Decide(number, Decision::kAbort); });
   }
+  if (context_.replica.GetDataLossCount() > 0) scope_.Spawn(AbortLostTransactions());
 }
 
 Task<Status> Coordinator::RunTransaction(BeginCommand begin,
@@ -62,7 +63,12 @@ Task<Status> Coordinator::CheckNoCycle(const RenameOperation& rename, const Exec
 }
 
 Task<Status> Coordinator::CheckNotAncestor(InodeId moved, InodeId directory) {
-  while (directory != kRootInode) {
+  for (std::set<InodeId> ancestors; directory != kRootInode;) {
+    if (!ancestors.insert(directory).second) {
+      co_return Status::FromErrno(
+          EIO,
+          fmt::format("directory {} is its own ancestor; run `hivefs fsck --repair`", directory));
+    }
     if (directory == moved) co_return Status::FromErrno(EINVAL, "rename into a subdirectory");
     directory = HIVEFS_CO_TRY(co_await context_.router.Call(
         context_.GetShardOf(directory), GetParentRequest{directory}, GetTime() + kVoteTimeout));
@@ -82,15 +88,31 @@ Task<Decision> Coordinator::Decide(uint64_t number, Decision decision) {
   }
 }
 
+Task<> Coordinator::AbortLostTransactions() {
+  const uint64_t first_number = GetFirstTransactionNumber(context_.replica.GetDataLossCount());
+  while (!active_numbers_.empty() && *active_numbers_.begin() < first_number) {
+    co_await SleepFor(kRetryDelay);
+  }
+  const ShardId self = context_.replica.GetShardId();
+  const ResolveRequest request{{self, first_number - 1}, Decision::kAbort, first_number};
+  const std::shared_ptr<const ShardMap> map = context_.router.GetShardMap();
+  for (const ShardInfo& shard : map->metadata_shards) {
+    if (shard.id != self) scope_.Spawn(SendResolution(shard.id, request));
+  }
+}
+
+Task<> Coordinator::SendResolution(ShardId participant, ResolveRequest request) {
+  while (!(co_await context_.router.Call(participant, request)).ok())
+    co_await SleepFor(kRetryDelay);
+}
+
 Task<> Coordinator::DeliverDecision(uint64_t number, Transaction transaction) {
   const ResolveRequest request{
       {context_.replica.GetShardId(), number}, transaction.decision, *active_numbers_.begin()};
-  const auto deliver = [&](ShardId shard) -> Task<> {
-    while (!(co_await context_.router.Call(shard, request)).ok()) co_await SleepFor(kRetryDelay);
-  };
   std::vector<Task<>> deliveries;
   deliveries.reserve(transaction.participants.size());
-  for (const ShardId shard : transaction.participants) deliveries.push_back(deliver(shard));
+  for (const ShardId shard : transaction.participants)
+    deliveries.push_back(SendResolution(shard, request));
   co_await AwaitAll(std::move(deliveries));
   active_numbers_.erase(number);
   while (!(co_await context_.Propose(EndCommand{number})).ok()) co_await SleepFor(kRetryDelay);

@@ -25,6 +25,9 @@ class Coordinator {
   Task<Status> CheckNotAncestor(InodeId moved, InodeId directory);
   // Returns the decision in force, and delivers it in the background.
   Task<Decision> Decide(uint64_t number, Decision decision);
+  // Ends the intents of transactions whose records an accepted data loss has removed.
+  Task<> AbortLostTransactions();
+  Task<> SendResolution(ShardId participant, ResolveRequest request);
   Task<> DeliverDecision(uint64_t number, Transaction transaction);
 
   const ShardContext& context_;

@@ -51,6 +51,19 @@ Status AddLinkConditions(const ExecuteRequest& request, Plan& plan) {
   return is_expected ? Status() : Status::FromErrno(ESTALE, "the expected orphan lacks the name");
 }
 
+// `unlinked_inodes` had no link before `plan` read its entries, so an entry that names one is left
+// from a data loss. It can be removed or replaced, but not moved.
+Status AdaptToDanglingEntries(const std::set<InodeId>& unlinked_inodes, Plan& plan) {
+  bool moves_dangling_entry = false;
+  std::erase_if(plan.steps, [&](const Step& step) {
+    const auto* link = std::get_if<LinkStep>(&step);
+    if (link == nullptr || !unlinked_inodes.contains(link->inode)) return false;
+    moves_dangling_entry |= link->delta >= 0;
+    return true;
+  });
+  return moves_dangling_entry ? Status::FromErrno(ENOENT, "the entry has no inode") : Status();
+}
+
 }  // namespace
 
 Task<Result<ExecuteReply>> Executor::Handle(ExecuteRequest request) {
@@ -98,11 +111,14 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
   if (!CheckMount(context_.tables, key.mount).ok()) {
     HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   }
+  std::set<InodeId> unlinked_inodes;
   for (Duration backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     if (auto outcome = HIVEFS_CO_TRY(FindOutcome(context_.tables, key))) {
       co_return *std::move(outcome);
     }
-    Status status = co_await TryOperation(key, request);
+    Status status = co_await TryOperation(key, request, unlinked_inodes);
+    if (status.code() == ErrorCode::kConflict && status.detail() != 0)
+      unlinked_inodes.insert({status.detail()});
     if (!status.ok() && !IsRetryable(status)) {
       // The log makes a failure final, so that a late duplicate cannot succeed. It also confirms
       // that this replica led when it read the state.
@@ -112,13 +128,15 @@ Task<Result<Outcome>> Executor::ExecuteOnce(ExecuteRequest request) {
   }
 }
 
-Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest& request) {
+Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest& request,
+                                    const std::set<InodeId>& unlinked_inodes) {
   Operation operation = request.operation;
   const auto* lock = std::get_if<SetLockOperation>(&operation);
   if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
 
   Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
   HIVEFS_CO_TRY(AddLinkConditions(request, plan));
+  HIVEFS_CO_TRY(AdaptToDanglingEntries(unlinked_inodes, plan));
   Outcome outcome = MakeOutcome(plan);
   Steps local_steps;
   local_steps.reserve(plan.steps.size());

@@ -30,7 +30,8 @@ class Executor {
 
   Task<Result<Outcome>> ExecuteOnce(ExecuteRequest request);
   // On success the request has a stored outcome.
-  Task<Status> TryOperation(const RequestKey& key, const ExecuteRequest& request);
+  Task<Status> TryOperation(const RequestKey& key, const ExecuteRequest& request,
+                            const std::set<InodeId>& unlinked_inodes);
   Task<Result<Plan>> MakePlan(JournalId journal, Operation& operation);
   Task<Status> AdmitIncompleteEntry(JournalId journal, const Operation& operation,
                                     const StoredEntry& entry);

@@ -23,7 +23,7 @@ Leader::Leader(const ShardContext& context)
 
 Task<> Leader::StartTerm() {
   const TimePoint start_time = GetTime() + kLeaderStartDelay;
-  StartTermCommand command{.rule_version = RuleVersion::k2,
+  StartTermCommand command{.rule_version = RuleVersion::k3,
                            .data_loss_count = context_.replica.GetDataLossCount()};
   if (context_.IsLocal(kRootInode)) command.root_time = context_.environment.GetWallTime();
   Result<uint64_t> log_index = co_await context_.Propose(command);

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxPageRunCount = 64;
 constexpr size_t kMaxPageExtentCount = 1024;
 constexpr size_t kMaxRemovedPageCount = 256;
+constexpr size_t kMaxCountedPageCount = 2048;
+constexpr size_t kMaxMovedPageCount = 64;
 
 using Page = std::vector<Extent>;
 
@@ -148,9 +150,51 @@ void SplitPage(Tables& tables, Inode& inode, const Segment& segment, uint64_t of
   WritePages(tables, inode.id, segment, {middle, page.end()});
 }
 
+// Sums the extents of `segments`, whose pages do not cross their bounds. Returns nullopt beyond
+// `max_page_count`.
+std::optional<uint64_t> CountMappedBytes(Tables& tables, InodeId inode,
+                                         const std::vector<Segment>& segments,
+                                         size_t max_page_count) {
+  uint64_t mapped_bytes = 0;
+  size_t page_count = 0;
+  for (const Segment& segment : segments) {
+    if (segment.begin >= segment.end) continue;
+    tables.Scan<ExtentPage>(MakePageKey(inode, segment, segment.begin + 1),
+                            MakePageKey(inode, segment, segment.end + 1),
+                            [&](std::string_view /*key*/, const ExtentPage& runs) {
+                              for (const ExtentRun& run : runs)
+                                mapped_bytes += uint64_t{run.count} * run.first.length;
+                              return ++page_count <= max_page_count;
+                            });
+    if (page_count > max_page_count) return std::nullopt;
+  }
+  return mapped_bytes;
+}
+
+void SetExactMappedBytes(Tables& tables, Inode& inode, uint64_t mapped_bytes) {
+  inode.attributes.mapped_bytes = mapped_bytes;
+  const std::string prefix = MakeKey(kOvercountTag, inode.id);
+  for (const std::string& key : tables.ListKeys(prefix, GetPrefixEnd(prefix))) tables.Delete(key);
+}
+
+// Counts the remaining or the detached pages. If both are many, RemoveDetachedPages subtracts.
+void DeductDetachedBytes(Tables& tables, Inode& inode, const std::vector<Segment>& detached) {
+  const size_t max_page_count = tables.has_rules(RuleVersion::k3) ? kMaxCountedPageCount : SIZE_MAX;
+  if (const auto remaining =
+          CountMappedBytes(tables, inode.id, ListSegments(inode), max_page_count)) {
+    SetExactMappedBytes(tables, inode, *remaining);
+  } else if (const auto removed = CountMappedBytes(tables, inode.id, detached, max_page_count)) {
+    inode.attributes.mapped_bytes -= *removed;
+  } else {
+    for (const Segment& segment : detached)
+      tables.Put(MakeKey(kOvercountTag, inode.id, segment.id, segment.end), std::monostate{});
+  }
+}
+
 // Replaces [begin, end) by an empty segment, and queues its old pages for removal.
 void DetachRange(Tables& tables, Inode& inode, uint64_t begin, uint64_t end) {
   std::vector<MapSegment> segments = {{begin, tables.AllocateSerials(1)}};
+  std::vector<Segment> detached;
   for (const Segment& segment : ListSegments(inode)) {
     if (segment.begin < std::min(begin, segment.end))
       segments.push_back({segment.begin, segment.id});
@@ -161,17 +205,41 @@ void DetachRange(Tables& tables, Inode& inode, uint64_t begin, uint64_t end) {
     SplitPage(tables, inode, segment, removed_begin);
     SplitPage(tables, inode, segment, removed_end);
     tables.Put(MakeKey(kGarbageTag, inode.id, segment.id, removed_end), removed_begin);
+    detached.push_back({segment.id, removed_begin, removed_end});
   }
   std::ranges::sort(segments, {}, &MapSegment::offset);
   inode.map_segments = std::move(segments);
+  DeductDetachedBytes(tables, inode, detached);
+}
 
-  inode.attributes.mapped_bytes = 0;
-  for (const Segment& segment : ListSegments(inode)) {
-    ScanPages(tables, inode.id, segment, 0, [&](const Page& page) {
-      for (const Extent& extent : page) inode.attributes.mapped_bytes += extent.length;
-      return true;
-    });
+// Lets a map with no extent from `size` on grow into a new segment, whose scans meet no tombstones.
+// A short last segment moves into it, so that the segments stay few.
+void RenewLastSegment(Tables& tables, Inode& inode, uint64_t size) {
+  std::erase_if(inode.map_segments,
+                [&](const MapSegment& segment) { return segment.offset >= size; });
+  Segment last = ListSegments(inode).back();
+  last.end = size;
+  std::vector<Page> pages;
+  ScanPages(tables, inode.id, last, 0, [&](Page& page) {
+    pages.push_back(std::move(page));
+    return pages.size() <= kMaxMovedPageCount;
+  });
+  Segment renewed{tables.AllocateSerials(1), size, kMaxFileSize};
+  if (pages.size() <= kMaxMovedPageCount) {
+    renewed.begin = last.begin;
+    if (!inode.map_segments.empty()) inode.map_segments.pop_back();
+    for (const Page& page : pages) {
+      tables.Delete(MakePageKey(inode.id, last, page.back().GetEnd()));
+      WritePages(tables, inode.id, renewed, page);
+    }
   }
+  inode.map_segments.push_back({renewed.begin, renewed.id});
+}
+
+bool HasHoles(const RangeUpdate& update) {
+  uint64_t mapped_bytes = 0;
+  for (const Extent& extent : update.extents) mapped_bytes += extent.length;
+  return mapped_bytes < update.length;
 }
 
 }  // namespace
@@ -204,9 +272,11 @@ void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update) {
   if (update.length == 0) return;
   const uint64_t end = update.offset + update.length;
   if (inode.has_extent_pages) {
-    if (update.extents.empty() && HasManyPages(tables, inode, update.offset, end)) {
+    const bool may_detach =
+        tables.has_rules(RuleVersion::k3) ? HasHoles(update) : update.extents.empty();
+    if (may_detach && HasManyPages(tables, inode, update.offset, end)) {
       DetachRange(tables, inode, update.offset, end);
-      return;
+      if (update.extents.empty()) return;
     }
     for (const Segment& segment : ListSegments(inode)) {
       ReplaceInSegment(tables, inode, segment, update.offset, end, update.extents);
@@ -223,8 +293,15 @@ void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update) {
 }
 
 void TruncateExtents(Tables& tables, Inode& inode, uint64_t size) {
+  const uint64_t old_mapped_bytes = inode.attributes.mapped_bytes;
   ReplaceExtents(tables, inode, {size, kMaxFileSize - size, {}});
-  if (size > 0 || !inode.has_extent_pages) return;
+  if (!inode.has_extent_pages) return;
+  if (size > 0) {
+    if (tables.has_rules(RuleVersion::k3) && inode.attributes.mapped_bytes != old_mapped_bytes)
+      RenewLastSegment(tables, inode, size);
+    return;
+  }
+  SetExactMappedBytes(tables, inode, 0);
   // The map grows into one new segment, whose scans meet no tombstones of the removed pages.
   inode.has_extent_pages = false;
   inode.map_segments = {{0, tables.AllocateSerials(1)}};
@@ -239,15 +316,27 @@ void RemoveDetachedPages(Tables& tables) {
   const Segment segment{ParseKeyPart<uint64_t>(key, kSecondPartOffset), 0,
                         ParseKeyPart<uint64_t>(key, kThirdPartOffset)};
   std::vector<uint64_t> page_ends;
+  uint64_t removed_bytes = 0;
   ScanPages(tables, inode, segment, tables.Find<uint64_t>(key).value_or(kMaxFileSize),
             [&](const Page& page) {
-              for (const Extent& extent : page) tables.AddReference(extent.hash, -1);
+              for (const Extent& extent : page) {
+                tables.AddReference(extent.hash, -1);
+                removed_bytes += extent.length;
+              }
               page_ends.push_back(page.back().GetEnd());
               return page_ends.size() < kMaxRemovedPageCount;
             });
   for (const uint64_t page_end : page_ends) tables.Delete(MakePageKey(inode, segment, page_end));
+  const std::string overcount_key = MakeKey(kOvercountTag, inode, segment.id, segment.end);
+  std::optional<Inode> overcounted =
+      tables.Find<std::monostate>(overcount_key) ? tables.FindInode(inode) : std::nullopt;
+  if (overcounted) {
+    overcounted->attributes.mapped_bytes -= removed_bytes;
+    tables.PutInode(*overcounted);
+  }
   if (page_ends.size() < kMaxRemovedPageCount) {
     tables.Delete(key);
+    if (overcounted) tables.Delete(overcount_key);
   } else {
     tables.Put(key, page_ends.back());
   }

@@ -9,7 +9,9 @@ namespace hivefs::metadata {
 
 GetExtentsReply ReadExtents(Tables& tables, const Inode& inode, uint64_t offset, size_t max_count);
 
-// The pages of a long hole are only detached, which bounds the memory of one command.
+// The pages of a long hole are only detached, which bounds the work of one command. If they and the
+// remaining pages are both too many to count, mapped_bytes includes them until their removal, and a
+// row of kOvercountTag says so.
 void ReplaceExtents(Tables& tables, Inode& inode, const RangeUpdate& update);
 
 // Removes everything from `size` on.

@@ -72,6 +72,14 @@ void IntentTable::Resolve(TransactionId transaction, Decision decision) {
   resolved_.NotifyAll();
 }
 
+void IntentTable::AbortEarlierIntents(TransactionId end) {
+  while (true) {
+    const auto intent = intents_.lower_bound({end.coordinator, 0});
+    if (intent == intents_.end() || intent->first >= end) return;
+    Resolve(intent->first, Decision::kAbort);
+  }
+}
+
 bool IntentTable::HasIntentInGroup(InodeId cache_group) const {
   return std::ranges::any_of(intents_, [&](const auto& intent) {
     return std::ranges::count(intent.second.cache_groups, cache_group) > 0;

@@ -24,6 +24,8 @@ class IntentTable {
   Status Add(TransactionId transaction, MountId mount, const Steps& steps);
   // Removes the transaction's intent, if any, and applies its steps on kCommit.
   void Resolve(TransactionId transaction, Decision decision);
+  // Aborts the intents of the coordinator of `end` that have lower numbers.
+  void AbortEarlierIntents(TransactionId end);
 
   bool HasIntentInGroup(InodeId cache_group) const;
   bool HasIntentOnInode(InodeId inode) const;

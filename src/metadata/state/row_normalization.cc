@@ -50,6 +50,8 @@ Result<std::string> NormalizeRow(std::string_view key, std::string_view value) {
       return ReencodeRow<FinishedTransactions>(key, 0, value);
     case kGarbageTag:
       return ReencodeRow<uint64_t>(key, 3, value);
+    case kOvercountTag:
+      return ReencodeRow<void>(key, 3, value);
     case kInodeTag:
       return ReencodeRow<Inode>(key, 1, value);
     case kDepartedTag:

@@ -32,6 +32,7 @@ inline constexpr char kOrphanTag = 'U';       // inode -> vector<JournalId> that
 inline constexpr char kRetainedTag = 'V';     // journal, inode -> InodeId of the copy
 inline constexpr char kExportTag = 'W';       // journal, the export's journal -> its MountId
 inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> ExtentPage
+inline constexpr char kOvercountTag = 'Y';    // As kGarbageTag -> nothing; see file_map.h
 
 // The key offsets of parts of 8 bytes.
 inline constexpr size_t kFirstPartOffset = 1;
@@ -52,6 +53,7 @@ struct OutboxBounds {
 enum class RuleVersion : uint8_t {
   k1,  // Release 0.1.0.
   k2,  // Records and the reaper respect intents, and inodes have a sole_writer.
+  k3,  // Changes of a file map do bounded work, and transactions survive an accepted data loss.
 };
 
 struct ShardSummary {
@@ -123,9 +125,16 @@ struct Outcome {
   std::vector<InodeId> changed_inodes;
 };
 
+// Participants remember the numbers of lost log entries, so each accepted loss starts a new range.
+constexpr uint64_t GetFirstTransactionNumber(uint64_t data_loss_count) {
+  constexpr int kLogIndexBits = 48;
+  return data_loss_count << kLogIndexBits;
+}
+
 struct TransactionId {
   ShardId coordinator;
-  uint64_t number = 0;  // The coordinator's log index of the begin command.
+  // The coordinator's log index of the begin command, plus GetFirstTransactionNumber.
+  uint64_t number = 0;
 
   auto operator<=>(const TransactionId&) const = default;
 };

@@ -38,8 +38,10 @@ Status CheckLinkStep(Tables& tables, JournalId journal, const Inode& inode, cons
     return MakeError(ErrorCode::kFailedPrecondition, "the owner has not locked inode {}", inode.id);
   }
   if (inode.attributes.link_count == 0) {
-    return step.delta > 0 ? Status::FromErrno(ENOENT)
-                          : MakeError(ErrorCode::kConflict, "inode {} was unlinked", step.inode);
+    return step.delta > 0
+               ? Status::FromErrno(ENOENT)
+               : Status(ErrorCode::kConflict, fmt::format("inode {} was unlinked", step.inode),
+                        step.inode.value);
   }
   if (step.expects_orphan && !inode.IsDirectory() && inode.attributes.link_count > 1) {
     return Status::FromErrno(ESTALE, "the expected orphan has another link");

@@ -7,6 +7,7 @@
 namespace hivefs::metadata {
 
 // Checks that `journal` may apply all `steps` to the current state. Intents are not considered.
+// A kConflict with a detail names an inode that has lost its last link.
 Status CheckSteps(Tables& tables, JournalId journal, const Steps& steps);
 
 // Applies checked steps. Returns the first serial of a GrantSerialsStep, or 0.

@@ -97,6 +97,7 @@ class Tables {
   uint64_t AllocateSerials(uint32_t count);
   // Hosts and the entries of other shards may still use serials that lost log entries allocated.
   void SkipLostSerials(uint64_t data_loss_count);
+  uint64_t data_loss_count() const { return summary_.data_loss_count; }
   bool IsSerialAllocated(InodeId id) const { return id < MakeInodeId(summary_.next_serial, 0); }
   void AddReference(const ChunkHash& hash, int64_t delta) {
     if (deltas_.empty() || deltas_.back().hash != hash) deltas_.push_back({hash});

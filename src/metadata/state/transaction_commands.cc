@@ -71,7 +71,9 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ExecuteCommand& command
 
 Result<uint64_t> ApplyCommand(ShardState& state, const BeginCommand& command) {
   const RequestKey& request = command.transaction.request;
-  const uint64_t number = state.tables.log_index();
+  uint64_t number = state.tables.log_index();
+  if (state.tables.has_rules(RuleVersion::k3))
+    number += GetFirstTransactionNumber(state.tables.data_loss_count());
   HIVEFS_TRY(CheckUnanswered(state.tables, request));
   HIVEFS_TRY(state.intents.Add({command.coordinator, number}, request.mount, command.steps));
   state.tables.Put(MakeKey(kTransactionTag, number), command.transaction);
@@ -125,6 +127,9 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ResolveRequest& command
   FinishedTransactions finished = ReadFinished(state.tables, coordinator);
   if (IsFinished(finished, number)) return EmptyReply{};
   state.intents.Resolve(command.transaction, command.decision);
+  // A coordinator ends a transaction without its participants only if it has lost the record.
+  if (state.tables.has_rules(RuleVersion::k3))
+    state.intents.AbortEarlierIntents({coordinator, command.first_active_number});
   finished.first_active_number =
       std::max(finished.first_active_number, command.first_active_number);
   finished.later_numbers.push_back(number);

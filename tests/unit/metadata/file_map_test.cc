@@ -93,6 +93,48 @@ TEST_F(FileMapTest, LargeHolesAreDetached) {
   CheckMap();
 }
 
+TEST_F(FileMapTest, HoleInALargeMapReadsABoundedNumberOfPages) {
+  constexpr uint32_t kExtentCount = 640'000;  // 10,000 pages.
+  Write(MakeWrite(file_, 0, kExtentCount, 1, 0));
+  // The second hole and the remainder are both too large to count. The third range has an extent.
+  for (const auto& [offset, length, extent_count] :
+       {std::tuple(5, 20'000, 0), {40'000, 160'000, 0}, {210'000, 280'000, 1}}) {
+    WriteOperation hole = MakeWrite(file_, offset, extent_count, 1, 0);
+    hole.ranges[0].length = length;
+    hole.min_size = kExtentCount;
+    store_.scanned_row_count = 0;
+    Write(hole);
+    EXPECT_LT(store_.scanned_row_count, 4400U) << offset;
+  }
+  RemoveGarbage();
+  CheckMap();
+}
+
+TEST_F(FileMapTest, TruncationEndsTheOvercountOfAnEarlierHole) {
+  for (const uint64_t size : {0, 1000, 100'000}) {
+    Write(MakeWrite(file_, 0, 300'000, 1, 0));
+    Truncate(150'000);
+    TakeValue(Apply(RemoveGarbageCommand{}));
+    Truncate(size);
+    RemoveGarbage();
+    ASSERT_NO_FATAL_FAILURE(CheckMap()) << size;
+    EXPECT_TRUE(tables_.ListInodes(MakeKey(kOvercountTag)).empty());
+  }
+}
+
+TEST_F(FileMapTest, RepeatedTruncationAccumulatesNeitherTombstonesNorSegments) {
+  Write(MakeWrite(file_, 0, 5000, 1, 0));
+  for (uint32_t round = 0; round < 200; ++round) {
+    Write(MakeWrite(file_, 5000 + round, 500, 1 + round, 0));
+    Truncate(5001 + round);
+  }
+  store_.scanned_tombstone_count = 0;
+  ReadExtents(tables_, GetInode(file_), 0, SIZE_MAX);
+  EXPECT_LT(store_.scanned_tombstone_count, 10);
+  EXPECT_LE(GetInode(file_).map_segments.size(), 2U);
+  CheckMap();
+}
+
 TEST_F(FileMapTest, EvictionCopiesALargeMapInSteps) {
   Write(MakeWrite(file_, 7, 50'000, 1, 0));
   Truncate(60'000);

@@ -20,6 +20,7 @@ class MemoryShardStore final : public ShardStore {
         deleted_keys_.lower_bound(begin),
         end.empty() ? deleted_keys_.end() : deleted_keys_.lower_bound(std::max(begin, end)));
     for (auto row = values_.lower_bound(begin); row != values_.end(); ++row) {
+      ++scanned_row_count;
       if ((!end.empty() && row->first >= end) || !visitor(row->first, row->second)) return;
     }
   }
@@ -39,6 +40,7 @@ class MemoryShardStore final : public ShardStore {
   const auto& values() const { return values_; }
 
   ptrdiff_t scanned_tombstone_count = 0;
+  size_t scanned_row_count = 0;
 
  private:
   std::set<std::string, std::less<>> deleted_keys_;
@@ -58,7 +60,7 @@ inline ChunkHash MakeHash(uint32_t number) {
 class ShardStateTest : public testing::Test {
  protected:
   ShardStateTest() {
-    TakeValue(Apply(StartTermCommand{Timestamp{}, RuleVersion::k2}));
+    TakeValue(Apply(StartTermCommand{Timestamp{}, RuleVersion::k3}));
     Register({kMountA, 1});
     Register({kMountB, 1});
   }
