@@ -1,4 +1,4 @@
-"""Nodes return with disks from before a growth or a move, or with fewer disks than a shard needs."""
+"""Nodes return with disks from before a growth or a move, or with empty ones."""
 
 import os
 import shutil
