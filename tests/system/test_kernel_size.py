@@ -112,11 +112,14 @@ def test_append_descriptor_can_be_mapped_after_a_remote_append(mounts):
             assert mapping[:] == b"line\n" * 2
 
 
-def test_write_can_override_the_append_flag(mounts):
-    with open_descriptor(mounts[0] / "log", os.O_RDWR | os.O_APPEND | os.O_CREAT) as descriptor:
-        os.write(descriptor, b"header, body")
+@pytest.mark.parametrize("writer_index", [0, 1])
+def test_write_can_override_the_append_flag(ordinary_or_container_mounts, writer_index):
+    mounts = ordinary_or_container_mounts
+    with open_on_each_host(mounts, os.O_RDWR | os.O_APPEND) as descriptors:
+        os.write(descriptors[0], b"header")
+        os.write(descriptors[writer_index], b", body")
         try:
-            os.pwritev(descriptor, [b"HEADER"], 0, RWF_NOAPPEND)
+            os.pwritev(descriptors[0], [b"HEADER"], 0, RWF_NOAPPEND)
         except OSError as error:
             assert error.errno == errno.EOPNOTSUPP
             pytest.skip("RWF_NOAPPEND needs Linux 6.9")
@@ -261,13 +264,40 @@ def test_append_flag_overwrites_nothing_after_an_open_without_the_ownership(moun
     assert (mounts[0] / "log").read_bytes() == b"first,second"
 
 
-@requires_root
-def test_plain_write_at_an_outdated_size_is_not_refused(mounts):
-    """Only root can always see a caller's system call."""
+def test_overwrite_at_an_outdated_size_needs_one_repetition(mounts):
+    libc = ctypes.CDLL(None, use_errno=True)
     with open_on_each_host(mounts, os.O_RDWR) as (local, remote):
         os.pwrite(remote, b"remote", 0)
-        assert ctypes.CDLL(None).write(local, b"de", 2) == 2
+        if libc.write(local, b"de", 2) != 2:
+            assert ctypes.get_errno() == errno.EINTR
+            assert os.pread(remote, 6, 0) == b"remote"
+            assert libc.write(local, b"de", 2) == 2
     assert (mounts[1] / "log").read_bytes() == b"demote"
+
+
+@requires_root
+def test_concurrent_rewrites_on_one_host_are_not_refused(mounts):
+    libc = ctypes.CDLL(None, use_errno=True)
+
+    def rewrite_file():
+        with open_descriptor(mounts[0] / "file", os.O_WRONLY | os.O_TRUNC) as descriptor:
+            for _ in range(2):
+                assert libc.write(descriptor, b"line\n", 5) == 5
+            assert libc.ftruncate(descriptor, ctypes.c_long(5)) == 0
+
+    (mounts[1] / "file").write_bytes(b"remote")
+    with repeat_in_threads(rewrite_file, 4):
+        time.sleep(2)
+
+
+@requires_root
+def test_plain_write_at_an_outdated_size_beyond_the_end_is_not_refused(mounts):
+    """Only root can always see a caller's system call."""
+    with open_on_each_host(mounts, os.O_RDWR) as (local, remote):
+        os.write(local, b"old")
+        os.ftruncate(remote, 1)
+        assert ctypes.CDLL(None).write(local, b"new", 3) == 3
+    assert (mounts[1] / "log").read_bytes() == b"o\0\0new"
 
 
 def test_waiting_write_is_dropped_from_the_page_cache_at_once(start_cluster):

@@ -11,18 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.posix import open_descriptor
+from harness.posix import open_descriptor, open_yielding_descriptor
 
 pytestmark = pytest.mark.kernel
-
-
-@contextlib.contextmanager
-def open_yielding_descriptor(path, flags=os.O_DIRECT):
-    """A descriptor that has used a lock yields its ownership."""
-    with open_descriptor(path, os.O_RDWR | os.O_CREAT | flags) as descriptor:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        fcntl.flock(descriptor, fcntl.LOCK_UN)
-        yield descriptor
 
 
 def write_unless_busy(descriptor, data, offset):
@@ -36,7 +27,7 @@ def test_failed_direct_write_keeps_the_appends_of_another_host(start_cluster):
     cluster = start_cluster(write_wait="1s")
     path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
     with contextlib.ExitStack() as stack:
-        descriptor = stack.enter_context(open_yielding_descriptor(path))
+        descriptor = stack.enter_context(open_yielding_descriptor(path, os.O_DIRECT))
         executor = stack.enter_context(ThreadPoolExecutor())
         with open_descriptor(remote_path, os.O_WRONLY | os.O_SYNC) as remote_descriptor:
             os.write(remote_descriptor, b"first,")
@@ -51,25 +42,34 @@ def test_failed_direct_write_keeps_the_appends_of_another_host(start_cluster):
 @pytest.mark.parametrize("content", [b"new", b"new content", b"n"])
 def test_ftruncate_to_an_outdated_size_takes_effect(ordinary_or_container_mounts, content):
     path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
-    with open_yielding_descriptor(path) as descriptor:
+    with open_yielding_descriptor(path, os.O_DIRECT) as descriptor:
         os.write(descriptor, b"old")
         remote_path.write_bytes(content)
         os.ftruncate(descriptor, 3)  # Repeats the call after EINTR.
     assert remote_path.read_bytes() == content[:3].ljust(3, b"\0")
 
 
-@pytest.mark.parametrize(
-    ("ordinary_or_container_mounts", "flags"),
-    [("ordinary", os.O_DIRECT), ("container", 0)],
-    indirect=["ordinary_or_container_mounts"],
-)
-def test_recognized_ftruncate_needs_no_repetition(ordinary_or_container_mounts, flags):
+@pytest.mark.parametrize("flags", [os.O_DIRECT, 0])
+def test_ftruncate_to_an_outdated_size_needs_one_repetition(ordinary_or_container_mounts, flags):
     path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
+    libc = ctypes.CDLL(None, use_errno=True)
     with open_yielding_descriptor(path, flags) as descriptor:
         os.write(descriptor, b"old")
         remote_path.write_bytes(b"new content")
-        assert ctypes.CDLL(None).ftruncate(descriptor, ctypes.c_long(3)) == 0
+        if libc.ftruncate(descriptor, ctypes.c_long(3)) != 0:
+            assert ctypes.get_errno() == errno.EINTR
+            assert remote_path.read_bytes() == b"new content"
+            assert libc.ftruncate(descriptor, ctypes.c_long(3)) == 0
     assert remote_path.read_bytes() == b"new"
+
+
+def test_ftruncate_to_any_other_size_needs_no_repetition(ordinary_or_container_mounts):
+    path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
+    with open_yielding_descriptor(path, os.O_DIRECT) as descriptor:
+        os.write(descriptor, b"old")
+        remote_path.write_bytes(b"new content")
+        assert ctypes.CDLL(None).ftruncate(descriptor, ctypes.c_long(5)) == 0
+    assert remote_path.read_bytes() == b"new c"
 
 
 @pytest.mark.parametrize("open_flags", [os.O_DIRECT, 0], ids=["open", "fcntl"])
@@ -83,7 +83,6 @@ def test_direct_write_from_an_invalid_address_keeps_the_data_of_another_host(
     ):
         if not open_flags:
             fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
-            os.write(descriptor, b"old")
         remote_path.write_bytes(b"remote")
         for _ in range(3):
             with pytest.raises(OSError, match=f"Errno {errno.EFAULT}"):
@@ -94,7 +93,7 @@ def test_direct_write_from_an_invalid_address_keeps_the_data_of_another_host(
 def test_ftruncate_after_a_failed_direct_overwrite_takes_effect(start_cluster):
     cluster = start_cluster(write_wait="1s")
     path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
-    with open_yielding_descriptor(path) as descriptor:
+    with open_yielding_descriptor(path, os.O_DIRECT) as descriptor:
         os.write(descriptor, b"old")
         with open_descriptor(remote_path, os.O_WRONLY | os.O_SYNC) as remote_descriptor:
             os.write(remote_descriptor, b"new")

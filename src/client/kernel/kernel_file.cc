@@ -54,11 +54,16 @@ bool KernelFile::MayLackCachedWrite() const {
 
 void KernelFile::SetHandle(uint64_t id, Handle handle) {
   if (handle.WritesPages() && !HasHandle(&Handle::WritesPages)) pages_.ResetWriteRace();
+  const auto takes_size = [](const Handle& each) {
+    return each.is_writable && !each.truncation_token;
+  };
+  const bool has_recorded_sizes = HasHandle(takes_size);
   handles_[id] = handle;
-  if (handle.is_writable && !handle.truncation_token) RecordPossibleAppendOffsets();
+  if (takes_size(handle) && !has_recorded_sizes) RecordPossibleAppendOffsets();
 }
 
 void KernelFile::RecordTruncatingOpen(uint64_t id) {
+  may_have_remote_bytes_ = false;
   RecordPossibleAppendOffsets();
   RestartLowering();
   handles_.at(id).truncation_token = kernel_size_.RecordTruncatingOpen();
@@ -92,6 +97,7 @@ void KernelFile::RecordChange(FileRange range, uint64_t size) {
 
 void KernelFile::RecordRemoteChange(uint64_t size, bool is_rewritten) {
   RecordChange(kWholeFile, size);
+  may_have_remote_bytes_ = true;
   RecordPossibleAppendOffsets();
   if (!handles_.empty()) RequestUpdate();
   if (is_rewritten && HasHandle(&Handle::WritesPages)) rewrite_ticket_ = requested_ticket_;
@@ -108,11 +114,24 @@ void KernelFile::RecordExtension(uint64_t end) {
   size_ = end;
 }
 
+void KernelFile::RecordMisplacedAppend(FileRange request) {
+  const uint64_t size = size_ + request.end - request.begin;
+  RecordChange({size_, size}, size);
+  RecordPossibleAppendOffsets();
+  AddOutdatedSizes({request.end, request.end + 1});  // The call may continue there.
+}
+
 void KernelFile::RecordWriteReply(uint64_t end, bool is_direct) {
   if (lowering_ && lowering_->size < end) CancelLowering();
   // The kernel itself discards the replies that overlap a cached write beyond its size.
   has_unconfirmed_direct_write_ &= is_direct;
   kernel_size_.RecordWriteReply(end);
+}
+
+void KernelFile::RecordFailedWriteReply() {
+  kernel_size_.Include(0);
+  RecordPossibleAppendOffsets();
+  RequestUpdate();
 }
 
 void KernelFile::RecordAssignment(uint64_t size) {

@@ -124,10 +124,12 @@ class KernelFile {
   bool MayWriteBackOldBytes() const { return dropped_ticket_ < rewrite_ticket_; }
   // A request has written up to `end`, at the offset that the kernel chose.
   void RecordExtension(uint64_t end);
+  // The same for an append of `request`, whose offset was not the size.
+  void RecordMisplacedAppend(FileRange request);
   // Precedes a reply that raises the kernel's size to at least `end`.
   void RecordWriteReply(uint64_t end, bool is_direct);
   // The reply is an error after all, so it does not raise the size.
-  void RecordFailedWriteReply() { kernel_size_.Include(0); }
+  void RecordFailedWriteReply();
   // A cached write copies into the pages before it sends its request. If they are dropped and read
   // again before the host applies that request, they lack its bytes.
   bool MayLackCachedWrite() const;
@@ -140,6 +142,7 @@ class KernelFile {
   void ConfirmReplies();
   // The same for a WRITE request whose caller holds that lock, unless it may continue the last one.
   void ConfirmRepliesBeforeWrite(FileRange range);
+  bool IsLastWriteEnd(uint64_t offset) const { return offset != 0 && offset == last_write_end_; }
   // These enclose a request, other than a cached write, whose caller holds the inode lock.
   void BeginLockedRequest() { ++locked_request_count_; }
   void EndLockedRequest();
@@ -158,6 +161,11 @@ class KernelFile {
   bool IsOutdatedSize(uint64_t offset) const;
   void AddOutdatedSizes(FileRange sizes);
   void ClearOutdatedSizes() { outdated_sizes_.clear(); }
+  // If false, the bytes beyond an outdated size `offset` are at most those of writes that have
+  // overlapped an open with O_TRUNC on this host.
+  bool MayHaveRemoteBytesFrom(uint64_t offset) const {
+    return may_have_remote_bytes_ && offset < size_;
+  }
 
   uint64_t size() const { return size_; }
   const KernelSize& kernel_size() const { return kernel_size_; }
@@ -193,6 +201,7 @@ class KernelFile {
   pid_t unconfirmed_thread_id_;
   std::map<uint64_t, Handle> handles_;
   std::vector<FileRange> outdated_sizes_;
+  bool may_have_remote_bytes_ = true;
 
   uint64_t last_write_end_ = 0;
   uint64_t requested_ticket_ = 0;

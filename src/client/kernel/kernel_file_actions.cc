@@ -69,6 +69,7 @@ std::optional<KernelFile::Action> KernelFile::TakeLoweringAction() {
   const std::optional<uint64_t> awaited_size = kernel_size_.GetAwaitedSize();
   if (awaited_size && !kernel_size_.Equals(*awaited_size)) return StartProbe(Kind::kProbeSize);
   if (!MayResize()) return std::nullopt;
+  RecordPossibleAppendOffsets();
   kernel_size_.Include(size_);
   lowering_ = {size_, kernel_size_.epoch()};
   return Action{.kind = Kind::kDropLastPage, .size = size_, .epoch = lowering_->epoch};
@@ -92,6 +93,7 @@ std::optional<KernelFile::Action> KernelFile::TakeRaisingAction() {
   }
   HIVEFS_CHECK(unpadded_size_ <= size_, "cannot raise the size {} to {}", size_, unpadded_size_);
   is_storing_ = true;
+  RecordPossibleAppendOffsets();
   const bool may_have_size = kernel_size_.max() >= unpadded_size_;
   kernel_size_.Include(unpadded_size_);
   if (unpadded_size_ != size_) AddOutdatedSizes({unpadded_size_, unpadded_size_ + 1});

@@ -16,6 +16,7 @@ class KernelSize {
   // Changes whenever the size may change. An observation is valid only within one epoch.
   uint32_t epoch() const { return epoch_; }
   bool Equals(uint64_t size) const { return min_ == size && max_ == size; }
+  bool Contains(uint64_t size) const { return min_ <= size && size <= max_; }
   bool HasUnconfirmedAssignment() const { return is_assignment_unconfirmed_; }
   bool HasUnconfirmedReply() const {
     return unconfirmed_write_end_ > 0 || is_assignment_unconfirmed_;

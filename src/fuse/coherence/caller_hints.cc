@@ -22,6 +22,19 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
+// A thread without a program counter belongs to the kernel. If it is a worker of io_uring, it shows
+// the call that its creator was in.
+std::optional<SystemCall> ParseSystemCall(const std::string& line) {
+  std::istringstream fields(line);
+  SystemCall call;
+  fields >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) fields >> argument;
+  uint64_t stack_pointer = 0;
+  uint64_t program_counter = 0;
+  fields >> stack_pointer >> program_counter;
+  return fields && program_counter != 0 ? std::optional(call) : std::nullopt;
+}
+
 std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
   constexpr int kMaxAttemptCount = 1000;
   std::string line;
@@ -33,11 +46,7 @@ std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
     if (!line.starts_with("running")) break;
     std::this_thread::sleep_for(100us);
   }
-  std::istringstream fields(line);
-  SystemCall call;
-  fields >> call.number >> std::hex;
-  for (uint64_t& argument : call.arguments) fields >> argument;
-  return fields && IsProcOfOwnNamespace() ? std::optional(call) : std::nullopt;
+  return IsProcOfOwnNamespace() ? ParseSystemCall(line) : std::nullopt;
 }
 
 bool IsWriteWithoutFlags(int64_t call_number) {
@@ -132,9 +141,11 @@ std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
   constexpr std::array kReadingCalls{
       SYS_read,     SYS_readv,  SYS_pread64,         SYS_preadv,    SYS_preadv2,
       SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_io_submit, SYS_io_uring_enter};
-  int64_t call_number = 0;
-  if (std::istringstream(read_file("syscall")) >> call_number) {
-    reader.may_be_reading = std::ranges::count(kReadingCalls, call_number) > 0;
+  const std::string line = read_file("syscall");
+  if (const std::optional<SystemCall> call = ParseSystemCall(line)) {
+    reader.may_be_reading = std::ranges::count(kReadingCalls, call->number) > 0;
+  } else if (line.starts_with("-1 ") && !line.ends_with(" 0x0\n")) {
+    reader.may_be_reading = false;  // A page fault.
   }
   // That holder may also have locked a page. A read call that waits for one has no other.
   const std::string function_name = read_file("wchan");

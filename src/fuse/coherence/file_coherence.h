@@ -84,9 +84,10 @@ class FileCoherence final : public KernelFileCache {
 
   // True if a write without O_APPEND may be an append at the wrong offset.
   bool HasOutdatedSizes(KernelNodeId id);
-  // After a failed O_DIRECT write beyond its size, the kernel truncates the file to that `size`,
-  // and ignores the result. Fails for such a truncation if it may remove another host's bytes.
-  // The error is EINTR, because the call may be an ftruncate, which then has to be repeated.
+  // After a failed direct write beyond its size, the kernel truncates the file to that `size`, and
+  // ignores the result. An ftruncate sends the same request, so a truncation to an outdated size
+  // fails with EINTR, always if it could remove another host's bytes. After a success, the caller
+  // must apply the truncation before it suspends.
   Task<Status> AdmitTruncation(Call call, uint64_t size, InterruptFlag interrupt);
   // `prepare` precedes any write but a writeback, and may refuse it.
   Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
@@ -122,6 +123,7 @@ class FileCoherence final : public KernelFileCache {
   void ScheduleConfirmation(const FileNodePointer& node);
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
+  Task<> CorrectSize(FileNodePointer node, InterruptFlag interrupt);
   Task<> HideWaitingWrite(WriteCall& write, bool is_owned);
   Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Status> ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);

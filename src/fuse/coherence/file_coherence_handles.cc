@@ -70,7 +70,6 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
       is_writable && !reply.direct_io && file.HasHandle(&Handle::WritesDirectly);
   file.SetHandle(reply.handle.value, {.is_writable = may_undo_write});
   open_nodes_.emplace(id, node);
-  if ((flags & O_DIRECT) != 0) node->direct_flag_handles.insert(reply.handle);
   while (may_undo_write && !node->pending_direct_writes.empty()) co_await node->changed.Wait();
   bool is_updated = true;
   if (truncates) {
@@ -118,8 +117,6 @@ void FileCoherence::RemoveHandle(const Call& call) {
   // A killed caller's direct write may have dropped the padded page without a request.
   if (node->file.HasHandle(&Handle::WritesDirectly)) updater_.readers().RecordForcedDrop(call.node);
   node->file.RemoveHandle(call.handle.value);
-  node->failed_direct_writers.erase(call.handle);
-  node->direct_flag_handles.erase(call.handle);
   if (node->file.handles().empty()) open_nodes_.erase(call.node);
   updater_.readers().RemoveHandle(call.handle);
   updater_.RunActions(node);

@@ -6,36 +6,52 @@
 namespace hivefs {
 namespace {
 
-// The kernel accepts no lower size during a cached write beyond its size.
-constexpr Duration kAppendCorrectionTimeout = 100ms;
+// The kernel accepts no lower size during a truncation, or a cached write beyond its size.
+constexpr Duration kSizeCorrectionTimeout = 100ms;
 // Shorter than the time after which the dispatcher can cancel a request.
 constexpr Duration kThrottledWriteDelay = 150ms;
 
 using Handle = KernelFile::Handle;
 
+// Call while the caller of a request holds the inode lock. Each later call then takes the size that
+// the kernel has now.
+void ClearOutdatedSizesIfCurrent(KernelFile& file) {
+  if (file.GetKnownSize() == file.size()) file.ClearOutdatedSizes();
+}
+
 }  // namespace
 
+// Except for a writeback, the caller awaits each request, and holds the inode lock.
 struct FileCoherence::WriteCall {
   enum class Path : uint8_t {
-    kCached,        // The kernel has copied the bytes into its pages.
-    kDirectHandle,  // Not every kernel drops the pages that the write replaces.
-    kDirectFlag,    // O_DIRECT. It may be asynchronous, and then does not hold the inode lock.
-    kWriteback,     // Pages of a mapping.
+    kCached,     // The kernel has copied the bytes into its pages.
+    kDirect,     // Not every kernel drops the pages that the write replaces.
+    kWriteback,  // Pages of a mapping.
   };
 
   FileNodePointer node;
   pid_t thread_id = 0;
   FileRange range;  // At the kernel's offset.
-  bool has_append_mode = false;
-  Path path = Path::kCached;
+  const WriteFlags& flags;
+  Path path = SelectPath(flags);
   bool is_append = false;
   bool may_be_misplaced = false;
+  bool may_be_repeated = false;
   std::shared_ptr<CachedWrite> cached_write;  // Set for kCached.
 
-  static Path SelectPath(const WriteFlags& flags, bool has_direct_handle) {
+  static Path SelectPath(const WriteFlags& flags) {
     if (flags.is_writeback) return Path::kWriteback;
-    if ((flags.open_flags & O_DIRECT) != 0) return Path::kDirectFlag;
-    return has_direct_handle ? Path::kDirectHandle : Path::kCached;
+    return flags.is_direct ? Path::kDirect : Path::kCached;
+  }
+
+  bool HasOpenFlag(int flag) const { return (flags.open_flags & flag) != 0; }
+
+  void RecordArrival(FileHandleId handle, bool has_direct_handle) {
+    KernelFile& file = node->file;
+    if (HasOpenFlag(O_APPEND)) file.RecordAppendMode(handle.value);
+    node->failed_direct_writer = {};
+    may_be_repeated = flags.is_direct && !has_direct_handle && file.IsLastWriteEnd(range.begin);
+    file.ConfirmRepliesBeforeWrite(range);
   }
 
   // The pages no longer have unapplied bytes of this write.
@@ -47,37 +63,37 @@ struct FileCoherence::WriteCall {
 Task<Status> FileCoherence::AdmitTruncation(Call call, uint64_t size, InterruptFlag interrupt) {
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) co_return Status();
-  const bool follows_failed_request = node->failed_direct_writers.erase(call.handle) != 0;
+  const bool follows_failed_write = std::exchange(node->failed_direct_writer, {}) == call.handle;
   KernelFile& file = node->file;
-  // An ftruncate sends the same request. Only a `size` that the kernel may have had is suspect.
-  const auto is_suspect = [&] {
-    if (size != file.size()) return file.IsOutdatedSize(size);
-    const Result<FileState> state = filesystem_.GetFileState(node->inode);
-    return !state.ok() || !state->is_owned;
-  };
-  if (!is_suspect()) co_return Status();
-  const CallKind kind = co_await device_.GetNodeAccess().GetCallKind(call.thread_id);
-  if (kind == CallKind::kFtruncate) co_return Status();
-  if (kind == CallKind::kWrite || follows_failed_request) {
-    // The successful requests of the write have not raised the kernel's size.
-    if (size < file.kernel_size().min()) file.RecordFailedWriteReply();
-    if (size != file.size()) file.AddOutdatedSizes({size, size + 1});
-  } else {
-    // A write that fails with EFAULT has sent no request. kOther includes io_uring.
-    if (kind != CallKind::kOther && !node->direct_flag_handles.contains(call.handle)) {
-      co_return Status();
-    }
-    // An empty allocation only acquires the ownership, which makes `file.size()` the true size.
-    while (size == file.size() && is_suspect()) {
+  const KernelSize& bounds = file.kernel_size();
+  if (!bounds.Contains(size) && !file.IsOutdatedSize(size)) co_return Status();
+  std::optional<CallKind> kind;
+  while (true) {
+    if (!HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned) {
+      if (follows_failed_write) break;  // Its caller must not wait for the owner twice.
+      // An empty allocation only acquires the ownership, which makes `file.size()` the true size.
       HIVEFS_CO_TRY(
           co_await filesystem_.Allocate(call.handle, FALLOC_FL_KEEP_SIZE, 0, 0, interrupt));
+      continue;
     }
-    if (size == file.size()) co_return Status();
-    // The caller holds the inode lock, so each later call takes the kernel's current size.
-    if (file.kernel_size().Equals(file.size())) file.ClearOutdatedSizes();
+    if (size == file.size() || !file.IsOutdatedSize(size)) co_return Status();
+    if (file.MayHaveRemoteBytesFrom(size)) break;
+    if (kind == CallKind::kFtruncate) co_return Status();
+    if (kind) break;
+    kind = co_await device_.GetNodeAccess().GetCallKind(call.thread_id);
   }
+  if (bounds.max() <= file.size()) co_await CorrectSize(node, interrupt);
   updater_.StartUpdate(node);
   co_return Status::FromErrno(EINTR, "another host may have changed the file's size");
+}
+
+// Precedes the error reply to a caller that holds the inode lock, so that its next call is exact.
+Task<> FileCoherence::CorrectSize(FileNodePointer node, InterruptFlag interrupt) {
+  // A cancellation would release the lock during the update.
+  if (!BeginCommit(interrupt).ok()) co_return;
+  const LockedRequest locked_request(node->file);
+  co_await AwaitFor(kSizeCorrectionTimeout, updater_.Update(node));
+  ClearOutdatedSizesIfCurrent(node->file);
 }
 
 bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {
@@ -92,24 +108,15 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (!node || !node->file.handles().contains(call.handle.value))
     co_return Status::FromErrno(EBADF);
   KernelFile& file = node->file;
-  WriteCall write{
-      node, call.thread_id, {offset, offset + data.size()}, (flags.open_flags & O_APPEND) != 0};
   const bool has_direct_handle = file.handles().at(call.handle.value).is_direct;
-  if (write.has_append_mode) file.RecordAppendMode(call.handle.value);
-  write.path = WriteCall::SelectPath(flags, has_direct_handle);
-  if (write.path == kDirectFlag) {
-    node->direct_flag_handles.insert(call.handle);
-    node->failed_direct_writers.insert(call.handle);
-  }
-  if (write.path == kCached || write.path == kDirectHandle) {
-    file.ConfirmRepliesBeforeWrite(write.range);
-  }
-  // Since Linux 6.6, the kernel has dropped the pages of an uncached write.
-  if (write.path == kDirectHandle || write.path == kDirectFlag) {
-    updater_.readers().RecordForcedDrop(call.node);
-  }
+  WriteCall write{node, call.thread_id, {offset, offset + data.size()}, flags};
+  if (write.path != kWriteback) write.RecordArrival(call.handle, has_direct_handle);
   std::optional<LockedRequest> locked_request;
-  if (write.path == kDirectHandle) locked_request.emplace(file);
+  if (write.path == kDirect) {
+    // Since Linux 6.6, the kernel has dropped the pages of an uncached write.
+    updater_.readers().RecordForcedDrop(call.node);
+    locked_request.emplace(file);
+  }
   const auto watch = call.WatchCancellation([&] { locked_request.reset(); });
   if (write.path == kCached) ++node->cached_write_count;
   if (write.path == kWriteback) ++node->writeback_count;
@@ -144,14 +151,19 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   }
   co_await (status.ok() ? FinishWrite(write) : FinishRefusedWrite(write));
   write.ForgetCachedWrite();
-  if (status.ok() && write.path == kDirectFlag) node->failed_direct_writers.extract(call.handle);
+  if (!status.ok() && write.path == kDirect && write.range.end > file.kernel_size().min()) {
+    node->failed_direct_writer = call.handle;
+  }
   if (!status.ok() && flags.is_writeback) {
     writeback_errors_.RecordError(*node, status);
     co_return Status();
   }
   if (status.ok() && is_synchronous) {
     status = co_await filesystem_.Sync(call.handle);
-    if (!status.ok()) file.RecordFailedWriteReply();
+    if (!status.ok()) {
+      file.RecordFailedWriteReply();
+      updater_.RunActions(node);
+    }
   }
   if (locked_request) co_await FileUpdater::WaitForSizeStore(node);
   co_return status;
@@ -212,20 +224,28 @@ Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle
 }
 
 // The host has the ownership, so the file's size is the true one. A request has neither RWF_APPEND
-// nor RWF_NOAPPEND. Without O_APPEND, a possible append at an old size fails with EINTR.
+// nor RWF_NOAPPEND. The hint about them can refuse any write, but admits none that could replace
+// bytes of another host.
 Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
   const KernelFile& file = write.node->file;
   const uint64_t offset = write.range.begin;
-  if (offset == file.size()) co_return write.is_append = write.has_append_mode;
-  const bool may_be_old_size = write.has_append_mode
-                                   ? file.HasOutdatedSizes() || file.GetKnownSize() != file.size()
-                                   : file.IsOutdatedSize(offset);
+  const bool has_append_mode = write.HasOpenFlag(O_APPEND);
+  if (offset == file.size()) co_return write.is_append = has_append_mode;
+  const bool may_be_old_size =
+      file.IsOutdatedSize(offset) ||
+      (has_append_mode && (file.kernel_size().Contains(offset) || file.MayBeTruncatedByOpen()));
   if (!may_be_old_size) co_return false;
-  const AppendFlag flag = co_await device_.GetNodeAccess().GetAppendFlag(write.thread_id);
-  if (write.has_append_mode) co_return write.is_append = flag != AppendFlag::kNoAppend;
-  write.may_be_misplaced = flag == AppendFlag::kMayAppend;
-  if (write.may_be_misplaced) co_return Status::FromErrno(EINTR);
-  co_return false;
+  // With O_NONBLOCK, io_uring writes from the submitter's thread, during any of its system calls.
+  AppendFlag flag = AppendFlag::kMayAppend;
+  if (has_append_mode || !(file.MayHaveRemoteBytesFrom(offset) || write.HasOpenFlag(O_NONBLOCK))) {
+    flag = co_await device_.GetNodeAccess().GetAppendFlag(write.thread_id);
+  }
+  write.may_be_misplaced =
+      flag == (has_append_mode ? AppendFlag::kNoAppend : AppendFlag::kMayAppend);
+  if (write.may_be_misplaced) {
+    co_return Status::FromErrno(EINTR, "the offset may be an outdated size of the file");
+  }
+  co_return write.is_append = has_append_mode;
 }
 
 Task<> FileCoherence::FinishWrite(WriteCall& write) {
@@ -244,8 +264,7 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
   const bool is_misplaced = write.is_append && offset != old_size;
   const FileRange range = is_misplaced ? FileRange{old_size, old_size + end - offset} : write.range;
   if (is_misplaced) {
-    file.RecordChange(range, range.end);
-    file.AddOutdatedSizes({end, end + 1});  // The call may continue there.
+    file.RecordMisplacedAppend(write.range);
   } else {
     file.RecordExtension(end);
   }
@@ -269,7 +288,8 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
     if (extends) co_await updater_.WaitForReaders(*node);
   }
   file.RecordWriteReply(end, write.path != kCached);
-  file.SetUnconfirmedThread(write.path == kDirectFlag ? 0 : write.thread_id);
+  file.SetUnconfirmedThread(write.thread_id);
+  if (!is_misplaced) ClearOutdatedSizesIfCurrent(file);
   if (file.HasOutdatedSizes()) file.RequestUpdate();
   updater_.RunActions(node);
 }
@@ -282,15 +302,12 @@ Task<> FileCoherence::FinishRefusedWrite(WriteCall& write) {
   if (write.path == kWriteback) file.RecordChange(write.range, file.size());
   if (write.path == kCached) co_await updater_.DropWrittenPages(node, write.range);
   if (write.may_be_misplaced) {
-    // The error ends the call, so a repeated one takes the size that the kernel has by then.
-    const LockedRequest locked_request(file);
-    const TimePoint deadline =
-        write.path == kDirectHandle ? kNoDeadline : GetTime() + kAppendCorrectionTimeout;
-    co_await AwaitUntil(deadline, updater_.Update(node));
-    if (file.kernel_size().Equals(file.size())) file.ClearOutdatedSizes();
+    if (write.path == kDirect) co_await updater_.Update(node);
+    co_await CorrectSize(node, write.flags.interrupt);
+    // If an earlier request of an O_DIRECT call has succeeded, the kernel repeats this one through
+    // its pages.
+    if (write.may_be_repeated) file.AddOutdatedSizes({write.range.begin, write.range.begin + 1});
   }
-  // The kernel sends the next part of an O_DIRECT write despite the error.
-  if (write.path == kDirectFlag) file.AddOutdatedSizes({write.range.end, write.range.end + 1});
   updater_.StartUpdate(node);
 }
 

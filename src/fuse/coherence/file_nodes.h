@@ -43,9 +43,8 @@ struct FileNode {
   // Direct writes that the host has not applied. A mapping could dirty a page that is read
   // meanwhile, and its writeback would undo the write.
   std::vector<FileRange> pending_direct_writes;
-  // One for each O_DIRECT request since the handle's last truncation that has failed or still may.
-  std::multiset<FileHandleId> failed_direct_writers;
-  std::set<FileHandleId> direct_flag_handles;  // Their open or a write had O_DIRECT.
+  // Set if the last write was direct, ended beyond the kernel's size, and has failed.
+  FileHandleId failed_direct_writer;
   // The handles of NodeAccess::WriteBackRange, until their RELEASE requests.
   std::set<uint64_t> barrier_handles;
   uint64_t write_request_count = 0;

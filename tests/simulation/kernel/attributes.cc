@@ -127,7 +127,10 @@ Task<Status> CheckPermission(const Process& process, Inode& inode, uint32_t acce
 
 Task<Status> SetAttributes(const Process& process, Inode& inode, fuse_setattr_in change) {
   const Semaphore::Permit lock = co_await inode.lock.Acquire(kExclusiveLock);
+  const absl::Cleanup end_call = [&] { inode.kernel.ftruncate_ids.erase(process.id); };
   if ((change.valid & FATTR_SIZE) != 0) {
+    if ((change.valid & FATTR_FH) != 0 && process.id != 0)
+      inode.kernel.ftruncate_ids.insert(process.id);
     co_await WaitForWriteback(inode);
     inode.blocks_writeback = inode.is_size_unstable = true;
     change.valid |= FATTR_LOCKOWNER;

@@ -159,6 +159,7 @@ struct Kernel {
   pid_t last_thread_id = 10'000'000;
   std::map<pid_t, const Thread*> threads;
   std::multiset<pid_t> page_reader_ids;  // Of the threads in the page loop of a cached read.
+  std::set<pid_t> ftruncate_ids;         // Of the visible threads in that call.
   std::set<pid_t> page_waiter_ids;       // Of the threads that wait to read a locked page.
 
   ThreadScheduler scheduler;

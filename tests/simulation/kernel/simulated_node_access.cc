@@ -161,8 +161,11 @@ Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
 }
 
 // The model repeats each call that checks a directory, so none needs to be told apart.
-Future<CallKind> SimulatedNodeAccess::GetCallKind(pid_t /*thread_id*/) {
-  return kernel_.RunMountThread([]() -> Task<CallKind> { co_return CallKind::kPathChange; });
+Future<CallKind> SimulatedNodeAccess::GetCallKind(pid_t thread_id) {
+  return kernel_.RunMountThread([this, thread_id]() -> Task<CallKind> {
+    co_return kernel_.ftruncate_ids.contains(thread_id) ? CallKind::kFtruncate
+                                                        : CallKind::kPathChange;
+  });
 }
 
 }  // namespace hivefs::kernel_model

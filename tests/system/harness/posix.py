@@ -1,6 +1,7 @@
 """Descriptors, errno values and other users."""
 
 import contextlib
+import fcntl
 import os
 
 import pytest
@@ -31,3 +32,12 @@ def open_descriptor(path, flags):
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+@contextlib.contextmanager
+def open_yielding_descriptor(path, flags=0):
+    """A descriptor that has used a lock yields its ownership."""
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT | flags) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        yield descriptor

@@ -72,6 +72,7 @@ class CheckedFile {
 
  private:
   Task<Status> WriteBlocks(uint64_t begin, uint64_t end);
+  Task<Status> TruncateOnce(uint64_t block_count);
   Reader BeginRead() const;
   std::shared_ptr<Change> BeginChange(uint64_t begin, uint64_t end, uint32_t tag);
   void ConfirmDurable();

@@ -10,16 +10,19 @@ constexpr Duration kMaxFaultFreeLatency = 800ms;  // A lease lasts 1 s, and is r
 
 }  // namespace
 
-Task<Status> RepeatPossibleAppend(WorkloadContext& context, Job job,
-                                  std::function<Task<Status>()> write) {
+Task<Status> RepeatCallAtOldSize(WorkloadContext& context, Job job, bool has_file_lock,
+                                 std::function<Task<Status>()> call) {
   // Each attempt awaits the new size for 100 ms, and a preemption can delay that for 2.5 s.
   constexpr int kMaxAttemptCount = 32;
   for (int attempt = 1;; ++attempt) {
-    const Status status = co_await write();
-    if (status.ToErrno() != EINTR || job.process.HasVisibleId() ||
-        !IsErrorOfRequest(status, FUSE_WRITE) || attempt == kMaxAttemptCount)
+    const Status status = co_await call();
+    const bool is_write = IsErrorOfRequest(status, FUSE_WRITE);
+    const bool may_be_refused = (is_write || IsErrorOfRequest(status, FUSE_SETATTR)) &&
+                                (!has_file_lock || !job.process.HasVisibleId());
+    if (status.ToErrno() != EINTR || !may_be_refused || attempt == kMaxAttemptCount) {
       co_return status;
-    context.CountEvent("error.possible_append");
+    }
+    context.CountEvent(is_write ? "error.possible_append" : "error.possible_rollback");
   }
 }
 

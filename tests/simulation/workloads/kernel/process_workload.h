@@ -19,10 +19,11 @@ struct Job {
   const SimulatedHost& host;
 };
 
-// Runs `write`, which makes one pwrite. The mount cannot tell a hidden caller's pwrite at an old
-// size from RWF_APPEND, so that call is repeated after EINTR (docs/semantics.md).
-Task<Status> RepeatPossibleAppend(WorkloadContext& context, Job job,
-                                  std::function<Task<Status>()> write);
+// Runs `call`, which makes one pwrite or ftruncate. At an old size of the file, the mount cannot
+// tell those from RWF_APPEND or from the rollback of a failed write, so the call is repeated after
+// EINTR (docs/semantics.md).
+Task<Status> RepeatCallAtOldSize(WorkloadContext& context, Job job, bool has_file_lock,
+                                 std::function<Task<Status>()> call);
 
 // Starts short-lived processes on random hosts, in bursts, so that their calls overlap. Some are
 // killed, and some get a signal that they handle. Each has a group id of its own.

@@ -140,6 +140,16 @@ TEST_F(KernelFileTest, ResizesUnderTheInodeLockIfAHandleWritesPages) {
   EXPECT_FALSE(file_.HasOutdatedSizes());
 }
 
+TEST_F(KernelFileTest, MisplacedAppendOutdatesTheSizeThatHasJustRisen) {
+  file_.SetHandle(kWriter, {.is_writable = true, .is_direct = true});
+  ChangeRemotely(6000);
+  RunAction(kRemovePages);
+  RunAction(kRaiseSize);
+  file_.RecordMisplacedAppend({kOldSize, kOldSize + 10});
+  EXPECT_EQ(file_.size(), 6010);
+  EXPECT_TRUE(file_.IsOutdatedSize(6000));
+}
+
 TEST_F(KernelFileTest, LockTimeoutRaisesNoSizeOverAPossibleAppend) {
   file_.SetHandle(kWriter, {.is_writable = true, .appends = true});
   file_.RecordBlockedLockHolder();  // An earlier one.

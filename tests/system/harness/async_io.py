@@ -1,0 +1,83 @@
+"""Single writes through io_uring and native AIO, with the system call numbers of x86-64."""
+
+import contextlib
+import ctypes
+import mmap
+import os
+import platform
+import struct
+
+import pytest
+
+SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
+SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
+IORING_OP_TIMEOUT, IORING_OP_WRITE = 11, 23
+IOSQE_IO_HARDLINK = 8
+IORING_OFF_SQES = 0x10000000
+IOCB_CMD_PWRITE = 1
+
+requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="needs x86-64")
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def invoke_system_call(*arguments):
+    result = libc.syscall(*map(ctypes.c_long, arguments))
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
+
+
+@contextlib.contextmanager
+def start_ring_write(descriptor, data, offset, flags=0, delay_seconds=0.05):
+    """Yields a function that waits for the write, and returns its count or negative errno.
+
+    The write is linked behind a timeout, so the kernel starts its worker thread during the system
+    call that this thread is in after `delay_seconds`.
+    """
+    parameters = ctypes.create_string_buffer(120)
+    try:
+        ring_descriptor = invoke_system_call(SYS_IO_URING_SETUP, 2, ctypes.addressof(parameters))
+    except OSError as error:
+        pytest.skip(f"io_uring is unavailable: {error}")
+    _, tail_offset, *_, array_offset = struct.unpack_from("7I", parameters, 40)
+    _, completion_count_offset, *_, completions_offset = struct.unpack_from("6I", parameters, 80)
+    buffer = ctypes.create_string_buffer(data)
+    delay = ctypes.create_string_buffer(struct.pack("qq", 0, int(delay_seconds * 1e9)))
+    requests = [
+        (IORING_OP_TIMEOUT, IOSQE_IO_HARDLINK, -1, 0, ctypes.addressof(delay), 1, 0),
+        (IORING_OP_WRITE, 0, descriptor, offset, ctypes.addressof(buffer), len(data), flags),
+    ]
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, ring_descriptor)
+        ring = stack.enter_context(mmap.mmap(ring_descriptor, array_offset + 8))
+        entries = stack.enter_context(mmap.mmap(ring_descriptor, 128, offset=IORING_OFF_SQES))
+        for index, request in enumerate(requests):
+            struct.pack_into("BBxxiqQII", entries, 64 * index, *request)
+        struct.pack_into("II", ring, array_offset, 0, 1)
+        struct.pack_into("I", ring, tail_offset, 2)
+        invoke_system_call(SYS_IO_URING_ENTER, ring_descriptor, 2, 0, 0, 0, 0)
+
+        def wait_for_result():
+            # The timeout's completion ends a wait too.
+            while struct.unpack_from("I", ring, completion_count_offset)[0] < len(requests):
+                invoke_system_call(SYS_IO_URING_ENTER, ring_descriptor, 0, 2, 1, 0, 0)
+            return struct.unpack_from("Qi", ring, completions_offset + 16)[1]
+
+        yield wait_for_result
+
+
+def write_with_aio(descriptor, data, offset, flags=0):
+    """Returns the write's count or negative errno."""
+    context = ctypes.c_ulong()
+    invoke_system_call(SYS_IO_SETUP, 1, ctypes.addressof(context))
+    try:
+        buffer = ctypes.create_string_buffer(data)
+        fields = (flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(data), offset)
+        request = ctypes.create_string_buffer(struct.pack("12xIH2xIQQq16x", *fields))
+        pointer = ctypes.c_void_p(ctypes.addressof(request))
+        invoke_system_call(SYS_IO_SUBMIT, context.value, 1, ctypes.addressof(pointer))
+        event = ctypes.create_string_buffer(32)
+        invoke_system_call(SYS_IO_GETEVENTS, context.value, 1, 1, ctypes.addressof(event), 0)
+        return struct.unpack_from("16xq", event)[0]
+    finally:
+        invoke_system_call(SYS_IO_DESTROY, context.value)

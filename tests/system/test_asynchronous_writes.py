@@ -1,0 +1,96 @@
+"""Writes through io_uring and AIO destroy no bytes of another host, whatever /proc shows."""
+
+import concurrent.futures
+import contextlib
+import errno
+import os
+import threading
+import time
+
+import pytest
+
+from harness.async_io import requires_x86_64, start_ring_write, write_with_aio
+from harness.files import MIB
+from harness.posix import open_descriptor, open_yielding_descriptor
+
+pytestmark = [pytest.mark.kernel, requires_x86_64]
+
+
+def block_in_write_call(seconds):
+    """An io_uring worker that starts meanwhile shows write(2) in /proc for ever."""
+    output_descriptor, input_descriptor = os.pipe()
+    with open(output_descriptor, "rb") as output, open(input_descriptor, "wb") as pipe:
+        timer = threading.Timer(seconds, output.read, [MIB])
+        timer.start()
+        pipe.write(bytes(MIB))
+        pipe.flush()
+        timer.join()
+
+
+def compute_for(seconds):
+    """An io_uring worker that starts meanwhile shows no system call."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        sum(range(100_000))
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["plain", "direct"])
+def test_refused_ring_write_truncates_nothing(start_cluster, flags):
+    cluster = start_cluster(write_wait="1s")
+    path, owner_path = (cluster.get_mount(index) / "file" for index in range(2))
+    with contextlib.ExitStack() as stack:
+        with open_descriptor(owner_path, os.O_WRONLY | os.O_CREAT | os.O_SYNC) as owner:
+            os.write(owner, b"first,")
+            descriptor = stack.enter_context(open_descriptor(path, os.O_WRONLY | flags))
+            wait_for_result = stack.enter_context(start_ring_write(descriptor, b"ring", 4096))
+            # The write fails after 1 s. Its truncation would wait another second for the owner.
+            compute_for(1.5)
+            os.write(owner, b"second")
+        assert wait_for_result() in (-errno.EBUSY, 4)
+    assert [each.read_bytes()[:12] for each in (path, owner_path)] == 2 * [b"first,second"]
+
+
+@pytest.mark.parametrize("remote_content", [b"first,second", b"1"], ids=["grown", "shrunk"])
+def test_ring_append_is_refused_at_an_outdated_size(mounts, remote_content):
+    path, owner_path = (mount / "log" for mount in mounts)
+    with contextlib.ExitStack() as stack:
+        with open_descriptor(owner_path, os.O_WRONLY | os.O_CREAT | os.O_SYNC) as owner:
+            os.write(owner, b"first,")
+            descriptor = stack.enter_context(open_descriptor(path, os.O_WRONLY))
+            with_append = (descriptor, b"ring", 0, os.RWF_APPEND)
+            wait_for_result = stack.enter_context(start_ring_write(*with_append))
+            block_in_write_call(0.5)
+            os.ftruncate(owner, len(remote_content))
+            os.pwrite(owner, remote_content, 0)
+        result = wait_for_result()
+        if result == -errno.EINTR:
+            result = stack.enter_context(start_ring_write(*with_append))()
+        assert result == 4
+    assert owner_path.read_bytes() == remote_content + b"ring"
+
+
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_WRONLY | os.O_DIRECT], ids=["plain", "direct"])
+def test_refused_aio_append_sends_no_further_request(mounts, flags):
+    path, owner_path = (mount / "log" for mount in mounts)
+    content, record = b"o" * 3 * MIB, b"a" * 3 * MIB
+    with contextlib.ExitStack() as stack:
+        executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+        with open_descriptor(owner_path, os.O_WRONLY | os.O_CREAT) as owner:
+            descriptor = stack.enter_context(open_descriptor(path, flags))
+            append = executor.submit(write_with_aio, descriptor, record, 0, os.RWF_APPEND)
+            time.sleep(0.3)
+            os.write(owner, content)
+        result = append.result()
+        if result == -errno.EINTR:
+            result = write_with_aio(descriptor, record, 0, os.RWF_APPEND)
+        assert result == len(record)
+    assert (owner_path.read_bytes() == content + record) is True
+
+
+def test_aio_overwrites_and_extends_a_yielded_file(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    with open_yielding_descriptor(path, os.O_DIRECT) as descriptor:
+        remote_path.write_bytes(b"remote")
+        assert write_with_aio(descriptor, b"EMO", 1) == 3
+        assert write_with_aio(descriptor, b"+aio", 6) == 4
+    assert remote_path.read_bytes() == b"rEMOte+aio"
