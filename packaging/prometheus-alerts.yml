@@ -36,8 +36,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is over 90% full. Delete files or add a node."
       - alert: HivefsGcStalled
-        expr: max(hivefs_pool_gc_running) == 1 and max(changes(hivefs_pool_gc_epochs_total[30m])) == 0
-        for: 30m
+        expr: max(hivefs_pool_gc_running) == 1 and max(changes(hivefs_pool_gc_epochs_total[5m])) == 0
+        for: 25m
         labels: {severity: warning}
         annotations:
           summary: A GC epoch has not finished in 30 minutes. Run `hivefs status`.

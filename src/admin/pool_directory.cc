@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <filesystem>
 #include <random>
 
 #include "config/paths.h"
@@ -112,7 +113,7 @@ Result<std::string> ReadAuthority(const Config& admin) {
 Status WriteCredential(const Config& admin, Role role, const std::string& name,
                        const std::string& path) {
   const std::string authority = HIVEFS_TRY(ReadAuthority(admin));
-  if (path == admin.authority_path) {
+  if (std::error_code error; std::filesystem::equivalent(path, admin.authority_path, error)) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is the pool's authority; name another file",
                      path);
   }

@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
@@ -64,8 +65,14 @@ Status ApplyMountOption(const std::string& option, MountArguments& arguments) {
     arguments.stop_timeout = HIVEFS_TRY(ParseDuration(value));
   } else if (key == "connect-timeout") {
     arguments.connect_timeout = HIVEFS_TRY(ParseDuration(value));
-  } else if (option == "no-polling") {
-    arguments.no_polling = true;
+  } else if (key == "no-polling" || key == "read-only" || key == "foreground") {
+    bool& flag = key == "no-polling"  ? arguments.no_polling
+                 : key == "read-only" ? arguments.read_only
+                                      : arguments.foreground;
+    flag = true;
+    if (option != key && !absl::SimpleAtob(value, &flag)) {
+      return {ErrorCode::kInvalidArgument, "expected true or false"};
+    }
   } else if (option == "remount") {
     arguments.remount = true;
   } else if (key == "source") {
@@ -101,6 +108,10 @@ Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments
       arguments.journal_bytes.value_or(config.mount.journal_bytes.value_or(options.journal_size));
   options.memory_bytes =
       arguments.memory_bytes.value_or(config.mount.memory_bytes.value_or(options.memory_bytes));
+  if (options.memory_bytes < kMinMountMemoryBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "--memory is {} bytes; expected at least {}",
+                     options.memory_bytes, FormatSize(kMinMountMemoryBytes));
+  }
   options.write_wait =
       arguments.write_wait.value_or(config.mount.write_wait.value_or(options.write_wait));
   options.connect_timeout = arguments.connect_timeout.value_or(options.connect_timeout);

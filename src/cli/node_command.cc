@@ -40,9 +40,17 @@ Result<Config> UpdateNodeAddresses(const std::string& config_path, const ShardMa
 
 Task<Status> AddNode(ShardRouter& router, const NodeArguments& arguments) {
   // A node without a credential could never start.
-  HIVEFS_CO_TRY(ReadAuthority(HIVEFS_CO_TRY(LoadConfig(arguments.config_path))));
+  const Config initial_admin = HIVEFS_CO_TRY(LoadConfig(arguments.config_path));
+  HIVEFS_CO_TRY(ReadAuthority(initial_admin));
   const NodeId next_id{router.GetShardMap()->last_node_id.value + 1};
   const NodeInfo node = ParseNodeSpecification(arguments.node, next_id);
+  // The repetition of an interrupted command finds no files, or those of a removed node.
+  const auto config = LoadConfig(GetMemberDirectory(initial_admin, node.name) + "/node.toml");
+  if (config.ok() && config->node && router.GetShardMap()->FindNode(config->node->id) != nullptr) {
+    co_return MakeError(ErrorCode::kAlreadyExists,
+                        "node {} is already in the pool, with the configuration {}", node.name,
+                        config->path);
+  }
   const ShardMap map = HIVEFS_CO_TRY(
       co_await router.Call(kControlShard, AddNodeRequest{node}, GetTime() + kCommandTimeout));
   const Config admin = HIVEFS_CO_TRY(UpdateNodeAddresses(arguments.config_path, map));

@@ -11,7 +11,8 @@ class SpaceReporter {
   explicit SpaceReporter(HostContext& host) : host_(host) {}
 
   // Returns within a second, with the last known figures of the nodes that do not answer.
-  Task<FilesystemSpace> GetSpace();
+  // While it knows none, it waits longer, and then fails with EAGAIN.
+  Task<Result<FilesystemSpace>> GetSpace();
 
  private:
   Task<> QueryNode(NodeInfo node);

@@ -24,6 +24,7 @@ struct AsPath {};
 struct AsAddress {};
 struct AsSize {
   uint64_t minimum = 0;
+  uint64_t maximum = UINT64_MAX;
 };
 struct AsDuration {
   Duration minimum = 0s;
@@ -61,8 +62,8 @@ void VisitNodeKeys(auto& node, Visitor& visitor) {
 template <typename Visitor>
 void VisitMountKeys(auto& mount, Visitor& visitor) {
   visitor.VisitKey("journal", mount.journal_path, AsPath{});
-  visitor.VisitKey("journal_size", mount.journal_bytes, AsSize{});
-  visitor.VisitKey("memory", mount.memory_bytes, AsSize{});
+  visitor.VisitKey("journal_size", mount.journal_bytes, AsSize{kMinJournalBytes, kMaxJournalBytes});
+  visitor.VisitKey("memory", mount.memory_bytes, AsSize{kMinMountMemoryBytes});
   visitor.VisitKey("write_wait", mount.write_wait, AsDuration{});
 }
 
@@ -162,6 +163,7 @@ class TableReader {
   static Result<uint64_t> ParseValue(const toml::node& value, AsSize syntax) {
     const uint64_t size = HIVEFS_TRY(ParseSize(HIVEFS_TRY(GetQuantityText(value))));
     if (size < syntax.minimum) return MakeValueError("at least " + FormatSize(syntax.minimum));
+    if (size > syntax.maximum) return MakeValueError("at most " + FormatSize(syntax.maximum));
     return size;
   }
   static Result<Duration> ParseValue(const toml::node& value, AsDuration syntax) {

@@ -13,6 +13,10 @@
 
 namespace hivefs {
 
+inline constexpr uint64_t kMinJournalBytes = 2 * kMiB;
+inline constexpr uint64_t kMaxJournalBytes = 1024 * kGiB;
+inline constexpr uint64_t kMinMountMemoryBytes = kMiB;  // A smaller value lacks its unit.
+
 // The [node] table.
 struct NodeConfig {
   NodeId id;

@@ -80,7 +80,7 @@ Task<Result<Inode>> LookupPath(ShardRouter& router, std::string path, TimePoint 
     const LookupRequest request{.directory = inode, .name = name};
     const LookupReply reply =
         HIVEFS_CO_TRY(co_await router.Call(map->GetMetadataShard(inode).id, request, deadline));
-    if (!reply.entry) co_return Status::FromErrno(ENOENT, name.string());
+    if (!reply.entry) co_return Status::FromErrno(ENOENT, fmt::format("{:?}", name.string()));
     inode = reply.entry->inode;
   }
   const GetInodeRequest request{.inode = inode};

@@ -1,10 +1,12 @@
-"""Commands report `up`, `clean` and `holds nothing` only on evidence."""
+"""Commands report `up`, `clean` and `holds nothing` only on evidence, and refuse bad input."""
 
+import errno
 import os
 import tomllib
 
-from harness.commands import run_hivefs, wait_until
+from harness.commands import run_command, run_hivefs, wait_until
 from harness.files import KIB, write_file
+from harness.posix import expect_errno
 from harness.threads import repeat_in_threads
 
 
@@ -36,3 +38,47 @@ def test_fsck_is_clean_during_writes_with_two_replicas(start_cluster):
         wait_until(lambda: cluster.query_admin("fsck")["unsettled_chunks"] > 0)
     cluster.drain(0)
     cluster.assert_consistent()
+
+
+def test_commands_replace_neither_the_authority_nor_a_configuration(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, hosts=0, replicas=1)
+    [address] = tomllib.loads(cluster.admin_config.read_text())["nodes"]
+    (tmp_path / "link").symlink_to(cluster.directory)
+    paths = [cluster.directory / "authority.pem", cluster.get_config_path("node-0")]
+    expected = [path.read_bytes() for path in paths]
+    for arguments in (
+        ["node", "add", f"node-0={address}"],
+        ["credential", "issue", "--role=admin", "--name=a", tmp_path / "link/authority.pem"],
+    ):
+        assert cluster.run_admin(*arguments, check=False).returncode == 1
+    assert [path.read_bytes() for path in paths] == expected
+
+
+def test_info_escapes_a_missing_name(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=0, replicas=1)
+    message = cluster.run_admin("info", "/\x1b[2J", check=False).stderr
+    assert "No such file" in message and "\x1b" not in message
+
+
+def test_statfs_invents_no_figures_without_the_hive(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, replicas=1)
+    cluster.pause("node-0")
+    with expect_errno(errno.EAGAIN):
+        os.statvfs(cluster.get_mount(0))
+    cluster.resume("node-0")
+    cluster.wait_until_healthy()
+    assert os.statvfs(cluster.get_mount(0)).f_bavail > 0
+
+
+def test_mount_options_are_checked_and_work_as_in_fstab(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, replicas=1)
+    cluster.run_cluster_command("stop", "host-0")
+    config = cluster.get_config_path("host-0")
+    command = ["mount", cluster.get_mount(0), "--config", config]
+    assert "expected at least" in run_hivefs(*command, "--memory=384", check=False).stderr
+    run_hivefs(*command, "-o", "read-only,no-polling=true,foreground=false")
+    with expect_errno(errno.EROFS):
+        (cluster.get_mount(0) / "file").touch()
+    run_command("fusermount3", "-u", cluster.get_mount(0))
+    config.write_text(config.read_text().replace('"64MiB"', '"1MiB"'))
+    assert "mount.journal_size" in run_hivefs(*command, check=False).stderr

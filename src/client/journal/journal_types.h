@@ -5,11 +5,10 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/units.h"
+#include "config/config.h"
 
 namespace hivefs {
 
-inline constexpr uint64_t kMinJournalBytes = 2 * kMiB;
-inline constexpr uint64_t kMaxJournalBytes = 1024 * kGiB;
 inline constexpr uint64_t kDefaultJournalBytes = 900 * kMiB;
 
 // A position is a byte offset in the unbounded stream of records. It grows across laps and mounts.

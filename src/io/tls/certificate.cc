@@ -114,14 +114,18 @@ Result<CredentialInfo> VerifyCertificateBundle(const CertificateBundle& bundle) 
     return Status(ErrorCode::kPermissionDenied,
                   X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get())));
   }
-  tm expiry{};
-  CheckOpenSsl(ASN1_TIME_to_tm(X509_get0_notAfter(bundle.certificate.get()), &expiry));
   Identity identity = HIVEFS_TRY(GetCertificateIdentity(*bundle.certificate));
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   CheckOpenSsl(X509_pubkey_digest(bundle.authority.get(), EVP_sha256(), digest.data(), nullptr));
   return CredentialInfo{.identity = std::move(identity),
-                        .expiry_time = {timegm(&expiry)},
+                        .expiry_time = GetExpiryTime(*bundle.certificate),
                         .authority_digest = {digest.begin(), digest.end()}};
+}
+
+Timestamp GetExpiryTime(const X509& certificate) {
+  tm expiry{};
+  CheckOpenSsl(ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry));
+  return {timegm(&expiry)};
 }
 
 Result<Identity> GetCertificateIdentity(const X509& certificate) {

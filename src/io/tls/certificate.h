@@ -27,6 +27,7 @@ CertificateBundle CreateCertificateBundle(std::string_view unit, std::string_vie
 // Checks the signature and the validity period of a credential.
 Result<CredentialInfo> VerifyCertificateBundle(const CertificateBundle& bundle);
 
+Timestamp GetExpiryTime(const X509& certificate);
 Result<Identity> GetCertificateIdentity(const X509& certificate);
 
 }  // namespace hivefs

@@ -134,7 +134,9 @@ Result<int> TlsHandshaker::AdvanceHandshake(Handshake& handshake) {
   HIVEFS_CHECK(
       session.send_secret != TlsTrafficSecret{} && session.receive_secret != TlsTrafficSecret{},
       "OpenSSL did not export the traffic secrets");
-  session.peer = HIVEFS_TRY(GetCertificateIdentity(*SSL_get0_peer_certificate(connection.get())));
+  const X509& certificate = *SSL_get0_peer_certificate(connection.get());
+  session.peer = HIVEFS_TRY(GetCertificateIdentity(certificate));
+  session.peer_expiry_time = GetExpiryTime(certificate);
   return SSL_ERROR_NONE;
 }
 

@@ -12,6 +12,7 @@ namespace hivefs {
 // The outcome of a handshake.
 struct TlsSession {
   Identity peer;
+  Timestamp peer_expiry_time;
   TlsTrafficSecret send_secret{};
   TlsTrafficSecret receive_secret{};
 };

@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <ctime>
+
 #include "async/wait.h"
 
 namespace hivefs {
@@ -45,6 +47,7 @@ class TlsStream final : public Stream {
   TlsStream(std::unique_ptr<WatchedSocket> socket, const TlsSession& session)
       : socket_(std::move(socket)),
         peer_(session.peer),
+        peer_expiry_time_(session.peer_expiry_time),
         encryptor_(session.send_secret),
         decryptor_(session.receive_secret) {}
 
@@ -53,6 +56,11 @@ class TlsStream final : public Stream {
   Task<Result<size_t>> Read(char* destination, size_t capacity) override {
     const size_t expected_size = std::exchange(expects_full_read_, false) ? capacity : 0;
     while (true) {
+      // The peer then connects again, which succeeds if it has a renewed credential.
+      if (std::time(nullptr) > peer_expiry_time_.seconds) {
+        co_return MakeError(ErrorCode::kUnavailable, "the credential of {} has expired",
+                            peer_.name);
+      }
       const size_t size = HIVEFS_CO_TRY(DecryptReceivedBytes({destination, capacity}));
       if (size > 0) co_return size;
       HIVEFS_CO_TRY(co_await ReceiveBytes(expected_size));
@@ -152,6 +160,7 @@ class TlsStream final : public Stream {
 
   const std::unique_ptr<WatchedSocket> socket_;
   const Identity peer_;
+  const Timestamp peer_expiry_time_;
   TlsRecordEncryptor encryptor_;
   TlsRecordDecryptor decryptor_;
   std::optional<SocketBuffer> receive_buffer_;

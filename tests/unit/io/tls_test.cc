@@ -104,6 +104,20 @@ TEST_F(TlsTest, StalledLargeMessageStillReportsProgress) {
       });
 }
 
+TEST_F(TlsTest, OpenConnectionEndsWhenThePeersCredentialExpires) {
+  constexpr std::chrono::seconds kLifetime{4};
+  const std::string path = WriteCredential(Role::kNode, "node");
+  TakeValue(
+      ReplaceFileContents(path, *IssueCredential(authority(), Role::kNode, "node", kLifetime)));
+  RunOnLinux({.credential_path = path}, [&](Environment& environment) -> Task<> {
+    auto streams = co_await ConnectNetworks(environment.GetNetwork(), environment.GetNetwork());
+    co_await SleepFor(kLifetime + 1100ms);
+    TakeValue(co_await (*streams[0])->Write({Buffer::CopyFrom("x")}));
+    char byte = 0;
+    EXPECT_THAT((co_await (*streams[1])->Read(&byte, 1)).status().message(), HasSubstr("expired"));
+  });
+}
+
 TEST_F(TlsTest, RefusesClientWithoutCertificate) {
   RunOnLinux(
       {.credential_path = WriteCredential(Role::kNode, "node")},
