@@ -66,8 +66,8 @@ class ChunkShard final : public StateMachine {
   const std::shared_ptr<ShardContainerState> container_state_;
   ChunkShardContext context_;
   ChunkAttachmentStore attachments_{context_, container_state_->staged};
-  ChunkUploadService uploads_{context_};
   CopyReader reader_{context_, attachments_};
+  ChunkUploadService uploads_{context_, reader_};
   CopyAuditor auditor_{context_, reader_};
   ChunkCollector collector_{context_};
   ChunkRepairer repairer_{context_, reader_};

@@ -4,9 +4,15 @@
 
 #include <cerrno>
 
+#include "chunk_store/stored_rows.h"
 #include "transfer/chunk_verification.h"
 
 namespace hivefs {
+namespace {
+
+constexpr size_t kVerificationBatchCount = 64;
+
+}  // namespace
 
 bool IsAbsenceError(const Status& status) {
   return status.code() == ErrorCode::kNotFound ||
@@ -79,6 +85,19 @@ Task<Result<LocatedChunk>> CopyReader::CheckCopy(ChunkHash hash, ChunkLocation l
         [chunk] { return Status(VerifyChunk(chunk).status()); }));
   }
   co_return LocatedChunk{.chunk = std::move(chunk), .location = location};
+}
+
+Task<Status> CopyReader::VerifyCopies(std::string caller_name, std::vector<ChunkHash> hashes) {
+  co_await shard_.copies.PrefetchLocations(hashes);
+  for (const auto& batch : SplitHashes(hashes, kVerificationBatchCount)) {
+    uint64_t byte_count = 0;
+    for (const ChunkHash& hash : batch)
+      byte_count += shard_.copies.FindLocation(hash).value_or(ChunkLocation()).stored_size;
+    const TransferCredit credit = HIVEFS_CO_TRY(co_await shard_.node.read_credits.Acquire(
+        caller_name, byte_count, (2 * kKiB) + (sizeof(ChunkHash) * hashes.size())));
+    co_await ReadCopies(batch, /*verifies_hashes=*/false);
+  }
+  co_return Status();
 }
 
 Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,

@@ -34,6 +34,10 @@ class CopyReader {
   // Reads one copy by itself, and follows it if compaction moves it.
   Task<Result<LocatedChunk>> ReadSingleCopy(RequestedCopy copy, bool verifies_hash);
 
+  // Reads the copies and checks their checksums, so that each damaged one is in the repair queue.
+  // It takes the read credits of `caller_name`.
+  Task<Status> VerifyCopies(std::string caller_name, std::vector<ChunkHash> hashes);
+
   Task<Result<ReadChunksReply>> HandleRead(const Identity& caller, ReadChunksRequest request);
   Task<Result<LocateChunksReply>> HandleLocate(LocateChunksRequest request);
 

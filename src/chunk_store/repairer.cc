@@ -70,12 +70,13 @@ Task<Result<ConfirmCopiesReply>> ChunkRepairer::HandleConfirmCopies(ConfirmCopie
     }
     co_await SleepFor(2ms);
   }
+  if (request.verifies_copies) HIVEFS_CO_TRY(co_await reader_.VerifyCopies({}, request.hashes));
   const uint64_t map_version = shard_.node.router.GetShardMap()->version;
   if (map_version != request.map_version) {
     co_return MakeError(ErrorCode::kConflict, "the shard map has version {}, not {}", map_version,
                         request.map_version);
   }
-  ConfirmCopiesReply reply;
+  ConfirmCopiesReply reply{.holds_all_chunks = shard_.copies.HoldsAllIndexedChunks()};
   for (const ChunkHash& hash : request.hashes) {
     const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
     const bool is_held = location && shard_.node.containers.ContainsCopy(*location) &&

@@ -56,12 +56,14 @@ void ChunkShardContext::HandleAbsentChunk(const ChunkHash& hash) {
 }
 
 Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<ChunkHash> hashes,
-                                                               bool needs_all_holders) {
+                                                               bool needs_all_holders,
+                                                               bool verifies_copies) {
   RefreshPlacement();
   std::vector<bool> is_confirmed(hashes.size());
   const ConfirmCopiesRequest request{.hashes = std::move(hashes),
                                      .map_version = map_->version,
-                                     .applied_index = replica.GetAppliedIndex()};
+                                     .applied_index = replica.GetAppliedIndex(),
+                                     .verifies_copies = verifies_copies};
   std::vector<Task<Result<ConfirmCopiesReply>>> calls;
   calls.reserve(holders_.size());
   for (const NodeId holder : holders_) {

@@ -26,8 +26,9 @@ class ChunkShardContext {
   void HandleAbsentChunk(const ChunkHash& hash);
   // For a replica that is no holder. Returns for each hash whether all holders, or with
   // `needs_all_holders` false any of them, have a durable copy under the present shard map.
-  Task<std::vector<bool>> ConfirmHolderCopies(std::vector<ChunkHash> hashes,
-                                              bool needs_all_holders);
+  // See also ConfirmCopiesRequest::verifies_copies.
+  Task<std::vector<bool>> ConfirmHolderCopies(std::vector<ChunkHash> hashes, bool needs_all_holders,
+                                              bool verifies_copies = true);
   Task<Status> ProposeCommand(ChunkCommand command, BufferList attachment = {});
 
   ChunkNodeContext& node;

@@ -72,8 +72,8 @@ Task<Result<std::vector<ContainerRecord>>> MakeUploadRecords(Environment& enviro
 
 }  // namespace
 
-ChunkUploadService::ChunkUploadService(ChunkShardContext& shard)
-    : shard_(shard), proposal_slots_(kConcurrentProposalCount) {}
+ChunkUploadService::ChunkUploadService(ChunkShardContext& shard, CopyReader& reader)
+    : shard_(shard), reader_(reader), proposal_slots_(kConcurrentProposalCount) {}
 
 Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
                                                          OfferRequest request) {
@@ -102,6 +102,8 @@ Task<Result<OfferReply>> ChunkUploadService::HandleOffer(const Identity& caller,
         request.prepare_epoch <= shard_.index.GetSummary().swept_epoch + 2;
     if (!is_prepare_counted) HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
     reply.answers = HIVEFS_CO_TRY(co_await LookUpAndRevive(hashes));
+    if (!request.has_no_bytes)
+      HIVEFS_CO_TRY(co_await VerifySoleCopies(caller, hashes, reply.answers));
     co_await ResolveAbsentChunks(hashes, request.has_no_bytes, reply.answers);
   }
   HIVEFS_CO_TRY(co_await ClaimMissingChunks(caller, request, reply.answers));
@@ -135,6 +137,22 @@ Task<Result<std::vector<OfferAnswer>>> ChunkUploadService::LookUpAndRevive(
   co_return answers;
 }
 
+Task<Status> ChunkUploadService::VerifySoleCopies(const Identity& caller,
+                                                  const std::vector<ChunkHash>& hashes,
+                                                  std::vector<OfferAnswer>& answers) {
+  if (holders_.CountCompletePeers() > 0) co_return Status();
+  std::vector<ChunkHash> stored;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (answers[index] == OfferAnswer::kStored) stored.push_back(hashes[index]);
+  }
+  HIVEFS_CO_TRY(co_await reader_.VerifyCopies(caller.name, std::move(stored)));
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (answers[index] == OfferAnswer::kStored && !shard_.copies.HoldsIndexedChunk(hashes[index]))
+      answers[index] = OfferAnswer::kRepairing;
+  }
+  co_return Status();
+}
+
 Task<> ChunkUploadService::ResolveAbsentChunks(const std::vector<ChunkHash>& hashes,
                                                bool has_no_bytes,
                                                std::vector<OfferAnswer>& answers) {
@@ -157,7 +175,8 @@ Task<> ChunkUploadService::ResolveAbsentChunks(const std::vector<ChunkHash>& has
     }
   } else if (shard_.copies.IsSparse() && !shard_.IsHolder()) {
     const std::vector<bool> is_confirmed =
-        co_await shard_.ConfirmHolderCopies(std::move(absent), false);
+        co_await shard_.ConfirmHolderCopies(std::move(absent), /*needs_all_holders=*/false,
+                                            /*verifies_copies=*/holders_.CountCompletePeers() < 2);
     for (size_t index = 0; index < is_confirmed.size(); ++index) {
       if (is_confirmed[index]) answers[absent_indexes[index]] = OfferAnswer::kStored;
     }
@@ -250,12 +269,13 @@ Task<Result<UploadReply>> ChunkUploadService::HandleUpload(const Identity& calle
   }
   std::vector<ContainerRecord> records =
       HIVEFS_CO_TRY(co_await MakeUploadRecords(shard_.node.environment, std::move(request.chunks)));
-  HIVEFS_CO_TRY(co_await StoreRecords(std::move(records)));
+  HIVEFS_CO_TRY(co_await StoreRecords(caller, std::move(records)));
   shard_.node.upload_credits.RecordUpload(size, GetTime() - start_time);
   co_return UploadReply{.is_pool_full = level != SpaceLevel::kAvailable};
 }
 
-Task<Status> ChunkUploadService::StoreRecords(std::vector<ContainerRecord> records) {
+Task<Status> ChunkUploadService::StoreRecords(const Identity& caller,
+                                              std::vector<ContainerRecord> records) {
   while (!records.empty()) {
     // A chunk that is stored, or part of an older entry, needs only the linearizable check.
     std::vector<ContainerRecord> duplicates;
@@ -279,6 +299,7 @@ Task<Status> ChunkUploadService::StoreRecords(std::vector<ContainerRecord> recor
     if (duplicates.empty()) break;
     HIVEFS_CO_TRY(co_await shard_.replica.AwaitReadBarrier());
     std::vector<OfferAnswer> answers = HIVEFS_CO_TRY(co_await LookUpAndRevive(duplicate_hashes));
+    HIVEFS_CO_TRY(co_await VerifySoleCopies(caller, duplicate_hashes, answers));
     co_await ResolveAbsentChunks(duplicate_hashes, /*has_no_bytes=*/false, answers);
     for (size_t index = 0; index < answers.size(); ++index) {
       if (answers[index] != OfferAnswer::kStored) records.push_back(std::move(duplicates[index]));

@@ -8,8 +8,9 @@
 #include <vector>
 
 #include "async/semaphore.h"
+#include "chunk_store/copy_reader.h"
+#include "chunk_store/holder_monitor.h"
 #include "chunk_store/replication_pacer.h"
-#include "chunk_store/shard_context.h"
 #include "chunk_store/upload_claims.h"
 #include "transfer/chunk_fetcher.h"
 
@@ -18,7 +19,7 @@ namespace hivefs {
 // The leader's handling of Offer and Upload for one shard.
 class ChunkUploadService {
  public:
-  explicit ChunkUploadService(ChunkShardContext& shard);
+  ChunkUploadService(ChunkShardContext& shard, CopyReader& reader);
 
   Task<Result<OfferReply>> HandleOffer(const Identity& caller, OfferRequest request);
   Task<Result<UploadReply>> HandleUpload(const Identity& caller, UploadRequest request);
@@ -35,17 +36,23 @@ class ChunkUploadService {
 
   // Answers from the applied state. It never answers kInFlight.
   Task<Result<std::vector<OfferAnswer>>> LookUpAndRevive(const std::vector<ChunkHash>& hashes);
+  // For a caller that drops its bytes: turns kStored into kRepairing if the local copy may be the
+  // only one, and is damaged.
+  Task<Status> VerifySoleCopies(const Identity& caller, const std::vector<ChunkHash>& hashes,
+                                std::vector<OfferAnswer>& answers);
   // Asks other replicas about the kRepairing answers, unless an upload should repair this one.
   Task<> ResolveAbsentChunks(const std::vector<ChunkHash>& hashes, bool has_no_bytes,
                              std::vector<OfferAnswer>& answers);
   Task<Status> ClaimMissingChunks(const Identity& caller, const OfferRequest& request,
                                   std::vector<OfferAnswer>& answers);
 
-  Task<Status> StoreRecords(std::vector<ContainerRecord> records);
+  Task<Status> StoreRecords(const Identity& caller, std::vector<ContainerRecord> records);
   std::shared_ptr<Proposal> AddToProposal(const ContainerRecord& record);
   Task<> RunProposal(std::shared_ptr<Proposal> proposal);
 
   ChunkShardContext& shard_;
+  CopyReader& reader_;
+  HolderMonitor holders_{shard_};
   UploadClaims claims_;
   ChunkFetcher fetcher_{shard_.node.environment, shard_.node.router};
   Semaphore proposal_slots_;

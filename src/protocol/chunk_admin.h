@@ -107,7 +107,8 @@ struct GetChunkSpaceRequest {
 };
 
 struct ConfirmCopiesReply {
-  std::vector<uint8_t> is_held;  // 1 for a durable copy that is not known to be damaged.
+  std::vector<uint8_t> is_held;   // 1 for a durable copy that is not known to be damaged.
+  bool holds_all_chunks = false;  // The same is true of every chunk of its applied entries.
 };
 
 // To a holder. Fails with kConflict unless the receiver's shard map has `map_version`, so that two
@@ -120,6 +121,7 @@ struct ConfirmCopiesRequest {
   std::vector<ChunkHash> hashes;
   uint64_t map_version = 0;
   uint64_t applied_index = 0;
+  bool verifies_copies = false;  // Reads each copy, and checks its checksum.
 };
 
 struct ChunkCopy {
