@@ -31,4 +31,6 @@ gets Offers sends each other holder four small requests a second. None of this w
 
 ## Tests
 
-`unverified_copy_test.cc`. It also checks that duplicates cost no read in a healthy pool.
+`unverified_copy_test.cc`, which also checks that duplicates cost no read in a healthy pool, and
+`test_rewrite_heals_a_sole_copy_whose_damage_is_unknown`. An older test required `EIO` from a file that was written after all three
+copies had been damaged. On an idle shard that write now heals them, so the test no longer requires the loss.

@@ -27,42 +27,60 @@ Task<Result<ShardMap>> WaitForPlacement(
   }
 }
 
-Task<Status> SettleNode(RpcEndpoint& endpoint, NodeInfo node, bool scrubs) {
-  HIVEFS_CO_TRY(co_await endpoint.Call(node.address, ShardId{}, SettleChunksRequest{scrubs}));
-  co_return (co_await endpoint.Call(node.address, ShardId{}, CompactNodeRequest{})).status();
+Task<Result<SettleChunksReply>> SettleNode(RpcEndpoint& endpoint, NodeInfo node, bool scrubs) {
+  SettleChunksReply reply =
+      HIVEFS_CO_TRY(co_await endpoint.Call(node.address, ShardId{}, SettleChunksRequest{scrubs}));
+  HIVEFS_CO_TRY(co_await endpoint.Call(node.address, ShardId{}, CompactNodeRequest{}));
+  co_return reply;
+}
+
+void AddNodeProblems(const std::string& node_name, const SettleChunksReply& reply,
+                     std::vector<std::string>& problems) {
+  if (!reply.error.empty()) problems.push_back(fmt::format("{}: {}", node_name, reply.error));
+  if (reply.unrepairable_count == 0) return;
+  problems.push_back(fmt::format("{}: {} replicas could not be repaired; run `hivefs fsck --deep`",
+                                 node_name, reply.unrepairable_count));
+}
+
+bool HasChunkReplica(const ShardMap& map, NodeId node) {
+  return std::ranges::any_of(map.chunk_shards,
+                             [node](const ShardInfo& shard) { return shard.HasReplicaOn(node); });
 }
 
 }  // namespace
 
-Task<Result<std::vector<std::string>>> SettlePool(ShardRouter& router, bool scrubs,
-                                                  StepCallback report_step) {
+Task<Result<SettleOutcome>> SettlePool(ShardRouter& router, bool scrubs, StepCallback report_step) {
   if (scrubs) {
     report_step("comparing the replicas");
     HIVEFS_CO_TRY(co_await CompareAllReplicas(router));
   }
   report_step("re-chunking files and collecting garbage");
   HIVEFS_CO_TRY(co_await router.Call(kControlShard, RunGcRequest{}));
-  std::vector<std::string> down_nodes;
+  SettleOutcome outcome;
   // A replica that moves meanwhile leaves garbage behind, so the nodes then settle again.
   for (uint64_t settled_version = 0;;) {
     const ShardMap map = HIVEFS_CO_TRY(
         co_await WaitForPlacement(router, report_step, &CheckPlacementReply::is_settled));
-    if (std::exchange(settled_version, map.version) == map.version) co_return down_nodes;
+    if (std::exchange(settled_version, map.version) == map.version) co_return outcome;
     report_step(scrubs ? "scrubbing, repairing and compacting" : "repairing and compacting");
-    std::vector<Task<Status>> calls;
+    std::vector<Task<Result<SettleChunksReply>>> calls;
     calls.reserve(map.nodes.size());
     for (const NodeInfo& node : map.nodes)
       calls.push_back(SettleNode(router.GetEndpoint(), node, scrubs));
-    const std::vector<Status> outcomes = co_await AwaitAll(std::move(calls));
-    down_nodes.clear();
-    for (size_t index = 0; index < outcomes.size(); ++index) {
-      const ErrorCode code = outcomes[index].code();
+    const std::vector<Result<SettleChunksReply>> replies = co_await AwaitAll(std::move(calls));
+    outcome = {};
+    for (size_t index = 0; index < replies.size(); ++index) {
+      const NodeInfo& node = map.nodes[index];
+      const ErrorCode code = replies[index].status().code();
       if (code == ErrorCode::kUnavailable) {
-        down_nodes.push_back(map.nodes[index].name);
+        outcome.down_nodes.push_back(node.name);
+        if (HasChunkReplica(map, node.id))
+          outcome.problems.push_back(node.name + ": it is down, and has chunk replicas");
       } else if (code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kNotLeader) {
         settled_version = 0;  // The node is stopping or starting.
       } else {
-        HIVEFS_CO_TRY(outcomes[index].WithContext(map.nodes[index].name));
+        HIVEFS_CO_TRY(replies[index].status().WithContext(node.name));
+        AddNodeProblems(node.name, *replies[index], outcome.problems);
       }
     }
     if (settled_version == 0) co_await SleepFor(kPollInterval);

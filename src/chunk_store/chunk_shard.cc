@@ -115,14 +115,16 @@ ChunkShardStatistics ChunkShard::GetStatistics() {
       .applied_index = context_.replica.GetAppliedIndex()};
 }
 
-Task<> ChunkShard::Settle(bool scrubs) {
+Task<Status> ChunkShard::Settle(bool scrubs) {
   const Status status = co_await CatchUpWithLeader();
   if (!status.ok()) spdlog::warn("settling an outdated replica: {}", status.message());
   co_await attachments_.ReleaseAppliedCopies();
   if (status.ok()) attachments_.ReleaseTruncatedCopies();
   if (scrubs) co_await ScrubCopies(std::nullopt, UINT64_MAX);
-  co_await repairer_.RunUrgentPasses();
+  const Status repair_status = co_await repairer_.RunUrgentPasses();
   co_await repairer_.FlushRepairs();
+  HIVEFS_CO_TRY(status);
+  co_return repair_status.WithContext(fmt::format("shard {}", context_.id));
 }
 
 Task<Result<LookupChunksReply>> ChunkShard::HandleLookup(LookupChunksRequest request) {
@@ -192,7 +194,7 @@ Task<> ChunkShard::RunRepairLoop() {
     co_await SleepFor(kRepairDelay);
     Future<> new_work = copies.WaitForWork();
     co_await attachments_.ReleaseAppliedCopies();
-    co_await repairer_.RunPass();
+    std::ignore = co_await repairer_.RunPass();
     // A flush affects the whole node, so it waits for a pause unless a replica move depends on it.
     if (!context_.GetShardInfo().leaving_nodes.empty()) co_await repairer_.FlushRepairs();
     if (!co_await AwaitFor(kRepairInterval, std::move(new_work))) co_await repairer_.FlushRepairs();

@@ -38,8 +38,8 @@ class ChunkShard final : public StateMachine {
   void ReloadState() override;
 
   ChunkShardStatistics GetStatistics();
-  // The replica's part of SettleChunksRequest.
-  Task<> Settle(bool scrubs);
+  // The replica's part of SettleChunksRequest. Fails if it is outdated, or as RunUrgentPasses.
+  Task<Status> Settle(bool scrubs);
   ChunkShardContext& GetContext() { return context_; }
   CopyReader& GetReader() { return reader_; }
 

@@ -100,12 +100,14 @@ class ChunkStoreImpl final : public ChunkStore {
     const auto shards = co_await registry_.RunOnAllShards(
         [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
     const ChunkSpace space = node_.containers.GetSpace();
-    ChunkNodeStatistics statistics{.capacity_bytes = space.capacity_bytes,
-                                   .available_bytes = space.available_bytes,
-                                   .container_bytes = node_.containers.GetTotalBytes(),
-                                   .failed_directories = node_.containers.ListFailedDirectories(),
-                                   .counters = node_.GetCounters(),
-                                   .is_first_disk_full = node_.containers.IsFirstDiskFull()};
+    ChunkNodeStatistics statistics{
+        .capacity_bytes = space.capacity_bytes,
+        .available_bytes = space.available_bytes,
+        .container_bytes = node_.containers.GetTotalBytes(),
+        .failed_directories = node_.containers.ListFailedDirectories(),
+        .counters = node_.GetCounters(),
+        .is_first_disk_full = node_.containers.IsFirstDiskFull(),
+        .unwritable_directories = node_.containers.ListUnwritableDirectories()};
     for (const std::optional<ChunkShardStatistics>& shard : shards) {
       if (!shard) continue;
       statistics.stored_bytes += shard->stored_bytes;
@@ -128,13 +130,15 @@ class ChunkStoreImpl final : public ChunkStore {
             -> Task<Result<ChunkNodeStatistics>> { co_return co_await GetStatistics(); }));
   }
 
-  Task<Result<ChunkNodeStatistics>> Settle(bool scrubs) {
+  Task<Result<SettleChunksReply>> Settle(bool scrubs) {
     if (scrubs) node_.containers.CloseFiles();
-    co_await registry_.RunOnAllShards([scrubs](ChunkShard& shard) -> Task<Unit> {
-      co_await shard.Settle(scrubs);
-      co_return Unit{};
-    });
-    co_await compactor_.RunPass(/*is_urgent=*/true, /*verifies_all=*/scrubs);
+    Status status = co_await RepairAndCompact(scrubs);
+    // Compaction may have made space for further repairs, which may free further containers.
+    for (bool has_progressed = true; has_progressed && status.code() == ErrorCode::kNoSpace;) {
+      const uint64_t repaired_bytes = node_.GetCounters().repaired_bytes;
+      status = co_await RepairAndCompact(/*scrubs=*/false);
+      has_progressed = node_.GetCounters().repaired_bytes != repaired_bytes;
+    }
     for (const ShardId id : registry_.ListShards()) {  // In turn, since a merge needs disk space.
       co_await registry_.RunOnShard(id, [](ChunkShard& shard) -> Task<Unit> {
         co_await shard.GetContext().table.CompactTable(shard.GetStatistics().chunk_count);
@@ -142,7 +146,23 @@ class ChunkStoreImpl final : public ChunkStore {
       });
     }
     co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
-    co_return co_await GetStatistics();
+    SettleChunksReply reply{.error = std::string(status.message())};
+    const ChunkNodeStatistics statistics = co_await GetStatistics();
+    for (const ChunkShardStatistics& shard : statistics.shards)
+      reply.unrepairable_count += shard.unrepairable_count;
+    co_return reply;
+  }
+
+  // Returns the error of some replica, and prefers kNoSpace.
+  Task<Status> RepairAndCompact(bool scrubs) {
+    const std::vector<std::optional<Status>> outcomes = co_await registry_.RunOnAllShards(
+        [scrubs](ChunkShard& shard) { return shard.Settle(scrubs); });
+    co_await compactor_.RunPass(/*is_urgent=*/true, /*verifies_all=*/scrubs);
+    Status status;
+    for (const std::optional<Status>& outcome : outcomes) {
+      if (outcome && !outcome->ok() && status.code() != ErrorCode::kNoSpace) status = *outcome;
+    }
+    co_return status;
   }
 
   Task<> MonitorDisk(size_t disk_index) {

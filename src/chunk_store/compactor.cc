@@ -132,7 +132,11 @@ Task<> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   uint64_t moved_bytes = 0;
   for (const ContainerSummary& container : due) {
     retry_times_[container.id] = GetTime() + kCompactionRetryInterval;
-    if (container.live_bytes == 0) continue;
+    if (container.live_bytes == 0) {
+      evacuated_containers_.erase(container.id);
+      continue;
+    }
+    evacuated_containers_.insert(container.id);
     if (moved_bytes >= std::min(node_.containers.GetSpace().available_bytes / 8, 4 * kGiB)) {
       co_await RemoveEmptyContainers();
       moved_bytes = 0;
@@ -142,6 +146,8 @@ Task<> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   }
   if (!due.empty()) co_await RemoveEmptyContainers();
   std::erase_if(retry_times_, [](const auto& retry) { return retry.second <= GetTime(); });
+  std::erase_if(evacuated_containers_,
+                [this](ContainerId id) { return !retry_times_.contains(id); });
 }
 
 bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_live_fraction) const {
@@ -150,7 +156,8 @@ bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_liv
                                       max_live_fraction * static_cast<double>(container.size);
   if (container.live_bytes != 0 && !has_enough_garbage) return false;
   const auto retry = retry_times_.find(container.id);
-  return (retry == retry_times_.end() || retry->second <= GetTime()) &&
+  return (retry == retry_times_.end() || retry->second <= GetTime() ||
+          (container.live_bytes == 0 && evacuated_containers_.contains(container.id))) &&
          node_.containers.IsAvailable(container.id);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -49,6 +50,8 @@ class ContainerCompactor {
   uint64_t flushed_group_count_ = 0;
   // A container with a damaged record stays until that is repaired or deleted.
   std::map<ContainerId, TimePoint> retry_times_;
+  std::set<ContainerId>
+      evacuated_containers_;  // Those that are due again as soon as they are empty.
   std::map<ContainerId, uint64_t> due_epochs_;  // The swept epoch when each became due.
 };
 

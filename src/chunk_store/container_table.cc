@@ -11,6 +11,9 @@ namespace {
 
 constexpr size_t kMaxOpenContainerCount = 512;
 constexpr uint64_t kMaxMergedReadBytes = kMiB;
+constexpr Duration kMinAppendFailureDuration = 1s;
+// Repair retries a failed append sooner.
+constexpr Duration kAppendFailureLifetime = 10s;
 
 constexpr uint64_t SubtractOrZero(uint64_t left, uint64_t right) {
   return left - std::min(left, right);
@@ -69,7 +72,8 @@ ContainerTable::ContainerTable(Disk& disk, const std::vector<std::string>& direc
     : disk_(disk),
       directories_(directories),
       capacity_bytes_(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes),
-      disk_spaces_(directories.size()) {}
+      disk_spaces_(directories.size()),
+      disk_bytes_(directories.size()) {}
 
 void ContainerTable::SetDiskSpace(size_t disk_index, std::optional<DiskSpace> space) {
   const std::lock_guard lock(mutex_);
@@ -111,7 +115,8 @@ bool ContainerTable::IsFirstDiskFull() const {
 
 ChunkSpace ContainerTable::GetSpace() const {
   const std::lock_guard lock(mutex_);
-  uint64_t capacity = total_bytes_;
+  const uint64_t used_bytes = SumWorkingDiskBytes();
+  uint64_t capacity = used_bytes;
   for (const std::optional<DiskSpace>& space : disk_spaces_) {
     if (space) capacity += SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
   }
@@ -119,7 +124,7 @@ ChunkSpace ContainerTable::GetSpace() const {
   const uint64_t compaction_reserve = std::max(capacity / 50, std::min(capacity / 16, 64 * kMiB));
   const uint64_t journal_reserve =
       std::clamp(capacity / 32, std::min(capacity / 8, 512 * kMiB), 128 * kGiB);
-  const uint64_t uploadable_bytes = SubtractOrZero(capacity, total_bytes_ + compaction_reserve);
+  const uint64_t uploadable_bytes = SubtractOrZero(capacity, used_bytes + compaction_reserve);
   return {.capacity_bytes = capacity,
           .available_bytes = SubtractOrZero(uploadable_bytes, journal_reserve),
           .uploadable_bytes = uploadable_bytes};
@@ -127,7 +132,43 @@ ChunkSpace ContainerTable::GetSpace() const {
 
 uint64_t ContainerTable::GetTotalBytes() const {
   const std::lock_guard lock(mutex_);
-  return total_bytes_;
+  return SumWorkingDiskBytes();
+}
+
+uint64_t ContainerTable::SumWorkingDiskBytes() const {
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < disk_spaces_.size(); ++index) {
+    if (disk_spaces_[index]) byte_count += disk_bytes_[index];
+  }
+  return byte_count;
+}
+
+void ContainerTable::RecordAppend(bool has_failed) {
+  const TimePoint now = GetTime();
+  const std::lock_guard lock(mutex_);
+  if (!has_failed) {
+    append_failure_times_.reset();
+  } else if (append_failure_times_ &&
+             now < append_failure_times_->second + kAppendFailureLifetime) {
+    append_failure_times_->second = now;
+  } else {
+    append_failure_times_.emplace(now, now);
+  }
+}
+
+std::vector<std::string> ContainerTable::ListUnwritableDirectories() const {
+  const std::lock_guard lock(mutex_);
+  if (!append_failure_times_) return {};
+  const auto [first_time, last_time] = *append_failure_times_;
+  if (last_time - first_time < kMinAppendFailureDuration ||
+      GetTime() >= last_time + kAppendFailureLifetime) {
+    return {};
+  }
+  std::vector<std::string> unwritable;
+  for (size_t index = 0; index < disk_spaces_.size(); ++index) {
+    if (disk_spaces_[index]) unwritable.push_back(directories_[index]);
+  }
+  return unwritable;
 }
 
 uint64_t ContainerTable::GetTargetContainerSize() const {
@@ -148,7 +189,7 @@ void ContainerTable::GrowContainer(ContainerId id, uint64_t added_bytes, bool is
   const std::lock_guard lock(mutex_);
   Container& container = containers_.at(id);
   container.size += added_bytes;
-  total_bytes_ += added_bytes;
+  disk_bytes_[container.disk_index] += added_bytes;
   if (std::optional<DiskSpace>& space = disk_spaces_[container.disk_index]; space && is_new) {
     space->available_bytes = SubtractOrZero(space->available_bytes, added_bytes);
   }
@@ -164,7 +205,7 @@ void ContainerTable::EraseContainer(ContainerId id) {
   const std::lock_guard lock(mutex_);
   Container& container = containers_.at(id);
   file = std::move(container.file);
-  total_bytes_ -= container.size;
+  disk_bytes_[container.disk_index] -= container.size;
   if (std::optional<DiskSpace>& space = disk_spaces_[container.disk_index]) {
     space->available_bytes += container.size;
   }

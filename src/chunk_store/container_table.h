@@ -40,7 +40,12 @@ class ContainerTable {
   std::vector<std::string> ListFailedDirectories() const;
   bool IsFirstDiskFull() const;
   ChunkSpace GetSpace() const;
+  // The sizes of the containers on the working disks.
   uint64_t GetTotalBytes() const;
+  // Records the outcome of an append that has tried each working disk.
+  void RecordAppend(bool has_failed);
+  // The working disks, if appends keep failing on all of them.
+  std::vector<std::string> ListUnwritableDirectories() const;
   // The size at which a container is sealed.
   uint64_t GetTargetContainerSize() const;
 
@@ -79,6 +84,8 @@ class ContainerTable {
     std::shared_ptr<File> file;
   };
 
+  // Requires mutex_.
+  uint64_t SumWorkingDiskBytes() const;
   Task<Result<Buffer>> ReadRange(ContainerId id, uint32_t begin, uint32_t end);
   std::shared_ptr<File> FindOpenFile(ContainerId id) const;
   void CacheOpenFile(ContainerId id, std::shared_ptr<File> file);
@@ -91,7 +98,9 @@ class ContainerTable {
   std::vector<std::optional<DiskSpace>> disk_spaces_;
   absl::btree_map<ContainerId, Container> containers_;
   std::deque<ContainerId> open_files_;  // Oldest first.
-  uint64_t total_bytes_ = 0;
+  std::vector<uint64_t> disk_bytes_;    // The sizes of each disk's containers.
+  // The first and the last of the appends that have failed in a row.
+  std::optional<std::pair<TimePoint, TimePoint>> append_failure_times_;
 };
 
 }  // namespace hivefs

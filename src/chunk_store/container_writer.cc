@@ -156,7 +156,9 @@ Task<Result<AppendedRecords>> ContainerWriterSet::AppendRecords(
   const std::vector<size_t> disks = table_.RankDisks(GenerateRandom());
   for (const size_t disk_index : disks) {
     Result<AppendedRecords> result = co_await writers_[disk_index].AppendRecords(records);
-    if (result.ok() || disk_index == disks.back()) co_return result;
+    if (!result.ok() && disk_index != disks.back()) continue;
+    table_.RecordAppend(!result.ok() && !IsDiskFull(result.status()));
+    co_return result;
   }
   co_return MakeError(ErrorCode::kUnavailable, "all {} data disks have failed", writers_.size());
 }

@@ -8,6 +8,7 @@
 #include "chunk_store/chunk_store.h"
 #include "chunk_store/container_writer.h"
 #include "chunk_store/read_cache.h"
+#include "chunk_store/repair_space.h"
 #include "chunk_store/space_monitor.h"
 #include "chunk_store/table/run_directory.h"
 #include "chunk_store/transfer_credits.h"
@@ -63,6 +64,7 @@ class ChunkNodeContext {
   TransferCredits repair_credits{options.memory_bytes / 8};
   NodeReadCache cache{options.memory_bytes / 4};
   SpaceMonitor space{router, options.node, containers};
+  RepairSpace repair_space{containers};
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
   // The size of a repair batch while this node is marked as slow. ChunkRepairer adapts it.
   std::atomic<uint64_t> slow_repair_batch_bytes = 0;

@@ -33,25 +33,38 @@ ChunkRepairer::ChunkRepairer(ChunkShardContext& shard, CopyReader& reader)
       reader_(reader),
       fetcher_(shard.node.environment, shard.node.router, shard.node.options.node) {}
 
-Task<> ChunkRepairer::RunUrgentPasses() {
+Task<Status> ChunkRepairer::RunUrgentPasses() {
   ++urgent_pass_count_;
   const absl::Cleanup end_urgency = [this] { --urgent_pass_count_; };
-  if (co_await RunPass()) co_return;
-  for (const TimePoint deadline = GetTime() + kUrgentRetryTimeout; GetTime() < deadline;) {
+  Status status = co_await RunPass();
+  for (const TimePoint deadline = GetTime() + kUrgentRetryTimeout;
+       status.code() == ErrorCode::kTimeout && GetTime() < deadline;) {
     co_await SleepFor(kUrgentRetryInterval);
-    if (co_await RunPass()) co_return;
+    status = co_await RunPass();
   }
+  co_return status;
 }
 
-Task<bool> ChunkRepairer::RunPass() {
+Task<Status> ChunkRepairer::RunPass() {
   const Semaphore::Permit lock = co_await mutex_.Acquire();
   is_waiting_for_peer_ = false;
+  refused_bytes_ = 0;
+  write_status_ = {};
   while (shard_.copies.NeedsReconciliation() || (shard_.copies.IsSparse() && shard_.IsHolder())) {
     co_await Reconcile();
   }
+  if (shard_.copies.GetRepairCount() > 0) shard_.node.repair_space.BeginPass(shard_.id);
   co_await DrainRepairQueue();
+  shard_.node.repair_space.EndPass(shard_.id, refused_bytes_);
   co_await DropSurplusCopies();
-  co_return !is_waiting_for_peer_;
+  HIVEFS_CO_TRY(write_status_);
+  if (refused_bytes_ != 0) {
+    co_return MakeError(ErrorCode::kNoSpace,
+                        "no space to repair {} chunks; delete files, or add disks or nodes",
+                        shard_.copies.GetRepairCount());
+  }
+  if (!is_waiting_for_peer_) co_return Status();
+  co_return Status(ErrorCode::kTimeout, "another replica is unreachable, or lacks chunks");
 }
 
 Task<> ChunkRepairer::FlushRepairs() {
@@ -145,7 +158,7 @@ std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkH
 Task<> ChunkRepairer::DrainRepairQueue() {
   std::optional<ChunkHash> cursor;
   const auto repair_batches = [&]() -> Task<> {
-    while (shard_.copies.GetRepairCount() > 0) {
+    while (shard_.copies.GetRepairCount() > 0 && write_status_.ok()) {
       co_await shard_.table.WaitForMemtableSpace();
       // Repaired bytes share their connections with the log. So a slow node takes all credits for
       // each batch, and an entry waits behind one short batch at most.
@@ -176,8 +189,46 @@ Task<> ChunkRepairer::DrainRepairQueue() {
 Task<> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
   std::vector<ContainerRecord> records;
   hashes = co_await SelectChunksToFetch(std::move(hashes), records);
-  if (shard_.node.containers.GetSpace().uploadable_bytes == 0) co_return;
+  if (hashes.empty() && records.empty()) co_return;
+  uint64_t max_byte_count = 0;
+  for (const ChunkHash& hash : hashes)
+    max_byte_count += kRecordHeaderSize + shard_.index.ReadEntry(hash).size;
+  for (const ContainerRecord& record : records)
+    max_byte_count += kRecordHeaderSize + record.chunk.bytes.size();
+  std::shared_ptr<void> reservation =
+      shard_.node.repair_space.TryReserve(shard_.id, max_byte_count);
+  if (!reservation) {
+    refused_bytes_ += max_byte_count;
+    co_return co_await DropDamagedCopies(std::move(hashes));
+  }
+  co_await FetchChunks(std::move(hashes), records);
+  if (records.empty()) co_return;
+  const uint64_t byte_count = co_await InstallRecords(std::move(records));
+  reservation.reset();
+  if (urgent_pass_count_ == 0)
+    co_await SleepUntil(shard_.node.repair_limiter.ChargeBytes(byte_count));
+}
 
+// Repair runs in hash order, so a damaged container would otherwise stay in use until the node had
+// space for all of its replacements.
+Task<> ChunkRepairer::DropDamagedCopies(std::vector<ChunkHash> hashes) {
+  CopyTable& copies = shard_.copies;
+  std::erase_if(hashes, [&](const ChunkHash& hash) {
+    const std::optional<ChunkLocation> location = copies.FindLocation(hash);
+    return !location || !shard_.node.containers.IsAvailable(location->container);
+  });
+  if (hashes.empty()) co_return;
+  std::vector<ContainerRecord> intact_on_peers;
+  co_await FetchChunks(std::move(hashes), intact_on_peers);
+  const auto batch = copies.BeginBatch();
+  for (const ContainerRecord& record : intact_on_peers) {
+    copies.EraseChunk(record.chunk.descriptor.hash);
+    copies.EnqueueNewRepair(record.chunk.descriptor.hash);
+  }
+}
+
+Task<> ChunkRepairer::FetchChunks(std::vector<ChunkHash> hashes,
+                                  std::vector<ContainerRecord>& records) {
   shard_.RefreshPlacement();
   const std::string verdict_id = shard_.copies.GetVerdictId();
   const TimePoint start_time = GetTime();
@@ -197,7 +248,6 @@ Task<> ChunkRepairer::RepairChunks(std::vector<ChunkHash> hashes) {
     const uint32_t checksum = ComputeCrc32c(chunk->bytes.view());
     records.push_back({.shard = shard_.id, .chunk = *std::move(chunk), .checksum = checksum});
   }
-  if (!records.empty()) co_await InstallRecords(std::move(records));
 }
 
 Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(
@@ -234,12 +284,15 @@ Task<std::vector<ChunkHash>> ChunkRepairer::SelectChunksToFetch(
   co_return selected;
 }
 
-Task<> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> records) {
+Task<uint64_t> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> records) {
   uint64_t byte_count = 0;
   {
     const Result<AppendedRecords> appended =
         co_await shard_.node.background_writers.AppendRecords(records);
-    if (!appended.ok()) co_return;
+    if (!appended.ok()) {
+      write_status_ = appended.status();
+      co_return 0;
+    }
     const auto batch = shard_.copies.BeginBatch();
     for (size_t index = 0; index < records.size(); ++index) {
       const ChunkHash& hash = records[index].chunk.descriptor.hash;
@@ -248,11 +301,9 @@ Task<> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> records) {
       byte_count += records[index].chunk.bytes.size();
     }
   }
-  records.clear();
   ++installed_batch_count_;
   shard_.node.AddToCounter(&ChunkStoreCounters::repaired_bytes, byte_count);
-  if (urgent_pass_count_ == 0)
-    co_await SleepUntil(shard_.node.repair_limiter.ChargeBytes(byte_count));
+  co_return byte_count;
 }
 
 Task<> ChunkRepairer::DropSurplusCopies() {

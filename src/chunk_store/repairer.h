@@ -13,12 +13,16 @@ namespace hivefs {
 class ChunkRepairer {
  public:
   ChunkRepairer(ChunkShardContext& shard, CopyReader& reader);
+  ChunkRepairer(const ChunkRepairer&) = delete;
+  ChunkRepairer& operator=(const ChunkRepairer&) = delete;
+  ~ChunkRepairer() { shard_.node.repair_space.EndPass(shard_.id, 0); }
 
-  // Attempts all pending work once. Passes run one at a time. Returns false if a peer that is
-  // unreachable or behind has left work undone.
-  Task<bool> RunPass();
-  // Runs passes with no rate limit, and retries for some seconds until one returns true.
-  Task<> RunUrgentPasses();
+  // Attempts all pending work once. Passes run one at a time. Returns why work other than
+  // unrepairable chunks is left: kTimeout for a peer that is unreachable or behind, kNoSpace, or
+  // the error of a write.
+  Task<Status> RunPass();
+  // Runs passes with no rate limit, and retries for some seconds while they fail with kTimeout.
+  Task<Status> RunUrgentPasses();
   // Makes the locations of all repaired copies durable. A restart does not recover them.
   Task<> FlushRepairs();
   Task<Result<ConfirmCopiesReply>> HandleConfirmCopies(ConfirmCopiesRequest request);
@@ -37,7 +41,11 @@ class ChunkRepairer {
   // are added to `records`.
   Task<std::vector<ChunkHash>> SelectChunksToFetch(std::vector<ChunkHash> hashes,
                                                    std::vector<ContainerRecord>& records);
-  Task<> InstallRecords(std::vector<ContainerRecord> records);
+  // Appends the chunks that a peer has intact to `records`.
+  Task<> FetchChunks(std::vector<ChunkHash> hashes, std::vector<ContainerRecord>& records);
+  Task<> DropDamagedCopies(std::vector<ChunkHash> hashes);
+  // Returns the size of the installed chunks.
+  Task<uint64_t> InstallRecords(std::vector<ContainerRecord> records);
   Task<> DropSurplusCopies();
 
   ChunkShardContext& shard_;
@@ -45,7 +53,10 @@ class ChunkRepairer {
   ChunkFetcher fetcher_;
   Semaphore mutex_{1};
   int urgent_pass_count_ = 0;
+  // Of the running pass.
   bool is_waiting_for_peer_ = false;
+  uint64_t refused_bytes_ = 0;  // For lack of space.
+  Status write_status_;
   uint64_t installed_batch_count_ = 0;
   uint64_t flushed_batch_count_ = 0;
 };

@@ -27,10 +27,10 @@ Task<Status> StartEpoch(ShardRouter& router, const GcArguments& arguments) {
 Task<Status> CollectGarbage(ShardRouter& router, const GcArguments& arguments) {
   if (!arguments.waits) co_return co_await StartEpoch(router, arguments);
   const PoolTotals before = (co_await CollectNodeReports(router)).totals;
-  std::vector<std::string> down_nodes;
+  SettleOutcome outcome;
   HIVEFS_CO_TRY(co_await RunWithProgress(
       router, arguments.timeout, [&](StepCallback report_step) -> Task<Status> {
-        down_nodes =
+        outcome =
             HIVEFS_CO_TRY(co_await SettlePool(router, arguments.scrubs, std::move(report_step)));
         co_return Status();
       }));
@@ -41,21 +41,20 @@ Task<Status> CollectGarbage(ShardRouter& router, const GcArguments& arguments) {
                                  {"container_bytes_before", before.container_bytes},
                                  {"container_bytes", after.container_bytes},
                                  {"unrepairable_count", after.unrepairable_count},
-                                 {"down_nodes", down_nodes}}));
-    co_return Status();
+                                 {"down_nodes", outcome.down_nodes},
+                                 {"problems", outcome.problems}}));
+  } else {
+    fmt::print("Chunks: {} before, {} now. Disk use: {} before, {} now.\n", before.chunk_count,
+               after.chunk_count, FormatSize(before.container_bytes),
+               FormatSize(after.container_bytes));
+    if (!outcome.down_nodes.empty()) {
+      fmt::print("These nodes are down, and settle when they return: {}.\n",
+                 SummarizeNames(outcome.down_nodes));
+    }
   }
-  fmt::print("Chunks: {} before, {} now. Disk use: {} before, {} now.\n", before.chunk_count,
-             after.chunk_count, FormatSize(before.container_bytes),
-             FormatSize(after.container_bytes));
-  if (!down_nodes.empty()) {
-    fmt::print("These nodes are down, and settle when they return: {}.\n",
-               SummarizeNames(down_nodes));
-  }
-  if (after.unrepairable_count != 0) {
-    fmt::print("{} replicas could not be repaired; run `hivefs fsck --deep`.\n",
-               after.unrepairable_count);
-  }
-  co_return Status();
+  if (outcome.problems.empty()) co_return Status();
+  co_return MakeError(ErrorCode::kFailedPrecondition, "the pool has not settled:\n  {}",
+                      fmt::join(outcome.problems, "\n  "));
 }
 
 void AddGcCommand(CLI::App& program) {

@@ -61,12 +61,14 @@ struct ChunkStoreCounters {
 struct ChunkNodeStatistics {
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;  // Until writers get ENOSPC.
-  uint64_t container_bytes = 0;  // The sizes of all container files, garbage included.
+  uint64_t container_bytes = 0;  // The container files on working disks, garbage included.
   uint64_t stored_bytes = 0;     // The sum over `shards`.
   std::vector<std::string> failed_directories;
   ChunkStoreCounters counters;
   std::vector<ChunkShardStatistics> shards;
   bool is_first_disk_full = false;  // It holds the Raft log and the key-value store.
+  // The disks that have not failed, if appends keep failing on all of them.
+  std::vector<std::string> unwritable_directories;
 };
 
 // To a node (ShardId 0).
@@ -85,11 +87,16 @@ struct CollectChunksRequest {
   uint64_t epoch = 0;
 };
 
+struct SettleChunksReply {
+  uint64_t unrepairable_count = 0;
+  std::string error;  // Why a replica has other work left, if one has.
+};
+
 // To a node (ShardId 0). Its replicas apply what has committed, run one repair pass and drop
 // surplus copies; then it compacts its containers. Unrepairable chunks do not block the reply.
 struct SettleChunksRequest {
   static constexpr Method kMethod{"chunk.Settle", kAdminRoles};
-  using Reply = ChunkNodeStatistics;
+  using Reply = SettleChunksReply;
 
   bool scrubs = false;  // First verifies every held chunk.
 };

@@ -75,21 +75,38 @@ def test_rewrite_heals_a_chunk_whose_replicas_are_all_damaged(cluster, mounts):
     cluster.drain(0)
     for replica in locate_replicas(cluster, "original"):
         flip_bit(replica)
-    write_file(mounts[0] / "before-scrub", content)
-    cluster.drain(0)
 
-    for name in ["original", "before-scrub"]:
-        with pytest.raises(OSError) as error:
-            hash_file(mounts[1] / name)
-        assert error.value.errno == errno.EIO
-    cluster.run_admin("gc", "--wait", "--scrub")
+    with pytest.raises(OSError) as error:
+        hash_file(mounts[1] / "original")
+    assert error.value.errno == errno.EIO
+    result = cluster.run_admin("gc", "--wait", "--scrub", check=False)
+    assert result.returncode == 1 and "could not be repaired" in result.stderr
     assert cluster.query_admin("fsck", "--deep", check=False)["corrupt_replicas"] == 3
 
     write_file(mounts[0] / "after-scrub", content)
     cluster.drain(0)
-    for name in ["after-scrub", "original", "before-scrub"]:
+    for name in ["after-scrub", "original"]:
         assert hash_file(mounts[1] / name) == digest
     cluster.assert_consistent()
+
+
+def test_rewrite_heals_a_sole_copy_whose_damage_is_unknown(start_cluster):
+    cluster = start_cluster(replicas=1)
+    content = generate_bytes(MIB)
+    digest = write_file(cluster.get_mount(0) / "original", content)
+    cluster.drain(0)
+    flip_bit(cluster.query_admin("info", "/original")["extents"][1]["replicas"][0])
+    write_file(cluster.get_mount(0) / "duplicate", content)
+    cluster.drain(0)
+    for name in ["duplicate", "original"]:
+        assert hash_file(cluster.get_mount(1) / name) == digest
+
+
+def test_gc_fails_while_a_node_with_replicas_is_down(start_cluster):
+    cluster = start_cluster(hosts=1)
+    cluster.kill("node-1")
+    result = cluster.run_admin("gc", "--wait", check=False)
+    assert result.returncode == 1 and "node-1: it is down" in result.stderr
 
 
 def test_running_node_survives_the_loss_of_a_data_disk(start_cluster):

@@ -44,7 +44,7 @@ Task<> FaultSchedule::DamageNodeDisk() {
     co_await SleepFor(GenerateOutageDuration());
     const auto settled = co_await SettlePool(cluster_.router(), /*scrubs=*/true, LogStep);
     context_.CheckError(settled.status(), "scrub");
-    if (!settled.ok() || !settled->empty()) co_return;  // The damage may remain.
+    if (!settled.ok() || !settled->down_nodes.empty()) co_return;  // The damage may remain.
   } else if (choice == 1) {
     co_await CrashDaemons({&node}, [&] { FlipBits(node, "/log/"); });
   } else if (choice == 7) {
