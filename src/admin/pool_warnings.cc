@@ -323,6 +323,13 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
            fmt::format("{} cannot use {}", status.map.GetNodeName(node), EscapeName(directory)),
            "Mount its disk again, or an empty one instead, and restart the node."});
     }
+    for (const std::string& directory : chunks.unwritable_directories) {
+      warnings.push_back({"disk_failed", PoolHealth::kDegraded,
+                          fmt::format("{} cannot write to {}", status.map.GetNodeName(node),
+                                      EscapeName(directory)),
+                          "Its log has the error. It continues once writes succeed. " +
+                              AdviseRemoval(status, node)});
+    }
     if (chunks.available_bytes == 0) {
       full_nodes.insert(node);
     } else if (chunks.is_first_disk_full) {

@@ -65,11 +65,12 @@ size_t SelectVoterCount(const ShardMap& map, ShardId shard, const std::set<NodeI
 class Placer {
  public:
   Placer(const ShardMap& map, std::span<ShardInfo> shards, std::set<NodeId> candidates,
-         std::set<NodeId> nearly_full_nodes = {})
+         const PlacementConditions& conditions = {})
       : map_(map),
         shards_(shards),
         candidates_(std::move(candidates)),
-        nearly_full_nodes_(std::move(nearly_full_nodes)),
+        nearly_full_nodes_(conditions.nearly_full_nodes),
+        space_(conditions.space),
         voter_count_(SelectVoterCount(map, shards.front().id, candidates_)) {
     std::map<std::string, NodeId> first_nodes;
     for (const NodeInfo& node : map.nodes) {
@@ -124,6 +125,27 @@ class Placer {
   void UndoSubstitution(ShardInfo& shard) {
     if (shard.substitute_node && candidates_.contains(shard.leaving_nodes.front())) {
       MoveReplica(shard, shard.substitute_node, shard.leaving_nodes.front());
+    }
+  }
+
+  // Moves a replica of `shard` from a holder that is overfull, if all of its voters can take part.
+  // `is_repairing` selects the replicas that lack chunks. Only these may add to a rack, because a
+  // missing copy is worse than one in a shared rack.
+  void RelieveOverfullHolder(ShardInfo& shard, bool is_repairing) {
+    const auto is_candidate = [this](NodeId node) { return candidates_.contains(node); };
+    if (!std::ranges::all_of(shard.nodes, is_candidate)) return;
+    if (!is_repairing && !shard.leaving_nodes.empty()) return;
+    for (const NodeId source : GetHolderNodes(map_, shard)) {
+      if (!space_.IsOverfull(source) || space_.IsRepairing(source, shard.id) != is_repairing)
+        continue;
+      const size_t index = FindVoterIndex(shard, source);
+      const NodeId target = SelectNode(shard, index);
+      if (!target || (!is_repairing &&
+                      GetRackCost(shard, index, target) > GetRackCost(shard, index, source))) {
+        continue;
+      }
+      MoveReplica(shard, source, target);
+      return;
     }
   }
 
@@ -184,6 +206,7 @@ class Placer {
   }
 
   void CountReplicas(const ShardInfo& shard, int64_t increment) {
+    space_.CountShard(map_, shard, increment);
     const std::span<const NodeId> base_voters = GetBaseVoters(map_, shard);
     for (const NodeId node : shard.nodes | std::views::drop(base_voters.size()))
       extra_voter_counts_[node] += increment;
@@ -215,7 +238,8 @@ class Placer {
     std::vector<std::tuple<int64_t, int64_t, int64_t, int64_t, NodeId>> costs;
     for (const NodeId node : candidates_) {
       if (Contains(peers, node) || nearly_full_nodes_.contains(node) ||
-          (!IsBaseIndex(index) && Contains(shard.leaving_nodes, node))) {
+          (IsBaseIndex(index) ? !space_.HasSpace(node, shard.id)
+                              : Contains(shard.leaving_nodes, node))) {
         continue;
       }
       // If an extra voter succeeds `replaced`, the rack of `replaced` has room for the next one.
@@ -294,6 +318,7 @@ class Placer {
   std::span<ShardInfo> shards_;
   std::set<NodeId> candidates_;
   std::set<NodeId> nearly_full_nodes_;
+  SpaceBudget space_;
   size_t voter_count_;
   absl::flat_hash_map<NodeId, NodeId> racks_;  // The first node of each node's rack.
   absl::flat_hash_map<NodeId, int64_t> base_voter_counts_;
@@ -347,7 +372,7 @@ bool WaitsForStoppedNode(const ShardMap& map, const ShardInfo& shard,
 void EvacuateNodes(ShardMap& map, const PlacementConditions& conditions,
                    const std::set<NodeId>& candidates) {
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
-    Placer placer(map, shards, candidates, conditions.nearly_full_nodes);
+    Placer placer(map, shards, candidates, conditions);
     for (ShardInfo& shard : shards) {
       if (!conditions.available_shards.contains(shard.id)) continue;
       placer.UndoSubstitution(shard);
@@ -358,6 +383,13 @@ void EvacuateNodes(ShardMap& map, const PlacementConditions& conditions,
       });
       if (source == shard.nodes.end()) continue;
       placer.EvacuateReplica(shard, *source, conditions.dead_nodes.contains(*source));
+    }
+    if (!map.IsChunkShard(shards.front().id)) continue;
+    for (const bool is_repairing : {true, false}) {
+      for (ShardInfo& shard : shards) {
+        if (conditions.available_shards.contains(shard.id))
+          placer.RelieveOverfullHolder(shard, is_repairing);
+      }
     }
   }
 }
@@ -455,7 +487,7 @@ ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions) {
   });
   if (!is_stable || conditions.has_growing_shards || CountMovingShards(map) != 0) return map;
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
-    Placer placer(map, shards, candidates, conditions.nearly_full_nodes);
+    Placer placer(map, shards, candidates, conditions);
     bool is_balanced = true;
     while (placer.StartRebalanceMove()) is_balanced = false;
     if (is_balanced) placer.ResizeGroups();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "control/space_budget.h"
 #include "protocol/shard_map.h"
 
 namespace hivefs {
@@ -36,12 +37,14 @@ struct PlacementConditions {
   std::set<ShardId> available_shards;   // Those with a leader; only these can change membership.
   bool has_growing_shards = false;      // See CountGrowingShards.
   std::set<ShardId> recovering_shards;  // A restarted or new replica awaits another voter.
+  SpaceBudget space;                    // With no shard counted.
 };
 
-// Returns `map` with the next moves started: replicas leave dead and removing nodes, and if there
-// is nothing else to do, they spread over racks and nodes, and then each shard gets the number of
-// voters that suits the live nodes. A stopping node keeps its replicas in the shards that have no
-// other fault. The version is unchanged.
+// Returns `map` with the next moves started: replicas leave dead, removing and full nodes, and if
+// there is nothing else to do, they spread over racks and nodes, and then each shard gets the
+// number of voters that suits the live nodes. A stopping node keeps its replicas in the shards that
+// have no other fault. A chunk shard moves only to a node with space for it. The version is
+// unchanged.
 ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions);
 
 // The control shard, the metadata shards and the chunk shards.

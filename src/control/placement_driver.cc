@@ -31,6 +31,12 @@ const RaftFollowerStatus* FindCurrentFollower(NodeId node, const RaftReplicaStat
   return is_current ? &*follower : nullptr;
 }
 
+SpaceBudget CreateSpaceBudget(const NodeReports& reports) {
+  SpaceBudget space;
+  for (const auto& [node, report] : reports) space.AddNode(node, report.chunks);
+  return space;
+}
+
 // A node that has not applied the current map may be about to delete its earlier replica of a
 // shard, so that replica must not become a voter again.
 void PostponeMovesToOutdatedNodes(const ShardMap& current_map, const NodeReports& reports,
@@ -171,9 +177,10 @@ Task<Status> PlacementDriver::AdoptNewestMap() {
 
 void PlacementDriver::UpdatePlacement(ShardMap& map) {
   // A node that returns, or that regains free space, can make a further move possible.
+  const SpaceBudget space = CreateSpaceBudget(reports_);
   const bool is_every_node_usable =
-      reports_.size() == map.nodes.size() && std::ranges::none_of(reports_, [](const auto& report) {
-        return report.second.IsNearlyFull();
+      reports_.size() == map.nodes.size() && std::ranges::all_of(reports_, [&](const auto& report) {
+        return !report.second.IsNearlyFull() && space.HasSpaceForAnyShard(report.first);
       });
   if (std::exchange(was_every_node_usable_, is_every_node_usable) && is_every_node_usable &&
       settled_map_version_ == map.version && blocked_moves_.empty()) {
@@ -217,7 +224,11 @@ void PlacementDriver::SendMapToNodes(const ShardMap& map) {
 
 void PlacementDriver::MarkSlowNodes(ShardMap& map) const {
   for (NodeInfo& node : map.nodes) {
-    if (node.is_slow != slow_nodes_.IsSlow(node.id)) {
+    // Each upload would wait for a node that cannot store it.
+    const auto report = reports_.find(node.id);
+    const bool is_unwritable =
+        report != reports_.end() && !report->second.chunks.unwritable_directories.empty();
+    if (node.is_slow != (is_unwritable || slow_nodes_.IsSlow(node.id))) {
       node.is_slow = !node.is_slow;
       spdlog::warn("{} is {} marked as slow", node.name, node.is_slow ? "now" : "no longer");
     }
@@ -261,7 +272,8 @@ Task<NodeReports> PlacementDriver::PollNodes() {
 
 PlacementConditions PlacementDriver::GetConditions(const ShardMap& map,
                                                    Duration dead_node_timeout) const {
-  PlacementConditions conditions{.has_growing_shards = CountGrowingShards(map, reports_) != 0};
+  PlacementConditions conditions{.has_growing_shards = CountGrowingShards(map, reports_) != 0,
+                                 .space = CreateSpaceBudget(reports_)};
   for (const auto& [node, report] : reports_) {
     conditions.live_nodes.insert(node);
     if (report.IsNearlyFull()) conditions.nearly_full_nodes.insert(node);

@@ -1,0 +1,87 @@
+#include "control/space_budget.h"
+
+#include <algorithm>
+
+namespace hivefs {
+namespace {
+
+// What a move leaves free for the writes that arrive meanwhile.
+constexpr int64_t kMoveMarginPercent = 5;
+// Compaction on a nearly full node leaves containers at least this full.
+constexpr int64_t kMinLivePercent = 90;
+constexpr uint64_t kCopyOverheadBytes = 64;
+
+int64_t GetReplicaBytes(const ChunkShardStatistics& replica) {
+  return static_cast<int64_t>(replica.stored_bytes + (replica.held_count * kCopyOverheadBytes));
+}
+
+uint64_t CountRepairableChunks(const ChunkShardStatistics& replica) {
+  return replica.repair_count - replica.unrepairable_count;
+}
+
+}  // namespace
+
+bool SpaceBudget::NodeBudget::CanAdd(int64_t byte_count) const {
+  return available_bytes - missing_bytes - byte_count >= capacity_bytes / 100 * kMoveMarginPercent;
+}
+
+void SpaceBudget::AddNode(NodeId node, const ChunkNodeStatistics& statistics) {
+  NodeBudget& budget = nodes_[node];
+  budget.capacity_bytes = static_cast<int64_t>(statistics.capacity_bytes);
+  budget.available_bytes = static_cast<int64_t>(statistics.available_bytes);
+  budget.container_bytes = static_cast<int64_t>(statistics.container_bytes);
+  for (const ChunkShardStatistics& replica : statistics.shards) {
+    budget.replicas[replica.shard] = replica;
+    int64_t& shard_bytes = shard_bytes_[replica.shard];
+    shard_bytes = std::max(shard_bytes, GetReplicaBytes(replica));
+    max_shard_bytes_ = std::max(max_shard_bytes_, shard_bytes);
+  }
+}
+
+void SpaceBudget::CountShard(const ShardMap& map, const ShardInfo& shard, int64_t sign) {
+  if (!shard_bytes_.contains(shard.id)) return;
+  for (const NodeId holder : GetHolderNodes(map, shard)) {
+    const auto node = nodes_.find(holder);
+    if (node == nodes_.end()) continue;
+    node->second.assigned_bytes += sign * shard_bytes_.at(shard.id);
+    node->second.missing_bytes += sign * GetMissingBytes(node->second, shard.id);
+  }
+}
+
+bool SpaceBudget::HasSpace(NodeId node, ShardId shard) const {
+  const auto budget = nodes_.find(node);
+  return budget == nodes_.end() || !shard_bytes_.contains(shard) ||
+         budget->second.CanAdd(GetMissingBytes(budget->second, shard));
+}
+
+bool SpaceBudget::HasSpaceForAnyShard(NodeId node) const {
+  return nodes_.at(node).CanAdd(max_shard_bytes_);
+}
+
+bool SpaceBudget::IsOverfull(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  if (entry == nodes_.end()) return false;
+  const NodeBudget& budget = entry->second;
+  return budget.available_bytes <= budget.missing_bytes &&
+         budget.assigned_bytes >
+             (budget.available_bytes + budget.container_bytes) / 100 * kMinLivePercent;
+}
+
+bool SpaceBudget::IsRepairing(NodeId node, ShardId shard) const {
+  const auto& replicas = nodes_.at(node).replicas;
+  const auto replica = replicas.find(shard);
+  return replica != replicas.end() && CountRepairableChunks(replica->second) != 0;
+}
+
+// A copy that is damaged or on a failed disk counts in the size of its replica until its repair.
+int64_t SpaceBudget::GetMissingBytes(const NodeBudget& node, ShardId shard) const {
+  const int64_t shard_bytes = shard_bytes_.at(shard);
+  const auto entry = node.replicas.find(shard);
+  if (entry == node.replicas.end()) return shard_bytes;
+  const ChunkShardStatistics& replica = entry->second;
+  const uint64_t mean_bytes = shard_bytes / std::max<uint64_t>(replica.chunk_count, 1);
+  return std::max(shard_bytes - GetReplicaBytes(replica),
+                  static_cast<int64_t>(mean_bytes * CountRepairableChunks(replica)));
+}
+
+}  // namespace hivefs

@@ -1,0 +1,163 @@
+#include <gmock/gmock.h>
+
+#include "admin/maintenance.h"
+#include "control/placement.h"
+#include "protocol/control.h"
+#include "unit/chunk_store/chunk_pool_fixture.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kFullPoolNodeBytes = 32 * kMiB;
+constexpr size_t kFillChunkBytes = 32 * kKiB;
+
+// The parameter is the used percentage of the space that writers can fill.
+class FullPoolRepairTest : public ChunkPoolTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  void FillPool(ChunkPoolOptions options) {
+    options.capacity_bytes = kFullPoolNodeBytes;
+    StartPool(options);
+    const uint64_t min_bytes = GetMinAvailableBytes() * (100 - GetParam()) / 100;
+    while (GetMinAvailableBytes() > min_bytes) AddChunks(8);
+    SettleNodes();
+  }
+
+  void AddChunks(size_t count) {
+    const TestChunks chunks = MakeChunks(count, kFillChunkBytes);
+    ReferenceAndStore(chunks);
+    chunks_.insert(chunks_.end(), chunks.begin(), chunks.end());
+  }
+
+  uint64_t GetMinAvailableBytes(size_t first_index = 0) {
+    uint64_t byte_count = UINT64_MAX;
+    for (size_t index = first_index; index < nodes_.size(); ++index)
+      byte_count = std::min(byte_count, GetNodeStatistics(index).available_bytes);
+    return byte_count;
+  }
+
+  std::vector<std::string> ListSettleProblems(bool scrubs = false) {
+    return TakeValue(Await(SettlePool(*router_, scrubs, [](const std::string&) {}))).problems;
+  }
+
+  void ExpectRecovered() {
+    EXPECT_THAT(ListSettleProblems(), testing::IsEmpty());
+    EXPECT_GT(GetMinAvailableBytes(), 0);
+    AddChunks(8);
+    ExpectExactReplicas(chunks_);
+  }
+
+  TestChunks chunks_;
+};
+
+TEST_P(FullPoolRepairTest, DamagedContainersAreReplaced) {
+  FillPool({.chunk_shard_count = 6});
+  nodes_[1]->Kill();
+  SimulatedDisk& disk = nodes_[1]->disk();
+  for (size_t count = 0; const std::string& path : disk.ListFiles()) {
+    if (path.ends_with(".chunks") && count++ % 3 != 0)
+      disk.WriteFile(path, std::string(disk.GetFileSize(path), 0));
+  }
+  StartNode(1);
+  EXPECT_THAT(ListSettleProblems(/*scrubs=*/true), testing::IsEmpty());
+  ExpectRecovered();
+}
+
+TEST_P(FullPoolRepairTest, FailedDiskFreesItsPartOfTheCapacity) {
+  FillPool({.chunk_shard_count = 6, .disk_count = 2});
+  nodes_[1]->disk().options().inject_error = [](SimulatedFileOperation, const std::string& path) {
+    return path.starts_with("/disk-1") ? EIO : 0;
+  };
+  simulator_.RunFor(10s);
+  ExpectRecovered();
+}
+
+TEST_P(FullPoolRepairTest, WipedNodeIsRefilled) {
+  FillPool({.chunk_shard_count = 6});
+  nodes_[1]->Kill();
+  nodes_[1]->disk().Wipe();
+  StartNode(1);
+  ExpectRecovered();
+}
+
+TEST_P(FullPoolRepairTest, NodeThatIsTooSmallKeepsItsReserveUntilChunksAreDeleted) {
+  FillPool({.chunk_shard_count = 6});
+  nodes_[1]->Kill();
+  nodes_[1]->disk().Wipe();
+  options_.capacity_bytes = kFullPoolNodeBytes / 4;
+  StartNode(1);
+  EXPECT_THAT(ListSettleProblems(), testing::ElementsAre(testing::HasSubstr("no space to repair")));
+  const TestChunks journaled = MakeChunks(16, kFillChunkBytes);
+  for (uint64_t id = ReferenceAndStore(journaled); id-- > 0;) ReleaseReferences(id);
+  chunks_ = journaled;
+  ExpectRecovered();
+}
+
+TEST_P(FullPoolRepairTest, DeadNodeLeavesThePoolWritable) {
+  FillPool({.node_count = 4, .chunk_shard_count = 8, .dead_node_timeout = 3s});
+  nodes_[0]->Kill();
+  simulator_.RunFor(30s);
+  EXPECT_EQ(CountMovingShards(Await(router_->Call(kControlShard, CheckPlacementRequest{}))->map),
+            0);
+  EXPECT_GT(GetMinAvailableBytes(/*first_index=*/1), 0);
+  StartNode(0);
+  simulator_.RunFor(5s);
+  ExpectRecovered();
+}
+
+INSTANTIATE_TEST_SUITE_P(Percentages, FullPoolRepairTest, testing::Values(50, 75, 90));
+
+TEST_F(ChunkPoolTest, NodeRepairsTheJournaledChunksThatItMissedInAFullPool) {
+  StartPool({.chunk_shard_count = 6, .capacity_bytes = kFullPoolNodeBytes});
+  TestChunks chunks;
+  const auto add_chunks = [&](size_t size) {
+    const TestChunks added = MakeChunks(4, size);
+    ReferenceAndStore(added);
+    chunks.insert(chunks.end(), added.begin(), added.end());
+  };
+  while (GetNodeStatistics(0).available_bytes > 0) add_chunks(2 * kFillChunkBytes);
+  nodes_[1]->Kill();
+  for (int count = 0; count < 50; ++count) add_chunks(8 * kKiB);
+  StartNode(1);
+  simulator_.RunFor(10s);
+  ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkPoolTest, ReplicasLeaveANodeThatHasNoSpaceForThem) {
+  StartPool({.node_count = 5, .chunk_shard_count = 10});
+  const TestChunks chunks = MakeChunks(600, kFillChunkBytes);
+  ReferenceAndStore(chunks);
+  nodes_[1]->Kill();
+  nodes_[1]->disk().Wipe();
+  options_.capacity_bytes = 8 * kMiB;
+  StartNode(1);
+  simulator_.RunFor(30s);
+  ExpectExactReplicas(chunks);
+  EXPECT_GT(GetNodeStatistics(1).available_bytes, 0);
+}
+
+TEST_F(ChunkPoolTest, NodeThatCannotAppendIsReportedAndDelaysNoUpload) {
+  StartPool({.node_count = 5});
+  const size_t failing_node = map_.chunk_shards.front().nodes[1].value - 1;
+  auto& inject_error = nodes_[failing_node]->disk().options().inject_error;
+  inject_error = [](SimulatedFileOperation operation, const std::string& path) {
+    return operation == SimulatedFileOperation::kWrite && path.ends_with(".chunks") ? EIO : 0;
+  };
+  TestChunks chunks = MakeChunks(20);
+  ASSERT_OK(StoreChunks({chunks[0]}));
+  simulator_.RunFor(20s);
+  EXPECT_THAT(GetNodeStatistics(failing_node).unwritable_directories,
+              testing::ElementsAre("/disk-0/containers"));
+  const TimePoint start_time = GetTime();
+  for (const EncodedChunk& chunk : chunks) ASSERT_OK(StoreChunks({chunk}));
+  EXPECT_LT(GetTime() - start_time, 1s);
+
+  inject_error = nullptr;
+  simulator_.RunFor(5s);
+  EXPECT_FALSE(Await(router_->Call(kControlShard, CheckPlacementRequest{}))
+                   ->map.nodes[failing_node]
+                   .is_slow);
+  ExpectExactReplicas(chunks);
+}
+
+}  // namespace
+}  // namespace hivefs
