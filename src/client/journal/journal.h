@@ -102,6 +102,10 @@ class Journal {
   // flag survives mounts and changes of the id. It is stored soon, at the latest by a Checkpoint.
   virtual bool HasLostChanges() const = 0;
   virtual void SetLostChanges(bool has_lost_changes) = 0;
+  // Whether a salvage may have committed skip records in place of some records. ResetIdentity
+  // clears it.
+  virtual bool HasSkippedRecords() const = 0;
+  virtual Task<Status> MarkSkippedRecords() = 0;
 
   virtual uint64_t GetCapacityBytes() const = 0;
   virtual uint64_t GetUsedBytes() const = 0;

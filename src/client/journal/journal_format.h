@@ -21,6 +21,14 @@ inline constexpr uint64_t kJournalEntryAlignment = 8;
 // The distance of a new write limit from the head. Recovery reads this far past the last entry.
 inline constexpr uint64_t kJournalWriteLimitStep = 64 * kMiB;
 
+// What the users of a journal store in it besides entries. See the accessors of Journal.
+struct JournalMarks {
+  uint64_t has_lost_changes = 0;
+  uint64_t has_skipped_records = 0;
+
+  bool operator==(const JournalMarks&) const = default;
+};
+
 struct JournalSuperblock {
   uint64_t generation = 0;  // Its parity selects the slot.
   PoolId pool;
@@ -36,7 +44,7 @@ struct JournalSuperblock {
   uint64_t write_limit = 0;  // No byte at or after this position has been written.
   // Random values that identify the latest mounts, newest first. Unused ones are 0.
   std::array<uint64_t, 128> mount_nonces{};
-  uint64_t has_lost_changes = 0;  // See Journal::HasLostChanges.
+  JournalMarks marks;
 };
 
 // Returns a whole slot.

@@ -54,7 +54,10 @@ Task<Status> RingJournal::StartEpoch(std::optional<JournalId> new_id) {
   HIVEFS_CO_TRY(error_);
   is_syncing_ = true;
   // One superblock both drops the records and sets the id, so no record gets another id.
-  if (new_id) tail_position_ = head_.position;
+  if (new_id) {
+    tail_position_ = head_.position;
+    marks_.has_skipped_records = 0;
+  }
   JournalSuperblock superblock = BuildSuperblock();
   if (new_id) {
     superblock.id = *new_id;
@@ -272,8 +275,7 @@ Task<> RingJournal::RunTimerLoop() {
 }
 
 bool RingJournal::IsSuperblockDue() const {
-  return requested_generation_ > durable_.generation ||
-         has_lost_changes_ != (durable_.has_lost_changes != 0) ||
+  return requested_generation_ > durable_.generation || marks_ != durable_.marks ||
          durable_.synced_position < std::min(requested_sync_position_, synced_.position) ||
          head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
          GetSyncedTail() - durable_.tail_position >= durable_.capacity / 16 ||
@@ -291,13 +293,18 @@ JournalSuperblock RingJournal::BuildSuperblock() {
   superblock.synced_position = synced_.position;
   superblock.synced_sequence = synced_.sequence;
   superblock.write_limit = head_.position + kJournalWriteLimitStep;
-  superblock.has_lost_changes = has_lost_changes_ ? 1 : 0;
+  superblock.marks = marks_;
   return superblock;
 }
 
 void RingJournal::SetLostChanges(bool has_lost_changes) {
-  has_lost_changes_ = has_lost_changes;
+  marks_.has_lost_changes = has_lost_changes ? 1 : 0;
   sync_requested_.NotifyAll();
+}
+
+Task<Status> RingJournal::MarkSkippedRecords() {
+  marks_.has_skipped_records = 1;
+  return Checkpoint();
 }
 
 void RingJournal::ReleaseBefore(uint64_t position) {

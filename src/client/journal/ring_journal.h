@@ -47,8 +47,10 @@ class RingJournal final : public Journal {
   void ReleaseBefore(uint64_t position) override;
   Task<Status> Checkpoint() override;
 
-  bool HasLostChanges() const override { return has_lost_changes_; }
+  bool HasLostChanges() const override { return marks_.has_lost_changes != 0; }
   void SetLostChanges(bool has_lost_changes) override;
+  bool HasSkippedRecords() const override { return marks_.has_skipped_records != 0; }
+  Task<Status> MarkSkippedRecords() override;
 
   uint64_t GetCapacityBytes() const override { return durable_.capacity; }
   uint64_t GetUsedBytes() const override { return head_.position - tail_position_; }
@@ -90,7 +92,7 @@ class RingJournal final : public Journal {
   JournalRecovery recovery_;
   JournalSuperblock durable_;  // The last synced superblock.
   Status error_;
-  bool has_lost_changes_ = durable_.has_lost_changes != 0;
+  JournalMarks marks_ = durable_.marks;
 
   // head_ >= closed_position_ >= written_ >= synced_.
   Cursor head_;

@@ -105,7 +105,9 @@ class JournalSalvage {
     if (registration.outcome == RegisterOutcome::kEvicted && contents_.damage.empty()) {
       std::erase_if(chain, std::mem_fn(&PendingRecord::IsSkipRecord));
     }
-    HIVEFS_CO_TRY(co_await MarkLostChunks(chain));
+    // GC may have deleted the chunks of a committed record, which is no damage.
+    HIVEFS_CO_TRY(
+        co_await MarkLostChunks(chain, has_skipped_records_ ? Sequence{} : registration.watermark));
     // After an eviction, the retained files are the ones that unidentified damage may affect.
     for (const RetainedFile& file : registration.retained_files) {
       if (!contents_.damage.empty()) registration.owned_inodes.push_back({file.inode});
@@ -142,6 +144,7 @@ class JournalSalvage {
     unapplied.selected_inodes = affected;
     HIVEFS_CO_TRY(co_await ExportFiles(session_, export_name_, std::move(unapplied)));
 
+    if (!affected.empty()) HIVEFS_CO_TRY(co_await journal_.MarkSkippedRecords());
     const Status status = co_await ReplayChain(shard, registration, std::move(chain), affected);
     if (status.ok() || status.code() == ErrorCode::kFenced || !is_outdated_) co_return status;
     registration = HIVEFS_CO_TRY(co_await router_.Call(shard, request_));
@@ -184,10 +187,11 @@ class JournalSalvage {
     }
   }
 
-  // Finds the chunks that neither the journal nor the hive has.
-  Task<Status> MarkLostChunks(const std::vector<PendingRecord>& records) {
+  // Finds the chunks of the records above `sequence` that neither the journal nor the hive has.
+  Task<Status> MarkLostChunks(const std::vector<PendingRecord>& records, Sequence sequence) {
     PendingChunkList chunks;
     for (const PendingRecord& record : records) {
+      if (record.GetSequence() <= sequence) continue;
       std::ranges::copy_if(record.chunks, std::back_inserter(chunks),
                            [](const auto& chunk) { return !chunk->HasLocalBytes(); });
     }
@@ -225,6 +229,7 @@ class JournalSalvage {
   RegisterRequest request_;  // For the old id.
   const JournalId old_id_ = request_.mount.journal;
   const Sequence journal_end_ = request_.journal_end;
+  const bool has_skipped_records_ = journal_.HasSkippedRecords();  // By an earlier attempt.
   bool is_outdated_ = false;
   ExportSession session_;
   const std::string export_name_ = GenerateExportName(old_id_);
