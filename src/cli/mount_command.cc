@@ -1,5 +1,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -17,6 +18,7 @@
 #include "fuse/fuse_mount.h"
 #include "fuse/mount_control.h"
 #include "io/credentials.h"
+#include "io/posix_file.h"
 
 namespace hivefs {
 namespace {
@@ -99,6 +101,12 @@ Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments
       arguments.journal_path.empty() ? config.mount.journal_path : arguments.journal_path;
   if (path.empty()) path = fmt::format("/var/lib/hivefs/{}.journal", identity.name);
   std::error_code error;
+  // The journal is renamed to its path, and only an existing target has a canonical one.
+  if (std::filesystem::is_symlink(path, error) && !std::filesystem::exists(path, error)) {
+    HIVEFS_TRY(OpenDescriptor(path, O_WRONLY | O_CREAT)
+                   .status()
+                   .WithContext("the target of the journal's symlink"));
+  }
   options.journal_path = std::filesystem::weakly_canonical(std::filesystem::absolute(path), error);
   if (error) return Status::FromErrno(error.value(), "journal " + path);
   if (std::filesystem::is_other(options.journal_path, error)) {
