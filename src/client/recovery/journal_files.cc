@@ -3,12 +3,20 @@
 #include <climits>
 
 #include "base/overloaded.h"
+#include "client/push/record_entries.h"
 #include "protocol/shard_map.h"
 
 namespace hivefs {
 namespace {
 
-using EntryName = std::pair<InodeId, std::string>;
+// Other hosts may have changed anything between two ownerships, and all that preceded is committed.
+JournaledFile& ContinueOwnership(JournaledFile& file, uint64_t generation) {
+  if (std::exchange(file.generation, generation) != generation) {
+    file.size = 0;
+    file.content = {};
+  }
+  return file;
+}
 
 void TruncateFile(JournaledFile& file, uint64_t size) {
   file.is_regular_file = true;
@@ -27,30 +35,21 @@ void ApplyWrite(JournaledFile& file, const WriteOperation& write) {
   }
 }
 
-void ApplyRecord(const RecordPayload& payload, std::map<InodeId, JournaledFile>& files,
-                 std::map<EntryName, InodeId>& entries) {
+void ApplyRecord(const Record& record, std::map<InodeId, JournaledFile>& files) {
   std::visit(
-      Overloaded{
-          [&](const CreateOperation& create) {
-            entries[{create.parent, create.name}] = create.inode;
-            if (S_ISREG(create.mode)) TruncateFile(files[create.inode], 0);
-          },
-          [&](const LinkOperation& link) { entries[{link.parent, link.name}] = link.inode; },
-          [&](const UnlinkOperation& unlink) { entries.erase({unlink.parent, unlink.name}); },
-          [&](const RenameOperation& rename) {
-            entries.erase({rename.parent, rename.name});
-            if (payload.targets.empty()) return;
-            entries[{rename.new_parent, rename.new_name}] = payload.targets.front();
-            if (rename.mode == RenameMode::kExchange) {
-              entries[{rename.parent, rename.name}] = payload.targets.back();
-            }
-          },
-          [&](const SetAttributesOperation& change) {
-            if (change.size) TruncateFile(files[change.inode], *change.size);
-          },
-          [&](const WriteOperation& write) { ApplyWrite(files[write.inode], write); },
-          [](const auto&) {}},
-      payload.record.operation);
+      Overloaded{[&](const CreateOperation& create) {
+                   if (S_ISREG(create.mode))
+                     TruncateFile(ContinueOwnership(files[create.inode], 1), 0);
+                 },
+                 [&](const SetAttributesOperation& change) {
+                   JournaledFile& file = ContinueOwnership(files[change.inode], record.generation);
+                   if (change.size) TruncateFile(file, *change.size);
+                 },
+                 [&](const WriteOperation& write) {
+                   ApplyWrite(ContinueOwnership(files[write.inode], record.generation), write);
+                 },
+                 [](const auto&) {}},
+      record.operation);
 }
 
 bool IsPathComponent(const std::string& name) {
@@ -58,7 +57,7 @@ bool IsPathComponent(const std::string& name) {
          name.find_first_of(std::string_view("/\0", 2)) == std::string::npos;
 }
 
-std::string BuildPath(InodeId inode, const std::map<InodeId, EntryName>& names) {
+std::string BuildPath(InodeId inode, const std::map<InodeId, EntryKey>& names) {
   std::string path;
   while (names.contains(inode) && path.size() < PATH_MAX / 2) {
     const auto& [parent, name] = names.at(inode);
@@ -73,7 +72,7 @@ std::string BuildPath(InodeId inode, const std::map<InodeId, EntryName>& names) 
 
 Result<std::map<InodeId, JournaledFile>> ListJournaledFiles(const JournalRecovery& recovery) {
   std::map<InodeId, JournaledFile> files;
-  std::map<EntryName, InodeId> entries;
+  EntryTargets entries;
   for (const RecoveredRecord& record : recovery.records) {
     if (record.is_damaged) {
       files[record.inode].has_damaged_record = true;
@@ -82,11 +81,13 @@ Result<std::map<InodeId, JournaledFile>> ListJournaledFiles(const JournalRecover
     }
     const RecordPayload payload = HIVEFS_TRY(DecodeRecordPayload(record.payload));
     for (const InodeId inode : ListSubjectInodes(payload)) ++files[inode].record_count;
-    ApplyRecord(payload, files, entries);
+    ApplyRecord(payload.record, files);
+    for (const EntryChange& change : ListEntryChanges(payload))
+      entries[change.GetKey()] = change.inode;
   }
-  std::map<InodeId, EntryName> names;
+  std::map<InodeId, EntryKey> names;
   for (const auto& [entry, inode] : entries) {
-    if (IsPathComponent(entry.second)) names.emplace(inode, entry);
+    if (inode && IsPathComponent(entry.second)) names.emplace(inode, entry);
   }
   for (auto& [inode, file] : files) file.path = BuildPath(inode, names);
   return files;

@@ -18,7 +18,8 @@ struct JournaledFile {
   uint64_t record_count = 0;
   bool is_regular_file = false;
   bool has_damaged_record = false;
-  uint64_t size = 0;  // A lower bound, unless the file was created or truncated.
+  uint64_t generation = 0;  // Of the ownership that `size` and `content` describe.
+  uint64_t size = 0;        // A lower bound, unless the file was created or truncated.
   // nullopt is a hole. An unassigned range has its committed content, which is only in the hive.
   RangeMap<std::optional<Extent>> content;
 };
