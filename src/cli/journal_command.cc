@@ -141,6 +141,7 @@ Task<Status> ReportJournal(Disk& disk, const JournalArguments& arguments) {
   const std::string& directory = arguments.output_directory;
   if (!directory.empty()) HIVEFS_CO_TRY(co_await CreateEmptyDirectory(disk, directory));
   JsonValue report = DescribeJournal(journal->superblock(), scan);
+  size_t failure_count = 0;
   for (const auto& [inode, file] : files) {
     const FileCoverage coverage = ComputeCoverage(file, chunks);
     JsonValue& entry =
@@ -148,12 +149,24 @@ Task<Status> ReportJournal(Disk& disk, const JournalArguments& arguments) {
     if (directory.empty() || !file.is_regular_file) continue;
     const auto path = std::filesystem::path(directory) / entry["state"].get<std::string>() /
                       std::filesystem::path(file.path).relative_path();
-    HIVEFS_CO_TRY(co_await ExportFile(disk, *journal, path, file.size, coverage));
-    entry["exported_path"] = EscapeName(path.string());
+    const Status status = co_await ExportFile(disk, *journal, path, file.size, coverage);
+    if (status.ok()) {
+      entry["exported_path"] = EscapeName(path.string());
+      continue;
+    }
+    std::ignore = co_await disk.RemoveFile(path);  // Its directory would label it wrongly.
+    entry["export_error"] = EscapeName(status.message());
+    fmt::print(stderr, "cannot export inode {}: {}\n", inode, EscapeName(status.message()));
+    ++failure_count;
   }
   if (!directory.empty())
     HIVEFS_CO_TRY(ReplaceFileContents(directory + "/manifest.json", FormatJson(report)));
   fmt::print("{}", arguments.use_json ? FormatJson(report) : FormatReport(report));
+  if (failure_count > 0) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "{} files could not be written to {}; the others are exported",
+                        failure_count, directory);
+  }
   if (scan.recovery.damage.empty()) co_return Status();
   co_return Status(ErrorCode::kCorruption,
                    "the journal is damaged; mount it to commit the unaffected files");

@@ -43,3 +43,24 @@ def test_another_hosts_append_is_a_missing_range(cluster, mounts, journal, tmp_p
     assert entry["state"] == "partial"
     assert entry["missing_ranges"] == [[0, 13], [19, None]]
     assert Path(entry["exported_path"]).read_bytes()[13:] == b"third\n"
+
+
+def limit_file_size():
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (MIB, MIB))
+
+
+def test_a_file_that_cannot_be_written_costs_no_other(cluster, journal, tmp_path):
+    with open_while_partitioned(cluster, ["a", "b", "c"]) as descriptors:
+        by_inode = sorted(descriptors.values(), key=lambda each: os.fstat(each).st_ino)
+        for descriptor, size in zip(by_inode, [2 * MIB, 6, 6]):
+            os.ftruncate(descriptor, size)
+            write_durably(descriptor, b"synced")
+
+    output = tmp_path / "out"
+    options = {"check": False, "preexec_fn": limit_file_size}
+    result = run_hivefs("journal", "export", journal, output, **options)
+    assert result.returncode == 1
+    assert [path.read_bytes() for path in output.glob("*/**/*") if path.is_file()] == 2 * [b"synced"]
+    entries = json.loads((output / "manifest.json").read_text())["files"]
+    assert ["export_error" in entry for entry in entries] == [True, False, False]
