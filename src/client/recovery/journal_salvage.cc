@@ -9,6 +9,7 @@
 #include "client/recovery/damage_analysis.h"
 #include "client/recovery/lost_and_found.h"
 #include "client/recovery/refused_records.h"
+#include "client/recovery/uncommitted_paths.h"
 #include "protocol/metadata_admin.h"
 
 namespace hivefs {
@@ -139,7 +140,7 @@ class JournalSalvage {
       spdlog::error(
           "journal damage affects {}: its later changes are not applied, and it stays locked until "
           "`hivefs host evict NAME --journal {:016x}`",
-          absl::CEscape(path), old_id_);
+          absl::CEscape(path.path), old_id_);
     }
     unapplied.selected_inodes = affected;
     HIVEFS_CO_TRY(co_await ExportFiles(session_, export_name_, std::move(unapplied)));

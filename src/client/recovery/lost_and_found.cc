@@ -6,9 +6,10 @@
 #include "async/wait.h"
 #include "base/overloaded.h"
 #include "chunking/hash.h"
+#include "client/push/record_entries.h"
+#include "client/recovery/uncommitted_paths.h"
 #include "protocol/inode_update.h"
 #include "protocol/metadata_admin.h"
-#include "transfer/inode_paths.h"
 
 namespace hivefs {
 namespace {
@@ -23,26 +24,8 @@ struct ExportedFile {
   std::vector<const PendingRecord*> changes;
   bool is_incomplete = false;
   std::string path;
+  bool is_removed = false;  // Another file may have had `path` last.
 };
-
-// By inode, a directory and a name.
-using EntryMap = std::map<InodeId, std::pair<InodeId, std::string>>;
-
-EntryMap ListNewEntries(const RecordPayload& payload) {
-  EntryMap entries;
-  const Operation& operation = payload.record.operation;
-  if (const auto* create = std::get_if<CreateOperation>(&operation)) {
-    entries[create->inode] = {create->parent, create->name};
-  } else if (const auto* link = std::get_if<LinkOperation>(&operation)) {
-    entries[link->inode] = {link->parent, link->name};
-  } else if (const auto* rename = std::get_if<RenameOperation>(&operation);
-             rename != nullptr && !payload.targets.empty()) {
-    if (rename->mode == RenameMode::kExchange)
-      entries[payload.targets.back()] = {rename->parent, rename->name};
-    entries[payload.targets.front()] = {rename->new_parent, rename->new_name};
-  }
-  return entries;
-}
 
 std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapplied) {
   std::map<InodeId, ExportedFile> files;
@@ -55,7 +38,9 @@ std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapp
     } else if (const auto* change = std::get_if<SetAttributesOperation>(&operation)) {
       files[change->inode].changes.push_back(&record);
     }
-    for (const auto& [inode, entry] : ListNewEntries(record.payload)) files.try_emplace(inode);
+    for (const EntryChange& change : ListEntryChanges(record.payload)) {
+      if (change.inode) files.try_emplace(change.inode);
+    }
   }
   std::erase_if(files, [&](const auto& entry) { return !unapplied.IsSelected(entry.first); });
   for (auto& [inode, file] : files) {
@@ -137,12 +122,21 @@ Task<Result<bool>> IsBaseUnchanged(ShardRouter& router, const UnappliedRecords& 
       current->owner.generation == file.changes.front()->payload.record.generation;
 }
 
+// For a file without content, whose copy is created in its final state.
+void ApplyAttributeChanges(ExportedFile& file, Inode& inode) {
+  for (const PendingRecord* record : file.changes) {
+    const auto* change = std::get_if<SetAttributesOperation>(&record->payload.record.operation);
+    if (change == nullptr || !ApplySetAttributes(*change, inode).ok()) file.is_incomplete = true;
+  }
+}
+
 // The name marks the file as partial until its export has ended, also after a crash.
 Task<Status> ExportFile(ExportSession& session, Semaphore& concurrency, InodeId directory,
                         const UnappliedRecords& unapplied, ExportedFile& file) {
   const Semaphore::Permit permit = co_await concurrency.Acquire();
-  const Inode base = HIVEFS_CO_TRY(co_await LoadBaseInode(session.GetRouter(), file));
+  Inode base = HIVEFS_CO_TRY(co_await LoadBaseInode(session.GetRouter(), file));
   if (base.IsDirectory()) co_return Status();
+  if (!base.IsRegularFile()) ApplyAttributeChanges(file, base);
   const std::string name = file.path.substr(file.path.rfind('/') + 1);
   const std::string inode_suffix = fmt::format(".inode-{}", file.inode);
   CreateOperation create{.parent = directory,
@@ -165,8 +159,10 @@ Task<Status> ExportFile(ExportSession& session, Semaphore& concurrency, InodeId 
     HIVEFS_CO_TRY(co_await session.ReleaseInode(copy));
   }
   const std::string suffix = file.is_incomplete ? ".incomplete" : "";
-  Status status =
-      co_await session.RenameEntry(directory, create.name, AppendNameSuffix(name, suffix));
+  Status status = Status::FromErrno(EEXIST);
+  if (!file.is_removed) {
+    status = co_await session.RenameEntry(directory, create.name, AppendNameSuffix(name, suffix));
+  }
   if (status.ToErrno() == EEXIST) {
     status = co_await session.RenameEntry(directory, create.name,
                                           AppendNameSuffix(name, inode_suffix + suffix));
@@ -245,8 +241,8 @@ Task<Status> ExportNameChanges(ExportSession& session, std::string output_direct
   for (const NameChange& change : changes) {
     text += change.action;
     for (const auto& [inode, name] : change.entries) {
-      text +=
-          fmt::format(" \"{}\"", absl::CEscape(paths.at(inode) + (name.empty() ? "" : "/") + name));
+      text += fmt::format(" \"{}\"",
+                          absl::CEscape(paths.at(inode).path + (name.empty() ? "" : "/") + name));
     }
     text += '\n';
   }
@@ -260,30 +256,6 @@ Task<Status> ExportNameChanges(ExportSession& session, std::string output_direct
 }
 
 }  // namespace
-
-Task<std::map<InodeId, std::string>> FindUncommittedPaths(ShardRouter& router,
-                                                          const std::vector<PendingRecord>& records,
-                                                          std::vector<InodeId> inodes) {
-  EntryMap entries;
-  for (const PendingRecord& record : records) {
-    for (const auto& [inode, entry] : ListNewEntries(record.payload)) entries[inode] = entry;
-  }
-  std::map<InodeId, std::string> paths;
-  std::vector<InodeId> ancestors = inodes;  // The nearest with a committed path.
-  for (InodeId& ancestor : ancestors) {
-    for (std::string& path = paths[ancestor]; entries.contains(ancestor);
-         ancestor = entries[ancestor].first) {
-      path.insert(0, "/" + entries[ancestor].second);
-    }
-  }
-  const auto committed_paths = co_await FindInodePaths(router, ancestors, kNoDeadline);
-  for (size_t index = 0; index < inodes.size(); ++index) {
-    const std::string& prefix = committed_paths.at(ancestors[index]);
-    if (prefix != "/")
-      paths[inodes[index]].insert(0, prefix.starts_with('/') ? prefix : "/" + prefix);
-  }
-  co_return paths;
-}
 
 std::string GenerateExportName(JournalId journal) {
   return fmt::format("{:016x}-{:08x}", journal, static_cast<uint32_t>(GenerateRandom()));
@@ -314,9 +286,10 @@ Task<Status> ExportFiles(ExportSession& session, std::string directory_name,
   std::vector<Task<Status>> exports;
   for (auto& [inode, file] : files) {
     // A retained copy keeps the path of a file that has been removed.
-    const bool has_lost_path = file.base_inode && paths.at(inode).starts_with("/<inode ");
-    file.path = output_directory + paths.at(has_lost_path ? file.base_inode : inode);
-    const bool is_directory = file.create && S_ISDIR(file.create->mode);
+    const bool has_lost_path = file.base_inode && paths.at(inode).path.starts_with("/<inode ");
+    file.path = output_directory + paths.at(has_lost_path ? file.base_inode : inode).path;
+    file.is_removed = paths.at(inode).is_removed;
+    const bool is_directory = file.create && S_ISDIR(file.create->mode) && !file.is_removed;
     const std::string path = is_directory ? file.path : file.path.substr(0, file.path.rfind('/'));
     const InodeId directory = HIVEFS_CO_TRY(co_await session.CreateDirectories(path));
     exports.push_back(ExportFile(session, concurrency, directory, unapplied, file));

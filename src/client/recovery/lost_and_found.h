@@ -26,11 +26,6 @@ struct UnappliedRecords {
   }
 };
 
-// Returns the absolute path that each of `inodes` would have if `records` were committed.
-Task<std::map<InodeId, std::string>> FindUncommittedPaths(ShardRouter& router,
-                                                          const std::vector<PendingRecord>& records,
-                                                          std::vector<InodeId> inodes);
-
 // Returns a new name for the directory of an export from `journal`.
 std::string GenerateExportName(JournalId journal);
 
