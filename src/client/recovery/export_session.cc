@@ -1,9 +1,14 @@
 #include "client/recovery/export_session.h"
 
+#include "async/wait.h"
+#include "client/push/registration.h"
+#include "rpc/fan_out.h"
+
 namespace hivefs {
 namespace {
 
 constexpr uint64_t kMaxUploadBytes = 21 * kMiB;
+constexpr Duration kUnregisterTimeout = 1s;
 
 std::string MakeAlternativeName(const std::string& name, int attempt_index) {
   return attempt_index == 0 ? name : AppendNameSuffix(name, fmt::format("~{}", attempt_index));
@@ -37,13 +42,33 @@ std::string AppendNameSuffix(const std::string& name, const std::string& suffix)
 }
 
 ExportSession::ExportSession(Environment& environment, ShardRouter& router, Journal& journal,
-                             MountId mount)
+                             MountId exported)
     : environment_(environment),
       router_(router),
       journal_(journal),
-      mount_(mount),
+      exported_journal_(exported.journal),
+      mount_{GenerateJournalId(), exported.epoch},
       monitor_(router, [this] { pusher_.EnqueueDeferredChunks(); }),
       pusher_(environment, router, journal, monitor_, kMaxUploadBytes, [](uint64_t /*size*/) {}) {}
+
+Task<Status> ExportSession::Register() {
+  const RegisterRequest request{.mount = mount_, .exported_journal = exported_journal_};
+  co_return (co_await RegisterWithShards(router_, request)).status();
+}
+
+Task<> ExportSession::Close() {
+  for (const auto& [id, shard] : shards_) {
+    const std::set<uint64_t>& prepare_ids = shard.unreleased_prepare_ids;
+    CommitRequest release{.mount = mount_,
+                          .released_prepare_ids = {prepare_ids.begin(), prepare_ids.end()}};
+    for (const InodeId inode : shard.owned_inodes) release.released_inodes.push_back({inode, 1});
+    if (prepare_ids.empty() && shard.owned_inodes.empty()) continue;
+    std::ignore = co_await router_.Call(id, release);
+  }
+  // A shard that misses this request notices the departure by a timeout.
+  co_await CallShards(router_, router_.GetShardMap()->metadata_shards, UnregisterRequest{mount_},
+                      GetTime() + kUnregisterTimeout);
+}
 
 Task<> ExportSession::RecordLostChanges() {
   journal_.SetLostChanges(true);
@@ -86,14 +111,19 @@ Task<Result<InodeId>> ExportSession::CreateInode(CreateOperation& create) {
   for (int attempt_index = 0;; ++attempt_index) {
     create.name = MakeAlternativeName(name, attempt_index);
     const Result<ExecuteReply> reply = co_await ExecuteOperation(create.parent, create);
-    if (reply.ok()) co_return reply->target;
+    if (reply.ok()) {
+      if (create.acquire) shards_[GetShardId(reply->target)].owned_inodes.insert(reply->target);
+      co_return reply->target;
+    }
     if (reply.status().ToErrno() != EEXIST) co_return reply.status();
   }
 }
 
 Task<Status> ExportSession::ReleaseInode(InodeId inode) {
   const CommitRequest release{.mount = mount_, .released_inodes = {{inode, 1}}};
-  co_return (co_await router_.Call(GetShardId(inode), release)).status();
+  HIVEFS_CO_TRY(co_await router_.Call(GetShardId(inode), release));
+  shards_[GetShardId(inode)].owned_inodes.erase(inode);
+  co_return Status();
 }
 
 Task<Status> ExportSession::RenameEntry(InodeId directory, std::string name, std::string new_name) {
@@ -121,7 +151,10 @@ Task<Result<bool>> ExportSession::ApplyRecords(InodeId inode,
   }
   for (bool is_complete = FindUnstoredChunk(chunks) == nullptr;; is_complete = false) {
     const Status status = (co_await router_.Call(shard, commit)).status();
-    if (status.ok()) co_return is_complete;
+    if (status.ok()) {
+      shards_[shard].unreleased_prepare_ids.erase(prepare_id);
+      co_return is_complete;
+    }
     // The hive may refuse the copy of a record for the same reason as the original.
     const CommitRequest query{mount_};
     const Sequence watermark = HIVEFS_CO_TRY(co_await router_.Call(shard, query)).watermark;
@@ -147,6 +180,7 @@ Task<Result<uint64_t>> ExportSession::StoreChunks(ShardId shard, const PendingCh
   PrepareRequest prepare{mount_, ++shards_[shard].last_prepare_id};
   for (const auto& chunk : chunks) prepare.hashes.push_back(chunk->descriptor.hash);
   const PrepareReply reply = HIVEFS_CO_TRY(co_await router_.Call(shard, prepare));
+  shards_[shard].unreleased_prepare_ids.insert(prepare.prepare_id);
   pusher_.uploader().RecordPrepareEpoch(reply.gc_epoch);
   pusher_.EnqueueChunks(chunks);
   co_await WaitUntilSettled(chunks);

@@ -8,7 +8,8 @@
 
 namespace hivefs {
 
-// An export numbers its records in mount epoch 0, before all that the journal will hold.
+// An export numbers its records in mount epoch 0. Before release 0.3.0 the journal then took its
+// id.
 inline constexpr Sequence kLastExportSequence{0, UINT64_MAX};
 
 // Returns `name` + `suffix`, with `name` shortened if the result would be too long.
@@ -17,10 +18,14 @@ std::string AppendNameSuffix(const std::string& name, const std::string& suffix)
 // Creates files in the hive without appending to the journal, from which it reads chunks.
 class ExportSession {
  public:
-  // `mount` has a new journal id, under which nothing else is sent while the session is in use.
-  ExportSession(Environment& environment, ShardRouter& router, Journal& journal, MountId mount);
+  // The session has a journal id of its own, because the hive sends a writer no invalidations for
+  // its own changes. The next mount epoch of `exported` ends it, unless Close has.
+  ExportSession(Environment& environment, ShardRouter& router, Journal& journal, MountId exported);
 
-  MountId GetMountId() const { return mount_; }
+  Task<Status> Register();
+  // Releases what a failed export holds, and unregisters.
+  Task<> Close();
+
   ShardRouter& GetRouter() { return router_; }
   ChunkUploader& GetUploader() { return pusher_.uploader(); }
   Timestamp GetWallTime() const { return environment_.GetWallTime(); }
@@ -43,6 +48,8 @@ class ExportSession {
  private:
   struct ShardState {
     uint64_t last_prepare_id = 0;
+    std::set<uint64_t> unreleased_prepare_ids;
+    std::set<InodeId> owned_inodes;
     Sequence last_sequence;
     Semaphore commit_mutex{1};
   };
@@ -54,6 +61,7 @@ class ExportSession {
   Environment& environment_;
   ShardRouter& router_;
   Journal& journal_;
+  const JournalId exported_journal_;
   const MountId mount_;
   ShardMonitor monitor_;
   ChunkPusher pusher_;

@@ -27,21 +27,20 @@ class JournalSalvage {
         journal_(journal),
         contents_(contents),
         request_(std::move(request)),
-        session_(environment, router, journal, {successor, request_.mount.epoch}) {}
+        successor_{successor, request_.mount.epoch},
+        session_(environment, router, journal, request_.mount) {}
 
   Task<Status> Run() {
-    const MountId successor = session_.GetMountId();
     const ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterOldIdentity());
     spdlog::error("journal {:016x} is {}; this mount continues as journal {:016x}", old_id_,
-                  DescribeCause(registrations), successor.journal);
+                  DescribeCause(registrations), successor_.journal);
+    // With this id, the pool's status shows the host's backlog during the salvage.
     HIVEFS_CO_TRY(co_await RegisterWithShards(
-        router_, {.mount = successor, .nonce = request_.nonce, .exported_journal = old_id_}));
+        router_, {.mount = successor_, .nonce = request_.nonce, .exported_journal = old_id_}));
+    const Status status = co_await SalvageShards(registrations);
+    co_await session_.Close();
+    HIVEFS_CO_TRY(status);
 
-    for (const auto& [shard, registration] : registrations) {
-      HIVEFS_CO_TRY(co_await ExportSupersededRecords(shard, registration.watermark));
-      if (registration.outcome == RegisterOutcome::kOutdated) continue;
-      HIVEFS_CO_TRY(co_await SalvageShard(shard, registration));
-    }
     // The current copy of an outdated journal still needs what the eviction has retained.
     if (is_outdated_ || !HasOutcome(registrations, RegisterOutcome::kEvicted)) {
       HIVEFS_CO_TRY(co_await journal_.AdvanceMountEpoch());  // Both branches use one epoch.
@@ -51,10 +50,20 @@ class JournalSalvage {
       HIVEFS_CO_TRY(co_await journal_.ResetIdentity(old_id_));
       co_await ForgetEvictedIdentity(registrations);
     }
-    co_return co_await journal_.ResetIdentity(successor.journal);
+    co_return co_await journal_.ResetIdentity(successor_.journal);
   }
 
  private:
+  Task<Status> SalvageShards(const ShardRegistrations& registrations) {
+    HIVEFS_CO_TRY(co_await session_.Register());
+    for (const auto& [shard, registration] : registrations) {
+      HIVEFS_CO_TRY(co_await ExportSupersededRecords(shard, registration.watermark));
+      if (registration.outcome == RegisterOutcome::kOutdated) continue;
+      HIVEFS_CO_TRY(co_await SalvageShard(shard, registration));
+    }
+    co_return Status();
+  }
+
   std::vector<PendingRecord> CopyShardRecords(ShardId shard, Sequence watermark) const {
     const auto records = contents_.records.find(shard);
     if (records == contents_.records.end()) return {};
@@ -232,6 +241,7 @@ class JournalSalvage {
   const Sequence journal_end_ = request_.journal_end;
   const bool has_skipped_records_ = journal_.HasSkippedRecords();  // By an earlier attempt.
   bool is_outdated_ = false;
+  const MountId successor_;
   ExportSession session_;
   const std::string export_name_ = GenerateExportName(old_id_);
 };
