@@ -46,7 +46,10 @@ Task<Result<RecallReply>> HostCallbackService::Handle(RecallRequest request) {
 }
 
 Task<> HostCallbackService::RunRecall(RecallRequest request, std::shared_ptr<Recall> recall) {
-  recall->outcome = co_await DrainOrRelease(request);
+  const Result<RecallOutcome> outcome = co_await DrainOrRelease(request);
+  // After an error, the other host reads the committed version.
+  if (!outcome.ok()) co_await host_.pipeline->WaitUntilSyncedRecordsCommit(request.inode.inode);
+  recall->outcome = outcome;
   recall->finished.NotifyAll();
   co_await AwaitFor(kUnreportedOutcomeRetention, recall->reported.Wait());
   recalls_.erase(request.recall_id);

@@ -85,6 +85,8 @@ class Journal {
   // The same for the appends up to the record `sequence`; returns at once if they are durable.
   virtual Task<Status> SyncThrough(Sequence sequence) = 0;
   virtual Sequence GetSyncedSequence() const = 0;
+  // After a failed write or sync, GetSyncedSequence no longer changes.
+  virtual bool HasFailed() const = 0;
 
   // Works from the moment of the append. Fails with kNotFound if the chunk was released and
   // overwritten, and with kCorruption if its checksum is wrong.

@@ -40,6 +40,7 @@ class RingJournal final : public Journal {
   Task<Status> Sync() override { return SyncToPosition(head_.position); }
   Task<Status> SyncThrough(Sequence sequence) override;
   Sequence GetSyncedSequence() const override { return durable_.synced_sequence; }
+  bool HasFailed() const override { return !error_.ok(); }
 
   Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) override;
 

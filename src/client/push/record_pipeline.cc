@@ -180,6 +180,10 @@ Task<Status> RecordPipeline::WaitUntilCommitted(InodeId inode) {
   return HasUncommittedRecords(inode) ? AwaitUnlessOutOfSpace(std::move(wait)) : std::move(wait);
 }
 
+Task<> RecordPipeline::WaitUntilSyncedRecordsCommit(InodeId inode) {
+  return session().GetShard(inode).WaitUntilSyncedRecordsCommit();
+}
+
 bool RecordPipeline::IsCommitted(InodeId inode, Sequence sequence) const {
   return session().GetShard(inode).IsCommitted(sequence);
 }

@@ -91,6 +91,8 @@ class RecordPipeline {
   // target. Buffered changes of a FileContent become records at its Flush.
   bool HasUncommittedRecords(InodeId inode) const;
   Task<Status> WaitUntilCommitted(InodeId inode);  // Fails as AwaitUnlessOutOfSpace does.
+  // Returns at once unless the journal has failed. Its synced records still commit then.
+  Task<> WaitUntilSyncedRecordsCommit(InodeId inode);
   // Waits for all records, those of earlier mounts included.
   Task<Status> WaitUntilAllCommitted();
   // WaitUntilAllCommitted; then also their Prepares and journal space are durably released.

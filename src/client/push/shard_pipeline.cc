@@ -248,7 +248,17 @@ void ShardPipeline::RemoveCommittedRecords(Sequence watermark) {
   progress_.NotifyAll();
 }
 
+bool ShardPipeline::CanCommitFirstRecord() const {
+  return !records_.empty() &&
+         (!journal_.HasFailed() || records_.front().GetSequence() <= journal_.GetSyncedSequence());
+}
+
 Task<> ShardPipeline::RunCommitLoop() {
+  is_committing_ = true;
+  const absl::Cleanup end_loop = [this] {
+    is_committing_ = false;
+    progress_.NotifyAll();
+  };
   while (true) {
     wakeup_ = {};
     if (const TimePoint deadline = ScheduleCommit(); deadline > GetTime()) {
@@ -264,7 +274,7 @@ Task<> ShardPipeline::RunCommitLoop() {
 }
 
 TimePoint ShardPipeline::ScheduleCommit() {
-  if (records_.empty()) return release_deadline_;
+  if (!CanCommitFirstRecord()) return release_deadline_;
   if (IsFirstRecordRefused()) return GetTime();
   const PendingRecord& record = records_.front();
   if (PendingChunk* chunk = FindUnstoredChunk(record.chunks)) {
@@ -293,7 +303,11 @@ Task<Status> ShardPipeline::SendCommit() {
     byte_count += record.payload_size;
   }
   if (!request.records.empty()) {
-    HIVEFS_CO_TRY(co_await journal_.SyncThrough(request.records.back().sequence));
+    const Status status = co_await journal_.SyncThrough(request.records.back().sequence);
+    if (!status.ok()) failure_.SetError(status);
+    std::erase_if(request.records, [this](const Record& record) {
+      return record.sequence > journal_.GetSyncedSequence();
+    });
   }
   Result<CommitReply> reply = co_await router_.Call(id_, request);
   const Status error = reply.status();
@@ -371,6 +385,14 @@ Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence) {
     wakeup_.SetValue();
   }
   return WaitUntil([this, sequence] { return watermark_ >= sequence; });
+}
+
+Task<> ShardPipeline::WaitUntilSyncedRecordsCommit() {
+  pusher_.Resume();
+  ExpediteChunks();
+  while (journal_.HasFailed() && is_committing_ && CanCommitFirstRecord()) {
+    co_await progress_.Wait();
+  }
 }
 
 Task<Status> ShardPipeline::CommitReleases(std::vector<OwnedInode> inodes) {

@@ -85,6 +85,8 @@ class ShardPipeline {
   Task<Status> WaitUntilReplayed();
   Task<Status> WaitUntilReleasedByReplay(InodeId inode);
   Task<Status> WaitUntilCommitted(Sequence sequence);
+  // After a failure of the journal, waits for the records that it had synced.
+  Task<> WaitUntilSyncedRecordsCommit();
   // Waits until the release of `inodes`, and of the Prepares that no chunk needs, has committed.
   Task<Status> CommitReleases(std::vector<OwnedInode> inodes);
 
@@ -102,6 +104,8 @@ class ShardPipeline {
   Task<Status> PrepareChunks(const PendingChunkList& chunks);
   std::shared_ptr<void> MakePrepareGuard(uint64_t prepare_id);
 
+  // A failed journal can lose its unsynced records, and the hive must not get ahead of it.
+  bool CanCommitFirstRecord() const;
   Task<> RunCommitLoop();
   // When the next Commit is due. A change of the result completes wakeup_.
   TimePoint ScheduleCommit();
@@ -132,6 +136,7 @@ class ShardPipeline {
   std::vector<InodeId> locked_inodes_;  // From the registration.
   bool is_registered_ = false;
   bool is_replayed_ = false;
+  bool is_committing_ = false;  // RunCommitLoop is running.
   bool has_earlier_prepares_ = false;
   bool is_inheritance_known_ = false;
   absl::flat_hash_set<InodeId> inherited_inodes_;
