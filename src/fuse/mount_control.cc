@@ -105,12 +105,13 @@ Task<> ReplyAtDeadlineOrInterrupt(FuseRequest& request, TimePoint deadline) {
     co_await SleepUntil(std::min(deadline, GetTime() + 100ms));
   }
   if (request.IsInterrupted()) request.ReplyErrno(EINTR);
-  SendControlReply(
-      request,
-      DrainReply{MakeError(
-          ErrorCode::kTimeout,
-          "timed out with {} not committed; check the pool with `hivefs status`, and drain again",
-          FormatBacklog(request.filesystem().GetHostStatus()))});
+  const HostStatus status = request.filesystem().GetHostStatus();
+  const std::string advice = status.write_error.empty()
+                                 ? "check the pool with `hivefs status`, and drain again"
+                                 : status.write_error;
+  SendControlReply(request,
+                   DrainReply{MakeError(ErrorCode::kTimeout, "timed out with {} not committed; {}",
+                                        FormatBacklog(status), advice)});
 }
 
 // The error is for all jobs of the host, so none of them may end it.

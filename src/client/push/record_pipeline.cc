@@ -46,7 +46,7 @@ bool RecordPipeline::HasUnsalvagedRecords() const {
   return salvaged_record_count_ > 0 && journal_->GetId() != mount_.journal;
 }
 
-const Status& RecordPipeline::GetFailure() const { return session().failure().status(); }
+const Status& RecordPipeline::GetFailure() const { return session().failure().GetCurrentError(); }
 
 Status RecordPipeline::CheckReply(MountId mount, const Status& status) const {
   if (mount != mount_) {
@@ -159,7 +159,7 @@ Sequence RecordPipeline::Append(JournalReservation reservation, Operation operat
 
 Task<Status> RecordPipeline::CheckSync(PushSession& session, Task<Status> sync) {
   if (const Status status = co_await sync; !status.ok()) session.failure().SetError(status);
-  co_return session.failure().status();
+  co_return session.failure().GetCurrentError();
 }
 
 Task<Status> RecordPipeline::WaitUntilDurable(Sequence sequence) {

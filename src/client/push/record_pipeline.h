@@ -44,7 +44,8 @@ class RecordPipeline {
 
   // The value changes when the journal is salvaged.
   const MountId& GetMountId() const { return mount_; }
-  // The error of the current session. All but kFenced, which starts a salvage, are permanent.
+  // The error of the current session. kFenced starts a salvage, and a refused connection ends with
+  // its cause. Others are permanent.
   const Status& GetFailure() const;
   // Returns `status`, the reply to a request of `mount`, or kFenced if that mount has ended. A
   // reply of kFenced ends it.

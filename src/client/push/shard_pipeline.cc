@@ -48,13 +48,13 @@ void ShardPipeline::LimitInheritance(const std::vector<InodeId>& inodes) {
 
 void ShardPipeline::StartRegistration(RegisterRequest request) {
   scope_.Spawn([this, request]() mutable -> Task<> {
-    Result<RegisterReply> reply = co_await router_.Call(id_, request);
+    Result<RegisterReply> reply = co_await CallShard(request);
     if (!reply.ok()) {
       failure_.SetError(reply.status());
     } else if (reply->outcome != RegisterOutcome::kRegistered) {
       // Otherwise the next mount's epoch would hide that the journal is outdated.
       SupersedeRegistration(*reply, request);
-      std::ignore = co_await router_.Call(id_, request);
+      std::ignore = co_await CallShard(request);
       failure_.SetError(MakeError(ErrorCode::kFenced,
                                   "shard {} reports that the journal is evicted or outdated", id_));
     } else {
@@ -174,7 +174,7 @@ Task<Status> ShardPipeline::PrepareChunks(const PendingChunkList& chunks) {
   for (const auto& chunk : chunks) request.hashes.push_back(chunk->descriptor.hash);
   std::ranges::sort(request.hashes);
   request.hashes.erase(std::ranges::unique(request.hashes).begin(), request.hashes.end());
-  const auto reply = co_await router_.Call(id_, request);
+  const auto reply = co_await CallShard(request);
   if (!reply.ok()) {
     failure_.SetError(reply.status().WithContext(fmt::format("Prepare on shard {}", id_)));
     co_return reply.status();
@@ -309,12 +309,12 @@ Task<Status> ShardPipeline::SendCommit() {
       return record.sequence > journal_.GetSyncedSequence();
     });
   }
-  Result<CommitReply> reply = co_await router_.Call(id_, request);
+  Result<CommitReply> reply = co_await CallShard(request);
   const Status error = reply.status();
-  if (!error.ok() && !IsConnectionRefusal(error) && !request.records.empty()) {
+  if (!error.ok() && !request.records.empty()) {
     // If the same request succeeds without its records, the first uncommitted one is the cause.
     request.records.clear();
-    reply = co_await router_.Call(id_, request);
+    reply = co_await CallShard(request);
   }
   HIVEFS_CO_TRY(reply.status());
   ++finished_commit_count_;

@@ -2,12 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <deque>
 #include <set>
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
+#include "async/wait.h"
 #include "client/push/chunk_pusher.h"
 #include "client/push/failure_latch.h"
 #include "client/push/record_backlog.h"
@@ -16,6 +18,8 @@
 #include "protocol/metadata.h"
 
 namespace hivefs {
+
+inline constexpr Duration kRefusalRetryDelay = 1s;
 
 // A record that cannot commit, and the other uncommitted records of the inodes that it affects.
 struct RefusedRecords {
@@ -94,6 +98,21 @@ class ShardPipeline {
 
  private:
   static constexpr size_t kMaxPrepareHashCount = 4096;
+
+  // Repeats `request` while the connection is refused, since a new credential can end that.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> CallShard(const Request& request) {
+    std::optional<FailureLatch::TransientError> refusal;
+    while (true) {
+      auto reply = co_await router_.Call(id_, request);
+      if (!IsConnectionRefusal(reply.status())) co_return reply;
+      if (!refusal) {
+        spdlog::error("commits to shard {} wait: {}", id_, reply.status().message());
+        refusal.emplace(failure_, reply.status());
+      }
+      co_await SleepFor(kRefusalRetryDelay);
+    }
+  }
 
   Task<> FinishReplay(RegisterReply registration);
   void EnqueueRecord(PendingRecord record);

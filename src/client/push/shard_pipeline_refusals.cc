@@ -75,7 +75,7 @@ Task<Status> ShardPipeline::SkipRefusedRecords() {
                  "inode {} has accepted a change after a refusal", inode.id);
     release.released_inodes.push_back({inode.id, inode.owner.generation});
   }
-  HIVEFS_CO_TRY(co_await router_.Call(id_, release));
+  HIVEFS_CO_TRY(co_await CallShard(release));
 
   first.predecessor = watermark_;
   for (PendingRecord* record : skipped_records) {
@@ -158,7 +158,7 @@ Task<Result<std::vector<Inode>>> ShardPipeline::InspectInodes(std::set<InodeId> 
     while (!ids.empty() && request.inodes.size() < kMaxReplyEntryCount) {
       request.inodes.push_back(ids.extract(ids.begin()).value());
     }
-    const InspectInodesReply reply = HIVEFS_CO_TRY(co_await router_.Call(id_, request));
+    const InspectInodesReply reply = HIVEFS_CO_TRY(co_await CallShard(request));
     inodes.insert(inodes.end(), reply.inodes.begin(), reply.inodes.end());
   }
   co_return inodes;

@@ -139,6 +139,7 @@ Task<> JournalSupervisor::Salvage(JournalContents contents, bool delays_reads) {
     shard.LimitInheritance(inodes);
   }
 
+  std::optional<FailureLatch::TransientError> refusal;
   for (int attempt_index = 0;; ++attempt_index) {
     // A new epoch of the old id makes the shards report all that the id holds. SalvageJournal
     // starts two more.
@@ -152,12 +153,15 @@ Task<> JournalSupervisor::Salvage(JournalContents contents, bool delays_reads) {
                                        MakeRegisterRequest(), successor.journal);
     }
     if (status.ok()) break;
-    if (has_journal_failed || IsConnectionRefusal(status)) {
+    if (has_journal_failed) {
       pipeline_.session().failure().SetError(status);
       co_return;
     }
+    refusal.reset();
+    if (IsConnectionRefusal(status)) refusal.emplace(pipeline_.session().failure(), status);
     co_await SleepBeforeRetry(status, attempt_index);
   }
+  refusal.reset();
   auto registrations =
       co_await RegisterWithShards(router_, MakeRegisterRequest(), GetTime() + kRegistrationTimeout);
   // A shard that registers again in the background reports its error.

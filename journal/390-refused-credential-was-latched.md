@@ -1,0 +1,15 @@
+# One refused credential stopped a mount's commits for good
+
+**Found by** an independent tester (a model). An operator revoked a host's old credential 2 s before installing the new one. The mount
+reconnected, but a write that had been synced in between never committed, and every change failed until a remount. A node's refused
+credential had the same effect.
+
+**Cause.** Every error of a Prepare, Commit or Register became the session's permanent error. A refusal also ended a salvage.
+
+**Fix.** These requests are repeated each second while the connection is refused, and so are salvages and exports. The refusal stays
+visible meanwhile: new changes and `fsync` fail with it, as before, so that a forgotten host does not keep confirming writes.
+
+**Cost.** Calls that wait for a commit, such as `drain` and the stop of a mount, now wait for their timeout instead of failing at once.
+A drain that times out names the refusal.
+
+**Test.** `test_commits_resume_with_a_renewed_credential` fails without the fix.

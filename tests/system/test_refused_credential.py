@@ -1,0 +1,41 @@
+"""A mount outlives a refusal of its credential."""
+
+import contextlib
+import os
+import shutil
+
+from harness.commands import wait_until
+from harness.files import write_file
+from harness.offline_writes import write_durably
+
+
+def is_sync_refused(descriptor):
+    try:
+        os.fsync(descriptor)
+    except PermissionError:
+        return True
+    return False
+
+
+def test_commits_resume_with_a_renewed_credential(start_cluster, tmp_path):
+    cluster = start_cluster(fault_injection=True, journal_size="8MiB")
+    credential = cluster.get_config_path("host-0").with_suffix(".pem")
+    renewed = shutil.copy(credential, tmp_path / "renewed.pem")
+    descriptor = os.open(cluster.get_mount(0) / "file", os.O_WRONLY | os.O_CREAT)
+    try:
+        cluster.partition("host-0")
+        write_durably(descriptor, b"synced")
+        cluster.run_admin("credential", "renew", renewed)
+        cluster.run_admin("credential", "revoke-older", renewed)
+        cluster.heal("host-0")
+        # A node may commit the first write before it has learned of the revocation.
+        wait_until(lambda: os.pwrite(descriptor, b"s", 0) and is_sync_refused(descriptor))
+
+        shutil.copy(renewed, credential)
+        cluster.drain(0, timeout=30)
+        assert (cluster.get_mount(1) / "file").read_bytes() == b"synced"
+        write_file(cluster.get_mount(0) / "new", b"accepted")
+        assert (cluster.get_mount(1) / "new").read_bytes() == b"accepted"
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
