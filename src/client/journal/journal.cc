@@ -24,14 +24,23 @@ void LogRecovery(const std::string& path, const JournalRecovery& recovery) {
   }
 }
 
+// Failed mounts can repeat without limit, and must not displace the nonces that shards hold. A
+// crash can hide a registration, so the first and the last of such a series stay too.
+void AddMountNonce(JournalSuperblock& superblock) {
+  constexpr size_t kKeptCount = 16;
+  auto& nonces = superblock.mount_nonces;
+  const bool is_long_series = superblock.marks.unregistered_mount_count++ >= 2 * kKeptCount;
+  std::shift_right(nonces.begin(), is_long_series ? nonces.begin() + kKeptCount : nonces.end(), 1);
+  nonces.front() = GenerateRandom() | 1;
+}
+
 Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan) {
   const JournalRecovery& recovery = scan.recovery;
   const bool is_empty =
       recovery.records.empty() && recovery.chunks.empty() && recovery.damage.empty();
   JournalSuperblock superblock = file.superblock();
   ++superblock.mount_epoch;
-  std::shift_right(superblock.mount_nonces.begin(), superblock.mount_nonces.end(), 1);
-  superblock.mount_nonces.front() = GenerateRandom() | 1;
+  AddMountNonce(superblock);
   superblock.epoch_position = superblock.synced_position = scan.end_position;
   superblock.synced_sequence = recovery.last_sequence;
   if (is_empty) {

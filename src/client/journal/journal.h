@@ -108,6 +108,8 @@ class Journal {
   // clears it.
   virtual bool HasSkippedRecords() const = 0;
   virtual Task<Status> MarkSkippedRecords() = 0;
+  // A shard has registered this mount, so later mounts must keep its nonce.
+  virtual void RecordRegistration() = 0;
 
   virtual uint64_t GetCapacityBytes() const = 0;
   virtual uint64_t GetUsedBytes() const = 0;

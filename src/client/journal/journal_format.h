@@ -25,6 +25,7 @@ inline constexpr uint64_t kJournalWriteLimitStep = 64 * kMiB;
 struct JournalMarks {
   uint64_t has_lost_changes = 0;
   uint64_t has_skipped_records = 0;
+  uint64_t unregistered_mount_count = 0;  // The mounts since the last RecordRegistration.
 
   bool operator==(const JournalMarks&) const = default;
 };

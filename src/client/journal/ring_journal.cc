@@ -302,6 +302,11 @@ void RingJournal::SetLostChanges(bool has_lost_changes) {
   sync_requested_.NotifyAll();
 }
 
+void RingJournal::RecordRegistration() {
+  marks_.unregistered_mount_count = 0;
+  sync_requested_.NotifyAll();
+}
+
 Task<Status> RingJournal::MarkSkippedRecords() {
   marks_.has_skipped_records = 1;
   return Checkpoint();

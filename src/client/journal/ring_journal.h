@@ -52,6 +52,7 @@ class RingJournal final : public Journal {
   void SetLostChanges(bool has_lost_changes) override;
   bool HasSkippedRecords() const override { return marks_.has_skipped_records != 0; }
   Task<Status> MarkSkippedRecords() override;
+  void RecordRegistration() override;
 
   uint64_t GetCapacityBytes() const override { return durable_.capacity; }
   uint64_t GetUsedBytes() const override { return head_.position - tail_position_; }

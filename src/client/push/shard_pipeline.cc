@@ -67,6 +67,7 @@ void ShardPipeline::StartReplay(RegisterReply registration,
                                 const std::function<bool(InodeId)>& stays_owned) {
   HIVEFS_CHECK(!is_registered_);
   is_registered_ = is_inheritance_known_ = true;
+  journal_.RecordRegistration();
   has_earlier_prepares_ = registration.has_earlier_prepares;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
   RemoveCommittedRecords(registration.watermark);

@@ -1,0 +1,54 @@
+// Synced data commits despite a fault of its host.
+
+#include "client/journal/journal.h"
+#include "unit/client/recovery/recovery_fixture.h"
+
+namespace hivefs {
+namespace {
+
+using TransientFaultTest = RecoveryFixture;
+
+TEST_F(TransientFaultTest, AFailedJournalCommitsItsSyncedRecordsAndNoOthers) {
+  const TestFile file = OpenPath(0, "/log");
+  WriteDurably(file, 0, "first ");
+  simulator_.RunFor(200ms);
+  WriteDurably(file, 6, "second ");
+  simulator_.RunFor(200ms);
+  ASSERT_GT(GetHostStatus(0).backlog_record_count, 0U);
+  auto& inject_error = GetProcess(0).disk().options().inject_error;
+  inject_error = [](auto operation, const std::string& /*path*/) {
+    return operation == SimulatedFileOperation::kWrite ? EIO : 0;
+  };
+  WriteRange(file, 13, "unsynced");
+  EXPECT_EQ(GetErrno([&](auto& mount) { return mount.filesystem().Sync(file.handle); }), EIO);
+  inject_error = nullptr;
+  EXPECT_EQ(ReadPath(1, "/log"), "first second ");
+  simulator_.RunFor(10s);
+  EXPECT_EQ(ReadPath(1, "/log"), "first second ");
+  EXPECT_EQ(TryWrite(file), EIO);
+
+  StopHost();
+  StartHost();
+  DrainHost(0);
+  CommitFile(1, "/log", "released");
+}
+
+TEST_F(TransientFaultTest, MountsThatNeverRegisterDoNotMakeTheJournalOutdated) {
+  const TestFile file = OpenPath(0, "/file");
+  DrainHost(0);
+  IsolateHost();
+  WriteDurably(file, 0, "synced");
+  StopHost();
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_OK(Await(GetProcess(0).Submit([&]() -> Task<Status> {
+      const JournalOptions options{"/journal", cluster_.router().GetShardMap()->pool, 8 * kMiB};
+      co_return (co_await Journal::Open(GetProcess(0), options)).status();
+    })));
+  }
+  StartHost();
+  EXPECT_EQ(ReadPath(1, "/file"), "synced");
+  EXPECT_EQ(GetErrno([](auto& mount) { return mount.WriteFile("/file", "released"); }), 0);
+}
+
+}  // namespace
+}  // namespace hivefs
