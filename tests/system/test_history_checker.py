@@ -357,6 +357,8 @@ def build_power_cut_during_rename(reads):
 
 TREE_RECORD_ID = "tree~2"
 TREE_RECORD = encode_record(TREE_RECORD_ID)
+COMMITTED_RECORD_ID = "committed~2"
+COMMITTED_RECORD = encode_record(COMMITTED_RECORD_ID)
 
 
 def describe_file(content, mode=0o666, link_count=1):
@@ -370,38 +372,50 @@ def make_running_eviction(exports):
 
 
 @plant_violation("integrity", {}, {"drain_time": 2}, {"time": 2}, {"content": bytes(9)})
-@plant_violation("integrity", {"content": TREE_RECORD[:10]}, {"content": b"tree" + bytes(6)})
-@plant_violation("integrity", {"mode": 0o666}, {"mode": 0o600}, {"link_count": 3})
-@plant_violation("salvage", {}, {"exports": []})
+@plant_violation(
+    "integrity",
+    {"size": 40, "content": TREE_RECORD[:40], "mode": 0o666},
+    {"size": 40, "content": COMMITTED_RECORD[:40]},
+)
+@plant_violation("integrity", {}, {"mode": 0o600}, {"link_count": 3})
 def build_change_of_reverted_file(changes):
     def make_change(kind, begin, value, keys=("tree|1", "tree|2"), **details):
         return make_call(kind, 0, begin, "tree", writes=dict.fromkeys(keys, value), details=details)
 
-    fields = {"content": bytes(10), "mode": 0o40, "link_count": 1} | changes
-    exports = fields.pop("exports", [["tree/1", compute_digest(TREE_RECORD)]])
-    begin, prefix = fields.pop("time", 4), TREE_RECORD[:10]
-    yield make_change("create", 0, describe_file(b"", link_count=2))
-    yield make_call("drain", 0, fields.pop("drain_time", 0.5))
-    yield make_change("write", 1, describe_file(TREE_RECORD, link_count=2), id=TREE_RECORD_ID)
-    value = describe_file(prefix, link_count=2)
-    yield make_change("truncate", begin, value, target="tree|1", argument=10)
-    writes = {"tree|1": describe_file(prefix), "tree|2": None}
+    begin, size = changes.get("time", 4), changes.get("size", 0)
+    yield make_change("write", 0, describe_file(COMMITTED_RECORD, 0o640, 2), id=COMMITTED_RECORD_ID)
+    yield make_call("drain", 0, changes.get("drain_time", 0.5))
+    yield make_change("write", 1, describe_file(TREE_RECORD, 0o640, 2), id=TREE_RECORD_ID)
+    value = describe_file(TREE_RECORD, link_count=2)
+    yield make_change("chmod", 1.5, value, target="tree|1", argument=0o666)
+    value = describe_file(TREE_RECORD[:size], link_count=2)
+    yield make_change("truncate", begin, value, target="tree|1", argument=size)
+    writes = {"tree|1": describe_file(TREE_RECORD[:size]), "tree|2": None}
     yield make_call("unlink", 0, 4.2, "tree", writes=writes, details={"target": "tree|2"})
-    value = describe_file(prefix, 0o40)
-    yield make_change("chmod", 4.4, value, ["tree|1"], target="tree|1", argument=0o40)
-    yield from make_running_eviction(exports)
+    yield from make_running_eviction([["tree/1", compute_digest(TREE_RECORD)]])
+    fields = {"content": bytes(size), "mode": 0o640, "link_count": 1}
+    fields = {name: changes.get(name, default) for name, default in fields.items()}
     yield make_read(1, 30, describe_file(**fields), "tree|1")
 
 
-@plant_violation("integrity", {}, {"time": 2}, {"time": 8}, {"size": 9}, {"exports": []})
-@plant_violation("integrity", {"reset_time": 40}, {"reset_time": 10}, {"data": b"\0wrong"})
-def build_truncation_of_reverted_rewrite(changes):
-    yield from make_running_eviction(changes.get("exports", [["file", compute_digest(CONTENT)]]))
-    details = {"argument": changes.get("size", 10)}
-    yield make_call("truncate", 0, changes.get("time", 4), details=details)
-    yield make_call("open", 0, changes.get("reset_time", 1), details={"empties": "file"})
-    details = describe_wrong_reads([(changes.get("data", CONTENT[2:5] + bytes(5)), 2)])
-    yield make_call("read_rewritten", 1, 30, details=details)
+@plant_violation("salvage", [["tree/1", compute_digest(TREE_RECORD)]], [])
+def build_removal_of_link_to_reverted_file(exports):
+    for begin, record_id in enumerate([COMMITTED_RECORD_ID, TREE_RECORD_ID]):
+        value = describe_file(encode_record(record_id), link_count=2)
+        writes = dict.fromkeys(["tree|1", "tree|2"], value)
+        yield make_call("write", 0, begin, "tree", writes=writes, details={"id": record_id})
+    yield make_call("drain", 0, 0.5)
+    writes = {"tree|1": describe_file(TREE_RECORD), "tree|2": None}
+    yield make_call("unlink", 0, 4, "tree", writes=writes, details={"target": "tree|2"})
+    yield from make_running_eviction(exports)
+    yield make_read(1, 30, describe_file(COMMITTED_RECORD), "tree|1")
+
+
+@plant_violation("integrity", [], [(CONTENT[2:5] + bytes(5), 2)])
+def build_truncation_of_reverted_rewrite(wrong_reads):
+    yield from make_running_eviction([["file", compute_digest(CONTENT)]])
+    yield make_call("truncate", 0, 4, details={"argument": 10})
+    yield make_call("read_rewritten", 1, 30, details=describe_wrong_reads(wrong_reads))
 
 
 @plant_violation("salvage", (4, None), (2.9, None), (4, "EBUSY"))

@@ -61,6 +61,7 @@ def test_a_file_that_cannot_be_written_costs_no_other(cluster, journal, tmp_path
     options = {"check": False, "preexec_fn": limit_file_size}
     result = run_hivefs("journal", "export", journal, output, **options)
     assert result.returncode == 1
-    assert [path.read_bytes() for path in output.glob("*/**/*") if path.is_file()] == 2 * [b"synced"]
+    contents = [path.read_bytes() for path in output.glob("*/**/*") if path.is_file()]
+    assert contents == 2 * [b"synced"]
     entries = json.loads((output / "manifest.json").read_text())["files"]
     assert ["export_error" in entry for entry in entries] == [True, False, False]

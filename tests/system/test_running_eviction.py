@@ -12,7 +12,7 @@ import sys
 
 import pytest
 
-from harness.commands import wait_until
+from harness.commands import run_hivefs, wait_until
 from harness.files import write_file
 from harness.offline_writes import write_durably
 
@@ -112,6 +112,8 @@ def test_a_new_reader_gets_the_committed_version(cluster, mounts, open_descripto
     reader = open_descriptor(mounts[0] / "file", os.O_RDONLY)
     assert os.pread(reader, 10 * PAGE, 0) == expected
     assert os.fstat(reader).st_size == len(expected)
+    assert_io_error(open, mounts[0] / "file", "ab")
+    run_hivefs("drain", mounts[0], "--acknowledge-loss")
     with open(mounts[0] / "file", "ab") as file:
         file.write(b"appended")
     assert (mounts[1] / "file").read_bytes() == expected + b"appended"
@@ -198,22 +200,21 @@ def test_an_append_does_not_hide_lost_changes(cluster, mounts, publish):
             with file:
                 file.write(b"first part")
         evict_host(cluster)
-    for path, mode in zip(paths, ["ab", "wb"]):
-        with open(path, mode) as file:
-            file.write(b"second part")
+    assert_io_error(open, paths[0], "ab")
+    paths[1].write_bytes(b"second part")
     assert_io_error(publish, paths[0], mounts[0] / "frame")
     publish(paths[1], mounts[0] / "frame")
 
 
-def test_a_truncation_applies_to_the_committed_version(cluster, mounts):
+def test_a_truncation_does_not_extend_the_committed_version(cluster, mounts):
     path = mounts[0] / "file"
     file = open(path, "wb")
     with partition_until_salvage(cluster):
         with file:
             file.write(BASE)
         evict_host(cluster)
-    os.truncate(path, 10)
-    assert [(mount / "file").read_bytes() for mount in mounts[:2]] == 2 * [bytes(10)]
+    assert_io_error(os.truncate, path, 10)
+    assert [(mount / "file").read_bytes() for mount in mounts[:2]] == 2 * [b""]
     assert_io_error(os.rename, path, mounts[0] / "frame")
     assert [each.read_bytes() for each in mounts[1].glob("lost+found/*/file")] == [BASE]
 

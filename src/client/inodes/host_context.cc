@@ -3,6 +3,13 @@
 #include <cerrno>
 
 namespace hivefs {
+namespace {
+
+Status MakeLossError(InodeId inode) {
+  return Status::FromErrno(EIO, fmt::format("changes in inode {} are lost", inode));
+}
+
+}  // namespace
 
 Task<> HostContext::RevokeKernelGrants(InodeId group) const {
   if (kernel_names != nullptr) co_await kernel_names->RevokeGroup(group);
@@ -19,13 +26,28 @@ Task<Status> HostContext::DrainInode(HostInodePointer inode) const {
   co_return co_await pipeline->WaitUntilCommitted(inode->id());
 }
 
+Status HostContext::CheckNoLostChanges(InodeId inode) const {
+  return inodes_with_lost_changes.contains(inode) ? MakeLossError(inode) : Status();
+}
+
+Task<Status> HostContext::CheckNoLostChangesAfterSalvage(InodeId inode) const {
+  HIVEFS_CO_TRY(co_await pipeline->WaitUntilRegistered(GetShardOf(inode)));
+  co_return CheckNoLostChanges(inode);
+}
+
 Status HostContext::ReportLostChanges(InodeId inode) {
-  if (inodes_with_lost_changes.erase(inode) == 0) return {};
-  return Status::FromErrno(EIO, fmt::format("changes in inode {} are lost", inode));
+  return inodes_with_unreported_loss.erase(inode) > 0 ? MakeLossError(inode)
+                                                      : CheckNoLostChanges(inode);
+}
+
+void HostContext::ForgetLostChanges(InodeId inode) {
+  inodes_with_lost_changes.erase(inode);
+  inodes_with_unreported_loss.erase(inode);
 }
 
 Task<Status> HostContext::DrainForNewName(HostInodePointer inode) {
   HIVEFS_CO_TRY(co_await DrainInode(inode));
+  HIVEFS_CO_TRY(co_await pipeline->WaitUntilRegistered(GetShardOf(inode->id())));
   co_return ReportLostChanges(inode->id());
 }
 

@@ -36,8 +36,11 @@ struct HostContext {
   InodeLocks creation_locks;  // The directories that have an unanswered create request.
   KernelNameCache* kernel_names = nullptr;
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
-  // See ApplyOwnershipLoss. Each of these errors is reported once.
+  // See ApplyOwnershipLoss. An inode stays until it is truncated to size 0, or the loss is
+  // acknowledged.
   std::set<InodeId> inodes_with_lost_changes;
+  // Their first rename or link fails even after an acknowledgement, which may have come too early.
+  std::set<InodeId> inodes_with_unreported_loss;
 
   ShardId GetShardOf(InodeId inode) const {
     return router->GetShardMap()->GetMetadataShard(inode).id;
@@ -50,8 +53,13 @@ struct HostContext {
   // These complete once the earlier changes of one inode, or of all, are committed.
   Task<Status> DrainInode(HostInodePointer inode) const;
   Task<Status> DrainAll();
-  // Fails once with EIO if changes of `inode`, or below it, will never commit.
+  // Fails with EIO if changes of `inode`, or below it, will never commit.
+  Status CheckNoLostChanges(InodeId inode) const;
+  // The same once a salvage in progress has ended, for a change that is about to be a request.
+  Task<Status> CheckNoLostChangesAfterSalvage(InodeId inode) const;
+  // CheckNoLostChanges for a rename or a link.
   Status ReportLostChanges(InodeId inode);
+  void ForgetLostChanges(InodeId inode);
   // DrainInode and ReportLostChanges, before a rename or a link.
   Task<Status> DrainForNewName(HostInodePointer inode);
 };

@@ -9,7 +9,8 @@ void RecordLostChanges(HostContext& host, InodeId id) {
   while (ids.insert(id).second) {
     if (const HostInodePointer inode = host.inodes.Find(id)) id = inode->state.parent;
   }
-  host.inodes_with_lost_changes.merge(ids);
+  host.inodes_with_lost_changes.insert(ids.begin(), ids.end());
+  host.inodes_with_unreported_loss.merge(ids);
   host.pipeline->journal().SetLostChanges(true);
 }
 
@@ -31,6 +32,10 @@ void IsolateDiscardedVersion(HostContext& host, HostInode& inode) {
 }  // namespace
 
 void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const OwnershipLoss& loss) {
+  if (loss.precedes_mount) {
+    host.inodes_with_lost_changes.insert(loss.inodes.begin(), loss.inodes.end());
+    return;
+  }
   // The records may be those of an earlier mount, whose inodes this one does not own.
   for (const InodeId id : loss.inodes) RecordLostChanges(host, id);
   for (const InodeId id : loss.parents) RecordLostChanges(host, id);

@@ -7,8 +7,8 @@ namespace hivefs {
 
 // Makes the host forget the uncommitted state of the inodes in `loss`, and reports the loss to
 // applications: the descriptors that wrote or locked them, or could read the lost changes, become
-// stale, and the next rename or link that would publish the lost changes fails, as does each
-// drain until the loss is acknowledged.
+// stale, and until the loss is acknowledged each drain fails, as does each call that would publish
+// a reverted file or continue on it.
 void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const OwnershipLoss& loss);
 
 }  // namespace hivefs

@@ -4,6 +4,14 @@
 #include "protocol/posix_acl.h"
 
 namespace hivefs {
+namespace {
+
+// A directory counts as reverted for its renames alone.
+bool DependsOnEarlierChanges(const SetAttributesOperation& operation, const HostInode& inode) {
+  return operation.size != 0U && !inode.directory;
+}
+
+}  // namespace
 
 Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperation operation,
                                     InterruptFlag interrupt) {
@@ -16,11 +24,13 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
   };
   BusyRetry retry(host_.options.write_wait, interrupt);
   while (true) {
+    if (DependsOnEarlierChanges(operation, *inode))
+      HIVEFS_CO_TRY(host_.CheckNoLostChanges(inode->id()));
     const Result<bool> is_applied = co_await start_attempt();
     if (!is_applied.ok()) {
       HIVEFS_CO_TRY(co_await retry.WaitAfter(is_applied.status()));
     } else if (*is_applied) {
-      if (operation.size == 0U) host_.inodes_with_lost_changes.erase(inode->id());
+      if (operation.size == 0U) host_.ForgetLostChanges(inode->id());
       co_return Status();
     }
   }
@@ -79,6 +89,9 @@ Task<Result<bool>> AttributeWriter::TrySendRequest(HostInodePointer inode,
   if (inode->AcceptsRecords()) co_return false;
   // An earlier mount may have left changes.
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
+  if (DependsOnEarlierChanges(operation, *inode)) {
+    HIVEFS_CO_TRY(co_await host_.CheckNoLostChangesAfterSalvage(inode->id()));
+  }
   HIVEFS_CO_TRY(co_await executor_.Execute(inode->id(), AssignTime(std::move(operation), *inode),
                                            {}, interrupt));
   co_return true;

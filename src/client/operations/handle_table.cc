@@ -63,6 +63,11 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   if (!inode->state.IsRegularFile()) {
     co_return Status::FromErrno(inode->directory ? EISDIR : EINVAL);
   }
+  // A later loss makes the handle stale.
+  if (file->is_writable && (flags & O_TRUNC) == 0) {
+    HIVEFS_CO_TRY(host_.CheckWritable());
+    HIVEFS_CO_TRY(co_await host_.CheckNoLostChangesAfterSalvage(inode->id()));
+  }
   if (file->is_writable) HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags, write_wait));
   if (may_be_reported_closed && !inode->IsOwned() && inode->state.attributes.link_count == 0) {
     co_return Status::FromErrno(ESTALE, "the hive may be removing the unlinked inode");

@@ -33,6 +33,11 @@ Task<Status> JournalSupervisor::Start() {
   mount_nonces_ = recovery.mount_nonces;
   JournalContents contents{HIVEFS_CO_TRY(DecodeRecoveredRecords(recovery, *router_.GetShardMap()))};
   contents.damage = recovery.damage;
+  // The processes that made the changes may have outlived the earlier mount.
+  contents.on_lost_record = [this](const PendingRecord& record) {
+    const std::vector<InodeId> inodes = ListChangedInodes(record.payload);
+    on_loss_({.inodes = {inodes.begin(), inodes.end()}, .precedes_mount = true});
+  };
   router_.GetEndpoint().AnnounceJournal(journal_.GetId());
   router_.KeepNodesConnected();
   ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterWithShards(

@@ -18,6 +18,7 @@ struct OwnershipLoss {
   std::set<InodeId> inodes;
   // Directories that stay owned, but whose entries in the hive differ from the host's.
   std::set<InodeId> parents;
+  bool precedes_mount = false;  // A salvage at the start has found it, so nothing is owned.
 };
 
 // Keeps a RecordPipeline able to commit (docs/host-recovery.md). It starts the replay, salvages an

@@ -62,6 +62,7 @@ class ExportWorkload final : public Workload {
 
  private:
   Task<Status> UpdateFile(SimulatedMount& mount) {
+    mount.filesystem().AcknowledgeLoss();  // Otherwise a reverted file could not be opened.
     const std::string name = random_.PickElement(names_);
     const FileHandleId handle = HIVEFS_CO_TRY(co_await mount.Open(directory_ + "/" + name, O_RDWR));
     const Status status = co_await OverwriteRanges(mount, handle, versions_[name]);

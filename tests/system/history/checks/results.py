@@ -1,14 +1,11 @@
 """The promises that need no order of operations."""
 
-from history.checks.reverted_files import is_extended_by_truncation
-
 
 def check_contents(history, report):
     """Covers the reads of files whose bytes follow from their names and offsets."""
     for read in history.operations:
         if "difference" in read.details:
-            is_right = not read.details["difference"] or is_extended_by_truncation(read, history)
-            report.require(is_right, "integrity", "wrong content", read)
+            report.require(not read.details["difference"], "integrity", "wrong content", read)
 
 
 def check_published_files(history, report):

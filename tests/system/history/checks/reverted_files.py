@@ -1,10 +1,13 @@
-"""An eviction reverts files to their committed versions, to which later calls by path then apply.
+"""An eviction reverts files to their committed versions, which can still be removed or emptied.
 
 The workloads cannot notice that between two calls, so the checker derives those calls' results.
+Any other change of a file that has lost content must fail.
 """
 
 from history.content import compute_digest, encode_record
 from history.records import Operation
+
+EMPTYING = ("truncate", 0)
 
 
 def list_states(changes):
@@ -14,6 +17,13 @@ def list_states(changes):
         values = {**states[-1], **change.writes}
         states.append({key: value for key, value in values.items() if value is not None})
     return states
+
+
+def continues_on_lost_content(change, state, expected_state):
+    key = change.details["target"]
+    if change.kind in ("unlink", "rename") or (change.kind, change.details["argument"]) == EMPTYING:
+        return False
+    return state.get(key, "").split()[2:] != expected_state.get(key, "").split()[2:]
 
 
 def apply_change(change, state, contents):
@@ -51,7 +61,11 @@ def derive_tree_changes(changes, eviction, revoked_calls):
     for change, state in zip(changes, list_states(changes)):
         if "target" in change.details and eviction.begin < change.end:
             reverted_states += map(dict, revoked_states)
-            results = [apply_change(change, each, contents) for each in reverted_states]
+            results = [
+                apply_change(change, each, contents)
+                for each in reverted_states
+                if not continues_on_lost_content(change, each, state)
+            ]
             for index, (writes, details) in enumerate(results):
                 if writes and results.index((writes, details)) == index:
                     if writes != change.writes or not details.items() <= change.details.items():
@@ -59,28 +73,3 @@ def derive_tree_changes(changes, eviction, revoked_calls):
                         yield Operation("derived_change", change.host, "", change.begin, **fields)
         if change in revoked_calls:
             revoked_states.append(state)
-
-
-def is_extended_by_truncation(read, history):
-    """Returns whether the zeros that `read` has met in a rewritten file are right.
-
-    That needs an eviction that has exported the whole content, a truncation during that eviction
-    to a size beyond the zeros, and no later O_TRUNC that `read` must reflect.
-    """
-    if "zeros_end" not in read.details:
-        return False
-    export = [read.path, read.details["whole_digest"]]
-    resets = [each for each in history.by_kind["open"] if each.details.get("empties") == read.path]
-    return any(
-        (truncation.path, truncation.host) == (read.path, loss.host)
-        and loss.begin < truncation.end
-        and truncation.begin < min(loss.end, read.end + history.clock_error)
-        and read.details["zeros_end"] <= truncation.details["argument"]
-        and not any(
-            reset.begin > truncation.begin and history.timeline.find_promise(reset, read)
-            for reset in resets
-        )
-        for loss, salvage in zip(history.journal_losses, history.by_kind["salvage"])
-        if loss.path == "evicted" and export in salvage.details.get("exports", ())
-        for truncation in history.by_kind["truncate"]
-    )

@@ -7,7 +7,7 @@ import os
 import random
 import time
 
-from history.content import PAGE_SIZE, compute_digest, describe_difference
+from history.content import PAGE_SIZE, describe_difference
 from history.workloads.workload import Workload, write_fully
 
 CONTENT = random.Random(0).randbytes(96 * PAGE_SIZE).replace(b"\0", b"\1")
@@ -15,20 +15,11 @@ READS_PER_OPEN = 10
 
 
 def describe_wrong_reads(reads):
-    """Takes (data, offset) pairs. The details have `zeros_end` if every wrong byte is zero."""
+    """Takes (data, offset) pairs."""
     if not reads:
         return {"difference": None}
     data, offset = reads[0]
-    details = {"difference": describe_difference(data, CONTENT[offset:], offset)}
-    wrong_bytes = [
-        (index, byte)
-        for data, offset in reads
-        for index, byte in enumerate(data, offset)
-        if index >= len(CONTENT) or byte != CONTENT[index]
-    ]
-    if not any(byte for _, byte in wrong_bytes):
-        details.update(zeros_end=max(wrong_bytes)[0] + 1, whole_digest=compute_digest(CONTENT))
-    return details
+    return {"difference": describe_difference(data, CONTENT[offset:], offset)}
 
 
 class Rewriter(Workload):
@@ -42,9 +33,8 @@ class Rewriter(Workload):
 
     def run_step(self):
         path, flags = f"rewritten/{self.host}", self.random.choice([0, os.O_TRUNC])
-        details = {"empties": path} if flags else {}
         # Only the close makes the truncation durable.
-        with self.open_file(path, os.O_WRONLY | flags, [], details=details) as descriptor:
+        with self.open_file(path, os.O_WRONLY | flags, []) as descriptor:
             with self.record_call("rewrite", path):
                 write_fully(descriptor, CONTENT[os.lseek(descriptor, 0, os.SEEK_END) :])
         time.sleep(self.random.choice([0, 0.005]))

@@ -108,6 +108,7 @@ TEST_F(ExportTest, ACrashAtAnyTimeOfASalvageLosesNoExportAndRetainsNothing) {
     was_interrupted = count_retained_files() > 0;
     StartHost();
     ASSERT_EQ(count_retained_files(), 0U) << path;
+    ExpectReportedLoss();
   }
   EXPECT_GT(paths.size(), 1U);
   ContentsByPath exports = ReadExports();
@@ -257,6 +258,7 @@ TEST_F(RunningEvictedHostTest, ARenameDoesNotSilentlyPublishLostChanges) {
   ReconnectHost();
   WritePath("/other", "");
   EXPECT_EQ(TryRename("/output/temporary", "/output/frame"), EIO);
+  EXPECT_EQ(TryRename("/output", "/published"), EIO);
   EXPECT_EQ(TryRename("/output", "/published"), EIO);
   ExpectReportedLoss();
   EXPECT_EQ(TryRename("/output", "/failed"), 0);

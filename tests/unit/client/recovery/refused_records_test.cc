@@ -121,8 +121,8 @@ TEST_F(RefusedRecordsTest, DoNotAffectANewOwnershipThatBeginsDuringTheReplay) {
   StopHost();
   simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
   cluster_.hosts()[0].Start();
-  const OpenReply reply =
-      RunOnHost(0, [&](auto& mount) { return mount.filesystem().Open({}, inode, O_RDWR); });
+  const OpenReply reply = RunOnHost(
+      0, [&](auto& mount) { return mount.filesystem().Open({}, inode, O_RDWR | O_TRUNC); });
   WriteDurably({0, reply.handle}, 0, "next");
   ExpectReportedLoss();
   EXPECT_EQ(ReadPath(1, "/file"), "next");
