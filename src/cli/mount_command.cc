@@ -96,7 +96,8 @@ Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments
                      "`hivefs host add` creates",
                      config.credential_path, GetRoleName(identity.role));
   }
-  FilesystemOptions options{.node_addresses = config.node_addresses};
+  FilesystemOptions options{.node_addresses = config.node_addresses,
+                            .detects_journal_copies = true};
   std::string path =
       arguments.journal_path.empty() ? config.mount.journal_path : arguments.journal_path;
   if (path.empty()) path = fmt::format("/var/lib/hivefs/{}.journal", identity.name);

@@ -22,7 +22,8 @@ Task<Result<std::unique_ptr<Filesystem>>> Filesystem::Start(Environment& environ
   const RecordPipelineOptions pipeline_options{
       .journal_path = options.journal_path,
       .journal_size = options.journal_size,
-      .memory_bytes = options.memory_bytes / kPipelineMemoryDivisor};
+      .memory_bytes = options.memory_bytes / kPipelineMemoryDivisor,
+      .detects_journal_copies = options.detects_journal_copies};
   std::unique_ptr<RecordPipeline> pipeline =
       HIVEFS_CO_TRY(co_await RecordPipeline::Open(environment, *router, pipeline_options));
   std::unique_ptr<HostComponents> host(

@@ -1,8 +1,13 @@
 """The file that a mount uses as its journal."""
 
+import errno
+import shutil
+
 import pytest
 
-from harness.files import MIB
+from harness.commands import run_command
+from harness.files import MIB, write_file
+from harness.offline_writes import open_while_partitioned, write_durably
 
 
 @pytest.fixture
@@ -26,3 +31,48 @@ def test_a_new_journal_is_created_at_the_target_of_a_symlink(cluster, journal):
     cluster.start("host-0")
     assert journal.is_symlink()
     assert target.stat().st_size == 8 * MIB
+
+
+@pytest.fixture
+def birth_times(journal):
+    if run_command("stat", "--format=%W", journal).stdout.strip() == "0":
+        pytest.skip("the filesystem has no birth times")
+
+
+def assert_locked(path):
+    with pytest.raises(OSError) as error:
+        write_file(path, b"replacement")
+    assert error.value.errno == errno.EBUSY
+
+
+def test_a_copy_from_the_latest_mount_releases_nothing(cluster, mounts, journal, birth_times):
+    with open_while_partitioned(cluster, ["log"]) as descriptors:
+        copy = shutil.copy(journal, journal.with_name("copy"))
+        write_durably(descriptors["log"], b"synced")
+    original = journal.rename(journal.with_name("original"))
+    copy.rename(journal)
+    cluster.start("host-0")
+    cluster.drain(0)
+    assert_locked(mounts[1] / "log")
+
+    cluster.run_cluster_command("stop", "host-0")
+    original.rename(journal)
+    cluster.start("host-0")
+    cluster.drain(0)
+    assert (mounts[1] / "log").read_bytes() == b"synced"
+    write_file(mounts[1] / "log", b"released")
+
+
+def test_a_copy_of_a_dead_hosts_journal_commits_its_writes(cluster, mounts, journal, birth_times):
+    with open_while_partitioned(cluster, ["log"]) as descriptors:
+        write_durably(descriptors["log"], b"synced")
+    shutil.copy(journal, journal.with_name("copy")).rename(journal)
+    cluster.start("host-0")
+    cluster.drain(0)
+    assert (mounts[1] / "log").read_bytes() == b"synced"
+    hosts = cluster.query_admin("host", "list")["hosts"]
+    (old_id,) = (host["journal"] for host in hosts if host["state"] == "offline")
+    cluster.run_admin("host", "forget", "host-0", "--journal", old_id, "--accept-data-loss")
+    assert (mounts[1] / "log").read_bytes() == b"synced"
+    write_file(mounts[1] / "log", b"released")
+    assert cluster.get_status()["warnings"] == []

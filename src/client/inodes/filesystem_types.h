@@ -29,6 +29,7 @@ struct FilesystemOptions {
   uint64_t memory_bytes = 384 * kMiB;  // For all caches and write buffers.
   // Overrides the pool's parameters, for scale tests. Such content matches no other host's chunks.
   std::optional<ChunkingParameters> chunking;
+  bool detects_journal_copies = false;  // A mount sets it; a simulated disk cannot support it.
 };
 
 // An open file.

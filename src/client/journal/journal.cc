@@ -34,12 +34,18 @@ void AddMountNonce(JournalSuperblock& superblock) {
   nonces.front() = GenerateRandom() | 1;
 }
 
-Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan) {
+Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan, JournalOrigin origin) {
   const JournalRecovery& recovery = scan.recovery;
   const bool is_empty =
       recovery.records.empty() && recovery.chunks.empty() && recovery.damage.empty();
   JournalSuperblock superblock = file.superblock();
   ++superblock.mount_epoch;
+  // The original may have later records. Without its nonces, the shards find this copy outdated.
+  if (origin.DiffersFrom(std::exchange(superblock.origin, origin))) {
+    spdlog::warn("journal {:016x} was last mounted as another file or on another machine",
+                 superblock.id);
+    superblock.mount_nonces = {};
+  }
   AddMountNonce(superblock);
   superblock.epoch_position = superblock.synced_position = scan.end_position;
   superblock.synced_sequence = recovery.last_sequence;
@@ -82,7 +88,9 @@ Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
   }
   JournalScan scan = HIVEFS_CO_TRY(co_await ScanJournal(file));
   LogRecovery(options.path, scan.recovery);
-  HIVEFS_CO_TRY(co_await StartMountEpoch(file, scan));
+  const JournalOrigin origin =
+      options.detects_copies ? ReadJournalOrigin(options.path) : JournalOrigin{};
+  HIVEFS_CO_TRY(co_await StartMountEpoch(file, scan, origin));
   HIVEFS_CO_TRY(co_await ApplySize(file, options));
   const auto& nonces = file.superblock().mount_nonces;
   scan.recovery.mount_nonces.assign(nonces.begin(), std::ranges::find(nonces, 0));

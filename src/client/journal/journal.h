@@ -20,6 +20,8 @@ struct JournalOptions {
   uint64_t max_buffered_bytes = 32 * kMiB;
   // An appended record is synced after this delay, unless a caller asks earlier.
   Duration sync_delay = 50ms;
+  // Compares the file's JournalOrigin with the stored one. It needs a real filesystem.
+  bool detects_copies = false;
 };
 
 class JournalSpace;

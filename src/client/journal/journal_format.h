@@ -10,6 +10,7 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "client/journal/journal_origin.h"
 #include "io/disk.h"
 
 namespace hivefs {
@@ -46,6 +47,7 @@ struct JournalSuperblock {
   // Random values that identify the latest mounts, newest first. Unused ones are 0.
   std::array<uint64_t, 128> mount_nonces{};
   JournalMarks marks;
+  JournalOrigin origin;  // At the last mount.
 };
 
 // Returns a whole slot.

@@ -19,7 +19,8 @@ Task<Result<std::unique_ptr<RecordPipeline>>> RecordPipeline::Open(Environment& 
       .path = options.journal_path,
       .pool = router.GetShardMap()->pool,
       .size_bytes = options.journal_size,
-      .max_buffered_bytes = std::clamp(options.memory_bytes / 6, 2 * kMiB, 32 * kMiB)};
+      .max_buffered_bytes = std::clamp(options.memory_bytes / 6, 2 * kMiB, 32 * kMiB),
+      .detects_copies = options.detects_journal_copies};
   co_return std::make_unique<RecordPipeline>(
       HIVEFS_CO_TRY(co_await Journal::Open(environment, journal_options)));
 }

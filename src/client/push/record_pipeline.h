@@ -19,6 +19,7 @@ struct RecordPipelineOptions {
   std::string journal_path;
   uint64_t journal_size = kDefaultJournalBytes;
   uint64_t memory_bytes = 192 * kMiB;  // For write buffers, uploads and uncommitted records.
+  bool detects_journal_copies = false;
 };
 
 // Journals a host's changes and commits each exactly once, in append order per shard. It belongs to
