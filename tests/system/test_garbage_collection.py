@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+import time
 
 import pytest
 
@@ -12,12 +13,13 @@ from harness.files import KIB, MIB, generate_bytes, write_file
 
 BLOCK_SIZE = 4 * KIB
 NEW_DATA_SIZE = 512 * KIB
+ONE_WAY_SECONDS = 0.1  # A held connection checks its link every 50 ms.
 # The link fault of the host that keeps its push at each step.
 STEP_LINK_FAULTS = {
     "journaled": {},
     "prepared": {"one_way": "incoming"},
     "partly-uploaded": {"rate": "128KiB"},
-    "uploaded": {"delay_ms": 400},
+    "uploaded": {},
 }
 
 
@@ -45,14 +47,27 @@ def create_committed_file(cluster, name):
             os.close(descriptor)
 
 
+def pass_one_round_trip(cluster):
+    """Host 0 sends, then receives, and is then partitioned, so it cannot act on any reply."""
+    for held_direction in ("incoming", "outgoing"):
+        cluster.partition("host-0", one_way=held_direction)
+        time.sleep(ONE_WAY_SECONDS)
+    cluster.partition("host-0")
+
+
 def write_until_step(cluster, descriptor, content, step):
     """Leaves host 0 partitioned, with `content` fsynced and its push stopped after `step`."""
     initial_bytes = get_uploaded_bytes(cluster)
+
+    def advance_upload():
+        pass_one_round_trip(cluster)
+        return get_uploaded_bytes(cluster) >= initial_bytes + NEW_DATA_SIZE
+
     conditions = {
         "journaled": lambda: True,
         "prepared": lambda: cluster.get_status()["prepared_reference_count"] > 0,
         "partly-uploaded": lambda: get_uploaded_bytes(cluster) > initial_bytes,
-        "uploaded": lambda: get_uploaded_bytes(cluster) >= initial_bytes + NEW_DATA_SIZE,
+        "uploaded": advance_upload,
     }
     cluster.partition("host-0", **STEP_LINK_FAULTS[step])
     assert os.write(descriptor, content) == len(content)
