@@ -62,20 +62,21 @@ class Filesystem {
   Task<Result<EntryReply>> MakeSymlink(Caller caller, InodeId parent, std::string name,
                                        std::string target);
   Task<Result<EntryReply>> Link(InodeId inode, InodeId parent, std::string name,
-                                InterruptFlag interrupt = nullptr);
-  // With `expected_orphan`, these three give ESTALE unless they remove its last link.
+                                InterruptFlag interrupt = nullptr, NameConditions conditions = {});
   Task<Status> Unlink(InodeId parent, std::string name, InterruptFlag interrupt = nullptr,
-                      InodeId expected_orphan = {});
+                      NameConditions conditions = {});
   Task<Status> RemoveDirectory(InodeId parent, std::string name, InterruptFlag interrupt = nullptr,
-                               InodeId expected_orphan = {});
+                               NameConditions conditions = {});
   Task<Status> Rename(InodeId parent, std::string name, InodeId new_parent, std::string new_name,
                       RenameMode mode = RenameMode::kReplace, InterruptFlag interrupt = nullptr,
-                      InodeId expected_orphan = {});
+                      NameConditions conditions = {});
   // Lists up to `max_count` entries after `cookie` (0 at the start), dot names included. An empty
   // result is the end. Directories need no handle, and the kernel must not cache listings.
   Task<Result<std::vector<ListedEntry>>> ReadDirectory(InodeId directory, uint64_t cookie,
                                                        size_t max_count, bool with_attributes);
   Task<Status> SyncDirectory(InodeId directory);
+  // Returns what the host last knew, for a PermissionCheck.
+  Task<Result<InodePermissions>> GetKnownPermissions(InodeId inode);
   // Returns what each of `names` refers to, without reading those inodes.
   Task<Result<std::vector<ResolvedName>>> ResolveNames(InodeId directory,
                                                        std::vector<std::string> names);

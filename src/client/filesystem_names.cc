@@ -20,8 +20,12 @@ Task<Result<CreateReply>> CreateInode(HostComponents& host, Caller caller,
   operation.uid = caller.uid;
   operation.gid = caller.gid;
   operation.time = host.context.GetWallTime();
-  const HostInodePointer inode = HIVEFS_CO_TRY(co_await host.names.Create(
-      operation, caller.umask, open_flags.has_value(), caller.interrupt));
+  if (caller.permission_check) {
+    caller.permission_check->creates_set_group_id_file = (operation.mode & S_ISGID) != 0;
+  }
+  const HostInodePointer inode = HIVEFS_CO_TRY(
+      co_await host.names.Create(operation, caller.umask, open_flags.has_value(), caller.interrupt,
+                                 {.permission_check = caller.permission_check}));
   CreateReply reply{host.reader.MakeEntryReply(*parent, operation.name, inode.get())};
   if (open_flags) reply.file = host.handles.OpenNewFile(inode, *open_flags);
   co_return reply;
@@ -100,34 +104,35 @@ Task<Result<CreateReply>> Filesystem::Create(Caller caller, InodeId parent, std:
 }
 
 Task<Result<EntryReply>> Filesystem::Link(InodeId inode, InodeId parent, std::string name,
-                                          InterruptFlag interrupt) {
+                                          InterruptFlag interrupt, NameConditions conditions) {
   HostComponents& host = BeginOperation();
   const HostInodePointer directory = HIVEFS_CO_TRY(co_await host.reader.GetKnownDirectory(parent));
   const LinkOperation operation{parent, name, inode, host.context.GetWallTime()};
-  const HostInodePointer target = HIVEFS_CO_TRY(co_await host.names.Link(operation, interrupt));
+  const HostInodePointer target =
+      HIVEFS_CO_TRY(co_await host.names.Link(operation, interrupt, std::move(conditions)));
   co_return host.reader.MakeEntryReply(*directory, name, target.get());
 }
 
 Task<Status> Filesystem::Unlink(InodeId parent, std::string name, InterruptFlag interrupt,
-                                InodeId expected_orphan) {
+                                NameConditions conditions) {
   return BeginOperation().names.Unlink(
       {parent, std::move(name), /*is_directory=*/false, host_->context.GetWallTime()},
-      std::move(interrupt), expected_orphan);
+      std::move(interrupt), std::move(conditions));
 }
 
 Task<Status> Filesystem::RemoveDirectory(InodeId parent, std::string name, InterruptFlag interrupt,
-                                         InodeId expected_orphan) {
+                                         NameConditions conditions) {
   return BeginOperation().names.Unlink(
       {parent, std::move(name), /*is_directory=*/true, host_->context.GetWallTime()},
-      std::move(interrupt), expected_orphan);
+      std::move(interrupt), std::move(conditions));
 }
 
 Task<Status> Filesystem::Rename(InodeId parent, std::string name, InodeId new_parent,
                                 std::string new_name, RenameMode mode, InterruptFlag interrupt,
-                                InodeId expected_orphan) {
+                                NameConditions conditions) {
   HostContext& context = BeginOperation().context;
   const RenameOperation operation{parent, name, new_parent, new_name, mode, context.GetWallTime()};
-  co_return co_await host_->names.Rename(operation, interrupt, expected_orphan);
+  co_return co_await host_->names.Rename(operation, interrupt, std::move(conditions));
 }
 
 Task<Result<std::vector<ListedEntry>>> Filesystem::ReadDirectory(InodeId directory, uint64_t cookie,
@@ -165,6 +170,10 @@ Task<Status> Filesystem::SyncDirectory(InodeId directory) {
   const HostInodePointer inode = context.inodes.Find(directory);
   co_return co_await context.pipeline->WaitUntilDurable(inode ? inode->last_name_sequence
                                                               : Sequence{});
+}
+
+Task<Result<InodePermissions>> Filesystem::GetKnownPermissions(InodeId inode) {
+  co_return GetInodePermissions(HIVEFS_CO_TRY(co_await host_->reader.GetKnownInode(inode))->state);
 }
 
 Task<Result<std::vector<ResolvedName>>> Filesystem::ResolveNames(InodeId directory,

@@ -14,6 +14,9 @@ void AddFileOperations(fuse_lowlevel_ops& operations);
 // owners from before a wait of its handler.
 Task<> UpdatePermissions(Filesystem& filesystem, AttributeReply& reply);
 
+// Runs `change` of the entries of the request's node.
+Task<Status> ChangeNodeEntries(FuseRequest& request, Task<Status> change);
+
 // The libfuse callback for the coroutine `Handler(FuseRequest&, parameters...)`. The arguments are
 // valid only during the callback, so the handler's parameters are owning types that they convert
 // to.
@@ -38,8 +41,7 @@ void DispatchRequest(fuse_req_t raw_request, fuse_ino_t node, Arguments... argum
 template <auto Handler, typename... Parameters>
 constexpr auto WrapEntryChange(Task<Status> (* /*handler*/)(FuseRequest&, Parameters...)) {
   return +[](FuseRequest& request, Parameters... parameters) {
-    return request.context().names.ChangeEntries(request.thread_id(), {request.node()},
-                                                 Handler(request, std::move(parameters)...));
+    return ChangeNodeEntries(request, Handler(request, std::move(parameters)...));
   };
 }
 // `Handler`, for a request that changes the entries of its node.

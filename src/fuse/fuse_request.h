@@ -59,6 +59,8 @@ class FuseRequest {
   TimePoint arrival_time() const { return arrival_time_; }
   FuseRequestExtras& extras() { return extras_; }
   Caller GetCaller();
+  // Unset for root, and unless the request changes names.
+  std::optional<PermissionCheck>& permission_check() { return caller_.permission_check; }
   NameCoherence::Request GetHeader() const { return {extras_.opcode, thread_id_, node_}; }
   FileCoherence::Call GetCall(FileHandleId handle = {}) {
     return {node_, handle, thread_id_, &on_error_reply_};

@@ -12,6 +12,36 @@
 namespace hivefs {
 namespace {
 
+// Adds `node` to the request's PermissionCheck. It precedes each wait of the handler, so the host
+// knows the permissions that the kernel has just checked.
+Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node) {
+  const uint32_t uid = request.GetCaller().uid;
+  if (uid == 0) co_return Status();
+  const InodeId inode = request.filesystem().GetNodeTable().GetInode(node);
+  const auto permissions = co_await request.filesystem().GetKnownPermissions(inode);
+  std::optional<PermissionCheck>& check = request.permission_check();
+  if (!check) check = PermissionCheck{.uid = uid};
+  if (permissions.ok()) check->inodes.emplace(inode, *permissions);
+  // The change itself reports an inode that is gone.
+  co_return permissions.status().ToErrno() == ESTALE ? Status() : permissions.status();
+}
+
+// Like that, for an entry that the request removes, replaces or moves.
+Task<Status> RecordCheckedEntry(FuseRequest& request, NameCoherence::EntryKey key) {
+  std::optional<PermissionCheck>& check = request.permission_check();
+  if (!check) co_return Status();
+  NameCoherence& names = request.context().names;
+  const KernelNodeId node = names.FindCheckedNode(request.GetHeader(), key);
+  if (!node) co_return Status();
+  const NodeTable& nodes = request.filesystem().GetNodeTable();
+  const bool is_sticky = (check->inodes[nodes.GetInode(key.parent)].mode & S_ISVTX) != 0;
+  if (is_sticky && !names.permissions().MayHaveSeenOwner(node, check->uid)) {
+    check->unowned_inodes.push_back(nodes.GetInode(node));
+  }
+  if (!S_ISDIR(names.permissions().GetFileType(node))) co_return Status();
+  co_return co_await RecordCheckedNode(request, node);
+}
+
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
   FuseContext& context = request.context();
@@ -43,8 +73,10 @@ Task<Status> HandleMakeSymlink(FuseRequest& request, std::string name, std::stri
 Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId target) {
   const NodeTable& nodes = request.filesystem().GetNodeTable();
   if (nodes.IsRetired(target)) co_return Status::FromErrno(ESTALE);
+  HIVEFS_CO_TRY(co_await RecordCheckedNode(request, target));
   EntryReply entry = HIVEFS_CO_TRY(co_await request.filesystem().Link(
-      nodes.GetInode(target), request.inode(), std::move(name), request.GetInterrupt()));
+      nodes.GetInode(target), request.inode(), std::move(name), request.GetInterrupt(),
+      {.permission_check = request.permission_check()}));
   co_await request.context().files.AssignSize({target, {}, request.thread_id()}, entry.target,
                                               /*is_truncation=*/false);
   co_await UpdatePermissions(request.filesystem(), entry.target);
@@ -55,10 +87,11 @@ template <auto Remove>
 Task<Status> HandleRemove(FuseRequest& request, std::string name) {
   NameCoherence& names = request.context().names;
   const NameCoherence::EntryKey key{request.node(), std::move(name)};
+  HIVEFS_CO_TRY(co_await RecordCheckedEntry(request, key));
   HIVEFS_CO_TRY(co_await names.RemoveLink(
       request.GetHeader(), key, request.GetInterrupt(), [&](InodeId expected_orphan) {
         return (request.filesystem().*Remove)(request.inode(), key.name, request.GetInterrupt(),
-                                              expected_orphan);
+                                              {expected_orphan, request.permission_check()});
       }));
   names.RecordRemoval(key);
   co_return Status();
@@ -75,19 +108,28 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
   Filesystem& filesystem = request.filesystem();
   NameCoherence& names = request.context().names;
   const KernelNodeId target{new_parent};
+  const std::array<NameCoherence::EntryKey, 2> keys{{{request.node(), name}, {target, new_name}}};
+  for (const NameCoherence::EntryKey& key : keys) {
+    HIVEFS_CO_TRY(co_await RecordCheckedNode(request, key.parent));
+    HIVEFS_CO_TRY(co_await RecordCheckedEntry(request, key));
+  }
   const auto rename = [&](InodeId expected_orphan) {
     return filesystem.Rename(request.inode(), name, filesystem.GetNodeTable().GetInode(target),
-                             new_name, mode, request.GetInterrupt(), expected_orphan);
+                             new_name, mode, request.GetInterrupt(),
+                             {expected_orphan, request.permission_check()});
   };
   Task<Status> change =
       mode == RenameMode::kReplace
-          ? names.RemoveLink(request.GetHeader(), {target, new_name}, request.GetInterrupt(),
-                             rename, NameCoherence::EntryKey{request.node(), name})
+          ? names.RemoveLink(request.GetHeader(), keys[1], request.GetInterrupt(), rename, keys[0])
           : rename({});
-  HIVEFS_CO_TRY(co_await names.ChangeEntries(request.thread_id(), {request.node(), target},
-                                             std::move(change)));
-  names.RecordRename({request.node(), name}, {target, new_name}, mode == RenameMode::kExchange);
-  co_return Status();
+  const Status status = co_await names.ChangeEntries(request.thread_id(), {request.node(), target},
+                                                     std::move(change));
+  if (status.ok()) {
+    names.RecordRename(keys[0], keys[1], mode == RenameMode::kExchange);
+  } else if (status.ToErrno() == ESTALE && !request.GetInterrupt()->IsCancelled()) {
+    for (const NameCoherence::EntryKey& key : keys) names.RemoveUnusableEntries(key);
+  }
+  co_return status;
 }
 
 // Returns false if `entry` does not fit in `space`, which it otherwise advances.
@@ -147,6 +189,12 @@ void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
 }
 
 }  // namespace
+
+Task<Status> ChangeNodeEntries(FuseRequest& request, Task<Status> change) {
+  HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
+  co_return co_await request.context().names.ChangeEntries(request.thread_id(), {request.node()},
+                                                           std::move(change));
+}
 
 // Without callbacks, libfuse accepts OPENDIR and RELEASEDIR, with the kernel's listing cache off.
 void AddNameOperations(fuse_lowlevel_ops& operations) {

@@ -25,6 +25,7 @@
 #include "base/status.h"
 #include "protocol/method.h"
 #include "protocol/operations.h"
+#include "protocol/permission_check.h"
 
 namespace hivefs {
 
@@ -163,6 +164,7 @@ struct ExecuteRequest {
   std::vector<InodeId> locked_inodes;
   // If set, the operation gives ESTALE unless it removes the last link of this inode.
   InodeId expected_orphan;
+  std::optional<PermissionCheck> permission_check;  // Of a change of names.
 };
 
 struct SilentOwner {

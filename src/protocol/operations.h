@@ -26,6 +26,8 @@ struct CreateOperation {
   std::map<std::string, std::string> xattrs;
   Timestamp time;
   bool acquire = true;  // The host owns the new inode, with generation 1.
+  // Only in a request. With it, the hive calls InheritPermissions when the operation applies.
+  Extension<uint32_t> umask;
 };
 
 // Goes to the shard of `parent`.

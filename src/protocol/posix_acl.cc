@@ -9,6 +9,8 @@
 #include <cerrno>
 #include <cstring>
 
+#include "protocol/metadata.h"
+
 namespace hivefs {
 namespace {
 
@@ -79,6 +81,17 @@ AclValues GetAclValues(const Inode& inode) {
     return found == inode.xattrs.end() ? std::string() : found->second;
   };
   return {get_value(kAccessAclName), get_value(kDefaultAclName)};
+}
+
+uint64_t HashAcl(const Inode& inode, const char* name) {
+  const auto found = inode.xattrs.find(name);
+  return found == inode.xattrs.end() ? 0 : GetEntryCookie(found->second);
+}
+
+InheritedPermissions GetInheritedPermissions(const Inode& parent) {
+  const bool has_group = (parent.attributes.mode & S_ISGID) != 0;
+  return {has_group ? std::optional(parent.attributes.gid) : std::nullopt,
+          HashAcl(parent, kDefaultAclName)};
 }
 
 Status InheritPermissions(const Inode& parent, uint32_t umask, CreateOperation& operation) {

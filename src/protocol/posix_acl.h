@@ -21,6 +21,17 @@ inline bool IsAclName(std::string_view name) {
 // The access ACL and the default ACL of an inode. An absent one is empty.
 using AclValues = std::array<std::string, 2>;
 AclValues GetAclValues(const Inode& inode);
+// Returns 0 if `inode` lacks the ACL `name`. Log entries have these values.
+uint64_t HashAcl(const Inode& inode, const char* name);
+
+// What InheritPermissions reads from a directory.
+struct InheritedPermissions {
+  std::optional<uint32_t> gid;
+  uint64_t acl_hash = 0;
+
+  bool operator==(const InheritedPermissions&) const = default;
+};
+InheritedPermissions GetInheritedPermissions(const Inode& parent);
 
 // Sets the group, permissions and ACLs that a new inode gets from `parent` or from `umask`.
 Status InheritPermissions(const Inode& parent, uint32_t umask, CreateOperation& operation);

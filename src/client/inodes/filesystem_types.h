@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "chunking/parameters.h"
 #include "protocol/operations.h"
+#include "protocol/permission_check.h"
 
 namespace hivefs {
 
@@ -41,6 +42,7 @@ struct Caller {
   uint32_t gid = 0;
   uint32_t umask = 0;       // Applied to a new inode unless the parent has a default ACL.
   InterruptFlag interrupt;  // May be null.
+  std::optional<PermissionCheck> permission_check;  // Of a create.
 };
 
 // Deadlines are readings of the main loop's clock. The kernel may cache a result for the time that

@@ -31,7 +31,7 @@ bool ChangesEntriesOf(const Operation& operation, InodeId directory) {
 Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation operation,
                                                     std::vector<InodeId> locked_inodes,
                                                     InterruptFlag interrupt,
-                                                    InodeId expected_orphan) {
+                                                    NameConditions conditions) {
   const ShardId shard = host_.GetShardOf(subject);
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilRegistered(shard));
   const uint64_t start_tick = host_.leases.TakeTick();
@@ -41,9 +41,13 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
   if (MayGrantOwnership(operation)) granting_ids_.insert(id);
 
   spdlog::trace("metadata.Execute {} on shard {}", operation.index(), shard);
-  const ExecuteRequest request{
-      host_.mount,    id, *unanswered.begin(), std::move(operation), std::move(locked_inodes),
-      expected_orphan};
+  const ExecuteRequest request{host_.mount,
+                               id,
+                               *unanswered.begin(),
+                               std::move(operation),
+                               std::move(locked_inodes),
+                               conditions.expected_orphan,
+                               std::move(conditions.permission_check)};
   Result<ExecuteReply> reply =
       co_await host_.router->Call(shard, request, kNoDeadline, std::move(interrupt));
   unanswered.erase(id);

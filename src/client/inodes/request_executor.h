@@ -18,7 +18,7 @@ class RequestExecutor {
   Task<Result<ExecuteReply>> Execute(InodeId subject, Operation operation,
                                      std::vector<InodeId> locked_inodes = {},
                                      InterruptFlag interrupt = nullptr,
-                                     InodeId expected_orphan = {});
+                                     NameConditions conditions = {});
 
   uint64_t last_request_id() const { return last_request_id_; }
   // True if a request up to `request_id` is unanswered and may have granted an ownership.

@@ -99,6 +99,12 @@ std::set<uint32_t> KernelPermissions::TakeFormerOwners(KernelNodeId node) {
   return std::move(former_owners_.extract(found).mapped());
 }
 
+bool KernelPermissions::MayHaveSeenOwner(KernelNodeId node, uint32_t uid) {
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() || found->second.permissions[kOwnerIndex] == uid ||
+         TakeFormerOwners(node).contains(uid);
+}
+
 KernelNodeId KernelPermissions::FindConflictingChange(KernelNodeId node) {
   RemoveAppliedChanges(node);
   const auto found = changes_.find(node);

@@ -65,6 +65,8 @@ class KernelPermissions {
   // For a request under the lock of `node`. Returns the earlier owners that its caller may have
   // seen in the kernel.
   std::set<uint32_t> TakeFormerOwners(KernelNodeId node);
+  // Like that, but returns false if the caller has seen neither a former nor the last owner `uid`.
+  bool MayHaveSeenOwner(KernelNodeId node, uint32_t uid);
 
   // For a node that the mount cannot verify. A GETATTR that starts after an invalidation installs
   // the permissions itself, since only later replies can overtake it. The repetition of a refused

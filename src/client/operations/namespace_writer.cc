@@ -40,6 +40,25 @@ bool MatchesOrphan(const HostInode* target, InodeId expected_orphan) {
                               (target->directory || target->state.attributes.link_count == 1));
 }
 
+// `participants` are the directories of the record `operation`, followed by its existing inodes.
+Status RecheckRecord(const PermissionCheck& check, const Operation& operation,
+                     const std::vector<HostInodePointer>& participants) {
+  const Inode& parent = participants[0]->state;
+  if (std::holds_alternative<RenameOperation>(operation)) {
+    const Inode& new_parent = participants[1]->state;
+    const bool has_target = participants.size() == 4;
+    HIVEFS_TRY(RecheckDirectory(check, parent, /*removes_entry=*/true));
+    HIVEFS_TRY(RecheckDirectory(check, new_parent, has_target));
+    // No record gives a directory another parent.
+    HIVEFS_TRY(RecheckLink(check, participants[2]->state, parent.id, {}));
+    return has_target ? RecheckLink(check, participants[3]->state, new_parent.id, {}) : Status();
+  }
+  const bool is_removal = std::holds_alternative<UnlinkOperation>(operation);
+  HIVEFS_TRY(RecheckDirectory(check, parent, is_removal));
+  if (participants.size() == 1) return {};
+  return RecheckLink(check, participants[1]->state, is_removal ? parent.id : InodeId{}, {});
+}
+
 void DropUnownedEntries(HostInode& inode) {
   if (!inode.directory || inode.IsOwned()) return;
   inode.directory->entries = {};
@@ -71,27 +90,30 @@ bool IsSimpleRename(const RenameOperation& rename, const HostInode* source,
 }  // namespace
 
 Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation, uint32_t umask,
-                                                       bool is_opening, InterruptFlag interrupt) {
-  // The kernel has just revalidated the parent's attributes, to check the permission.
+                                                       bool is_opening, InterruptFlag interrupt,
+                                                       NameConditions conditions) {
   const HostInodePointer parent =
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
-  HIVEFS_CO_TRY(InheritPermissions(parent->state, umask, operation));
   const Participants participants{parent};
   HIVEFS_CO_TRY(CheckOperation(operation));
   InodeLocks::Guard guard(locks_);
   co_await guard.LockInodes(ListInodeIds(participants));
   bool is_record = CanJournal(participants) && IsKnownEntry(*parent, operation.name, nullptr);
+  CreateOperation record = operation;
   if (is_record) {
-    operation.inode = HIVEFS_CO_TRY(co_await AllocateInodeId(parent->id()));
-    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
+    record.inode = HIVEFS_CO_TRY(co_await AllocateInodeId(parent->id()));
+    HIVEFS_CO_TRY(InheritPermissions(parent->state, umask, record));
+    HIVEFS_CO_TRY(ValidateOperation(record));
+    is_record =
+        HIVEFS_CO_TRY(co_await TryAppendRecord(record, participants, interrupt, conditions));
   }
   if (!is_record) {
-    operation.inode = {};
+    operation.umask = umask;
     operation.acquire = is_opening || S_ISDIR(operation.mode);
-    co_return co_await CreateInHive(parent, std::move(operation), interrupt);
+    co_return co_await CreateInHive(parent, std::move(operation), interrupt, conditions);
   }
   const HostInodePointer inode =
-      ownership_.BeginOwnership(MakeInode(operation, operation.inode, host_.mount.journal));
+      ownership_.BeginOwnership(MakeInode(record, record.inode, host_.mount.journal));
   SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
   inode->last_name_sequence = parent->last_name_sequence;
   if (!is_opening) {
@@ -102,12 +124,13 @@ Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation
 
 Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer parent,
                                                              CreateOperation operation,
-                                                             InterruptFlag interrupt) {
+                                                             InterruptFlag interrupt,
+                                                             NameConditions conditions) {
   const Participants participants{std::move(parent)};
   InodeLocks::Guard guard(host_.creation_locks);
   co_await guard.LockInodes(ListInodeIds(participants));
   const ExecuteReply reply =
-      HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
+      HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt, conditions));
   const auto state = std::ranges::find(reply.inodes, reply.target, &Inode::id);
   if (state == reply.inodes.end()) co_return Status::FromErrno(ESTALE, "the new inode is removed");
   if (!operation.acquire) co_return host_.inodes.FindOrInsert(reply.target);
@@ -125,7 +148,8 @@ Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer pa
 }
 
 Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
-                                                     InterruptFlag interrupt) {
+                                                     InterruptFlag interrupt,
+                                                     NameConditions conditions) {
   const HostInodePointer parent =
       HIVEFS_CO_TRY(co_await reader_.GetKnownDirectory(operation.parent));
   const HostInodePointer inode = HIVEFS_CO_TRY(co_await reader_.GetKnownInode(operation.inode));
@@ -136,10 +160,11 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
   HIVEFS_CO_TRY(host_.ReportLostChanges(inode->id()));
   bool is_record = !inode->directory && IsKnownEntry(*parent, operation.name, nullptr);
   if (is_record)
-    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
+    is_record =
+        HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt, conditions));
   if (!is_record) {
     HIVEFS_CO_TRY(co_await host_.DrainForNewName(inode));
-    HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt));
+    HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt, conditions));
     co_return inode;
   }
   SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
@@ -149,13 +174,13 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
 }
 
 Task<Status> NamespaceWriter::Unlink(UnlinkOperation operation, InterruptFlag interrupt,
-                                     InodeId expected_orphan) {
+                                     NameConditions conditions) {
   co_return co_await RetryOutdatedResolution(
-      [&] { return TryUnlink(operation, interrupt, expected_orphan); });
+      [&] { return TryUnlink(operation, interrupt, conditions); });
 }
 
 Task<Status> NamespaceWriter::TryUnlink(UnlinkOperation operation, InterruptFlag interrupt,
-                                        InodeId expected_orphan) {
+                                        NameConditions conditions) {
   InodeLocks::Guard guard(locks_);
   const Participants participants = HIVEFS_CO_TRY(co_await LockNames(guard, operation));
   const HostInodePointer& parent = participants[0];
@@ -163,15 +188,17 @@ Task<Status> NamespaceWriter::TryUnlink(UnlinkOperation operation, InterruptFlag
   co_await tree_removal_.PrepareRemoval(parent, operation.name);
   if (inode && !inode->directory && parent->IsOwned() && host_.pipeline->IsPoolFull() &&
       host_.pipeline->HasUncommittedRecords(parent->id())) {
-    co_return co_await UnlinkAheadOfRecords(operation, participants, interrupt, expected_orphan);
+    co_return co_await UnlinkAheadOfRecords(operation, participants, interrupt, conditions);
   }
   bool is_record = inode && IsKnownEntry(*parent, operation.name, inode.get()) &&
                    IsKnownRemovable(*inode, operation.is_directory) &&
-                   MatchesOrphan(inode.get(), expected_orphan) && !host_.pipeline->IsPoolFull();
+                   MatchesOrphan(inode.get(), conditions.expected_orphan) &&
+                   !host_.pipeline->IsPoolFull();
   if (is_record)
-    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
+    is_record =
+        HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt, conditions));
   if (!is_record)
-    co_return (co_await SendRequest(operation, participants, interrupt, expected_orphan)).status();
+    co_return (co_await SendRequest(operation, participants, interrupt, conditions)).status();
   SetOwnedEntry(*parent, operation.name, nullptr, operation.time);
   RemoveOwnedLink(*inode, operation.time);
   co_return co_await host_.pipeline->WaitUntilDurable(parent->last_name_sequence);
@@ -182,25 +209,25 @@ Task<Status> NamespaceWriter::TryUnlink(UnlinkOperation operation, InterruptFlag
 Task<Status> NamespaceWriter::UnlinkAheadOfRecords(UnlinkOperation operation,
                                                    Participants participants,
                                                    InterruptFlag interrupt,
-                                                   InodeId expected_orphan) {
+                                                   NameConditions conditions) {
   const HostInodePointer& parent = participants.front();
-  HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt, expected_orphan,
+  HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt, conditions,
                                      /*awaits_directories=*/false));
   const SetAttributesOperation time_update{
       .inode = parent->id(), .modify_time = operation.time, .time = operation.time};
   std::ignore =
-      co_await AwaitFor(kFullJournalTimeout, TryAppendRecord(time_update, {parent}, interrupt));
+      co_await AwaitFor(kFullJournalTimeout, TryAppendRecord(time_update, {parent}, interrupt, {}));
   co_return Status();
 }
 
 Task<Status> NamespaceWriter::Rename(RenameOperation operation, InterruptFlag interrupt,
-                                     InodeId expected_orphan) {
+                                     NameConditions conditions) {
   co_return co_await RetryOutdatedResolution(
-      [&] { return TryRename(operation, interrupt, expected_orphan); });
+      [&] { return TryRename(operation, interrupt, conditions); });
 }
 
 Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag interrupt,
-                                        InodeId expected_orphan) {
+                                        NameConditions conditions) {
   InodeLocks::Guard guard(locks_);
   const Participants participants = HIVEFS_CO_TRY(co_await LockNames(guard, operation));
   const HostInodePointer& parent = participants[0];
@@ -217,19 +244,21 @@ Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag
     if (moved) HIVEFS_CO_TRY(host_.ReportLostChanges(moved->id()));
   }
   bool is_record = IsSimpleRename(operation, source.get(), replaced.get()) &&
-                   MatchesOrphan(replaced.get(), expected_orphan) &&
+                   MatchesOrphan(replaced.get(), conditions.expected_orphan) &&
                    IsKnownEntry(*parent, operation.name, source.get()) &&
                    IsKnownEntry(*new_parent, operation.new_name, replaced.get());
   if (is_record)
-    is_record = HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt));
+    is_record =
+        HIVEFS_CO_TRY(co_await TryAppendRecord(operation, participants, interrupt, conditions));
   bool is_renamed = is_record;
-  if (!is_renamed && source && !replaced && !expected_orphan) {
-    is_renamed = HIVEFS_CO_TRY(co_await TryRenameEarly(operation, participants, source, interrupt));
+  if (!is_renamed && source && !replaced && !conditions.expected_orphan) {
+    is_renamed = HIVEFS_CO_TRY(
+        co_await TryRenameEarly(operation, participants, source, interrupt, conditions));
   }
   if (!is_renamed) {
     if (swapped) HIVEFS_CO_TRY(co_await host_.DrainForNewName(swapped));
     if (source) HIVEFS_CO_TRY(co_await host_.DrainForNewName(source));
-    HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt, expected_orphan));
+    HIVEFS_CO_TRY(co_await SendRequest(operation, participants, interrupt, conditions));
   }
   if (!is_record) co_return Status();
   SetOwnedEntry(*parent, operation.name, swapped.get(), operation.time);
@@ -283,8 +312,8 @@ Task<Result<HostInodePointer>> NamespaceWriter::ResolveName(HostInodePointer par
 // then fails, the file has no visible name, so it must be one whose content no other host has seen.
 Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
                                                    Participants participants,
-                                                   HostInodePointer source,
-                                                   InterruptFlag interrupt) {
+                                                   HostInodePointer source, InterruptFlag interrupt,
+                                                   NameConditions conditions) {
   const uint64_t min_bytes =
       kMinEarlyRenameChunkCount * host_.router->GetShardMap()->chunking.mean_size;
   if (operation.mode == RenameMode::kExchange || !source->AcceptsRecords() || !source->content ||
@@ -303,7 +332,8 @@ Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
   operation.mode = RenameMode::kNoReplace;
   operation.incomplete_file = source->id();
   operation.last_record = {host_.mount.journal, last_sequence};
-  const Status status = (co_await SendRequest(operation, participants, interrupt)).status();
+  const Status status =
+      (co_await SendRequest(operation, participants, interrupt, conditions)).status();
   if (status.ToErrno() != EEXIST && status.ToErrno() != ECANCELED) HIVEFS_CO_TRY(status);
   co_return status.ok();
 }
@@ -335,7 +365,8 @@ bool NamespaceWriter::CanJournal(const Participants& participants) const {
 }
 
 Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation, Participants participants,
-                                                    InterruptFlag interrupt) {
+                                                    InterruptFlag interrupt,
+                                                    NameConditions conditions) {
   if (!CanJournal(participants)) co_return false;
   std::erase(participants, nullptr);
   const TimePoint start_time = GetTime();
@@ -345,6 +376,9 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation, Partici
   }
   JournalReservation reservation = HIVEFS_CO_TRY(co_await host_.pipeline->Reserve(operation));
   if (!CanJournal(participants)) co_return false;
+  if (conditions.permission_check) {
+    HIVEFS_CO_TRY(RecheckRecord(*conditions.permission_check, operation, participants));
+  }
   HIVEFS_CO_TRY(BeginCommit(interrupt));
   std::vector<InodeId> targets;
   const size_t parent_count = std::holds_alternative<RenameOperation>(operation) ? 2 : 1;
@@ -367,7 +401,7 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation, Partici
 Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
                                                         Participants participants,
                                                         InterruptFlag interrupt,
-                                                        InodeId expected_orphan,
+                                                        NameConditions conditions,
                                                         bool awaits_directories) {
   std::erase(participants, nullptr);
   for (const EntryChange& change : ListEntryChanges(operation, {}, {})) {
@@ -395,7 +429,7 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
         },
         operation);
     return executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt,
-                             expected_orphan);
+                             conditions);
   };
   Result<ExecuteReply> reply = co_await start_attempt();
   while (!reply.ok()) {

@@ -24,12 +24,13 @@ class NamespaceWriter {
 
   // With `is_opening`, the host owns the new file, and the record is not yet durable.
   Task<Result<HostInodePointer>> Create(CreateOperation operation, uint32_t umask, bool is_opening,
-                                        InterruptFlag interrupt);
-  Task<Result<HostInodePointer>> Link(LinkOperation operation, InterruptFlag interrupt);
+                                        InterruptFlag interrupt, NameConditions conditions);
+  Task<Result<HostInodePointer>> Link(LinkOperation operation, InterruptFlag interrupt,
+                                      NameConditions conditions);
   Task<Status> Unlink(UnlinkOperation operation, InterruptFlag interrupt,
-                      InodeId expected_orphan = {});
+                      NameConditions conditions);
   Task<Status> Rename(RenameOperation operation, InterruptFlag interrupt,
-                      InodeId expected_orphan = {});
+                      NameConditions conditions);
 
  private:
   // The inodes that an operation changes; the first is its `parent`. An absent one is nullptr.
@@ -42,28 +43,29 @@ class NamespaceWriter {
 
   // These fail with kFailedPrecondition if a name has come to lead to another inode of this host.
   Task<Status> TryUnlink(UnlinkOperation operation, InterruptFlag interrupt,
-                         InodeId expected_orphan);
+                         NameConditions conditions);
   Task<Status> TryRename(RenameOperation operation, InterruptFlag interrupt,
-                         InodeId expected_orphan);
+                         NameConditions conditions);
   // Locks and returns the directories of the operation's names, followed by the names' targets.
   Task<Result<Participants>> LockNames(InodeLocks::Guard& guard, Operation operation);
   Task<Result<HostInodePointer>> ResolveName(HostInodePointer parent, std::string name);
   Task<Result<InodeId>> AllocateInodeId(InodeId parent);
   Task<Result<HostInodePointer>> CreateInHive(HostInodePointer parent, CreateOperation operation,
-                                              InterruptFlag interrupt);
+                                              InterruptFlag interrupt, NameConditions conditions);
   Task<Status> UnlinkAheadOfRecords(UnlinkOperation operation, Participants participants,
-                                    InterruptFlag interrupt, InodeId expected_orphan);
+                                    InterruptFlag interrupt, NameConditions conditions);
   bool IsOnOneShard(const Participants& participants) const;
   Status CheckOperation(const Operation& operation) const;
   // Returns false if the rename must wait for the commit.
   Task<Result<bool>> TryRenameEarly(RenameOperation operation, Participants participants,
-                                    HostInodePointer source, InterruptFlag interrupt);
+                                    HostInodePointer source, InterruptFlag interrupt,
+                                    NameConditions conditions);
   bool CanJournal(const Participants& participants) const;
   // Returns false if the operation must be a request. Otherwise the caller applies it at once.
   Task<Result<bool>> TryAppendRecord(Operation operation, Participants participants,
-                                     InterruptFlag interrupt);
+                                     InterruptFlag interrupt, NameConditions conditions);
   Task<Result<ExecuteReply>> SendRequest(Operation operation, Participants participants,
-                                         InterruptFlag interrupt, InodeId expected_orphan = {},
+                                         InterruptFlag interrupt, NameConditions conditions,
                                          bool awaits_directories = true);
 
   HostContext& host_;

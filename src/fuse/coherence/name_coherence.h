@@ -67,6 +67,10 @@ class NameCoherence final : public KernelNameCache {
   using LinkRemoval = std::function<Task<Status>(InodeId expected_orphan)>;
   Task<Status> RemoveLink(Request request, EntryKey key, InterruptFlag interrupt,
                           LinkRemoval change, std::optional<EntryKey> source = std::nullopt);
+  // Returns the node that the caller of `request` has for `key`, or 0 if that is uncertain.
+  KernelNodeId FindCheckedNode(const Request& request, const EntryKey& key) const;
+  // For a failed request whose caller holds the directory's lock.
+  void RemoveUnusableEntries(const EntryKey& key);
   // While this is true, an invalidation of `node` would discard a reply that the mount needs.
   bool IsRaisingLinkCount(KernelNodeId node) const { return raising_nodes_.contains(node); }
   Task<> WaitForRaisedLinkCount(KernelNodeId node);
@@ -140,7 +144,6 @@ class NameCoherence final : public KernelNameCache {
   Task<Result<InodeId>> PrepareRemoval(RemovalCall& call, bool needs_refresh);
   Task<Result<InodeId>> ResolveRemovedName(const RemovalCall& call);
   Task<> WaitForNameTimeout(const RemovalCall& call, InodeId inode);
-  void RemoveUnusableEntries(const EntryKey& key);
   // Succeeds once the kernel's count is at least 2.
   Task<Status> RaiseLinkCount(const RemovalCall& call, KernelNodeId node);
   // Returns the count for the reply to `request`, or nullopt if the kernel must discard that reply.

@@ -122,8 +122,13 @@ Task<> NameCoherence::WaitForNameTimeout(const RemovalCall& call, InodeId inode)
   }
 }
 
-// For a request whose caller holds the directory's lock. The next holder looks `key` up again, and
-// gets its node from a later reply unless the name is cached.
+KernelNodeId NameCoherence::FindCheckedNode(const Request& request, const EntryKey& key) const {
+  const std::vector<KernelNodeId> nodes = links_.ListNodes(key, request.thread);
+  return nodes.size() == 1 ? nodes.front() : KernelNodeId{};
+}
+
+// The next holder of the lock looks `key` up again, and gets its node from a later reply unless the
+// name is cached.
 void NameCoherence::RemoveUnusableEntries(const EntryKey& key) {
   const InodeId usable_inode = grants_.FindUsableInode(key, GetTime());
   for (const KernelNodeId node : links_.ListNodes(key)) {

@@ -38,6 +38,28 @@ Outcome MakeOutcome(const Plan& plan) {
   return outcome;
 }
 
+void AddPermissionCheck(const PermissionCheck& check, Plan& plan) {
+  std::map<InodeId, InodeId> old_parents;  // A plan's entries precede its links.
+  for (Step& step : plan.steps) {
+    if (auto* entry = std::get_if<EntryStep>(&step)) {
+      entry->permission_check = check;
+      old_parents[entry->expected_inode] = entry->directory;
+    } else if (auto* link = std::get_if<LinkStep>(&step)) {
+      link->permission_check = LinkPermissionCheck{check, old_parents[link->inode]};
+    }
+  }
+}
+
+// Completes the plan of a create with what the new inode inherits from `parent`.
+Status AddInheritedPermissions(const Inode& parent, Plan& plan) {
+  auto& create = std::get<CreateOperation>(plan.steps.back());
+  const std::optional<uint32_t> umask = std::exchange(create.umask, {});
+  if (!umask) return {};
+  std::get<EntryStep>(plan.steps.front()).inherited_permissions = GetInheritedPermissions(parent);
+  HIVEFS_TRY(InheritPermissions(parent, *umask, create));
+  return ValidateOperation(create);
+}
+
 Status AddLinkConditions(const ExecuteRequest& request, Plan& plan) {
   bool is_expected = !request.expected_orphan;
   for (Step& step : plan.steps) {
@@ -135,6 +157,10 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
   if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
 
   Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
+  if (const auto* create = std::get_if<CreateOperation>(&operation)) {
+    HIVEFS_CO_TRY(AddInheritedPermissions(*context_.tables.ShareInode(create->parent), plan));
+  }
+  if (request.permission_check) AddPermissionCheck(*request.permission_check, plan);
   HIVEFS_CO_TRY(AddLinkConditions(request, plan));
   HIVEFS_CO_TRY(AdaptToDanglingEntries(unlinked_inodes, plan));
   Outcome outcome = MakeOutcome(plan);

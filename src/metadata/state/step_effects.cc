@@ -24,6 +24,14 @@ Status CheckEntryStep(Tables& tables, const Inode& directory, const EntryStep& s
   if ((entry ? entry->inode : InodeId{}) != step.expected_inode) {
     return MakeError(ErrorCode::kConflict, "an entry of directory {} has changed", step.directory);
   }
+  if (step.permission_check) {
+    HIVEFS_TRY(RecheckDirectory(*step.permission_check, directory, entry.has_value()));
+  }
+  if (step.inherited_permissions &&
+      *step.inherited_permissions != GetInheritedPermissions(directory)) {
+    return MakeError(ErrorCode::kConflict, "the group or default ACL of directory {} has changed",
+                     step.directory);
+  }
   // Only its owner's records can complete the file, and only an owner hides the entry.
   if (step.last_record && tables.has_rules(RuleVersion::k2) &&
       tables.ShareInode(step.inode)->owner.journal != step.last_record->journal) {
@@ -42,6 +50,9 @@ Status CheckLinkStep(Tables& tables, JournalId journal, const Inode& inode, cons
                ? Status::FromErrno(ENOENT)
                : Status(ErrorCode::kConflict, fmt::format("inode {} was unlinked", step.inode),
                         step.inode.value);
+  }
+  if (const auto& link = step.permission_check) {
+    HIVEFS_TRY(RecheckLink(link->check, inode, link->old_parent, step.parent));
   }
   if (step.expects_orphan && !inode.IsDirectory() && inode.attributes.link_count > 1) {
     return Status::FromErrno(ESTALE, "the expected orphan has another link");

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/metadata.h"
+#include "protocol/posix_acl.h"
 #include "protocol/shard_map.h"
 
 namespace hivefs::metadata {
@@ -19,6 +20,13 @@ struct EntryStep {
   uint32_t type = 0;
   Timestamp time;
   std::optional<RecordId> last_record;  // See incomplete_entries.h.
+  Extension<PermissionCheck> permission_check;
+  Extension<InheritedPermissions> inherited_permissions;  // What a new inode has got.
+};
+
+struct LinkPermissionCheck {
+  PermissionCheck check;
+  InodeId old_parent;  // 0 for an added link.
 };
 
 // Adds (+1), moves (0) or removes (-1) a link of `inode`.
@@ -32,6 +40,7 @@ struct LinkStep {
   uint64_t released_generation = 0;
   bool is_unlocked = false;     // `inode` is missing from ExecuteRequest::locked_inodes.
   bool expects_orphan = false;  // `inode` is ExecuteRequest::expected_orphan.
+  Extension<LinkPermissionCheck> permission_check;
 };
 
 // Serializes the moves of directories between parents.
