@@ -189,3 +189,16 @@ def test_unlink_succeeds_after_another_host_has_relinked_the_name(mounts):
         os.link(remote / f"file-{index}", remote / f"link-{index}")
         (local / f"link-{index}").unlink()
         assert (local / f"file-{index}").stat().st_nlink == 1
+
+
+def test_unlinks_succeed_after_links_on_both_hosts(ordinary_or_container_mounts):
+    """No request confirms the reply to a `link` by a caller without a thread id."""
+    local, remote = ordinary_or_container_mounts
+    for name in "abcd":
+        (remote / name).mkdir()
+    (local / "a/file").write_bytes(b"data")
+    for mount, name in ((local, "b"), (remote, "c"), (remote, "d")):
+        os.link(mount / "a/file", mount / name / "file")
+    for name in "acdb":
+        (local / name / "file").unlink()
+    assert not list(remote.glob("*/file"))

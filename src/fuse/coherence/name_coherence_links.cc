@@ -145,6 +145,7 @@ Task<Status> NameCoherence::RaiseLinkCount(const RemovalCall& call, KernelNodeId
   };
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const Duration timeout = attempt == 0 ? kPathTimeout : kRepeatedCallPathTimeout;
+    co_await ReadMarker(node, timeout);  // Until then, the kernel must discard the count.
     auto actual = co_await RefreshNode(node, std::nullopt, kKernelWaitTimeout);
     if (!actual) {
       const InodeId named_inode = HIVEFS_CO_TRY(co_await ResolveRemovedName(call));
