@@ -15,3 +15,4 @@ Before, a failed export of refused records held its space until the next mount.
 **Cost.** One more registration for each salvage. `host list` shows the temporary id as offline meanwhile.
 
 **Test.** `ExportedNamesTest.AHostThatListsDuringItsSalvageSeesTheWholeExport` fails without the fix.
+`ExportSessionTest` covers the release.
