@@ -22,7 +22,8 @@ superblocks together with new groups, so concurrent callers still need one disk 
 record the preceding one is gone.
 
 **Cost.** A lone `fsync`, `close` or namespace call waits for two syncs of the journal's disk in place of one, and writes 8 KiB
-more. A commit waits for them too. A power cut tears a superblock slot more often, and the next mount then reads the whole ring.
+more. On a busy machine, alternating runs gave a median 4 KiB write with `fsync` of 0.80, 0.71 and 1.11 ms before, and 1.00, 1.17 and 1.95 ms
+after. A commit waits for both syncs too. A power cut tears a superblock slot more often, and the next mount then reads the whole ring.
 The format is unchanged. A journal that 0.2.0 left at a crash still has the old window.
 
 **Test.** `JournalDamageTest.EveryFlippedByteOfTheLastSyncIsDamage` fails without the fix. `LastGroupIsTornTail` asserted the

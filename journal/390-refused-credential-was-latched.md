@@ -9,7 +9,10 @@ credential had the same effect.
 **Fix.** These requests are repeated each second while the connection is refused, and so are salvages and exports. The refusal stays
 visible meanwhile: new changes and `fsync` fail with it, as before, so that a forgotten host does not keep confirming writes.
 
+The first version broke an assumption of the lock manager, that an unlock fails only together with the mount: a refused one left its lock in
+the hive. So a request that changes the hive is repeated too, which also settles one that was cut off by the revocation.
+
 **Cost.** Calls that wait for a commit, such as `drain` and the stop of a mount, now wait for their timeout instead of failing at once.
 A drain that times out names the refusal.
 
-**Test.** `test_commits_resume_with_a_renewed_credential` fails without the fix.
+**Test.** `test_commits_and_unlocks_resume_with_a_renewed_credential` fails without the fix.

@@ -1,6 +1,8 @@
 """A mount outlives a refusal of its credential."""
 
+import concurrent.futures
 import contextlib
+import fcntl
 import os
 import shutil
 
@@ -17,12 +19,14 @@ def is_sync_refused(descriptor):
     return False
 
 
-def test_commits_resume_with_a_renewed_credential(start_cluster, tmp_path):
+def test_commits_and_unlocks_resume_with_a_renewed_credential(start_cluster, tmp_path):
     cluster = start_cluster(fault_injection=True, journal_size="8MiB")
     credential = cluster.get_config_path("host-0").with_suffix(".pem")
     renewed = shutil.copy(credential, tmp_path / "renewed.pem")
-    descriptor = os.open(cluster.get_mount(0) / "file", os.O_WRONLY | os.O_CREAT)
+    descriptor = os.open(cluster.get_mount(0) / "file", os.O_RDWR | os.O_CREAT)
+    pool = concurrent.futures.ThreadPoolExecutor()
     try:
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
         cluster.partition("host-0")
         write_durably(descriptor, b"synced")
         cluster.run_admin("credential", "renew", renewed)
@@ -30,12 +34,19 @@ def test_commits_resume_with_a_renewed_credential(start_cluster, tmp_path):
         cluster.heal("host-0")
         # A node may commit the first write before it has learned of the revocation.
         wait_until(lambda: os.pwrite(descriptor, b"s", 0) and is_sync_refused(descriptor))
+        unlock = pool.submit(fcntl.flock, descriptor, fcntl.LOCK_UN)
+        concurrent.futures.wait([unlock], timeout=1)
 
         shutil.copy(renewed, credential)
         cluster.drain(0, timeout=30)
         assert (cluster.get_mount(1) / "file").read_bytes() == b"synced"
         write_file(cluster.get_mount(0) / "new", b"accepted")
         assert (cluster.get_mount(1) / "new").read_bytes() == b"accepted"
+        unlock.result(timeout=30)
+        with open(cluster.get_mount(1) / "file", "rb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
     finally:
+        cluster.kill("host-0")
+        pool.shutdown()
         with contextlib.suppress(OSError):
             os.close(descriptor)

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "async/wait.h"
 #include "base/overloaded.h"
+#include "client/push/shard_pipeline.h"
 
 namespace hivefs {
 namespace {
@@ -48,8 +50,13 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
                                std::move(locked_inodes),
                                conditions.expected_orphan,
                                std::move(conditions.permission_check)};
-  Result<ExecuteReply> reply =
-      co_await host_.router->Call(shard, request, kNoDeadline, std::move(interrupt));
+  Result<ExecuteReply> reply = co_await host_.router->Call(shard, request, kNoDeadline, interrupt);
+  // The mount outlives a refusal. An attempt before it may have been executed, and an unlock must
+  // be.
+  while (IsConnectionRefusal(reply.status())) {
+    co_await SleepFor(kRefusalRetryDelay);
+    reply = co_await host_.router->Call(shard, request, kNoDeadline, interrupt);
+  }
   unanswered.erase(id);
   if (const Status status = host_.pipeline->CheckReply(request.mount, reply.status()); !status.ok())
     reply = status;
