@@ -141,7 +141,7 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
     if (parts.empty()) co_return uint64_t{0};
     const auto uncommitted = std::ranges::find_if(parts, &FilePart::IsUncommittedData);
     if (uncommitted != parts.end() && std::exchange(may_drain, false)) {
-      HIVEFS_CO_TRY(co_await source.Drain());
+      HIVEFS_CO_TRY(co_await pipeline_.AwaitUnlessOutOfSpace(source.Drain()));
       continue;
     }
     // A writer can replace these bytes during each drain.

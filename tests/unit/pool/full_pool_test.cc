@@ -29,6 +29,22 @@ TEST_F(OverfullPoolTest, DeletingAJournaledFileThatExceedsThePoolFreesIt) {
   EXPECT_EQ(findings.chunk_count, 0);
 }
 
+TEST_F(OverfullPoolTest, CopyOfAFileThatCannotCommitFails) {
+  StartPoolAndHost({.capacity_bytes = 3 * kMiB});
+  const FileHandleId source = CreateFile("source").file.handle;
+  const FileHandleId copy = CreateFile("copy").file.handle;
+  simulator_.fabric().Isolate("host");
+  WriteBytes(source, 0, random_.GenerateBytes(8 * kMiB));
+  RunOnHost([&] { return host_->Sync(source); });
+  simulator_.fabric().HealAll();
+  const int error_number = RunOnHost([&]() -> Task<Result<int>> {
+    const auto length =
+        co_await AwaitFor(20s, host_->CopyFileRange({source, 0, copy, 0, 8 * kMiB}));
+    co_return length ? length->status().ToErrno() : ETIMEDOUT;
+  });
+  EXPECT_EQ(error_number, ENOSPC);
+}
+
 TEST_F(OverfullPoolTest, TheSmallestNodeLimitsTheReportedSpace) {
   StartPoolAndHost({.capacity_bytes = kGiB});
   options_.capacity_bytes = 64 * kMiB;
