@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "chunking/extent.h"
@@ -80,7 +81,15 @@ struct Inode {
   bool is_discarded = false;
   // The creator, until another journal changes or acquires the inode. Only it may own a directory.
   JournalId sole_writer;
+  // Set while only re-chunking has changed content_version: its value before that.
+  Extension<uint64_t> bytes_version;
 
+  // The log index of the last change that may have changed the size or the bytes.
+  uint64_t GetBytesVersion() const { return bytes_version.value_or(content_version); }
+  void RecordBytesChange(uint64_t log_index) {
+    content_version = log_index;
+    bytes_version.reset();
+  }
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   bool IsRegularFile() const { return S_ISREG(attributes.mode); }
 };

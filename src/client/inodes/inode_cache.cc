@@ -8,10 +8,10 @@ constexpr uint64_t kXattrOverheadBytes = 128;
 // Bounds the work of one eviction pass while most inodes are in use.
 constexpr int kMaxSkippedInodeCount = 8;
 
-// Re-chunking and this host's own commits change the content version, but not the known bytes.
+// This host's own commits change the version, but not the known bytes.
 bool HaveEqualBytes(const Inode& known, const Inode& newer) {
   if (!known.IsRegularFile() || known.attributes.size != newer.attributes.size) return false;
-  return known.content_version == newer.content_version ||
+  return known.GetBytesVersion() == newer.GetBytesVersion() ||
          (!known.owner.journal && known.owner.generation == newer.owner.generation &&
           known.attributes.change_time == newer.attributes.change_time);
 }
@@ -128,7 +128,7 @@ void InodeCache::ForgetOwnedName(HostInode& file) {
 }
 
 void InodeCache::RecordContentLoss(HostInode& file) {
-  file.state.content_version = kLostContentVersion;
+  file.state.RecordBytesChange(kLostContentVersion);
   file.state.attributes.change_time = {};
   if (kernel_files_ == nullptr ||
       kernel_files_->RecordRemoteChange(file.id(), file.state.attributes.size,

@@ -348,8 +348,8 @@ Task<Status> Rechunker::PushRange(Stream& stream, RangeUpdate range, std::vector
   };
   HIVEFS_CO_TRY(co_await context_.Propose(prepare));
   HIVEFS_CO_TRY(co_await uploader_.StoreChunks(std::move(batch), GetTime() + kTransferTimeout));
-  stream.content_version = HIVEFS_CO_TRY(co_await context_.Propose(
-      RechunkCommand{stream.inode, stream.content_version, std::move(range)}));
+  stream.content_version = HIVEFS_CO_TRY(co_await context_.Propose(RechunkCommand{
+      stream.inode, stream.content_version, std::move(range), /*keeps_bytes_version=*/true}));
   const CommitRequest release{.mount = mount_, .released_prepare_ids = {prepare.prepare_id}};
   co_return (co_await context_.Propose(release)).status();
 }

@@ -137,7 +137,8 @@ struct RemoveGarbageCommand {};
 struct RechunkCommand {
   InodeId inode;
   uint64_t content_version = 0;
-  std::optional<RangeUpdate> range;  // nullopt reports the first of rechunk_ranges complete.
+  std::optional<RangeUpdate> range;     // nullopt reports the first of rechunk_ranges complete.
+  Extension<bool> keeps_bytes_version;  // Absent in the entries of 0.2.0.
 };
 
 // Records whether re-chunking has kept extents of shared chunks in the file.

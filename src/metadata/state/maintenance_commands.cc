@@ -92,6 +92,8 @@ Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command) 
     HIVEFS_TRY(
         ValidateOperation(WriteOperation{command.inode, {*command.range}, inode->attributes.size}));
     ReplaceExtents(state.tables, *inode, *command.range);
+    if (command.keeps_bytes_version.value_or(false))
+      inode->bytes_version = inode->GetBytesVersion();
     inode->content_version = state.tables.log_index();
   } else if (!inode->rechunk_ranges.empty()) {
     inode->rechunk_ranges.erase(inode->rechunk_ranges.begin());

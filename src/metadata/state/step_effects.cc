@@ -169,7 +169,7 @@ void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperati
   if (!ApplySetAttributes(change, inode).ok()) return;
   const uint64_t size = inode.attributes.size;
   if (size == old_size) return;
-  inode.content_version = tables.log_index();
+  inode.RecordBytesChange(tables.log_index());
   if (size < old_size) TruncateExtents(tables, inode, size);
   if (inode.attributes.mapped_bytes == 0) {
     inode.rechunk_ranges.clear();
@@ -190,7 +190,7 @@ void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
     if (write.needs_rechunk) AddRechunkRange(inode, range.offset, range.offset + range.length);
   }
   ApplyWriteAttributes(write, inode);
-  inode.content_version = tables.log_index();
+  inode.RecordBytesChange(tables.log_index());
 }
 
 void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
