@@ -119,11 +119,12 @@ class Filesystem {
   Task<Status> Sync(FileHandleId handle);
   // `mode` has the FALLOC_FL_ flags.
   Task<Status> Allocate(FileHandleId handle, int mode, uint64_t offset, uint64_t length,
-                        InterruptFlag interrupt = nullptr);
+                        InterruptFlag interrupt = nullptr, ChangePreparation prepare = nullptr);
   // `whence` is SEEK_DATA or SEEK_HOLE.
   Task<Result<uint64_t>> Seek(FileHandleId handle, uint64_t offset, int whence);
   // Returns the number of bytes copied.
-  Task<Result<uint64_t>> CopyFileRange(CopyRange range, InterruptFlag interrupt = nullptr);
+  Task<Result<uint64_t>> CopyFileRange(CopyRange range, InterruptFlag interrupt = nullptr,
+                                       ChangePreparation prepare = nullptr);
 
   // Locks. TestLock returns a conflicting lock, whose pid is 0 if it is on another host.
   Task<Result<std::optional<FileLock>>> TestLock(FileHandleId handle, FileLock lock);

@@ -91,9 +91,10 @@ Task<Status> Filesystem::Sync(FileHandleId handle) {
 }
 
 Task<Status> Filesystem::Allocate(FileHandleId handle, int mode, uint64_t offset, uint64_t length,
-                                  InterruptFlag interrupt) {
+                                  InterruptFlag interrupt, ChangePreparation prepare) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(handle));
-  HIVEFS_CO_TRY(co_await host_->io.Allocate(file, mode, offset, length, interrupt));
+  HIVEFS_CO_TRY(
+      co_await host_->io.Allocate(file, mode, offset, length, interrupt, std::move(prepare)));
   co_return file->CheckNotStale();
 }
 
@@ -106,13 +107,14 @@ Task<Result<uint64_t>> Filesystem::Seek(FileHandleId handle, uint64_t offset, in
   co_return position;
 }
 
-Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range, InterruptFlag interrupt) {
+Task<Result<uint64_t>> Filesystem::CopyFileRange(CopyRange range, InterruptFlag interrupt,
+                                                 ChangePreparation prepare) {
   const OpenFilePointer source = HIVEFS_CO_TRY(BeginOperation().GetUsableFile(range.source));
   const OpenFilePointer destination = HIVEFS_CO_TRY(host_->GetUsableFile(range.destination));
   if (source->old_content) co_return Status::FromErrno(ESTALE);
   const Result<uint64_t> length = co_await host_->io.Clone(
-      source, destination, {range.source_offset, range.destination_offset, range.length},
-      interrupt);
+      source, destination, {range.source_offset, range.destination_offset, range.length}, interrupt,
+      std::move(prepare));
   HIVEFS_CO_TRY(source->CheckNotStale());
   HIVEFS_CO_TRY(destination->CheckNotStale());
   co_return length;

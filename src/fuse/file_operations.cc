@@ -14,20 +14,29 @@ constexpr uint64_t kSeekBlockSize = 4096;
 uint64_t GetBlockStart(uint64_t offset) { return offset - offset % kSeekBlockSize; }
 
 // With FUSE_HANDLE_KILLPRIV_V2, and on every direct-I/O handle, the kernel leaves this to us.
-Task<Status> RemovePrivileges(FuseRequest& request) {
+Task<Status> RemovePrivileges(FuseRequest& request, KernelNodeId node, bool clears_set_id_bits) {
   static constexpr const char* kCapabilityName = "security.capability";
   Filesystem& filesystem = request.filesystem();
-  const InodeId inode = request.inode();
-  if (request.extras().clears_set_id_bits) {
+  const InodeId inode = filesystem.GetNodeTable().GetInode(node);
+  if (clears_set_id_bits) {
     const AttributeReply current = HIVEFS_CO_TRY(co_await filesystem.GetAttributes(inode));
     if (GetPermissionsWithoutSetId(current.attributes.mode)) {
       HIVEFS_CO_TRY(co_await filesystem.SetAttributes(request.GetCaller(), inode,
                                                       {.clears_set_id_bits = true}));
-      request.context().device.InvalidateAttributes(request.node().value);
+      request.context().device.InvalidateAttributes(node.value);
     }
   }
   if (!(co_await filesystem.GetXattr(inode, kCapabilityName)).ok()) co_return Status();
   co_return co_await filesystem.ChangeXattr(request.GetCaller(), inode, {.name = kCapabilityName});
+}
+
+Task<Status> RemovePrivileges(FuseRequest& request) {
+  return RemovePrivileges(request, request.node(), request.extras().clears_set_id_bits);
+}
+
+// FALLOCATE and COPY_FILE_RANGE do not say whether their caller has CAP_FSETID.
+ChangePreparation MakeRangePreparation(FuseRequest& request, KernelNodeId node) {
+  return [&request, node] { return RemovePrivileges(request, node, request.GetCaller().uid != 0); };
 }
 
 fuse_file_info BuildFileInfo(const OpenReply& reply) {
@@ -126,10 +135,10 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
     append_lock =
         HIVEFS_CO_TRY(co_await request.filesystem().LockAppends(file.GetHandle(), may_append));
     flags.queue_time = GetTime() - request.arrival_time();
+    flags.prepare = [&request] { return RemovePrivileges(request); };
   }
   HIVEFS_CO_TRY(co_await files.Write(request.GetCall(file.GetHandle()), offset,
-                                     std::move(request.extras().write_data), flags,
-                                     [&request] { return RemovePrivileges(request); }));
+                                     std::move(request.extras().write_data), flags));
   request.SendReply(fuse_reply_write, size);
   co_return Status();
 }
@@ -173,7 +182,8 @@ Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) 
 Task<Status> HandleAllocate(FuseRequest& request, int mode, uint64_t offset, uint64_t length,
                             FuseFile file) {
   return request.context().files.Allocate(request.GetCall(file.GetHandle()), mode,
-                                          {offset, offset + length}, request.GetInterrupt());
+                                          {offset, offset + length}, request.GetInterrupt(),
+                                          MakeRangePreparation(request, request.node()));
 }
 
 // Returns the first block from `offset` on that has no data, or else `size`.
@@ -217,7 +227,7 @@ Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseF
   const uint64_t copied_bytes = HIVEFS_CO_TRY(co_await request.context().files.CopyFileRange(
       {{destination_node}, destination.GetHandle(), request.thread_id()},
       {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset, length},
-      request.GetInterrupt()));
+      request.GetInterrupt(), MakeRangePreparation(request, {destination_node})));
   request.SendReply(fuse_reply_write, copied_bytes);
   co_return Status();
 }

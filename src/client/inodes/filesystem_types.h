@@ -99,6 +99,9 @@ struct AttributeChange {
   std::optional<uint32_t> required_uid;  // See AttributeDerivation.
 };
 
+// Runs under the ownership that then applies a change of content, and may refuse that change.
+using ChangePreparation = std::function<Task<Status>()>;
+
 struct WriteFlags {
   int open_flags = 0;         // The current flags of the descriptor: O_APPEND, O_SYNC, O_DSYNC.
   bool is_writeback = false;  // A mapped page; open_flags is ignored.
@@ -108,6 +111,7 @@ struct WriteFlags {
   std::function<Task<Result<bool>>()> is_append;
   Duration queue_time{};  // Counts towards FilesystemOptions::write_wait.
   InterruptFlag interrupt;
+  ChangePreparation prepare;
 };
 
 struct ListedEntry {

@@ -27,7 +27,8 @@ void ChangeAttributes(HostInode& inode, SetAttributesOperation operation) {
 }  // namespace
 
 Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
-                                   InterruptFlag interrupt, Duration queue_time) {
+                                   InterruptFlag interrupt, ChangePreparation prepare,
+                                   Duration queue_time) {
   if (!file->is_writable) co_return Status::FromErrno(EBADF);
   const HostInodePointer& inode = file->inode;
   const std::shared_ptr<FileContent> content = inode->content;
@@ -39,6 +40,7 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
   HIVEFS_CO_TRY(file->CheckNotStale());
   file->holds_ownership = file->has_changed_file = true;
   const OwnershipPin pin(*inode);
+  if (prepare) HIVEFS_CO_TRY(co_await prepare());
   co_return co_await content->WaitForCapacity(byte_count);
 }
 
@@ -46,7 +48,8 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   const uint64_t length = data.size();
   if (length == 0) co_return Status();
   file->only_appends &= (flags.open_flags & O_APPEND) != 0;
-  HIVEFS_CO_TRY(co_await PrepareChange(file, length, flags.interrupt, flags.queue_time));
+  HIVEFS_CO_TRY(
+      co_await PrepareChange(file, length, flags.interrupt, flags.prepare, flags.queue_time));
   HostInode& inode = *file->inode;
   const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
   bool is_append = (open_flags & O_APPEND) != 0;
@@ -67,13 +70,13 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
 }
 
 Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length,
-                              InterruptFlag interrupt) {
+                              InterruptFlag interrupt, ChangePreparation prepare) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(FALLOC_FL_KEEP_SIZE | kZeroingModes)) != 0) {
     co_return Status::FromErrno(EOPNOTSUPP);
   }
   HIVEFS_CO_TRY(CheckRange(offset, length));
-  HIVEFS_CO_TRY(co_await PrepareChange(file, 0, interrupt));
+  HIVEFS_CO_TRY(co_await PrepareChange(file, 0, interrupt, std::move(prepare)));
   HIVEFS_CO_TRY(BeginCommit(interrupt));
   HostInode& inode = *file->inode;
   const Timestamp now = host_.GetWallTime();
@@ -92,13 +95,14 @@ Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, u
 }
 
 Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer destination,
-                                     CloneRange range, InterruptFlag interrupt) {
+                                     CloneRange range, InterruptFlag interrupt,
+                                     ChangePreparation prepare) {
   const std::shared_ptr<FileContent> source_content = source->inode->content;
   const uint64_t source_size = source_content->GetSize();
   if (range.source_offset >= source_size || range.length == 0) co_return uint64_t{0};
   range.length = std::min(range.length, source_size - range.source_offset);
   HIVEFS_CO_TRY(CheckRange(range.destination_offset, range.length));
-  HIVEFS_CO_TRY(co_await PrepareChange(destination, 0, interrupt));
+  HIVEFS_CO_TRY(co_await PrepareChange(destination, 0, interrupt, std::move(prepare)));
   HostInode& inode = *destination->inode;
   const OwnershipPin pin(inode);
   const Timestamp now = host_.GetWallTime();

@@ -11,16 +11,17 @@ class FileIo {
 
   Task<Status> Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags);
   Task<Status> Allocate(OpenFilePointer file, int mode, uint64_t offset, uint64_t length,
-                        InterruptFlag interrupt);
+                        InterruptFlag interrupt, ChangePreparation prepare);
   Task<Result<uint64_t>> Clone(OpenFilePointer source, OpenFilePointer destination,
-                               CloneRange range, InterruptFlag interrupt);
+                               CloneRange range, InterruptFlag interrupt,
+                               ChangePreparation prepare);
   // Makes the file's changes and its names durable.
   Task<Status> Sync(HostInodePointer inode);
 
  private:
   // Until the caller next suspends, the file accepts a change of `byte_count` bytes.
   Task<Status> PrepareChange(OpenFilePointer file, uint64_t byte_count, InterruptFlag interrupt,
-                             Duration queue_time = {});
+                             ChangePreparation prepare, Duration queue_time = {});
 
   HostContext& host_;
   OwnershipManager& ownership_;

@@ -89,12 +89,12 @@ class FileCoherence final : public KernelFileCache {
   // fails with EINTR, always if it could remove another host's bytes. After a success, the caller
   // must apply the truncation before it suspends.
   Task<Status> AdmitTruncation(Call call, uint64_t size, InterruptFlag interrupt);
-  // `prepare` precedes any write but a writeback, and may refuse it.
-  Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
-                     std::function<Task<Status>()> prepare);
-  Task<Status> Allocate(Call call, int mode, FileRange range, InterruptFlag interrupt);
+  Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags);
+  Task<Status> Allocate(Call call, int mode, FileRange range, InterruptFlag interrupt,
+                        ChangePreparation prepare);
   // `call` names the destination. After EOPNOTSUPP, the kernel copies through its pages.
-  Task<Result<uint64_t>> CopyFileRange(Call call, CopyRange copy, InterruptFlag interrupt);
+  Task<Result<uint64_t>> CopyFileRange(Call call, CopyRange copy, InterruptFlag interrupt,
+                                       ChangePreparation prepare);
   WritebackErrors& writeback_errors() { return writeback_errors_; }
 
   // True if the kernel may have stores to a mapping that no request has shown yet.

@@ -18,8 +18,8 @@ bool HasPartialPage(const KernelFile& file, FileRange range) {
 
 }  // namespace
 
-Task<Status> FileCoherence::Allocate(Call call, int mode, FileRange range,
-                                     InterruptFlag interrupt) {
+Task<Status> FileCoherence::Allocate(Call call, int mode, FileRange range, InterruptFlag interrupt,
+                                     ChangePreparation prepare) {
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) co_return Status::FromErrno(EBADF);
   const bool writes_zeros = (mode & ~FALLOC_FL_KEEP_SIZE) != 0;
@@ -29,8 +29,8 @@ Task<Status> FileCoherence::Allocate(Call call, int mode, FileRange range,
     pending_write.emplace(*node, range);
     co_await DropChangingPages(node, range);
   }
-  const Status status = co_await filesystem_.Allocate(call.handle, mode, range.begin,
-                                                      range.end - range.begin, interrupt);
+  const Status status = co_await filesystem_.Allocate(
+      call.handle, mode, range.begin, range.end - range.begin, interrupt, std::move(prepare));
   pending_write.reset();
   if (!status.ok()) changed_range = {};
   co_await FinishRangeChange(node, call.thread_id, changed_range,
@@ -41,14 +41,16 @@ Task<Status> FileCoherence::Allocate(Call call, int mode, FileRange range,
 // After a successful reply, the kernel discards each page of the range, even if it is dirty. After
 // EOPNOTSUPP, it repeats the copy in small writes, which then change nothing.
 Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
-                                                    InterruptFlag interrupt) {
+                                                    InterruptFlag interrupt,
+                                                    ChangePreparation prepare) {
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) co_return Status::FromErrno(EBADF);
   KernelFile& file = node->file;
   FileRange range{copy.destination_offset, copy.destination_offset + copy.length};
   std::optional<PendingDirectWrite> pending_write(std::in_place, *node, range);
   co_await DropChangingPages(node, range);
-  const Result<uint64_t> copied_bytes = co_await filesystem_.CopyFileRange(copy, interrupt);
+  const Result<uint64_t> copied_bytes =
+      co_await filesystem_.CopyFileRange(copy, interrupt, std::move(prepare));
   pending_write.reset();
   if (copied_bytes.ok()) range.end = range.begin + *copied_bytes;
   const bool has_copied = copied_bytes.ok() && !range.IsEmpty();

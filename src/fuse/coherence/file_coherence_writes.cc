@@ -101,8 +101,7 @@ bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {
   return node && node->file.HasOutdatedSizes();
 }
 
-Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, WriteFlags flags,
-                                  std::function<Task<Status>()> prepare) {
+Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, WriteFlags flags) {
   using enum WriteCall::Path;
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node || !node->file.handles().contains(call.handle.value))
@@ -141,9 +140,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   }
 
   const bool is_synchronous = !flags.is_writeback && (flags.open_flags & O_DSYNC) != 0;
-  Status status;
-  if (!flags.is_writeback) status = co_await prepare();
-  if (status.ok()) status = co_await ApplyWrite(write, call.handle, std::move(data), flags);
+  Status status = co_await ApplyWrite(write, call.handle, std::move(data), flags);
   pending_write.reset();
   if (write.cached_write) {
     write.cached_write->is_applied = status.ok();

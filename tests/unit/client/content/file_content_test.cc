@@ -45,7 +45,7 @@ class FileContentTest : public OpenFileFixture<SeededSimulationTest> {
       expected_.resize(offset);
     } else if (choice == 1) {
       CallOnFile(file, &Filesystem::Allocate, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
-                 length, InterruptFlag());
+                 length, InterruptFlag(), ChangePreparation());
       const size_t size = expected_.size();
       UpdateModel(offset, std::string(length, '\0'));
       expected_.resize(size);
@@ -182,7 +182,7 @@ TEST_F(LargeFileTest, ClonesAndAllocationsThroughASynchronousHandleAreDurable) {
   EXPECT_EQ(ReadPath(0, "/copy"), "content");
 
   CallOnFile(OpenPath(0, "/zeros", O_WRONLY | O_CREAT | O_DSYNC), &Filesystem::Allocate, 0, 0, 3,
-             InterruptFlag());
+             InterruptFlag(), ChangePreparation());
   RestartAfterPowerCut(0);
   EXPECT_EQ(ReadPath(0, "/zeros"), std::string(3, '\0'));
 }
