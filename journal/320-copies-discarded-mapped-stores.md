@@ -13,6 +13,9 @@ a successful copy with a partial page waits for the inode lock, which the copy h
 The first version answered `EOPNOTSUPP` at once. Both history audits failed (`--fault-seed 32001`): the kernel copies in steps of 64 KiB, so other hosts
 and a power cut saw half of a clone that had been one record. Now those steps write the bytes that the file already has.
 
+The second version applied those writes, and the audit of a full pool failed (`--fault-seed 36002`): the call returned their `ENOSPC` although its clone had taken
+effect. Now the mount compares each with the file, and skips an equal one. That also keeps the chunks shared.
+
 Refusing every unaligned copy would need no such wait. But `cat a b > c` would stop sharing chunks, and would read through
 `splice`, which is more exposed to a growing source than `read`.
 
@@ -21,7 +24,7 @@ but a store can dirty a page again. The mount's invalidation then wrote that who
 hole had its old bytes again. Both requests now follow the rule of direct writes: drop the pages first, and delay
 their `READ` requests until the change is applied.
 
-**Cost.** An unaligned copy into a file that is open for reading and writing moves its bytes. They still deduplicate.
+**Cost.** An unaligned copy into a file that is open for reading and writing reads its bytes twice. A store to a page of a copy or a punched hole waits for that change.
 
 **Tests.** `test_mapped_stores.py`: `test_copies_keep_concurrent_stores_to_their_first_and_last_pages` and
-`test_a_concurrent_store_does_not_undo_a_change_of_its_page`. Both fail on 0.2.0.
+`test_a_concurrent_store_does_not_undo_a_change_of_its_page`. Both fail on 0.2.0. `test_copy_file_range.py` has the full pool.

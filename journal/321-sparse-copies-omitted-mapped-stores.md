@@ -17,10 +17,9 @@ at least one block.
 | `sync_file_range`, and a barrier | Chosen. On Linux 6.1 that call returns once copies of the pages are queued. The `RELEASE` of the mount's own file is in the same queue, so its arrival proves theirs. |
 
 The other requests were checked against `fs/fuse` of Linux 6.1. `copy_file_range` writes its source back, and so does a read with
-`O_DIRECT` on a cached descriptor. A read of a direct descriptor does not, so it now takes the same path. On Linux 7.3 its test passed without that.
+`O_DIRECT` on a cached descriptor. A read of a direct descriptor does not, so it now takes the same path. Without that, its test fails on Linux 6.1, and passes on 7.3.
 
-**What remains.** On Linux 6.1, a read with `O_DIRECT` on a direct descriptor can miss an unsynced store. Such a read can be asynchronous, and 64 of them
-would occupy every slot that the writeback needs. `st_blocks` counts a store only after its writeback. A writeback at each `stat`
+**What remains.** `st_blocks` counts a store only after its writeback. A writeback at each `stat`
 would make it exact, but a permission check sends the same request, and would then wait behind truncations and for the ownership.
 
 **A failed first version.** `tar` then had the right bytes, but exited with 1: the writeback of its seek had changed the modify time. So a read-only open

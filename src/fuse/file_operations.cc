@@ -105,9 +105,8 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
                                                  {request.node(), request.thread_id(), offset, size,
                                                   (file.info.flags & O_ACCMODE) == O_RDWR});
   }
-  // The kernel does this for O_DIRECT on a cached handle. An asynchronous read also occupies one of
-  // the background slots that a writeback needs.
-  if (!fills_pages && (file.info.flags & O_DIRECT) == 0) {
+  // For O_DIRECT on a cached handle, the kernel has written the range back.
+  if (!fills_pages && request.context().files.IsDirectHandle(request.GetCall(handle))) {
     co_await request.context().files.WriteBackStores(request.GetCall(), {offset, offset + size});
   }
   Task<Result<BufferList>> read =

@@ -1,11 +1,12 @@
-"""Copies of a file that is being written, and the chunks of joined copies."""
+"""Copies beside a writer and in a full pool, and the chunks of joined copies."""
 
+import errno
 import os
 import time
 
 from harness.commands import run_command, wait_until
-from harness.files import MIB, generate_bytes, write_file
-from harness.posix import open_descriptor
+from harness.files import MIB, generate_blocks, generate_bytes, write_file
+from harness.posix import expect_errno, open_descriptor
 from harness.threads import repeat_in_threads
 
 
@@ -28,6 +29,22 @@ def test_copy_of_a_continuously_written_file_ends(start_cluster):
             run_command("cp", mount / "source", mount / "copy")
             assert time.monotonic() < deadline
     assert (mount / "copy").read_bytes() == content
+
+
+def test_an_unaligned_copy_needs_no_space(start_cluster):
+    cluster = start_cluster(hosts=1, node_capacity="128MiB", journal_size="8MiB")
+    mount = cluster.get_mount(0)
+    content = generate_bytes(200_001, seed=1)
+    write_file(mount / "source", content)
+    with (
+        open_descriptor(mount / "source", os.O_RDONLY) as source,
+        open_descriptor(mount / "copy", os.O_RDWR | os.O_CREAT) as destination,
+    ):
+        cluster.drain(0)
+        with expect_errno(errno.ENOSPC):
+            write_file(mount / "filler", generate_blocks(512 * MIB))
+        assert os.copy_file_range(source, destination, MIB, 0, 100) == len(content)
+        assert os.pread(destination, MIB, 100) == content
 
 
 def test_joined_copies_end_as_the_chunks_of_a_sequential_write(start_cluster):

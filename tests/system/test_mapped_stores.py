@@ -171,12 +171,13 @@ def test_a_writeback_does_not_replace_a_later_modify_time(ordinary_or_container_
     assert paths[1].read_bytes()[:4] == b"data"
 
 
-def test_a_direct_descriptor_reads_mapped_stores(mounts):
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT])
+def test_a_direct_descriptor_reads_mapped_stores(mounts, flags):
     write_file(mounts[0] / "file", b"." * PAGE_SIZE)
     with contextlib.ExitStack() as stack:
         # An open beside another host's writer gives a direct descriptor.
         with open_descriptor(mounts[1] / "file", os.O_RDWR):
-            direct = stack.enter_context(open_descriptor(mounts[0] / "file", os.O_RDWR))
+            direct = stack.enter_context(open_descriptor(mounts[0] / "file", os.O_RDWR | flags))
         os.pwrite(direct, b"old", 0)
         _, mapping = stack.enter_context(map_file(mounts[0] / "file"))
         mapping[:3] = b"new"

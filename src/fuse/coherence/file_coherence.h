@@ -97,6 +97,7 @@ class FileCoherence final : public KernelFileCache {
                                        ChangePreparation prepare);
   WritebackErrors& writeback_errors() { return writeback_errors_; }
 
+  bool IsDirectHandle(const Call& call) const;
   // True if the kernel may have stores to a mapping that no request has shown yet.
   bool MayHaveDirtyPages(KernelNodeId id) const;
   // Waits until the host has answered the writeback of each earlier store to `range`. The caller of
@@ -132,6 +133,7 @@ class FileCoherence final : public KernelFileCache {
   Task<> FinishRefusedWrite(WriteCall& write);
   Task<> FinishUncachedChange(FileNodePointer node, FileRange range, uint64_t old_size);
   Task<> FinishRangeChange(FileNodePointer node, pid_t thread_id, FileRange range, bool may_extend);
+  Task<bool> RepeatsCopy(FileNodePointer node, FileHandleId handle, uint64_t offset, Buffer data);
   Task<> DropChangingPages(FileNodePointer node, FileRange range);
   Task<> UpdateModifyTime(FileNodePointer node);
   Task<bool> WaitForWritebackRequests(FileNodePointer node, FileRange range, pid_t thread_id);

@@ -18,6 +18,14 @@ constexpr uint64_t kBarrierHandleBit = kBorrowedHandleBit >> 1;
 
 }  // namespace
 
+bool FileCoherence::IsDirectHandle(const Call& call) const {
+  const auto node = open_nodes_.find(call.node);
+  if (node == open_nodes_.end()) return false;
+  const auto& handles = node->second->file.handles();
+  const auto handle = handles.find(call.handle.value);
+  return handle != handles.end() && handle->second.is_direct;
+}
+
 bool FileCoherence::MayHaveDirtyPages(KernelNodeId id) const {
   const auto found = open_nodes_.find(id);
   return found != open_nodes_.end() && found->second->file.HasHandle(&Handle::MayDirtyPages);

@@ -67,7 +67,22 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
   co_await FinishRangeChange(node, call.thread_id, range, /*may_extend=*/false);
   co_await updater_.Update(node);
   if (file.GetKnownSize() == file.size()) file.ClearOutdatedSizes();
+  node->repeated_copies[range.begin] = range.end;
   co_return Status::FromErrno(EOPNOTSUPP);
+}
+
+// True if the file already has the bytes of this write, which therefore needs no space and must not
+// fail. They can differ, because the source or the destination may have changed since the copy.
+Task<bool> FileCoherence::RepeatsCopy(FileNodePointer node, FileHandleId handle, uint64_t offset,
+                                      Buffer data) {
+  const auto copy = node->repeated_copies.extract(offset);
+  const uint64_t end = offset + data.size();
+  if (!copy || end > copy.mapped()) co_return false;
+  if (end < copy.mapped()) node->repeated_copies[end] = copy.mapped();
+  const uint64_t change_count = node->change_count;
+  const Result<BufferList> current = co_await filesystem_.Read(handle, offset, data.size());
+  co_return current.ok() &&
+      change_count == node->change_count&& JoinBuffers(*current).view() == data.view();
 }
 
 Task<Status> FileCoherence::AddOpenedHandle(KernelNodeId id, OpenReply& reply, int flags,

@@ -179,6 +179,9 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
   // Filesystem::Write must not suspend after its change, which FinishWrite records.
   flags.open_flags &= ~O_SYNC;
   if (flags.is_writeback) co_return co_await ApplyWriteback(write, handle, std::move(data), flags);
+  if (!write.node->repeated_copies.empty() && (flags.open_flags & O_APPEND) == 0) {
+    if (co_await RepeatsCopy(write.node, handle, write.range.begin, data)) co_return Status();
+  }
   flags.is_append = [&] { return IsAppend(write); };
   co_return co_await filesystem_.Write(handle, write.range.begin, std::move(data), flags);
 }

@@ -50,6 +50,8 @@ struct FileNode {
   uint64_t write_request_count = 0;
   // The destinations of copies after which the kernel may be about to discard a partial page.
   std::set<FileHandleId> partial_page_copiers;
+  // The end of each copied range that the kernel has yet to repeat as writes, by its start.
+  std::map<uint64_t, uint64_t> repeated_copies;
   uint32_t mappable_open_count = 0;  // Of the unanswered opens that permit a writable mapping.
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.
