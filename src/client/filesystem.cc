@@ -54,6 +54,10 @@ void Filesystem::SetKernelFileCache(KernelFileCache* cache) {
   host_->context.inodes.SetKernelFiles(cache);
 }
 
+void Filesystem::SetSyncModeSource(std::function<SyncMode()> get_mode) {
+  host_->context.get_sync_mode = std::move(get_mode);
+}
+
 NodeTable& Filesystem::GetNodeTable() { return host_->context.nodes; }
 
 uint64_t Filesystem::GetLossCount() const { return host_->loss_count; }

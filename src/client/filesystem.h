@@ -42,6 +42,8 @@ class Filesystem {
   // `cache` stays valid until it is replaced; nullptr detaches it.
   void SetKernelNameCache(KernelNameCache* cache);
   void SetKernelFileCache(KernelFileCache* cache);
+  // Each change calls `get_mode`, except a write, which has O_DSYNC instead.
+  void SetSyncModeSource(std::function<SyncMode()> get_mode);
   NodeTable& GetNodeTable();
   // Completes once all earlier changes are committed in the hive. If an eviction, a refusal or
   // journal damage has kept some from that, it fails with EIO until AcknowledgeLoss.

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "async/wait.h"
+#include "fuse/sync_mode_monitor.h"
 #include "io/posix_file.h"
 
 namespace hivefs {
@@ -36,6 +37,7 @@ bool IsConnected(int descriptor) {
 
 FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options)
     : options_(std::move(options)),
+      filesystem_(filesystem),
       device_(options_.allows_polling),
       session_(environment, filesystem, device_, options_) {}
 
@@ -46,6 +48,9 @@ Task<Status> FuseMount::Mount() {
     co_return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", options);
   HIVEFS_CO_TRY(CreateKernelMount());
   own_device_ = FindDevice(options_.mount_point);
+  const auto monitor = std::make_shared<SyncModeMonitor>(own_device_.value_or(0),
+                                                         options_.kernel_options.GetSyncMode());
+  filesystem_.SetSyncModeSource([monitor] { return monitor->GetMode(); });
   const int descriptor = fuse_session_fd(libfuse_session_);
   Status status = device_.Attach(options_.mount_point, descriptor);
   if (status.ok()) status = co_await session_.Start(descriptor);

@@ -34,6 +34,7 @@ class FuseMount {
   Task<> EndConnection();
 
   const FuseMountOptions options_;
+  Filesystem& filesystem_;
   LinuxFuseDevice device_;
   FuseSession session_;
   fuse_session* libfuse_session_ = nullptr;

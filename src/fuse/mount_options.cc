@@ -37,6 +37,11 @@ bool KernelMountOptions::SetFlag(std::string_view name) {
   return false;
 }
 
+SyncMode KernelMountOptions::GetSyncMode() const {
+  if ((flags_ & MS_SYNCHRONOUS) != 0) return SyncMode::kAll;
+  return (flags_ & MS_DIRSYNC) != 0 ? SyncMode::kDirectories : SyncMode::kNone;
+}
+
 std::string KernelMountOptions::FormatForLibfuse() const {
   std::string options = "subtype=hivefs,default_permissions,noatime,fsname=" +
                         absl::StrReplaceAll(source_, {{"\\", "\\\\"}, {",", "\\,"}});

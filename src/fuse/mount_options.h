@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "client/inodes/filesystem_types.h"
 
 namespace hivefs {
 
@@ -16,6 +17,7 @@ class KernelMountOptions {
   // The first field in /proc/mounts, which `mount -a` compares with that in fstab.
   void SetSource(std::string source) { source_ = std::move(source); }
   bool IsReadOnly() const { return (flags_ & MS_RDONLY) != 0; }
+  SyncMode GetSyncMode() const;
 
   // Returns the comma-separated options for libfuse.
   std::string FormatForLibfuse() const;

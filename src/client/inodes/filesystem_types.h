@@ -33,6 +33,9 @@ struct FilesystemOptions {
   bool detects_journal_copies = false;  // A mount sets it; a simulated disk cannot support it.
 };
 
+// The changes of open files that are durable without an fsync: none, creates, or all.
+enum class SyncMode : uint8_t { kNone, kDirectories, kAll };
+
 // An open file.
 using FileHandleId = Id<struct FileHandleIdTag>;
 

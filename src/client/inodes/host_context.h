@@ -35,6 +35,7 @@ struct HostContext {
   NodeTable nodes;
   InodeLocks creation_locks;  // The directories that have an unanswered create request.
   KernelNameCache* kernel_names = nullptr;
+  std::function<SyncMode()> get_sync_mode = [] { return SyncMode::kNone; };
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
   // See ApplyOwnershipLoss. An inode stays until it is truncated to size 0, or the loss is
   // acknowledged.

@@ -56,7 +56,8 @@ Task<Result<bool>> AttributeWriter::TryChangeContent(HostInodePointer inode,
   HIVEFS_CO_TRY(ApplySetAttributes(operation, inode->state));
   content->SetAttributes(std::move(operation));
   inode->last_change_time = GetTime();
-  if (std::ranges::none_of(inode->handles, &OpenFile::expects_flush)) {
+  if (std::ranges::none_of(inode->handles, &OpenFile::expects_flush) ||
+      host_.get_sync_mode() == SyncMode::kAll) {
     HIVEFS_CO_TRY(co_await content->Sync());
   }
   co_return true;

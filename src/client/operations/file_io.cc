@@ -14,6 +14,10 @@ Status CheckRange(uint64_t offset, uint64_t length) {
                                                                  : Status();
 }
 
+bool IsSynchronous(const HostContext& host, const OpenFile& file) {
+  return file.is_synchronous || host.get_sync_mode() == SyncMode::kAll;
+}
+
 void RecordContentChange(HostInode& inode, Timestamp time) {
   ApplyWriteAttributes({.min_size = inode.content->GetSize(), .time = time}, inode.state);
 }
@@ -90,7 +94,7 @@ Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, u
     ChangeAttributes(
         inode, {.inode = inode.id(), .size = offset + length, .modify_time = now, .time = now});
   }
-  if (file->is_synchronous) co_return co_await Sync(file->inode);
+  if (IsSynchronous(host_, *file)) co_return co_await Sync(file->inode);
   co_return Status();
 }
 
@@ -118,7 +122,7 @@ Task<Result<uint64_t>> FileIo::Clone(OpenFilePointer source, OpenFilePointer des
     copied_bytes += *length;
     if (IsInterrupted(interrupt)) break;
   }
-  if (destination->is_synchronous) HIVEFS_CO_TRY(co_await Sync(destination->inode));
+  if (IsSynchronous(host_, *destination)) HIVEFS_CO_TRY(co_await Sync(destination->inode));
   co_return copied_bytes;
 }
 

@@ -116,7 +116,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation
       ownership_.BeginOwnership(MakeInode(record, record.inode, host_.mount.journal));
   SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
   inode->last_name_sequence = parent->last_name_sequence;
-  if (!is_opening) {
+  if (!is_opening || host_.get_sync_mode() != SyncMode::kNone) {
     HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(inode->last_name_sequence));
   }
   co_return inode;

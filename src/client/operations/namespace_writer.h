@@ -22,7 +22,7 @@ class NamespaceWriter {
                   OwnershipManager& ownership)
       : host_(host), reader_(reader), executor_(executor), ownership_(ownership) {}
 
-  // With `is_opening`, the host owns the new file, and the record is not yet durable.
+  // With `is_opening`, the host owns the new file, and only a SyncMode makes the record durable.
   Task<Result<HostInodePointer>> Create(CreateOperation operation, uint32_t umask, bool is_opening,
                                         InterruptFlag interrupt, NameConditions conditions);
   Task<Result<HostInodePointer>> Link(LinkOperation operation, InterruptFlag interrupt,
