@@ -15,6 +15,9 @@ files count as affected: they are exported, logged and stay locked.
 Marking the names of skipped records was the first idea. It fails for the damaged record itself, whose names are unknown.
 Skipping every later rename and unlink is safe, but makes one record cost all files of the shard.
 
+A reviewer (a model) found that a salvage which is repeated after a crash forgot these skips, and could apply a later write of such a file. The
+names cannot be checked again once the hive has passed the record, so a repeated salvage counts each such name change as skipped.
+
 **Cost.** One lookup for each such name, only in a damaged journal.
 
-**Test.** `DamagedNamesTest`, whose four cases fail without the fix.
+**Test.** `DamagedNamesTest`, whose cases fail without the fix.

@@ -53,8 +53,8 @@ std::set<EntryKey> ListNamesAfterDamage(const std::vector<PendingRecord>& record
 // salvage may have committed its skip record.
 std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
                                      const RegisterReply& registration,
-                                     const std::vector<JournalDamage>& damage,
-                                     EntryTargets entries) {
+                                     const std::vector<JournalDamage>& damage, EntryTargets entries,
+                                     bool has_skipped_records) {
   std::set<InodeId> owned;
   for (const OwnedInode& inode : registration.owned_inodes) owned.insert(inode.inode);
   std::set<InodeId> affected;
@@ -71,8 +71,11 @@ std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
     if (has_gaps || pending.IsSkipRecord()) record.predecessor = predecessor;
     predecessor = std::max(predecessor, record.sequence);
 
+    const bool has_diverged = is_applied ? has_skipped_records && !affected.empty() &&
+                                               !ListEntryChanges(pending.payload).empty()
+                                         : HasDivergedName(pending, entries);
     if (pending.IsSkipRecord() || HasLostChunk(pending) || pending.ChangesAnyInode(affected) ||
-        (!is_applied && HasDivergedName(pending, entries))) {
+        has_diverged) {
       for (const InodeId inode : ListSubjectInodes(pending.payload)) {
         if (!is_applied || owned.contains(inode)) affected.insert(inode);
       }

@@ -18,10 +18,12 @@ std::set<EntryKey> ListNamesAfterDamage(const std::vector<PendingRecord>& record
 // its changes, and no rename publishes it.
 //
 // `entries` has the committed targets of ListNamesAfterDamage. The hive applies a record by name,
-// so one is also skipped if a name would lead to another inode than it did on the host.
+// so one is also skipped if a name would lead to another inode than it did on the host. Below the
+// watermark that is no longer known, so with `has_skipped_records` each such record counts as
+// skipped.
 std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
                                      const RegisterReply& registration,
                                      const std::vector<JournalDamage>& damage,
-                                     EntryTargets entries = {});
+                                     EntryTargets entries = {}, bool has_skipped_records = false);
 
 }  // namespace hivefs

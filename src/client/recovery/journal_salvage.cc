@@ -136,8 +136,8 @@ class JournalSalvage {
       entries = HIVEFS_CO_TRY(
           co_await LookUpNames(shard, ListNamesAfterDamage(chain, registration.watermark)));
     }
-    const std::set<InodeId> affected =
-        SkipDamagedRecords(chain, registration, contents_.damage, std::move(entries));
+    const std::set<InodeId> affected = SkipDamagedRecords(chain, registration, contents_.damage,
+                                                          std::move(entries), has_skipped_records_);
     // An eviction keeps no list of the directories that unidentified records may have changed.
     if (!affected.empty() ||
         (registration.outcome == RegisterOutcome::kEvicted &&

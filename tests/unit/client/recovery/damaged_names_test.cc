@@ -67,6 +67,26 @@ TEST_F(DamagedNamesTest, AnUnlinkAfterALostExchangeRemovesNoOtherFile) {
   EXPECT_EQ(ReadJobFiles(), (ContentsByPath{{"log", "log"}, {"next", "next"}, {"other", "other"}}));
 }
 
+TEST_F(DamagedNamesTest, ARepeatedSalvageAppliesNoWriteAfterOneThatItSkippedForAName) {
+  const TestFile next = OpenPath(0, "/job/next");
+  ASSERT_EQ(TryRename("/job/log", "/job/log.rotated"), 0);
+  ASSERT_EQ(TryRename("/job/next", "/job/log"), 0);
+  WriteDurably(next, 4, " skipped");
+  WritePath("/job/other", "needs an upload");
+  WriteDurably(next, 10000, "later");
+  simulator_.RunFor(200ms);
+  StopHost();
+  DamageBytes(GetProcess(0), "log.rotated");
+  for (Duration crash_delay = 1ms; crash_delay < 150ms; crash_delay += 1ms) {
+    cluster_.hosts()[0].Start();
+    simulator_.RunFor(crash_delay);
+    StopHost();
+  }
+  StartHost();
+  EXPECT_TRUE(ReadPath(1, "/job/next") == "next");
+  EXPECT_EQ(ReadPath(1, "/job/other"), "needs an upload");
+}
+
 TEST_F(DamagedNamesTest, AFileThatIsCreatedUnderAnOccupiedNameIsExported) {
   ASSERT_EQ(TryRename("/job/log", "/job/log.rotated"), 0);
   WritePath("/job/log", "new log");
