@@ -16,7 +16,11 @@ so does damage that affects a file. Each drain fails, and `status` warns, until 
 `hivefs drain --acknowledge-loss`. The message at a stop names the loss. The exit status stays 0, because the journal is empty
 and systemd would answer a failure by mounting again.
 
+A second tester (a model) found two remaining cases: a mount with an outdated or a deleted journal drained with status 0, while the host's synced
+write was in the other copy. A shard now says at the registration whether that copy, or an offline journal of the same host, still owns files, and
+this sets the flag too. A drain therefore waits until every shard has answered the mount's registration.
+
 **Cost.** After a loss, jobs that drain fail on that host until an operator acknowledges it, also those that began later.
 
-**Test.** `test_drain_after_loss.py`, whose three cases fail without the fix. The history audit now requires that a drain
+**Test.** `test_drain_after_loss.py`, whose cases with a loss fail without the fix. The history audit now requires that a drain
 reports each salvage that has exported a file.

@@ -64,12 +64,17 @@ uint64_t Filesystem::GetLossCount() const { return host_->loss_count; }
 
 Task<Status> Filesystem::Drain() {
   HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
+  // Any shard's answer can reveal a loss.
+  const auto map = host_->context.router->GetShardMap();
+  for (const ShardInfo& shard : map->metadata_shards) {
+    HIVEFS_CO_TRY(co_await host_->context.pipeline->WaitUntilRegistered(shard.id));
+  }
   HIVEFS_CO_TRY(co_await host_->context.pipeline->Drain());
   if (!host_->context.pipeline->journal().HasLostChanges()) co_return Status();
-  co_return Status::FromErrno(
-      EIO,
-      "some changes of this host could not be committed; see /lost+found and the mount's log. "
-      "Each drain fails until `hivefs drain --acknowledge-loss`");
+  co_return Status::FromErrno(EIO,
+                              "some changes of this host could not be committed, or may be in "
+                              "another journal; see /lost+found and the mount's log. "
+                              "Each drain fails until `hivefs drain --acknowledge-loss`");
 }
 
 void Filesystem::AcknowledgeLoss() {

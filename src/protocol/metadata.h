@@ -72,6 +72,9 @@ struct RegisterReply {
   std::vector<InodeId> locked_inodes;
   bool is_mount_storm = false;  // Many hosts are registering at once.
   bool is_outdated = false;     // With kOutdated, and possibly with kEvicted.
+  // Another journal of this host may have uncommitted changes: the current copy of an outdated one,
+  // or, at the first mount of a new one, a journal that is offline.
+  bool has_unreachable_changes = false;
 };
 
 // Fences earlier mounts and ends their shared locks. It precedes a mount's first change on a shard.

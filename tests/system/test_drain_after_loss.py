@@ -62,14 +62,30 @@ def test_each_drain_fails_until_the_loss_is_acknowledged(cluster, mounts):
     cluster.drain(0)
 
 
-@pytest.mark.parametrize("fault", ["eviction", "damage"])
-def test_a_salvage_at_the_mount_fails_the_drain(cluster, fault):
+@pytest.mark.parametrize("fault", ["eviction", "damage", "outdated", "blank"])
+def test_a_loss_before_the_mount_fails_the_drain(cluster, fault):
+    journal = cluster.directory / "host-0/journal"
+    cluster.run_cluster_command("stop", "host-0")
+    old_image = journal.read_bytes()
+    cluster.start("host-0")
     with open_while_partitioned(cluster, ["frame"]) as descriptors:
         write_durably(descriptors["frame"], b"synced bytes")
     if fault == "eviction":
         cluster.run_admin("host", "evict", "host-0")
+    elif fault != "damage":
+        journal.write_bytes(old_image if fault == "outdated" else b"")
     else:
-        journal = cluster.directory / "host-0/journal"
         journal.write_bytes(journal.read_bytes().replace(b"synced bytes", b"damage bytes"))
     cluster.start("host-0")
     assert_loss_is_reported(cluster)
+
+
+@pytest.mark.parametrize("replacement", ["outdated", "blank"])
+def test_replacing_a_drained_journal_is_no_loss(cluster, mounts, replacement):
+    journal = cluster.directory / "host-0/journal"
+    old_image = journal.read_bytes() if replacement == "outdated" else b""
+    (mounts[0] / "frame").write_bytes(b"committed")
+    cluster.run_cluster_command("stop", "host-0")
+    journal.write_bytes(old_image)
+    cluster.start("host-0")
+    cluster.drain(0)

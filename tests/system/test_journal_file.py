@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from harness.commands import run_command
+from harness.commands import run_command, run_hivefs
 from harness.files import MIB, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
 
@@ -52,7 +52,7 @@ def test_a_copy_from_the_latest_mount_releases_nothing(cluster, mounts, journal,
     original = journal.rename(journal.with_name("original"))
     copy.rename(journal)
     cluster.start("host-0")
-    cluster.drain(0)
+    assert "another journal" in run_hivefs("drain", mounts[0], check=False).stderr
     assert_locked(mounts[1] / "log")
 
     cluster.run_cluster_command("stop", "host-0")
@@ -68,7 +68,8 @@ def test_a_copy_of_a_dead_hosts_journal_commits_its_writes(cluster, mounts, jour
         write_durably(descriptors["log"], b"synced")
     shutil.copy(journal, journal.with_name("copy")).rename(journal)
     cluster.start("host-0")
-    cluster.drain(0)
+    assert "another journal" in run_hivefs("drain", mounts[0], check=False).stderr
+    run_hivefs("drain", mounts[0], "--acknowledge-loss")
     assert (mounts[1] / "log").read_bytes() == b"synced"
     hosts = cluster.query_admin("host", "list")["hosts"]
     (old_id,) = (host["journal"] for host in hosts if host["state"] == "offline")

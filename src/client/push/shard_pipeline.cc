@@ -68,6 +68,10 @@ void ShardPipeline::StartReplay(RegisterReply registration,
   HIVEFS_CHECK(!is_registered_);
   is_registered_ = is_inheritance_known_ = true;
   journal_.RecordRegistration();
+  if (registration.has_unreachable_changes) {
+    spdlog::error("an offline journal of this host may have uncommitted changes on shard {}", id_);
+    journal_.SetLostChanges(true);
+  }
   has_earlier_prepares_ = registration.has_earlier_prepares;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
   RemoveCommittedRecords(registration.watermark);

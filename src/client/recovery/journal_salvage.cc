@@ -75,7 +75,11 @@ class JournalSalvage {
   Task<Result<ShardRegistrations>> RegisterOldIdentity() {
     while (true) {
       auto registrations = HIVEFS_CO_TRY(co_await RegisterWithShards(router_, request_));
-      for (const auto& [shard, reply] : registrations) is_outdated_ |= reply.is_outdated;
+      for (const auto& [shard, reply] : registrations) {
+        is_outdated_ |= reply.is_outdated;
+        if (reply.has_unreachable_changes && !journal_.HasLostChanges())
+          co_await session_.RecordLostChanges();
+      }
       const auto is_applied = [&](const auto& entry) {
         return entry.second.empty() ||
                entry.second.back().GetSequence() <= registrations[entry.first].watermark;

@@ -5,6 +5,20 @@ namespace {
 
 constexpr Duration kRetryDelay = 20ms;
 
+bool MayHoldChanges(Tables& tables, JournalId id) {
+  return tables.GetJournal(id).awaits_salvage || !tables.ListInodes(MakeKey(kOwnerTag, id)).empty();
+}
+
+bool HasOfflineWriter(const ShardContext& context, const std::string& host_name,
+                      JournalId ignored) {
+  const std::set<JournalId> connected = context.router.GetEndpoint().ListConnectedJournals();
+  return std::ranges::any_of(context.tables.ListHostJournals(), [&](const auto& entry) {
+    const auto& [id, journal] = entry;
+    return journal.host_name == host_name && id != ignored && !connected.contains(id) &&
+           MayHoldChanges(context.tables, id);
+  });
+}
+
 }  // namespace
 
 Leader::Leader(const ShardContext& context)
@@ -39,8 +53,14 @@ Task<> Leader::StartTerm() {
 
 Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
   const bool is_mount_storm = !ordinary_mounts_.ConsumeToken(GetTime());
-  RegisterReply reply = HIVEFS_CO_TRY(co_await context_.Propose(std::move(command)));
+  RegisterReply reply = HIVEFS_CO_TRY(co_await context_.Propose(command));
   reply.is_mount_storm = is_mount_storm;
+  const MountId mount = command.request.mount;
+  if (reply.is_outdated) {
+    reply.has_unreachable_changes = MayHoldChanges(context_.tables, mount.journal);
+  } else if (mount.epoch == 1 && !command.request.exported_journal) {
+    reply.has_unreachable_changes = HasOfflineWriter(context_, command.caller.name, mount.journal);
+  }
   co_return reply;
 }
 
