@@ -30,4 +30,4 @@ The format is unchanged. A journal that 0.2.0 left at a crash still has the old 
 bug; `GroupOfUnfinishedSyncIsTornTail` replaces it, with a sync that has not returned.
 
 The new timing exposed a wrong test. `PartialOutageTest` killed two voters, which has left a majority since shards got five, and its
-backlog was only that of the last write. It now kills a majority, and requires a backlog that is older than 5 s.
+backlog was only that of the last write. It now kills two or three, and requires a backlog that is older than 5 s exactly with three.

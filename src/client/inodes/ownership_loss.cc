@@ -1,5 +1,7 @@
 #include "client/inodes/ownership_loss.h"
 
+#include <spdlog/spdlog.h>
+
 namespace hivefs {
 namespace {
 
@@ -47,6 +49,7 @@ void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const Ow
           loss.inodes.contains(inode->id()) || ownership.HasUncommittedChanges(*inode);
       ownership.AbandonOwnership(inode);
       if (loses_changes) {
+        spdlog::warn("inode {} has lost uncommitted changes", inode->id());
         RecordLostChanges(host, inode->id());
         IsolateDiscardedVersion(host, *inode);
       } else {

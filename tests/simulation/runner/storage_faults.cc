@@ -149,6 +149,7 @@ Task<> FaultSchedule::EvictHost() {
   for (const HostSummary& summary : TakeValue(co_await ListHosts(router, 0, kNoDeadline))) {
     if (summary.name != host.name()) continue;
     if (random_.GenerateBool()) co_await AwaitFor(2s, host.process().disk().WaitForWrite());
+    context_.RecordOwnershipFault(host);
     RecordFault("eviction", fmt::format("{} journal {:x}", host.name(), summary.journal));
     context_.CheckError(co_await EvictJournalOnAllShards(router, summary.journal, kNoDeadline),
                         "host_evict");

@@ -33,14 +33,17 @@ class ExportWorkload final : public Workload {
   void StartActors() override {
     for (SimulatedHost& host : context_.cluster().hosts()) {
       context_.StartActor([this, &host]() -> Task<> {
-        const Status status =
-            co_await host.RunApplication(std::bind_front(&ExportWorkload::UpdateFile, this));
+        const Status status = co_await host.RunApplication([&](SimulatedMount& mount) {
+          context_.AcknowledgeLoss(host, mount);  // Otherwise no reverted file could be opened.
+          return UpdateFile(mount);
+        });
         if (status.ToErrno() != EIO) context_.CheckError(status, "exportable_overwrite");
       });
       if (random_.GenerateBool(0.7)) continue;
       context_.StartActor([this, &host]() -> Task<> {
         co_await SleepFor(random_.GenerateDuration(0s, 3s));
         const InodeId inode = random_.PickElement(inodes_);
+        context_.RecordOwnershipFault(host);
         std::ignore = co_await ReleaseWithoutOwner(context_.cluster(), host, inode);
       });
     }
@@ -62,7 +65,6 @@ class ExportWorkload final : public Workload {
 
  private:
   Task<Status> UpdateFile(SimulatedMount& mount) {
-    mount.filesystem().AcknowledgeLoss();  // Otherwise a reverted file could not be opened.
     const std::string name = random_.PickElement(names_);
     const FileHandleId handle = HIVEFS_CO_TRY(co_await mount.Open(directory_ + "/" + name, O_RDWR));
     const Status status = co_await OverwriteRanges(mount, handle, versions_[name]);

@@ -46,6 +46,14 @@ void WorkloadContext::CheckError(const Status& status, std::string_view operatio
   }
 }
 
+void WorkloadContext::AcknowledgeLoss(const SimulatedHost& host, SimulatedMount& mount) {
+  if (mount.filesystem().GetHostStatus().has_unreported_loss && GetJournalLossCount(host) == 0 &&
+      !hosts_with_ownership_faults_.contains(host.name())) {
+    ReportViolation("drain", host.name() + " reports a loss without a cause");
+  }
+  mount.filesystem().AcknowledgeLoss();
+}
+
 void WorkloadContext::EndDisconnection(const std::string& name) {
   --connectivity_[name].fault_count;
   connectivity_[name].reconnect_time = GetElapsedTime();

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "async/wait.h"
@@ -50,6 +51,13 @@ class WorkloadContext {
     return journal_loss_counts_[host.name()];
   }
 
+  // An eviction or an unnoticed release may cost `host` its uncommitted changes.
+  void RecordOwnershipFault(const SimulatedHost& host) {
+    hosts_with_ownership_faults_.insert(host.name());
+  }
+  // Reports a violation if `mount` has a loss although its host has had no fault that causes one.
+  void AcknowledgeLoss(const SimulatedHost& host, SimulatedMount& mount);
+
   // A workload reports a change that `host` has just confirmed, so that a crash can follow at once.
   void ReportConfirmation(SimulatedHost& host) {
     if (const auto waiter = std::exchange(confirmation_waiter_, {})) waiter->SetValue(&host);
@@ -89,6 +97,7 @@ class WorkloadContext {
   std::string violation_;
   std::map<std::string, Connectivity> connectivity_;
   std::map<std::string, uint64_t> journal_loss_counts_;
+  std::set<std::string> hosts_with_ownership_faults_;
   std::optional<Promise<SimulatedHost*>> confirmation_waiter_;
   Duration last_unique_time_{};
   bool is_stopping_ = false;

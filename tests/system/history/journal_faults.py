@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import re
 import shutil
 import time
 
@@ -12,11 +13,14 @@ from history.journal_damage import flip_journal_bit
 from history.salvage import record_salvage
 from history.workloads.locks import LOCK_FUNCTIONS
 
+LOSS_PATTERN = re.compile("has lost uncommitted changes|journal damage affects")
+
 
 class JournalFaults:
     def __init__(self, audit):
         self._audit, self._cluster, self._recorder = audit, audit.cluster, audit.recorder
         self._faults, self._random = audit.faults, audit.random
+        self._log_offset = 0  # In the log of the host, at its last journal loss.
 
     def list_episodes(self):
         """Each takes a host."""
@@ -84,7 +88,7 @@ class JournalFaults:
         with self._record_journal_loss(host, cause):
             with self._recorder.record_call("mount", host=host) as result:
                 self._cluster.start(host)
-                exports = self._record_salvage(host)
+                exports = self._record_salvage(host, is_outdated=cause == "outdated")
                 result["details"] = {"locked_paths": exports if cause == "damaged" else ["*"]}
             time.sleep(self._random.uniform(0, 1.5))
             # The old id is listed only while it holds something.
@@ -113,13 +117,21 @@ class JournalFaults:
 
     def _record_journal_loss(self, host, cause):
         self._faults.counts[f"{cause}_journal"] += 1
+        self._log_offset = len(self._cluster.read_log(host))
         return self._recorder.record_call("journal_loss", cause, host=host)
 
-    def _record_salvage(self, host):
+    def _record_salvage(self, host, is_outdated=False):
         has_loss = self._audit.drain_host(host, acknowledges_loss=True)
         with contextlib.chdir(self._audit.workers.mounts[host]):
             paths = record_salvage(self._recorder, host, self._cluster.read_log(host))
         assert has_loss or not paths, f"the drain of {host} hides the loss of {paths}"
+        # A running mount can drop changes that it has not journaled, and so cannot export.
+        has_cause = paths or LOSS_PATTERN.search(self._cluster.read_log(host), self._log_offset)
+        if is_outdated:
+            rows = self._cluster.query_admin("host", "list")["hosts"]
+            old_rows = (row for row in rows if (row["name"], row["state"]) == (host, "offline"))
+            has_cause = has_cause or any(row["owned_paths"] for row in old_rows)
+        assert has_cause or not has_loss, f"the drain of {host} reports a loss without a cause"
         return paths
 
     def _evict_host(self, host, *flags):

@@ -5,7 +5,8 @@
 namespace hivefs {
 namespace {
 
-// A majority of the voters of one shard fails. The parameter selects the shard.
+// Two of the five voters of one shard fail, or three. The parameter selects the shard and the
+// count.
 class PartialOutageTest : public OpenFileFixture<SeededSimulationTest> {
  protected:
   PartialOutageTest()
@@ -45,19 +46,21 @@ TEST_P(PartialOutageTest, DelaysWritersOnlyUntilItIsDetected) {
   DrainHost(0);
   const auto map = cluster_.router().GetShardMap();
   const auto& shards = GetParam() % 2 == 0 ? map->metadata_shards : map->chunk_shards;
-  const std::span voters = shards[GetParam() / 2].nodes;
+  const std::span voters = shards[GetParam() / 2 % 2].nodes;
+  const bool loses_majority = GetParam() >= 4;
   for (SimulatedNode& node : cluster_.nodes()) {
-    if (std::ranges::count(voters.first((voters.size() / 2) + 1), node.GetInfo().id) > 0)
+    if (std::ranges::count(voters.first((voters.size() / 2) + (loses_majority ? 1 : 0)),
+                           node.GetInfo().id) > 0)
       node.process().Kill();
   }
   EXPECT_OK(Await(AwaitAllOk(std::move(writers))));
   EXPECT_LT(max_latency_ / 1ms, 2000);
-  EXPECT_GT(GetHostStatus(0).backlog_age_ms, 5000U);
+  EXPECT_EQ(GetHostStatus(0).backlog_age_ms > 5000, loses_majority);
   for (SimulatedNode& node : cluster_.nodes()) node.Start();
   DrainHost(0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Shards, PartialOutageTest, testing::Range<uint64_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(Shards, PartialOutageTest, testing::Range<uint64_t>(0, 8));
 
 class SlowLinkTest : public OpenFileFixture<SeededSimulationTest> {
  protected:
