@@ -48,8 +48,10 @@ def test_lost_journal_is_forgotten_while_its_host_keeps_working(cluster):
     journal = find_host(cluster, "host-0")["journal"]
     (cluster.directory / "host-0/journal").unlink()
     cluster.start("host-0")
-    assert [warning["code"] for warning in cluster.get_status()["warnings"]] == ["host_offline"]
+    codes = [warning["code"] for warning in cluster.get_status()["warnings"]]
+    assert codes == ["host_exported", "host_offline"]
     cluster.run_admin("host", "forget", "host-0", "--journal", journal, "--accept-data-loss")
+    run_hivefs("drain", cluster.get_mount(0), "--acknowledge-loss")
     (cluster.get_mount(0) / "file").write_text("content")
     assert (cluster.get_mount(1) / "file").read_text() == "content"
     assert cluster.get_status()["warnings"] == []

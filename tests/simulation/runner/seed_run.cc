@@ -187,7 +187,6 @@ class SeedRun {
   Task<Status> StopWorkloads() {
     context_.StopActors();
     while (context_.HasActors()) co_await SleepFor(20ms);
-    if (kind_ == SeedKind::kJournalFaults) co_await faults_.WaitUntilFaultsEnd();
     settled_cause_count_ = CountLossCauses();
     for (const auto& workload : workloads_) HIVEFS_CO_TRY(co_await workload->Finish());
     co_await faults_.WaitUntilFaultsEnd();

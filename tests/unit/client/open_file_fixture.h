@@ -67,6 +67,17 @@ class OpenFileFixture : public Base {
   void DrainHost(size_t host_index) {
     RunOnHost(host_index, [](auto& mount) { return mount.filesystem().Drain(); });
   }
+  // Each drain of host 0 fails until the loss is acknowledged.
+  void ExpectReportedLoss() {
+    const auto drain = [](SimulatedMount& mount) { return mount.filesystem().Drain(); };
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_EQ(this->Await(cluster_.hosts()[0].RunApplication(drain)).ToErrno(), EIO);
+    }
+    RunOnHost(0, [&](SimulatedMount& mount) {
+      mount.filesystem().AcknowledgeLoss();
+      return drain(mount);
+    });
+  }
   HostStatus GetHostStatus(size_t host_index) {
     return RunOnHost(host_index, [](SimulatedMount& mount) -> Task<Result<HostStatus>> {
       co_return mount.filesystem().GetHostStatus();

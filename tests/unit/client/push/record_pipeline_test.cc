@@ -275,6 +275,7 @@ TEST_F(RecordPipelineTest, RecordsOfARestoredJournalAreNotIgnoredAsRepeats) {
   GetProcess(0).CutPower();
   GetProcess(0).disk().RestoreSnapshot(snapshot);
   cluster_.hosts()[0].Start();
+  ExpectReportedLoss();
   CommitFile(0, "/third", "third");
   EXPECT_EQ(ReadPath(1, "/third"), "third");
   EXPECT_EQ(ListJournals().size(), 2U);
@@ -313,7 +314,7 @@ TEST_F(RecordPipelineTest, ARestoredJournalReplaysItsUnappliedRecords) {
     TakeValue(co_await RegisterWithShards(*router, {{journal, 5}, 1, {5, 0}}));
   }));
   RestartAfterPowerCut(0);
-  DrainHost(0);
+  ExpectReportedLoss();
   EXPECT_TRUE(ReadPath(1, "/directory/file") == content_);
   for (const HostSummary& summary : ListJournals()) {
     EXPECT_EQ(summary.owned_inode_count > 0, summary.journal == journal);

@@ -53,14 +53,6 @@ class RecoveryFixture : public OpenFileFixture<SimulationTest> {
   int TryDrain() {
     return GetErrno([](SimulatedMount& mount) { return mount.filesystem().Drain(); });
   }
-  // The drain fails until the loss is acknowledged.
-  void ExpectReportedLoss() {
-    for (int count = 0; count < 2; ++count) EXPECT_EQ(TryDrain(), EIO);
-    RunOnHost(0, [](SimulatedMount& mount) {
-      mount.filesystem().AcknowledgeLoss();
-      return mount.filesystem().Drain();
-    });
-  }
   int TryRename(const std::string& path, const std::string& new_path) {
     return GetErrno([&](SimulatedMount& mount) { return mount.Rename(path, new_path); });
   }
