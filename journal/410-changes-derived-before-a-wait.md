@@ -27,6 +27,9 @@ mode that a new ACL implies. The check that the caller owns the file was as old.
 the owner just before it appends a record. So records stay absolute, and old log entries keep their effect. A change that only the
 file's owner may make gets `ESTALE` if the owner has changed. The kernel then repeats a call with a path, and checks it again.
 
+A tester of the fix found the same mistake for the group: the kernel keeps set-group-ID only for a member of the group that it has cached. So a change that
+leaves that bit set also gets `ESTALE` if the group has changed, during the wait or unknown to the kernel.
+
 The cost is a few bytes in each request. A create still inherits the default ACL that its directory had when the call began.
 
 ## Test

@@ -13,6 +13,7 @@ Both took the answer from a node's address as that node's.
 ## Fix
 
 Both compare the answering node's id with the expected one. The node is then down, or unchecked, with a message that names the other.
+`node confirm-disk` reached the wrong node too, and now names the one that it means.
 
 ## Test
 

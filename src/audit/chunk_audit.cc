@@ -44,6 +44,9 @@ struct CopyListings {
   bool IsHolder(NodeId node) const {
     return std::ranges::count(GetHolderNodes(*map, shard), node) > 0;
   }
+  bool HasSilentHolder() const {
+    return std::ranges::any_of(errors, [this](const auto& error) { return IsHolder(error.first); });
+  }
   // True if voters that are no holders receive copies in normal operation, or in place of a slow
   // holder. They drop them once all holders have their own.
   bool HasTemporaryCopies() const {
@@ -155,7 +158,7 @@ void CheckChunk(const ChunkHash& hash, Tally tally, const CopyListings& listings
   if (!tally.is_stored) return;
   ++findings.chunk_count;
   if (tally.recount <= 0) return;
-  if (has_temporary_copies && tally.voter_surplus_count > 0) {
+  if (has_temporary_copies && tally.voter_surplus_count > 0 && !listings.HasSilentHolder()) {
     ++findings.unsettled_chunks;
     tally.intact_count = std::min(replica_count, tally.intact_count + tally.voter_surplus_count);
     tally.surplus_count -= tally.voter_surplus_count;

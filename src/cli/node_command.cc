@@ -78,9 +78,9 @@ Task<Status> RemoveNode(ShardRouter& router, const NodeArguments& arguments) {
 
 Task<Status> ConfirmDisk(ShardRouter& router, const NodeArguments& arguments) {
   const NodeInfo node = HIVEFS_CO_TRY(co_await FindNodeByName(router, arguments.node));
-  const ConfirmDiskReply reply = HIVEFS_CO_TRY(
-      co_await CallNode(router.GetEndpoint(), node, ConfirmDiskRequest{arguments.accept_data_loss},
-                        GetTime() + kCommandTimeout));
+  const ConfirmDiskReply reply = HIVEFS_CO_TRY(co_await CallNode(
+      router.GetEndpoint(), node, ConfirmDiskRequest{arguments.accept_data_loss, node.id},
+      GetTime() + kCommandTimeout));
   fmt::print("{} replicas on {} have stopped waiting.\n", reply.replica_count, node.name);
   co_return Status();
 }

@@ -34,7 +34,7 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
       .clears_set_id_bits = change.clears_set_id_bits,
       .access_time_is_now = change.access_time_is_now,
       .modify_time_is_now = change.modify_time_is_now || (change.size && !change.modify_time),
-      .required_uid = change.required_uid};
+      .checked_owner = change.checked_owner};
   const SetAttributesOperation operation{.inode = inode,
                                          .permissions = change.permissions,
                                          .uid = change.uid,

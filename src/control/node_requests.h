@@ -81,6 +81,7 @@ struct ConfirmDiskRequest {
   using Reply = ConfirmDiskReply;
 
   bool accept_data_loss = false;
+  NodeId node;  // If it is set, another node refuses the request.
 };
 
 // Returns the unused disk space of the Raft log and the key-value store.

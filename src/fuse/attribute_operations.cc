@@ -70,21 +70,27 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
 }
 
 // For a change that only the owner or a privileged caller may make. The kernel checks that against
-// its cached owner, even if the attributes have expired. Returns the owner that the change
-// requires.
-Task<Result<std::optional<uint32_t>>> RefuseOutdatedOwnerCheck(FuseRequest& request) {
+// its cached owner, and the set-group-ID bit against its cached group, even if the attributes have
+// expired. Returns the owner that the change requires.
+Task<Result<std::optional<OwnerIds>>> RefuseOutdatedOwnerCheck(
+    FuseRequest& request, std::optional<uint32_t> permissions_to_set, bool keeps_set_group_id) {
   const uint32_t user_id = request.GetCaller().uid;
-  if (user_id == 0) co_return std::optional<uint32_t>();
+  std::optional<OwnerIds> owner;
+  if (user_id == 0) co_return owner;
   AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
-  if (user_id == reply.attributes.uid) co_return std::optional(user_id);
+  if (user_id == reply.attributes.uid) {
+    owner = OwnerIds{user_id, reply.attributes.gid};
+    const uint32_t mode =
+        keeps_set_group_id ? reply.attributes.mode : permissions_to_set.value_or(0);
+    if ((mode & S_ISGID) == 0) co_return owner;
+  }
   KernelPermissions& permissions = request.context().names.permissions();
   HIVEFS_CO_TRY(co_await InstallPermissions(request.context(), request.GetHeader(), reply));
   // A caller that has passed the check without being the owner is privileged.
-  if (!permissions.TakeFormerOwners(request.node()).contains(user_id)) {
-    co_return std::optional<uint32_t>();
-  }
-  co_return Status::FromErrno(ESTALE, "the kernel may have checked an earlier owner");
+  const std::set<uint32_t> former_owners = permissions.TakeFormerOwners(request.node());
+  if (!former_owners.contains(owner ? KernelPermissions::kFormerGroup : user_id)) co_return owner;
+  co_return Status::FromErrno(ESTALE, "the kernel may have checked an earlier owner or group");
 }
 
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
@@ -93,7 +99,8 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
   if (change.permissions || change.uid || change.gid ||
       (change.access_time && !change.access_time_is_now) ||
       (change.modify_time && !change.modify_time_is_now)) {
-    change.required_uid = HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(request));
+    change.checked_owner = HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(
+        request, change.permissions, /*keeps_set_group_id=*/false));
   }
   Filesystem& filesystem = request.filesystem();
   change.clears_set_id_bits = request.extras().clears_set_id_bits;
@@ -155,7 +162,10 @@ Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == NodeAccess::kProbeXattrName) co_return Status::FromErrno(ENODATA);
   AttributeDerivation derivation{.clears_set_group_id = request.extras().clears_set_id_bits};
   if (IsAclName(change.name)) {
-    derivation.required_uid = HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(request));
+    const bool keeps_set_group_id =
+        change.name == kAccessAclName && change.value && !derivation.clears_set_group_id;
+    derivation.checked_owner =
+        HIVEFS_CO_TRY(co_await RefuseOutdatedOwnerCheck(request, {}, keeps_set_group_id));
   } else if (change.name.starts_with("system.") && (change.value || request.GetCaller().uid != 0)) {
     // The kernel checks no permission in this namespace. Root may remove what a pool already has.
     co_return Status::FromErrno(EOPNOTSUPP);

@@ -1,5 +1,6 @@
 #include "fuse/mount_point.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/mount.h>
@@ -33,28 +34,63 @@ Status ProbeMountPoint(const std::string& path) {
   return AbortOrphanedConnection(path) ? QueryMountStatus(path).status() : status;
 }
 
-// True if the mount `mount_id` is on top of a hivefs mount with the same mount point.
-bool CoversHivefsMount(uint64_t mount_id) {
-  struct Mount {
-    std::string parent_id;
-    std::string path;
-    bool is_hivefs = false;
-  };
-  std::map<std::string, Mount> mounts;
+struct MountEntry {
+  std::string parent_id;
+  std::string device;
+  std::string path;
+  bool is_hivefs = false;
+};
+
+// Returns the mounts of this process by their ids.
+std::map<std::string, MountEntry> ReadMountTable() {
+  std::map<std::string, MountEntry> mounts;
   std::ifstream table("/proc/self/mountinfo");
   for (std::string line; std::getline(table, line);) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    mounts[fields.at(0)] = {fields.at(1), fields.at(4),
-                            line.find(" - fuse.hivefs ") != std::string::npos};
+    MountEntry& entry = mounts[fields.at(0)] = {fields.at(1), fields.at(2)};
+    absl::CUnescape(fields.at(4), &entry.path);
+    entry.is_hivefs = line.find(" - fuse.hivefs ") != std::string::npos;
   }
-  const Mount& upper = mounts[std::to_string(mount_id)];
-  const Mount& lower = mounts[upper.parent_id];
+  return mounts;
+}
+
+// True if the mount `mount_id` is on top of a hivefs mount with the same mount point.
+bool CoversHivefsMount(uint64_t mount_id) {
+  auto mounts = ReadMountTable();
+  const MountEntry& upper = mounts[std::to_string(mount_id)];
+  const MountEntry& lower = mounts[upper.parent_id];
   return lower.is_hivefs && lower.path == upper.path;
+}
+
+// The next mount propagates onto the bind mounts of the dead one. Its removal from one of them must
+// not propagate back.
+Status MakeBindMountsSlaves(uint64_t dead_mount_id, dev_t device) {
+  auto mounts = ReadMountTable();
+  const MountEntry dead = mounts[std::to_string(dead_mount_id)];
+  for (const auto& [id, entry] : mounts) {
+    if (entry.device != dead.device || entry.path == dead.path || FindDevice(entry.path) != device)
+      continue;
+    if (mount(nullptr, entry.path.c_str(), nullptr, MS_SLAVE, nullptr) != 0) {
+      return Status::FromErrno(errno, "cannot change the propagation of " + entry.path);
+    }
+  }
+  return {};
+}
+
+// The result has no dot component, whose resolution would send a request to the new mount.
+Result<std::string> NormalizeMountPath(const std::string& text) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(text, error);
+  if (!error && std::ranges::count(path, "..") > 0) path = std::filesystem::canonical(path, error);
+  if (error) return Status::FromErrno(error.value(), "mount point " + text);
+  path = path.lexically_normal();
+  return (path.has_filename() ? path : path.parent_path()).string();
 }
 
 }  // namespace
 
-Result<MountPoint> PrepareMountPoint(const std::string& path) {
+Result<MountPoint> PrepareMountPoint(const std::string& text) {
+  const std::string path = HIVEFS_TRY(NormalizeMountPath(text));
   while (true) {
     const Status status = ProbeMountPoint(path);
     if (status.code() == ErrorCode::kTimeout) return status;
@@ -74,7 +110,10 @@ Result<MountPoint> PrepareMountPoint(const std::string& path) {
     if (status.ok() && is_mount_root) {
       return MakeError(ErrorCode::kBusy, "hivefs is already mounted at {}; unmount it first", path);
     }
-    return MountPoint{std::filesystem::absolute(path), is_dead ? FindDevice(path) : std::nullopt};
+    if (!is_dead) return MountPoint{path};
+    const dev_t device = makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+    HIVEFS_TRY(MakeBindMountsSlaves(attributes.stx_mnt_id, device));
+    return MountPoint{path, device};
   }
 }
 

@@ -17,9 +17,9 @@ struct MountPoint {
   std::optional<dev_t> dead_device;  // Of the dead mount at `path`.
 };
 
-// Leaves at most one dead mount at `path`. Fails if `path` is no directory, or is the mount point
-// of a running hivefs.
-Result<MountPoint> PrepareMountPoint(const std::string& path);
+// Leaves at most one dead mount at the path `text`. Fails if that is no directory, or is the mount
+// point of a running hivefs.
+Result<MountPoint> PrepareMountPoint(const std::string& text);
 
 // Detaches the uppermost mount at `path`, if it has `device` and is dead.
 void DetachDeadMount(const std::string& path, dev_t device);

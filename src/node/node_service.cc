@@ -71,6 +71,11 @@ Task<Result<EmptyReply>> NodeService::HandleRequest(MoveLeaderRequest request) {
 }
 
 Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest request) {
+  if (request.node && request.node != components_.options.id) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "the node's address leads to another node, {}",
+                        components_.router->GetShardMap()->GetNodeName(components_.options.id));
+  }
   const uint64_t replica_count =
       HIVEFS_CO_TRY(co_await components_.raft->ConfirmDisk(request.accept_data_loss));
   if (request.accept_data_loss) HIVEFS_CO_TRY(co_await data_loss_reporter_.RecordAcceptedLoss());

@@ -134,7 +134,9 @@ Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operatio
   const AttributeDerivation derivation = *operation.derivation;
   operation.derivation.reset();
   const Attributes& current = inode.attributes;
-  if (derivation.required_uid.value_or(current.uid) != current.uid) {
+  const OwnerIds checked_owner =
+      derivation.checked_owner.value_or(OwnerIds{current.uid, current.gid});
+  if (checked_owner.uid != current.uid) {
     return Status::FromErrno(ESTALE, "the file's owner has changed since the permission check");
   }
   if (current.change_time != derivation.observed_change_time) {
@@ -149,6 +151,9 @@ Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operatio
     operation.permissions = operation.permissions.value_or(current.mode & ALLPERMS) & ~S_ISGID;
   }
   HIVEFS_TRY(ReconcileAclAndMode(inode, operation));
+  if ((operation.permissions.value_or(0) & S_ISGID) != 0 && checked_owner.gid != current.gid) {
+    return Status::FromErrno(ESTALE, "the file's group has changed since the permission check");
+  }
   return operation;
 }
 

@@ -75,6 +75,11 @@ struct XattrChange {
   XattrCondition condition = XattrCondition::kNone;
 };
 
+struct OwnerIds {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
 // The parts of a change that depend on the inode. A change can wait for another host, so they are
 // derived only when it applies.
 struct AttributeDerivation {
@@ -82,8 +87,9 @@ struct AttributeDerivation {
   bool clears_set_group_id = false;  // Also without the group's execute permission.
   bool access_time_is_now = false;
   bool modify_time_is_now = false;
-  // The caller's user id, if only its being the file's owner permits the change.
-  std::optional<uint32_t> required_uid;
+  // Set if only its being the file's owner permits the caller's change. The group matters only if
+  // the change sets or keeps the set-group-ID bit.
+  std::optional<OwnerIds> checked_owner;
   // The inode's change time when the host read its clock. If another change has intervened, the
   // operation's time is at least that of this other change.
   Timestamp observed_change_time;

@@ -26,6 +26,8 @@ def test_a_node_whose_address_leads_to_another_is_down(start_cluster):
     cluster.run_admin("node", "add", f"alias=[::ffff:{ip_address}]:{port}")
     [warning] = [item for item in cluster.get_status()["warnings"] if item["code"] == "node_down"]
     assert "leads to another node, node-0" in warning["message"]
+    result = cluster.run_admin("node", "confirm-disk", "alias", "--accept-data-loss", check=False)
+    assert "leads to another node, node-0" in result.stderr
 
 
 def test_fsck_is_clean_during_writes_with_two_replicas(start_cluster):
@@ -82,3 +84,12 @@ def test_mount_options_are_checked_and_work_as_in_fstab(start_cluster):
     run_command("fusermount3", "-u", cluster.get_mount(0))
     config.write_text(config.read_text().replace('"64MiB"', '"1MiB"'))
     assert "mount.journal_size" in run_hivefs(*command, check=False).stderr
+
+
+def test_fsck_names_a_dead_holder_although_another_voter_has_its_copies(start_cluster):
+    cluster = start_cluster(hosts=1, replicas=2)
+    cluster.kill("node-1")
+    write_file(cluster.get_mount(0) / "file", os.urandom(4096 * KIB))
+    cluster.drain(0)
+    [node] = cluster.query_admin("fsck", check=False)["unchecked_nodes"]
+    assert node.startswith("node-1")

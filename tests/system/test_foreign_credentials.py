@@ -30,6 +30,16 @@ def test_a_running_node_ignores_the_credential(cluster, other_pool):
     assert "belongs to another pool than the running process" in cluster.read_log("node-0")
 
 
+def test_a_node_that_started_with_the_credential_accepts_its_own(cluster, other_pool):
+    path = cluster.get_config_path("node-0").with_suffix(".pem")
+    own_credential = path.read_bytes()
+    cluster.kill("node-0")
+    shutil.copy(other_pool / "config/node-0/node.pem", path)
+    cluster.start("node-0")
+    path.write_bytes(own_credential)
+    cluster.run_admin("node", "list")
+
+
 @pytest.mark.parametrize("command", ["renew", "revoke-older"])
 def test_a_command_changes_nothing_if_one_file_is_foreign(cluster, other_pool, command):
     paths = [pool / "config/node-0/node.pem" for pool in (cluster.directory, other_pool)]

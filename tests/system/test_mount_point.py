@@ -79,3 +79,25 @@ def test_the_stop_of_a_detached_mount_leaves_its_successor(cluster, mounts):
             assert os.path.ismount(path)
         with expect_errno(errno.ENOTCONN):
             os.fstatvfs(descriptor)
+
+
+def test_the_unmount_of_a_stale_bind_mount_leaves_the_new_mount(cluster, mounts):
+    """systemd makes every mount shared."""
+    bind_path = cluster.directory / "bind mount"
+    bind_path.mkdir()
+    run_command("mount", "--make-shared", mounts[0])
+    run_command("mount", "--bind", mounts[0], bind_path)
+    cluster.kill("host-0")
+    with run_mount_process(cluster, "host-0", mounts[0]):
+        wait_until(lambda: os.path.ismount(mounts[0]), 60)
+        run_command("umount", bind_path)
+        (mounts[0] / "file").write_text("content")
+        assert os.listdir(mounts[1]) == ["file"]
+
+
+def test_a_mount_point_may_end_in_a_dot(cluster, mounts):
+    cluster.run_cluster_command("stop", "host-0")
+    with run_mount_process(cluster, "host-0", f"{mounts[0]}/."):
+        wait_until(lambda: count_mounts(mounts[0]), 60)
+        run_command("touch", mounts[0] / "file", timeout=30)
+        assert os.listdir(mounts[1]) == ["file"]

@@ -86,6 +86,14 @@ def test_chmod_of_a_former_owner_fails(mounts, owner):
     assert stat.S_IMODE((mounts[1] / "file").stat().st_mode) == 0o600
 
 
+def test_chmod_sets_no_set_group_id_bit_for_a_new_group(mounts, owner):
+    os.fchown(owner.fileno(), USER_ID, USER_ID)
+    with wait_for_owner(owner, run_as_user, mounts[1], "chmod 2755 file") as call:
+        os.fchown(owner.fileno(), -1, 0)
+    assert call.result()
+    assert stat.S_IMODE((mounts[1] / "file").stat().st_mode) == 0o755
+
+
 @pytest.mark.parametrize("change", [os.utime, lambda path: os.truncate(path, 3)])
 def test_times_do_not_move_back(mounts, owner, change):
     with wait_for_owner(owner, change, mounts[1] / "file"):

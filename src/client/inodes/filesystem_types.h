@@ -97,9 +97,9 @@ struct AttributeChange {
   std::optional<Timestamp> modify_time;
   bool access_time_is_now = false;
   bool modify_time_is_now = false;
-  FileHandleId handle;                   // Of an ftruncate.
-  bool clears_set_id_bits = false;       // Unless `permissions` is set.
-  std::optional<uint32_t> required_uid;  // See AttributeDerivation.
+  FileHandleId handle;                    // Of an ftruncate.
+  bool clears_set_id_bits = false;        // Unless `permissions` is set.
+  std::optional<OwnerIds> checked_owner;  // See AttributeDerivation.
 };
 
 // Runs under the ownership that then applies a change of content, and may refuse that change.

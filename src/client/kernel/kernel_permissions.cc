@@ -4,6 +4,7 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kOwnerIndex = 1;
+constexpr size_t kGroupIndex = 2;
 
 std::array<uint32_t, 3> GetModeAndOwners(const Attributes& attributes) {
   return {attributes.mode, attributes.uid, attributes.gid};
@@ -48,6 +49,7 @@ void KernelPermissions::RecordReply(KernelNodeId node, const Attributes& attribu
   if (const uint32_t owner = state.permissions[kOwnerIndex]; owner != attributes.uid) {
     former_owners_[node].insert(owner);
   }
+  if (state.permissions[kGroupIndex] != attributes.gid) former_owners_[node].insert(kFormerGroup);
   if (std::exchange(state.permissions, permissions) == permissions) return;
   ++state.version;
   state.is_installed = false;

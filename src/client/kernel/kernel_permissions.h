@@ -62,8 +62,9 @@ class KernelPermissions {
 
   // Like !AreInstalled, but false if only a reply to this host's change is unconfirmed.
   bool LacksRemoteChange(KernelNodeId node, const Attributes& attributes) const;
+  static constexpr uint32_t kFormerGroup = UINT32_MAX;  // No valid user id.
   // For a request under the lock of `node`. Returns the earlier owners that its caller may have
-  // seen in the kernel.
+  // seen in the kernel, and kFormerGroup if it may have seen an earlier group.
   std::set<uint32_t> TakeFormerOwners(KernelNodeId node);
   // Like that, but returns false if the caller has seen neither a former nor the last owner `uid`.
   bool MayHaveSeenOwner(KernelNodeId node, uint32_t uid);

@@ -24,7 +24,7 @@ class TlsHandshaker {
  public:
   explicit TlsHandshaker(std::string credential_path) : path_(std::move(credential_path)) {}
 
-  // Reads the credential file. On an error, as for another pool's credential than the first, the
+  // Reads the credential file. On an error, as for another pool's credential than a peer's, the
   // previous one stays in use.
   Status LoadCredential();
 
@@ -43,6 +43,7 @@ class TlsHandshaker {
   std::mutex mutex_;
   std::optional<std::string> last_read_pem_;
   std::string authority_digest_;
+  bool has_completed_handshake_ = false;  // A peer has confirmed the authority.
   OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
   // A handshake takes about 1 ms of CPU time, so hundreds at once would stall an event loop.
   ThreadPool threads_{"handshake", 1};
