@@ -16,6 +16,10 @@ and a power cut saw half of a clone that had been one record. Now those steps wr
 The second version applied those writes, and the audit of a full pool failed (`--fault-seed 36002`): the call returned their `ENOSPC` although its clone had taken
 effect. Now the mount compares each with the file, and skips an equal one. That also keeps the chunks shared.
 
+A reviewing tester (a model) then showed that a handled signal ends the kernel's writes, so a 16 MiB copy gave `EINTR` after it had taken effect, and each
+retry cloned it again. Now only a copy of up to 1 MiB, the size up to which a write is atomic, is applied first, and a retry does not clone again.
+Such a copy can still report `EINTR` or a short count although it is whole. Cloning at the first write would end the `EINTR`; that was not built.
+
 Refusing every unaligned copy would need no such wait. But `cat a b > c` would stop sharing chunks, and would read through
 `splice`, which is more exposed to a growing source than `read`.
 
@@ -24,7 +28,7 @@ but a store can dirty a page again. The mount's invalidation then wrote that who
 hole had its old bytes again. Both requests now follow the rule of direct writes: drop the pages first, and delay
 their `READ` requests until the change is applied.
 
-**Cost.** An unaligned copy into a file that is open for reading and writing reads its bytes twice. A store to a page of a copy or a punched hole waits for that change.
+**Cost.** An unaligned copy into a file that is open for reading and writing reads its bytes twice, or above 1 MiB writes them, and a handled signal can interrupt it. A store to a page of a copy or a punched hole waits for that change.
 
 **Tests.** `test_mapped_stores.py`: `test_copies_keep_concurrent_stores_to_their_first_and_last_pages` and
 `test_a_concurrent_store_does_not_undo_a_change_of_its_page`. Both fail on 0.2.0. `test_copy_file_range.py` has the full pool.

@@ -5,12 +5,14 @@ the write wait.
 
 **Cause.** A descriptor yielded only after it had used a lock ([091](091-locks-and-ownership.md)), and SQLite takes none at its open.
 
-**Fix.** A recall says whether the host that needs the file has a lock on it. If so, a descriptor that has not changed the
-file yields too. A descriptor that has written or truncated without a lock stays exclusive, as does every descriptor against a host without a lock.
-The release first writes mapped pages back, which counts as a change.
+**A failed fix.** A recall said whether the host that needed the file had a lock on it, and a descriptor that had not changed the file then yielded too.
+A reviewing tester (a model) showed that such a descriptor can have a writable mapping with no store yet. Its next store was discarded, and `msync`
+failed. That is worse than the other host's `EBUSY`, so the change was undone.
 
-**Cost.** One field in `RecallRequest`. A program that maps a file, uses no lock and has not stored yet can now lose the file to a host with a
-lock. Its later stores then follow the rules for any yielded file.
+`mmap` sends no request, so the mount cannot tell those two descriptors apart. Acquiring the file again at the next `READ` would cover the mapping's
+fault, but any reader can cache the page for it, so every reader on the host would wait for the ownership. That was not built.
 
-**Tests.** `test_an_unused_connection_yields_its_database` in `test_yielding_owners.py`.
-`test_a_writer_without_locks_does_not_yield_to_a_lock_holder` checks the limit of the fix.
+**State.** Open. A connection yields once it has run any statement.
+
+**Tests.** `test_known_issues_ownership.py` shows the bug. `test_an_unused_mapping_does_not_yield_to_a_lock_holder` in `test_yielding_owners.py` fails with the
+undone change.

@@ -25,7 +25,7 @@ std::optional<AclValues> Filesystem::FindKnownAcls(InodeId inode) const {
 Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId inode,
                                                        AttributeChange change) {
   HostComponents& host = BeginOperation();
-  if (change.handle) HIVEFS_CO_TRY(host.GetUsableFile(change.handle))->has_changed_file = true;
+  if (change.handle) HIVEFS_CO_TRY(host.GetUsableFile(change.handle));
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host.reader.GetInode(inode));
   // The truncation that reverts a failed write is valid only during the current ownership.
   std::optional<OwnershipPin> pin;

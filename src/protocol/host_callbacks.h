@@ -29,9 +29,8 @@ struct RecallRequest {
 
   OwnedInode inode;
   uint64_t recall_id = 0;
-  bool for_write = false;        // Another host needs the ownership itself.
-  bool for_append = false;       // It needs it for a descriptor that only appends.
-  bool for_lock_holder = false;  // It has a lock on the file.
+  bool for_write = false;   // Another host needs the ownership itself.
+  bool for_append = false;  // It needs it for a descriptor that only appends.
 };
 
 // The host replies once neither it nor its kernel can use anything cached for `groups`. Without a

@@ -7,6 +7,7 @@ import time
 from harness.commands import run_command, wait_until
 from harness.files import MIB, generate_blocks, generate_bytes, write_file
 from harness.posix import expect_errno, open_descriptor
+from harness.signalled_copies import count_misreported_copies
 from harness.threads import repeat_in_threads
 
 
@@ -45,6 +46,10 @@ def test_an_unaligned_copy_needs_no_space(start_cluster):
             write_file(mount / "filler", generate_blocks(512 * MIB))
         assert os.copy_file_range(source, destination, MIB, 0, 100) == len(content)
         assert os.pread(destination, MIB, 100) == content
+
+
+def test_an_interrupted_large_copy_reports_what_it_has_copied(mounts):
+    assert count_misreported_copies(mounts[0], 4 * MIB) == 0
 
 
 def test_joined_copies_end_as_the_chunks_of_a_sequential_write(start_cluster):

@@ -1,10 +1,9 @@
-"""An owner yields a file to the hosts that share it through locks or appends."""
+"""An owner yields a file to other appenders, but not from under a mapping that uses no locks."""
 
-import contextlib
 import errno
 import fcntl
+import mmap
 import os
-import sqlite3
 import time
 
 import pytest
@@ -19,26 +18,19 @@ def paths(start_cluster):
     return [cluster.get_mount(index) / "file" for index in range(2)]
 
 
-def connect_database(path):
-    return contextlib.closing(sqlite3.connect(path, isolation_level=None))
-
-
-def test_an_unused_connection_yields_its_database(paths):
-    with connect_database(paths[0]) as connection:
-        connection.execute("CREATE TABLE jobs (id)")
-    with connect_database(paths[0]) as unused, connect_database(paths[1]) as remote:
-        remote.execute("INSERT INTO jobs VALUES (1)")
-        unused.execute("INSERT INTO jobs VALUES (2)")
-        assert remote.execute("SELECT id FROM jobs").fetchall() == [(1,), (2,)]
-
-
-def test_a_writer_without_locks_does_not_yield_to_a_lock_holder(paths):
-    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT) as owner:
-        os.write(owner, b"old")
-        with open_descriptor(paths[1], os.O_RDWR) as remote:
-            fcntl.flock(remote, fcntl.LOCK_EX)
-            with expect_errno(errno.EBUSY):
-                os.write(remote, b"new")
+def test_an_unused_mapping_does_not_yield_to_a_lock_holder(paths):
+    paths[0].write_bytes(b"old")
+    with (
+        open_descriptor(paths[0], os.O_RDWR) as owner,
+        mmap.mmap(owner, 0) as mapping,
+        open_descriptor(paths[1], os.O_RDWR) as remote,
+    ):
+        fcntl.flock(remote, fcntl.LOCK_EX)
+        with expect_errno(errno.EBUSY):
+            os.write(remote, b"bad")
+        mapping[:] = b"new"
+        mapping.flush()
+    assert paths[1].read_bytes() == b"new"
 
 
 def test_a_busy_appender_gives_another_host_its_turn(mounts):

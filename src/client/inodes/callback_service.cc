@@ -76,7 +76,6 @@ Task<Result<RecallOutcome>> HostCallbackService::DrainOrRelease(RecallRequest re
   host_.inodes.ForgetOwnedName(*inode);
   auto reason = request.for_write ? ReleaseReason::kRemoteWrite : ReleaseReason::kRemoteRead;
   if (request.for_append) reason = ReleaseReason::kRemoteAppend;
-  for (OpenFile* handle : inode->handles) handle->expects_locks |= request.for_lock_holder;
   const TimePoint deadline = GetTime() + kHandleReleaseDelay;
   while (request.for_write && !OwnershipManager::CanRelease(*inode, reason) &&
          GetTime() < deadline) {

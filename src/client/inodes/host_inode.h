@@ -37,9 +37,7 @@ struct OpenFile {
   bool holds_ownership = false;  // It keeps the host from releasing the inode.
   bool only_appends = false;     // It has O_WRONLY and O_APPEND, and has written nowhere else.
   bool uses_locks = false;
-  bool has_changed_file = false;
-  bool expects_locks = false;  // A host with a lock on the file has asked for its ownership.
-  bool is_stale = false;       // The host has lost the ownership or the locks that it relied on.
+  bool is_stale = false;  // The host has lost the ownership or the locks that it relied on.
   bool has_had_lock_conflict = false;
   // Until then it yields to no appender, so that the position after its first write is exact.
   TimePoint first_append_deadline;

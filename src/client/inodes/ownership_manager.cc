@@ -74,8 +74,7 @@ bool OwnershipManager::CanHandlesYield(const HostInode& inode, ReleaseReason rea
     if (!handle->holds_ownership) return true;
     const bool takes_turns =
         for_append && handle->only_appends && handle->first_append_deadline <= GetTime();
-    const bool awaits_first_lock = handle->expects_locks && !handle->has_changed_file;
-    return may_yield && (handle->uses_locks || awaits_first_lock || takes_turns);
+    return may_yield && (handle->uses_locks || takes_turns);
   });
 }
 

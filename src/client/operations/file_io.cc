@@ -42,7 +42,7 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
     if (!status.ok()) HIVEFS_CO_TRY(co_await retry.WaitAfter(status));
   }
   HIVEFS_CO_TRY(file->CheckNotStale());
-  file->holds_ownership = file->has_changed_file = true;
+  file->holds_ownership = true;
   const OwnershipPin pin(*inode);
   if (prepare) HIVEFS_CO_TRY(co_await prepare());
   co_return co_await content->WaitForCapacity(byte_count);

@@ -42,8 +42,7 @@ FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
                .is_writable = is_writable,
                .is_synchronous = (flags & O_DSYNC) != 0,
                .expects_flush = is_writable,
-               .only_appends = (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND),
-               .has_changed_file = (flags & O_TRUNC) != 0});
+               .only_appends = (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND)});
   inode->handles.push_back(file.get());
   inode->last_open_time = GetTime();
   ++last_handle_.value;

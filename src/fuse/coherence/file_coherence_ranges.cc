@@ -10,6 +10,13 @@ namespace {
 
 using Handle = KernelFile::Handle;
 
+// The size of the largest WRITE request. No larger write is atomic either.
+constexpr uint64_t kMaxAtomicCopyBytes = 1 * kMiB;
+
+bool MayBeMapped(const FileNode& node) {
+  return node.file.HasHandle(&Handle::MayDirtyPages) || node.mappable_open_count > 0;
+}
+
 // True if the pages of `range` also have other bytes of the file.
 bool HasPartialPage(const KernelFile& file, FileRange range) {
   const bool reaches_end = range.end >= std::max(file.size(), file.kernel_size().max());
@@ -39,7 +46,7 @@ Task<Status> FileCoherence::Allocate(Call call, int mode, FileRange range, Inter
 }
 
 // After a successful reply, the kernel discards each page of the range, even if it is dirty. After
-// EOPNOTSUPP, it repeats the copy in small writes, which then change nothing.
+// EOPNOTSUPP, it copies in small writes instead. A small copy is applied first, to stay atomic.
 Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
                                                     InterruptFlag interrupt,
                                                     ChangePreparation prepare) {
@@ -47,6 +54,11 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
   if (!node) co_return Status::FromErrno(EBADF);
   KernelFile& file = node->file;
   FileRange range{copy.destination_offset, copy.destination_offset + copy.length};
+  // A signal can end the kernel's writes at any point, and its caller then repeats the rest.
+  if (HasPartialPage(file, range) && MayBeMapped(*node) &&
+      (copy.length > kMaxAtomicCopyBytes || node->repeated_copies.contains(range.begin))) {
+    co_return Status::FromErrno(EOPNOTSUPP);
+  }
   std::optional<PendingDirectWrite> pending_write(std::in_place, *node, range);
   co_await DropChangingPages(node, range);
   const Result<uint64_t> copied_bytes =
@@ -55,9 +67,7 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
   if (copied_bytes.ok()) range.end = range.begin + *copied_bytes;
   const bool has_copied = copied_bytes.ok() && !range.IsEmpty();
   const bool has_partial_page = has_copied && HasPartialPage(file, range);
-  const bool may_be_mapped =
-      file.HasHandle(&Handle::MayDirtyPages) || node->mappable_open_count > 0;
-  if (!has_partial_page || !may_be_mapped) {
+  if (!has_partial_page || !MayBeMapped(*node)) {
     if (has_partial_page) node->partial_page_copiers.insert(call.handle);
     co_await FinishRangeChange(node, call.thread_id, range, has_copied);
     co_return copied_bytes;

@@ -1,7 +1,5 @@
 #include "metadata/leader/host_caller.h"
 
-#include "metadata/state/file_locks.h"
-
 namespace hivefs::metadata {
 namespace {
 
@@ -71,10 +69,8 @@ Task<Status> HostCaller::RecallForChange(JournalId journal, const Steps& steps) 
     if (!inode.owner.journal || inode.owner.journal == journal) continue;
     const bool for_write = NeedsExclusiveAccess(step);
     const auto* acquire = std::get_if<AcquireOperation>(&step);
-    const RecallRequest request{
-        .for_write = for_write,
-        .for_append = acquire != nullptr && acquire->for_append,
-        .for_lock_holder = HoldsFileLock(context_.tables, inode.id, journal)};
+    const RecallRequest request{.for_write = for_write,
+                                .for_append = acquire != nullptr && acquire->for_append};
     const RecallOutcome outcome = HIVEFS_CO_TRY(co_await Recall(
         inode, request, kBusyOwnerTimeout, /*is_reported_silent=*/false, /*reader=*/{}));
     const bool is_silent = outcome == RecallOutcome::kDraining;

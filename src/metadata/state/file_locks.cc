@@ -34,10 +34,6 @@ bool HaveSameHolder(const FileLock& left, const FileLock& right) {
 
 }  // namespace
 
-bool HoldsFileLock(Tables& tables, InodeId inode, JournalId journal) {
-  return tables.Find<std::monostate>(MakeKey(kLockHolderTag, journal, inode)).has_value();
-}
-
 std::optional<FileLock> FindConflictingLock(Tables& tables, InodeId inode, const FileLock& lock) {
   if (lock.type == LockType::kUnlock) return std::nullopt;
   for (const FileLock& held : ReadLocks(tables, inode)) {

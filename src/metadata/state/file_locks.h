@@ -7,7 +7,6 @@
 namespace hivefs::metadata {
 
 std::optional<FileLock> FindConflictingLock(Tables& tables, InodeId inode, const FileLock& lock);
-bool HoldsFileLock(Tables& tables, InodeId inode, JournalId journal);
 // EAGAIN on a conflict; ENOLCK if the inode has too many locks.
 Status CheckLock(Tables& tables, InodeId inode, const FileLock& lock);
 // Replaces the holder's locks in the range of `lock`.
