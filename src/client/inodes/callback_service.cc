@@ -119,6 +119,7 @@ Task<Result<EmptyReply>> HostCallbackService::Handle(PingHostRequest /*request*/
 }
 
 Task<Result<QueryOpenInodesReply>> HostCallbackService::Handle(QueryOpenInodesRequest request) {
+  if (host_.kernel_names != nullptr) co_await host_.kernel_names->RemoveOwnEntries(request.inodes);
   TimePoint last_lookup_time;
   for (const InodeId id : request.inodes) {
     const HostInodePointer inode = host_.inodes.Find(id);
@@ -131,11 +132,11 @@ Task<Result<QueryOpenInodesReply>> HostCallbackService::Handle(QueryOpenInodesRe
   QueryOpenInodesReply reply;
   for (const InodeId id : request.inodes) {
     const HostInodePointer inode = host_.inodes.Find(id);
-    if (inode) inode->is_unreported = false;
     if ((inode && !inode->handles.empty()) ||
-        (host_.kernel_names != nullptr && host_.kernel_names->MayHaveOpenSpecialFile(id))) {
+        (host_.kernel_names != nullptr && host_.kernel_names->MayBeOpenWithoutHandle(id))) {
       reply.open_inodes.push_back(id);
     } else if (inode) {
+      inode->is_unreported = false;
       inode->interest = nullptr;
     }
   }

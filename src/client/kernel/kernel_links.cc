@@ -15,7 +15,10 @@ size_t HashKey(const KernelLinks::EntryKey& key) {
 
 void KernelLinks::AddEntry(const EntryKey& key, KernelNodeId node) {
   const size_t hash = HashKey(key);
-  if (entries_by_node_.emplace(node, hash).second) entries_by_key_.emplace(hash, node);
+  if (entries_by_node_.emplace(node, hash).second) {
+    entries_by_key_.emplace(hash, node);
+    nameless_nodes_.erase(node);
+  }
   excluded_threads_.erase({node, hash});
 }
 
@@ -72,11 +75,22 @@ void KernelLinks::ForgetNode(KernelNodeId node, bool is_last) {
   }
   if (!is_last) return;
   removals_.erase(node);
+  nameless_nodes_.erase(node);
   for (auto entry = entries_by_node_.lower_bound({node, 0});
        entry != entries_by_node_.end() && entry->first == node;
        entry = entries_by_node_.erase(entry)) {
     entries_by_key_.erase({entry->second, node});
     excluded_threads_.erase(*entry);
+  }
+}
+
+void KernelLinks::SetLastEntryRemoved(KernelNodeId node, bool is_removed) {
+  const auto first = entries_by_node_.lower_bound({node, 0});
+  const auto end = entries_by_node_.upper_bound({node, SIZE_MAX});
+  if (is_removed && first != end && std::next(first) == end) {
+    nameless_nodes_.insert(node);
+  } else {
+    nameless_nodes_.erase(node);
   }
 }
 

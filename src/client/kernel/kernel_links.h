@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <vector>
@@ -37,6 +38,11 @@ class KernelLinks {
   // For FORGET. Unless it `is_last`, an earlier reply can create the node again.
   void ForgetNode(KernelNodeId node, bool is_last);
 
+  // For a removal of an entry of `node`. It has no effect unless that is the only one.
+  void SetLastEntryRemoved(KernelNodeId node, bool is_removed);
+  // True if this host has removed the node's last entry, so that no cached name keeps it.
+  bool IsNameless(KernelNodeId node) const { return nameless_nodes_.contains(node); }
+
   void AddRemoval(KernelNodeId node, std::shared_ptr<const Removal> removal);
   // Returns kNone once the reply to each removal of `node` is applied.
   RemovalState GetRemovalState(KernelNodeId node);
@@ -63,6 +69,7 @@ class KernelLinks {
   // The last threads that have found an element of `entries_by_node_` outdated.
   absl::flat_hash_map<std::pair<KernelNodeId, size_t>, std::vector<pid_t>> excluded_threads_;
   absl::flat_hash_map<KernelNodeId, std::vector<std::shared_ptr<const Removal>>> removals_;
+  absl::flat_hash_set<KernelNodeId> nameless_nodes_;
 };
 
 }  // namespace hivefs

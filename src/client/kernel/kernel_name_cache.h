@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "async/task.h"
 #include "base/ids.h"
 
@@ -13,8 +15,10 @@ class KernelNameCache {
   // Afterwards, the kernel uses nothing of the cache group or narrow group `group` without a
   // request. No kernel lock delays it for more than some milliseconds.
   virtual Task<> RevokeGroup(InodeId group) = 0;
-  // The kernel opens a FIFO or a device without a request.
-  virtual bool MayHaveOpenSpecialFile(InodeId inode) const = 0;
+  // The kernel opens a FIFO, a device or an O_PATH descriptor without a request.
+  virtual bool MayBeOpenWithoutHandle(InodeId inode) const = 0;
+  // Precedes that for `orphans`, so that the mount's own entries keep none of their nodes.
+  virtual Task<> RemoveOwnEntries(std::vector<InodeId> orphans) = 0;
 };
 
 }  // namespace hivefs

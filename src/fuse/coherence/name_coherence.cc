@@ -72,9 +72,10 @@ Task<> NameCoherence::RevokeGroup(InodeId group) {
   RunActions();
 }
 
-bool NameCoherence::MayHaveOpenSpecialFile(InodeId inode) const {
-  const uint32_t type = permissions_.GetFileType(nodes_.GetCurrentNode(inode));
-  return S_ISFIFO(type) || S_ISCHR(type) || S_ISBLK(type);
+bool NameCoherence::MayBeOpenWithoutHandle(InodeId inode) const {
+  const KernelNodeId node = nodes_.GetCurrentNode(inode);
+  const uint32_t type = permissions_.GetFileType(node);
+  return S_ISFIFO(type) || S_ISCHR(type) || S_ISBLK(type) || links_.IsNameless(node);
 }
 
 void NameCoherence::RecordRequest(const Request& request) {
@@ -94,6 +95,7 @@ void NameCoherence::ForgetNode(KernelNodeId node, bool is_last) {
   links_.ForgetNode(node, is_last);
   if (!is_last) return;
   kernel_acls_.erase(node);
+  own_entries_.erase(node);
   grants_.RemoveNode(node, GetTime());
   directories_.RemoveNode(node);
   if (node != NodeTable::kReservedNode) return;

@@ -43,7 +43,8 @@ class NameCoherence final : public KernelNameCache {
   void Stop();
 
   Task<> RevokeGroup(InodeId group) override;
-  bool MayHaveOpenSpecialFile(InodeId inode) const override;
+  bool MayBeOpenWithoutHandle(InodeId inode) const override;
+  Task<> RemoveOwnEntries(std::vector<InodeId> orphans) override;
 
   // Precedes the handler of each request.
   void RecordRequest(const Request& request);
@@ -55,6 +56,10 @@ class NameCoherence final : public KernelNameCache {
   bool MayListEntry(KernelNodeId parent, const EntryReply& entry) const;
   // `entry` is part of the reply to `request`. Without a name, it is only attributes.
   Grant GrantEntry(const Request& request, KernelNodeId node, const EntryReply& entry);
+  // For each entry of the reserved directory.
+  void RecordOwnEntry(KernelNodeId node, std::string name) {
+    own_entries_[node].insert(std::move(name));
+  }
   // Replaces GrantEntry for a lookup by the mount whose reply must not be discarded.
   void PrepareOwnEntry(const Request& request, KernelNodeId node, Attributes& attributes);
 
@@ -175,6 +180,7 @@ class NameCoherence final : public KernelNameCache {
   KernelPermissions permissions_;
   absl::flat_hash_map<KernelNodeId, std::optional<AclValues>> kernel_acls_;
   KernelLinks links_;
+  absl::flat_hash_map<KernelNodeId, std::set<std::string>> own_entries_;
   DirectoryNodes directories_{nodes_};
   std::map<KernelNodeId, NotificationQueue> queues_;
   std::multimap<InodeId, KernelNodeId> changing_directories_;

@@ -44,6 +44,9 @@ Task<Status> NameCoherence::RemoveLink(Request request, EntryKey key, InterruptF
              moved_inodes == std::set{nodes_.GetInode(node)};
     });
   }
+  // The hive can ask whether the file is open before it answers.
+  const KernelNodeId removed_node = FindCheckedNode(request, key);
+  links_.SetLastEntryRemoved(removed_node, true);
   Status status;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const auto orphan = co_await PrepareRemoval(call, attempt > 0 || call.nodes.size() > 1);
@@ -52,6 +55,7 @@ Task<Status> NameCoherence::RemoveLink(Request request, EntryKey key, InterruptF
     status = co_await change(*orphan);
     if (!*orphan || status.ToErrno() != ESTALE) break;
   }
+  links_.SetLastEntryRemoved(removed_node, status.ok());
   if (status.ok()) {
     for (const KernelNodeId node : call.nodes) links_.RecordDecrement(node);
   } else if (!interrupt->IsCancelled()) {

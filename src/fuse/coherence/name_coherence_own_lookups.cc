@@ -12,6 +12,8 @@ constexpr uint32_t kMaxUndelayedLookupCount = 8;
 // The caller of the waiting GETATTR may hold a lock that the mount's lookup needs.
 constexpr Duration kNameLookupTimeout = 10ms;
 constexpr Duration kReservedLookupTimeout = 100ms;
+// A node that the kernel keeps for longer is reported as open, until the next query.
+constexpr Duration kForgetTimeout = 1s;
 
 }  // namespace
 
@@ -49,6 +51,27 @@ Task<> NameCoherence::CacheReservedDirectory() {
   co_await device_.GetNodeAccess().RefreshPath(path);
   reserved_lookup_deadline_ = {};
   own_lookup_finished_.NotifyAll();
+}
+
+Task<> NameCoherence::RemoveOwnEntries(std::vector<InodeId> orphans) {
+  std::vector<KernelNodeId> nodes;
+  std::vector<FuseNotification> notifications;
+  for (const InodeId inode : orphans) {
+    const KernelNodeId node = nodes_.GetCurrentNode(inode);
+    if (!links_.IsNameless(node) || is_open_file_(node)) continue;
+    const auto entries = own_entries_.extract(node);
+    if (!entries) continue;
+    nodes.push_back(node);
+    for (const std::string& name : entries.mapped()) {
+      notifications.push_back(
+          EncodeEntryInvalidation(NodeTable::kReservedNode.value, name, /*expires_only=*/false));
+    }
+  }
+  if (nodes.empty() || is_stopped_) co_return;
+  const TimePoint deadline = GetTime() + kForgetTimeout;
+  co_await AwaitUntil(deadline, device_.SendNotifications(std::move(notifications)));
+  const auto is_in_kernel = [this](KernelNodeId node) { return links_.IsNameless(node); };
+  while (std::ranges::any_of(nodes, is_in_kernel) && GetTime() < deadline) co_await SleepFor(5ms);
 }
 
 Task<Status> NameCoherence::WaitForOwnLookups(KernelNodeId directory) {

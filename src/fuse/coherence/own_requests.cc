@@ -32,6 +32,7 @@ Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
   if (request.node() != NodeTable::kReservedNode) {
     co_return request.ReplyEntry(EntryReply{GetDirectoryAttributes(request)});
   }
+  const std::string entry_name = name;
   const bool lowers_size = std::erase(name, NodeAccess::kLoweringMark) > 0;
   KernelNodeId node;
   if (!absl::SimpleAtoi(name, &node.value)) co_return Status::FromErrno(ENOENT);
@@ -39,6 +40,7 @@ Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
   const InodeId inode = nodes.GetInode(node);
   Attributes attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(inode));
   if (nodes.IsRetired(node)) co_return Status::FromErrno(ENOENT);
+  request.context().names.RecordOwnEntry(node, entry_name);
   if (lowers_size) {
     if (const auto size = request.context().files.GetLoweredSize(node)) {
       attributes.size = *size;

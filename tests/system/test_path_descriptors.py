@@ -1,0 +1,37 @@
+"""An O_PATH descriptor, which the kernel opens without a request, keeps an unlinked file."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness.commands import wait_until
+from harness.posix import open_descriptor
+
+
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_an_unlinked_file_lasts_as_long_as_its_descriptor(
+    cluster, ordinary_or_container_mounts, removal
+):
+    local, remote = ordinary_or_container_mounts
+    (remote / "file").write_bytes(b"longer data")
+    with open_descriptor(local / "file", os.O_PATH) as descriptor:
+        path = Path(f"/proc/self/fd/{descriptor}")
+        # The mount lowers the kernel's size through an entry of its own, which also keeps the node.
+        (remote / "file").write_bytes(b"data")
+        assert path.read_bytes() == b"data"
+        if removal == "rename":
+            (local / "empty").touch()
+            (local / "empty").rename(local / "file")
+        else:
+            (local / "file").unlink()
+        for _ in range(2):
+            cluster.collect_garbage()
+            assert path.read_bytes() == b"data"
+            assert os.fstat(descriptor).st_nlink == 0
+
+    def is_collected():
+        cluster.collect_garbage()
+        return cluster.get_status()["logical_bytes"] == 0
+
+    wait_until(is_collected)
