@@ -206,20 +206,20 @@ Task<Result<Plan>> Executor::MakePlan(JournalId journal, Operation& operation) {
   co_return PlanOperation(operation, entries, MakeInodeId(0, slot));
 }
 
-// The owner may remove the entry, as a full pool needs. Other changes are retried once it is
-// complete.
+// The owner may remove the entry, as a full pool needs. Other changes, the owner's too, recall the
+// inode, which fails in a full pool, and are retried once it is complete.
 Task<Status> Executor::AdmitIncompleteEntry(JournalId journal, const Operation& operation,
                                             const StoredEntry& entry) {
-  if (entry.last_record.value_or(RecordId{}).journal != journal) {
-    const GetInodeReply recalled = HIVEFS_CO_TRY(co_await context_.router.Call(
-        context_.GetShardOf(entry.inode), GetInodeRequest{.inode = entry.inode}));
-    if (const JournalId owner = recalled.lease.silent_owner) {
-      co_return Status(ErrorCode::kBusy,
-                       fmt::format("journal {:x} owns inode {} and is silent", owner, entry.inode),
-                       static_cast<uint64_t>(BusyReason::kOwnerSilent));
-    }
-  } else if (std::holds_alternative<UnlinkOperation>(operation)) {
+  if (entry.last_record.value_or(RecordId{}).journal == journal &&
+      std::holds_alternative<UnlinkOperation>(operation)) {
     co_return Status();
+  }
+  const GetInodeReply recalled = HIVEFS_CO_TRY(co_await context_.router.Call(
+      context_.GetShardOf(entry.inode), GetInodeRequest{.inode = entry.inode}));
+  if (const JournalId owner = recalled.lease.silent_owner; owner && owner != journal) {
+    co_return Status(ErrorCode::kBusy,
+                     fmt::format("journal {:x} owns inode {} and is silent", owner, entry.inode),
+                     static_cast<uint64_t>(BusyReason::kOwnerSilent));
   }
   co_return MakeError(ErrorCode::kConflict, "inode {} is incomplete", entry.inode);
 }
