@@ -98,7 +98,8 @@ Task<> CollectMetadataStatus(ShardRouter& router, PoolStatus& status) {
     }
     total.inode_count += reply->inode_count;
     total.orphan_count += reply->orphan_count;
-    total.logical_bytes += reply->logical_bytes;
+    total.logical_bytes +=
+        std::min(reply->GetSaturatedLogicalBytes(), UINT64_MAX - total.logical_bytes);
     total.mapped_bytes += reply->mapped_bytes;
     total.prepared_reference_count += reply->prepared_reference_count;
     total.unsealed_delta_count += reply->unsealed_delta_count;

@@ -15,6 +15,11 @@ struct MetadataStatistics {
   uint64_t unsealed_delta_count = 0;
   uint64_t sealed_epoch = 0;
   uint64_t rechunk_count = 0;
+  Extension<uint64_t> logical_bytes_overflow_count;  // The sum has this multiple of 2^64 more.
+
+  uint64_t GetSaturatedLogicalBytes() const {
+    return logical_bytes_overflow_count.value_or(0) == 0 ? logical_bytes : UINT64_MAX;
+  }
 };
 
 struct GetMetadataStatisticsRequest {

@@ -44,6 +44,13 @@ bool ExtendCopy(Tables& tables, const Inode& inode, size_t& cost) {
   return offset == inode.attributes.size;
 }
 
+// No small file then waits for the copy of a large one.
+void SortByCopyCost(Tables& tables, std::vector<InodeId>& ids) {
+  std::map<InodeId, uint64_t> mapped_bytes;
+  for (const InodeId id : ids) mapped_bytes[id] = tables.ShareInode(id)->attributes.mapped_bytes;
+  std::ranges::sort(ids, {}, [&](InodeId id) { return std::pair(mapped_bytes.at(id), id); });
+}
+
 // A damaged snapshot may have brought an ownership row without its inode.
 void ReleaseInode(Tables& tables, JournalId journal, InodeId id) {
   if (std::optional<Inode> inode = tables.FindInode(id)) {
@@ -65,6 +72,7 @@ bool ContinueEviction(Tables& tables, JournalId journal) {
                                   ids.push_back({ParseKeyPart<uint64_t>(key, kSecondPartOffset)});
                                 return ids.size() * kInodeCost <= kMaxCommandCost;
                               });
+  if (tables.has_rules(RuleVersion::k3)) SortByCopyCost(tables, ids);
   size_t cost = 0;
   for (const InodeId id : ids) {
     if (cost >= kMaxCommandCost) return false;

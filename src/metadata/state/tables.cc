@@ -32,6 +32,16 @@ void CountInode(const Inode& inode, uint64_t factor, MetadataStatistics& statist
   statistics.mapped_bytes += factor * inode.attributes.mapped_bytes;
 }
 
+// One inode changes the sum by less than 2^63, so the difference has the sign of the change.
+void CountOverflow(uint64_t old_logical_bytes, MetadataStatistics& statistics) {
+  const bool has_grown = static_cast<int64_t>(statistics.logical_bytes - old_logical_bytes) > 0;
+  if (has_grown == (statistics.logical_bytes > old_logical_bytes)) return;
+  // The sum may have wrapped under earlier rules, uncounted.
+  const uint64_t count = statistics.logical_bytes_overflow_count.value_or(0);
+  statistics.logical_bytes_overflow_count =
+      has_grown ? count + 1 : std::max<uint64_t>(count, 1) - 1;
+}
+
 }  // namespace
 
 void NetDeltas(std::vector<ReferenceDelta>& deltas) {
@@ -160,8 +170,10 @@ void Tables::UncacheInode(InodeId id) {
 }
 
 void Tables::UpdateIndexes(InodeId id, const Inode& before, const Inode& after) {
+  const uint64_t old_logical_bytes = statistics().logical_bytes;
   CountInode(before, UINT64_MAX, statistics());
   CountInode(after, 1, statistics());
+  if (has_rules(RuleVersion::k3)) CountOverflow(old_logical_bytes, statistics());
   if (before.owner != after.owner) {
     if (before.owner.journal) Delete(MakeKey(kOwnerTag, before.owner.journal, id));
     if (after.owner.journal) {

@@ -149,6 +149,26 @@ TEST_F(FileMapTest, EvictionCopiesALargeMapInSteps) {
   CheckMap();
 }
 
+TEST_F(FileMapTest, EvictionReleasesSmallFilesFirst) {
+  Write(MakeWrite(file_, 0, 50'000, 1, 0));
+  const InodeId small_file = CreateInode("small");
+  EXPECT_FALSE(*Apply(EvictCommand{kMountA.journal}));
+  EXPECT_FALSE(GetInode(small_file).owner.journal);
+}
+
+TEST_F(FileMapTest, LogicalBytesSaturateAndRecover) {
+  std::vector<InodeId> files;
+  for (int index = 0; index < 17; ++index) {
+    files.push_back(CreateInode(std::to_string(index)));
+    TakeValue(
+        Apply(MakeCommit(SetAttributesOperation{.inode = files.back(), .size = kMaxFileSize})));
+  }
+  EXPECT_EQ(tables_.statistics().GetSaturatedLogicalBytes(), UINT64_MAX);
+  for (int index = 0; index < 2; ++index)
+    TakeValue(Apply(MakeCommit(SetAttributesOperation{.inode = files[index], .size = 0})));
+  EXPECT_EQ(tables_.statistics().GetSaturatedLogicalBytes(), 15 * kMaxFileSize);
+}
+
 TEST_F(FileMapTest, LargeOrphanIsRemovedInPages) {
   Write(MakeWrite(file_, 0, 50'000, 1, 0));
   TakeValue(Execute(kMountA, UnlinkOperation{kRootInode, "file"}));
