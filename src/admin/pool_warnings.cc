@@ -148,6 +148,20 @@ void CheckDivergence(const NodeReports& reports, Warnings& warnings) {
   }
 }
 
+void CheckAcceptedLosses(const NodeReports& reports, Warnings& warnings) {
+  AcceptedLossState state = AcceptedLossState::kNone;
+  for (const auto& [node, report] : reports) state = std::max(state, report.accepted_loss);
+  if (state == AcceptedLossState::kNone) return;
+  warnings.push_back(
+      {"data_lost", PoolHealth::kDegraded,
+       state == AcceptedLossState::kDamaged
+           ? "after an accepted data loss, files lack chunks or directory entries are wrong"
+           : "a data loss was accepted, and the pool has not been checked since",
+       "Once all shards serve, run `hivefs fsck --repair`, and delete or rewrite the files that it "
+       "names. "
+       "The warning ends after the nodes' next audit."});
+}
+
 void CheckForks(const PoolStatus& status, Warnings& warnings) {
   std::set<NodeId> nodes;
   for (const auto& [node, report] : status.reports) {
@@ -367,6 +381,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   CheckLostMajorities(status, warnings);
   CheckDivergence(status.reports, warnings);
   CheckForks(status, warnings);
+  CheckAcceptedLosses(status.reports, warnings);
   CheckUndecodableEntries(status, warnings);
   CheckEnlargedQuorums(status, warnings);
   CheckRestartWaits(status, warnings);
@@ -395,7 +410,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
 bool HasFullRedundancy(const PoolStatus& status) {
   return std::ranges::all_of(status.warnings, [](const PoolWarning& warning) {
     return warning.health == PoolHealth::kOk || warning.code == "pool_full" ||
-           warning.code.starts_with("host_");
+           warning.code == "data_lost" || warning.code.starts_with("host_");
   });
 }
 

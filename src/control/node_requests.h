@@ -13,6 +13,13 @@ namespace hivefs {
 
 inline constexpr uint64_t kLowSpacePercent = 10;
 
+// What a node knows of a data loss that the operator has accepted on it.
+enum class AcceptedLossState : uint8_t {
+  kNone,
+  kUnchecked,
+  kDamaged,  // Its last audit found missing chunks or namespace errors.
+};
+
 struct NodeReport {
   NodeId node;
   std::string program_version;
@@ -24,6 +31,7 @@ struct NodeReport {
   ChunkNodeStatistics chunks;
   uint64_t repair_bytes_per_second = 0;  // Over the last few seconds.
   std::vector<std::string> relayed_peers;
+  AcceptedLossState accepted_loss = AcceptedLossState::kNone;
 
   // These return nullptr if the node has no such replica.
   const RaftReplicaStatus* FindReplica(ShardId shard) const;

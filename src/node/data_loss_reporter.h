@@ -2,6 +2,7 @@
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
+#include "control/node_requests.h"
 #include "io/key_value_store.h"
 #include "rpc/shard_router.h"
 
@@ -9,18 +10,22 @@ namespace hivefs {
 
 // Tells the control group that the operator has accepted a loss of data, so that GC recounts. That
 // group or some shard is often unavailable then, so the node stores the fact until the recount
-// ends.
+// ends. It then audits the pool, again and again, until no file is damaged.
 class DataLossReporter {
  public:
   DataLossReporter(KeyValueStore& store, ShardRouter& router);
 
   Task<Status> RecordAcceptedLoss();
+  AcceptedLossState state() const { return state_; }
 
  private:
-  Task<> RequestRecounts();
+  Task<> ResolveLosses();
+  Task<> RequestRecount();
+  Task<> AuditDamage();
 
   KeyValueStore& store_;
   ShardRouter& router_;
+  AcceptedLossState state_ = AcceptedLossState::kNone;
   uint64_t accepted_loss_count_ = 0;
   Notifier loss_accepted_;
   TaskScope tasks_;

@@ -48,7 +48,8 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
                     .map_version = reconciler_.applied_map_version(),
                     .changing_shards = {changing_shards.begin(), changing_shards.end()},
                     .raft = components_.raft->GetStatistics(),
-                    .relayed_peers = components_.endpoint->ListRelayedPeers()};
+                    .relayed_peers = components_.endpoint->ListRelayedPeers(),
+                    .accepted_loss = data_loss_reporter_.state()};
   report.replicas = co_await components_.raft->GetReplicaStatuses();
   report.chunks = co_await components_.chunk_store->GetStatistics();
   report.repair_bytes_per_second = UpdateRepairRate(report.chunks.counters.repaired_bytes);

@@ -275,6 +275,8 @@ class RaftCore {
   void ForgetPeer(NodeId node);
   void FinishRecoveryIfComplete();
   void FinishRecovery(uint64_t highest_term, RaftVoteFloor vote_floor);
+  // See kRaftTermsPerDataLoss.
+  void CountDataLoss(uint64_t highest_term);
   void UpdateDiskCondition();
   bool HasLostMajority() const;
   // True if this replica has no vote and no leader, so that the voters may all have lost their

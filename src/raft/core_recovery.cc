@@ -47,7 +47,8 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryReques
       RaftRecoveryResponse{
           .last = has_forked_ ? RaftPosition{} : log_.GetLastPosition(),
           .memberships = is_removed ? memberships_at_removal_ : memberships_,
-          .disk_condition = has_forked_ ? RaftDiskCondition::kDamaged : disk_condition()});
+          .disk_condition = has_forked_ ? RaftDiskCondition::kDamaged : disk_condition(),
+          .has_restored_disk = GetEligibility() == RaftEligibility::kRestoredDisk});
 }
 
 void RaftCore::ForgetPeer(NodeId node) {
@@ -76,9 +77,21 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryRespon
 }
 
 void RaftCore::FinishRecoveryIfComplete() {
-  if (recovery_ && recovery_->IsComplete(memberships_, disk_condition()) && !MustFoundGroup()) {
-    FinishRecovery(recovery_->highest_term(), recovery_->GetVoteFloor());
+  if (!recovery_ || !recovery_->IsComplete(memberships_, disk_condition()) || MustFoundGroup())
+    return;
+  const uint64_t highest_term = recovery_->highest_term();
+  const bool is_loss_counted =
+      highest_term / kRaftTermsPerDataLoss > log_.GetLastPosition().term / kRaftTermsPerDataLoss;
+  if (GetEligibility() == RaftEligibility::kRestoredDisk && !is_loss_counted &&
+      recovery_->HasRestoredMajority(memberships_)) {
+    CountDataLoss(highest_term);
   }
+  FinishRecovery(highest_term, recovery_->GetVoteFloor());
+}
+
+void RaftCore::CountDataLoss(uint64_t highest_term) {
+  BecomeFollower(((std::max(term(), highest_term) / kRaftTermsPerDataLoss) + 1) *
+                 kRaftTermsPerDataLoss);
 }
 
 bool RaftCore::HasLostMajority() const {
@@ -132,9 +145,7 @@ bool RaftCore::ConfirmDisk() {
   }
   const uint64_t highest_term = std::max(term(), recovery_ ? recovery_->highest_term() : 0);
   const bool must_found_group = MustFoundGroup();
-  if (WouldConfirmationLoseData()) {
-    BecomeFollower(((highest_term / kRaftTermsPerDataLoss) + 1) * kRaftTermsPerDataLoss);
-  }
+  if (WouldConfirmationLoseData()) CountDataLoss(highest_term);
   if (must_found_group) FoundGroup();
   // The peers that did respond still protect their entries.
   FinishRecovery(highest_term, recovery_ ? recovery_->GetVoteFloor() : RaftVoteFloor{});

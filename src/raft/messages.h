@@ -59,6 +59,7 @@ struct RaftRecoveryResponse {
   RaftMemberships memberships;
   // With kRemovedFromGroup, `memberships` are those of the log that the sender deleted.
   RaftDiskCondition disk_condition = RaftDiskCondition::kIntact;
+  bool has_restored_disk = false;  // The sender recovers from a recognized restore.
 };
 
 using RaftMessageBody =

@@ -115,6 +115,18 @@ bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
   });
 }
 
+bool RaftRecovery::HasRestoredMajority(const RaftMemberships& local) const {
+  const auto is_restored = [this](NodeId node) {
+    const auto response = responses_.find(node);
+    if (response == responses_.end()) return node == self_;
+    return response->second.has_restored_disk;
+  };
+  return std::ranges::any_of(GetCurrentMemberships(local), [&](const RaftMembership* membership) {
+    return 2 * std::ranges::count_if(membership->voters, is_restored) >
+           std::ssize(membership->voters);
+  });
+}
+
 bool RaftRecovery::MustFoundGroup(const RaftMemberships& local, RaftPosition last) const {
   if (local.latest.HasVoter(self_) || !ContainsNode(placement_.assigned_nodes, self_)) return false;
   const bool has_voter_responded = std::ranges::any_of(responses_, [](const auto& entry) {

@@ -46,6 +46,8 @@ class RaftRecovery {
   // True if this replica is one of a majority that has lost state, so that no peer need hold every
   // committed entry.
   bool HasLostMajority(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
+  // True if a majority of the voters, counting this one, has recognized a restore.
+  bool HasRestoredMajority(const RaftMemberships& local) const;
   // True if no assigned node has a log in which it votes, and this one has the most recent log.
   bool MustFoundGroup(const RaftMemberships& local, RaftPosition last) const;
 

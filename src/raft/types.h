@@ -25,8 +25,9 @@ struct RaftPosition {
 // replica starts before it, and so receives the membership with a snapshot.
 inline constexpr RaftPosition kRaftBootstrapPosition{.term = 1, .index = 1};
 
-// An accepted data loss raises the term to the next multiple of this. So the terms of lost entries
-// are not used again, and each later leader knows of the loss.
+// An accepted data loss, or the recognized restore of a majority, raises the term to the next
+// multiple of this. So the terms of lost entries are not used again, and each later leader knows of
+// the loss.
 inline constexpr uint64_t kRaftTermsPerDataLoss = uint64_t{1} << 32;
 
 inline bool ContainsNode(const std::vector<NodeId>& nodes, NodeId node) {

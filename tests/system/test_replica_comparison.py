@@ -129,7 +129,7 @@ def copy_replica_without_comparison(cluster):
     wait_until(lambda: "shard 2 on node 3 installed" in cluster.read_log("node-2"))
     cluster.down()
     cluster.up()
-    cluster.wait_until_healthy()
+    cluster.wait_until_healthy(ignored_codes=["data_lost"])  # A caller has deleted an entry.
 
 
 def test_damaged_replica_and_its_copy_do_not_outvote_the_intact_one(cluster):

@@ -1,32 +1,17 @@
 """Nodes return with disks from before a growth or a move, or with empty ones."""
 
-import os
 import shutil
 import time
 
 import pytest
 
-from harness.commands import run_command, wait_until
+from harness.backups import Backup
+from harness.commands import wait_until
 from harness.files import KIB, generate_bytes, hash_file, write_file
 
 # Longer than a node listens for unknown peers, and than an election.
 ELECTION_SECONDS = 2.5
-
-
-class Backup:
-    """A copy of stopped nodes. A machine's backup also has the state directory."""
-
-    def __init__(self, cluster, nodes, is_whole_machine=False):
-        self.paths = [cluster.directory / node for node in nodes]
-        if is_whole_machine:
-            self.paths += [cluster.get_config_path(node).parent for node in nodes]
-        for path in self.paths:
-            run_command("cp", "-a", path, f"{path}.backup")
-
-    def restore(self):
-        for path in self.paths:
-            shutil.rmtree(path)
-            os.rename(f"{path}.backup", path)
+FOUR_NODES = [f"node-{index}" for index in range(4)]
 
 
 def create_files(cluster, prefix):
@@ -50,8 +35,18 @@ def has_warning(cluster, code):
     return any(warning["code"] == code for warning in cluster.get_status()["warnings"])
 
 
-def count_elections(cluster, node):
-    return cluster.read_log(node).count("leads shard")
+def count_elections(cluster, *nodes):
+    return sum(cluster.read_log(node).count("leads shard") for node in nodes)
+
+
+def accept_loss(cluster, *nodes):
+    def confirm_disks():
+        for node in nodes:
+            cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss", check=False)
+        return cluster.get_status()["leaderless_shard_count"] == 0
+
+    wait_until(lambda: has_warning(cluster, "majority_lost"))
+    wait_until(confirm_disks, interval=1)
 
 
 def grow_and_restore_first_node(start_cluster, is_whole_machine):
@@ -114,21 +109,40 @@ def test_first_machine_that_led_alone_after_its_restore_is_stopped(start_cluster
     assert_files_exist(cluster, paths)
 
 
-def test_four_restored_voters_wait_for_the_paused_current_one(start_cluster):
-    cluster = start_cluster(nodes=5, hosts=1)
-    nodes = [f"node-{index}" for index in range(4)]
-    cluster.kill(*nodes)
-    backup = Backup(cluster, nodes)
-    cluster.start(*nodes)
+def restore_four_of_five_nodes(start_cluster, is_whole_machine):
+    """The fifth is paused while they start. Returns the cluster and its committed paths."""
+    cluster = start_cluster(nodes=5, hosts=1, metadata_shards=2, chunk_shards=2)
+    cluster.kill(*FOUR_NODES)
+    backup = Backup(cluster, FOUR_NODES, is_whole_machine)
+    cluster.start(*FOUR_NODES)
     paths = create_files(cluster, "after-backup")
     cluster.run_cluster_command("stop", "host-0")
     cluster.wait_until_healthy()
-    cluster.kill(*nodes)
+    cluster.kill(*FOUR_NODES)
     backup.restore()
     cluster.pause("node-4")
-    cluster.start(*nodes)
+    election_count = count_elections(cluster, *FOUR_NODES)
+    cluster.start(*FOUR_NODES)
     time.sleep(ELECTION_SECONDS)
+    if is_whole_machine:
+        wait_until(lambda: count_elections(cluster, *FOUR_NODES) >= election_count + 5)
     cluster.resume("node-4")
+    return cluster, paths
+
+
+def test_four_restored_voters_wait_for_the_paused_current_one(start_cluster):
+    assert_files_exist(*restore_four_of_five_nodes(start_cluster, is_whole_machine=False))
+
+
+def test_only_current_node_keeps_its_history_after_four_machines_were_restored(start_cluster):
+    cluster, paths = restore_four_of_five_nodes(start_cluster, is_whole_machine=True)
+    wait_until(lambda: has_warning(cluster, "history_forked"))
+    # The runbook's procedure.
+    cluster.kill("node-*")
+    for node in FOUR_NODES:
+        (cluster.directory / node / "store.damaged").touch()
+    cluster.start("node-*")
+    accept_loss(cluster, *FOUR_NODES)
     assert_files_exist(cluster, paths)
 
 
@@ -139,14 +153,53 @@ def test_moved_sole_voter_serves_again_after_an_accepted_loss(start_cluster):
     cluster.kill("node-3")
     shutil.rmtree(cluster.directory / "node-3")
     cluster.start("node-3")
-    wait_until(lambda: has_warning(cluster, "majority_lost"))
-
-    def accept_loss():
-        cluster.run_admin("node", "confirm-disk", "node-3", "--accept-data-loss", check=False)
-        return cluster.get_status()["leaderless_shard_count"] == 0
-
-    wait_until(accept_loss)
+    accept_loss(cluster, "node-3")
     expected_hash = write_file(cluster.get_mount(0) / "new", generate_bytes(4096 * KIB, "new"))
     cluster.drain(0)
     assert hash_file(cluster.get_mount(1) / "new") == expected_hash
     cluster.assert_consistent()
+
+
+def test_pool_that_is_restored_as_a_whole_reuses_no_inode_number(start_cluster):
+    cluster = start_cluster(hosts=2, metadata_shards=1)
+    cluster.run_cluster_command("stop", "host-*")
+    nodes = [f"node-{index}" for index in range(3)]
+    cluster.kill(*nodes)
+    backup = Backup(cluster, nodes)
+    cluster.start(*nodes, "host-0")
+    lost_paths = create_files(cluster, "lost")
+    lost_numbers = [(cluster.get_mount(0) / path).stat().st_ino for path in lost_paths]
+    cluster.kill("host-0", *nodes)
+    backup.restore()
+    cluster.start(*nodes, "host-1")
+    (cluster.get_mount(1) / "new").touch()
+    assert (cluster.get_mount(1) / "new").stat().st_ino > max(lost_numbers)
+
+
+def test_emptied_node_gets_the_map_although_all_nodes_of_its_own_are_gone(start_cluster):
+    cluster = start_cluster(hosts=1, metadata_shards=1)
+    paths = create_files(cluster, "old")
+    cluster.run_cluster_command("stop", "host-0")
+    for index in range(3):
+        cluster.up(nodes=4 + index, hosts=0)
+        cluster.run_admin("node", "remove", f"node-{index}")
+    cluster.kill("node-*")
+    shutil.rmtree(cluster.directory / "node-3")
+    cluster.start("node-3", "node-4", "node-5")
+    assert_files_exist(cluster, paths)
+
+
+def test_health_is_degraded_until_the_files_that_lost_chunks_are_deleted(start_cluster):
+    cluster = start_cluster(nodes=3, hosts=1, replicas=1)
+    path = cluster.get_mount(0) / "file"
+    write_file(path, generate_bytes(4096 * KIB, "old"))
+    cluster.drain(0)
+    cluster.kill("node-2")
+    shutil.rmtree(cluster.directory / "node-2")
+    cluster.start("node-2")
+    accept_loss(cluster, "node-2")
+    wait_until(lambda: "files lack chunks" in cluster.run_admin("status", check=False).stdout, 30)
+    assert cluster.get_status()["health"] == "degraded"
+    path.unlink()
+    cluster.collect_garbage()
+    cluster.wait_until_healthy()
