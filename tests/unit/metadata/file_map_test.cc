@@ -79,6 +79,14 @@ TEST_F(FileMapTest, MapWithDetachedTailsMatchesModel) {
   CheckMap();
 }
 
+TEST_F(FileMapTest, MapOfTheEarlierRulesMatchesModel) {
+  TakeValue(Apply(StartTermCommand{{}, RuleVersion::k2}));
+  RunRandomOperations(300, 200, 2000);
+  RunRandomOperations(24, 50'000, 20'000);
+  RemoveGarbage();
+  CheckMap();
+}
+
 TEST_F(FileMapTest, LargeHolesAreDetached) {
   for (const uint64_t offset : {3001, 1000, 7000, 0}) {
     Write(MakeWrite(file_, 0, 25'000, 2, offset));
