@@ -86,6 +86,8 @@ TEST_P(FullPoolRepairTest, NodeThatIsTooSmallKeepsItsReserveUntilChunksAreDelete
   options_.capacity_bytes = kFullPoolNodeBytes / 4;
   StartNode(1);
   EXPECT_THAT(ListSettleProblems(), testing::ElementsAre(testing::HasSubstr("no space to repair")));
+  // The journal reserve is an eighth of this capacity. The padding of repairs takes some of it.
+  EXPECT_GT(CallNode(1, {}, GetChunkSpaceRequest{})->uploadable_bytes, options_.capacity_bytes / 9);
   const TestChunks journaled = MakeChunks(16, kFillChunkBytes);
   for (uint64_t id = ReferenceAndStore(journaled); id-- > 0;) ReleaseReferences(id);
   chunks_ = journaled;
