@@ -42,7 +42,7 @@ Task<Status> FetchChunkReports(ShardRouter& router, std::vector<ChunkHash> hashe
     if (!shard.HasReplicaOn(node.id)) continue;
     const auto reply =
         co_await router.GetEndpoint().Call(node.address, shard.id, LocateChunksRequest{hashes});
-    for (size_t index = 0; reply.ok() && index < hashes.size(); ++index) {
+    for (size_t index = 0; reply.ok() && reply->node == node.id && index < hashes.size(); ++index) {
       if (const auto& copy = reply->copies.at(index))
         report.chunks[hashes[index]].copies[node.name] = *copy;
     }

@@ -30,6 +30,7 @@ Task<Result<ShardMap>> WaitForPlacement(
 Task<Result<SettleChunksReply>> SettleNode(RpcEndpoint& endpoint, NodeInfo node, bool scrubs) {
   SettleChunksReply reply =
       HIVEFS_CO_TRY(co_await endpoint.Call(node.address, ShardId{}, SettleChunksRequest{scrubs}));
+  HIVEFS_CO_TRY(CheckAnsweringNode(node, reply.node));
   HIVEFS_CO_TRY(co_await endpoint.Call(node.address, ShardId{}, CompactNodeRequest{}));
   co_return reply;
 }

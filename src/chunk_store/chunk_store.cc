@@ -146,7 +146,7 @@ class ChunkStoreImpl final : public ChunkStore {
       });
     }
     co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
-    SettleChunksReply reply{.error = std::string(status.message())};
+    SettleChunksReply reply{.error = std::string(status.message()), .node = node_.options.node};
     const ChunkNodeStatistics statistics = co_await GetStatistics();
     for (const ChunkShardStatistics& shard : statistics.shards)
       reply.unrepairable_count += shard.unrepairable_count;

@@ -109,7 +109,8 @@ Task<Result<ReadChunksReply>> CopyReader::HandleRead(const Identity& caller,
   for (const ChunkHash& hash : request.hashes) {
     while (loading_hashes_.contains(hash)) co_await loaded_.Wait();
   }
-  ReadChunksReply reply{.map_version = node.router.GetShardMap()->version};
+  ReadChunksReply reply{.map_version = node.router.GetShardMap()->version,
+                        .node = node.options.node};
   std::optional<std::map<ChunkHash, ChunkLocation>> staged;
   std::vector<RequestedCopy> reads;
   uint64_t cached_bytes = 0;
@@ -166,7 +167,7 @@ Task<> CopyReader::PrefetchUncachedLocations(std::vector<ChunkHash> hashes) {
 
 Task<Result<LocateChunksReply>> CopyReader::HandleLocate(LocateChunksRequest request) {
   HIVEFS_CO_TRY(shard_.CheckHashes(request.hashes));
-  LocateChunksReply reply;
+  LocateChunksReply reply{.node = shard_.node.options.node};
   for (const ChunkHash& hash : request.hashes) {
     std::optional<ChunkCopy>& copy = reply.copies.emplace_back();
     const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);

@@ -26,8 +26,8 @@ size_t HolderMonitor::CountCompletePeers() {
 
 Task<> HolderMonitor::QueryPeer(NodeInfo node, ConfirmCopiesRequest request) {
   const TimePoint expiry_time = GetTime() + kConfirmationLifetime;
-  const std::optional<Result<ConfirmCopiesReply>> reply = co_await AwaitUntil(
-      expiry_time, shard_.node.router.GetEndpoint().Call(node.address, shard_.id, request));
+  const std::optional<Result<ConfirmCopiesReply>> reply =
+      co_await AwaitUntil(expiry_time, shard_.CallHolder(node, std::move(request)));
   if (reply && reply->ok() && (*reply)->holds_all_chunks) {
     expiry_times_[node.id] = expiry_time;
   } else {

@@ -89,7 +89,8 @@ Task<Result<ConfirmCopiesReply>> ChunkRepairer::HandleConfirmCopies(ConfirmCopie
     co_return MakeError(ErrorCode::kConflict, "the shard map has version {}, not {}", map_version,
                         request.map_version);
   }
-  ConfirmCopiesReply reply{.holds_all_chunks = shard_.copies.HoldsAllIndexedChunks()};
+  ConfirmCopiesReply reply{.holds_all_chunks = shard_.copies.HoldsAllIndexedChunks(),
+                           .node = shard_.node.options.node};
   for (const ChunkHash& hash : request.hashes) {
     const std::optional<ChunkLocation> location = shard_.copies.FindLocation(hash);
     const bool is_held = location && shard_.node.containers.ContainsCopy(*location) &&

@@ -1,5 +1,7 @@
 #include "chunk_store/shard_context.h"
 
+#include "rpc/fan_out.h"
+
 namespace hivefs {
 namespace {
 
@@ -69,7 +71,7 @@ Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<Chunk
   for (const NodeId holder : holders_) {
     const NodeInfo& info = *map_->FindNode(holder);
     if (!needs_all_holders && (info.is_slow || info.is_stopping)) continue;
-    calls.push_back(node.router.GetEndpoint().Call(info.address, id, request));
+    calls.push_back(CallHolder(info, request));
   }
   const std::vector<Result<ConfirmCopiesReply>> replies = co_await AwaitAll(std::move(calls));
   RefreshPlacement();
@@ -81,6 +83,14 @@ Task<std::vector<bool>> ChunkShardContext::ConfirmHolderCopies(std::vector<Chunk
     is_confirmed[hash_index] = copy_count >= (needs_all_holders ? std::ssize(replies) : 1);
   }
   co_return is_confirmed;
+}
+
+Task<Result<ConfirmCopiesReply>> ChunkShardContext::CallHolder(NodeInfo holder,
+                                                               ConfirmCopiesRequest request) {
+  ConfirmCopiesReply reply =
+      HIVEFS_CO_TRY(co_await node.router.GetEndpoint().Call(holder.address, id, request));
+  HIVEFS_CO_TRY(CheckAnsweringNode(holder, reply.node));
+  co_return reply;
 }
 
 Task<Status> ChunkShardContext::ProposeCommand(ChunkCommand command, BufferList attachment) {

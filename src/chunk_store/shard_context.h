@@ -29,6 +29,7 @@ class ChunkShardContext {
   // See also ConfirmCopiesRequest::verifies_copies.
   Task<std::vector<bool>> ConfirmHolderCopies(std::vector<ChunkHash> hashes, bool needs_all_holders,
                                               bool verifies_copies = true);
+  Task<Result<ConfirmCopiesReply>> CallHolder(NodeInfo holder, ConfirmCopiesRequest request);
   Task<Status> ProposeCommand(ChunkCommand command, BufferList attachment = {});
 
   ChunkNodeContext& node;

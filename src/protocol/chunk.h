@@ -87,6 +87,7 @@ struct ReadChunksReply {
   std::vector<EncodedChunk> chunks;
   uint64_t map_version = 0;    // A newer map may name other replicas.
   bool has_io_errors = false;  // A copy could not be read, and may be intact.
+  NodeId node;                 // The one that answers.
 };
 
 // Any replica answers.

@@ -90,6 +90,7 @@ struct CollectChunksRequest {
 struct SettleChunksReply {
   uint64_t unrepairable_count = 0;
   std::string error;  // Why a replica has other work left, if one has.
+  NodeId node;        // The one that answers.
 };
 
 // To a node (ShardId 0). Its replicas apply what has committed, run one repair pass and drop
@@ -116,6 +117,7 @@ struct GetChunkSpaceRequest {
 struct ConfirmCopiesReply {
   std::vector<uint8_t> is_held;   // 1 for a durable copy that is not known to be damaged.
   bool holds_all_chunks = false;  // The same is true of every chunk of its applied entries.
+  NodeId node;                    // The one that answers.
 };
 
 // To a holder. Fails with kConflict unless the receiver's shard map has `map_version`, so that two
@@ -139,6 +141,7 @@ struct ChunkCopy {
 
 struct LocateChunksReply {
   std::vector<std::optional<ChunkCopy>> copies;
+  NodeId node;  // The one that answers.
 };
 
 // Any replica answers with its own copies.

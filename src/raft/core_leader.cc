@@ -94,10 +94,12 @@ void RaftCore::ProposeMembership(std::vector<NodeId> voters, std::vector<NodeId>
 Status RaftCore::StartLeadershipTransfer(NodeId target) {
   HIVEFS_TRY(CheckProposalsAllowed());
   const auto follower = followers_.find(target);
+  // The round trips of a slow leader cross its own link, and so say nothing about `target`.
+  const bool is_congested = context_.IsPeerCongested(target) && !context_.IsNodeSlow(self_);
   if (follower == followers_.end() || !membership().HasVoter(target) ||
       follower->second.eligibility == RaftEligibility::kNone ||
       follower->second.mode != ReplicationMode::kStreaming ||
-      !IsResponsive(target, follower->second) || context_.IsPeerCongested(target)) {
+      !IsResponsive(target, follower->second) || is_congested) {
     return MakeError(ErrorCode::kUnavailable, "node {} is not a responsive voter", target);
   }
   const Progress& progress = follower->second;

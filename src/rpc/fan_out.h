@@ -44,6 +44,13 @@ inline std::string DescribeOtherNode(const ShardMap& map, const NodeInfo& expect
                      map.GetNodeName(actual));
 }
 
+// Fails as a call to a node that is down, unless `actual` is the node whose address was called.
+inline Status CheckAnsweringNode(const NodeInfo& expected, NodeId actual) {
+  if (actual == expected.id) return {};
+  return MakeError(ErrorCode::kUnavailable, "the address {} of {} leads to node {}",
+                   expected.address, expected.name, actual);
+}
+
 // Calls each of `nodes` once, and returns the results in their order.
 template <typename Request>
 auto CallNodes(RpcEndpoint& endpoint, const std::vector<NodeInfo>& nodes, const Request& request,

@@ -54,6 +54,8 @@ class CachingShardRouter final : public ShardRouter {
     NodeId node;                    // The presumed leader, if any.
     size_t next_replica_index = 0;  // Where the search for a leader continues.
     uint64_t map_version = 0;       // Of the last selection.
+    // The last node that answered a call after another had failed, and the number of such calls.
+    std::pair<NodeId, uint64_t> found_leader;
   };
   struct Target {
     NodeId node;
@@ -76,6 +78,7 @@ class CachingShardRouter final : public ShardRouter {
             method.retries_on_slow_node
                 ? AbandonOnSlowNode(std::move(call), shard, target->node, slow_node_timeout)
                 : std::move(call));
+        if (reply.ok() && failure_count > 0) RecordFoundLeader(shard, target->node);
         if (reply.ok()) co_return reply;
         // One node may have an expired credential, a wrong clock or another version. Its refusal is
         // final when it is selected again: as the named leader, or because all replicas failed.
@@ -102,7 +105,7 @@ class CachingShardRouter final : public ShardRouter {
   }
 
   // Fails once `node` has been marked as slow for `timeout`, which then doubles, because the node
-  // may be unable to transfer its leadership.
+  // may be unable to transfer its leadership. Fails sooner if another call finds its successor.
   Task<Result<Buffer>> AbandonOnSlowNode(Task<Result<Buffer>> call, ShardId shard, NodeId node,
                                          Duration& timeout) {
     const auto is_replaceable = [&] {
@@ -111,17 +114,35 @@ class CachingShardRouter final : public ShardRouter {
       return map->HasNodeFlag(node, &NodeInfo::is_slow) && info != nullptr &&
              info->nodes.size() > 1;
     };
+    const auto has_successor = [&, initial_count = GetFoundLeader(shard).second] {
+      const auto [leader, count] = GetFoundLeader(shard);
+      return count != initial_count && leader != node;
+    };
     const Promise<Result<Buffer>> outcome;
     TaskScope scope;
     scope.Spawn([&]() -> Task<> { outcome.SetValue(co_await call); });
     scope.Spawn([&]() -> Task<> {
       co_await SleepFor(kSlowNodePollInterval);
       while (!is_replaceable()) co_await SleepFor(kSlowNodePollInterval);
-      co_await SleepFor(timeout);
+      for (const TimePoint deadline = GetTime() + timeout;
+           GetTime() < deadline && !has_successor();)
+        co_await SleepFor(kSlowNodePollInterval);
       timeout *= 2;
       outcome.SetValue(MakeError(ErrorCode::kOutcomeUnknown, "node {} is slow", node));
     });
     co_return co_await outcome.GetFuture();
+  }
+
+  void RecordFoundLeader(ShardId shard, NodeId node) {
+    const std::lock_guard lock(mutex_);
+    auto& [leader, count] = routes_[shard].found_leader;
+    leader = node;
+    ++count;
+  }
+
+  std::pair<NodeId, uint64_t> GetFoundLeader(ShardId shard) {
+    const std::lock_guard lock(mutex_);
+    return routes_[shard].found_leader;
   }
 
   Result<Target> SelectTarget(ShardId shard) {

@@ -6,6 +6,7 @@
 #include "async/notifier.h"
 #include "async/wait.h"
 #include "protocol/chunk_admin.h"
+#include "rpc/fan_out.h"
 #include "transfer/chunk_verification.h"
 #include "transfer/shard_groups.h"
 
@@ -97,6 +98,7 @@ class ChunkFetcher::GroupRead {
       const TimePoint start_time = GetTime();
       ReadChunksReply reply = HIVEFS_CO_TRY(
           co_await fetcher_.router_.GetEndpoint().Call(node.address, shard_, request));
+      HIVEFS_CO_TRY(CheckAnsweringNode(node, reply.node));
       fetcher_.mean_latency_ += (GetTime() - start_time - fetcher_.mean_latency_) / 8;
       newest_map_version_ = std::max(newest_map_version_, reply.map_version);
       has_io_errors_ |= reply.has_io_errors && !node.accepts_data_loss;

@@ -25,7 +25,7 @@ class RaftCoreCluster::Node final : public RaftCoreContext {
   TimePoint GetTime() override { return cluster.now_; }
   uint64_t GenerateRandom() override { return cluster.random_(); }
   bool IsPeerCongested(NodeId node) override { return cluster.congested_node_ == node.value; }
-  bool IsNodeSlow(NodeId /*node*/) override { return false; }
+  bool IsNodeSlow(NodeId node) override { return cluster.slow_node_ == node.value; }
   bool IsIndexOnlyVoter(NodeId node) override {
     return ContainsNode(cluster.index_only_voters_, node);
   }

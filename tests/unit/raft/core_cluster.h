@@ -51,6 +51,7 @@ class RaftCoreCluster {
   void HealLinks() { cut_links_.clear(); }
   void SetDiskStalled(uint32_t node, bool is_stalled);
   void SetCongestedNode(uint32_t node) { congested_node_ = node; }  // 0 for none.
+  void SetSlowNode(uint32_t node) { slow_node_ = node; }
   void SetIndexOnlyVoters(std::vector<NodeId> nodes) { index_only_voters_ = std::move(nodes); }
   void SetPlacement(uint32_t node, RaftPlacement placement);
   // For faults beyond the promises: ends the checks of leaders and committed entries.
@@ -104,6 +105,7 @@ class RaftCoreCluster {
   std::deque<RaftMessage> messages_;
   std::set<std::pair<uint32_t, uint32_t>> cut_links_;
   uint32_t congested_node_ = 0;
+  uint32_t slow_node_ = 0;
   bool allows_forks_ = false;
   std::vector<NodeId> index_only_voters_;
   uint64_t proposal_count_ = 0;

@@ -105,6 +105,13 @@ TEST_F(RaftCoreTest, FollowersReplaceACongestedLeaderOnce) {
   EXPECT_FALSE(cluster_.GetCore(cluster_.FindLeader()).StartLeadershipTransfer({1}).ok());
 }
 
+TEST_F(RaftCoreTest, OnlyASlowLeaderTransfersToAPeerThatSeemsCongested) {
+  cluster_.SetCongestedNode(2);
+  EXPECT_FALSE(cluster_.GetCore(1).StartLeadershipTransfer(NodeId{2}).ok());
+  cluster_.SetSlowNode(1);
+  EXPECT_TRUE(cluster_.GetCore(1).StartLeadershipTransfer(NodeId{2}).ok());
+}
+
 TEST_F(RaftCoreTest, CongestedLeaderStaysIfNoMajorityExistsWithoutIt) {
   cluster_.CrashNode(3);
   cluster_.SetCongestedNode(1);

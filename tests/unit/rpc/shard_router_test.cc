@@ -14,6 +14,13 @@ struct GetLeaderRequest {
   using Reply = NodeId;
 };
 
+// Only node 3 never answers.
+struct BulkTestRequest {
+  static constexpr Method kMethod{
+      .name = "test.Bulk", .allowed_roles = kAllRoles, .retries_on_slow_node = true};
+  using Reply = NodeId;
+};
+
 class ShardRouterTest : public SimulationTest {
  protected:
   ShardRouterTest() : SimulationTest(1, {.role = Role::kHost}) {
@@ -39,6 +46,12 @@ class ShardRouterTest : public SimulationTest {
       node.Own(endpoint.Serve<GetLeaderRequest>(
           kControlShard, [this, id](const Identity&, GetLeaderRequest) -> Task<Result<NodeId>> {
             ++request_count_;
+            if (leader_ == id) co_return id;
+            co_return Status(ErrorCode::kNotLeader, "not the leader", leader_.value);
+          }));
+      node.Own(endpoint.Serve<BulkTestRequest>(
+          kControlShard, [this, id](const Identity&, BulkTestRequest) -> Task<Result<NodeId>> {
+            if (id.value == 3) co_await SleepFor(1h);
             if (leader_ == id) co_return id;
             co_return Status(ErrorCode::kNotLeader, "not the leader", leader_.value);
           }));
@@ -76,6 +89,22 @@ TEST_F(ShardRouterTest, ReachesTheSuccessorOfAPausedLeaderPromptly) {
     old_leader.Resume();
     simulator_.RunFor(5s);
   }
+}
+
+TEST_F(ShardRouterTest, LeavesASlowNodeOnceAnotherCallHasFoundItsSuccessor) {
+  ++map_.version;
+  map_.nodes[2].is_slow = true;
+  router_->UpdateShardMap(map_);
+  TaskScope scope;
+  auto call = scope.Submit([&]() -> Task<Result<NodeId>> {
+    co_return co_await router_->Call(kControlShard, BulkTestRequest{});
+  });
+  simulator_.RunFor(20s);
+  leader_ = {1};
+  ASSERT_OK(CallLeader());
+  const TimePoint start_time = GetTime();
+  EXPECT_OK(simulator_.Run(std::move(call)));
+  EXPECT_LT((GetTime() - start_time) / 1ms, 500);
 }
 
 TEST_F(ShardRouterTest, SkipsAFollowerThatRefusesTheCredential) {
