@@ -1,14 +1,18 @@
 """File data is coherent although the mount or its callers have namespaces of their own."""
 
 import contextlib
+import errno
+import mmap
+import os
 import pathlib
+import shutil
 import subprocess
 import sys
 
 import pytest
 
 from harness.commands import HIVEFS, run_command, wait_until
-from harness.posix import requires_root
+from harness.posix import expect_errno, open_descriptor, requires_root
 
 CALLER_SOURCE = """
 import concurrent.futures, fcntl, os, pathlib, sys
@@ -82,3 +86,20 @@ def test_container_reads_current_bytes(cluster, mounts, container):
         wait_until(lambda: str(mount) in mount_table.read_text(), timeout=60)
         prefix = [argument.format(pid=daemon.pid) for argument in caller_prefix]
         run_command(*prefix, sys.executable, "-c", CALLER_SOURCE, mount, mounts[1])
+
+
+@requires_root
+def test_hidden_caller_takes_no_page_for_its_reads(cluster, mounts):
+    """The mount could not wait for such a caller before it raises the size over that page."""
+    (mounts[1] / "file").write_bytes(b"content")
+    shutil.copy("/bin/true", mounts[1])
+    with (
+        cluster.mount_in_pid_namespace() as mount,
+        open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
+    ):
+        assert os.pread(descriptor, 100, 0) == b"content"
+        with expect_errno(errno.ENODEV):
+            mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ)
+        with mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            assert mapping[:] == b"content"
+        run_command(mount / "true")

@@ -16,14 +16,13 @@ constexpr Duration kOutdatedAppendTimeout = 250ms;
 using Handle = KernelFile::Handle;
 
 // A direct write drops the padded page, whereas a cached one fills it in place. Nothing shows the
-// end of a read call whose thread has no id, so such threads avoid that drop whenever they can.
+// end of a read call whose thread /proc hides, so such threads read no pages.
 // `handle.is_direct` is the mode that the handle would have by itself.
-bool ChooseDirectMode(const KernelFile& file, const Handle& handle, pid_t thread_id,
+bool ChooseDirectMode(const KernelFile& file, const Handle& handle, bool is_opener_visible,
                       bool is_owned) {
-  if (!handle.is_writable) return thread_id == 0 && file.HasHandle(&Handle::WritesDirectly);
+  if (!is_opener_visible && !handle.is_executable) return true;
   if (!handle.is_direct || handle.is_readable || !is_owned) return handle.is_direct;
-  return thread_id != 0 &&
-         !file.HasHandle([](const Handle& other) { return other.opener_id && other.ReadsPages(); });
+  return !file.HasHandle([](const Handle& other) { return other.opener_id && other.ReadsPages(); });
 }
 
 }  // namespace
@@ -92,8 +91,9 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
                 .is_executable = is_executable,
                 .truncation_token = file.handles().at(reply.handle.value).truncation_token,
                 .appends = (flags & O_APPEND) != 0};
+  const bool is_opener_visible = device_.GetNodeAccess().IsVisible(thread_id);
   reply.direct_io = handle.is_direct =
-      !is_updated || ChooseDirectMode(file, handle, thread_id, is_owned);
+      !is_updated || ChooseDirectMode(file, handle, is_opener_visible, is_owned);
   if (is_writable) node->RevokeFill(/*shrinks=*/false);
   file.SetHandle(reply.handle.value, handle);
   if (handle.ReadsPages()) file.pages().AssumePadding(file.kernel_size().min());

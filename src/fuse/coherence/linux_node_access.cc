@@ -14,6 +14,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "fuse/caller_state.h"
 #include "fuse/coherence/caller_hints.h"
 #include "fuse/coherence/page_probe.h"
 
@@ -87,6 +88,7 @@ FileDescriptor OpenBelow(const FileDescriptor& root, const std::string& path) {
 void LinuxNodeAccess::Attach(std::string mount_point, int descriptor) {
   mount_point_ = std::move(mount_point);
   descriptor_ = descriptor;
+  has_own_proc_ = IsProcOfOwnNamespace();
   device_number_ = ReadDeviceNumber(FileDescriptor(open(mount_point_.c_str(), O_PATH | O_CLOEXEC)));
   threads_.Attach(descriptor);
   readahead_threads_.Attach(descriptor);
@@ -99,6 +101,13 @@ void LinuxNodeAccess::Detach() {
 
 bool LinuxNodeAccess::HasExited(pid_t thread_id) const {
   return kill(thread_id, 0) != 0 && errno == ESRCH;
+}
+
+// Unlike a read of that file, its lookup waits for no lock of the thread.
+bool LinuxNodeAccess::IsVisible(pid_t thread_id) const {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/schedstat", thread_id);
+  return has_own_proc_ && thread_id != 0 &&
+         faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0;
 }
 
 // A detached mount also reaches a directory that a submount covers.

@@ -21,6 +21,7 @@ class LinuxNodeAccess final : public NodeAccess {
 
   bool IsOwnThread(pid_t thread_id) const override;
   bool HasExited(pid_t thread_id) const override;
+  bool IsVisible(pid_t thread_id) const override;
   Future<PathTarget> RefreshPath(const NodePath& path) override;
   Future<> LockPath(const NodePath& path) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
@@ -51,6 +52,7 @@ class LinuxNodeAccess final : public NodeAccess {
   std::string mount_point_;
   int descriptor_ = -1;
   dev_t device_number_ = 0;
+  bool has_own_proc_ = false;
   IsolatedThreadPool threads_{"fuse-access", 16};
   IsolatedThreadPool readahead_threads_{"fuse-readahead", 2};
 };

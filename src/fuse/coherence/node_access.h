@@ -80,6 +80,8 @@ class NodeAccess {
   // True for the caller of a request that this class has caused.
   virtual bool IsOwnThread(pid_t /*thread_id*/) const { return false; }
   virtual bool HasExited(pid_t /*thread_id*/) const { return false; }
+  // True if GetReaderState has a result for the thread.
+  virtual bool IsVisible(pid_t thread_id) const { return thread_id != 0; }
   // These two follow no symlink. RefreshPath ends with a GETATTR,
   // and returns the size, mode, owners and link count that the kernel then has. LockPath is like
   // LockNode, and accepts only the handle of a directory.
