@@ -39,6 +39,7 @@ class KernelFile {
     bool appends = false;                      // It has had O_APPEND.
 
     bool ReadsPages() const { return is_readable && !is_direct; }
+    bool IsOpenPageReader() const { return opener_id && ReadsPages(); }
     bool WritesPages() const { return is_writable && !is_direct; }
     bool MayDirtyPages() const { return is_readable && WritesPages(); }  // Through a mapping.
     bool AppendsToPages() const { return appends && WritesPages(); }
@@ -160,7 +161,11 @@ class KernelFile {
   bool HasOutdatedSizes() const { return !outdated_sizes_.empty(); }
   bool IsOutdatedSize(uint64_t offset) const;
   void AddOutdatedSizes(FileRange sizes);
-  void ClearOutdatedSizes() { outdated_sizes_.clear(); }
+  // Call while the caller of a request holds the inode lock. Each later call then takes the size
+  // that the kernel has now.
+  void ClearOutdatedSizesIfCurrent() {
+    if (GetKnownSize() == size_) outdated_sizes_.clear();
+  }
   // If false, the bytes beyond an outdated size `offset` are at most those of writes that have
   // overlapped an open with O_TRUNC on this host.
   bool MayHaveRemoteBytesFrom(uint64_t offset) const {

@@ -22,19 +22,6 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
-// A thread without a program counter belongs to the kernel. If it is a worker of io_uring, it shows
-// the call that its creator was in.
-std::optional<SystemCall> ParseSystemCall(const std::string& line) {
-  std::istringstream fields(line);
-  SystemCall call;
-  fields >> call.number >> std::hex;
-  for (uint64_t& argument : call.arguments) fields >> argument;
-  uint64_t stack_pointer = 0;
-  uint64_t program_counter = 0;
-  fields >> stack_pointer >> program_counter;
-  return fields && program_counter != 0 ? std::optional(call) : std::nullopt;
-}
-
 std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
   constexpr int kMaxAttemptCount = 1000;
   std::string line;
@@ -46,7 +33,17 @@ std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
     if (!line.starts_with("running")) break;
     std::this_thread::sleep_for(100us);
   }
-  return IsProcOfOwnNamespace() ? ParseSystemCall(line) : std::nullopt;
+  std::istringstream fields(line);
+  SystemCall call;
+  fields >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) fields >> argument;
+  // A thread without a program counter belongs to the kernel. If it is a worker of io_uring, it
+  // shows the call that its creator was in.
+  uint64_t stack_pointer = 0;
+  uint64_t program_counter = 0;
+  fields >> stack_pointer >> program_counter;
+  return fields && program_counter != 0 && IsProcOfOwnNamespace() ? std::optional(call)
+                                                                  : std::nullopt;
 }
 
 bool IsWriteWithoutFlags(int64_t call_number) {
@@ -122,36 +119,16 @@ bool MayBeInLockingCall(pid_t thread_id) {
   return call->number != SYS_openat && ReadCallKind(thread_id) != CallKind::kOther;
 }
 
-// Between its pages and the size, a read call has no interruptible sleep and cannot be stopped.
 std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
-  if (kill(thread_id, 0) != 0 && errno == ESRCH) return ReaderState{.may_be_reading = false};
   const std::string state = ReadSchedulerState(thread_id);
-  if (state.empty()) return std::nullopt;
-  if (state.find_first_of("STtZX") == 0) return ReaderState{.may_be_reading = false};
-  const auto read_file = [thread_id](const char* name) {
-    const Result<std::string> contents =
-        ReadFileContents(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
-    return contents.ok() ? *contents : "";
-  };
-  ReaderState reader{.cpu_time = std::strtoll(read_file("schedstat").c_str(), nullptr, 10) * 1ns};
-  // Without scheduler statistics, nothing would end the wait for a computing thread.
-  reader.is_runnable = !state.starts_with('D') && reader.cpu_time > 0s;
-  if (!state.starts_with('D')) return reader;
-  // Any other call may be waiting for the inode lock, whose holder is waiting for this result.
-  constexpr std::array kReadingCalls{
-      SYS_read,     SYS_readv,  SYS_pread64,         SYS_preadv,    SYS_preadv2,
-      SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_io_submit, SYS_io_uring_enter};
-  const std::string line = read_file("syscall");
-  if (const std::optional<SystemCall> call = ParseSystemCall(line)) {
-    reader.may_be_reading = std::ranges::count(kReadingCalls, call->number) > 0;
-  } else if (line.starts_with("-1 ") && !line.ends_with(" 0x0\n")) {
-    reader.may_be_reading = false;  // A page fault.
+  if (!state.empty() && !state.starts_with('R')) return ReaderState{.is_runnable = false};
+  const Result<std::string> statistics =
+      ReadFileContents(fmt::format("/proc/{0}/task/{0}/schedstat", thread_id));
+  if (!state.empty() && statistics.ok()) {
+    return ReaderState{.cpu_time = std::strtoll(statistics->c_str(), nullptr, 10) * 1ns};
   }
-  // That holder may also have locked a page. A read call that waits for one has no other.
-  const std::string function_name = read_file("wchan");
-  reader.awaits_page =
-      function_name.starts_with("folio_wait_bit") || function_name.starts_with("wait_on_page_bit");
-  return reader;
+  if (kill(thread_id, 0) != 0 && errno == ESRCH) return ReaderState{.is_runnable = false};
+  return std::nullopt;
 }
 
 bool MayHoldLease(pid_t thread_id) {

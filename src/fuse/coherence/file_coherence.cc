@@ -57,7 +57,6 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
     table_.Retire(inode);
     return false;
   }
-  updater_.TrackReaders(*node);
   node->RevokeFill(/*shrinks=*/size < file.size());
   node->has_surplus_pages |= size < file.size() && file.pages().MayExist();
   file.RecordRemoteChange(size, is_rewritten);
@@ -105,9 +104,10 @@ Task<> FileCoherence::RefreshOpenFiles() {
 // An update confirms replies by taking the inode lock. It cannot while the lock's holder waits for
 // the mount, so each request also confirms what its arrival proves.
 void FileCoherence::RecordRequest(const Call& call, uint32_t opcode) {
-  updater_.readers().RemoveThread(call.thread_id);
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) return;
+  // The caller of a readahead does not wait for it.
+  if (opcode != FUSE_READ) updater_.readers().ReleaseThread(*node, call.thread_id);
   KernelFile& file = node->file;
   file.ConfirmOpen(call.handle.value);
   if (opcode == FUSE_WRITE) ++node->write_request_count;
@@ -160,7 +160,7 @@ Task<> FileCoherence::DetermineSize(KernelNodeId id) {
 
 bool FileCoherence::TracksReaders(KernelNodeId id) const {
   const auto found = open_nodes_.find(id);
-  return found != open_nodes_.end() && found->second->tracks_readers;
+  return found != open_nodes_.end() && found->second->file.HasHandle(&Handle::IsOpenPageReader);
 }
 
 void FileCoherence::RecordReader(const Call& call) {

@@ -57,7 +57,8 @@ class FileCoherence final : public KernelFileCache {
   }
   // Replies are discarded while GetKnownSize has no result. This starts to end that state.
   Task<> DetermineSize(KernelNodeId id);
-  // True if the kernel must not cache the node's attributes.
+  // True if the kernel must not cache the node's attributes, so that each read call beyond the size
+  // sends a GETATTR request.
   bool TracksReaders(KernelNodeId id) const;
   // Precedes the reply to a GETATTR request, which may be part of a read call.
   void RecordReader(const Call& call);

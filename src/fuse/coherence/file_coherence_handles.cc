@@ -22,7 +22,7 @@ bool ChooseDirectMode(const KernelFile& file, const Handle& handle, bool is_open
                       bool is_owned) {
   if (!is_opener_visible && !handle.is_executable) return true;
   if (!handle.is_direct || handle.is_readable || !is_owned) return handle.is_direct;
-  return !file.HasHandle([](const Handle& other) { return other.opener_id && other.ReadsPages(); });
+  return !file.HasHandle(&Handle::IsOpenPageReader);
 }
 
 }  // namespace
@@ -55,7 +55,6 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
   const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
   if (is_writable) {
-    updater_.TrackReaders(*node);
     // An eviction now saves a later drop its wait for the page's readers. Beside another writer, it
     // would be a drop itself.
     const auto page = file.pages().padded_page();
@@ -96,9 +95,10 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
       !is_updated || ChooseDirectMode(file, handle, is_opener_visible, is_owned);
   if (is_writable) node->RevokeFill(/*shrinks=*/false);
   file.SetHandle(reply.handle.value, handle);
-  if (handle.ReadsPages()) file.pages().AssumePadding(file.kernel_size().min());
-  if (file.handles().size() > 1 && file.HasHandle(&Handle::is_writable)) {
-    updater_.TrackReaders(*node);
+  if (handle.ReadsPages()) {
+    file.pages().AssumePadding(file.kernel_size().min());
+    if (!TracksReaders(id)) device_.InvalidateAttributes(id.value);
+    updater_.readers().Add(*node, reply.handle, thread_id);
   }
   handle.opener_id = thread_id;
   file.SetHandle(reply.handle.value, handle);
@@ -118,7 +118,7 @@ void FileCoherence::RemoveHandle(const Call& call) {
   if (node->file.HasHandle(&Handle::WritesDirectly)) updater_.readers().RecordForcedDrop(call.node);
   node->file.RemoveHandle(call.handle.value);
   if (node->file.handles().empty()) open_nodes_.erase(call.node);
-  updater_.readers().RemoveHandle(call.handle);
+  updater_.readers().RemoveHandle(call.node, call.handle);
   updater_.RunActions(node);
 }
 
@@ -166,7 +166,7 @@ Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {
       reply_end = data_end;
       PaddedPageReaders& readers = updater_.readers();
       if (!device_.GetNodeAccess().IsOwnThread(call.thread_id)) {
-        readers.Add(*node, call.handle, call.thread_id);
+        readers.AddPageReader(*node, call.handle, call.thread_id);
       }
       if (data_end < range.end || file.HasOutdatedSizes()) readers.RecordPaddedPage(call.node);
       if (data_end < range.end) {

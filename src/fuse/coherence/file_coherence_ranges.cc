@@ -76,7 +76,7 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
   const LockedRequest locked_request(file);
   co_await FinishRangeChange(node, call.thread_id, range, /*may_extend=*/false);
   co_await updater_.Update(node);
-  if (file.GetKnownSize() == file.size()) file.ClearOutdatedSizes();
+  file.ClearOutdatedSizesIfCurrent();
   node->repeated_copies[range.begin] = range.end;
   co_return Status::FromErrno(EOPNOTSUPP);
 }

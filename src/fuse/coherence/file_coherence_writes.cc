@@ -13,12 +13,6 @@ constexpr Duration kThrottledWriteDelay = 150ms;
 
 using Handle = KernelFile::Handle;
 
-// Call while the caller of a request holds the inode lock. Each later call then takes the size that
-// the kernel has now.
-void ClearOutdatedSizesIfCurrent(KernelFile& file) {
-  if (file.GetKnownSize() == file.size()) file.ClearOutdatedSizes();
-}
-
 }  // namespace
 
 // Except for a writeback, the caller awaits each request, and holds the inode lock.
@@ -93,7 +87,7 @@ Task<> FileCoherence::CorrectSize(FileNodePointer node, InterruptFlag interrupt)
   if (!BeginCommit(interrupt).ok()) co_return;
   const LockedRequest locked_request(node->file);
   co_await AwaitFor(kSizeCorrectionTimeout, updater_.Update(node));
-  ClearOutdatedSizesIfCurrent(node->file);
+  node->file.ClearOutdatedSizesIfCurrent();
 }
 
 bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {
@@ -289,7 +283,7 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
   }
   file.RecordWriteReply(end, write.path != kCached);
   file.SetUnconfirmedThread(write.thread_id);
-  if (!is_misplaced) ClearOutdatedSizesIfCurrent(file);
+  if (!is_misplaced) file.ClearOutdatedSizesIfCurrent();
   if (file.HasOutdatedSizes()) file.RequestUpdate();
   updater_.RunActions(node);
 }

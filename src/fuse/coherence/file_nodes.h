@@ -38,8 +38,6 @@ struct FileNode {
   std::shared_ptr<const CachedWrite> cached_write;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.
   uint64_t raced_write_count = 0;
-  // The attributes are not cached, so each read call beyond the size sends a GETATTR request.
-  bool tracks_readers = false;
   // Direct writes that the host has not applied. A mapping could dirty a page that is read
   // meanwhile, and its writeback would undo the write.
   std::vector<FileRange> pending_direct_writes;

@@ -35,21 +35,6 @@ void FileUpdater::Stop() {
   tasks_.CancelAll();
 }
 
-void FileUpdater::TrackReaders(FileNode& node) {
-  if (node.tracks_readers || !node.file.HasHandle(&KernelFile::Handle::ReadsPages)) return;
-  node.tracks_readers = true;
-  device_.InvalidateAttributes(node.id.value);
-  for (const auto& [id, handle] : node.file.handles()) {
-    if (!handle.ReadsPages() || !handle.opener_id) continue;
-    readers_.Add(node, {id}, *handle.opener_id);
-    readers_.AddUntracked(node, {id});
-  }
-}
-
-Task<> FileUpdater::WaitForReaders(const FileNode& node) {
-  return readers_.Wait(node.id, device_.GetNodeAccess());
-}
-
 void FileUpdater::StartUpdate(const FileNodePointer& node) {
   if (!node->file.IsCurrent()) node->file.RequestUpdate();
   RunActions(node);
@@ -183,10 +168,12 @@ Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
   });
   scope.Spawn([&]() -> Task<> {
     co_await SleepFor(kBlockedCallDelay);
-    if (!co_await WaitUntilEvicted(node, last_page, false, kMaxLockedPageProbeCount)) {
-      co_await SleepFor(kUnknownPageTimeout);
-    }
-    // A reader's page is not up to date either, until its thread has applied the reply.
+    // A reader's page is locked and not up to date too, until its thread has applied the reply.
+    co_await readers_.WaitForPageLocks(*node);
+    const NodeAccess::PageState state =
+        co_await WaitUntilEvicted(node, last_page, false, kMaxLockedPageProbeCount);
+    if (state == NodeAccess::PageState::kUpToDate) co_return;
+    if (state == NodeAccess::PageState::kUnknown) co_await SleepFor(kUnknownPageTimeout);
     if (pages.MayBeLockedByWrite()) finished.SetValue();
   });
   co_await finished.GetFuture();
@@ -200,18 +187,18 @@ Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
   while (node->writeback_count > 0) co_await node->changed.Wait();
 }
 
-Task<bool> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page, bool awaits_lock,
-                                         int max_attempt_count) {
+Task<NodeAccess::PageState> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page,
+                                                          bool awaits_lock, int max_attempt_count) {
   using enum NodeAccess::PageState;
   const Duration timeout = awaits_lock ? kRootLockTimeout : kLockedPageProbeTimeout;
   for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
     co_await SleepBeforeAttempt(attempt);
-    if (is_stopped_) break;
+    if (is_stopped_) co_return kUnknown;
     const auto eviction = device_.GetNodeAccess().EvictPage(node->id, page, awaits_lock);
     const auto state = (co_await AwaitFor(timeout, eviction)).value_or(kUnknown);
-    if (state != kUpToDate) co_return state == kNotUpToDate;
+    if (state != kUpToDate) co_return state;
   }
-  co_return false;
+  co_return kUpToDate;
 }
 
 // The kernel sets the size, and then waits for the lock of the last page.

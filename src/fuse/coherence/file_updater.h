@@ -18,10 +18,8 @@ class FileUpdater {
   // No further notification or system call starts, and no wait completes.
   void Stop();
   PaddedPageReaders& readers() { return readers_; }
-  // Call before the size may grow while the node is open.
-  void TrackReaders(FileNode& node);
   // Precedes a higher size, and follows the drop of the padded page.
-  Task<> WaitForReaders(const FileNode& node);
+  Task<> WaitForReaders(FileNode& node) { return readers_.Wait(node); }
 
   void StartUpdate(const FileNodePointer& node);
   // Waits until the kernel has all earlier changes. Returns false if it keeps too high a size. This
@@ -64,8 +62,8 @@ class FileUpdater {
   Task<bool> RefreshPage(FileNodePointer node, FileRange page);
   // Returns nullptr if the file or its handles have changed meanwhile.
   Task<Result<std::shared_ptr<PageFill>>> StartFill(FileNodePointer node, FileRange page);
-  Task<bool> WaitUntilEvicted(FileNodePointer node, FileRange page, bool awaits_lock,
-                              int max_attempt_count);
+  Task<NodeAccess::PageState> WaitUntilEvicted(FileNodePointer node, FileRange page,
+                                               bool awaits_lock, int max_attempt_count);
   Task<> RaiseSize(FileNodePointer node, Action action);
   Task<bool> HasSize(FileNodePointer node, uint64_t min_size);
   Task<std::optional<uint64_t>> ProbeSize(FileNodePointer node, Action action);
@@ -73,7 +71,7 @@ class FileUpdater {
 
   Filesystem& filesystem_;
   FuseDevice& device_;
-  PaddedPageReaders readers_;
+  PaddedPageReaders readers_{device_.GetNodeAccess()};
   bool is_stopped_ = false;
   TaskScope tasks_;
 };

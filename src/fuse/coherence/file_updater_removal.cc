@@ -13,6 +13,7 @@ constexpr int kMaxEvictionCount = 8;
 constexpr Duration kFillRetryInterval = 10ms;
 
 using Handle = KernelFile::Handle;
+using enum NodeAccess::PageState;
 
 std::optional<FileHandleId> FindPageReader(const KernelFile& file) {
   for (const auto& [id, handle] : file.handles()) {
@@ -47,7 +48,9 @@ Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
   const std::optional<FileRange> page = action.padded_page;
   bool is_evicted = false;
   const bool may_have_lost_page = MayLosePages(file);
-  if (page) is_evicted = co_await WaitUntilEvicted(node, *page, true, kMaxEvictionCount);
+  if (page) {
+    is_evicted = co_await WaitUntilEvicted(node, *page, true, kMaxEvictionCount) == kNotUpToDate;
+  }
   // After a failed write, a page that is still mapped is not up to date, and so appears evicted.
   const std::vector<FileRange> ranges{action.range};
   co_await InvalidatePages(*node, ranges);
@@ -92,7 +95,8 @@ Task<bool> FileUpdater::RefreshPage(FileNodePointer node, FileRange page) {
       node->RevokeFill(/*shrinks=*/false);
       break;
     }
-    if (co_await WaitUntilEvicted(node, page, /*awaits_lock=*/true, /*max_attempt_count=*/1)) {
+    if (co_await WaitUntilEvicted(node, page, /*awaits_lock=*/true, /*max_attempt_count=*/1) ==
+        kNotUpToDate) {
       if (!CanKeepLastPage(*node)) break;
       if (!file.pages().padded_page()) readers_.RecordEviction(node->id);
       co_return true;

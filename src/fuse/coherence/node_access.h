@@ -33,10 +33,9 @@ enum class CallKind : uint8_t {
 };
 
 struct ReaderState {
-  bool may_be_reading = true;  // The thread may have taken pages, but not yet the file's size.
-  Duration cpu_time{};
+  // Otherwise it sleeps, which a read call does not between taking the last page and the size.
   bool is_runnable = true;
-  bool awaits_page = false;  // Its call has no page now, but can take one without a request.
+  Duration cpu_time{};
 };
 
 // System calls of the mount's process on its own nodes, for effects that no notification has. Each
@@ -124,7 +123,7 @@ class NodeAccess {
   }
   // A hint about the caller of a GETATTR request on a regular file.
   virtual Future<bool> MayHoldInodeLock(pid_t /*thread_id*/) { return MakeReadyFuture(false); }
-  // A hint that shortens the wait for a read call. It is absent if /proc hides the thread.
+  // Ends the wait for a read call. It is absent if /proc hides the thread.
   virtual Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) {
     return MakeReadyFuture(std::optional<ReaderState>());
   }

@@ -5,49 +5,79 @@
 namespace hivefs {
 namespace {
 
-// For an uninterruptible sleep, which may be a wait for the growth itself.
-constexpr Duration kReaderTimeout = 4s;
-// An idle thread that /proc does not show always costs the whole timeout.
-constexpr Duration kUnknownReaderTimeout = 250ms;
+// A thread that /proc hides has a page only through sendfile, a mapping, or another's descriptor.
+constexpr Duration kHiddenReaderTimeout = 250ms;
 constexpr Duration kMaxProbeInterval = 16ms;
 // Far more than a read call uses between taking its pages and the size.
 constexpr Duration kMaxCpuTime = 10ms;
-// Beyond this count, readers are forgotten at their deadline.
-constexpr size_t kMaxRetainedReaderCount = 1024;
+
+// An append at an outdated size copies its bytes also into a page without padding.
+bool MayHavePaddedPage(FileNode& node) {
+  return node.file.pages().MayHavePadding() || node.file.HasOutdatedSizes();
+}
 
 }  // namespace
 
 void PaddedPageReaders::Add(FileNode& node, FileHandleId handle, pid_t thread_id) {
+  FindOrAddReader(node, handle, thread_id);
+}
+
+void PaddedPageReaders::AddPageReader(FileNode& node, FileHandleId handle, pid_t thread_id) {
+  FindOrAddReader(node, handle, thread_id).may_lock_page = true;
+}
+
+PaddedPageReaders::Reader& PaddedPageReaders::FindOrAddReader(FileNode& node, FileHandleId handle,
+                                                              pid_t thread_id) {
   const TimePoint now = GetTime();
-  const bool is_full = readers_.size() > kMaxRetainedReaderCount;
-  RemoveIf([&](const Reader& reader) {
-    return (reader.deadline <= now && (is_full || reader.thread_id == 0)) ||
-           (reader.handle == handle && reader.thread_id == thread_id &&
-            reader.page_use != PageUse::kMayHaveDroppedPage);
+  std::vector<Reader>& readers = readers_[node.id];
+  // All threads outside the mount's PID namespace have the id 0. They must not extend a wait.
+  auto reader = std::ranges::find_if(readers, [=](const Reader& each) {
+    return each.handle == handle && each.thread_id == thread_id &&
+           (thread_id != 0 || each.page_use != PageUse::kMayHaveDroppedPage);
   });
-  // An append at an outdated size copies its bytes also into a page without padding.
-  const bool may_have_page = node.file.pages().MayHavePadding() || node.file.HasOutdatedSizes();
-  readers_.push_back({node.id, handle, thread_id,
-                      now + (thread_id != 0 ? kReaderTimeout : kUnknownReaderTimeout),
-                      may_have_page ? PageUse::kMayHaveCachedPage : PageUse::kNone});
+  if (reader == readers.end()) {
+    if (readers.size() == readers.capacity()) {
+      std::erase_if(readers, [&](const Reader& each) {
+        return each.thread_id == 0 ? each.deadline <= now : access_.HasExited(each.thread_id);
+      });
+      readers.reserve(2 * readers.size());
+    }
+    reader = readers.insert(readers.end(), {.handle = handle, .thread_id = thread_id});
+  }
+  if (reader->page_use == PageUse::kNone && MayHavePaddedPage(node)) {
+    reader->page_use = PageUse::kMayHaveCachedPage;
+  }
+  reader->deadline = now + kHiddenReaderTimeout;
+  reader->version = ++last_version_;
+  reader->initial_cpu_time.reset();
+  return *reader;
 }
 
-void PaddedPageReaders::AddUntracked(FileNode& node, FileHandleId handle) {
-  if (!node.file.pages().MayHavePadding()) return;
-  readers_.push_back({.node = node.id,
-                      .handle = handle,
-                      .deadline = GetTime() + kUnknownReaderTimeout,
-                      .page_use = PageUse::kMayHaveCachedPage,
-                      .is_untracked = true});
+std::span<PaddedPageReaders::Reader> PaddedPageReaders::GetReaders(KernelNodeId node) {
+  const auto found = readers_.find(node);
+  return found != readers_.end() ? found->second : std::span<Reader>();
 }
 
-// All threads outside the mount's PID namespace have the id 0.
-void PaddedPageReaders::RemoveThread(pid_t thread_id) {
-  if (thread_id != 0) RemoveIf([=](const Reader& reader) { return reader.thread_id == thread_id; });
+void PaddedPageReaders::ReleaseThread(FileNode& node, pid_t thread_id) {
+  for (Reader& reader : GetReaders(node.id)) {
+    if (thread_id != 0 && reader.thread_id == thread_id) ReleaseReader(node, reader);
+  }
 }
 
-void PaddedPageReaders::RemoveHandle(FileHandleId handle) {
-  RemoveIf([handle](const Reader& reader) { return reader.handle == handle; });
+void PaddedPageReaders::ReleaseReader(FileNode& node, Reader& reader) {
+  if (reader.page_use == PageUse::kMayHaveDroppedPage) released_.NotifyAll();
+  reader.page_use = MayHavePaddedPage(node) ? PageUse::kMayHaveCachedPage : PageUse::kNone;
+  reader.may_lock_page = false;
+  reader.version = ++last_version_;
+  reader.initial_cpu_time.reset();
+}
+
+void PaddedPageReaders::RemoveHandle(KernelNodeId node, FileHandleId handle) {
+  const auto found = readers_.find(node);
+  if (found == readers_.end()) return;
+  std::erase_if(found->second, [handle](const Reader& reader) { return reader.handle == handle; });
+  if (found->second.empty()) readers_.erase(found);
+  released_.NotifyAll();
 }
 
 void PaddedPageReaders::RecordPaddedPage(KernelNodeId node) {
@@ -60,53 +90,45 @@ void PaddedPageReaders::RecordForcedDrop(KernelNodeId node) {
 
 void PaddedPageReaders::RecordEviction(KernelNodeId node) {
   ChangePageUse(node, PageUse::kMayHaveCachedPage, PageUse::kNone);
-  RemoveIf([](const Reader& reader) {
-    return reader.is_untracked && reader.page_use == PageUse::kNone;
-  });
 }
 
 void PaddedPageReaders::ChangePageUse(KernelNodeId node, PageUse old_use, PageUse new_use) {
-  for (Reader& reader : readers_) {
-    if (reader.node == node && reader.page_use == old_use) reader.page_use = new_use;
+  for (Reader& reader : GetReaders(node)) {
+    if (reader.page_use == old_use) reader.page_use = new_use;
   }
 }
 
-Task<> PaddedPageReaders::Wait(KernelNodeId node, NodeAccess& access) {
-  while (true) {
-    const auto found = std::ranges::find_if(readers_, [&](const Reader& reader) {
-      return reader.node == node && reader.page_use == PageUse::kMayHaveDroppedPage;
-    });
-    if (found == readers_.end()) break;
-    const Reader awaited = *found;
-    co_await WaitForReader(awaited, access);
-    RemoveIf([&](const Reader& reader) { return reader == awaited; });
+Task<> PaddedPageReaders::WaitForPageLocks(FileNode& node) {
+  for (Reader& reader : GetReaders(node.id)) {
+    if (reader.may_lock_page) reader.page_use = PageUse::kMayHaveDroppedPage;
+  }
+  return Wait(node);
+}
+
+Task<> PaddedPageReaders::Wait(FileNode& node) {
+  const auto is_awaited = [](const Reader& reader) {
+    return reader.page_use == PageUse::kMayHaveDroppedPage;
+  };
+  for (Duration interval = 1ms;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+    std::vector<Reader> awaited;
+    std::ranges::copy_if(GetReaders(node.id), std::back_inserter(awaited), is_awaited);
+    for (const Reader& reader : awaited) co_await ProbeReader(node, reader);
+    if (std::ranges::none_of(GetReaders(node.id), is_awaited)) break;
+    co_await AwaitFor(interval, released_.Wait());
   }
 }
 
-Task<> PaddedPageReaders::WaitForReader(Reader reader, NodeAccess& access) {
-  std::optional<Duration> initial_cpu_time;
-  for (Duration interval = 1ms; std::ranges::count(readers_, reader) > 0;
-       interval = std::min(2 * interval, kMaxProbeInterval)) {
-    TimePoint deadline = reader.deadline;
-    if (reader.thread_id != 0) {
-      const std::optional<ReaderState> state = co_await access.GetReaderState(reader.thread_id);
-      if (state) {
-        if (!initial_cpu_time) initial_cpu_time = state->cpu_time;
-        if (!state->may_be_reading || state->cpu_time > *initial_cpu_time + kMaxCpuTime) break;
-        if (state->awaits_page) {
-          for (Reader& other : readers_) {
-            if (other == reader) other.page_use = PageUse::kMayHaveCachedPage;
-          }
-          break;
-        }
-        if (state->is_runnable) deadline = kNoDeadline;
-      } else {
-        deadline -= kReaderTimeout - kUnknownReaderTimeout;
-      }
-    }
-    if (GetTime() >= deadline) break;
-    co_await AwaitUntil(std::min(deadline, GetTime() + interval), removed_.Wait());
-  }
+Task<> PaddedPageReaders::ProbeReader(FileNode& node, Reader probed) {
+  std::optional<ReaderState> state;
+  if (probed.thread_id != 0) state = co_await access_.GetReaderState(probed.thread_id);
+  const std::span<Reader> readers = GetReaders(node.id);
+  const auto reader = std::ranges::find(readers, probed.version, &Reader::version);
+  if (reader == readers.end()) co_return;
+  if (state && !reader->initial_cpu_time) reader->initial_cpu_time = state->cpu_time;
+  const bool has_left_call =
+      state ? !state->is_runnable || state->cpu_time > *reader->initial_cpu_time + kMaxCpuTime
+            : GetTime() >= reader->deadline;
+  if (has_left_call) ReleaseReader(node, *reader);
 }
 
 }  // namespace hivefs

@@ -8,46 +8,52 @@ namespace hivefs {
 
 // A read call takes its pages, and only then the file's size. If the kernel drops a padded page in
 // between, nothing shows that the call still has it. So the size does not grow until each caller
-// that may have that page has sent another request, closed its handle, or left the call.
+// that may have that page has sent another request, closed its handle, or left the call. A thread
+// stays known until that close, because its sendfile of a cached page sends no request.
 class PaddedPageReaders {
  public:
-  // Precedes a reply to a read call. A `thread_id` of 0 stands for any thread.
+  explicit PaddedPageReaders(NodeAccess& access) : access_(access) {}
+
+  // Precedes a reply to an open or to a read call. A `thread_id` of 0 stands for any thread.
   void Add(FileNode& node, FileHandleId handle, pid_t thread_id);
-  // Stands for the calls in progress that have sent no request.
-  void AddUntracked(FileNode& node, FileHandleId handle);
-  void RemoveThread(pid_t thread_id);
-  void RemoveHandle(FileHandleId handle);
+  // The same for a READ request, whose caller may be the one that unlocks its pages.
+  void AddPageReader(FileNode& node, FileHandleId handle, pid_t thread_id);
+  // The thread has sent a request for which it waits, so it has no page.
+  void ReleaseThread(FileNode& node, pid_t thread_id);
+  void RemoveHandle(KernelNodeId node, FileHandleId handle);
 
   void RecordPaddedPage(KernelNodeId node);
   // The padded page may have been dropped although a call was using it.
   void RecordForcedDrop(KernelNodeId node);
   // The padded page is gone, and no call was using it.
   void RecordEviction(KernelNodeId node);
-  Task<> Wait(KernelNodeId node, NodeAccess& access);
+  Task<> Wait(FileNode& node);
+  // Also waits until the callers of the answered READ requests have unlocked their pages.
+  Task<> WaitForPageLocks(FileNode& node);
 
  private:
   enum class PageUse : uint8_t { kNone, kMayHaveCachedPage, kMayHaveDroppedPage };
 
   struct Reader {
-    KernelNodeId node;
     FileHandleId handle;
     pid_t thread_id = 0;
-    TimePoint deadline;
     PageUse page_use = PageUse::kNone;
-    bool is_untracked = false;
-
-    bool operator==(const Reader&) const = default;
+    bool may_lock_page = false;
+    TimePoint deadline;    // Only for a thread that /proc hides.
+    uint64_t version = 0;  // Unique. It changes when an earlier probe no longer applies.
+    std::optional<Duration> initial_cpu_time;  // At the first probe of this `version`.
   };
 
-  Task<> WaitForReader(Reader reader, NodeAccess& access);
+  Reader& FindOrAddReader(FileNode& node, FileHandleId handle, pid_t thread_id);
+  std::span<Reader> GetReaders(KernelNodeId node);
   void ChangePageUse(KernelNodeId node, PageUse old_use, PageUse new_use);
-  template <typename Predicate>
-  void RemoveIf(Predicate predicate) {
-    if (std::erase_if(readers_, predicate) > 0) removed_.NotifyAll();
-  }
+  void ReleaseReader(FileNode& node, Reader& reader);
+  Task<> ProbeReader(FileNode& node, Reader probed);
 
-  std::vector<Reader> readers_;
-  Notifier removed_;
+  NodeAccess& access_;
+  absl::flat_hash_map<KernelNodeId, std::vector<Reader>> readers_;
+  uint64_t last_version_ = 0;
+  Notifier released_;
 };
 
 }  // namespace hivefs

@@ -10,6 +10,12 @@
 namespace hivefs::kernel_model {
 namespace {
 
+// Lasts until the result is destroyed.
+auto MarkPageReader(const Process& process) {
+  std::multiset<pid_t>& ids = process.kernel.page_reader_ids;
+  return absl::Cleanup([&ids, position = ids.insert(process.id)] { ids.erase(position); });
+}
+
 // Returns the bytes of a run of pages, or "" at the end of the file. The kernel takes the pages,
 // then the size, and then copies, all without a lock.
 Task<Result<std::string>> ReadPageBatch(const Process& process, File& file, uint64_t offset,
@@ -24,6 +30,9 @@ Task<Result<std::string>> ReadPageBatch(const Process& process, File& file, uint
     pages.push_back(page);
   }
   const uint64_t truncation_count = inode.truncation_count;
+  if ((pages.back()->index + 1) * kPageSize > inode.attributes.size) {
+    co_await inode.kernel.WidenRace(600ms);
+  }
   co_await inode.kernel.scheduler.AllowPreemption();
   const uint64_t size = inode.attributes.size;
   co_await inode.kernel.scheduler.AllowPreemption();
@@ -40,9 +49,7 @@ Task<Result<std::string>> ReadPageBatch(const Process& process, File& file, uint
 Task<Result<std::string>> ReadCached(const Process& process, File& file, uint64_t offset,
                                      size_t length) {
   const uint64_t end = offset + length;
-  std::multiset<pid_t>& reader_ids = process.kernel.page_reader_ids;
-  const auto reader = reader_ids.insert(process.id);
-  const absl::Cleanup remove_reader = [&] { reader_ids.erase(reader); };
+  const auto reader = MarkPageReader(process);
   if (process.kernel.HasCapability(FUSE_AUTO_INVAL_DATA) || end > file.inode.attributes.size) {
     HIVEFS_CO_TRY(co_await GetAttributes(process, file.inode, kSizeAttribute, &file));
   }
@@ -95,6 +102,7 @@ Task<Result<size_t>> WritePageBatch(const Process& process, File& file, uint64_t
     if (!holds_lock) UnlockPage(inode, page);
   }
   for (const auto& page : pages) co_await WaitForPageWriteback(inode, page->index);
+  co_await inode.kernel.WidenRace(50ms);
   const Status status = co_await SendWrite(process, file, offset, bytes.substr(0, length));
   for (const auto& page : pages) page->is_up_to_date &= status.ok();
   if (holds_lock) UnlockPage(inode, *pages.back());
@@ -145,7 +153,11 @@ Task<Result<std::shared_ptr<Page>>> HandlePageFault(const Process& process, File
                                                     uint64_t index) {
   Inode& inode = file.inode;
   while (index * kPageSize < inode.attributes.size) {
-    const auto page = HIVEFS_CO_TRY(co_await ReadPage(process, file, index));
+    std::shared_ptr<Page> page;
+    {
+      const auto reader = MarkPageReader(process);
+      page = HIVEFS_CO_TRY(co_await ReadPage(process, file, index));
+    }
     co_await inode.kernel.scheduler.WaitUntil([&] { return !page->is_locked; });
     if (!page->is_cached || !page->is_up_to_date || index * kPageSize >= inode.attributes.size)
       continue;

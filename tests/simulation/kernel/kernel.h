@@ -21,6 +21,7 @@ struct KernelOptions {
   LinuxVersion version{6, 1};
   double preemption_probability = 0;
   LatencyModel preemption_time;
+  double race_probability = 0;  // For Kernel::WidenRace.
   uint64_t readahead_page_count = 32;
   Duration reclaim_interval = 24h;  // The longest time between two evictions of cached objects.
 };
@@ -127,6 +128,12 @@ struct Kernel {
 
   bool IsAtLeast(LinuxVersion version) const { return options.version >= version; }
   bool HasCapability(uint32_t flag) const { return (capabilities & flag) != 0; }
+  // A preemption between two steps whose race ordinary ones hit too rarely.
+  Task<> WidenRace(Duration max_duration) {
+    if (options.race_probability > 0 && random.GenerateBool(options.race_probability)) {
+      co_await SleepFor(random.GenerateDuration(0s, max_duration));
+    }
+  }
   // A lock owner is a hash of a kernel address, and the allocator reuses the last one freed.
   uint64_t AllocateLockOwner();
   // Runs the coroutine `function` like a thread of the mount, and returns its result to the mount.
@@ -158,7 +165,7 @@ struct Kernel {
   // The ids exceed those of all real threads, so that no probe of /proc finds one.
   pid_t last_thread_id = 10'000'000;
   std::map<pid_t, const Thread*> threads;
-  std::multiset<pid_t> page_reader_ids;  // Of the threads in the page loop of a cached read.
+  std::multiset<pid_t> page_reader_ids;  // Of the threads in a cached read or a page fault.
   std::set<pid_t> ftruncate_ids;         // Of the visible threads in that call.
   std::set<pid_t> page_waiter_ids;       // Of the threads that wait to read a locked page.
 

@@ -166,6 +166,7 @@ Task<Result<std::shared_ptr<Page>>> ReadPage(const Process& process, File& file,
     co_await WaitForPageWriteback(inode, index);
     const uint64_t version = inode.kernel.attribute_version;
     const auto reply = co_await CallMount(process, FUSE_READ, inode, EncodeRead(file, {page}));
+    co_await inode.kernel.WidenRace(200ms);
     CompleteRead(inode, {page}, version, reply);
     HIVEFS_CO_TRY(reply.status());
     co_return page;

@@ -147,9 +147,9 @@ Future<bool> SimulatedNodeAccess::FillPage(KernelNodeId node, uint64_t offset,
 // The workloads sleep between their calls.
 Future<std::optional<ReaderState>> SimulatedNodeAccess::GetReaderState(pid_t thread_id) {
   return kernel_.RunMountThread([this, thread_id]() -> Task<std::optional<ReaderState>> {
-    co_return ReaderState{.may_be_reading = kernel_.page_reader_ids.contains(thread_id) &&
-                                            !kernel_.connection.AwaitsReply(thread_id),
-                          .awaits_page = kernel_.page_waiter_ids.contains(thread_id)};
+    co_return ReaderState{.is_runnable = kernel_.page_reader_ids.contains(thread_id) &&
+                                         !kernel_.connection.AwaitsReply(thread_id) &&
+                                         !kernel_.page_waiter_ids.contains(thread_id)};
   });
 }
 

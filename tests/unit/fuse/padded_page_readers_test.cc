@@ -25,7 +25,7 @@ class PaddedPageReadersTest : public SimulationTest {
 
   void DropPageAndStartWait() {
     readers_.RecordForcedDrop(node_.id);
-    tasks_.Spawn(readers_.Wait(node_.id, access_));
+    tasks_.Spawn(readers_.Wait(node_));
   }
   bool IsWaitingAfter(Duration duration) {
     simulator_.RunFor(duration);
@@ -34,7 +34,7 @@ class PaddedPageReadersTest : public SimulationTest {
 
   FileNode node_{KernelNodeId{2}, InodeId{2}, KernelFile(KernelFile::Summary{100})};
   FakeNodeAccess access_;
-  PaddedPageReaders readers_;
+  PaddedPageReaders readers_{access_};
   TaskScope tasks_;
 };
 
@@ -43,20 +43,40 @@ TEST_F(PaddedPageReadersTest, WaitsUntilADescheduledReaderLeavesItsCall) {
   DropPageAndStartWait();
   readers_.RecordEviction(node_.id);  // Of a later page.
   EXPECT_TRUE(IsWaitingAfter(60s));
-  access_.state = ReaderState{.may_be_reading = false};
+  access_.state = ReaderState{.is_runnable = false};
   EXPECT_FALSE(IsWaitingAfter(20ms));
 }
 
-TEST_F(PaddedPageReadersTest, WaitForAnUninterruptibleSleepHasATimeout) {
-  access_.state = ReaderState{.is_runnable = false};
+TEST_F(PaddedPageReadersTest, WaitsForAThreadThatHasSentNoRequestSinceAnEarlierCall) {
   readers_.Add(node_, kHandle, kThreadId);
+  readers_.ReleaseThread(node_, kThreadId);
   DropPageAndStartWait();
-  EXPECT_TRUE(IsWaitingAfter(3s));
-  EXPECT_FALSE(IsWaitingAfter(2s));
+  EXPECT_TRUE(IsWaitingAfter(60s));
+  readers_.RemoveHandle(node_.id, kHandle);
+  EXPECT_FALSE(IsWaitingAfter(1ms));
+}
+
+TEST_F(PaddedPageReadersTest, ForgetsNoReaderAmongMany) {
+  readers_.Add(node_, kHandle, kThreadId);
+  simulator_.RunFor(60s);
+  constexpr FileHandleId kOtherHandle{2};
+  for (pid_t id = 100; id < 2100; ++id) readers_.Add(node_, kOtherHandle, id);
+  readers_.RemoveHandle(node_.id, kOtherHandle);
+  DropPageAndStartWait();
+  EXPECT_TRUE(IsWaitingAfter(60s));
+}
+
+TEST_F(PaddedPageReadersTest, WaitsUntilTheCallerOfAReadRequestHasUnlockedItsPage) {
+  node_.file.pages().TakePaddedPage(kWholeFile);
+  readers_.AddPageReader(node_, kHandle, kThreadId);
+  tasks_.Spawn(readers_.WaitForPageLocks(node_));
+  EXPECT_TRUE(IsWaitingAfter(60s));
+  readers_.ReleaseThread(node_, kThreadId);
+  EXPECT_FALSE(IsWaitingAfter(1ms));
 }
 
 TEST_F(PaddedPageReadersTest, WaitsForAReaderThatAwaitedAPageAtTheLastDrop) {
-  access_.state = ReaderState{.awaits_page = true};
+  access_.state = ReaderState{.is_runnable = false};
   readers_.Add(node_, kHandle, kThreadId);
   DropPageAndStartWait();
   EXPECT_FALSE(IsWaitingAfter(1ms));
@@ -86,7 +106,7 @@ TEST_F(PaddedPageReadersTest, RequestWithoutAThreadIdNeitherEndsNorExtendsTheWai
   readers_.Add(node_, kHandle, 0);
   DropPageAndStartWait();
   EXPECT_TRUE(IsWaitingAfter(200ms));
-  readers_.RemoveThread(0);
+  readers_.ReleaseThread(node_, 0);
   readers_.Add(node_, kHandle, 0);
   EXPECT_TRUE(IsWaitingAfter(40ms));
   EXPECT_FALSE(IsWaitingAfter(20ms));
@@ -94,7 +114,6 @@ TEST_F(PaddedPageReadersTest, RequestWithoutAThreadIdNeitherEndsNorExtendsTheWai
 
 TEST_F(PaddedPageReadersTest, DoesNotWaitAfterAnEviction) {
   readers_.Add(node_, kHandle, kThreadId);
-  readers_.AddUntracked(node_, kHandle);
   readers_.RecordEviction(node_.id);
   DropPageAndStartWait();
   EXPECT_FALSE(IsWaitingAfter(1ms));

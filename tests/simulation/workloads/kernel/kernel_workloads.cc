@@ -15,6 +15,7 @@ kernel_model::KernelOptions GenerateKernelOptions(SeededRandom& random, bool is_
                           .maximum = random.PickValue<Duration>({100us, 3ms}),
                           .tail_probability = random.PickValue({0.0, 0.01, 0.05}),
                           .tail_maximum = is_fault_free ? 15ms : random.PickValue({30ms, 2500ms})},
+      .race_probability = is_fault_free ? 0 : random.PickValue({0.0, 0.0, 0.25}),
       .readahead_page_count = random.PickValue<uint64_t>({0, 2, 32, 32}),
       .reclaim_interval = random.PickValue<Duration>({30ms, 2s, 24h})};
 }
