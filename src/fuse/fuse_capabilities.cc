@@ -59,7 +59,9 @@ Status CheckKernelFeatures(std::span<const char> message) {
 void NegotiateFuseCapabilities(void*, fuse_conn_info* connection) {
   connection->want = connection->capable & kCapabilities;
   connection->max_write = kMaxFuseWriteBytes;
-  connection->max_background = 64;
+  // Readahead and RELEASE share these slots with writebacks, which can wait for another host.
+  connection->max_background = UINT16_MAX;
+  connection->congestion_threshold = 48;  // Limits speculative readahead and writeback.
 }
 
 void RouteRepliesToDevice(fuse_session* session, int descriptor) {
