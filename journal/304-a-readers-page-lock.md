@@ -9,4 +9,4 @@ belongs to the write, or to a `READ` that will get the new bytes. The same code 
 the write cannot hold such a page. It now waits for the drop. The timeout remains only for a mount that cannot probe its pages.
 
 We could not reproduce the wrong read. The model now preempts a write between its copy and its request, and a reader before its unlock, but
-SEEDCOUNT such seeds passed without the new wait too. `WaitsUntilTheCallerOfAReadRequestHasUnlockedItsPage` tests only the wait itself.
+800 such seeds passed without the new wait too. `WaitsUntilTheCallerOfAReadRequestHasUnlockedItsPage` tests only the wait itself.

@@ -38,7 +38,8 @@ def test_waiting_aio_writes_delay_no_other_file(mounts, executor):
     offsets = range(0, WRITE_COUNT * PAGE_SIZE, PAGE_SIZE)
     with contextlib.ExitStack() as stack:
         with open_descriptor(mounts[1] / "image", os.O_RDWR):
-            image = stack.enter_context(open_descriptor(mounts[0] / "image", os.O_RDWR | os.O_DIRECT))
+            flags = os.O_RDWR | os.O_DIRECT
+            image = stack.enter_context(open_descriptor(mounts[0] / "image", flags))
             results = executor.map(lambda offset: write_with_aio(image, b"x", offset), offsets)
             assert_unrelated_read_ends(executor, mounts[0])
         assert list(results) == WRITE_COUNT * [1]
