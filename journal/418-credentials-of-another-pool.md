@@ -13,8 +13,8 @@ A credential carries its authority's certificate, and was checked only against t
 
 ## Fix
 
-Once a handshake has succeeded, a process ignores a file with another authority. Keeping the first file's authority was wrong, as a tester
-of the fix showed: a node that had started with a foreign file then ignored the right one. The two commands compare every file with
+Once a handshake with another process has succeeded, a process ignores a file with another authority. Keeping the first file's authority was wrong, as a tester
+of the fix showed: a node that had started with a foreign file then ignored the right one. Counting its connections to itself was wrong for the same reason. The two commands compare every file with
 the administrator's credential before they change anything. A node's disks do not record the authority, so a node that is
 *started* with a foreign credential still runs, although its peers refuse it.
 

@@ -1,6 +1,7 @@
 """Commands and running processes refuse the credentials of another pool."""
 
 import shutil
+import time
 import tomllib
 
 import pytest
@@ -31,11 +32,13 @@ def test_a_running_node_ignores_the_credential(cluster, other_pool):
 
 
 def test_a_node_that_started_with_the_credential_accepts_its_own(cluster, other_pool):
+    """Its connections to itself succeed meanwhile."""
     path = cluster.get_config_path("node-0").with_suffix(".pem")
     own_credential = path.read_bytes()
     cluster.kill("node-0")
     shutil.copy(other_pool / "config/node-0/node.pem", path)
     cluster.start("node-0")
+    time.sleep(4)
     path.write_bytes(own_credential)
     cluster.run_admin("node", "list")
 

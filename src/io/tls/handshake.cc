@@ -83,7 +83,7 @@ Status TlsHandshaker::LoadCredential() {
 Status TlsHandshaker::ReplaceCredential(std::string_view pem) {
   const CertificateBundle bundle = HIVEFS_TRY(ParseCertificateBundle(pem));
   const CredentialInfo info = HIVEFS_TRY(VerifyCertificateBundle(bundle));
-  if (has_completed_handshake_ && info.authority_digest != authority_digest_) {
+  if (is_authority_confirmed_ && info.authority_digest != authority_digest_) {
     return {ErrorCode::kPermissionDenied, "it belongs to another pool than the running process"};
   }
   context_ = HIVEFS_TRY(CreateContext(bundle));
@@ -137,8 +137,10 @@ Result<int> TlsHandshaker::AdvanceHandshake(Handshake& handshake) {
   const X509& certificate = *SSL_get0_peer_certificate(connection.get());
   session.peer = HIVEFS_TRY(GetCertificateIdentity(certificate));
   session.peer_expiry_time = GetExpiryTime(certificate);
-  const std::lock_guard lock(mutex_);
-  has_completed_handshake_ = true;
+  // A node also connects to itself.
+  if (X509_cmp(&certificate, SSL_get_certificate(connection.get())) != 0) {
+    is_authority_confirmed_ = true;
+  }
   return SSL_ERROR_NONE;
 }
 

@@ -43,7 +43,7 @@ class TlsHandshaker {
   std::mutex mutex_;
   std::optional<std::string> last_read_pem_;
   std::string authority_digest_;
-  bool has_completed_handshake_ = false;  // A peer has confirmed the authority.
+  std::atomic<bool> is_authority_confirmed_ = false;  // By a handshake with another process.
   OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
   // A handshake takes about 1 ms of CPU time, so hundreds at once would stall an event loop.
   ThreadPool threads_{"handshake", 1};
