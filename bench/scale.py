@@ -5,6 +5,7 @@ Every scenario verifies its data from another host, and ends with a clean `fsck 
 """
 
 import argparse
+import contextlib
 import json
 import os
 import shutil
@@ -15,6 +16,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import BinaryIO
 
 from local_cluster import (
     HIVEFS,
@@ -166,27 +168,23 @@ def run_hot_duplicates(cluster: LocalCluster, arguments: argparse.Namespace) -> 
     }
 
 
-def repeat_chunk(mount: Path, chunk: bytes, count: int) -> None:
+def repeat_chunk(file: BinaryIO, chunk: bytes, count: int) -> None:
     """Writes `chunk`, and clones the start of the file to its end until it has `count` copies."""
-    with open(mount / mount.name / "repeated", "w+b", buffering=0) as file:
-        size = file.write(chunk)
-        while size < count * len(chunk):
-            length = min(size, MAX_CLONE_SIZE, count * len(chunk) - size)
-            size += os.copy_file_range(file.fileno(), file.fileno(), length, 0, size)
-    run_command(HIVEFS, "drain", mount)
+    size = file.write(chunk)
+    while size < count * len(chunk):
+        length = min(size, MAX_CLONE_SIZE, count * len(chunk) - size)
+        size += os.copy_file_range(file.fileno(), file.fileno(), length, 0, size)
+    run_command(HIVEFS, "drain", Path(file.name).parents[1])
 
 
-def run_hot_references(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+def count_references(cluster: LocalCluster, files: list[BinaryIO], count: int) -> Report:
     """The files are too large to read whole: this reads samples, and fsck counts every extent."""
     mounts = cluster.list_mounts()
     chunk = bytes(byte | 1 for byte in os.urandom(HOT_CHUNK_SIZE))
-    count = -(-arguments.references // len(mounts))
     (mounts[0] / "single").write_bytes(chunk)
-    for mount in mounts:
-        (mount / mount.name).mkdir()
     start_time = time.monotonic()
     with ThreadPoolExecutor(len(mounts)) as executor:
-        list(executor.map(lambda mount: repeat_chunk(mount, chunk, count), mounts))
+        list(executor.map(lambda file: repeat_chunk(file, chunk, count), files))
     report: Report = {"clone_seconds": round(time.monotonic() - start_time, 1)}
     for writer, reader in zip(mounts, mounts[1:] + mounts[:1]):
         with open(reader / writer.name / "repeated", "rb", buffering=0) as file:
@@ -198,6 +196,18 @@ def run_hot_references(cluster: LocalCluster, arguments: argparse.Namespace) -> 
     report["reference_count"] = extent["reference_count"]
     if report["reference_count"] != count * len(mounts) + 1:
         raise ValueError(f"expected {count * len(mounts) + 1} references: {report}")
+    return report
+
+
+def run_hot_references(cluster: LocalCluster, arguments: argparse.Namespace) -> Report:
+    mounts = cluster.list_mounts()
+    # The files stay open for writing, because `gc --wait` would otherwise re-chunk them.
+    with contextlib.ExitStack() as stack:
+        files: list[BinaryIO] = []
+        for mount in mounts:
+            (mount / mount.name).mkdir()
+            files.append(stack.enter_context(open(mount / mount.name / "repeated", "w+b", 0)))
+        report = count_references(cluster, files, -(-arguments.references // len(mounts)))
 
     (mounts[0] / "single").unlink()
     for mount in mounts:

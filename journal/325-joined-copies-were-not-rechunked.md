@@ -10,4 +10,7 @@ chunks are also wrong at another place.
 
 **Cost.** The metadata leader reads such ranges once. Files that were joined before this fix keep their chunks until they are rewritten.
 
+`scale.py hot-references` then failed: it clones one chunk to other offsets, and `gc --wait` re-chunked those files before the count. It now keeps
+them open for writing, which defers that. Its sizes and checks are unchanged.
+
 **Test.** `test_joined_copies_end_as_the_chunks_of_a_sequential_write` in `test_copy_file_range.py`.
