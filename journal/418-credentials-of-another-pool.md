@@ -15,8 +15,11 @@ A credential carries its authority's certificate, and was checked only against t
 
 Once a handshake with another process has succeeded, a process ignores a file with another authority. Keeping the first file's authority was wrong, as a tester
 of the fix showed: a node that had started with a foreign file then ignored the right one. Counting its connections to itself was wrong for the same reason. The two commands compare every file with
-the administrator's credential before they change anything. A node's disks do not record the authority, so a node that is
-*started* with a foreign credential still runs, although its peers refuse it.
+the administrator's credential before they change anything.
+
+A node that was *started* with a foreign credential served the other pool too. It now records its authority in its state directory, and refuses
+to start with another. It writes that record only once the control leader has answered, so that a wrong first file does not exclude the right one. A pool
+of one node answers itself; there the message names the record to remove.
 
 Two neighbouring defects are fixed too. `host add ..` told the operator to copy the directory with `authority.pem` to the host. `node add` without the
 authority added a node that could get no credential.

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "async/task_scope.h"
 #include "cli/http_server.h"
 #include "cli/options.h"
 #include "cli/process.h"
@@ -15,6 +16,7 @@
 #include "io/credentials.h"
 #include "io/posix_file.h"
 #include "io/tcp_socket.h"
+#include "node/authority_record.h"
 #include "node/node.h"
 #include "node/node_files.h"
 
@@ -77,8 +79,8 @@ Result<NodeOptions> CreateNodeOptions(const Config& config) {
 }
 
 // Two processes with one id would break consensus, so the id must be that of the credential.
-Result<NodeInfo> IdentifyNode(const Config& config, const NodeOptions& options) {
-  const Identity identity = HIVEFS_TRY(InspectCredentialFile(config.credential_path)).identity;
+Result<NodeInfo> IdentifyNode(const Config& config, const NodeOptions& options,
+                              const Identity& identity) {
   const NodeInfo* node = options.seed_map.FindNode(options.id);
   if (node != nullptr && identity.role == Role::kNode && identity.name == node->name) return *node;
   return MakeError(
@@ -90,12 +92,18 @@ Result<NodeInfo> IdentifyNode(const Config& config, const NodeOptions& options) 
 
 Task<Status> ServeUntilStopSignal(LinuxEnvironment& environment, const Config& config) {
   NodeOptions options = HIVEFS_CO_TRY(CreateNodeOptions(config));
-  const NodeInfo info = HIVEFS_CO_TRY(IdentifyNode(config, options));
+  const CredentialInfo credential = HIVEFS_CO_TRY(InspectCredentialFile(config.credential_path));
+  const NodeInfo info = HIVEFS_CO_TRY(IdentifyNode(config, options, credential.identity));
+  Disk& disk = environment.GetDisk();
+  HIVEFS_CO_TRY((co_await CheckRecordedAuthority(disk, options, credential.authority_digest))
+                    .WithContext("credential " + config.credential_path));
   if (options.listen_address.empty()) options.listen_address = SelectListenAddress(info.address);
   environment.SetExitHandler([&environment, options, path = config.path](const Status& error) {
     if (PrepareStoreRebuild(environment.GetDisk(), options, error)) RestartProcess(path);
   });
-  const auto node = HIVEFS_CO_TRY(co_await Node::Start(environment, std::move(options)));
+  const auto node = HIVEFS_CO_TRY(co_await Node::Start(environment, options));
+  TaskScope scope;
+  scope.Spawn(RecordAuthority(disk, options, node->GetRouter(), credential.authority_digest));
   const auto http_server = StartNodeHttpServer(config, node->GetRouter(), info);
   if (!http_server.ok()) spdlog::warn("{}; running without it", http_server.status().message());
   const Future<int> stop_signal = environment.WaitForStopSignal();

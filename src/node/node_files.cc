@@ -10,6 +10,7 @@ namespace {
 constexpr std::string_view kStampMagic = "HIVENODE";
 constexpr std::string_view kDiskRecordMagic = "HIVEDISK";
 constexpr std::string_view kDiskGenerationMagic = "HIVEGENR";
+constexpr std::string_view kAuthorityMagic = "HIVEAUTH";
 constexpr std::string_view kShardMapMagic = "HIVESMAP";
 // Covers everything in a data directory, the values of the key-value store and the Raft commands
 // included. Those are decoded without a version check of their own.
@@ -64,6 +65,14 @@ std::string EncodeDiskGenerationFile(const DiskGeneration& generation) {
 
 Result<DiskGeneration> DecodeDiskGenerationFile(std::string_view content) {
   return Decode<DiskGeneration>(HIVEFS_TRY(RemoveHeader(kDiskGenerationMagic, content)));
+}
+
+std::string EncodeAuthorityFile(const std::string& digest) {
+  return AddHeader(kAuthorityMagic, EncodeToString(digest));
+}
+
+Result<std::string> DecodeAuthorityFile(std::string_view content) {
+  return Decode<std::string>(HIVEFS_TRY(RemoveHeader(kAuthorityMagic, content)));
 }
 
 std::string EncodeShardMapFile(const ShardMap& map) {

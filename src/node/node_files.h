@@ -35,6 +35,8 @@ std::string EncodeDiskRecordFile(const DiskRecord& record);
 Result<DiskRecord> DecodeDiskRecordFile(std::string_view content);
 std::string EncodeDiskGenerationFile(const DiskGeneration& generation);
 Result<DiskGeneration> DecodeDiskGenerationFile(std::string_view content);
+std::string EncodeAuthorityFile(const std::string& digest);
+Result<std::string> DecodeAuthorityFile(std::string_view content);
 std::string EncodeShardMapFile(const ShardMap& map);
 Result<ShardMap> DecodeShardMapFile(std::string_view content);
 

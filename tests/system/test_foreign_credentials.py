@@ -6,7 +6,7 @@ import tomllib
 
 import pytest
 
-from harness.commands import run_hivefs
+from harness.commands import run_hivefs, wait_until
 
 
 @pytest.fixture
@@ -31,12 +31,27 @@ def test_a_running_node_ignores_the_credential(cluster, other_pool):
     assert "belongs to another pool than the running process" in cluster.read_log("node-0")
 
 
-def test_a_node_that_started_with_the_credential_accepts_its_own(cluster, other_pool):
+def replace_credential_of_stopped_node(cluster, other_pool):
+    """Returns the path of the node's record of its authority."""
+    config = cluster.get_config_path("node-0")
+    [record] = wait_until(lambda: list(config.parent.glob("*.authority")))
+    cluster.kill("node-0")
+    shutil.copy(other_pool / "config/node-0/node.pem", config.with_suffix(".pem"))
+    return record
+
+
+def test_a_node_does_not_start_with_the_credential(cluster, other_pool):
+    replace_credential_of_stopped_node(cluster, other_pool)
+    config = cluster.get_config_path("node-0")
+    result = run_hivefs("node", "run", "--config", config, check=False, timeout=30)
+    assert result.returncode == 1 and "belongs to another pool than this node" in result.stderr
+
+
+def test_a_node_that_first_started_with_the_credential_accepts_its_own(cluster, other_pool):
     """Its connections to itself succeed meanwhile."""
     path = cluster.get_config_path("node-0").with_suffix(".pem")
     own_credential = path.read_bytes()
-    cluster.kill("node-0")
-    shutil.copy(other_pool / "config/node-0/node.pem", path)
+    replace_credential_of_stopped_node(cluster, other_pool).unlink()
     cluster.start("node-0")
     time.sleep(4)
     path.write_bytes(own_credential)
