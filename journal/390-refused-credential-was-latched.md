@@ -12,6 +12,9 @@ visible meanwhile: new changes and `fsync` fail with it, as before, so that a fo
 The first version broke an assumption of the lock manager, that an unlock fails only together with the mount: a refused one left its lock in
 the hive. So a request that changes the hive is repeated too, which also settles one that was cut off by the revocation.
 
+A tester (a model) then showed that a process that exited with an `fcntl` lock never ended, because no signal reaches it. So a `close` fails with the refusal,
+and its unlock continues in the background. Behind a partition such a process still waits for the hive.
+
 **Cost.** Calls that wait for a commit, such as `drain` and the stop of a mount, now wait for their timeout instead of failing at once.
 A drain that times out names the refusal.
 

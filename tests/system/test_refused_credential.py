@@ -5,8 +5,10 @@ import contextlib
 import fcntl
 import os
 import shutil
+import subprocess
+import sys
 
-from harness.commands import wait_until
+from harness.commands import run_command, wait_until
 from harness.files import write_file
 from harness.offline_writes import write_durably
 
@@ -50,3 +52,17 @@ def test_commits_and_unlocks_resume_with_a_renewed_credential(start_cluster, tmp
         pool.shutdown()
         with contextlib.suppress(OSError):
             os.close(descriptor)
+
+
+def test_a_lock_holder_exits_on_a_forgotten_host(cluster, mounts):
+    write_file(mounts[1] / "file", b"content")
+    program = "import fcntl; fcntl.lockf(file := open('file'), fcntl.LOCK_SH); print(); input()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-uc", program], cwd=mounts[0], **pipes) as holder:
+        try:
+            holder.stdout.readline()
+            cluster.run_admin("host", "forget", "host-0", "--accept-data-loss", "--force")
+            wait_until(lambda: run_command("ls", mounts[0], check=False).returncode != 0)
+            holder.communicate(b"\n", timeout=20)
+        finally:
+            cluster.kill("host-0")

@@ -54,8 +54,10 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
   // The mount outlives a refusal. An attempt before it may have been executed, and an unlock must
   // be.
   while (IsConnectionRefusal(reply.status())) {
+    refusal_ = reply.status();
     co_await SleepFor(kRefusalRetryDelay);
     reply = co_await host_.router->Call(shard, request, kNoDeadline, interrupt);
+    refusal_ = {};
   }
   unanswered.erase(id);
   if (const Status status = host_.pipeline->CheckReply(request.mount, reply.status()); !status.ok())

@@ -24,6 +24,8 @@ class RequestExecutor {
   // True if a request up to `request_id` is unanswered and may have granted an ownership.
   bool HasPendingGrant(uint64_t request_id) const;
   Future<> WaitForReply() { return answered_.Wait(); }
+  // An error while a request waits to be repeated, because its connection is refused.
+  const Status& refusal() const { return refusal_; }
 
  private:
   void AdoptReply(const ExecuteRequest& request, const ExecuteReply& reply, uint64_t start_tick);
@@ -32,6 +34,7 @@ class RequestExecutor {
   uint64_t last_request_id_ = 0;
   std::map<ShardId, std::set<uint64_t>> unanswered_ids_;
   std::set<uint64_t> granting_ids_;
+  Status refusal_;
   Notifier answered_;
 };
 

@@ -12,6 +12,7 @@ constexpr Duration kLockReleaseDelay = 30ms;
 // Each child process closes its copy of a locked descriptor, also on a host that is cut off.
 constexpr Duration kCloseCommitTimeout = 100ms;
 constexpr Duration kSilentOwnerRetryDelay = 100ms;
+constexpr Duration kRefusalPollInterval = 200ms;
 
 bool SelectAllLocks(const HeldLock& /*held*/) { return true; }
 
@@ -250,9 +251,20 @@ Task<Status> LockManager::CloseDescriptor(OpenFilePointer file, uint64_t lock_ow
   if (HasExclusiveLock(ListLocks(file->inode->id(), is_handle_lock))) {
     co_await AwaitFor(kCloseCommitTimeout, CommitProtectedWrites());
   }
-  co_return co_await Unlock(file->inode, unlock, [&](const HeldLock& held) {
-    return held.grant_number <= last_grant_number;
+  const Promise<Status> unlocked;
+  scope_.Spawn([this, unlocked, inode = file->inode, unlock, last_grant_number]() -> Task<> {
+    unlocked.SetValue(co_await Unlock(inode, unlock, [&](const HeldLock& held) {
+      return held.grant_number <= last_grant_number;
+    }));
   });
+  // A refusal may never end, and no signal reaches a process that exits. The unlock continues.
+  while (true) {
+    if (auto status = co_await AwaitFor(kRefusalPollInterval, unlocked.GetFuture())) {
+      co_return *status;
+    }
+    HIVEFS_CO_TRY(executor_.refusal());
+    HIVEFS_CO_TRY(host_.pipeline->GetFailure());
+  }
 }
 
 // The kernel neither marks an open-file-description lock nor unlocks it at the last close. But the
