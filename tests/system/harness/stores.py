@@ -15,4 +15,5 @@ def run_ldb(cluster, node, *arguments):
 def list_stored_rows(cluster, node, shard_key_prefix):
     lines = run_ldb(cluster, node, "scan").stdout.splitlines()
     rows = [[bytes.fromhex(part[2:]) for part in line.split(" : ")] for line in lines]
-    return [row for row in rows if row[0][SHARD_PREFIX_SIZE:].startswith(shard_key_prefix)]
+    shard_rows = [row for row in rows if row[0].startswith(b"Rd")]
+    return [row for row in shard_rows if row[0][SHARD_PREFIX_SIZE:].startswith(shard_key_prefix)]
