@@ -236,7 +236,8 @@ void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
     for (const RaftReplicaStatus& replica : report.replicas) {
       if (std::ranges::count(replica.voters, node) == 0) continue;  // It is only joining.
       if (ServesDuringRecovery(status, replica)) continue;
-      has_lost_state |= replica.has_lost_state && !replica.awaited_nodes.empty();
+      has_lost_state |=
+          (replica.has_lost_state || replica.has_restored_disk) && !replica.awaited_nodes.empty();
       for (const NodeId awaited : replica.awaited_nodes) {
         if (!status.reports.contains(awaited)) awaited_nodes.insert(awaited);
       }
@@ -247,8 +248,8 @@ void CheckRestartWaits(const PoolStatus& status, Warnings& warnings) {
     const std::string alternative =
         has_lost_state
             ? fmt::format(
-                  "{0} has an empty or damaged disk, so continuing instead, with `hivefs node "
-                  "confirm-disk {0} --accept-data-loss`, can lose committed writes.",
+                  "{0} has a restored, empty or damaged disk, so continuing instead, with `hivefs "
+                  "node confirm-disk {0} --accept-data-loss`, can lose committed writes.",
                   name)
             : fmt::format(
                   "If you cannot, and the disk of {0} is not a restored copy, run `hivefs node "

@@ -10,10 +10,10 @@ namespace {
 
 // A copy of a running node is recognized if the node's log changed, and then this much time passed.
 constexpr Duration kGenerationInterval = 2s;
-constexpr Duration kRecoveryPollInterval = 200ms;
+constexpr Duration kRecoveryPollInterval = 50ms;
 
 bool IsAwaitingPeers(const RaftReplicaStatus& replica) {
-  return replica.is_recovering || !replica.awaited_nodes.empty();
+  return replica.is_recovering || replica.has_restored_disk || !replica.awaited_nodes.empty();
 }
 
 }  // namespace

@@ -256,7 +256,8 @@ RaftReplicaStatus RaftCore::GetStatus() const {
                            .is_recovering = is_recovering_,
                            .is_membership_final = IsLeader() && IsMembershipFinal(),
                            .has_lost_majority = HasLostMajority(),
-                           .has_forked = has_forked_};
+                           .has_forked = has_forked_,
+                           .has_restored_disk = IsRecoveringFromRestore()};
   if (recovery_) status.awaited_nodes = recovery_->GetAwaitedNodes(memberships_);
   for (const auto& [node, progress] : followers_) {
     status.followers.push_back(

@@ -275,6 +275,8 @@ class RaftCore {
   void ForgetPeer(NodeId node);
   void FinishRecoveryIfComplete();
   void FinishRecovery(uint64_t highest_term, RaftVoteFloor vote_floor);
+  // True from a recognized restore until the log has reached the vote floor.
+  bool IsRecoveringFromRestore() const;
   // See kRaftTermsPerDataLoss.
   void CountDataLoss(uint64_t highest_term);
   void UpdateDiskCondition();

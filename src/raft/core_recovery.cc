@@ -10,7 +10,7 @@ constexpr Duration kVoteFloorRefreshInterval = 1s;
 }  // namespace
 
 void RaftCore::StartRecovery() {
-  recovery_.emplace(self_, ++round_, memberships_at_removal_);
+  recovery_.emplace(self_, ++round_, memberships_at_removal_, IsRecoveringFromRestore());
   recovery_request_time_ = {};
   RunRecoveryTick();
 }
@@ -48,7 +48,7 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftRecoveryReques
           .last = has_forked_ ? RaftPosition{} : log_.GetLastPosition(),
           .memberships = is_removed ? memberships_at_removal_ : memberships_,
           .disk_condition = has_forked_ ? RaftDiskCondition::kDamaged : disk_condition(),
-          .has_restored_disk = GetEligibility() == RaftEligibility::kRestoredDisk});
+          .has_restored_disk = IsRecoveringFromRestore()});
 }
 
 void RaftCore::ForgetPeer(NodeId node) {
@@ -128,13 +128,19 @@ RaftEligibility RaftCore::GetEligibilityDuringRecovery() const {
   return is_intact ? eligibility : RaftEligibility::kNone;
 }
 
+bool RaftCore::IsRecoveringFromRestore() const {
+  return IsAwaitingPeers() && !has_forked_ &&
+         GetEligibilityDuringRecovery() == RaftEligibility::kRestoredDisk;
+}
+
 bool RaftCore::CanConfirmDisk() const {
   return (IsAwaitingPeers() && membership().HasVoter(self_)) || HasLostMajority() || has_forked_;
 }
 
 bool RaftCore::WouldConfirmationLoseData() const {
   return has_forked_ || MustFoundGroup() ||
-         (CanConfirmDisk() && disk_condition() != RaftDiskCondition::kIntact);
+         (CanConfirmDisk() &&
+          (disk_condition() != RaftDiskCondition::kIntact || IsRecoveringFromRestore()));
 }
 
 bool RaftCore::ConfirmDisk() {

@@ -137,8 +137,8 @@ RaftPlacement RaftGroup::GetPlacement() {
   const ShardInfo* shard = map->FindShard(shard_);
   if (shard == nullptr) return {};
   RaftPlacement placement{.assigned_nodes = shard->ListReplicaNodes()};
-  // The control leader confirms the map for the other shards, and cannot do so for its own.
-  if (shard_ != kControlShard) return placement;
+  // The control leader confirms the map for sole voters, and cannot do so for its own shard.
+  if (shard_ != kControlShard && !HasRestoredDisk()) return placement;
   placement.unverified_nodes = services_.monitor.ListUnverifiedNodes(*map);
   if (services_.options.last_node_id > map->last_node_id)
     placement.unverified_nodes.push_back(services_.options.last_node_id);

@@ -197,11 +197,11 @@ class RaftHostImpl final : public RaftHost {
         [](RaftGroup& group) { return group.GetMutableCore().WouldConfirmationLoseData(); });
     const auto lost_count = std::ranges::count(has_lost_state, true);
     if (lost_count > 0 && !accept_data_loss) {
-      co_return MakeError(
-          ErrorCode::kFailedPrecondition,
-          "{} replicas on node {} have forked, or started from an empty or damaged disk and may "
-          "lack committed data: start the awaited nodes, or accept the data loss",
-          lost_count, options_.node);
+      co_return MakeError(ErrorCode::kFailedPrecondition,
+                          "{} replicas on node {} have forked, or started from a restored, empty "
+                          "or damaged disk and may lack committed data: start the awaited nodes, "
+                          "or accept the data loss",
+                          lost_count, options_.node);
     }
     const std::vector<bool> was_waiting = co_await CallAllGroups(
         [](RaftGroup& group) { return group.GetMutableCore().ConfirmDisk(); });

@@ -25,11 +25,12 @@ std::vector<const RaftMembership*> RaftRecovery::GetCurrentMemberships(
   return memberships;
 }
 
-bool RaftRecovery::MayBeSoleVoter(const RaftMemberships& local) const {
-  return std::ranges::any_of(GetCurrentMemberships(local),
-                             [this](const RaftMembership* membership) {
-                               return membership->voters.size() == 1 && membership->HasVoter(self_);
-                             });
+bool RaftRecovery::MayHaveOnlyOutdatedVoters(const RaftMemberships& local) const {
+  const auto is_sole_voter = [this](const RaftMembership* membership) {
+    return membership->voters.size() == 1 && membership->HasVoter(self_);
+  };
+  return std::ranges::any_of(GetCurrentMemberships(local), is_sole_voter) ||
+         HasRestoredMajority(local);
 }
 
 std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) const {
@@ -42,7 +43,7 @@ std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) co
       nodes.insert(membership->learners.begin(), membership->learners.end());
     }
   }
-  if (MayBeSoleVoter(local))
+  if (MayHaveOnlyOutdatedVoters(local))
     nodes.insert(placement_.assigned_nodes.begin(), placement_.assigned_nodes.end());
   return nodes;
 }
@@ -72,7 +73,7 @@ std::vector<NodeId> RaftRecovery::GetAwaitedNodes(const RaftMemberships& local) 
       nodes.push_back(node);
     }
   }
-  if (MayBeSoleVoter(local)) {
+  if (MayHaveOnlyOutdatedVoters(local)) {
     for (const NodeId node : placement_.unverified_nodes) {
       if (!ContainsNode(nodes, node)) nodes.push_back(node);
     }
@@ -118,7 +119,7 @@ bool RaftRecovery::HasLostMajority(const RaftMemberships& local,
 bool RaftRecovery::HasRestoredMajority(const RaftMemberships& local) const {
   const auto is_restored = [this](NodeId node) {
     const auto response = responses_.find(node);
-    if (response == responses_.end()) return node == self_;
+    if (response == responses_.end()) return node == self_ && has_restored_disk_;
     return response->second.has_restored_disk;
   };
   return std::ranges::any_of(GetCurrentMemberships(local), [&](const RaftMembership* membership) {

@@ -26,8 +26,12 @@ struct RaftPlacement {
 // may have promised before its disk was emptied, damaged or restored.
 class RaftRecovery {
  public:
-  RaftRecovery(NodeId self, uint64_t round, RaftMemberships memberships_at_removal)
-      : self_(self), round_(round), memberships_at_removal_(std::move(memberships_at_removal)) {}
+  RaftRecovery(NodeId self, uint64_t round, RaftMemberships memberships_at_removal,
+               bool has_restored_disk = false)
+      : self_(self),
+        round_(round),
+        memberships_at_removal_(std::move(memberships_at_removal)),
+        has_restored_disk_(has_restored_disk) {}
 
   // Identifies the requests and responses of this recovery.
   uint64_t round() const { return round_; }
@@ -46,7 +50,7 @@ class RaftRecovery {
   // True if this replica is one of a majority that has lost state, so that no peer need hold every
   // committed entry.
   bool HasLostMajority(const RaftMemberships& local, RaftDiskCondition disk_condition) const;
-  // True if a majority of the voters, counting this one, has recognized a restore.
+  // True if a majority of the voters has recognized a restore.
   bool HasRestoredMajority(const RaftMemberships& local) const;
   // True if no assigned node has a log in which it votes, and this one has the most recent log.
   bool MustFoundGroup(const RaftMemberships& local, RaftPosition last) const;
@@ -58,14 +62,15 @@ class RaftRecovery {
  private:
   // The newest committed membership, and all later ones.
   std::vector<const RaftMembership*> GetCurrentMemberships(const RaftMemberships& local) const;
-  // True if this node may be the only voter, so that no peer in the log could report a change.
-  bool MayBeSoleVoter(const RaftMemberships& local) const;
+  // True for a sole voter or a restored majority: perhaps no peer in the log can report a change.
+  bool MayHaveOnlyOutdatedVoters(const RaftMemberships& local) const;
   // Includes this node if it is a voter. Empty if no membership is known.
   std::set<NodeId> GetRequiredNodes(const RaftMemberships& local) const;
 
   NodeId self_;
   uint64_t round_;
   RaftMemberships memberships_at_removal_;
+  bool has_restored_disk_;
   RaftPlacement placement_;
   uint64_t highest_term_ = 0;
   std::set<NodeId> contacts_;

@@ -53,6 +53,7 @@ struct RaftReplicaStatus {
   bool has_lost_state = false;
   // The replica has stopped, because its log and another one hold different committed entries.
   bool has_forked = false;
+  bool has_restored_disk = false;  // It recovers from a recognized restore.
 };
 
 }  // namespace hivefs

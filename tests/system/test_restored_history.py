@@ -160,7 +160,28 @@ def test_moved_sole_voter_serves_again_after_an_accepted_loss(start_cluster):
     cluster.assert_consistent()
 
 
-def test_pool_that_is_restored_as_a_whole_reuses_no_inode_number(start_cluster):
+@pytest.mark.parametrize("are_later_nodes_down", [False, True])
+def test_nodes_from_before_the_growth_keep_the_current_history(start_cluster, are_later_nodes_down):
+    cluster = start_cluster(nodes=3, hosts=1, metadata_shards=2, chunk_shards=2)
+    nodes = FOUR_NODES[:3]
+    cluster.kill(*nodes)
+    backup = Backup(cluster, nodes)
+    cluster.up(nodes=5)
+    cluster.collect_garbage()
+    paths = create_files(cluster, "after-growth")
+    cluster.run_cluster_command("stop", "host-0")
+    # The restored nodes may have been the whole majority of the last commit.
+    time.sleep(2)
+    cluster.kill(*(["node-*"] if are_later_nodes_down else nodes))
+    backup.restore()
+    cluster.start(*nodes)
+    time.sleep(ELECTION_SECONDS)
+    cluster.start("node-*")
+    assert_files_exist(cluster, paths)
+
+
+@pytest.mark.parametrize("is_one_node_gone", [False, True])
+def test_pool_that_is_restored_as_a_whole_reuses_no_inode_number(start_cluster, is_one_node_gone):
     cluster = start_cluster(hosts=2, metadata_shards=1)
     cluster.run_cluster_command("stop", "host-*")
     nodes = [f"node-{index}" for index in range(3)]
@@ -171,7 +192,13 @@ def test_pool_that_is_restored_as_a_whole_reuses_no_inode_number(start_cluster):
     lost_numbers = [(cluster.get_mount(0) / path).stat().st_ino for path in lost_paths]
     cluster.kill("host-0", *nodes)
     backup.restore()
-    cluster.start(*nodes, "host-1")
+    cluster.start(*(nodes[:2] if is_one_node_gone else nodes))
+    if is_one_node_gone:
+        wait_until(lambda: has_warning(cluster, "restart_wait"))
+        assert cluster.run_admin("node", "confirm-disk", "node-0", check=False).returncode == 1
+        for node in nodes[:2]:
+            cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
+    cluster.start("host-1")
     (cluster.get_mount(1) / "new").touch()
     assert (cluster.get_mount(1) / "new").stat().st_ino > max(lost_numbers)
 
