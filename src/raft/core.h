@@ -339,6 +339,8 @@ class RaftCore {
   uint64_t sent_read_round_ = 0;
   std::set<uint64_t> loading_indexes_;
   TimePoint step_down_time_ = kNoDeadline;
+  TimePoint last_step_down_time_;  // It outlasts the leadership, as does step_down_count_.
+  int step_down_count_ = 0;
   LagTimer own_lag_timer_;
   LagTimer commit_lag_timer_;  // For how long an entry has been uncommitted.
   NodeId transfer_target_;

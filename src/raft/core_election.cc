@@ -75,6 +75,8 @@ RaftEligibility RaftCore::GetVoteEligibility(RaftPosition candidate_last) const 
 }
 
 void RaftCore::StartCampaign(RaftRole role) {
+  // The grants of an earlier pre-vote stay valid, because a round trip may exceed kPreVoteTimeout.
+  const bool repeats_pre_vote = role == RaftRole::kPreCandidate && role_ == role;
   role_ = RaftRole::kFollower;  // An earlier campaign ends, because a candidate refuses pre-votes.
   const RaftEligibility own_vote = GetVoteEligibility(log_.GetLastPosition());
   if (own_vote == RaftEligibility::kNone || has_stopped_appending_) return;
@@ -87,7 +89,7 @@ void RaftCore::StartCampaign(RaftRole role) {
     hard_state_.vote = self_;
   }
   role_ = role;
-  role_round_ = ++round_;
+  if (!repeats_pre_vote) role_round_ = ++round_;
   granted_votes_ = {{self_, own_vote}};
   election_time_ =
       context_.GetTime() + (is_pre_vote ? RandomizeTimeout(kPreVoteTimeout) : GetVoteTimeout());

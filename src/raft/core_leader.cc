@@ -9,6 +9,10 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kQuorumLossTimeout = 700ms;
+// A link that the leader's own load congests would depose it after every election. So the timeout
+// doubles with each step-down that follows the previous one within this interval.
+constexpr Duration kStepDownRetention = 1min;
+constexpr int kMaxQuorumLossTimeoutDoublings = 4;
 constexpr Duration kTransferTimeout = 1s;
 constexpr Duration kSlowLeaderDrainTimeout = 200ms;
 // A leader whose disk is this far behind a majority transfers leadership.
@@ -198,9 +202,13 @@ void RaftCore::RunLeaderTick() {
                             return static_cast<uint64_t>(IsResponsive(node, progress));
                           }) == 1;
   const bool must_step_down = !has_quorum || !memberships_.HasVoter(self_);
-  step_down_time_ =
-      must_step_down ? std::min(step_down_time_, now + kQuorumLossTimeout) : kNoDeadline;
+  if (now >= last_step_down_time_ + kStepDownRetention) step_down_count_ = 0;
+  const Duration timeout =
+      kQuorumLossTimeout * (1 << std::min(step_down_count_, kMaxQuorumLossTimeoutDoublings));
+  step_down_time_ = must_step_down ? std::min(step_down_time_, now + timeout) : kNoDeadline;
   if (now >= step_down_time_) {
+    ++step_down_count_;
+    last_step_down_time_ = now;
     BecomeFollower(term());
     return;
   }

@@ -32,7 +32,7 @@ TEST_P(CongestedLeaderTest, AReadWaitsForAConnectedOwner) {
 
 INSTANTIATE_TEST_SUITE_P(Rates, CongestedLeaderTest,
                          testing::ValuesIn(std::vector<CongestedLeaderTest::ParamType>{
-                             {3, 24}, {3, 28}, {3, 32}, {1, 8}, {1, 16}}));
+                             {3, 16}, {3, 20}, {3, 24}, {3, 28}, {3, 32}, {1, 8}, {1, 16}}));
 
 }  // namespace
 }  // namespace hivefs

@@ -105,6 +105,17 @@ TEST_F(RaftCoreTest, FollowersReplaceACongestedLeaderOnce) {
   EXPECT_FALSE(cluster_.GetCore(cluster_.FindLeader()).StartLeadershipTransfer({1}).ok());
 }
 
+TEST_F(RaftCoreTest, ElectsALeaderAcrossARoundTripOfHalfASecond) {
+  cluster_.CrashNode(1);
+  for (int count = 0; count < 80 && cluster_.FindLeader() == 0; ++count) {
+    auto delayed_messages = std::exchange(cluster_.messages(), {});
+    for (Duration delay{}; delay < 250ms; delay += kRaftTickInterval) cluster_.RunTick();
+    for (RaftMessage& message : delayed_messages) cluster_.DeliverMessage(std::move(message));
+    while (cluster_.SyncNextWrite(2) || cluster_.SyncNextWrite(3)) continue;
+  }
+  EXPECT_NE(cluster_.FindLeader(), 0);
+}
+
 TEST_F(RaftCoreTest, OnlyASlowLeaderTransfersToAPeerThatSeemsCongested) {
   cluster_.SetCongestedNode(2);
   EXPECT_FALSE(cluster_.GetCore(1).StartLeadershipTransfer(NodeId{2}).ok());
