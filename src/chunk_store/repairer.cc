@@ -216,15 +216,19 @@ Task<> ChunkRepairer::DropDamagedCopies(std::vector<ChunkHash> hashes) {
   CopyTable& copies = shard_.copies;
   std::erase_if(hashes, [&](const ChunkHash& hash) {
     const std::optional<ChunkLocation> location = copies.FindLocation(hash);
-    return !location || !shard_.node.containers.IsAvailable(location->container);
+    return !location || !shard_.node.containers.IsAvailable(location->container) ||
+           !copies.NeedsRepair(hash);
   });
   if (hashes.empty()) co_return;
-  std::vector<ContainerRecord> intact_on_peers;
-  co_await FetchChunks(std::move(hashes), intact_on_peers);
+  // A read error may be transient. No holder confirms a copy that is in its repair queue, so two
+  // replicas cannot each drop theirs in favour of the other's.
+  const std::vector<bool> is_confirmed =
+      co_await shard_.ConfirmHolderCopies(hashes, /*needs_all_holders=*/false);
   const auto batch = copies.BeginBatch();
-  for (const ContainerRecord& record : intact_on_peers) {
-    copies.EraseChunk(record.chunk.descriptor.hash);
-    copies.EnqueueNewRepair(record.chunk.descriptor.hash);
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (!is_confirmed[index] || !copies.NeedsRepair(hashes[index])) continue;
+    copies.EraseChunk(hashes[index]);
+    copies.EnqueueNewRepair(hashes[index]);
   }
 }
 

@@ -3,6 +3,7 @@
 #include "admin/maintenance.h"
 #include "control/placement.h"
 #include "protocol/control.h"
+#include "rpc/fan_out.h"
 #include "unit/chunk_store/chunk_pool_fixture.h"
 
 namespace hivefs {
@@ -122,6 +123,28 @@ TEST_F(ChunkPoolTest, NodeRepairsTheJournaledChunksThatItMissedInAFullPool) {
   StartNode(1);
   simulator_.RunFor(10s);
   ExpectExactReplicas(chunks);
+}
+
+TEST_F(ChunkPoolTest, TransientReadErrorsInAFullPoolLoseNoChunk) {
+  StartPool({.chunk_shard_count = 6, .capacity_bytes = kFullPoolNodeBytes});
+  TestChunks chunks;
+  while (GetNodeStatistics(0).available_bytes > 0) {
+    const TestChunks added = MakeChunks(16, kFillChunkBytes);
+    ReferenceAndStore(added);
+    chunks.insert(chunks.end(), added.begin(), added.end());
+  }
+  for (SimulatedProcess* node : nodes_) {
+    node->disk().options().inject_error = [this](SimulatedFileOperation operation,
+                                                 const std::string& path) {
+      const bool is_copy = operation == SimulatedFileOperation::kRead && path.ends_with(".chunks");
+      return is_copy && random_.Generate() % 2 == 0 ? EIO : 0;
+    };
+  }
+  for (int round = 0; round < 10; ++round)
+    Await(CallNodes(*endpoint_, map_.nodes, SettleChunksRequest{true}));
+  for (SimulatedProcess* node : nodes_) node->disk().options().inject_error = nullptr;
+  RestartAllNodesAfterPowerCut();
+  ExpectReadable(chunks);
 }
 
 TEST_F(ChunkPoolTest, ReplicasLeaveANodeThatHasNoSpaceForThem) {
