@@ -20,8 +20,8 @@ namespace {
 
 Result<struct statx> GetCachedAttributes(const std::string& path) {
   struct statx attributes{};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_MNT_ID, &attributes) !=
-      0) {
+  const int flags = AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT;
+  if (statx(AT_FDCWD, path.c_str(), flags, STATX_TYPE | STATX_MNT_ID, &attributes) != 0) {
     return Status::FromErrno(errno, "mount point " + path);
   }
   return attributes;
