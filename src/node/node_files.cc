@@ -14,7 +14,8 @@ constexpr std::string_view kAuthorityMagic = "HIVEAUTH";
 constexpr std::string_view kShardMapMagic = "HIVESMAP";
 // Covers everything in a data directory, the values of the key-value store and the Raft commands
 // included. Those are decoded without a version check of their own.
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kOldestFormatVersion = 2;
 constexpr size_t kVersionOffset = 8;
 constexpr size_t kChecksumOffset = 12;
 constexpr size_t kHeaderSize = 16;
@@ -28,11 +29,11 @@ Result<std::string_view> RemoveHeader(std::string_view magic, std::string_view c
     return MakeError(ErrorCode::kCorruption, "the file does not start with a {} header", magic);
   }
   const auto version = ParseKeyPart<uint32_t>(content, kVersionOffset);
-  if (version != kFormatVersion) {
+  if (version < kOldestFormatVersion || version > kFormatVersion) {
     return MakeError(ErrorCode::kUnsupportedVersion,
-                     "the file has format version {}, but this program reads version {}; run the "
-                     "hivefs release that wrote it",
-                     version, kFormatVersion);
+                     "the file has format version {}, but this program reads versions {} to {}; "
+                     "run the hivefs release that wrote it",
+                     version, kOldestFormatVersion, kFormatVersion);
   }
   const std::string_view body = content.substr(kHeaderSize);
   if (ComputeCrc32c(body) != ParseKeyPart<uint32_t>(content, kChecksumOffset)) {

@@ -89,7 +89,8 @@ def create_archive(cluster, archive_path):
     os.write(descriptor, JOURNALED_CONTENT)
     os.close(descriptor)
     cluster.kill("host-*")
-    members = ["--exclude=*.pem", "admin.toml", "config", "trees.json", *cluster.list_targets()]
+    members = ["--exclude=*.pem", "--exclude=*.authority", "admin.toml", "config", "trees.json"]
+    members += cluster.list_targets()
     run_command("tar", "-cSJf", archive_path, "-C", cluster.directory, *members)
 
 
@@ -145,6 +146,9 @@ def test_archived_pool_opens_and_its_journal_is_replayed(archived_cluster):
     if (path := archived_cluster.directory / "trees.json").exists():
         assert describe_tree(directory.parent / "trees") == json.loads(path.read_text())
     archived_cluster.assert_consistent()
+    # Earlier releases refuse the disks from now on.
+    stamps = archived_cluster.directory.glob("node-*/**/node.stamp")
+    assert {int.from_bytes(path.read_bytes()[8:12]) for path in stamps} == {3}
 
 
 def test_a_new_copy_is_deduplicated_against_an_archived_pool(archived_cluster):
