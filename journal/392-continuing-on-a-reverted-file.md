@@ -18,11 +18,10 @@ of removals and of truncations to size 0, which are allowed.
 
 **Cost.** Until the acknowledgement, that host cannot append to the affected files, a shared log among them.
 
-**What remains.**
+Entry [394](394-marks-of-reverted-files.md) made the marks durable.
 
-- The marks are in memory. After one more mount only `drain` fails. After a salvage at a mount, only the directories that its records name are marked.
-- An eviction can still leave the first part of an append in the live file, with the whole append in the export. The kernel splits one `write`
-  into several requests and does not say which is the last. Holding back each part until the next `fsync` or `close` would break the
-  visibility of a writer that does neither.
+**What remains.** An eviction can still leave the first part of an append in the live file, with the whole append in the export. The kernel splits one `write`
+into several requests and does not say which is the last. Holding back each part until the next `fsync` or `close` would break the
+visibility of a writer that does neither.
 
 **Test.** `RevertedFileTest.EachChangeFailsUntilTheLossIsAcknowledged` fails without the fix, for a running and for a new mount.

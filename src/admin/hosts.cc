@@ -1,5 +1,7 @@
 #include "admin/hosts.h"
 
+#include <set>
+
 #include "control/node_requests.h"
 #include "protocol/metadata_admin.h"
 #include "rpc/fan_out.h"
@@ -37,6 +39,27 @@ Task<> QueryHostStatuses(ShardRouter& router, std::map<JournalId, HostSummary>& 
   }
   co_await QueryHostsThroughNodes(router, std::move(first_relays), hosts, deadline);
   co_await QueryHostsThroughNodes(router, std::move(other_relays), hosts, deadline);
+}
+
+// No connection announces the id of an export. It belongs to the mount of the exported journal, or
+// to its successor, which registers with the same exported journal and epoch.
+void MarkRunningExports(const std::vector<ListJournalsReply>& replies,
+                        std::map<JournalId, HostSummary>& hosts) {
+  for (const ListJournalsReply& reply : replies) {
+    std::set<std::pair<JournalId, uint64_t>> connected_mounts;
+    for (const JournalSummary& summary : reply.journals) {
+      if (!hosts[summary.mount.journal].status) continue;
+      connected_mounts.emplace(summary.mount.journal, summary.mount.epoch);
+      connected_mounts.emplace(summary.exported_journal, summary.mount.epoch);
+    }
+    for (const JournalSummary& summary : reply.journals) {
+      HostSummary& host = hosts[summary.mount.journal];
+      if (summary.exported_journal && !host.status &&
+          connected_mounts.contains({summary.exported_journal, summary.mount.epoch})) {
+        host.status.emplace();
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -80,6 +103,7 @@ Task<Result<std::vector<HostSummary>>> ListHosts(ShardRouter& router, uint32_t m
   }
   const auto paths = co_await FindInodePaths(router, std::move(inodes), deadline);
   co_await QueryHostStatuses(router, hosts, deadline);
+  MarkRunningExports(replies, hosts);
 
   std::vector<HostSummary> summaries;
   for (auto& [journal, host] : hosts) {

@@ -77,10 +77,7 @@ Task<Status> Filesystem::Drain() {
                               "Each drain fails until `hivefs drain --acknowledge-loss`");
 }
 
-void Filesystem::AcknowledgeLoss() {
-  host_->context.inodes_with_lost_changes.clear();
-  host_->context.pipeline->journal().SetLostChanges(false);
-}
+void Filesystem::AcknowledgeLoss() { host_->context.pipeline->journal().AcknowledgeLostChanges(); }
 
 Task<Status> Filesystem::Shutdown() {
   for (const FileHandleId handle : host_->handles.ListHandles()) host_->handles.Close(handle);

@@ -160,7 +160,8 @@ Status FileUndoLog::ApplyPowerLoss(BlockingFile& file, std::mt19937_64& random,
       ++report.undone_size_change_count;
     }
   }
-  return file.Truncate(size);
+  // A truncation to the same size would free the blocks past the end.
+  return HIVEFS_TRY(file.GetSize()) == size ? Status() : file.Truncate(size);
 }
 
 Status FileUndoLog::AppendRecord(BlockingFile& file, Record record) {

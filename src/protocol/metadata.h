@@ -73,7 +73,7 @@ struct RegisterReply {
   bool is_mount_storm = false;  // Many hosts are registering at once.
   bool is_outdated = false;     // With kOutdated, and possibly with kEvicted.
   // Another journal of this host may have uncommitted changes: the current copy of an outdated one,
-  // or, at the first mount of a new one, a journal that is offline.
+  // or, for a new one, a journal whose mount is offline or silent.
   bool has_unreachable_changes = false;
 };
 
@@ -93,6 +93,7 @@ struct RegisterRequest {
   // If set, `mount` only exports records of this journal, and `mount.epoch` is that journal's
   // current epoch. A registration of a later epoch fences the export and releases what it holds.
   JournalId exported_journal;
+  Extension<bool> is_new_journal;  // See RegisterReply::has_unreachable_changes. Not logged.
 };
 
 // Follows a clean unmount. The shard stops listing and querying the journal until its next

@@ -37,6 +37,7 @@ struct JournalSummary {
   uint64_t owned_inode_count = 0;
   std::vector<InodeId> owned_inodes;  // At most max_inode_count.
   bool awaits_salvage = false;        // It owned an inode at its eviction, and is not forgotten.
+  JournalId exported_journal;         // From its RegisterRequest, while that mount epoch lasts.
 };
 
 struct ListJournalsReply {

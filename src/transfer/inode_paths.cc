@@ -11,6 +11,8 @@ namespace {
 struct ParentLink {
   InodeId parent;  // 0 if the inode could not be read.
   std::string name;
+  uint32_t name_count = 0;
+  Status error;
 };
 
 using ParentLinks = std::map<InodeId, ParentLink>;
@@ -36,10 +38,14 @@ Task<ParentLinks> FetchParentLinks(ShardRouter& router, std::vector<InodeId> ino
     calls.reserve(requests.size());
     for (const auto& [shard, request] : requests)
       calls.push_back(router.Call(shard, request, deadline));
+    auto request = requests.begin();
     for (const Result<InspectInodesReply>& reply : co_await AwaitAll(std::move(calls))) {
+      for (const InodeId inode : (request++)->second.inodes) links[inode].error = reply.status();
       if (!reply.ok()) continue;
       for (const Inode& inode : reply->inodes) {
-        links[inode.id] = {inode.parent, inode.name};
+        const uint32_t link_count = inode.attributes.link_count;
+        links[inode.id] = {inode.parent, inode.name,
+                           inode.IsDirectory() ? std::min(link_count, 1U) : link_count};
         inodes.push_back(inode.parent);
       }
     }
@@ -69,6 +75,22 @@ Task<std::map<InodeId, std::string>> FindInodePaths(ShardRouter& router,
   std::map<InodeId, std::string> paths;
   for (const InodeId inode : inodes) paths[inode] = JoinPath(links, inode);
   co_return paths;
+}
+
+Task<Result<InodeAncestors>> FindInodeAncestors(ShardRouter& router, std::set<InodeId> inodes) {
+  const ParentLinks links =
+      co_await FetchParentLinks(router, {inodes.begin(), inodes.end()}, kNoDeadline);
+  InodeAncestors ancestors;
+  for (const InodeId inode : inodes) {
+    for (auto link = links.find(inode); link != links.end();
+         link = links.find(link->second.parent)) {
+      HIVEFS_CO_TRY(link->second.error);
+      if (link->second.name_count > 1) ancestors.is_complete = false;
+      if (link->second.name_count == 0 || !ancestors.directories.insert(link->second.parent).second)
+        break;
+    }
+  }
+  co_return ancestors;
 }
 
 Task<Result<Inode>> LookupPath(ShardRouter& router, std::string path, TimePoint deadline) {

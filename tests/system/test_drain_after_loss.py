@@ -6,6 +6,7 @@ import os
 import pytest
 
 from harness.commands import run_hivefs, wait_until
+from harness.files import overwrite_blocks
 from harness.offline_writes import open_while_partitioned, write_durably
 
 OTHER_USER = 12345
@@ -72,10 +73,12 @@ def test_a_loss_before_the_mount_fails_the_drain(cluster, fault):
         write_durably(descriptors["frame"], b"synced bytes")
     if fault == "eviction":
         cluster.run_admin("host", "evict", "host-0")
-    elif fault != "damage":
-        journal.write_bytes(old_image if fault == "outdated" else b"")
+    elif fault == "outdated":
+        overwrite_blocks(journal, old_image)
+    elif fault == "blank":
+        journal.write_bytes(b"")
     else:
-        journal.write_bytes(journal.read_bytes().replace(b"synced bytes", b"damage bytes"))
+        overwrite_blocks(journal, journal.read_bytes().replace(b"synced bytes", b"damage bytes"))
     cluster.start("host-0")
     assert_loss_is_reported(cluster)
 

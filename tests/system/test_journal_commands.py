@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.commands import run_hivefs
-from harness.files import KIB, generate_bytes
+from harness.files import KIB, generate_bytes, overwrite_blocks
 
 CONTENTS = {name: generate_bytes(300 * KIB, name) for name in ("first", "second", "last")}
 
@@ -42,7 +42,7 @@ def journal(cluster, mounts):
 def flip_bit(journal, content):
     image = bytearray(journal.read_bytes())
     image[image.index(content[:64])] ^= 1
-    journal.write_bytes(image)
+    overwrite_blocks(journal, image)
 
 
 def test_export_copies_uncommitted_data_and_leaves_journal_unchanged(journal, mounts, tmp_path):
@@ -86,7 +86,7 @@ def test_torn_tail_is_dropped_and_reported(cluster, mounts):
     later_image = journal.read_bytes()
     written = slice(16 * KIB, later_image.rindex(CONTENTS["last"][-64:]))
     image[written] = later_image[written]
-    journal.write_bytes(image)
+    overwrite_blocks(journal, image)
 
     cluster.heal("host-0")
     cluster.start("host-0")

@@ -63,6 +63,19 @@ def test_a_copy_from_the_latest_mount_releases_nothing(cluster, mounts, journal,
     write_file(mounts[1] / "log", b"released")
 
 
+def test_a_copy_onto_the_journal_releases_nothing(cluster, mounts, journal):
+    filesystem = run_command("stat", "--file-system", "--format=%T", journal).stdout.strip()
+    if filesystem not in ("ext2/ext3", "xfs", "btrfs"):
+        pytest.skip("the filesystem may not report blocks past the end of a file")
+    with open_while_partitioned(cluster, ["log"]) as descriptors:
+        copy = shutil.copy(journal, journal.with_name("copy"))
+        write_durably(descriptors["log"], b"synced")
+    run_command("cp", "--archive", copy, journal)
+    cluster.start("host-0")
+    assert "another journal" in run_hivefs("drain", mounts[0], check=False).stderr
+    assert_locked(mounts[1] / "log")
+
+
 def test_a_copy_of_a_dead_hosts_journal_commits_its_writes(cluster, mounts, journal, birth_times):
     with open_while_partitioned(cluster, ["log"]) as descriptors:
         write_durably(descriptors["log"], b"synced")

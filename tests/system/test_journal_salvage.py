@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from harness.commands import wait_until
-from harness.files import KIB, MIB, generate_bytes, write_file
+from harness.files import KIB, MIB, generate_bytes, overwrite_blocks, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
 
 
@@ -110,7 +110,7 @@ def test_damage_locks_only_the_affected_file(cluster, mounts, journal_path):
         write_durably(descriptors["intact"], blocks[3])
     journal = bytearray(journal_path.read_bytes())
     journal[journal.index(blocks[1][100:132])] ^= 1
-    journal_path.write_bytes(journal)
+    overwrite_blocks(journal_path, journal)
 
     for _ in range(2):
         cluster.start("host-0")

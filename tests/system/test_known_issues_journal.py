@@ -3,6 +3,7 @@
 import pytest
 
 from harness.commands import run_hivefs
+from harness.files import overwrite_blocks
 from harness.offline_writes import open_while_partitioned, write_durably
 
 
@@ -18,21 +19,8 @@ def test_a_disk_snapshot_from_the_latest_mount_releases_nothing(cluster, mounts)
         snapshot = journal.read_bytes()
         write_durably(descriptors["log"], b"synced")
     for image in (snapshot, journal.read_bytes()):
-        journal.write_bytes(image)
+        overwrite_blocks(journal, image)
         cluster.start("host-0")
         run_hivefs("drain", mounts[0], "--timeout", 30, check=False)
         cluster.run_cluster_command("stop", "host-0")
     assert (mounts[1] / "log").read_bytes() == b"synced"
-
-
-@pytest.mark.xfail(reason="only the mount that salvages knows the reverted files", strict=False)
-def test_an_append_to_a_reverted_file_fails_after_two_mounts(cluster, mounts):
-    with open_while_partitioned(cluster, ["log"]) as descriptors:
-        write_durably(descriptors["log"], b"synced")
-    cluster.run_admin("host", "evict", "host-0")
-    cluster.start("host-0")
-    run_hivefs("drain", mounts[0], "--timeout", 30, check=False)
-    cluster.kill("host-0")
-    cluster.start("host-0")
-    with pytest.raises(OSError):
-        open(mounts[0] / "log", "ab").close()

@@ -37,11 +37,10 @@ struct HostContext {
   KernelNameCache* kernel_names = nullptr;
   std::function<SyncMode()> get_sync_mode = [] { return SyncMode::kNone; };
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
-  // See ApplyOwnershipLoss. An inode stays until it is truncated to size 0, or the loss is
-  // acknowledged.
-  std::set<InodeId> inodes_with_lost_changes;
-  // Their first rename or link fails even after an acknowledgement, which may have come too early.
+  // See ApplyOwnershipLoss. Their first rename or link fails even after an acknowledgement, which
+  // may have come too early.
   std::set<InodeId> inodes_with_unreported_loss;
+  std::set<InodeId> inodes_with_unmarked_ancestors;  // Those may be missing from the set above.
 
   ShardId GetShardOf(InodeId inode) const {
     return router->GetShardMap()->GetMetadataShard(inode).id;
@@ -54,12 +53,12 @@ struct HostContext {
   // These complete once the earlier changes of one inode, or of all, are committed.
   Task<Status> DrainInode(HostInodePointer inode) const;
   Task<Status> DrainAll();
-  // Fails with EIO if changes of `inode`, or below it, will never commit.
+  // Fails with EIO if changes of `inode` will never commit.
   Status CheckNoLostChanges(InodeId inode) const;
   // The same once a salvage in progress has ended, for a change that is about to be a request.
   Task<Status> CheckNoLostChangesAfterSalvage(InodeId inode) const;
-  // CheckNoLostChanges for a rename or a link.
-  Status ReportLostChanges(InodeId inode);
+  // CheckNoLostChanges for a rename or a link. For a directory, it covers all inodes below it.
+  Task<Status> ReportLostChanges(HostInodePointer inode);
   void ForgetLostChanges(InodeId inode);
   // DrainInode and ReportLostChanges, before a rename or a link.
   Task<Status> DrainForNewName(HostInodePointer inode);

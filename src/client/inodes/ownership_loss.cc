@@ -5,15 +5,15 @@
 namespace hivefs {
 namespace {
 
-// The rename of any ancestor may be the one that publishes the inode.
+// The rename of any ancestor may be the one that publishes the inode. The cache may lack some.
 void RecordLostChanges(HostContext& host, InodeId id) {
+  host.inodes_with_unmarked_ancestors.insert(id);
   std::set<InodeId> ids;
   while (ids.insert(id).second) {
     if (const HostInodePointer inode = host.inodes.Find(id)) id = inode->state.parent;
   }
-  host.inodes_with_lost_changes.insert(ids.begin(), ids.end());
+  host.pipeline->journal().RecordLostChanges(ids);
   host.inodes_with_unreported_loss.merge(ids);
-  host.pipeline->journal().SetLostChanges(true);
 }
 
 // All mappings of a node share its pages, and the kernel writes those back through any writable
@@ -34,10 +34,6 @@ void IsolateDiscardedVersion(HostContext& host, HostInode& inode) {
 }  // namespace
 
 void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const OwnershipLoss& loss) {
-  if (loss.precedes_mount) {
-    host.inodes_with_lost_changes.insert(loss.inodes.begin(), loss.inodes.end());
-    return;
-  }
   // The records may be those of an earlier mount, whose inodes this one does not own.
   for (const InodeId id : loss.inodes) RecordLostChanges(host, id);
   for (const InodeId id : loss.parents) RecordLostChanges(host, id);

@@ -42,7 +42,7 @@ Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan, Journal
   ++superblock.mount_epoch;
   // The original may have later records. Without its nonces, the shards find this copy outdated.
   if (origin.DiffersFrom(std::exchange(superblock.origin, origin))) {
-    spdlog::warn("journal {:016x} was last mounted as another file or on another machine",
+    spdlog::warn("journal {:016x} is a copy, or was last mounted on another machine",
                  superblock.id);
     superblock.mount_nonces = {};
   }
@@ -59,11 +59,18 @@ Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan, Journal
   co_return co_await file.ReplaceSuperblocks(superblock);
 }
 
+Task<Status> StoreMarkerState(JournalFile& file, bool has_marker_block) {
+  JournalSuperblock superblock = file.superblock();
+  superblock.origin.has_marker_block = has_marker_block ? 1 : 0;
+  co_return co_await file.ReplaceSuperblocks(superblock);
+}
+
 Task<Status> ApplySize(JournalFile& file, const JournalOptions& options) {
   const JournalSuperblock& superblock = file.superblock();
   const uint64_t capacity = JournalFile::GetRingCapacity(options.size_bytes);
   if (capacity == superblock.capacity) co_return Status();
   if (superblock.tail_position == superblock.synced_position) {
+    HIVEFS_CO_TRY(co_await StoreMarkerState(file, /*has_marker_block=*/false));  // It truncates.
     co_return co_await file.ResizeRing(capacity);
   }
   spdlog::warn("journal {} keeps its size of {} bytes because it holds records", options.path,
@@ -92,6 +99,10 @@ Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
       options.detects_copies ? ReadJournalOrigin(options.path) : JournalOrigin{};
   HIVEFS_CO_TRY(co_await StartMountEpoch(file, scan, origin));
   HIVEFS_CO_TRY(co_await ApplySize(file, options));
+  if (options.detects_copies && file.superblock().origin.has_marker_block == 0 &&
+      AllocateMarkerBlock(options.path)) {
+    HIVEFS_CO_TRY(co_await StoreMarkerState(file, /*has_marker_block=*/true));
+  }
   const auto& nonces = file.superblock().mount_nonces;
   scan.recovery.mount_nonces.assign(nonces.begin(), std::ranges::find(nonces, 0));
   co_return std::make_unique<RingJournal>(environment, std::move(options), std::move(file),

@@ -7,6 +7,7 @@
 #include "async/task.h"
 #include "base/status.h"
 #include "client/journal/journal_types.h"
+#include "client/journal/reverted_inodes.h"
 #include "io/environment.h"
 
 namespace hivefs {
@@ -89,6 +90,8 @@ class Journal {
   virtual Sequence GetSyncedSequence() const = 0;
   // After a failed write or sync, GetSyncedSequence no longer changes.
   virtual bool HasFailed() const = 0;
+  // Has the effect of a failed write.
+  virtual void SetError(const Status& error) = 0;
 
   // Works from the moment of the append. Fails with kNotFound if the chunk was released and
   // overwritten, and with kCorruption if its checksum is wrong.
@@ -105,13 +108,20 @@ class Journal {
   // Whether some changes of this host will never commit, and no operator has acknowledged that. The
   // flag survives mounts and changes of the id. It is stored soon, at the latest by a Checkpoint.
   virtual bool HasLostChanges() const = 0;
-  virtual void SetLostChanges(bool has_lost_changes) = 0;
+  virtual void RecordLostChanges(const std::set<InodeId>& reverted_inodes) = 0;
+  virtual void AcknowledgeLostChanges() = 0;
+  // The inodes given to RecordLostChanges since the acknowledgement, stored like the flag.
+  virtual const RevertedInodes& GetRevertedInodes() const = 0;
+  virtual void EraseRevertedInode(InodeId inode) = 0;
   // Whether a salvage may have committed skip records in place of some records. ResetIdentity
   // clears it.
   virtual bool HasSkippedRecords() const = 0;
   virtual Task<Status> MarkSkippedRecords() = 0;
   // A shard has registered this mount, so later mounts must keep its nonce.
   virtual void RecordRegistration() = 0;
+  // True from the creation of the file until all shards have answered one mount's registration.
+  virtual bool IsNew() const = 0;
+  virtual void RecordCompleteRegistration() = 0;
 
   virtual uint64_t GetCapacityBytes() const = 0;
   virtual uint64_t GetUsedBytes() const = 0;

@@ -98,7 +98,8 @@ Task<Status> JournalFile::Create(Disk& disk, std::string path, PoolId pool, uint
   JournalSuperblock superblock{.pool = pool,
                                .id = {std::max<uint64_t>(1, GenerateRandom())},
                                .salt = GenerateRandom(),
-                               .capacity = capacity};
+                               .capacity = capacity,
+                               .marks = {.is_new = 1}};
   HIVEFS_CO_TRY(co_await ReplaceSuperblocks(superblock));
   co_return co_await disk.RenameFile(temporary_path, path);
 }

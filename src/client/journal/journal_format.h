@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "client/journal/journal_origin.h"
+#include "client/journal/reverted_inodes.h"
 #include "io/disk.h"
 
 namespace hivefs {
@@ -25,7 +26,8 @@ inline constexpr uint64_t kJournalWriteLimitStep = 64 * kMiB;
 // What the users of a journal store in it besides entries. See the accessors of Journal.
 struct JournalMarks {
   uint64_t has_lost_changes = 0;
-  uint64_t has_skipped_records = 0;
+  uint32_t has_skipped_records = 0;
+  uint32_t is_new = 0;
   uint64_t unregistered_mount_count = 0;  // The mounts since the last RecordRegistration.
 
   bool operator==(const JournalMarks&) const = default;
@@ -48,6 +50,7 @@ struct JournalSuperblock {
   std::array<uint64_t, 128> mount_nonces{};
   JournalMarks marks;
   JournalOrigin origin;  // At the last mount.
+  StoredRevertedInodes reverted_inodes;
 };
 
 // Returns a whole slot.

@@ -1,13 +1,31 @@
 #include "client/journal/journal_origin.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <unistd.h>
+
+#include <optional>
 
 #include "base/checksum.h"
+#include "config/config.h"
+#include "io/disk.h"
 #include "io/posix_file.h"
 
 namespace hivefs {
 namespace {
+
+// Out of the reach of a filesystem's speculative preallocation, which is up to 8 GiB in XFS.
+constexpr uint64_t kMarkerOffset = kMaxJournalBytes + (16 * kGiB);
+
+// Returns nullopt if the filesystem cannot tell.
+std::optional<bool> HasMarkerBlock(const FileDescriptor& file) {
+  fiemap query{.fm_start = kMarkerOffset, .fm_length = kDiskBlockSize};
+  if (ioctl(file.get(), FS_IOC_FIEMAP, &query) != 0) return std::nullopt;
+  return query.fm_mapped_extents > 0;
+}
 
 uint64_t ComputeNonzeroChecksum(std::string_view text) {
   return (uint64_t{1} << 32) | ComputeCrc32c(text);
@@ -15,11 +33,12 @@ uint64_t ComputeNonzeroChecksum(std::string_view text) {
 
 }  // namespace
 
-bool JournalOrigin::DiffersFrom(const JournalOrigin& other) const {
+bool JournalOrigin::DiffersFrom(const JournalOrigin& earlier) const {
   const auto differs = [](uint64_t left, uint64_t right) {
     return left != 0 && right != 0 && left != right;
   };
-  return differs(file, other.file) || differs(machine, other.machine);
+  return differs(file, earlier.file) || differs(machine, earlier.machine) ||
+         has_marker_block < earlier.has_marker_block;
 }
 
 JournalOrigin ReadJournalOrigin(const std::string& path) {
@@ -35,7 +54,17 @@ JournalOrigin ReadJournalOrigin(const std::string& path) {
   if (const auto uuid = ReadFileContents("/sys/class/dmi/id/product_uuid"); uuid.ok()) {
     origin.machine = ComputeNonzeroChecksum(*uuid);
   }
+  if (const auto descriptor = OpenDescriptor(path, O_RDONLY); descriptor.ok()) {
+    origin.has_marker_block = HasMarkerBlock(*descriptor).value_or(false) ? 1 : 0;
+  }
   return origin;
+}
+
+bool AllocateMarkerBlock(const std::string& path) {
+  const Result<FileDescriptor> file = OpenDescriptor(path, O_WRONLY);
+  return file.ok() && HasMarkerBlock(*file).has_value() &&
+         fallocate(file->get(), FALLOC_FL_KEEP_SIZE, kMarkerOffset, kDiskBlockSize) == 0 &&
+         fsync(file->get()) == 0 && HasMarkerBlock(*file).value_or(false);
 }
 
 }  // namespace hivefs

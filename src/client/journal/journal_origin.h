@@ -10,11 +10,16 @@ namespace hivefs {
 struct JournalOrigin {
   uint64_t file = 0;     // The inode number and the birth time.
   uint64_t machine = 0;  // The firmware's UUID.
+  // 1 if the file has a block allocated far past its end. A copy onto the file starts with a
+  // truncation, which frees that block.
+  uint64_t has_marker_block = 0;
 
-  bool DiffersFrom(const JournalOrigin& other) const;
+  bool DiffersFrom(const JournalOrigin& earlier) const;
 };
 
-// Makes blocking system calls.
+// These make blocking system calls.
 JournalOrigin ReadJournalOrigin(const std::string& path);
+// Returns whether the block is durable. Not every filesystem can allocate and report it.
+bool AllocateMarkerBlock(const std::string& path);
 
 }  // namespace hivefs

@@ -276,6 +276,7 @@ Task<> RingJournal::RunTimerLoop() {
 
 bool RingJournal::IsSuperblockDue() const {
   return requested_generation_ > durable_.generation || marks_ != durable_.marks ||
+         reverted_inodes_.change_count() != durable_.reverted_inodes.change_count ||
          durable_.synced_position < std::min(requested_sync_position_, synced_.position) ||
          head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
          GetSyncedTail() - durable_.tail_position >= durable_.capacity / 16 ||
@@ -294,16 +295,35 @@ JournalSuperblock RingJournal::BuildSuperblock() {
   superblock.synced_sequence = synced_.sequence;
   superblock.write_limit = head_.position + kJournalWriteLimitStep;
   superblock.marks = marks_;
+  superblock.reverted_inodes = reverted_inodes_.Encode();
   return superblock;
 }
 
-void RingJournal::SetLostChanges(bool has_lost_changes) {
-  marks_.has_lost_changes = has_lost_changes ? 1 : 0;
+void RingJournal::RecordLostChanges(const std::set<InodeId>& reverted_inodes) {
+  marks_.has_lost_changes = 1;
+  reverted_inodes_.Insert(reverted_inodes);
+  sync_requested_.NotifyAll();
+}
+
+void RingJournal::AcknowledgeLostChanges() {
+  marks_.has_lost_changes = 0;
+  reverted_inodes_.Clear();
+  sync_requested_.NotifyAll();
+}
+
+void RingJournal::EraseRevertedInode(InodeId inode) {
+  if (!reverted_inodes_.Contains(inode)) return;
+  reverted_inodes_.Erase(inode);
   sync_requested_.NotifyAll();
 }
 
 void RingJournal::RecordRegistration() {
   marks_.unregistered_mount_count = 0;
+  sync_requested_.NotifyAll();
+}
+
+void RingJournal::RecordCompleteRegistration() {
+  marks_.is_new = 0;
   sync_requested_.NotifyAll();
 }
 

@@ -41,6 +41,7 @@ class RingJournal final : public Journal {
   Task<Status> SyncThrough(Sequence sequence) override;
   Sequence GetSyncedSequence() const override { return durable_.synced_sequence; }
   bool HasFailed() const override { return !error_.ok(); }
+  void SetError(const Status& error) override;
 
   Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) override;
 
@@ -49,10 +50,15 @@ class RingJournal final : public Journal {
   Task<Status> Checkpoint() override;
 
   bool HasLostChanges() const override { return marks_.has_lost_changes != 0; }
-  void SetLostChanges(bool has_lost_changes) override;
+  void RecordLostChanges(const std::set<InodeId>& reverted_inodes) override;
+  void AcknowledgeLostChanges() override;
+  const RevertedInodes& GetRevertedInodes() const override { return reverted_inodes_; }
+  void EraseRevertedInode(InodeId inode) override;
   bool HasSkippedRecords() const override { return marks_.has_skipped_records != 0; }
   Task<Status> MarkSkippedRecords() override;
   void RecordRegistration() override;
+  bool IsNew() const override { return marks_.is_new != 0; }
+  void RecordCompleteRegistration() override;
 
   uint64_t GetCapacityBytes() const override { return durable_.capacity; }
   uint64_t GetUsedBytes() const override { return head_.position - tail_position_; }
@@ -86,7 +92,6 @@ class RingJournal final : public Journal {
   uint64_t GetSyncedTail() const { return std::min(tail_position_, synced_.position); }
   bool IsSuperblockDue() const;
   JournalSuperblock BuildSuperblock();
-  void SetError(const Status& error);
 
   Environment& environment_;
   const JournalOptions options_;
@@ -95,6 +100,7 @@ class RingJournal final : public Journal {
   JournalSuperblock durable_;  // The last synced superblock.
   Status error_;
   JournalMarks marks_ = durable_.marks;
+  RevertedInodes reverted_inodes_{durable_.reverted_inodes};
 
   // head_ >= closed_position_ >= written_ >= synced_.
   Cursor head_;

@@ -30,10 +30,16 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
     if (!is_applied.ok()) {
       HIVEFS_CO_TRY(co_await retry.WaitAfter(is_applied.status()));
     } else if (*is_applied) {
-      if (operation.size == 0U) host_.ForgetLostChanges(inode->id());
-      co_return Status();
+      break;
     }
   }
+  if (operation.size != 0U) co_return Status();
+  // A crash must not undo the truncation of a reverted file once its mark is gone.
+  if (const auto content = inode->content; content && !host_.CheckNoLostChanges(inode->id()).ok()) {
+    HIVEFS_CO_TRY(co_await content->Sync());
+  }
+  host_.ForgetLostChanges(inode->id());
+  co_return Status();
 }
 
 SetAttributesOperation AttributeWriter::AssignTime(SetAttributesOperation operation,

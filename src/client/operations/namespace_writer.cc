@@ -114,6 +114,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::Create(CreateOperation operation
   }
   const HostInodePointer inode =
       ownership_.BeginOwnership(MakeInode(record, record.inode, host_.mount.journal));
+  host_.ForgetLostChanges(inode->id());  // RevertedInodes can contain unused ids.
   SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
   inode->last_name_sequence = parent->last_name_sequence;
   if (!is_opening || host_.get_sync_mode() != SyncMode::kNone) {
@@ -138,6 +139,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::CreateInHive(HostInodePointer pa
     co_return MakeError(ErrorCode::kFenced, "the ownership of inode {} was broken", reply.target);
   }
   const HostInodePointer inode = ownership_.BeginOwnership(*state);
+  host_.ForgetLostChanges(inode->id());
   inode->early_rename_deadline = GetTime() + kMaxEarlyRenameAge;
   const OwnedName name{operation.parent, operation.name};
   if (!inode->directory && !participants.front()->IsOwned()) {
@@ -157,7 +159,7 @@ Task<Result<HostInodePointer>> NamespaceWriter::Link(LinkOperation operation,
   HIVEFS_CO_TRY(CheckOperation(operation));
   InodeLocks::Guard guard(locks_);
   co_await guard.LockInodes(ListInodeIds(participants));
-  HIVEFS_CO_TRY(host_.ReportLostChanges(inode->id()));
+  HIVEFS_CO_TRY(co_await host_.ReportLostChanges(inode));
   bool is_record = !inode->directory && IsKnownEntry(*parent, operation.name, nullptr);
   if (is_record)
     is_record =
@@ -241,7 +243,7 @@ Task<Status> NamespaceWriter::TryRename(RenameOperation operation, InterruptFlag
     HIVEFS_CO_TRY(co_await host_.DrainAll());
   }
   for (const HostInodePointer& moved : {source, swapped}) {
-    if (moved) HIVEFS_CO_TRY(host_.ReportLostChanges(moved->id()));
+    if (moved) HIVEFS_CO_TRY(co_await host_.ReportLostChanges(moved));
   }
   bool is_record = IsSimpleRename(operation, source.get(), replaced.get()) &&
                    MatchesOrphan(replaced.get(), conditions.expected_orphan) &&

@@ -14,13 +14,13 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kConfirmationDelay = 100ms;
 constexpr Duration kStallCheckInterval = 250ms;
 
-// Removes the chunks that are settled, or that no change names any more.
-void EraseFinishedChunks(PendingChunkList& chunks) {
-  std::erase_if(chunks, [](const auto& chunk) {
-    return chunk->state != PendingChunkState::kPushing || chunk->is_discarded ||
-           chunk.use_count() == 1;
-  });
+// True if the chunk is settled, or if no change names it any more.
+bool IsFinished(const std::shared_ptr<PendingChunk>& chunk) {
+  return chunk->state != PendingChunkState::kPushing || chunk->is_discarded ||
+         chunk.use_count() == 1;
 }
+
+void EraseFinishedChunks(PendingChunkList& chunks) { std::erase_if(chunks, IsFinished); }
 
 // Damage to the copies of a chunk after its confirmation is the same as damage just after the
 // commit: repair restores them, or reads of that range fail. So its record does not wait.
@@ -37,13 +37,15 @@ void ApplyOfferAnswer(OfferAnswer answer, PendingChunk& chunk) {
 
 ChunkPusher::ChunkPusher(Environment& environment, ShardRouter& router, Journal& journal,
                          ShardMonitor& monitor, uint64_t max_in_flight_bytes,
-                         std::function<void(uint64_t)> on_uploaded)
+                         std::function<void(uint64_t)> on_uploaded,
+                         std::function<void(const Status&)> on_unreadable)
     : environment_(environment),
       journal_(journal),
       monitor_(monitor),
       uploader_(environment, router),
       max_batch_bytes_(std::min(kMaxBatchBytes, max_in_flight_bytes / 3)),
       on_uploaded_(std::move(on_uploaded)),
+      on_unreadable_(std::move(on_unreadable)),
       in_flight_bytes_(max_in_flight_bytes) {}
 
 void ChunkPusher::EnqueueChunks(const PendingChunkList& chunks) {
@@ -51,6 +53,8 @@ void ChunkPusher::EnqueueChunks(const PendingChunkList& chunks) {
   for (const auto& chunk : chunks) {
     if (monitor_.IsChunkShardUnavailable(chunk->descriptor.hash)) {
       deferred_chunks_.push_back(chunk);
+    } else if (chunk->read_error_count > 0) {
+      scope_.Spawn(RetryRead(chunk));
     } else if (chunk->HasLocalBytes()) {
       queue_.push_back(chunk);
     } else {
@@ -148,6 +152,19 @@ Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks) {
                                     }});
 }
 
+// Keeps `chunk` out of the batches, so that it does not delay the readable ones.
+Task<> ChunkPusher::RetryRead(std::shared_ptr<PendingChunk> chunk) {
+  while (chunk->read_error_count > 0) {
+    co_await SleepFor(kRetryDelay);
+    if (IsFinished(chunk)) co_return;
+    const Semaphore::Permit permit = co_await in_flight_bytes_.Acquire(chunk->descriptor.size);
+    BufferList data;
+    const Status status = co_await ReadJournaledChunk(*chunk, data);
+    if (chunk->IsUnreadable()) on_unreadable_(status);
+  }
+  EnqueueChunks({chunk});
+}
+
 // For chunks that the host cannot upload: those of a clone, and those that the journal omitted.
 Task<> ChunkPusher::ConfirmChunks(PendingChunkList chunks) {
   while (true) {
@@ -173,7 +190,7 @@ Task<Result<std::vector<Buffer>>> ChunkPusher::LoadChunks(const PendingChunkList
     if (chunk.data.empty()) reads.push_back(ReadJournaledChunk(chunk, segments[position]));
     if (chunk.data.size() > 1) join_bytes += chunk.descriptor.size;
   }
-  HIVEFS_CO_TRY(co_await AwaitAllOk(std::move(reads)));
+  for (const Status& status : co_await AwaitAll(std::move(reads))) HIVEFS_CO_TRY(status);
   auto join_segments = [segments = std::move(segments)] {
     std::vector<Buffer> buffers;
     buffers.reserve(segments.size());
@@ -187,6 +204,7 @@ Task<Result<std::vector<Buffer>>> ChunkPusher::LoadChunks(const PendingChunkList
 Task<Status> ChunkPusher::ReadJournaledChunk(PendingChunk& chunk, BufferList& data) {
   // One upload can load a chunk twice, and the first attempt may have found it damaged.
   if (!chunk.location) {
+    chunk.read_error_count = 0;
     co_return MakeError(ErrorCode::kNotFound, "the journal has no intact copy of chunk {}",
                         chunk.descriptor.hash.ToHex());
   }
@@ -195,6 +213,11 @@ Task<Status> ChunkPusher::ReadJournaledChunk(PendingChunk& chunk, BufferList& da
   // The retry asks whether the hive has the chunk from another source.
   const ErrorCode code = bytes.status().code();
   if (code == ErrorCode::kCorruption || code == ErrorCode::kNotFound) chunk.location.reset();
+  if (bytes.ok() || !chunk.location) {
+    chunk.read_error_count = 0;
+  } else if (chunk.read_error_count < PendingChunk::kMaxReadErrorCount) {
+    ++chunk.read_error_count;
+  }
   co_return bytes.status();
 }
 

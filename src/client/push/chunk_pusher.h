@@ -15,10 +15,12 @@ namespace hivefs {
 // until each chunk is stored or lost.
 class ChunkPusher {
  public:
-  // `on_uploaded` gets the size of each chunk that the hive lacked.
-  ChunkPusher(Environment& environment, ShardRouter& router, Journal& journal,
-              ShardMonitor& monitor, uint64_t max_in_flight_bytes,
-              std::function<void(uint64_t)> on_uploaded);
+  // `on_uploaded` gets the size of each chunk that the hive lacked, and `on_unreadable` each read
+  // error of a chunk that IsUnreadable.
+  ChunkPusher(
+      Environment& environment, ShardRouter& router, Journal& journal, ShardMonitor& monitor,
+      uint64_t max_in_flight_bytes, std::function<void(uint64_t)> on_uploaded,
+      std::function<void(const Status&)> on_unreadable = [](const Status&) {});
 
   ChunkUploader& uploader() { return uploader_; }
 
@@ -40,6 +42,7 @@ class ChunkPusher {
   Task<> StoreBatch(PendingChunkList chunks, Semaphore::Permit permit);
   Task<Status> UploadChunks(const PendingChunkList& chunks);
   Task<> WaitUntilBlocked(const PendingChunkList& chunks);
+  Task<> RetryRead(std::shared_ptr<PendingChunk> chunk);
   Task<> ConfirmChunks(PendingChunkList chunks);
   Task<Result<std::vector<Buffer>>> LoadChunks(const PendingChunkList& chunks,
                                                std::vector<size_t> indexes);
@@ -51,6 +54,7 @@ class ChunkPusher {
   ChunkUploader uploader_;
   const uint64_t max_batch_bytes_;
   const std::function<void(uint64_t)> on_uploaded_;
+  const std::function<void(const Status&)> on_unreadable_;
   Semaphore in_flight_bytes_;
   std::deque<std::shared_ptr<PendingChunk>> queue_;
   PendingChunkList deferred_chunks_;

@@ -19,6 +19,8 @@ enum class PendingChunkState : uint8_t {
 
 // A chunk that uncommitted changes of one metadata shard name.
 struct PendingChunk {
+  static constexpr uint8_t kMaxReadErrorCount = 5;
+
   ChunkDescriptor descriptor;
   PendingChunkState state = PendingChunkState::kPushing;
   BufferList data;  // Dropped once it is stored, and possibly once it is journaled.
@@ -31,8 +33,12 @@ struct PendingChunk {
   bool is_discarded = false;           // No record that can commit names it any more.
   // An earlier mount saw it stored, under a Prepare that still exists.
   bool was_confirmed = false;
+  uint8_t read_error_count = 0;  // Consecutive errors of the journal's disk, up to the maximum.
 
   bool HasLocalBytes() const { return !data.empty() || location.has_value(); }
+  bool IsUnreadable() const {
+    return state == PendingChunkState::kPushing && read_error_count == kMaxReadErrorCount;
+  }
   void Settle(PendingChunkState final_state);
   void AddWaiter(const Promise<>& waiter) {
     std::erase_if(waiters, [](const Promise<>& other) { return other.IsAbandoned(); });

@@ -18,6 +18,7 @@ constexpr Duration kCommitDelay = 5ms;
 // Further records prolong the delay of one that has no chunks, and so has not waited for a batch.
 constexpr Duration kMaxCommitDelay = 50ms;
 constexpr Duration kPrepareReleaseDelay = 200ms;
+constexpr Duration kChunkStateCheckInterval = 250ms;
 
 }  // namespace
 
@@ -70,7 +71,7 @@ void ShardPipeline::StartReplay(RegisterReply registration,
   journal_.RecordRegistration();
   if (registration.has_unreachable_changes) {
     spdlog::error("an offline journal of this host may have uncommitted changes on shard {}", id_);
-    journal_.SetLostChanges(true);
+    journal_.RecordLostChanges({});
   }
   has_earlier_prepares_ = registration.has_earlier_prepares;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
@@ -395,8 +396,12 @@ Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence) {
 Task<> ShardPipeline::WaitUntilSyncedRecordsCommit() {
   pusher_.Resume();
   ExpediteChunks();
-  while (journal_.HasFailed() && is_committing_ && CanCommitFirstRecord()) {
-    co_await progress_.Wait();
+  const auto is_undeliverable = [](const auto& chunk) {
+    return chunk->state == PendingChunkState::kLost || chunk->IsUnreadable();
+  };
+  while (journal_.HasFailed() && is_committing_ && CanCommitFirstRecord() &&
+         std::ranges::none_of(GetFirstRecordChunks(), is_undeliverable)) {
+    co_await AwaitFor(kChunkStateCheckInterval, progress_.Wait());
   }
 }
 

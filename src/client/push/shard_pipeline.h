@@ -89,7 +89,8 @@ class ShardPipeline {
   Task<Status> WaitUntilReplayed();
   Task<Status> WaitUntilReleasedByReplay(InodeId inode);
   Task<Status> WaitUntilCommitted(Sequence sequence);
-  // After a failure of the journal, waits for the records that it had synced.
+  // After a failure of the journal, waits for the records that it had synced, up to the first whose
+  // chunks it cannot deliver.
   Task<> WaitUntilSyncedRecordsCommit();
   // Waits until the release of `inodes`, and of the Prepares that no chunk needs, has committed.
   Task<Status> CommitReleases(std::vector<OwnedInode> inodes);

@@ -46,10 +46,13 @@ Task<Result<std::set<InodeId>>> ShardPipeline::FindRefusedInodes() {
 // starts after the first skip record. No file can therefore get a change without the earlier ones.
 Task<Status> ShardPipeline::SkipRefusedRecords() {
   Record& first = records_.front().payload.record;
-  RefusedRecords refused{.follows_gap = first.predecessor != watermark_};
-  if (!on_refusal_ || (records_.front().IsSkipRecord() && !refused.follows_gap)) {
+  const bool follows_watermark = first.predecessor == watermark_;
+  if (!on_refusal_ || (records_.front().IsSkipRecord() && follows_watermark)) {
     co_return refusal_.error;
   }
+  // A restored shard is behind watermark_. It refuses the skip records too, which ends the session.
+  RefusedRecords refused{.follows_gap =
+                             !follows_watermark || refusal_.error.code() == ErrorCode::kConflict};
   refused.inodes = HIVEFS_CO_TRY(co_await FindRefusedInodes());
   if (refused.follows_gap) {
     for (const auto& [inode, sequence] : uncommitted_sequences_) refused.inodes.insert(inode);

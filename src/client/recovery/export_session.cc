@@ -70,8 +70,8 @@ Task<> ExportSession::Close() {
                       GetTime() + kUnregisterTimeout);
 }
 
-Task<> ExportSession::RecordLostChanges() {
-  journal_.SetLostChanges(true);
+Task<> ExportSession::RecordLostChanges(std::set<InodeId> reverted_inodes) {
+  journal_.RecordLostChanges(reverted_inodes);
   // A failed journal keeps all its records, and must not prevent their export.
   std::ignore = co_await journal_.Checkpoint();
 }

@@ -30,8 +30,8 @@ class ExportSession {
   ChunkUploader& GetUploader() { return pusher_.uploader(); }
   Timestamp GetWallTime() const { return environment_.GetWallTime(); }
 
-  // Durably sets Journal::HasLostChanges. It precedes whatever discards or skips the records.
-  Task<> RecordLostChanges();
+  // Journal::RecordLostChanges, durably. It precedes whatever discards or skips the records.
+  Task<> RecordLostChanges(std::set<InodeId> reverted_inodes);
   // Creates /lost+found/`name`, or /lost+found-`name` if that is refused, and returns its path.
   Task<Result<std::string>> CreateOutputDirectory(std::string name);
   // Returns the directory at the absolute `path`. Missing ones are created, private to root, and

@@ -78,7 +78,7 @@ class JournalSalvage {
       for (const auto& [shard, reply] : registrations) {
         is_outdated_ |= reply.is_outdated;
         if (reply.has_unreachable_changes && !journal_.HasLostChanges())
-          co_await session_.RecordLostChanges();
+          co_await session_.RecordLostChanges({});
       }
       const auto is_applied = [&](const auto& entry) {
         return entry.second.empty() ||
@@ -110,16 +110,7 @@ class JournalSalvage {
       co_return Status();
     }
     superseded.follows_gap = true;
-    co_return co_await ExportRecords(export_name_, std::move(superseded));
-  }
-
-  Task<Status> ExportRecords(std::string directory_name, UnappliedRecords unapplied) {
-    for (const PendingRecord& record : unapplied.records) {
-      if (contents_.on_lost_record && (record.IsSkipRecord() || unapplied.IsSelected(record))) {
-        contents_.on_lost_record(record);
-      }
-    }
-    return ExportFiles(session_, std::move(directory_name), std::move(unapplied));
+    co_return co_await ExportFiles(session_, export_name_, std::move(superseded));
   }
 
   Task<Status> SalvageShard(ShardId shard, RegisterReply registration) {
@@ -146,7 +137,7 @@ class JournalSalvage {
     if (!affected.empty() ||
         (registration.outcome == RegisterOutcome::kEvicted &&
          std::ranges::any_of(contents_.damage, &JournalDamage::has_unidentified_records))) {
-      co_await session_.RecordLostChanges();
+      co_await session_.RecordLostChanges(affected);
     }
     UnappliedRecords unapplied{.journal = old_id_,
                                .records = CopyShardRecords(shard, registration.watermark),
@@ -154,7 +145,11 @@ class JournalSalvage {
                                .is_outdated = is_outdated_};
     if (registration.outcome == RegisterOutcome::kEvicted) {
       unapplied.retained_files = registration.retained_files;
-      co_return co_await ExportRecords(export_name_, std::move(unapplied));
+      // A restored shard can lack records that the journal has released.
+      unapplied.follows_gap =
+          contents_.damage.empty() && !unapplied.records.empty() &&
+          unapplied.records.front().payload.record.predecessor > registration.watermark;
+      co_return co_await ExportFiles(session_, export_name_, std::move(unapplied));
     }
 
     for (const auto& [inode, path] : co_await FindUncommittedPaths(
@@ -165,7 +160,7 @@ class JournalSalvage {
           absl::CEscape(path.path), old_id_);
     }
     unapplied.selected_inodes = affected;
-    HIVEFS_CO_TRY(co_await ExportRecords(export_name_, std::move(unapplied)));
+    HIVEFS_CO_TRY(co_await ExportFiles(session_, export_name_, std::move(unapplied)));
 
     if (!affected.empty()) HIVEFS_CO_TRY(co_await journal_.MarkSkippedRecords());
     const Status status = co_await ReplayChain(shard, registration, std::move(chain), affected);
@@ -176,7 +171,7 @@ class JournalSalvage {
                              .incomplete_inodes = affected,
                              .is_outdated = true};
     refused.follows_gap = status.code() == ErrorCode::kConflict;
-    co_return co_await ExportRecords(GenerateExportName(old_id_), std::move(refused));
+    co_return co_await ExportFiles(session_, GenerateExportName(old_id_), std::move(refused));
   }
 
   // Reads as the old id, which owns the directories, so that the shard recalls none of them.
@@ -229,8 +224,6 @@ class JournalSalvage {
   Task<Status> ReplayChain(ShardId id, RegisterReply registration, std::vector<PendingRecord> chain,
                            const std::set<InodeId>& affected) {
     RefusalHandler on_refusal = [this](RefusedRecords refused) {
-      if (contents_.on_lost_record)
-        std::ranges::for_each(refused.records, contents_.on_lost_record);
       return ExportRefusedRecords(environment_, router_, journal_, std::move(refused));
     };
     // The current copy of an outdated journal may still exist, and need Prepares and ownerships.

@@ -10,8 +10,6 @@ namespace hivefs {
 struct JournalContents {
   RecordsByShard records;
   std::vector<JournalDamage> damage;
-  // If set, it gets each record that will never commit.
-  std::function<void(const PendingRecord&)> on_lost_record;
 };
 
 // Empties an evicted, outdated or damaged journal, and gives it the id `successor`

@@ -33,11 +33,6 @@ Task<Status> JournalSupervisor::Start() {
   mount_nonces_ = recovery.mount_nonces;
   JournalContents contents{HIVEFS_CO_TRY(DecodeRecoveredRecords(recovery, *router_.GetShardMap()))};
   contents.damage = recovery.damage;
-  // The processes that made the changes may have outlived the earlier mount.
-  contents.on_lost_record = [this](const PendingRecord& record) {
-    const std::vector<InodeId> inodes = ListChangedInodes(record.payload);
-    on_loss_({.inodes = {inodes.begin(), inodes.end()}, .precedes_mount = true});
-  };
   router_.GetEndpoint().AnnounceJournal(journal_.GetId());
   router_.KeepNodesConnected();
   ShardRegistrations registrations = HIVEFS_CO_TRY(co_await RegisterWithShards(
@@ -72,10 +67,11 @@ Task<Status> JournalSupervisor::Start() {
 
 // Requires that the current mount epoch has no records, so that all records are synced.
 RegisterRequest JournalSupervisor::MakeRegisterRequest() const {
-  return {{journal_.GetId(), journal_.GetMountEpoch()},
-          mount_nonces_.front(),
-          std::max(journal_.GetSyncedSequence(), kLastExportSequence),
-          mount_nonces_};
+  return {.mount = {journal_.GetId(), journal_.GetMountEpoch()},
+          .nonce = mount_nonces_.front(),
+          .journal_end = std::max(journal_.GetSyncedSequence(), kLastExportSequence),
+          .known_nonces = mount_nonces_,
+          .is_new_journal = journal_.IsNew()};
 }
 
 void JournalSupervisor::CreateSession(uint64_t salvaged_record_count) {
@@ -96,6 +92,14 @@ void JournalSupervisor::StartShards(ShardRegistrations registrations) {
       shard.StartRegistration(request);
     }
   }
+  if (journal_.IsNew()) scope_.Spawn(RecordCompleteRegistration());
+}
+
+Task<> JournalSupervisor::RecordCompleteRegistration() {
+  for (auto& [id, shard] : pipeline_.session().shards()) {
+    if (!(co_await shard.WaitUntilRegistered()).ok()) co_return;
+  }
+  journal_.RecordCompleteRegistration();
 }
 
 Task<> JournalSupervisor::ReportReplay(size_t record_count, TimePoint start_time) {

@@ -18,7 +18,6 @@ struct OwnershipLoss {
   std::set<InodeId> inodes;
   // Directories that stay owned, but whose entries in the hive differ from the host's.
   std::set<InodeId> parents;
-  bool precedes_mount = false;  // A salvage at the start has found it, so nothing is owned.
 };
 
 // Keeps a RecordPipeline able to commit (docs/host-recovery.md). It starts the replay, salvages an
@@ -43,6 +42,7 @@ class JournalSupervisor {
   RegisterRequest MakeRegisterRequest() const;
   void CreateSession(uint64_t salvaged_record_count);
   void StartShards(ShardRegistrations registrations);
+  Task<> RecordCompleteRegistration();
   Task<> ReportReplay(size_t record_count, TimePoint start_time);
   Task<> HandleRefusal(RefusedRecords refused);
   Task<> SalvageWhenFenced();

@@ -263,11 +263,13 @@ std::string GenerateExportName(JournalId journal) {
 
 Task<Status> ExportFiles(ExportSession& session, std::string directory_name,
                          UnappliedRecords unapplied) {
-  const auto is_exported = [&](const PendingRecord& record) {
-    return unapplied.IsSelected(record);
-  };
-  if (std::ranges::none_of(unapplied.records, is_exported)) co_return Status();
-  co_await session.RecordLostChanges();
+  std::set<InodeId> reverted_inodes;
+  for (const PendingRecord& record : unapplied.records) {
+    if (!unapplied.IsSelected(record)) continue;
+    for (const InodeId inode : ListChangedInodes(record.payload)) reverted_inodes.insert(inode);
+  }
+  if (reverted_inodes.empty()) co_return Status();
+  co_await session.RecordLostChanges(std::move(reverted_inodes));
   const std::string output_directory =
       HIVEFS_CO_TRY(co_await session.CreateOutputDirectory(directory_name));
   HIVEFS_CO_TRY(co_await ExportNameChanges(session, output_directory, unapplied));

@@ -9,14 +9,17 @@ bool MayHoldChanges(Tables& tables, JournalId id) {
   return tables.GetJournal(id).awaits_salvage || !tables.ListInodes(MakeKey(kOwnerTag, id)).empty();
 }
 
-bool HasOfflineWriter(const ShardContext& context, const std::string& host_name,
-                      JournalId ignored) {
+Task<bool> HasOfflineWriter(const ShardContext& context, HostCaller& hosts, std::string host_name,
+                            JournalId ignored) {
   const std::set<JournalId> connected = context.router.GetEndpoint().ListConnectedJournals();
-  return std::ranges::any_of(context.tables.ListHostJournals(), [&](const auto& entry) {
-    const auto& [id, journal] = entry;
-    return journal.host_name == host_name && id != ignored && !connected.contains(id) &&
-           MayHoldChanges(context.tables, id);
-  });
+  const auto journals = context.tables.ListHostJournals();
+  for (const auto& [id, journal] : journals) {
+    if (journal.host_name != host_name || id == ignored || !MayHoldChanges(context.tables, id))
+      continue;
+    if (!connected.contains(id)) co_return true;
+    if (!co_await hosts.Call(id, PingHostRequest{}, kOwnerSilenceTimeout)) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -53,13 +56,15 @@ Task<> Leader::StartTerm() {
 
 Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
   const bool is_mount_storm = !ordinary_mounts_.ConsumeToken(GetTime());
+  const bool is_new_journal = std::exchange(command.request.is_new_journal, {}).value_or(false);
   RegisterReply reply = HIVEFS_CO_TRY(co_await context_.Propose(command));
   reply.is_mount_storm = is_mount_storm;
   const MountId mount = command.request.mount;
   if (reply.is_outdated) {
     reply.has_unreachable_changes = MayHoldChanges(context_.tables, mount.journal);
-  } else if (mount.epoch == 1 && !command.request.exported_journal) {
-    reply.has_unreachable_changes = HasOfflineWriter(context_, command.caller.name, mount.journal);
+  } else if (is_new_journal) {
+    reply.has_unreachable_changes =
+        co_await HasOfflineWriter(context_, hosts_, command.caller.name, mount.journal);
   }
   co_return reply;
 }

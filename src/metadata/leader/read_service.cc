@@ -179,9 +179,16 @@ Task<Result<ListJournalsReply>> ReadService::Handle(ListJournalsRequest request)
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   Tables& tables = context_.tables;
   ListJournalsReply reply;
+  std::map<JournalId, std::pair<JournalId, uint64_t>> exported_mounts;
+  tables.VisitPrefix<MountId>(MakeKey(kExportTag), [&](std::string_view key, MountId mount) {
+    exported_mounts[mount.journal] = {{ParseKeyPart<uint64_t>(key, 1)}, mount.epoch};
+  });
   for (const auto& [id, journal] : tables.ListHostJournals()) {
     JournalSummary summary{
         {id, journal.epoch}, journal.host_name, journal.watermark, journal.is_evicted};
+    if (const auto [exported, epoch] = exported_mounts[id]; epoch == journal.epoch) {
+      summary.exported_journal = exported;
+    }
     const std::string prepare_prefix = MakeKey(kPrepareTag, id);
     summary.prepare_count = tables.ListKeys(prepare_prefix, GetPrefixEnd(prepare_prefix)).size();
     std::vector<InodeId> inodes = tables.ListInodes(MakeKey(kOwnerTag, id));

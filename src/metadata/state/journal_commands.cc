@@ -53,7 +53,8 @@ void EndEarlierExports(ShardState& state, JournalId id, uint64_t end_epoch) {
     JournalState journal = tables.GetJournal(mount.journal);
     // Another copy of journal `id` has finished the salvage, and continues under the export's id.
     if (journal.epoch != mount.epoch) continue;
-    ++journal.epoch;  // Fences delayed requests.
+    ++journal.epoch;                 // Fences delayed requests.
+    journal.awaits_salvage.reset();  // An export has no journal of its own.
     EndMount(tables, mount.journal, journal);
     tables.PutJournal(mount.journal, journal);
     ReleasePrepares(tables, mount.journal, UINT64_MAX);

@@ -35,6 +35,12 @@ def write_file(path, content):
     return digest.hexdigest()
 
 
+def overwrite_blocks(path, content):
+    """Changes the bytes of `path` as a fault of its disk would, without a truncation."""
+    with open(path, "r+b") as file:
+        file.write(content)
+
+
 def hash_file(path):
     with open(path, "rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()

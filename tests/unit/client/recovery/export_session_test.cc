@@ -39,5 +39,38 @@ TEST_F(ExportSessionTest, CloseReleasesWhatAnUnfinishedExportHolds) {
   EXPECT_EQ(TakeValue(Await(ListHosts(cluster_.router(), 0, kNoDeadline))).size(), 2);
 }
 
+TEST_F(ExportSessionTest, ARunningExportIsConnectedAndItsEvictionLeavesNoRow) {
+  const auto list_hosts = [&] {
+    return TakeValue(Await(ListHosts(cluster_.router(), 0, kNoDeadline)));
+  };
+  const TestFile file = OpenPath(0, "/file");
+  DrainHost(0);
+  IsolateHost();
+  WriteDurably(file, 0, "synced");
+  StopHost();
+  EvictHost();
+  bool fails_writes = true;
+  for (SimulatedNode& node : cluster_.nodes()) {
+    node.process().disk().options().inject_error = [&](auto operation, const std::string& path) {
+      const bool is_read = operation == SimulatedFileOperation::kRead;
+      return fails_writes && !is_read && path.ends_with(".chunks") ? EIO : 0;
+    };
+  }
+  StartHost();
+  simulator_.RunFor(5s);  // The mount reports its status once it has stopped waiting.
+  const auto hosts = list_hosts();
+  const auto exporter =
+      std::ranges::find_if(hosts, [](const HostSummary& host) { return host.prepare_count > 0; });
+  ASSERT_NE(exporter, hosts.end());
+  EXPECT_EQ(exporter->GetStateName(), "connected");
+
+  ASSERT_OK(Await(EvictJournalOnAllShards(cluster_.router(), exporter->journal, kNoDeadline)));
+  fails_writes = false;
+  ExpectReportedLoss();
+  EXPECT_EQ(list_hosts().size(), cluster_.hosts().size());
+  for (SimulatedNode& node : cluster_.nodes())
+    node.process().disk().options().inject_error = nullptr;
+}
+
 }  // namespace
 }  // namespace hivefs

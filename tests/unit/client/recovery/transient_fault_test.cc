@@ -33,6 +33,49 @@ TEST_F(TransientFaultTest, AFailedJournalCommitsItsSyncedRecordsAndNoOthers) {
   CommitFile(1, "/log", "released");
 }
 
+// The parameter is whether writes fail too. After a mount, only the journal has the chunks.
+class UnreadableJournalTest : public RecoveryFixture, public testing::WithParamInterface<bool> {
+ protected:
+  UnreadableJournalTest() {
+    CommitFile(0, "/file", "base");
+    const TestFile file = OpenPath(0, "/file");
+    IsolateHost();
+    WriteDurably(file, 4, " synced");
+    StopHost();
+    inject_error_ = [this](auto operation, const std::string& /*path*/) {
+      const bool is_read = operation == SimulatedFileOperation::kRead;
+      const bool is_mounted = has_written_;
+      has_written_ |= operation == SimulatedFileOperation::kWrite;
+      has_failed_ |= is_read && is_mounted;
+      return has_failed_ && (is_read || GetParam()) ? EIO : 0;
+    };
+    cluster_.hosts()[0].Start();
+    while (!has_failed_) simulator_.RunFor(10ms);
+  }
+
+  decltype(SimulatedDiskOptions::inject_error)& inject_error_ =
+      GetProcess(0).disk().options().inject_error;
+  bool has_written_ = false;
+  bool has_failed_ = false;
+};
+
+TEST_P(UnreadableJournalTest, DoesNotBlockOtherHostsAndCommitsOnceItIsReadable) {
+  const auto read_file = [](SimulatedMount& mount) -> Task<Status> {
+    EXPECT_EQ(HIVEFS_CO_TRY(co_await mount.ReadFile("/file")), "base");
+    co_return Status();
+  };
+  const auto status = Await(AwaitFor(20s, cluster_.hosts()[1].RunApplication(read_file)));
+  ASSERT_TRUE(status.has_value());
+  EXPECT_OK(*status);
+  ASSERT_NE(GetHostStatus(0).write_error, "");
+  EXPECT_EQ(TryDrain(), EIO);
+  inject_error_ = nullptr;
+  simulator_.RunFor(10s);
+  EXPECT_EQ(ReadPath(1, "/file"), "base synced");
+}
+
+INSTANTIATE_TEST_SUITE_P(Writes, UnreadableJournalTest, testing::Bool());
+
 TEST_F(TransientFaultTest, MountsThatNeverRegisterDoNotMakeTheJournalOutdated) {
   const TestFile file = OpenPath(0, "/file");
   DrainHost(0);
