@@ -90,6 +90,34 @@ def test_rewrite_heals_a_chunk_whose_replicas_are_all_damaged(cluster, mounts):
     cluster.assert_consistent()
 
 
+def test_a_duplicate_of_unnoticed_damage_is_healed_with_its_original(cluster, mounts):
+    content = generate_bytes(MIB)
+    digest = write_file(mounts[0] / "original", content)
+    cluster.drain(0)
+    for replica in locate_replicas(cluster, "original"):
+        flip_bit(replica)
+    write_file(mounts[0] / "before-scrub", content)
+    cluster.drain(0)
+
+    # The leader reads its copy for this duplicate only if no other holder has vouched for its own.
+    is_healed = cluster.run_admin("gc", "--wait", "--scrub", check=False).returncode == 0
+    fsck = cluster.query_admin("fsck", "--deep", check=False)
+    assert fsck["corrupt_replicas"] == (0 if is_healed else 3)
+    for name in ["original", "before-scrub"]:
+        if is_healed:
+            assert hash_file(mounts[1] / name) == digest
+        else:
+            with pytest.raises(OSError) as error:
+                hash_file(mounts[1] / name)
+            assert error.value.errno == errno.EIO
+
+    write_file(mounts[0] / "after-scrub", content)
+    cluster.drain(0)
+    for name in ["after-scrub", "original", "before-scrub"]:
+        assert hash_file(mounts[1] / name) == digest
+    cluster.assert_consistent()
+
+
 def test_rewrite_heals_a_sole_copy_whose_damage_is_unknown(start_cluster):
     cluster = start_cluster(replicas=1)
     content = generate_bytes(MIB)

@@ -4,6 +4,8 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "simulation/environment/simulated_loop.h"
+
 namespace hivefs {
 namespace {
 
@@ -28,6 +30,11 @@ constexpr std::pair<const char*, std::string_view> kBranches[] = {
     {"branch.connection_relayed", "relaying through"},
 };
 
+// A host that has logged none of these has no loss to report.
+constexpr std::string_view kLossCauses[] = {
+    "this mount continues as journal", "which are exported instead", "has lost uncommitted changes",
+    "an offline journal of this host"};
+
 class CountingSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
   CountingSink(EventCounts& event_counts, spdlog::logger& output_logger)
@@ -40,6 +47,11 @@ class CountingSink final : public spdlog::sinks::base_sink<spdlog::details::null
     const std::string_view text(message.payload.data(), message.payload.size());
     for (const auto& [name, pattern] : kBranches) {
       if (text.find(pattern) != std::string_view::npos) ++event_counts_[name];
+    }
+    if (std::ranges::any_of(kLossCauses,
+                            [&](auto cause) { return text.find(cause) != text.npos; })) {
+      const std::string caller = SimulatedLoop::DescribeCaller();
+      ++event_counts_["loss_cause." + caller.substr(caller.rfind(' ') + 1)];
     }
     output_logger_.log(message.level, message.payload);
   }

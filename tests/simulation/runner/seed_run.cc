@@ -187,7 +187,6 @@ class SeedRun {
   Task<Status> StopWorkloads() {
     context_.StopActors();
     while (context_.HasActors()) co_await SleepFor(20ms);
-    settled_cause_count_ = CountLossCauses();
     for (const auto& workload : workloads_) HIVEFS_CO_TRY(co_await workload->Finish());
     co_await faults_.WaitUntilFaultsEnd();
     co_return Status();
@@ -240,27 +239,12 @@ class SeedRun {
     co_return co_await StartAndDrainHosts();
   }
 
-  uint64_t CountLossCauses() {
-    uint64_t count =
-        event_counts_.at("branch.records_refused") + event_counts_.at("branch.journal_salvaged");
-    for (const SimulatedHost& host : cluster_.hosts()) count += context_.GetJournalLossCount(host);
-    return count;
-  }
-
-  // Each host has drained since settled_cause_count_ was taken, so only a later cause explains a
-  // loss.
   Task<Status> StartAndDrainHosts() {
-    const uint64_t cause_count = CountLossCauses();
     for (SimulatedHost& host : cluster_.hosts()) {
       host.Start();
-      HIVEFS_CO_TRY(co_await host.RunApplication([&](SimulatedMount& mount) -> Task<Status> {
-        const Status status = co_await mount.filesystem().Drain();
-        if (status.ToErrno() != EIO || CountLossCauses() == settled_cause_count_) co_return status;
-        context_.AcknowledgeLoss(host, mount);
-        co_return co_await mount.filesystem().Drain();
-      }));
+      HIVEFS_CO_TRY(co_await host.RunApplication(
+          [&](SimulatedMount& mount) { return context_.DrainHost(host, mount); }));
     }
-    settled_cause_count_ = cause_count;
     co_return Status();
   }
 
@@ -307,7 +291,6 @@ class SeedRun {
   SimulatedCluster cluster_{simulator_, GenerateClusterOptions(random_, kind_)};
   WorkloadContext context_{simulator_, cluster_, event_counts_};
   std::vector<std::unique_ptr<Workload>> workloads_;
-  uint64_t settled_cause_count_ = 0;
   FaultSchedule faults_{context_};
 };
 

@@ -45,8 +45,7 @@ class SalvageWorkload final : public Workload {
       const auto commit_file = [&](SimulatedMount& mount) -> Task<Status> {
         const std::string path = fmt::format("{}/last-{}", directory_, random_.Generate());
         HIVEFS_CO_TRY(co_await mount.WriteFile(path, host.name()));
-        context_.AcknowledgeLoss(host, mount);
-        co_return co_await mount.filesystem().Drain();
+        co_return co_await context_.DrainHost(host, mount);
       };
       while (!(co_await host.RunApplication(commit_file)).ok()) co_await SleepFor(1s);
     }
@@ -146,8 +145,7 @@ class SalvageWorkload final : public Workload {
   // Has the driver release the file at `path`, or its directory, unknown to the host.
   Task<Status> CauseRefusal(SimulatedMount& mount, WrittenFile& file, std::string path) {
     HIVEFS_CO_TRY(co_await mount.WriteFile(path, ""));
-    context_.AcknowledgeLoss(*file.host, mount);
-    HIVEFS_CO_TRY(co_await mount.filesystem().Drain());
+    HIVEFS_CO_TRY(co_await context_.DrainHost(*file.host, mount));
     refused_hosts_.insert(file.host);
     context_.RecordOwnershipFault(*file.host);
     file.was_released = random_.GenerateBool();

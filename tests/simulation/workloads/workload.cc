@@ -47,11 +47,30 @@ void WorkloadContext::CheckError(const Status& status, std::string_view operatio
 }
 
 void WorkloadContext::AcknowledgeLoss(const SimulatedHost& host, SimulatedMount& mount) {
-  if (mount.filesystem().GetHostStatus().has_unreported_loss && GetJournalLossCount(host) == 0 &&
-      !hosts_with_ownership_faults_.contains(host.name())) {
+  const bool has_fault =
+      GetJournalLossCount(host) > 0 || hosts_with_ownership_faults_.contains(host.name());
+  if (mount.filesystem().GetHostStatus().has_unreported_loss &&
+      (!has_fault || CountLossCauses(host) == drained_cause_counts_[host.name()])) {
     ReportViolation("drain", host.name() + " reports a loss without a cause");
   }
   mount.filesystem().AcknowledgeLoss();
+}
+
+Task<Status> WorkloadContext::DrainHost(const SimulatedHost& host, SimulatedMount& mount) {
+  uint64_t cause_count = CountLossCauses(host);
+  Status status = co_await mount.filesystem().Drain();
+  if (status.ToErrno() == EIO && mount.filesystem().GetHostStatus().has_unreported_loss) {
+    AcknowledgeLoss(host, mount);
+    cause_count = CountLossCauses(host);
+    status = co_await mount.filesystem().Drain();
+  }
+  if (status.ok()) drained_cause_counts_[host.name()] = cause_count;
+  co_return status;
+}
+
+uint64_t WorkloadContext::CountLossCauses(const SimulatedHost& host) {
+  const auto logged = event_counts_.find("loss_cause." + host.name());
+  return GetJournalLossCount(host) + (logged == event_counts_.end() ? 0 : logged->second);
 }
 
 void WorkloadContext::EndDisconnection(const std::string& name) {

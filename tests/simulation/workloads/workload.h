@@ -55,8 +55,11 @@ class WorkloadContext {
   void RecordOwnershipFault(const SimulatedHost& host) {
     hosts_with_ownership_faults_.insert(host.name());
   }
-  // Reports a violation if `mount` has a loss although its host has had no fault that causes one.
+  // Reports a violation if `mount` has a loss although its host has had no fault that causes one,
+  // or no salvage, refusal or replaced journal since its last successful DrainHost began.
   void AcknowledgeLoss(const SimulatedHost& host, SimulatedMount& mount);
+  // Acknowledges a loss that the first drain reports, and then drains again.
+  Task<Status> DrainHost(const SimulatedHost& host, SimulatedMount& mount);
 
   // A workload reports a change that `host` has just confirmed, so that a crash can follow at once.
   void ReportConfirmation(SimulatedHost& host) {
@@ -89,6 +92,8 @@ class WorkloadContext {
     Duration reconnect_time{};
   };
 
+  uint64_t CountLossCauses(const SimulatedHost& host);
+
   Simulator& simulator_;
   SimulatedCluster& cluster_;
   EventCounts& event_counts_;
@@ -97,6 +102,7 @@ class WorkloadContext {
   std::string violation_;
   std::map<std::string, Connectivity> connectivity_;
   std::map<std::string, uint64_t> journal_loss_counts_;
+  std::map<std::string, uint64_t> drained_cause_counts_;
   std::set<std::string> hosts_with_ownership_faults_;
   std::optional<Promise<SimulatedHost*>> confirmation_waiter_;
   Duration last_unique_time_{};

@@ -4,7 +4,6 @@ import contextlib
 import errno
 import fcntl
 import os
-import re
 import shutil
 import time
 
@@ -13,14 +12,11 @@ from history.journal_damage import flip_journal_bit
 from history.salvage import record_salvage
 from history.workloads.locks import LOCK_FUNCTIONS
 
-LOSS_PATTERN = re.compile("has lost uncommitted changes|journal damage affects")
-
 
 class JournalFaults:
     def __init__(self, audit):
         self._audit, self._cluster, self._recorder = audit, audit.cluster, audit.recorder
         self._faults, self._random = audit.faults, audit.random
-        self._log_offset = 0  # In the log of the host, at its last journal loss.
 
     def list_episodes(self):
         """Each takes a host."""
@@ -38,6 +34,7 @@ class JournalFaults:
 
     def _evict_running_host(self, host):
         self._audit.drain_host(host)
+        log_offset = len(self._cluster.read_log(host))
         with contextlib.ExitStack() as eviction:
             with self._faults.partition(host):
                 time.sleep(self._random.uniform(0.2, 1))
@@ -50,7 +47,9 @@ class JournalFaults:
                 eviction.close()
                 # The id of an export that the crash has interrupted owns its partial files.
                 self._forget_journals(host, "offline")
-                self._record_salvage(host)
+                # A running mount can drop changes that it has not journaled, and so cannot export.
+                log = self._cluster.read_log(host)[log_offset:]
+                self._record_salvage(host, has_dropped_changes="lost uncommitted changes" in log)
 
     def _fail_journal_disk(self, host):
         option = self._random.choice(["write_error", "sync_error"])
@@ -117,16 +116,14 @@ class JournalFaults:
 
     def _record_journal_loss(self, host, cause):
         self._faults.counts[f"{cause}_journal"] += 1
-        self._log_offset = len(self._cluster.read_log(host))
         return self._recorder.record_call("journal_loss", cause, host=host)
 
-    def _record_salvage(self, host, is_outdated=False):
+    def _record_salvage(self, host, is_outdated=False, has_dropped_changes=False):
         has_loss = self._audit.drain_host(host, acknowledges_loss=True)
         with contextlib.chdir(self._audit.workers.mounts[host]):
             paths = record_salvage(self._recorder, host, self._cluster.read_log(host))
         assert has_loss or not paths, f"the drain of {host} hides the loss of {paths}"
-        # A running mount can drop changes that it has not journaled, and so cannot export.
-        has_cause = paths or LOSS_PATTERN.search(self._cluster.read_log(host), self._log_offset)
+        has_cause = paths or has_dropped_changes
         if is_outdated:
             rows = self._cluster.query_admin("host", "list")["hosts"]
             old_rows = (row for row in rows if (row["name"], row["state"]) == (host, "offline"))

@@ -21,6 +21,8 @@ def record_drain(recorder, mount, host, acknowledges_loss=False):
         has_loss = acknowledges_loss and "--acknowledge-loss" in process.stderr
         if has_loss:
             process = run_hivefs(*command, "--acknowledge-loss", check=False)
+        if has_loss and process.returncode == 0:
+            process = run_hivefs(*command, check=False)
         if process.returncode != 0:
             result["error"] = process.stderr
     return has_loss

@@ -46,6 +46,14 @@ TEST_F(ExportedNamesTest, ThePathHasTheLastOfSeveralSaves) {
   EXPECT_EQ(ReadExports(), expected);
 }
 
+TEST_F(ExportedNamesTest, ANewEmptyFileAndAnEmptiedOneAreExported) {
+  WritePath("/job/scene", "");
+  WritePath("/job/done", "");
+  ExportFiles();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/job/done", ""}, {"/job/scene", ""}}));
+  EXPECT_EQ(ReadPath(1, "/job/scene"), "committed");
+}
+
 TEST_F(ExportedNamesTest, ARemovedLinkDoesNotNameTheFile) {
   WritePath("/job/frame", "frame");
   WritePath("/job/scene", "changed");

@@ -128,6 +128,25 @@ TEST_F(RefusedRecordsTest, DoNotAffectANewOwnershipThatBeginsDuringTheReplay) {
   EXPECT_EQ(ReadPath(1, "/file"), "next");
 }
 
+TEST_F(RefusedRecordsTest, FailAnOpenThatBeginsDuringTheReplayButNotTheNextOwnership) {
+  const TestFile file = OpenRefusedFile("/file");
+  const InodeId inode = GetInodeId("/file");
+  IsolateHost();
+  WriteDurably(file, 4, content_);
+  StopHost();
+  simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
+  cluster_.hosts()[0].Start();
+  const OpenReply reply = RunOnHost(0, [&](SimulatedMount& mount) -> Task<Result<OpenReply>> {
+    EXPECT_EQ((co_await mount.filesystem().Open({}, inode, O_RDWR)).status().ToErrno(), EIO);
+    EXPECT_TRUE(mount.filesystem().GetHostStatus().has_unreported_loss);
+    mount.filesystem().AcknowledgeLoss();
+    co_return co_await mount.filesystem().Open({}, inode, O_RDWR);
+  });
+  WriteDurably({0, reply.handle}, 0, "ne");
+  EXPECT_EQ(TryDrain(), 0);
+  EXPECT_EQ(ReadPath(1, "/file"), "nese");
+}
+
 TEST_F(RefusedRecordsTest, AChunkThatIsDamagedAfterTheRecoveryCostsOnlyItsFile) {
   const std::string first = DrawBytes(generator_, 4000);
   const TestFile file = OpenPath(0, "/file");
