@@ -155,11 +155,10 @@ void CheckAcceptedLosses(const NodeReports& reports, Warnings& warnings) {
   warnings.push_back(
       {"data_lost", PoolHealth::kDegraded,
        state == AcceptedLossState::kDamaged
-           ? "after an accepted data loss, files lack chunks or directory entries are wrong"
-           : "a data loss was accepted, and the pool has not been checked since",
+           ? "after a restore or an accepted data loss, files lack chunks or entries are wrong"
+           : "the pool has not been checked since a restore or an accepted data loss",
        "Once all shards serve, run `hivefs fsck --repair`, and delete or rewrite the files that it "
-       "names. "
-       "The warning ends after the nodes' next audit."});
+       "names. The warning ends after the nodes' next audit."});
 }
 
 void CheckForks(const PoolStatus& status, Warnings& warnings) {

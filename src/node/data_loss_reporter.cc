@@ -3,6 +3,7 @@
 #include "async/wait.h"
 #include "audit/pool_audit.h"
 #include "protocol/control.h"
+#include "raft/types.h"
 
 namespace hivefs {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 constexpr const char* kAcceptedLossKey = "L";
 constexpr const char* kPendingAuditKey = "M";
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kRestorePollInterval = 50ms;
 constexpr Duration kMinAuditInterval = 5s;
 // An audit delays GC, so the pause after it is this many times as long.
 constexpr int kAuditIntervalFactor = 10;
@@ -22,10 +24,26 @@ DataLossReporter::DataLossReporter(KeyValueStore& store, ShardRouter& router)
   tasks_.Spawn(ResolveLosses());
 }
 
-Task<Status> DataLossReporter::RecordAcceptedLoss() {
+void DataLossReporter::WatchRestore(const RestoreDetector& detector, RaftHost& raft) {
+  tasks_.Spawn([this, &detector, &raft]() -> Task<> {
+    const auto has_counted_loss = [](const RaftReplicaStatus& replica) {
+      return (replica.term & kRaftUnacceptedLossBit) != 0;
+    };
+    while (detector.is_restored()) {
+      co_await SleepFor(kRestorePollInterval);
+      if (std::ranges::any_of(co_await raft.GetReplicaStatuses(), has_counted_loss)) {
+        std::ignore = co_await RecordLoss(/*is_accepted=*/false);
+        co_return;
+      }
+    }
+  });
+}
+
+Task<Status> DataLossReporter::RecordLoss(bool is_accepted) {
   ++accepted_loss_count_;
   state_ = AcceptedLossState::kUnchecked;
-  store_.Write({.values = {{kAcceptedLossKey, ""}, {kPendingAuditKey, ""}}});
+  store_.Write({.values = {{kPendingAuditKey, ""}}});
+  if (is_accepted) store_.Write({.values = {{kAcceptedLossKey, ""}}});
   loss_accepted_.NotifyAll();
   co_return co_await store_.Flush();
 }

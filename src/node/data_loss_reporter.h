@@ -4,6 +4,7 @@
 #include "async/task_scope.h"
 #include "control/node_requests.h"
 #include "io/key_value_store.h"
+#include "node/restore_detector.h"
 #include "rpc/shard_router.h"
 
 namespace hivefs {
@@ -15,10 +16,13 @@ class DataLossReporter {
  public:
   DataLossReporter(KeyValueStore& store, ShardRouter& router);
 
-  Task<Status> RecordAcceptedLoss();
+  Task<Status> RecordAcceptedLoss() { return RecordLoss(/*is_accepted=*/true); }
+  // Starts the audits, but no recount, if this node's restore turns out to be that of a majority.
+  void WatchRestore(const RestoreDetector& detector, RaftHost& raft);
   AcceptedLossState state() const { return state_; }
 
  private:
+  Task<Status> RecordLoss(bool is_accepted);
   Task<> ResolveLosses();
   Task<> RequestRecount();
   Task<> AuditDamage();

@@ -24,6 +24,7 @@ NodeService::NodeService(NodeComponents& components, Reconciler& reconciler)
   ServeRequests<GetShardMapRequest, GetNodeReportRequest, SyncNodeRequest, MoveLeaderRequest,
                 ConfirmDiskRequest, CompactNodeRequest, QueryHostsRequest>();
   registrations_.push_back(ServeAuditRequests(*components.router));
+  data_loss_reporter_.WatchRestore(components.restore_detector, *components.raft);
 }
 
 uint64_t NodeService::UpdateRepairRate(uint64_t repaired_bytes) {

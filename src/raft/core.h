@@ -278,7 +278,7 @@ class RaftCore {
   // True from a recognized restore until the log has reached the vote floor.
   bool IsRecoveringFromRestore() const;
   // See kRaftTermsPerDataLoss.
-  void CountDataLoss(uint64_t highest_term);
+  void CountDataLoss(uint64_t highest_term, bool is_accepted);
   void UpdateDiskCondition();
   bool HasLostMajority() const;
   // True if this replica has no vote and no leader, so that the voters may all have lost their

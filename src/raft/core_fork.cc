@@ -23,6 +23,7 @@ bool RaftCore::VerifyLeaderHistory(const RaftMessageHeader& header,
   StopForkedReplica();
   // The operator has already given up the entries that the leader lacks.
   output_.must_rebuild =
+      (header.term & kRaftUnacceptedLossBit) == 0 &&
       header.term / kRaftTermsPerDataLoss > log_.GetLastPosition().term / kRaftTermsPerDataLoss;
   return false;
 }

@@ -84,14 +84,14 @@ void RaftCore::FinishRecoveryIfComplete() {
       highest_term / kRaftTermsPerDataLoss > log_.GetLastPosition().term / kRaftTermsPerDataLoss;
   if (GetEligibility() == RaftEligibility::kRestoredDisk && !is_loss_counted &&
       recovery_->HasRestoredMajority(memberships_)) {
-    CountDataLoss(highest_term);
+    CountDataLoss(highest_term, /*is_accepted=*/false);
   }
   FinishRecovery(highest_term, recovery_->GetVoteFloor());
 }
 
-void RaftCore::CountDataLoss(uint64_t highest_term) {
-  BecomeFollower(((std::max(term(), highest_term) / kRaftTermsPerDataLoss) + 1) *
-                 kRaftTermsPerDataLoss);
+void RaftCore::CountDataLoss(uint64_t highest_term, bool is_accepted) {
+  const uint64_t loss_count = (std::max(term(), highest_term) / kRaftTermsPerDataLoss) + 1;
+  BecomeFollower((loss_count * kRaftTermsPerDataLoss) | (is_accepted ? 0 : kRaftUnacceptedLossBit));
 }
 
 bool RaftCore::HasLostMajority() const {
@@ -151,7 +151,7 @@ bool RaftCore::ConfirmDisk() {
   }
   const uint64_t highest_term = std::max(term(), recovery_ ? recovery_->highest_term() : 0);
   const bool must_found_group = MustFoundGroup();
-  if (WouldConfirmationLoseData()) CountDataLoss(highest_term);
+  if (WouldConfirmationLoseData()) CountDataLoss(highest_term, /*is_accepted=*/true);
   if (must_found_group) FoundGroup();
   // The peers that did respond still protect their entries.
   FinishRecovery(highest_term, recovery_ ? recovery_->GetVoteFloor() : RaftVoteFloor{});

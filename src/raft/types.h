@@ -29,6 +29,8 @@ inline constexpr RaftPosition kRaftBootstrapPosition{.term = 1, .index = 1};
 // multiple of this. So the terms of lost entries are not used again, and each later leader knows of
 // the loss.
 inline constexpr uint64_t kRaftTermsPerDataLoss = uint64_t{1} << 32;
+// A restored majority also sets this bit of the term, because no operator has accepted its loss.
+inline constexpr uint64_t kRaftUnacceptedLossBit = kRaftTermsPerDataLoss / 2;
 
 inline bool ContainsNode(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();

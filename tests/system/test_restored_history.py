@@ -216,15 +216,45 @@ def test_emptied_node_gets_the_map_although_all_nodes_of_its_own_are_gone(start_
     assert_files_exist(cluster, paths)
 
 
-def test_health_is_degraded_until_the_files_that_lost_chunks_are_deleted(start_cluster):
+def test_current_disk_that_returns_after_a_restore_of_all_is_kept(start_cluster):
+    cluster = start_cluster(hosts=1, metadata_shards=1, chunk_shards=1)
+    nodes = FOUR_NODES[:3]
+    cluster.kill(*nodes)
+    backup = Backup(cluster, nodes)
+    cluster.start(*nodes)
+    create_files(cluster, "after-backup")
+    cluster.wait_until_healthy()
+    cluster.kill("*")
+    current_disk = Backup(cluster, ["node-0"], suffix="current")
+    backup.restore()
+    cluster.start(*nodes)
+    cluster.wait_until_healthy()
+    cluster.kill("node-0")
+    current_disk.restore()
+    cluster.start("node-0")
+    wait_until(lambda: has_warning(cluster, "history_forked"))
+    assert "rebuilding" not in cluster.read_log("node-0")
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["emptied", "restored"])
+def test_health_is_degraded_until_the_files_that_lost_chunks_are_deleted(
+    start_cluster, is_restored
+):
     cluster = start_cluster(nodes=3, hosts=1, replicas=1)
+    cluster.kill("node-2")
+    backup = Backup(cluster, ["node-2"])
+    cluster.start("node-2")
     path = cluster.get_mount(0) / "file"
     write_file(path, generate_bytes(4096 * KIB, "old"))
     cluster.drain(0)
     cluster.kill("node-2")
-    shutil.rmtree(cluster.directory / "node-2")
-    cluster.start("node-2")
-    accept_loss(cluster, "node-2")
+    if is_restored:
+        backup.restore()
+        cluster.start("node-2")
+    else:
+        shutil.rmtree(cluster.directory / "node-2")
+        cluster.start("node-2")
+        accept_loss(cluster, "node-2")
     wait_until(lambda: "files lack chunks" in cluster.run_admin("status", check=False).stdout, 30)
     assert cluster.get_status()["health"] == "degraded"
     path.unlink()
