@@ -156,10 +156,11 @@ Task<Result<std::unique_ptr<Filesystem>>> StartFilesystem(Environment& environme
 }
 
 Task<Status> ServeMount(LinuxEnvironment& environment, const MountArguments& arguments,
-                        const Config& config, const FilesystemOptions& options) {
+                        const Config& config, const FilesystemOptions& options,
+                        const ExitWatchdog& watchdog) {
   const auto filesystem = HIVEFS_CO_TRY(co_await StartFilesystem(environment, options));
   FuseMount mount(environment, *filesystem, arguments.fuse);
-  HIVEFS_CO_TRY(co_await mount.Mount());
+  HIVEFS_CO_TRY(co_await mount.Mount(watchdog));
   spdlog::info("mounted at {} with journal {}", arguments.fuse.mount_point, options.journal_path);
 
   const auto http_server = StartHostHttpServer(config, [&] { return filesystem->GetHostStatus(); });
@@ -236,9 +237,9 @@ Status RunMount(MountArguments& arguments) {
     HIVEFS_TRY(
         Daemonize(arguments.log_path.empty() ? options.journal_path + ".log" : arguments.log_path));
   }
-  const ExitWatchdog watchdog(arguments.fuse.mount_point);
+  const ExitWatchdog watchdog;
   return RunInEnvironment(config, [&](LinuxEnvironment& environment) {
-    return ServeMount(environment, arguments, config, options);
+    return ServeMount(environment, arguments, config, options, watchdog);
   });
 }
 

@@ -2,7 +2,7 @@
 
 #include <sys/types.h>
 
-#include <string>
+#include "io/posix_file.h"
 
 namespace hivefs {
 
@@ -13,13 +13,17 @@ namespace hivefs {
 class ExitWatchdog {
  public:
   // Call on the main thread, before any other thread exists.
-  explicit ExitWatchdog(const std::string& mount_point);
+  ExitWatchdog();
   ExitWatchdog(const ExitWatchdog&) = delete;
   ExitWatchdog& operator=(const ExitWatchdog&) = delete;
   ~ExitWatchdog();
 
+  // Call once, just after the mount of `device`. Needs root.
+  void SetConnection(dev_t device) const;
+
  private:
-  pid_t child_id_;
+  pid_t child_id_ = -1;
+  FileDescriptor socket_;
 };
 
 }  // namespace hivefs

@@ -41,13 +41,14 @@ FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMount
       device_(options_.allows_polling),
       session_(environment, filesystem, device_, options_) {}
 
-Task<Status> FuseMount::Mount() {
+Task<Status> FuseMount::Mount(const ExitWatchdog& watchdog) {
   const std::string options = options_.kernel_options.FormatForLibfuse();
   libfuse_session_ = session_.CreateLibfuseSession(options);
   if (libfuse_session_ == nullptr)
     co_return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", options);
   HIVEFS_CO_TRY(CreateKernelMount());
   own_device_ = FindDevice(options_.mount_point);
+  if (own_device_) watchdog.SetConnection(*own_device_);
   const auto monitor = std::make_shared<SyncModeMonitor>(own_device_.value_or(0),
                                                          options_.kernel_options.GetSyncMode());
   filesystem_.SetSyncModeSource([monitor] { return monitor->GetMode(); });

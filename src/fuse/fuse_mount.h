@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "fuse/exit_watchdog.h"
 #include "fuse/fuse_session.h"
 #include "fuse/linux_fuse_device.h"
 #include "fuse/mount_options.h"
@@ -22,7 +23,7 @@ class FuseMount {
   FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options);
 
   // Returns once the kernel can send requests.
-  Task<Status> Mount();
+  Task<Status> Mount(const ExitWatchdog& watchdog);
   // Completes when another process unmounts the filesystem or aborts the connection.
   Task<> WaitUntilDisconnected() { return session_.WaitUntilDisconnected(); }
   // Fails the unanswered requests and detaches the mount. Required after a successful Mount.

@@ -49,6 +49,13 @@ bool IsHivefsMount(uint64_t mount_id) {
   return false;
 }
 
+bool AbortConnection(const FileDescriptor& directory) {
+  if (!IsHivefsMount(GetMountIds(directory).stx_mnt_id)) return false;
+  // `directory` keeps the mount busy, so the forced unmount fails after the abort.
+  const std::string path = fmt::format("/proc/self/fd/{}", directory.get());
+  return umount2(path.c_str(), MNT_FORCE) == 0 || errno == EBUSY;
+}
+
 }  // namespace
 
 Result<FileDescriptor> CloneFuseDevice(int descriptor, const std::string& mount_point) {
@@ -60,13 +67,6 @@ Result<FileDescriptor> CloneFuseDevice(int descriptor, const std::string& mount_
   if (MarkDevice(descriptor, root, DeviceRole::kReader))
     MarkDevice(clone.get(), root, DeviceRole::kClone);
   return clone;
-}
-
-bool AbortConnection(const FileDescriptor& directory) {
-  if (!IsHivefsMount(GetMountIds(directory).stx_mnt_id)) return false;
-  // `directory` keeps the mount busy, so the forced unmount fails after the abort.
-  const std::string path = fmt::format("/proc/self/fd/{}", directory.get());
-  return umount2(path.c_str(), MNT_FORCE) == 0 || errno == EBUSY;
 }
 
 bool AbortOrphanedConnection(const std::string& mount_point) {

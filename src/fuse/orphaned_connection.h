@@ -14,10 +14,8 @@ namespace hivefs {
 // Marks both for AbortOrphanedConnection.
 Result<FileDescriptor> CloneFuseDevice(int descriptor, const std::string& mount_point);
 
-// Aborts the connection of the open `directory` if that is on hivefs, and returns whether it did.
-// The mount stays, and gives ENOTCONN like any other dead one. Needs root, and sends no request.
-bool AbortConnection(const FileDescriptor& directory);
-// The same, if the connection at `mount_point` is orphaned.
+// Aborts the connection at `mount_point` if it is orphaned, and returns whether it did. The mount
+// stays, and gives ENOTCONN like any other dead one. Needs root, and sends no request.
 bool AbortOrphanedConnection(const std::string& mount_point);
 
 }  // namespace hivefs

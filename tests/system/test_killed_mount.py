@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -97,6 +98,11 @@ class Mount:
 
 
 @pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(hosts=3)
+
+
+@pytest.fixture
 def mount(cluster):
     with contextlib.ExitStack() as stack:
         yield Mount(cluster, stack)
@@ -119,6 +125,19 @@ def test_the_watchdog_ends_unread_requests(mount):
     os.kill(mount.pid, signal.SIGKILL)
     mount.assert_processes_exit()
     mount.assert_restart_succeeds()
+
+
+def test_the_watchdog_of_a_detached_mount_leaves_its_successor(cluster, mount):
+    path = cluster.get_mount(0)
+    cluster.run_cluster_command("stop", "host-2")
+    mount.block_threads(has_second_write=True)
+    run_command("umount", "--lazy", "--no-canonicalize", path)
+    with cluster.run_mount_process("host-2", path):
+        wait_until(lambda: os.path.ismount(path), 60)
+        os.kill(mount.pid, signal.SIGKILL)
+        time.sleep(1)
+        assert (path / "file").read_bytes() == NEW_CONTENT
+        mount.assert_processes_exit()
 
 
 def test_the_next_mount_ends_unread_requests(cluster, mount):

@@ -4,12 +4,11 @@ import contextlib
 import errno
 import os
 import signal
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness.commands import HIVEFS, run_command, wait_until
+from harness.commands import run_command, wait_until
 from harness.posix import expect_errno, open_descriptor, requires_root
 
 pytestmark = requires_root
@@ -17,17 +16,6 @@ pytestmark = requires_root
 
 def count_mounts(path):
     return Path("/proc/self/mounts").read_text().count(f" {path} ")
-
-
-@contextlib.contextmanager
-def run_mount_process(cluster, target, path, *flags):
-    config = cluster.get_config_path(target)
-    process = subprocess.Popen([HIVEFS, "mount", path, "-f", "--config", config, *flags])
-    try:
-        yield process
-    finally:
-        process.kill()
-        process.wait(30)
 
 
 @pytest.mark.kernel
@@ -42,12 +30,12 @@ def test_a_dead_mount_stays_until_the_next_one_serves(cluster, mounts):
             return True
 
     cluster.kill("host-0")
-    with run_mount_process(cluster, "host-0", path, "--journal-size=1K") as process:
+    with cluster.run_mount_process("host-0", path, "--journal-size=1K") as process:
         assert process.wait(60) == 1
     with expect_errno(errno.ENOTCONN):
         os.mkdir(path / "directory")
     for stop_signal in (signal.SIGKILL, signal.SIGKILL, signal.SIGTERM):
-        with run_mount_process(cluster, "host-0", path, "-o", "noexec") as process:
+        with cluster.run_mount_process("host-0", path, "-o", "noexec") as process:
             wait_until(create_file, 60, interval=0)
             assert set(os.listdir(mounts[1])) == expected_names
             assert count_mounts(path) == 2
@@ -59,7 +47,7 @@ def test_a_dead_mount_stays_until_the_next_one_serves(cluster, mounts):
 
 def test_an_unmount_also_removes_the_dead_mount(cluster, mounts):
     cluster.kill("host-0")
-    with run_mount_process(cluster, "host-0", mounts[0]) as process:
+    with cluster.run_mount_process("host-0", mounts[0]) as process:
         wait_until(lambda: os.path.ismount(mounts[0]), 60)
         run_command("umount", mounts[0])
         assert process.wait(60) == 0
@@ -72,7 +60,7 @@ def test_the_stop_of_a_detached_mount_leaves_its_successor(cluster, mounts):
     cluster.run_cluster_command("stop", "host-1")
     with open_descriptor(path, os.O_RDONLY) as descriptor:
         run_command("umount", "--lazy", path)
-        with run_mount_process(cluster, "host-1", path):
+        with cluster.run_mount_process("host-1", path):
             wait_until(lambda: os.path.ismount(path), 60)
             os.kill(old_pid, signal.SIGTERM)
             wait_until(lambda: "all changes are committed" in cluster.read_log("host-0"))
@@ -88,7 +76,7 @@ def test_the_unmount_of_a_stale_bind_mount_leaves_the_new_mount(cluster, mounts)
     run_command("mount", "--make-shared", mounts[0])
     run_command("mount", "--bind", mounts[0], bind_path)
     cluster.kill("host-0")
-    with run_mount_process(cluster, "host-0", mounts[0]):
+    with cluster.run_mount_process("host-0", mounts[0]):
         wait_until(lambda: os.path.ismount(mounts[0]), 60)
         run_command("umount", bind_path)
         (mounts[0] / "file").write_text("content")
@@ -97,7 +85,7 @@ def test_the_unmount_of_a_stale_bind_mount_leaves_the_new_mount(cluster, mounts)
 
 def test_a_mount_point_may_end_in_a_dot(cluster, mounts):
     cluster.run_cluster_command("stop", "host-0")
-    with run_mount_process(cluster, "host-0", f"{mounts[0]}/."):
+    with cluster.run_mount_process("host-0", f"{mounts[0]}/."):
         wait_until(lambda: count_mounts(mounts[0]), 60)
         run_command("touch", mounts[0] / "file", timeout=30)
         assert os.listdir(mounts[1]) == ["file"]

@@ -65,6 +65,16 @@ class Cluster:
             daemon.kill()
             daemon.wait(30)
 
+    @contextlib.contextmanager
+    def run_mount_process(self, target, path, *flags):
+        config = self.get_config_path(target)
+        process = subprocess.Popen([HIVEFS, "mount", path, "-f", "--config", config, *flags])
+        try:
+            yield process
+        finally:
+            process.kill()
+            process.wait(30)
+
     def pause(self, *targets):
         self.run_cluster_command("pause", *targets)
 
