@@ -30,7 +30,7 @@ file's owner may make gets `ESTALE` if the owner has changed. The kernel then re
 A tester of the fix found the same mistake for the group: the kernel keeps set-group-ID only for a member of the group that it has cached. So a change that
 leaves that bit set also gets `ESTALE` if the group has changed, during the wait or unknown to the kernel.
 
-The cost is a few bytes in each request. A create still inherits the default ACL that its directory had when the call began.
+The cost is a few bytes in each request. [450](450-permission-checks-of-waiting-name-changes.md) covers what a create inherits.
 
 ## Test
 

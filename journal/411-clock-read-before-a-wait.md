@@ -19,7 +19,7 @@ applies, the operation's time is raised to it.
 
 Always taking the maximum would be simpler. But one host with a wrong clock would then leave a time in the future that no `touch` resets.
 
-A change of names has only the first rule. Two hosts' concurrent changes can still leave a directory with the earlier one's time.
+[458](458-waiting-name-change-moved-times-back.md) extends the second rule to changes of names.
 
 ## Test
 

@@ -128,6 +128,14 @@ std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode) {
                                              : std::optional(mode & ALLPERMS & ~bits);
 }
 
+Timestamp AdjustOperationTime(Timestamp time, Timestamp observed_change_time, const Inode& inode) {
+  const Timestamp last = inode.attributes.change_time;
+  if (last == observed_change_time || last <= time) return time;
+  // With an equal time, a program that has read the other change would miss this one.
+  return last.nanoseconds + 1 < std::nano::den ? Timestamp{last.seconds, last.nanoseconds + 1}
+                                               : Timestamp{last.seconds + 1, 0};
+}
+
 Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operation,
                                                  const Inode& inode) {
   if (!operation.derivation) return operation;
@@ -139,9 +147,7 @@ Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operatio
   if (checked_owner.uid != current.uid) {
     return Status::FromErrno(ESTALE, "the file's owner has changed since the permission check");
   }
-  if (current.change_time != derivation.observed_change_time) {
-    operation.time = std::max(operation.time, current.change_time);
-  }
+  operation.time = AdjustOperationTime(operation.time, derivation.observed_change_time, inode);
   if (derivation.access_time_is_now) operation.access_time = operation.time;
   if (derivation.modify_time_is_now) operation.modify_time = operation.time;
   if (derivation.clears_set_id_bits && !operation.permissions) {

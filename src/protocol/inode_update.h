@@ -22,6 +22,10 @@ Inode MakeInode(const CreateOperation& operation, InodeId id, JournalId journal)
 // change.
 std::optional<uint32_t> GetPermissionsWithoutSetId(uint32_t mode);
 
+// A host has read `time` while it knew `observed_change_time`. Returns a later time if a later
+// change of `inode` has intervened. Otherwise a wrong clock's time in the future is reset.
+Timestamp AdjustOperationTime(Timestamp time, Timestamp observed_change_time, const Inode& inode);
+
 // Returns `operation` with absolute values for `inode` in place of its derivation.
 Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operation,
                                                  const Inode& inode);

@@ -169,6 +169,8 @@ struct ExecuteRequest {
   // If set, the operation gives ESTALE unless it removes the last link of this inode.
   InodeId expected_orphan;
   std::optional<PermissionCheck> permission_check;  // Of a change of names.
+  // What the host knew when it read its clock for a change of names. See AdjustOperationTime.
+  std::map<InodeId, Timestamp> observed_change_times;
 };
 
 struct SilentOwner {

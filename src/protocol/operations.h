@@ -90,9 +90,7 @@ struct AttributeDerivation {
   // Set if only its being the file's owner permits the caller's change. The group matters only if
   // the change sets or keeps the set-group-ID bit.
   std::optional<OwnerIds> checked_owner;
-  // The inode's change time when the host read its clock. If another change has intervened, the
-  // operation's time is at least that of this other change.
-  Timestamp observed_change_time;
+  Timestamp observed_change_time;  // See AdjustOperationTime.
 };
 
 // chmod, chown, truncate, utimens, setxattr and removexattr, in any atomic combination.

@@ -46,6 +46,7 @@ Status RecheckLink(const PermissionCheck& check, const Inode& inode, InodeId old
 struct NameConditions {
   InodeId expected_orphan;  // If set, the change removes the last link of this inode.
   std::optional<PermissionCheck> permission_check;
+  std::map<InodeId, Timestamp> observed_change_times;  // See ExecuteRequest.
 };
 
 }  // namespace hivefs

@@ -89,25 +89,51 @@ def test_a_privileged_user_changes_names_in_a_sticky_directory(mounts):
     assert os.listdir(mounts[0]) == ["replaced"]
 
 
-@pytest.mark.parametrize("is_directory", [False, True])
-def test_a_create_inherits_the_latest_group_and_default_acl(start_cluster, is_directory):
-    cluster = start_cluster(fault_injection=True)
-    remote, local = cluster.get_mount(0), cluster.get_mount(1)
-    run_command("setfacl", "-dm", f"u:{USER_ID}:rwx", remote)
+@contextlib.contextmanager
+def delay_request(cluster, function):
+    """Host 1 calls `function` on its absent name "new". The hive gets that after the block."""
+    local = cluster.get_mount(1)
     (local / "first").touch()
     time.sleep(2.5)  # The hive then lets host 1 cache the directory,
+    (local / "first").stat()
     assert not (local / "new").exists()  # so the call reaches its request.
     cluster.partition("host-1", one_way="outgoing")
     with ThreadPoolExecutor(1) as pool:
-        call = pool.submit(os.mkdir if is_directory else os.mknod, local / "new")
+        call = pool.submit(function, local / "new")
         try:
             time.sleep(START_SECONDS)
-            run_command("setfacl", "-k", remote)
-            os.chown(remote, 0, OTHER_USER_ID)
-            remote.chmod(0o2755)
+            yield
         finally:
             cluster.heal("host-1")
         call.result()
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_a_create_inherits_the_latest_group_and_default_acl(start_cluster, is_directory):
+    cluster = start_cluster(fault_injection=True)
+    remote = cluster.get_mount(0)
+    run_command("setfacl", "-dm", f"u:{USER_ID}:rwx", remote)
+    with delay_request(cluster, os.mkdir if is_directory else os.mknod):
+        run_command("setfacl", "-k", remote)
+        os.chown(remote, 0, OTHER_USER_ID)
+        remote.chmod(0o2755)
     assert (remote / "new").stat().st_gid == OTHER_USER_ID
     assert bool((remote / "new").stat().st_mode & stat.S_ISGID) == is_directory
     assert os.listxattr(remote / "new") == []
+
+
+@pytest.mark.parametrize(
+    "change",
+    [os.mkdir, lambda path: os.link(path.with_name("first"), path)],
+    ids=["mkdir", "link"],
+)
+def test_times_advance_beyond_a_change_during_the_wait(start_cluster, change):
+    cluster = start_cluster(fault_injection=True)
+    remote = cluster.get_mount(0)
+    with delay_request(cluster, change):
+        (remote / "first").chmod(0o600)
+        (remote / "other").touch()
+        directory, file = remote.stat(), (remote / "first").stat()
+    assert remote.stat().st_mtime_ns > directory.st_mtime_ns
+    assert remote.stat().st_ctime_ns > directory.st_ctime_ns
+    assert (remote / "first").stat().st_ctime_ns >= file.st_ctime_ns

@@ -49,7 +49,8 @@ Task<Result<ExecuteReply>> RequestExecutor::Execute(InodeId subject, Operation o
                                std::move(operation),
                                std::move(locked_inodes),
                                conditions.expected_orphan,
-                               std::move(conditions.permission_check)};
+                               std::move(conditions.permission_check),
+                               std::move(conditions.observed_change_times)};
   Result<ExecuteReply> reply = co_await host_.router->Call(shard, request, kNoDeadline, interrupt);
   // The mount outlives a refusal. An attempt before it may have been executed, and an unlock must
   // be.

@@ -430,6 +430,9 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
           if constexpr (requires { change.name; }) change.time = host_.GetWallTime();
         },
         operation);
+    for (const HostInodePointer& inode : participants) {
+      conditions.observed_change_times[inode->id()] = inode->state.attributes.change_time;
+    }
     return executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt,
                              conditions);
   };

@@ -50,6 +50,16 @@ void AddPermissionCheck(const PermissionCheck& check, Plan& plan) {
   }
 }
 
+void AddObservedChangeTimes(const std::map<InodeId, Timestamp>& times, Plan& plan) {
+  if (times.empty()) return;
+  for (Step& step : plan.steps) {
+    const auto found = times.find(GetSubject(step));
+    const Timestamp time = found == times.end() ? Timestamp{} : found->second;
+    if (auto* entry = std::get_if<EntryStep>(&step)) entry->observed_change_time = time;
+    if (auto* link = std::get_if<LinkStep>(&step)) link->observed_change_time = time;
+  }
+}
+
 // Completes the plan of a create with what the new inode inherits from `parent`.
 Status AddInheritedPermissions(const Inode& parent, Plan& plan) {
   auto& create = std::get<CreateOperation>(plan.steps.back());
@@ -161,6 +171,7 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
     HIVEFS_CO_TRY(AddInheritedPermissions(*context_.tables.ShareInode(create->parent), plan));
   }
   if (request.permission_check) AddPermissionCheck(*request.permission_check, plan);
+  AddObservedChangeTimes(request.observed_change_times, plan);
   HIVEFS_CO_TRY(AddLinkConditions(request, plan));
   HIVEFS_CO_TRY(AdaptToDanglingEntries(unlinked_inodes, plan));
   Outcome outcome = MakeOutcome(plan);

@@ -117,6 +117,11 @@ Status CheckStep(Tables& tables, JournalId journal, const Step& step) {
       step);
 }
 
+Timestamp GetStepTime(const auto& step, const Inode& inode) {
+  if (!step.observed_change_time) return step.time;
+  return AdjustOperationTime(step.time, *step.observed_change_time, inode);
+}
+
 void ApplyEntryStep(Tables& tables, Inode& directory, const EntryStep& step) {
   const std::string key = MakeKey(kEntryTag, step.directory, GetEntryCookie(step.name));
   if (step.expected_inode && S_ISDIR(tables.Find<StoredEntry>(key).value_or(StoredEntry{}).type)) {
@@ -129,15 +134,15 @@ void ApplyEntryStep(Tables& tables, Inode& directory, const EntryStep& step) {
   } else {
     tables.Delete(key);
   }
-  directory.attributes.modify_time = step.time;
-  directory.attributes.change_time = step.time;
+  directory.attributes.modify_time = GetStepTime(step, directory);
+  directory.attributes.change_time = directory.attributes.modify_time;
 }
 
 void ApplyLinkStep(JournalId journal, Inode& inode, const LinkStep& step) {
   if (inode.owner == Ownership{journal, step.released_generation}) inode.owner.journal = {};
   inode.attributes.link_count += step.delta;
   if (step.delta < 0 && inode.IsDirectory()) inode.attributes.link_count = 0;
-  inode.attributes.change_time = step.time;
+  inode.attributes.change_time = GetStepTime(step, inode);
   if (step.parent) {
     inode.parent = step.parent;
     inode.name = step.name;

@@ -22,6 +22,7 @@ struct EntryStep {
   std::optional<RecordId> last_record;  // See incomplete_entries.h.
   Extension<PermissionCheck> permission_check;
   Extension<InheritedPermissions> inherited_permissions;  // What a new inode has got.
+  Extension<Timestamp> observed_change_time;              // See AdjustOperationTime.
 };
 
 struct LinkPermissionCheck {
@@ -41,6 +42,7 @@ struct LinkStep {
   bool is_unlocked = false;     // `inode` is missing from ExecuteRequest::locked_inodes.
   bool expects_orphan = false;  // `inode` is ExecuteRequest::expected_orphan.
   Extension<LinkPermissionCheck> permission_check;
+  Extension<Timestamp> observed_change_time;  // See AdjustOperationTime.
 };
 
 // Serializes the moves of directories between parents.
