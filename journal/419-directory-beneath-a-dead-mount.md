@@ -33,6 +33,8 @@ The same tester found that `hivefs mount .` hung, also in 0.2.0: resolving the d
 
 The cost is a second line in `/proc/mounts` after a crash. A mount without root cannot do this, and still refuses a dead mount point.
 
+[460](460-bind-mounts-of-a-dead-mount.md) has replaced the handling of bind mounts.
+
 ## Test
 
 `test_a_dead_mount_stays_until_the_next_one_serves` fails on 0.2.0.

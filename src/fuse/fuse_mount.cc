@@ -69,7 +69,9 @@ Status FuseMount::CreateKernelMount() {
   FileDescriptor device;
   if (options_.dead_device) {
     device = HIVEFS_TRY(OpenDescriptor("/dev/fuse", O_RDWR));
-    HIVEFS_TRY(options_.kernel_options.MountDevice(device.get(), options_.mount_point));
+    const FileDescriptor root = HIVEFS_TRY(options_.kernel_options.MountDevice(device.get()));
+    const bool is_replaced = HIVEFS_TRY(ReplaceDeadMount(root, options_.mount_point));
+    if (!is_replaced) covered_device_ = options_.dead_device;
     target = fmt::format("/dev/fd/{}", fcntl(device.get(), F_DUPFD_CLOEXEC, 0));
   }
   if (fuse_session_mount(libfuse_session_, target.c_str()) == 0) return {};
@@ -80,7 +82,7 @@ Status FuseMount::CreateKernelMount() {
 
 Task<> FuseMount::Unmount() {
   co_await EndConnection();
-  if (options_.dead_device) DetachDeadMount(options_.mount_point, *options_.dead_device);
+  if (covered_device_) DetachDeadMount(options_.mount_point, *covered_device_);
 }
 
 Task<> FuseMount::EndConnection() {

@@ -40,6 +40,7 @@ class FuseMount {
   FuseSession session_;
   fuse_session* libfuse_session_ = nullptr;
   std::optional<dev_t> own_device_;
+  std::optional<dev_t> covered_device_;  // Of a dead mount beneath this one.
 };
 
 }  // namespace hivefs

@@ -13,16 +13,17 @@ struct MountFlag {
   uint64_t bit;
   const char* set_name;
   const char* clear_name;
+  unsigned mount_attribute = 0;
 };
 
 constexpr auto kMountFlags = std::to_array<MountFlag>({
-    {MS_RDONLY, "ro", "rw"},
-    {MS_NOSUID, "nosuid", "suid"},
-    {MS_NODEV, "nodev", "dev"},
-    {MS_NOEXEC, "noexec", "exec"},
+    {MS_RDONLY, "ro", "rw", MOUNT_ATTR_RDONLY},
+    {MS_NOSUID, "nosuid", "suid", MOUNT_ATTR_NOSUID},
+    {MS_NODEV, "nodev", "dev", MOUNT_ATTR_NODEV},
+    {MS_NOEXEC, "noexec", "exec", MOUNT_ATTR_NOEXEC},
     {MS_SYNCHRONOUS, "sync", "async"},
     {MS_DIRSYNC, "dirsync", nullptr},
-    {MS_NOSYMFOLLOW, "nosymfollow", "symfollow"},
+    {MS_NOSYMFOLLOW, "nosymfollow", "symfollow", MOUNT_ATTR_NOSYMFOLLOW},
 });
 
 }  // namespace
@@ -58,13 +59,33 @@ Status KernelMountOptions::ApplyRemainingFlags(const std::string& mount_point) c
   return (flags_ & MS_NOSYMFOLLOW) != 0 ? Remount(mount_point) : Status();
 }
 
-Status KernelMountOptions::MountDevice(int descriptor, const std::string& mount_point) const {
-  const std::string options =
-      fmt::format("fd={},rootmode=40000,user_id={},group_id={},default_permissions,allow_other",
-                  descriptor, getuid(), getgid());
-  if (mount(source_.c_str(), mount_point.c_str(), "fuse.hivefs", flags_, options.c_str()) == 0)
-    return {};
-  return Status::FromErrno(errno, "cannot mount at " + mount_point);
+Result<FileDescriptor> KernelMountOptions::MountDevice(int descriptor) const {
+  const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+  bool is_valid = context.IsOpen();
+  const auto set_option = [&](const char* key, const std::string& value = {}) {
+    is_valid =
+        is_valid && fsconfig(context.get(), value.empty() ? FSCONFIG_SET_FLAG : FSCONFIG_SET_STRING,
+                             key, value.empty() ? nullptr : value.c_str(), 0) == 0;
+  };
+  set_option("source", source_);
+  set_option("subtype", "hivefs");
+  set_option("fd", std::to_string(descriptor));
+  set_option("rootmode", "40000");
+  set_option("user_id", std::to_string(getuid()));
+  set_option("group_id", std::to_string(getgid()));
+  set_option("default_permissions");
+  set_option("allow_other");
+  unsigned attributes = MOUNT_ATTR_NOATIME;
+  for (const MountFlag& flag : kMountFlags) {
+    if ((flags_ & flag.bit) == 0) continue;
+    attributes |= flag.mount_attribute;
+    if ((flag.bit & (MS_RDONLY | MS_SYNCHRONOUS | MS_DIRSYNC)) != 0) set_option(flag.set_name);
+  }
+  if (is_valid && fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0) {
+    FileDescriptor root(fsmount(context.get(), FSMOUNT_CLOEXEC, attributes));
+    if (root.IsOpen()) return root;
+  }
+  return Status::FromErrno(errno, "cannot create a FUSE mount");
 }
 
 Status KernelMountOptions::Remount(const std::string& mount_point) const {

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "client/inodes/filesystem_types.h"
+#include "io/posix_file.h"
 
 namespace hivefs {
 
@@ -23,8 +24,8 @@ class KernelMountOptions {
   std::string FormatForLibfuse() const;
   // Gives a new mount the flags that libfuse does not know.
   Status ApplyRemainingFlags(const std::string& mount_point) const;
-  // Mounts the connection of the open /dev/fuse `descriptor`, as root and without libfuse.
-  Status MountDevice(int descriptor, const std::string& mount_point) const;
+  // Returns a detached mount of the open /dev/fuse `descriptor`. Needs root.
+  Result<FileDescriptor> MountDevice(int descriptor) const;
   Status Remount(const std::string& mount_point) const;
 
  private:

@@ -36,7 +36,6 @@ Status ProbeMountPoint(const std::string& path) {
 
 struct MountEntry {
   std::string parent_id;
-  std::string device;
   std::string path;
   bool is_hivefs = false;
 };
@@ -47,7 +46,7 @@ std::map<std::string, MountEntry> ReadMountTable() {
   std::ifstream table("/proc/self/mountinfo");
   for (std::string line; std::getline(table, line);) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    MountEntry& entry = mounts[fields.at(0)] = {fields.at(1), fields.at(2)};
+    MountEntry& entry = mounts[fields.at(0)] = {fields.at(1)};
     absl::CUnescape(fields.at(4), &entry.path);
     entry.is_hivefs = line.find(" - fuse.hivefs ") != std::string::npos;
   }
@@ -62,26 +61,15 @@ bool CoversHivefsMount(uint64_t mount_id) {
   return lower.is_hivefs && lower.path == upper.path;
 }
 
-// The next mount propagates onto the bind mounts of the dead one. Its removal from one of them must
-// not propagate back.
-Status MakeBindMountsSlaves(uint64_t dead_mount_id, dev_t device) {
-  auto mounts = ReadMountTable();
-  const MountEntry dead = mounts[std::to_string(dead_mount_id)];
-  for (const auto& [id, entry] : mounts) {
-    if (entry.device != dead.device || entry.path == dead.path || FindDevice(entry.path) != device)
-      continue;
-    if (mount(nullptr, entry.path.c_str(), nullptr, MS_SLAVE, nullptr) != 0) {
-      return Status::FromErrno(errno, "cannot change the propagation of " + entry.path);
-    }
-  }
-  return {};
-}
-
 // The result has no dot component, whose resolution would send a request to the new mount.
 Result<std::string> NormalizeMountPath(const std::string& text) {
   std::error_code error;
   std::filesystem::path path = std::filesystem::absolute(text, error);
-  if (!error && std::ranges::count(path, "..") > 0) path = std::filesystem::canonical(path, error);
+  // Only ".." needs the filesystem, and the components after it may be a dead mount.
+  for (const std::filesystem::path& component : std::exchange(path, {})) {
+    path /= component;
+    if (!error && component == "..") path = std::filesystem::canonical(path, error);
+  }
   if (error) return Status::FromErrno(error.value(), "mount point " + text);
   path = path.lexically_normal();
   return (path.has_filename() ? path : path.parent_path()).string();
@@ -112,9 +100,24 @@ Result<MountPoint> PrepareMountPoint(const std::string& text) {
     }
     if (!is_dead) return MountPoint{path};
     const dev_t device = makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
-    HIVEFS_TRY(MakeBindMountsSlaves(attributes.stx_mnt_id, device));
     return MountPoint{path, device};
   }
+}
+
+// A mount on top of a shared one also appears on its bind mounts, without their flags. One beneath
+// it propagates through the parent, and so reaches only the copies of the mount point.
+Result<bool> ReplaceDeadMount(const FileDescriptor& root, const std::string& path) {
+  constexpr unsigned kMoveMountBeneath = 0x200;  // Linux 6.5.
+  const auto attach = [&](unsigned flags) {
+    return move_mount(root.get(), "", AT_FDCWD, path.c_str(),
+                      flags | MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS) == 0;
+  };
+  if (attach(kMoveMountBeneath)) {
+    if (umount2(path.c_str(), MNT_DETACH) == 0) return true;
+  } else if (mount(nullptr, path.c_str(), nullptr, MS_PRIVATE, nullptr) == 0 && attach(0)) {
+    return false;
+  }
+  return Status::FromErrno(errno, "cannot replace the dead mount at " + path);
 }
 
 void DetachDeadMount(const std::string& path, dev_t device) {

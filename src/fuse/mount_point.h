@@ -1,7 +1,7 @@
 #pragma once
 
-// A mount whose process has died gives ENOTCONN. It stays at its path, beneath the next mount, so
-// that no application reaches the bare directory and stores its files there.
+// A mount whose process has died gives ENOTCONN. It stays at its path until the next mount is
+// there, so that no application reaches the bare directory and stores its files there.
 
 #include <sys/types.h>
 
@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "io/posix_file.h"
 
 namespace hivefs {
 
@@ -20,6 +21,9 @@ struct MountPoint {
 // Leaves at most one dead mount at the path `text`. Fails if that is no directory, or is the mount
 // point of a running hivefs.
 Result<MountPoint> PrepareMountPoint(const std::string& text);
+
+// Attaches the mount `root` at `path`. Returns false if the dead mount stays beneath it.
+Result<bool> ReplaceDeadMount(const FileDescriptor& root, const std::string& path);
 
 // Detaches the uppermost mount at `path`, if it has `device` and is dead.
 void DetachDeadMount(const std::string& path, dev_t device);

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -38,7 +39,7 @@ def test_a_dead_mount_stays_until_the_next_one_serves(cluster, mounts):
         with cluster.run_mount_process("host-0", path, "-o", "noexec") as process:
             wait_until(create_file, 60, interval=0)
             assert set(os.listdir(mounts[1])) == expected_names
-            assert count_mounts(path) == 2
+            assert count_mounts(path) <= 2  # Before Linux 6.5, the dead one stays beneath.
             assert os.statvfs(path).f_flag & os.ST_NOEXEC
             process.send_signal(stop_signal)
             process.wait(60)
@@ -81,6 +82,41 @@ def test_the_unmount_of_a_stale_bind_mount_leaves_the_new_mount(cluster, mounts)
         run_command("umount", bind_path)
         (mounts[0] / "file").write_text("content")
         assert os.listdir(mounts[1]) == ["file"]
+
+
+def test_a_read_only_bind_mount_stays_unwritable_after_a_crash(cluster, mounts):
+    bind_path = cluster.directory / "bind"
+    bind_path.mkdir()
+    run_command("mount", "--make-shared", mounts[0])
+    run_command("mount", "--bind", "-o", "ro", mounts[0], bind_path)
+    cluster.kill("host-0")
+    with cluster.run_mount_process("host-0", mounts[0]):
+        wait_until(lambda: os.path.ismount(mounts[0]), 60)
+        with expect_errno(errno.ENOTCONN):
+            (bind_path / "file").touch()
+
+
+def test_the_unmount_of_a_bind_mount_in_another_namespace_leaves_the_new_mount(cluster, mounts):
+    run_command("mount", "--make-shared", mounts[0])
+    script = 'mkdir "$1"; mount --bind "$0" "$1"; echo; read line; umount "$1"'
+    command = ["unshare", "--mount", "--propagation=unchanged", "sh", "-ec", script]
+    arguments, pipe = [mounts[0], cluster.directory / "bind"], subprocess.PIPE
+    with subprocess.Popen([*command, *arguments], stdin=pipe, stdout=pipe) as shell:
+        shell.stdout.readline()
+        cluster.kill("host-0")
+        with cluster.run_mount_process("host-0", mounts[0]):
+            wait_until(lambda: os.path.ismount(mounts[0]), 60)
+            shell.communicate(b"\n", 30)
+            (mounts[0] / "file").write_text("content")
+            assert os.listdir(mounts[1]) == ["file"]
+
+
+def test_the_path_of_a_dead_mount_may_have_a_parent_component(cluster, mounts):
+    cluster.kill("host-0")
+    path = f"{mounts[0].parent}/../{mounts[0].parent.name}/{mounts[0].name}/"
+    with cluster.run_mount_process("host-0", path) as process:
+        wait_until(lambda: os.path.ismount(mounts[0]) or process.poll() is not None, 60)
+        assert os.listdir(mounts[0]) == []
 
 
 def test_a_mount_point_may_end_in_a_dot(cluster, mounts):
