@@ -63,6 +63,8 @@ def test_mount_command_passes_suid_and_dev(cluster, mounts, tmp_path):
         (f"{remount} defaults", {"nosuid", "nodev"}),
         (f"mount -o remount,suid {target}", {"nodev"}),
         (f"{remount} dev,suid,nosuid", {"nosuid"}),
+        (f"{remount} defaults -T fstab", {"nosuid", "nodev"}),
+        (f"umount -i {target}; mount -T fstab {target}", set()),
     ]
     script = "mount --bind sbin /sbin\n"
     script += "".join(f"{command}; findmnt -no VFS-OPTIONS {target}\n" for command, _ in steps)
