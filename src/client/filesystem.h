@@ -79,6 +79,10 @@ class Filesystem {
   Task<Status> SyncDirectory(InodeId directory);
   // Returns what the host last knew, for a PermissionCheck.
   Task<Result<InodePermissions>> GetKnownPermissions(InodeId inode);
+  // Returns where the host last saw `directory`, if it is in its cache and has a name.
+  std::optional<DirectoryLocation> FindKnownLocation(InodeId directory) const;
+  // Returns the path of `directory` below the root. Concurrent renames can make it wrong.
+  Task<Result<std::string>> GetDirectoryPath(InodeId directory);
   // Returns what each of `names` refers to, without reading those inodes.
   Task<Result<std::vector<ResolvedName>>> ResolveNames(InodeId directory,
                                                        std::vector<std::string> names);

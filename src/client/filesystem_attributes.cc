@@ -30,11 +30,14 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
   // The truncation that reverts a failed write is valid only during the current ownership.
   std::optional<OwnershipPin> pin;
   if (change.handle && target->AcceptsRecords()) pin.emplace(*target);
+  const bool needs_write_permission =
+      change.size ? !change.handle : change.access_time_is_now && change.modify_time_is_now;
   const AttributeDerivation derivation{
       .clears_set_id_bits = change.clears_set_id_bits,
       .access_time_is_now = change.access_time_is_now,
       .modify_time_is_now = change.modify_time_is_now || (change.size && !change.modify_time),
-      .checked_owner = change.checked_owner};
+      .checked_owner = change.checked_owner,
+      .write_check = needs_write_permission ? caller.permission_check : std::nullopt};
   const SetAttributesOperation operation{.inode = inode,
                                          .permissions = change.permissions,
                                          .uid = change.uid,
@@ -73,6 +76,7 @@ Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange c
                                      AttributeDerivation derivation) {
   HostComponents& host = BeginOperation();
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host.reader.GetInode(inode));
+  if (change.name.starts_with("user.")) derivation.write_check = caller.permission_check;
   SetAttributesOperation operation{.inode = inode, .derivation = derivation};
   // Removing an absent ACL succeeds.
   if (IsAclName(change.name)) {

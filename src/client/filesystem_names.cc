@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include <cerrno>
+#include <set>
 
 #include "client/filesystem.h"
 #include "client/host_components.h"
@@ -174,6 +175,23 @@ Task<Status> Filesystem::SyncDirectory(InodeId directory) {
 
 Task<Result<InodePermissions>> Filesystem::GetKnownPermissions(InodeId inode) {
   co_return GetInodePermissions(HIVEFS_CO_TRY(co_await host_->reader.GetKnownInode(inode))->state);
+}
+
+std::optional<DirectoryLocation> Filesystem::FindKnownLocation(InodeId directory) const {
+  const HostInodePointer inode = host_->context.inodes.Find(directory);
+  if (!inode || !inode->directory || inode->state.attributes.link_count == 0) return std::nullopt;
+  return DirectoryLocation{inode->state.parent, inode->state.name};
+}
+
+Task<Result<std::string>> Filesystem::GetDirectoryPath(InodeId directory) {
+  std::string path;
+  for (std::set<InodeId> visited; directory != kRootInode;) {
+    if (!directory || !visited.insert(directory).second) co_return Status::FromErrno(ENOENT);
+    const HostInodePointer inode = HIVEFS_CO_TRY(co_await host_->reader.GetDirectory(directory));
+    path.insert(0, inode->state.name + (path.empty() ? "" : "/"));
+    directory = inode->state.parent;
+  }
+  co_return path;
 }
 
 Task<Result<std::vector<ResolvedName>>> Filesystem::ResolveNames(InodeId directory,

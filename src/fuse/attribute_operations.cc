@@ -6,6 +6,7 @@
 #include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/mount_control.h"
+#include "protocol/inode_update.h"
 
 namespace hivefs {
 namespace {
@@ -43,6 +44,12 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   HIVEFS_CO_TRY(co_await names.RemoveOutdatedNames(request.GetHeader()));
   AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+  // A walk checks a directory's permissions before it follows "..".
+  if (S_ISDIR(reply.attributes.mode) && names.MayBeMisplaced(node)) {
+    co_await names.FollowMove(node);
+    reply = HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+    if (names.MayBeMisplaced(node)) reply.valid_until = {};
+  }
   if (names.IsRaisingLinkCount(node)) {
     co_await names.WaitForRaisedLinkCount(node);
     reply.valid_until = {};
@@ -66,7 +73,9 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
     }
     HIVEFS_CO_TRY(names.AdmitUnverifiedRequest(request.GetHeader(), reply.attributes));
   }
-  co_return request.ReplyAttributes(reply);
+  const Status status = request.ReplyAttributes(reply);
+  if (!file.GetHandle()) names.permissions().RecordCheckingThread(node, request.thread_id());
+  co_return status;
 }
 
 // For a change that only the owner or a privileged caller may make. The kernel checks that against
@@ -83,7 +92,7 @@ Task<Result<std::optional<OwnerIds>>> RefuseOutdatedOwnerCheck(
     owner = OwnerIds{user_id, reply.attributes.gid};
     const uint32_t mode =
         keeps_set_group_id ? reply.attributes.mode : permissions_to_set.value_or(0);
-    if ((mode & S_ISGID) == 0) co_return owner;
+    if ((mode & S_ISGID) == 0 || request.GetCaller().gid == owner->gid) co_return owner;
   }
   KernelPermissions& permissions = request.context().names.permissions();
   HIVEFS_CO_TRY(co_await InstallPermissions(request.context(), request.GetHeader(), reply));
@@ -93,9 +102,24 @@ Task<Result<std::optional<OwnerIds>>> RefuseOutdatedOwnerCheck(
   co_return Status::FromErrno(ESTALE, "the kernel may have checked an earlier owner or group");
 }
 
+// For a request without fields, which precedes a write or is chown(-1, -1). The kernel checks no
+// owner for either. Returns false if it must not remove the set-ID bits; a write does that itself.
+Task<Result<bool>> AdmitEmptyChange(FuseRequest& request) {
+  const uint32_t user_id = request.GetCaller().uid;
+  if (user_id == 0) co_return true;
+  const AttributeReply reply =
+      HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+  if (user_id == reply.attributes.uid) co_return true;
+  if (request.context().files.HasWriter(request.node()) ||
+      !GetPermissionsWithoutSetId(reply.attributes.mode))
+    co_return false;
+  co_return Status::FromErrno(EPERM);
+}
+
 Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
   // The kernel tries to remove set-ID bits and capabilities for NodeAccess::FillPage too.
   if (IsOwnRequest(request)) co_return Status::FromErrno(EPERM);
+  if (!change.handle) HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
   if (change.permissions || change.uid || change.gid ||
       (change.access_time && !change.access_time_is_now) ||
       (change.modify_time && !change.modify_time_is_now)) {
@@ -104,6 +128,9 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
   }
   Filesystem& filesystem = request.filesystem();
   change.clears_set_id_bits = request.extras().clears_set_id_bits;
+  if (change.clears_set_id_bits && !change.uid && !change.gid && !change.size) {
+    change.clears_set_id_bits = HIVEFS_CO_TRY(co_await AdmitEmptyChange(request));
+  }
   if (change.handle && change.size) {
     HIVEFS_CO_TRY(co_await request.context().files.AdmitTruncation(
         request.GetCall(change.handle), *change.size, request.GetCaller().interrupt));
@@ -159,8 +186,14 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
-  if (change.name == NodeAccess::kProbeXattrName) co_return Status::FromErrno(ENODATA);
-  AttributeDerivation derivation{.clears_set_group_id = request.extras().clears_set_id_bits};
+  if (change.name == NodeAccess::kProbeXattrName) {
+    request.context().names.permissions().TakeFormerOwners(request.node());
+    co_return Status::FromErrno(ENODATA);
+  }
+  HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
+  // The kernel sets its flag for a default ACL too.
+  AttributeDerivation derivation{.clears_set_group_id = request.extras().clears_set_id_bits &&
+                                                        change.name == kAccessAclName};
   if (IsAclName(change.name)) {
     const bool keeps_set_group_id =
         change.name == kAccessAclName && change.value && !derivation.clears_set_group_id;

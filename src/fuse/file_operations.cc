@@ -58,6 +58,8 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
   if (filesystem.GetNodeTable().IsRetired(request.node())) co_return Status::FromErrno(ESTALE);
   const int flags = file.info.flags;
+  if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY)
+    HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
   std::optional<InodeLockDemand> lock_demand;
   const auto prepare_truncation = [&] {
     return request.context().files.PrepareTruncatingOpen(request.node(), lock_demand);

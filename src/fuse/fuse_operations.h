@@ -14,6 +14,10 @@ void AddFileOperations(fuse_lowlevel_ops& operations);
 // owners from before a wait of its handler.
 Task<> UpdatePermissions(Filesystem& filesystem, AttributeReply& reply);
 
+// Adds `node` to the request's PermissionCheck. It precedes each wait of the handler, so the host
+// knows the permissions that the kernel has just checked.
+Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node);
+
 // Runs `change` of the entries of the request's node.
 Task<Status> ChangeNodeEntries(FuseRequest& request, Task<Status> change);
 

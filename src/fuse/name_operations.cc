@@ -12,21 +12,24 @@
 namespace hivefs {
 namespace {
 
-// Adds `node` to the request's PermissionCheck. It precedes each wait of the handler, so the host
-// knows the permissions that the kernel has just checked.
-Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node) {
-  const uint32_t uid = request.GetCaller().uid;
-  if (uid == 0) co_return Status();
-  const InodeId inode = request.filesystem().GetNodeTable().GetInode(node);
-  const auto permissions = co_await request.filesystem().GetKnownPermissions(inode);
+// Follows RecordCheckedNode for a directory of a request that may have waited for a file's lock.
+// Without the checked permissions, the change needs some that hold for all of the caller's groups.
+void RemoveUncertainCheck(FuseRequest& request, KernelNodeId directory) {
   std::optional<PermissionCheck>& check = request.permission_check();
-  if (!check) check = PermissionCheck{.uid = uid};
-  if (permissions.ok()) check->inodes.emplace(inode, *permissions);
-  // The change itself reports an inode that is gone.
-  co_return permissions.status().ToErrno() == ESTALE ? Status() : permissions.status();
+  if (!check) return;
+  const auto found = check->inodes.find(request.filesystem().GetNodeTable().GetInode(directory));
+  if (found == check->inodes.end()) return;
+  const InodePermissions& known = found->second;
+  NameCoherence& names = request.context().names;
+  names.DropOutdatedAcls(directory);
+  if (names.permissions().MayHaveSeenOtherPermissions(
+          directory, request.thread_id(),
+          {.mode = known.mode, .uid = known.uid, .gid = known.gid})) {
+    check->inodes.erase(found);
+  }
 }
 
-// Like that, for an entry that the request removes, replaces or moves.
+// Like RecordCheckedNode, for an entry that the request removes, replaces or moves.
 Task<Status> RecordCheckedEntry(FuseRequest& request, NameCoherence::EntryKey key) {
   std::optional<PermissionCheck>& check = request.permission_check();
   if (!check) co_return Status();
@@ -35,7 +38,7 @@ Task<Status> RecordCheckedEntry(FuseRequest& request, NameCoherence::EntryKey ke
   if (!node) co_return Status();
   const NodeTable& nodes = request.filesystem().GetNodeTable();
   const bool is_sticky = (check->inodes[nodes.GetInode(key.parent)].mode & S_ISVTX) != 0;
-  if (is_sticky && !names.permissions().MayHaveSeenOwner(node, check->uid)) {
+  if (is_sticky && !names.permissions().MayHaveSeenOwner(node, check->uid, key.parent)) {
     check->unowned_inodes.push_back(nodes.GetInode(node));
   }
   if (!S_ISDIR(names.permissions().GetFileType(node))) co_return Status();
@@ -45,14 +48,17 @@ Task<Status> RecordCheckedEntry(FuseRequest& request, NameCoherence::EntryKey ke
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
   FuseContext& context = request.context();
+  co_await context.names.ResolveLastMove(request.thread_id());
   EntryReply entry = HIVEFS_CO_TRY(co_await context.create_retries.Lookup(
       request.thread_id(), request.inode(), std::move(name)));
   const KernelNodeId node = context.filesystem.GetNodeTable().GetCurrentNode(entry.target.inode);
-  if (S_ISREG(entry.target.attributes.mode) &&
+  // No GETATTR precedes the check of a sticky directory, which root always passes.
+  if ((S_ISREG(entry.target.attributes.mode) || request.GetCaller().uid != 0) &&
       context.names.permissions().LacksRemoteChange(node, entry.target.attributes) &&
       !IsOwnRequest(request)) {
     co_await InstallEntryPermissions(context, entry);
   }
+  context.names.FollowReplacedDirectory({request.node(), entry.name}, entry.target.inode);
   co_return request.ReplyEntry(entry);
 }
 
@@ -73,6 +79,7 @@ Task<Status> HandleMakeSymlink(FuseRequest& request, std::string name, std::stri
 Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId target) {
   const NodeTable& nodes = request.filesystem().GetNodeTable();
   if (nodes.IsRetired(target)) co_return Status::FromErrno(ESTALE);
+  RemoveUncertainCheck(request, request.node());
   HIVEFS_CO_TRY(co_await RecordCheckedNode(request, target));
   EntryReply entry = HIVEFS_CO_TRY(co_await request.filesystem().Link(
       nodes.GetInode(target), request.inode(), std::move(name), request.GetInterrupt(),
@@ -88,6 +95,7 @@ Task<Status> HandleRemove(FuseRequest& request, std::string name) {
   NameCoherence& names = request.context().names;
   const NameCoherence::EntryKey key{request.node(), std::move(name)};
   HIVEFS_CO_TRY(co_await RecordCheckedEntry(request, key));
+  RemoveUncertainCheck(request, key.parent);
   HIVEFS_CO_TRY(co_await names.RemoveLink(
       request.GetHeader(), key, request.GetInterrupt(), [&](InodeId expected_orphan) {
         return (request.filesystem().*Remove)(request.inode(), key.name, request.GetInterrupt(),
@@ -113,6 +121,8 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
     HIVEFS_CO_TRY(co_await RecordCheckedNode(request, key.parent));
     HIVEFS_CO_TRY(co_await RecordCheckedEntry(request, key));
   }
+  RemoveUncertainCheck(request, request.node());
+  if (target != request.node()) RemoveUncertainCheck(request, target);
   const auto rename = [&](InodeId expected_orphan) {
     return filesystem.Rename(request.inode(), name, filesystem.GetNodeTable().GetInode(target),
                              new_name, mode, request.GetInterrupt(),
@@ -189,6 +199,18 @@ void ForgetNode(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
 }
 
 }  // namespace
+
+Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node) {
+  const uint32_t uid = request.GetCaller().uid;
+  if (uid == 0) co_return Status();
+  const InodeId inode = request.filesystem().GetNodeTable().GetInode(node);
+  const auto permissions = co_await request.filesystem().GetKnownPermissions(inode);
+  std::optional<PermissionCheck>& check = request.permission_check();
+  if (!check) check = PermissionCheck{.uid = uid};
+  if (permissions.ok()) check->inodes.emplace(inode, *permissions);
+  // The change itself reports an inode that is gone.
+  co_return permissions.status().ToErrno() == ESTALE ? Status() : permissions.status();
+}
 
 Task<Status> ChangeNodeEntries(FuseRequest& request, Task<Status> change) {
   HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));

@@ -147,6 +147,11 @@ Result<SetAttributesOperation> ResolveDerivation(SetAttributesOperation operatio
   if (checked_owner.uid != current.uid) {
     return Status::FromErrno(ESTALE, "the file's owner has changed since the permission check");
   }
+  if (const auto& check = derivation.write_check) {
+    // The file's owner may always set its times.
+    const bool is_exempt = check->uid == current.uid && !operation.size && operation.xattrs.empty();
+    if (!is_exempt) HIVEFS_TRY(RecheckAccess(*check, inode, S_IWOTH));
+  }
   operation.time = AdjustOperationTime(operation.time, derivation.observed_change_time, inode);
   if (derivation.access_time_is_now) operation.access_time = operation.time;
   if (derivation.modify_time_is_now) operation.modify_time = operation.time;

@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "protocol/inode.h"
+#include "protocol/permission_check.h"
 
 namespace hivefs {
 
@@ -90,7 +91,8 @@ struct AttributeDerivation {
   // Set if only its being the file's owner permits the caller's change. The group matters only if
   // the change sets or keeps the set-group-ID bit.
   std::optional<OwnerIds> checked_owner;
-  Timestamp observed_change_time;  // See AdjustOperationTime.
+  Timestamp observed_change_time;              // See AdjustOperationTime.
+  std::optional<PermissionCheck> write_check;  // Set if the change needs the write permission.
 };
 
 // chmod, chown, truncate, utimens, setxattr and removexattr, in any atomic combination.

@@ -14,10 +14,16 @@ std::optional<InodePermissions> FindChecked(const PermissionCheck& check, InodeI
   return found == check.inodes.end() ? std::nullopt : std::optional(found->second);
 }
 
+InodePermissions GetLatestPermissions(const PermissionCheck& check, const Inode& inode) {
+  const auto found = check.owned_inodes.find(inode.id);
+  const bool is_owned = found != check.owned_inodes.end() && found->second.ownership == inode.owner;
+  return is_owned ? found->second.permissions : GetInodePermissions(inode);
+}
+
 // True if the caller has the S_IRWXO bits `access`, whatever its groups, or has lost none of them
 // since the kernel's check.
 bool KeepsAccess(const PermissionCheck& check, const Inode& inode, uint32_t access) {
-  const InodePermissions current = GetInodePermissions(inode);
+  const InodePermissions current = GetLatestPermissions(check, inode);
   const uint32_t bits = current.uid == check.uid ? access << 6 : access << 3 | access;
   if ((current.mode & bits) == bits && (current.uid == check.uid || current.acl_hash == 0)) {
     return true;
@@ -56,8 +62,12 @@ InodePermissions GetInodePermissions(const Inode& inode) {
   return {attributes.mode, attributes.uid, attributes.gid, HashAcl(inode, kAccessAclName)};
 }
 
+Status RecheckAccess(const PermissionCheck& check, const Inode& inode, uint32_t access) {
+  return RefuseUnless(KeepsAccess(check, inode, access));
+}
+
 Status RecheckDirectory(const PermissionCheck& check, const Inode& directory, bool removes_entry) {
-  const InodePermissions current = GetInodePermissions(directory);
+  const InodePermissions current = GetLatestPermissions(check, directory);
   const InodePermissions checked = FindChecked(check, directory.id).value_or(InodePermissions{});
   if (removes_entry && RestrictsRemoval(check, current)) {
     HIVEFS_TRY(RefuseUnless(RestrictsRemoval(check, checked)));
@@ -72,7 +82,7 @@ Status RecheckLink(const PermissionCheck& check, const Inode& inode, InodeId old
                    InodeId new_parent) {
   if (!old_parent) return RefuseUnless(MayStillLink(check, inode));
   if (RestrictsRemoval(check, FindChecked(check, old_parent).value_or(InodePermissions{}))) {
-    HIVEFS_TRY(RefuseUnless(inode.attributes.uid == check.uid ||
+    HIVEFS_TRY(RefuseUnless(GetLatestPermissions(check, inode).uid == check.uid ||
                             std::ranges::count(check.unowned_inodes, inode.id) > 0));
   }
   const bool changes_dot_dot = inode.IsDirectory() && new_parent && new_parent != old_parent;

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness.posix import USER_ID, open_descriptor, requires_root
+from harness.posix import USER_ID, open_descriptor, requires_root, run_as_user
 
 pytestmark = requires_root
 
@@ -42,3 +42,30 @@ def test_a_waiting_change_removes_new_privileges(mounts, call):
         assert process.wait() == 0
     assert stat.S_IMODE((mounts[0] / "program").stat().st_mode) == 0o755
     assert os.listxattr(mounts[0] / "program") == []
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_another_users_empty_chown_keeps_the_set_id_bits(mounts, is_open):
+    path = mounts[0] / "program"
+    path.touch()
+    path.chmod(0o6755)
+    with open_descriptor(path, os.O_WRONLY if is_open else os.O_RDONLY):
+        succeeds = run_as_user(mounts[0], "perl -e 'chown(-1, -1, qw(program)) or die'")
+    assert is_open or not succeeds
+    assert stat.S_IMODE(path.stat().st_mode) == 0o6755
+
+
+@pytest.mark.parametrize("redirection", ["1<>", ">>", ">"])
+def test_another_users_write_removes_the_set_id_bits(mounts, redirection):
+    path = mounts[0] / "program"
+    path.write_text("content")
+    path.chmod(0o6777)
+    assert run_as_user(mounts[0], f"echo user {redirection} program")
+    assert [stat.S_IMODE((mount / "program").stat().st_mode) for mount in mounts] == [0o777] * 2
+
+
+def test_a_default_acl_keeps_the_set_group_id_bit(mounts):
+    os.chown(mounts[0], USER_ID, 0)
+    mounts[0].chmod(0o2775)
+    assert run_as_user(mounts[0], "setfacl -dm u:0:rwx .")
+    assert stat.S_IMODE(mounts[0].stat().st_mode) == 0o2775

@@ -94,6 +94,53 @@ def test_chmod_sets_no_set_group_id_bit_for_a_new_group(mounts, owner):
     assert stat.S_IMODE((mounts[1] / "file").stat().st_mode) == 0o755
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        "perl -e 'truncate(qw(file), 0) or die'",
+        "perl -e 'utime(undef, undef, qw(file)) or die'",
+        "echo user > file",
+        "setfattr -n user.tag -v user file",
+    ],
+    ids=["truncate", "utime", "open", "setxattr"],
+)
+def test_a_change_needs_the_latest_write_permission(mounts, owner, script):
+    os.fchmod(owner.fileno(), 0o666)
+    with wait_for_owner(owner, run_as_user, mounts[1], script) as call:
+        os.fchmod(owner.fileno(), 0o600)
+    assert not call.result()
+    assert (mounts[1] / "file").read_bytes() == b"first"
+
+
+@pytest.mark.parametrize("create", [os.mknod, os.mkdir])
+def test_fchmod_sets_the_set_group_id_bit_after_a_remote_chgrp(mounts, create):
+    create(mounts[0] / "node")
+    os.chown(mounts[0] / "node", USER_ID, USER_ID)
+    (mounts[1] / "node").stat()
+    os.chown(mounts[0] / "node", -1, USER_ID + 1)
+    script = "perl -e 'open(my $node, q(node)); stat $node; chmod(02775, $node) or die'"
+    assert run_as_user(mounts[1], script, [USER_ID + 1])
+    assert stat.S_IMODE((mounts[0] / "node").stat().st_mode) == 0o2775
+
+
+def test_a_privileged_former_owner_changes_the_mode_through_a_descriptor(mounts):
+    (mounts[0] / "file").touch()
+    os.chown(mounts[0] / "file", USER_ID, USER_ID)
+    (mounts[1] / "file").stat()
+    os.chown(mounts[0] / "file", 0, 0)
+    privileges = [f"--reuid={USER_ID}", "--inh-caps=+fowner", "--ambient-caps=+fowner"]
+    script = "open(my $file, q(file)); chmod(0600, $file) or die $!"
+    run_command("setpriv", *privileges, "perl", "-e", script, cwd=mounts[1])
+
+
+def test_the_new_owner_of_a_cached_directory_changes_its_mode(mounts):
+    (mounts[0] / "directory").mkdir()
+    time.sleep(2.5)  # The hive then lets host 1 cache its name.
+    (mounts[1] / "directory").stat()
+    os.chown(mounts[0] / "directory", USER_ID, USER_ID)
+    assert run_as_user(mounts[1], "perl -e 'chmod(0700, qw(directory)) or die'")
+
+
 @pytest.mark.parametrize("change", [os.utime, lambda path: os.truncate(path, 3)])
 def test_times_do_not_move_back(mounts, owner, change):
     with wait_for_owner(owner, change, mounts[1] / "file"):

@@ -67,6 +67,36 @@ def test_unlink_needs_the_latest_permission_of_its_directory(mounts, change):
     assert (mounts[0] / "file").exists()
 
 
+@pytest.mark.parametrize("mode", [0o1777, 0o777], ids=["owner", "directory"])
+def test_unlink_behind_the_inode_lock_needs_the_latest_permission(mounts, mode):
+    """A waiting utime holds that lock, so the unlink's request follows its check by a second."""
+    mounts[0].chmod(mode)
+    create_file(mounts[0] / "file", USER_ID)
+    script = "perl -e 'utime(undef, undef, qw(file))' & sleep 0.2; unlink file"
+    os.chmod(mounts[0] / "file", 0o666)
+    with wait_for_writer(mounts, "file", script):
+        time.sleep(START_SECONDS)
+        if mode & stat.S_ISVTX:
+            os.chown(mounts[0] / "file", 0, 0)
+        else:
+            mounts[0].chmod(0o755)
+            mounts[1].stat()
+    assert (mounts[0] / "file").exists()
+
+
+@pytest.mark.parametrize("script", ["unlink file", "mv -T own file"])
+def test_an_uncommitted_chown_permits_a_removal_from_a_sticky_directory(start_cluster, script):
+    cluster = start_cluster(hosts=1, fault_injection=True)
+    mount = cluster.get_mount(0)
+    mount.chmod(0o1777)
+    create_file(mount / "own", USER_ID)
+    cluster.partition("host-0", rate="2MiB")
+    with open(mount / "file", "wb", buffering=0) as file:
+        file.write(os.urandom(4 << 20))
+        os.fchown(file.fileno(), USER_ID, USER_ID)
+        assert run_as_user(mount, script)
+
+
 def test_link_needs_the_latest_permission_of_its_file(mounts):
     with open("/proc/sys/fs/protected_hardlinks") as setting:
         if int(setting.read()) == 0:
@@ -87,6 +117,18 @@ def test_a_privileged_user_changes_names_in_a_sticky_directory(mounts):
     script = "unlink removed; mv -fT moved replaced; rmdir directory"
     run_command("setpriv", *privileges, "sh", "-ec", script, cwd=mounts[1])
     assert os.listdir(mounts[0]) == ["replaced"]
+
+
+@pytest.mark.parametrize("create", [os.mkfifo, os.mkdir, os.mknod])
+def test_a_privileged_former_owner_removes_a_name_from_a_sticky_directory(mounts, create):
+    mounts[0].chmod(0o1777)
+    create(mounts[0] / "node")
+    os.chown(mounts[0] / "node", USER_ID, USER_ID)
+    (mounts[1] / "node").stat()
+    os.chown(mounts[0] / "node", OTHER_USER_ID, OTHER_USER_ID)
+    privileges = [f"--reuid={USER_ID}", "--inh-caps=+fowner", "--ambient-caps=+fowner"]
+    command = "rmdir" if create is os.mkdir else "unlink"
+    run_command("setpriv", *privileges, command, "node", cwd=mounts[1])
 
 
 @contextlib.contextmanager

@@ -45,7 +45,7 @@ struct Caller {
   uint32_t gid = 0;
   uint32_t umask = 0;       // Applied to a new inode unless the parent has a default ACL.
   InterruptFlag interrupt;  // May be null.
-  std::optional<PermissionCheck> permission_check;  // Of a create.
+  std::optional<PermissionCheck> permission_check;  // Of a create, an open or a change.
 };
 
 // Deadlines are readings of the main loop's clock. The kernel may cache a result for the time that
@@ -62,6 +62,11 @@ struct AttributeReply {
 struct EntryReply {
   AttributeReply target;  // Its inode is 0 if the name is absent, which Lookup alone reports.
   TimePoint valid_until;  // Of the name.
+  std::string name;
+};
+
+struct DirectoryLocation {
+  InodeId parent;
   std::string name;
 };
 

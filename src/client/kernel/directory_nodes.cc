@@ -43,9 +43,47 @@ bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& ta
   }
   // The kernel would fail with ELOOP, after which it does not repeat the call.
   if (MayBeAncestor(node, target.parent)) return false;
-  moves_[thread] = {node, target, now};
-  locations_.at(node).may_have_moved = true;
+  moves_[thread] = {.node = node, .target = target, .time = now, .unresolved_node = node};
+  Location& location = locations_.at(node);
+  const bool is_first = !std::exchange(location.may_have_moved, true);
+  location.sole_mover = is_first ? std::optional(thread) : std::nullopt;
   return true;
+}
+
+KernelNodeId DirectoryNodes::FindUnconfirmedMove(pid_t thread) const {
+  const auto move = moves_.find(thread);
+  if (move == moves_.end()) return {};
+  const auto location = locations_.find(move->second.unresolved_node);
+  if (location == locations_.end() || location->second.sole_mover != thread) return {};
+  return location->first;
+}
+
+void DirectoryNodes::ResolveMove(pid_t thread, InodeId parent) {
+  const KernelNodeId node = FindUnconfirmedMove(thread);
+  if (!node) return;
+  Move& move = moves_.at(thread);
+  move.unresolved_node = {};
+  // An inode does not tell two nodes of one directory apart.
+  if (parent != nodes_.GetInode(move.target.parent) ||
+      parent == nodes_.GetInode(locations_.at(node).key.parent)) {
+    return;
+  }
+  move.node = node;
+  RecordRequest(thread, node);
+}
+
+bool DirectoryNodes::MayBeMisplaced(KernelNodeId node, InodeId parent,
+                                    const std::string& name) const {
+  const auto found = locations_.find(node);
+  if (found == locations_.end() || nodes_.IsRetired(node)) return false;
+  const Location& location = found->second;
+  return location.may_have_moved || nodes_.GetInode(location.key.parent) != parent ||
+         location.key.name != name;
+}
+
+TimePoint DirectoryNodes::RecordMisplacement(KernelNodeId node, TimePoint now) {
+  TimePoint& time = locations_.at(node).misplacement_time;
+  return time = std::min(time, now);
 }
 
 bool DirectoryNodes::MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) const {
@@ -124,6 +162,11 @@ void DirectoryNodes::SetLocation(KernelNodeId node, const EntryKey& key) {
 void DirectoryNodes::RemoveNode(KernelNodeId node) {
   const auto location = locations_.extract(node);
   if (location && FindNode(location.mapped().key) == node) entries_.erase(location.mapped().key);
+}
+
+DirectoryNodes::EntryKey DirectoryNodes::FindEntry(KernelNodeId node) const {
+  const auto location = locations_.find(node);
+  return location == locations_.end() ? EntryKey{} : location->second.key;
 }
 
 KernelNodeId DirectoryNodes::FindNode(const EntryKey& key) const {

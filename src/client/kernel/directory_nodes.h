@@ -34,8 +34,22 @@ class DirectoryNodes {
   void RecordCallEnd(pid_t thread);
   void RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange);
   void RemoveNode(KernelNodeId node);
+
+  // True if the kernel may have `node` elsewhere than under `name` in the directory `parent`.
+  bool MayBeMisplaced(KernelNodeId node, InodeId parent, const std::string& name) const;
+  // Returns the time of the first call since the location of `node` was last known.
+  TimePoint RecordMisplacement(KernelNodeId node, TimePoint now);
+  // The thread's next lookup tries a move, even if its call is a repetition.
+  void ForgetMove(pid_t thread) { moves_.erase(thread); }
+  // Returns the node that `thread` alone may have moved, or 0.
+  KernelNodeId FindUnconfirmedMove(pid_t thread) const;
+  // The kernel has that node in the directory `parent`.
+  void ResolveMove(pid_t thread, InodeId parent);
+
   // Returns 0 unless `key` is the entry of a directory.
   KernelNodeId FindNode(const EntryKey& key) const;
+  // Returns the last known entry of `node`. Its parent is 0 if there is none.
+  EntryKey FindEntry(KernelNodeId node) const;
   // Returns the last known path of `node` below the root, unless it passes through a retired node.
   std::optional<std::string> FindPath(KernelNodeId node) const;
 
@@ -43,12 +57,15 @@ class DirectoryNodes {
   struct Location {
     EntryKey key;
     bool may_have_moved = false;
+    std::optional<pid_t> sole_mover;
+    TimePoint misplacement_time = kNoDeadline;
   };
   struct Move {
     KernelNodeId node;  // 0 once no request can confirm a move.
     EntryKey target;
     TimePoint time;
     bool has_call_ended = false;
+    KernelNodeId unresolved_node;
   };
 
   void RemoveExpiredMoves(TimePoint now);

@@ -190,6 +190,10 @@ void KernelGrants::ExpireNames(KernelNodeId directory, TimePoint now) {
   }
 }
 
+void KernelGrants::ExpireName(const EntryKey& key, TimePoint now) {
+  if (Name* name = FindName(key)) NotifyName(key, *name, /*is_outdated=*/false, now);
+}
+
 // Detaching an entry unmounts what is below it and breaks getcwd, so only an outdated one is
 // detached, as the kernel itself would do. It is the only defence against a late revalidation.
 void KernelGrants::NotifyName(const EntryKey& key, Name& name, bool is_outdated, TimePoint now) {

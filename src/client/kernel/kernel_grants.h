@@ -97,6 +97,7 @@ class KernelGrants {
 
   // Starts to expire the names in `directory`, which are still valid.
   void ExpireNames(KernelNodeId directory, TimePoint now);
+  void ExpireName(const EntryKey& key, TimePoint now);
   // After the invalidations of these, the kernel uses nothing of `node`, or no attributes of
   // `group`, without a request.
   void RevokeNode(KernelNodeId node, TimePoint now);

@@ -48,10 +48,12 @@ void KernelPermissions::RecordReply(KernelNodeId node, const Attributes& attribu
   }
   if (const uint32_t owner = state.permissions[kOwnerIndex]; owner != attributes.uid) {
     former_owners_[node].insert(owner);
+    if (owner != 0) former_removers_[node][owner] = {};
   }
   if (state.permissions[kGroupIndex] != attributes.gid) former_owners_[node].insert(kFormerGroup);
   if (std::exchange(state.permissions, permissions) == permissions) return;
   ++state.version;
+  state.current_thread = 0;
   state.is_installed = false;
   refused_threads_.erase(node);
 }
@@ -101,10 +103,32 @@ std::set<uint32_t> KernelPermissions::TakeFormerOwners(KernelNodeId node) {
   return std::move(former_owners_.extract(found).mapped());
 }
 
-bool KernelPermissions::MayHaveSeenOwner(KernelNodeId node, uint32_t uid) {
+bool KernelPermissions::MayHaveSeenOwner(KernelNodeId node, uint32_t uid, KernelNodeId directory) {
   const auto found = nodes_.find(node);
-  return found == nodes_.end() || found->second.permissions[kOwnerIndex] == uid ||
-         TakeFormerOwners(node).contains(uid);
+  if (found == nodes_.end() || found->second.permissions[kOwnerIndex] == uid) return true;
+  const auto removers = former_removers_.find(node);
+  if (removers == former_removers_.end() || !removers->second.contains(uid)) return false;
+  return !found->second.is_installed ||
+         std::exchange(removers->second.at(uid), directory) != directory;
+}
+
+bool KernelPermissions::MayHaveSeenOtherPermissions(KernelNodeId directory, pid_t thread,
+                                                    const Attributes& current) {
+  const auto found = nodes_.find(directory);
+  if (found == nodes_.end()) return false;
+  // The next holder's GETATTR installs `current`, which must not restart that call again.
+  if (found->second.permissions != GetModeAndOwners(current)) RecordReply(directory, current);
+  const std::optional<pid_t> current_thread = std::exchange(found->second.current_thread, {});
+  return current_thread && (thread == 0 || thread != *current_thread);
+}
+
+void KernelPermissions::RecordAclChange(KernelNodeId node) {
+  if (const auto found = nodes_.find(node); found != nodes_.end()) found->second.current_thread = 0;
+}
+
+void KernelPermissions::RecordCheckingThread(KernelNodeId node, pid_t thread) {
+  const auto found = nodes_.find(node);
+  if (found != nodes_.end() && found->second.current_thread) found->second.current_thread = thread;
 }
 
 KernelNodeId KernelPermissions::FindConflictingChange(KernelNodeId node) {
@@ -129,6 +153,7 @@ void KernelPermissions::ForgetNode(KernelNodeId node, bool is_last) {
   RemoveMarker(node);
   if (is_last) {
     former_owners_.erase(node);
+    former_removers_.erase(node);
     nodes_.erase(node);
     changes_.erase(node);
   } else if (GetVersion(node) > 0) {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -66,8 +67,19 @@ class KernelPermissions {
   // For a request under the lock of `node`. Returns the earlier owners that its caller may have
   // seen in the kernel, and kFormerGroup if it may have seen an earlier group.
   std::set<uint32_t> TakeFormerOwners(KernelNodeId node);
-  // Like that, but returns false if the caller has seen neither a former nor the last owner `uid`.
-  bool MayHaveSeenOwner(KernelNodeId node, uint32_t uid);
+  bool HasFormerOwners(KernelNodeId node) const { return former_owners_.contains(node); }
+
+  // The kernel checks a removal or a link under the lock of its directory, and then waits for the
+  // lock of the file. So the permissions can change long before the request arrives.
+
+  // For a request under the lock of `directory`. Returns false if its check cannot have seen the
+  // owner `uid` on `node`.
+  bool MayHaveSeenOwner(KernelNodeId node, uint32_t uid, KernelNodeId directory);
+  // Likewise. Returns false if the check has seen `current`, and the latest ACL, on `directory`.
+  bool MayHaveSeenOtherPermissions(KernelNodeId directory, pid_t thread, const Attributes& current);
+  void RecordAclChange(KernelNodeId node);
+  // The later checks of `thread` see the last reply about `node`.
+  void RecordCheckingThread(KernelNodeId node, pid_t thread);
 
   // For a node that the mount cannot verify. A GETATTR that starts after an invalidation installs
   // the permissions itself, since only later replies can overtake it. The repetition of a refused
@@ -84,6 +96,9 @@ class KernelPermissions {
     bool is_installed = true;
     bool has_one_reply = true;
     uint8_t last_marker = 0;
+    // Set by a change, until the next request under the lock. Each thread but this one, which may
+    // be 0, can have checked earlier permissions.
+    std::optional<pid_t> current_thread;
   };
   struct Change : ChangeReply {
     ModeAndOwners permissions{};
@@ -96,6 +111,8 @@ class KernelPermissions {
   absl::flat_hash_map<KernelNodeId, std::vector<Change>> changes_;  // Oldest first.
   absl::flat_hash_map<KernelNodeId, std::set<pid_t>> refused_threads_;
   absl::flat_hash_map<KernelNodeId, std::set<uint32_t>> former_owners_;
+  // For each former owner, the directory whose lock has had a holder since the change, or 0.
+  absl::flat_hash_map<KernelNodeId, std::map<uint32_t, KernelNodeId>> former_removers_;
 };
 
 }  // namespace hivefs

@@ -67,16 +67,24 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
     HIVEFS_CO_TRY(host_.CheckWritable());
     HIVEFS_CO_TRY(co_await host_.CheckNoLostChangesAfterSalvage(inode->id()));
   }
-  if (file->is_writable) HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags, write_wait));
+  if (file->is_writable) {
+    HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags, write_wait));
+    if (caller.permission_check) {
+      const uint32_t access = (flags & O_ACCMODE) == O_WRONLY ? S_IWOTH : S_IROTH | S_IWOTH;
+      HIVEFS_CO_TRY(RecheckAccess(*caller.permission_check, inode->state, access));
+    }
+  }
   if (may_be_reported_closed && !inode->IsOwned() && inode->state.attributes.link_count == 0) {
     co_return Status::FromErrno(ESTALE, "the hive may be removing the unlinked inode");
   }
   if ((flags & O_TRUNC) == 0 || (file->is_writable && !file->holds_ownership)) co_return Status();
 
   if (prepare_truncation) co_await prepare_truncation();
-  SetAttributesOperation truncation{.inode = inode->id(),
-                                    .size = 0,
-                                    .derivation = AttributeDerivation{.modify_time_is_now = true}};
+  SetAttributesOperation truncation{
+      .inode = inode->id(),
+      .size = 0,
+      .derivation =
+          AttributeDerivation{.modify_time_is_now = true, .write_check = caller.permission_check}};
   co_return co_await attributes_.Apply(inode, std::move(truncation), caller.interrupt);
 }
 

@@ -432,6 +432,9 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
         operation);
     for (const HostInodePointer& inode : participants) {
       conditions.observed_change_times[inode->id()] = inode->state.attributes.change_time;
+      if (!conditions.permission_check || !inode->IsOwned()) continue;
+      conditions.permission_check->owned_inodes[inode->id()] = {inode->state.owner,
+                                                                GetInodePermissions(inode->state)};
     }
     return executor_.Execute(locked_inodes.front(), operation, locked_inodes, interrupt,
                              conditions);

@@ -164,6 +164,12 @@ Future<> LinuxNodeAccess::LockPath(const NodePath& path) {
   });
 }
 
+Future<InodeId> LinuxNodeAccess::GetParent(KernelNodeId directory) {
+  return threads_.Submit([this, directory] {
+    return InodeId{ReadStatus(OpenBelow(OpenByHandle(directory), "..")).stx_ino};
+  });
+}
+
 bool LinuxNodeAccess::IsOwnThread(pid_t thread_id) const {
   return tgkill(getpid(), thread_id, 0) == 0;
 }

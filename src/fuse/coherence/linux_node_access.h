@@ -24,6 +24,7 @@ class LinuxNodeAccess final : public NodeAccess {
   bool IsVisible(pid_t thread_id) const override;
   Future<PathTarget> RefreshPath(const NodePath& path) override;
   Future<> LockPath(const NodePath& path) override;
+  Future<InodeId> GetParent(KernelNodeId directory) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
   Future<> LockNode(KernelNodeId node) override;
   Future<> SyncNode(KernelNodeId node) override;

@@ -63,9 +63,16 @@ Task<> NameCoherence::RevokeGroup(InodeId group) {
   if (!IsNarrowGroup(group)) grants_.RecordRemoteChange(node, GetTime());
   // Until the revocation is acknowledged, the names are valid and delay no holder of the lock.
   grants_.ExpireNames(node, GetTime());
+  // The kernel checks a directory's owner without a GETATTR, so only a lookup gives it a new one.
+  const EntryKey entry = directories_.FindEntry(node);
+  const bool has_cached_name = grants_.FindUsableInode(entry, GetTime()) == GetGroupInode(group);
+  if (has_cached_name) grants_.ExpireName(entry, GetTime());
   RunActions();
   const TimePoint deadline = GetTime() + kRevocationTimeout;
-  while (co_await WaitForNotification(node, deadline)) {
+  const std::array directories{node, has_cached_name ? entry.parent : KernelNodeId{}};
+  for (const KernelNodeId directory : directories) {
+    while (co_await WaitForNotification(directory, deadline)) {
+    }
   }
   grants_.RevokeNode(nodes_.GetCurrentNode(GetGroupInode(group)), GetTime());
   grants_.RevokeGroup(group, GetTime());
@@ -110,6 +117,10 @@ KernelNodeId NameCoherence::AddLookup(const Request& request, const EntryReply& 
   const KernelNodeId old_node = nodes_.GetCurrentNode(inode);
   // After a failed move, the kernel would repeat a mkdir that has taken effect.
   if (request.opcode == FUSE_MKDIR && !MayListEntry(request.node, entry)) nodes_.Retire(inode);
+  // The mount can try again later, so its own lookup need not retire the node.
+  if (!MayListEntry(request.node, entry) && device_.GetNodeAccess().IsOwnThread(request.thread)) {
+    directories_.ForgetMove(request.thread);
+  }
   const KernelNodeId node =
       directories_.AddLookup(request.thread, inode, {request.node, entry.name}, GetTime());
   if (nodes_.IsRetired(old_node)) grants_.RevokeNode(old_node, GetTime());

@@ -88,6 +88,16 @@ class NameCoherence final : public KernelNameCache {
   // Precedes the reply to a GETATTR, after which its caller may use any cached name of the node.
   Task<Status> RemoveOutdatedNames(Request request);
 
+  // True if the kernel may not have the directory `node` where the host last saw it.
+  bool MayBeMisplaced(KernelNodeId node) const;
+  // Makes the kernel move its entry, which ".." and getcwd use. The wait for its locks is bounded.
+  Task<> FollowMove(KernelNodeId node);
+  // Precedes a reply that gives `key` to `inode`. The kernel then detaches any other directory from
+  // it, whose getcwd fails until its move is followed.
+  void FollowReplacedDirectory(const EntryKey& key, InodeId inode);
+  // Precedes a LOOKUP, which must not pass as the repetition of a call whose move has succeeded.
+  Task<> ResolveLastMove(pid_t thread);
+
   // Precedes a GETATTR, so that the kernel has the mount's entries in `directory` before a walk.
   Task<Status> WaitForOwnLookups(KernelNodeId directory);
   // Precedes a GETATTR, so that its reply need not be discarded for a marker.
@@ -100,6 +110,9 @@ class NameCoherence final : public KernelNameCache {
   Task<Result<uint32_t>> PreparePermissions(Request request, Attributes expected);
   // Like that of FileCoherence. It reaches a regular file only by its handle.
   Task<bool> ReloadPermissions(KernelNodeId node, Attributes expected);
+  // Follows an installation for `request`. It takes the node's lock, so that the changes of later
+  // holders are known to be checked against the new owners.
+  Task<> WaitForChecksOfFormerOwners(Request request);
   // Directly precedes the reply to a GETXATTR of an ACL, which the kernel caches without a timeout.
   void RecordAclReply(KernelNodeId node);
   // Invalidates `node` if the kernel may have other ACLs than the host knows. That also discards
@@ -188,6 +201,7 @@ class NameCoherence final : public KernelNameCache {
   std::multiset<KernelNodeId> open_directories_;
   std::map<EntryKey, CachingName> caching_names_;  // Those in CacheName.
   std::multiset<KernelNodeId> raising_nodes_;      // Those in RaiseLinkCount.
+  std::set<KernelNodeId> detached_directories_;    // Those in FollowReplacedDirectory.
   TimePoint last_revocation_time_;
   TimePoint reserved_lookup_deadline_;  // Set during CacheReservedDirectory.
   bool has_reserved_entry_ = false;

@@ -1,5 +1,7 @@
 // The installation of a node's new mode, owners and ACLs, which precedes the reply to its GETATTR.
 
+#include <linux/fuse.h>
+
 #include <cerrno>
 
 #include "async/wait.h"
@@ -10,6 +12,8 @@ namespace {
 
 constexpr Duration kLockPollInterval = 25ms;
 constexpr Duration kMarkerPollInterval = 1ms;
+// The caller of the waiting GETATTR may hold the lock.
+constexpr Duration kFormerOwnerLockTimeout = 250ms;
 
 }  // namespace
 
@@ -27,6 +31,7 @@ void NameCoherence::DropOutdatedAcls(KernelNodeId node) {
   if (found == kernel_acls_.end()) return;
   if (found->second && found->second == filesystem_.FindKnownAcls(nodes_.GetInode(node))) return;
   kernel_acls_.erase(found);
+  permissions_.RecordAclChange(node);
   if (!is_stopped_) device_.InvalidateAttributes(node.value);
 }
 
@@ -104,6 +109,15 @@ Task<bool> NameCoherence::ReloadPermissions(KernelNodeId node, Attributes expect
     if (expected.HasSamePermissions(actual->attributes)) co_return true;
   }
   co_return false;
+}
+
+Task<> NameCoherence::WaitForChecksOfFormerOwners(Request request) {
+  // The caller of a change holds the lock itself.
+  if (request.opcode != FUSE_GETATTR && request.opcode != 0) co_return;
+  if (!permissions_.HasFormerOwners(request.node)) co_return;
+  if (const auto path = FindPath(request.node)) {
+    co_await AwaitFor(kFormerOwnerLockTimeout, device_.GetNodeAccess().LockPath(*path));
+  }
 }
 
 Status NameCoherence::AdmitUnverifiedRequest(const Request& request, const Attributes& attributes) {

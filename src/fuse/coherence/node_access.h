@@ -88,6 +88,10 @@ class NodeAccess {
     return MakeReadyFuture(PathTarget{});
   }
   virtual Future<> LockPath(const NodePath& /*path*/) { return MakeReadyFuture(Unit{}); }
+  // Returns the inode of the kernel's parent of `directory`, or 0. Needs the directory's handle.
+  virtual Future<InodeId> GetParent(KernelNodeId /*directory*/) {
+    return MakeReadyFuture(InodeId{});
+  }
   // Returns the size, mode and owners that the kernel has after the lookup.
   virtual Future<std::optional<Attributes>> GetAttributes(KernelNodeId /*node*/,
                                                           uint32_t /*mark_count*/) {

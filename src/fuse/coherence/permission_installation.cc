@@ -42,7 +42,13 @@ Task<Result<bool>> InstallPermissions(FuseContext& context, NameCoherence::Reque
     if (permissions.AreInstalled(node, expected)) break;
     if (co_await ReloadPermissions(context, node, expected)) {
       permissions.ConfirmVersion(node, version);
-      break;
+      if (!permissions.HasFormerOwners(node)) break;
+      co_await context.names.WaitForChecksOfFormerOwners(request);
+      // The reply must not restore permissions that have changed during that wait.
+      const auto known = co_await context.filesystem.GetKnownAttributes(reply.inode);
+      if (!known.ok() || known->HasSamePermissions(expected)) break;
+      reply = HIVEFS_CO_TRY(co_await context.filesystem.GetAttributes(reply.inode));
+      continue;
     }
     const bool was_discarded = permissions.FindMarkedChange(node).has_value();
     reply = HIVEFS_CO_TRY(co_await context.filesystem.GetAttributes(reply.inode));

@@ -86,6 +86,19 @@ Future<NodeAccess::PathTarget> SimulatedNodeAccess::RefreshPath(const NodePath& 
   });
 }
 
+// It fails for half of the directories, as it does without their handles.
+Future<InodeId> SimulatedNodeAccess::GetParent(KernelNodeId directory) {
+  return RunThread([directory](const Process& process) -> Task<InodeId> {
+    const auto found = process.kernel.inodes.find(directory.value);
+    if (found == process.kernel.inodes.end() || std::popcount(directory.value) % 2 == 0)
+      co_return InodeId{};
+    const auto alias = found->second->directory_alias.lock();
+    const InodeId parent{alias && alias->parent ? alias->parent->inode->attributes.ino : 0};
+    co_await process.kernel.scheduler.AllowPreemption();
+    co_return parent;
+  });
+}
+
 Future<> SimulatedNodeAccess::LockPath(const NodePath& path) {
   return RunThread(std::bind_front(RemoveXattr, "/" + path.text, kProbeXattrName));
 }

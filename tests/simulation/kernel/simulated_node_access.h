@@ -14,6 +14,7 @@ class SimulatedNodeAccess final : public NodeAccess {
   bool HasExited(pid_t thread_id) const override;
   Future<PathTarget> RefreshPath(const NodePath& path) override;
   Future<> LockPath(const NodePath& path) override;
+  Future<InodeId> GetParent(KernelNodeId directory) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
   Future<> LockNode(KernelNodeId node) override;
   Future<bool> WriteBackRange(KernelNodeId node, FileRange range,

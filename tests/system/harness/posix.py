@@ -18,9 +18,10 @@ def expect_errno(error_number):
         yield
 
 
-def run_as_user(directory, script):
+def run_as_user(directory, script, groups=()):
     """Returns whether `script` succeeds. It cannot reach `directory` by its absolute path."""
-    command = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+    group_flag = f"--groups={','.join(map(str, groups))}" if groups else "--clear-groups"
+    command = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", group_flag]
     return run_command(*command, "sh", "-ec", script, cwd=directory, check=False).returncode == 0
 
 

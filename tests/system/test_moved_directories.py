@@ -1,0 +1,59 @@
+"""A process follows its working directory when another host moves that."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness.commands import wait_until
+from harness.posix import open_descriptor
+
+pytestmark = pytest.mark.kernel
+
+
+def create_tree(mount):
+    for name in ("old", "new"):
+        (mount / name).mkdir()
+        (mount / name / "sibling").write_text(name)
+    (mount / "old/directory/inner").mkdir(parents=True)
+
+
+@pytest.mark.parametrize(("start", "parent"), [("directory", ".."), ("directory/inner", "../..")])
+def test_dot_dot_leads_to_the_new_parent(ordinary_or_container_mounts, monkeypatch, start, parent):
+    local, remote = ordinary_or_container_mounts
+    create_tree(local)
+    with monkeypatch.context() as context:
+        context.chdir(local / "old" / start)
+        (remote / "old/directory").rename(remote / "new/directory")
+        assert Path(parent, "sibling").read_text() == "new"
+        assert Path.cwd() == local / "new" / start
+
+
+def test_getcwd_follows_after_a_lookup_of_the_old_name(mounts, monkeypatch):
+    local, remote = mounts
+    create_tree(local)
+    with monkeypatch.context() as context:
+        context.chdir(local / "old/directory/inner")
+        (remote / "old/directory").rename(remote / "old/renamed")
+        assert not (local / "old/directory").exists()
+        wait_until(lambda: os.readlink("/proc/self/cwd") == str(local / "old/renamed/inner"), 10)
+
+
+def test_a_failed_mkdir_of_the_new_path_keeps_the_working_directory(mounts, monkeypatch):
+    local, remote = mounts
+    create_tree(local)
+    with monkeypatch.context() as context:
+        context.chdir(local / "old/directory")
+        (remote / "old/directory").rename(remote / "new/directory")
+        os.makedirs(local / "new/directory", exist_ok=True)
+        assert Path.cwd() == local / "new/directory"
+
+
+def test_fstat_succeeds_after_a_remote_move_and_chmod(ordinary_or_container_mounts):
+    local, remote = ordinary_or_container_mounts
+    create_tree(local)
+    with open_descriptor(local / "old/directory", os.O_RDONLY) as descriptor:
+        os.fchmod(descriptor, 0o750)
+        (remote / "old/directory").rename(remote / "new/directory")
+        (remote / "new/directory").chmod(0o700)
+        assert os.fstat(descriptor).st_mode & 0o777 == 0o700
