@@ -84,6 +84,7 @@ def test_the_unmount_of_a_stale_bind_mount_leaves_the_new_mount(cluster, mounts)
         assert os.listdir(mounts[1]) == ["file"]
 
 
+@pytest.mark.kernel
 def test_a_read_only_bind_mount_stays_unwritable_after_a_crash(cluster, mounts):
     bind_path = cluster.directory / "bind"
     bind_path.mkdir()
