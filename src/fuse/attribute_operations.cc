@@ -57,9 +57,13 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   names.DropOutdatedAcls(node);
   // The GETATTR of a permission check names no handle.
   bool is_verified = file.GetHandle() || names.permissions().AreInstalled(node, reply.attributes);
-  if (!is_verified)
+  if (!is_verified) {
+    TaskScope scope;
+    scope.Spawn(
+        [&]() -> Task<> { std::ignore = co_await files.WatchLockHolder(request.GetCall()); });
     is_verified =
         HIVEFS_CO_TRY(co_await InstallPermissions(request.context(), request.GetHeader(), reply));
+  }
   const bool has_waited =
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
   if (has_waited) reply.valid_until = {};
@@ -116,7 +120,7 @@ Task<Result<bool>> AdmitEmptyChange(FuseRequest& request) {
   co_return Status::FromErrno(EPERM);
 }
 
-Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
+Task<Status> ChangeAttributes(FuseRequest& request, AttributeChange change) {
   // The kernel tries to remove set-ID bits and capabilities for NodeAccess::FillPage too.
   if (IsOwnRequest(request)) co_return Status::FromErrno(EPERM);
   if (!change.handle) HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
@@ -144,6 +148,16 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
   co_return request.ReplyAttributes(reply);
 }
 
+// The request with which a write call removes set-ID bits has none of these fields.
+Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
+  Task<Status> handler = ChangeAttributes(request, change);
+  if (!change.permissions && !change.uid && !change.gid && !change.size && !change.access_time &&
+      !change.modify_time) {
+    return handler;
+  }
+  return request.context().files.RunUnderInodeLock(request.GetCall(), std::move(handler));
+}
+
 Task<Status> HandleReadSymlink(FuseRequest& request) {
   const std::string target =
       HIVEFS_CO_TRY(co_await request.filesystem().ReadSymlink(request.inode()));
@@ -164,7 +178,7 @@ Status ReplyXattrBytes(FuseRequest& request, const std::string& bytes, size_t ca
 }
 
 Task<Status> HandleGetXattr(FuseRequest& request, std::string name, size_t capacity) {
-  if (name == "security.capability" && IsOwnRequest(request)) co_return Status::FromErrno(ENODATA);
+  if (name == kCapabilityName && IsOwnRequest(request)) co_return Status::FromErrno(ENODATA);
   if (IsMountControlName(name)) co_return co_await HandleMountControl(request, name, capacity);
   if (name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   const Result<std::string> value = co_await request.filesystem().GetXattr(request.inode(), name);
@@ -214,14 +228,17 @@ Task<Status> HandleSetXattr(FuseRequest& request, const char* name, const char* 
   XattrChange change{name, std::string(value, size)};
   if ((flags & XATTR_CREATE) != 0) change.condition = XattrCondition::kAbsent;
   if ((flags & XATTR_REPLACE) != 0) change.condition = XattrCondition::kPresent;
-  return HandleChangeXattr(request, std::move(change));
+  return request.context().files.RunUnderInodeLock(request.GetCall(),
+                                                   HandleChangeXattr(request, std::move(change)));
 }
 
 Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
   if (name == NodeAccess::kLockXattrName && IsOwnRequest(request)) {
     return HandleOwnLock(request);
   }
-  return HandleChangeXattr(request, {.name = name});
+  Task<Status> handler = HandleChangeXattr(request, {.name = name});
+  if (name == kCapabilityName) return handler;  // A write call removes it.
+  return request.context().files.RunUnderInodeLock(request.GetCall(), std::move(handler));
 }
 
 Task<Status> HandleGetSpace(FuseRequest& request) {

@@ -15,7 +15,6 @@ uint64_t GetBlockStart(uint64_t offset) { return offset - offset % kSeekBlockSiz
 
 // With FUSE_HANDLE_KILLPRIV_V2, and on every direct-I/O handle, the kernel leaves this to us.
 Task<Status> RemovePrivileges(FuseRequest& request, KernelNodeId node, bool clears_set_id_bits) {
-  static constexpr const char* kCapabilityName = "security.capability";
   Filesystem& filesystem = request.filesystem();
   const InodeId inode = filesystem.GetNodeTable().GetInode(node);
   if (clears_set_id_bits) {
@@ -26,8 +25,9 @@ Task<Status> RemovePrivileges(FuseRequest& request, KernelNodeId node, bool clea
       request.context().device.InvalidateAttributes(node.value);
     }
   }
-  if (!(co_await filesystem.GetXattr(inode, kCapabilityName)).ok()) co_return Status();
-  co_return co_await filesystem.ChangeXattr(request.GetCaller(), inode, {.name = kCapabilityName});
+  const std::string name(kCapabilityName);
+  if (!(co_await filesystem.GetXattr(inode, name)).ok()) co_return Status();
+  co_return co_await filesystem.ChangeXattr(request.GetCaller(), inode, {.name = name});
 }
 
 Task<Status> RemovePrivileges(FuseRequest& request) {
@@ -182,9 +182,11 @@ Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) 
 
 Task<Status> HandleAllocate(FuseRequest& request, int mode, uint64_t offset, uint64_t length,
                             FuseFile file) {
-  return request.context().files.Allocate(request.GetCall(file.GetHandle()), mode,
-                                          {offset, offset + length}, request.GetInterrupt(),
-                                          MakeRangePreparation(request, request.node()));
+  FileCoherence& files = request.context().files;
+  const FileCoherence::Call call = request.GetCall(file.GetHandle());
+  return files.RunUnderInodeLock(
+      call, files.Allocate(call, mode, {offset, offset + length}, request.GetInterrupt(),
+                           MakeRangePreparation(request, request.node())));
 }
 
 // Returns the first block from `offset` on that has no data, or else `size`.
@@ -220,17 +222,22 @@ Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseF
   co_return Status();
 }
 
+Task<Status> CopyAndReply(FuseRequest& request, FileCoherence::Call call, CopyRange copy) {
+  const uint64_t copied_bytes = HIVEFS_CO_TRY(co_await request.context().files.CopyFileRange(
+      call, copy, request.GetInterrupt(), MakeRangePreparation(request, call.node)));
+  request.SendReply(fuse_reply_write, copied_bytes);
+  co_return Status();
+}
+
 Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseFile source,
                              fuse_ino_t destination_node, uint64_t destination_offset,
                              FuseFile destination, size_t length, int /*flags*/) {
   constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
-  length = std::min<uint64_t>(length, kMaxLength);
-  const uint64_t copied_bytes = HIVEFS_CO_TRY(co_await request.context().files.CopyFileRange(
-      {{destination_node}, destination.GetHandle(), request.thread_id()},
-      {source.GetHandle(), source_offset, destination.GetHandle(), destination_offset, length},
-      request.GetInterrupt(), MakeRangePreparation(request, {destination_node})));
-  request.SendReply(fuse_reply_write, copied_bytes);
-  co_return Status();
+  const CopyRange copy{source.GetHandle(), source_offset, destination.GetHandle(),
+                       destination_offset, std::min<uint64_t>(length, kMaxLength)};
+  FileCoherence::Call call = request.GetCall(destination.GetHandle());
+  call.node = {destination_node};
+  return request.context().files.RunUnderInodeLock(call, CopyAndReply(request, call, copy));
 }
 
 FileLock ConvertToFileLock(const struct flock& lock, const fuse_file_info& info) {

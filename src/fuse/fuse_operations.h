@@ -6,6 +6,8 @@
 
 namespace hivefs {
 
+inline constexpr std::string_view kCapabilityName = "security.capability";
+
 void AddNameOperations(fuse_lowlevel_ops& operations);
 void AddAttributeOperations(fuse_lowlevel_ops& operations);
 void AddFileOperations(fuse_lowlevel_ops& operations);

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import errno
+import fcntl
 import os
 import signal
 import subprocess
@@ -13,7 +14,7 @@ import pytest
 
 from harness.commands import wait_until
 from harness.files import MIB, generate_blocks, write_file
-from harness.posix import expect_errno, open_descriptor
+from harness.posix import expect_errno, open_descriptor, requires_root
 from test_failed_writes import read_status
 from test_kernel_size import hold_lock, open_on_each_host
 
@@ -27,17 +28,18 @@ import mmap, os, sys
 buffer = mmap.mmap(os.open(sys.argv[2], os.O_RDONLY), 0, prot=mmap.PROT_READ)
 print(flush=True)
 input()
-os.write(int(sys.argv[1]), buffer)
+os.writev(int(sys.argv[1]), [sys.argv[3].encode(), buffer])
 """
 
 
 @contextlib.contextmanager
-def delay_append(cluster, descriptor, content):
-    """The append takes the inode lock and its offset. Its buffer is on host 2, which is paused."""
+def delay_write(cluster, descriptor, content, prefix=""):
+    """The write takes the inode lock and its offset, and copies `prefix`. `content` follows that,
+    but is on host 2, which is paused. Yields the writing process."""
     buffer_path = cluster.get_mount(2) / "buffer"
     buffer_path.write_bytes(content)
     mount_pid = cluster.list_targets()["host-2"]["pid"]
-    command = [sys.executable, "-I", "-c", APPENDER, str(descriptor), buffer_path]
+    command = [sys.executable, "-I", "-c", APPENDER, str(descriptor), buffer_path, prefix]
     options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
     with subprocess.Popen(command, pass_fds=[descriptor], **options) as appender:
         appender.stdout.readline()
@@ -46,12 +48,15 @@ def delay_append(cluster, descriptor, content):
             wait_until(lambda: "(stopped)" in read_status(mount_pid))
             appender.stdin.write(b"\n")
             time.sleep(0.2)
-            yield
+            yield appender
         finally:
             os.kill(mount_pid, signal.SIGCONT)
 
 
-def test_size_does_not_rise_over_the_offset_of_a_delayed_append(start_cluster):
+@pytest.mark.parametrize(
+    "flags, delay", [(APPEND_FLAGS, 5), (os.O_RDWR, 1)], ids=["long_delay", "flag_from_fcntl"]
+)
+def test_size_does_not_rise_over_the_offset_of_a_delayed_append(start_cluster, flags, delay):
     cluster = start_cluster(hosts=3)
     mounts = [cluster.get_mount(index) for index in range(2)]
     read_end, write_end = os.pipe()
@@ -63,21 +68,21 @@ def test_size_does_not_rise_over_the_offset_of_a_delayed_append(start_cluster):
     with (
         open(read_end, "rb", buffering=0) as pipe,
         open(write_end, "wb"),
-        open_on_each_host(mounts, APPEND_FLAGS) as (local, remote),
+        open_on_each_host(mounts, flags) as (local, remote),
         concurrent.futures.ThreadPoolExecutor() as pool,
     ):
+        fcntl.fcntl(local, fcntl.F_SETFL, os.O_APPEND)
         os.write(remote, b"old ")
         assert (mounts[0] / "log").read_bytes() == b"old "
-        with delay_append(cluster, local, b"LOCAL"):
+        with delay_write(cluster, local, b"LOCAL"):
             os.write(remote, b"remote ")
             splice = pool.submit(splice_log)
-            concurrent.futures.wait([splice], timeout=1)
+            concurrent.futures.wait([splice], timeout=delay)
         assert pipe.read(splice.result()) == b"old remote "
     assert (mounts[0] / "log").read_bytes() == b"old remote LOCAL"
 
 
 def test_seek_of_an_appender_does_not_await_its_own_inode_lock(mounts):
-    """Without the hint from /proc, each seek would take 4 s."""
     seconds = []
     with open_on_each_host(mounts, APPEND_FLAGS) as (local, remote):
         for size in range(1, 4):
@@ -86,6 +91,46 @@ def test_seek_of_an_appender_does_not_await_its_own_inode_lock(mounts):
             wait_until(lambda size=size: os.lseek(local, 0, os.SEEK_END) == size)
             seconds.append(time.monotonic() - start_time)
     assert sorted(seconds)[1] < 4
+
+
+@pytest.mark.parametrize(
+    "change_file",
+    [
+        lambda descriptor: os.fchmod(descriptor, 0o600),
+        lambda descriptor: os.setxattr(descriptor, "user.name", b"value"),
+        lambda descriptor: os.posix_fallocate(descriptor, 0, 1),
+    ],
+    ids=["chmod", "setxattr", "fallocate"],
+)
+def test_growth_overtakes_a_change_that_waits_under_the_inode_lock(mounts, change_file):
+    with (
+        open_on_each_host(mounts, APPEND_FLAGS) as (local, remote),
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        with hold_lock(remote):
+            os.write(remote, b"old ")
+            assert os.fstat(local).st_size == 4
+            change = pool.submit(change_file, local)
+            time.sleep(0.5)
+            os.write(remote, b"new")
+            assert (mounts[0] / "log").stat().st_size == 7
+            assert os.pread(local, 100, 0) == b"old new"
+            assert not change.done()
+        change.result()
+
+
+@requires_root
+def test_caller_that_the_mount_cannot_trace_releases_the_inode_lock(cluster, mounts):
+    """The mount cannot tell these calls from a read and a stat beside a delayed append."""
+    with (
+        cluster.mount_with_prefix("setpriv", "--bounding-set", "-sys_ptrace") as mount,
+        open_on_each_host([mount, mounts[1]], APPEND_FLAGS) as (local, remote),
+    ):
+        os.write(remote, b"old ")
+        wait_until(lambda: os.lseek(local, 0, os.SEEK_END) == 4)
+        os.write(remote, b"new")
+        os.setxattr(mount / "log", "user.name", b"value")
+        assert os.pread(local, 100, 0) == b"old new"
 
 
 def test_growth_exposes_no_append_that_a_full_pool_has_refused(start_cluster):

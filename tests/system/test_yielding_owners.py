@@ -33,6 +33,23 @@ def test_an_unused_mapping_does_not_yield_to_a_lock_holder(paths):
     assert paths[1].read_bytes() == b"new"
 
 
+def test_a_descriptor_that_is_mapped_later_does_not_yield_to_a_lock_holder(paths):
+    """Until the mmap, its requests are those of an SQLite connection that has run no statement."""
+    paths[0].write_bytes(b"old")
+    with (
+        open_descriptor(paths[0], os.O_RDWR) as owner,
+        open_descriptor(paths[1], os.O_RDWR) as remote,
+    ):
+        assert os.pread(owner, 100, 0) == b"old"
+        fcntl.flock(remote, fcntl.LOCK_EX)
+        with expect_errno(errno.EBUSY):
+            os.write(remote, b"bad")
+        with mmap.mmap(owner, 0) as mapping:
+            mapping[:] = b"new"
+            mapping.flush()
+    assert paths[1].read_bytes() == b"new"
+
+
 def test_a_busy_appender_gives_another_host_its_turn(mounts):
     line_count = 10
     with (

@@ -117,6 +117,7 @@ void KernelFile::RecordExtension(uint64_t end) {
 void KernelFile::RecordMisplacedAppend(FileRange request) {
   const uint64_t size = size_ + request.end - request.begin;
   RecordChange({size_, size}, size);
+  own_append_end_ = size;
   RecordPossibleAppendOffsets();
   AddOutdatedSizes({request.end, request.end + 1});  // The call may continue there.
 }

@@ -81,8 +81,10 @@ class KernelFile {
   bool RecordLockAcquired();
   // The holder of the inode lock may be waiting for the update, which then proceeds without it.
   void RecordLockTimeout();
-  // The holder is probably no append. Beside a cached appender, a higher size needs this too.
-  void RecordBlockedLockHolder() { is_lock_holder_blocked_ = true; }
+  // Counts the unanswered requests whose callers hold that lock, and are in no write call. Beside a
+  // cached writer, a higher size needs one of them too.
+  void ChangeBlockedHolderCount(int delta) { blocked_holder_count_ += delta; }
+  bool AwaitsLockToGrow() const;
   bool HoldsLock() const { return lock_ == LockState::kHeld; }
   bool HasLockFailed() const { return lock_ == LockState::kFailed; }
   // The inode lock is taken, and kept while the sum of `delta` is positive.
@@ -127,6 +129,8 @@ class KernelFile {
   void RecordExtension(uint64_t end);
   // The same for an append of `request`, whose offset was not the size.
   void RecordMisplacedAppend(FileRange request);
+  // True if the kernel's size may omit such an append.
+  bool MayLackOwnAppend() const { return kernel_size_.min() < std::min(own_append_end_, size_); }
   // Precedes a reply that raises the kernel's size to at least `end`.
   void RecordWriteReply(uint64_t end, bool is_direct);
   // The reply is an error after all, so it does not raise the size.
@@ -209,6 +213,7 @@ class KernelFile {
   bool may_have_remote_bytes_ = true;
 
   uint64_t last_write_end_ = 0;
+  uint64_t own_append_end_ = 0;
   uint64_t requested_ticket_ = 0;
   uint64_t dropped_ticket_ = 0;  // The pages that were outdated at this ticket are gone.
   uint64_t applied_ticket_ = 0;  // The kernel also has a size that the file has had since.
@@ -229,7 +234,7 @@ class KernelFile {
   bool has_unconfirmed_direct_write_ = false;
 
   LockState lock_ = LockState::kFree;
-  bool is_lock_holder_blocked_ = false;  // Since the last kLockInode began.
+  int blocked_holder_count_ = 0;
   int lock_demand_ = 0;
   uint32_t locked_request_count_ = 0;
 };

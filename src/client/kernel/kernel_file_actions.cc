@@ -113,7 +113,6 @@ std::optional<KernelFile::Action> KernelFile::TakeLockAction() {
   if (!needs_lock && HoldsLock()) lock_ = LockState::kReleasing;
   if (!needs_lock || lock_ != LockState::kFree) return std::nullopt;
   lock_ = LockState::kRequested;
-  is_lock_holder_blocked_ = false;
   return Action{Kind::kLockInode};
 }
 
@@ -235,9 +234,14 @@ bool KernelFile::NeedsLockToResize() const {
 }
 
 // The holder of the lock may be an append that has taken its offset, but has sent no request yet.
+// Any handle can append, after fcntl or with RWF_APPEND.
 bool KernelFile::MayExposeAppend() const {
-  return lock_ == LockState::kTimedOut && !is_lock_holder_blocked_ && !HasLockedRequest() &&
-         HasHandle(&Handle::AppendsToPages);
+  return lock_ == LockState::kTimedOut && blocked_holder_count_ == 0 && !HasLockedRequest() &&
+         HasHandle(&Handle::WritesPages);
+}
+
+bool KernelFile::AwaitsLockToGrow() const {
+  return MayExposeAppend() && kernel_size_.min() < size_ && !MayBeTooLong();
 }
 
 bool KernelFile::MayResize() const {

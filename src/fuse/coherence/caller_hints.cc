@@ -112,11 +112,43 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
   return IsWriteWithoutFlags(number) ? AppendFlag::kNone : AppendFlag::kMayAppend;
 }
 
-// A seek, or a change of a name or an xattr, can send GETATTR under the inode lock.
-bool MayBeInLockingCall(pid_t thread_id) {
+// A 32-bit program has other numbers, and its lseek has that of readv.
+InodeLockUse ReadInodeLockUse(pid_t thread_id) {
   const std::optional<SystemCall> call = ReadSystemCall(thread_id);
-  if (!call || call->number == SYS_lseek) return true;
-  return call->number != SYS_openat && ReadCallKind(thread_id) != CallKind::kOther;
+  switch (call ? call->number : -1) {
+#ifdef SYS_open
+    case SYS_utime:
+    case SYS_utimes:
+#endif
+    case SYS_lseek:
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+    case SYS_fsetxattr:
+    case SYS_removexattr:
+    case SYS_lremovexattr:
+    case SYS_fremovexattr:
+    case SYS_utimensat:
+      return InodeLockUse::kHeld;
+#ifdef SYS_open
+    case SYS_open:
+    case SYS_access:
+    case SYS_stat:
+    case SYS_lstat:
+#endif
+    case SYS_openat:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_fstat:
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_read:
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_preadv2:
+      return InodeLockUse::kNone;
+    default:
+      return InodeLockUse::kUnknown;
+  }
 }
 
 std::optional<ReaderState> ReadReaderState(pid_t thread_id) {

@@ -1,5 +1,5 @@
-// Remote changes and attributes. Handles, writes, ranges and mappings are in the other files
-// file_coherence_*.cc.
+// Remote changes and attributes. Handles, writes, ranges, mappings and the holders of the inode
+// lock are in the other files file_coherence_*.cc.
 
 #include "fuse/coherence/file_coherence.h"
 
@@ -177,16 +177,26 @@ Task<Result<bool>> FileCoherence::UpdateSize(Call call) {
   if (!node) co_return false;
   if (IsRetired(*node)) co_return Status::FromErrno(ESTALE);
   if (node->file.GetKnownSize() == node->file.size()) co_return false;
-  // The GETATTR of a read or a seek names a handle, and its caller uses the kernel's size.
-  const TimePoint deadline = GetTime() + kRefusedSizeTimeout;
-  const TimePoint fill_deadline = call.handle ? GetTime() + kReaderFillTimeout : kNoDeadline;
+  const Promise<Status> result;
   TaskScope scope;
-  scope.Spawn(updater_.DetectBlockedLockHolder(node, call.thread_id));
+  scope.Spawn([&]() -> Task<> { result.SetValue(co_await WaitForSize(node, call.handle)); });
+  scope.Spawn([&]() -> Task<> { result.SetValue(co_await WatchLockHolder(call)); });
+  const Status status = co_await result.GetFuture();
+  scope.CancelAll();
+  co_await FileUpdater::WaitForSizeStore(node);
+  HIVEFS_CO_TRY(status);
+  co_return true;
+}
+
+// The GETATTR of a read or a seek names a handle, and its caller uses the kernel's size.
+Task<Status> FileCoherence::WaitForSize(FileNodePointer node, FileHandleId handle) {
+  const TimePoint deadline = GetTime() + kRefusedSizeTimeout;
+  const TimePoint fill_deadline = handle ? GetTime() + kReaderFillTimeout : kNoDeadline;
   while (!co_await updater_.Update(node, fill_deadline)) {
-    if (node->awaits_fill || !call.handle) break;
+    if (node->awaits_fill || !handle) break;
     if (node->is_unreachable || GetTime() >= deadline) co_return Status::FromErrno(ESTALE);
   }
-  co_return true;
+  co_return Status();
 }
 
 Task<bool> FileCoherence::ReloadPermissions(KernelNodeId id, Attributes expected) {

@@ -64,6 +64,11 @@ class FileCoherence final : public KernelFileCache {
   void RecordReader(const Call& call);
   // For GETATTR, after the host has read the attributes. Returns true if it had to wait.
   Task<Result<bool>> UpdateSize(Call call);
+  // Runs while a GETATTR request waits for the size, and lets that rise if its caller holds the
+  // inode lock. If that is unknown, it ends once the request must be answered without the size.
+  Task<Status> WatchLockHolder(Call call);
+  // Runs the `handler` of a request whose caller holds the inode lock, and is in no write call.
+  Task<Status> RunUnderInodeLock(Call call, Task<Status> handler);
   // Precedes the reply to SETATTR or LINK, whose size the kernel applies unconditionally. It may
   // change `reply`.
   Task<> AssignSize(Call call, AttributeReply& reply, bool is_truncation);
@@ -123,6 +128,7 @@ class FileCoherence final : public KernelFileCache {
 
   bool IsRetired(const FileNode& node) const { return table_.IsRetired(node.id); }
   void ScheduleConfirmation(const FileNodePointer& node);
+  Task<Status> WaitForSize(FileNodePointer node, FileHandleId handle);
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
   Task<> CorrectSize(FileNodePointer node, InterruptFlag interrupt);

@@ -102,7 +102,7 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   }
   handle.opener_id = thread_id;
   file.SetHandle(reply.handle.value, handle);
-  if (handle.AppendsToPages() && !truncates) co_await FileUpdater::WaitForSizeStore(node);
+  if (handle.WritesPages() && !truncates) co_await FileUpdater::WaitForSizeStore(node);
   while (node->delays_opens && handle.is_readable && !truncates) co_await node->changed.Wait();
   if (IsRetired(*node) || (is_executable && !is_updated)) co_return Status::FromErrno(ESTALE);
   updater_.RunActions(node);

@@ -34,6 +34,7 @@ struct FileNode {
   uint32_t cached_write_count = 0;  // Unanswered.
   uint32_t writeback_count = 0;     // Unanswered.
   TimePoint cached_write_time;
+  TimePoint lock_request_time;  // Of the last kLockInode.
   // Set while the pages may have bytes of a write that the host has not applied.
   std::shared_ptr<const CachedWrite> cached_write;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.

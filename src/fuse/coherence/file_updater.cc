@@ -9,8 +9,6 @@ namespace {
 
 // After this time, a notification or a lookup is probably waiting for a page lock.
 constexpr Duration kBlockedCallDelay = 1ms;
-// A request does not tell whether its caller holds the inode lock; that of lseek(SEEK_END) does.
-constexpr Duration kInodeLockTimeout = 250ms;
 constexpr int kMaxLockedPageProbeCount = 16;
 constexpr Duration kUnknownPageTimeout = 100ms;
 // A call of NodeAccess may need the root's lock, whose holder may be waiting for its result.
@@ -66,7 +64,7 @@ Task<bool> FileUpdater::WaitForLock(FileNodePointer node) {
 }
 
 Task<> FileUpdater::WaitForSizeStore(FileNodePointer node) {
-  while (node->file.IsStoringSize() && node->file.HasHandle(&KernelFile::Handle::AppendsToPages)) {
+  while (node->file.IsStoringSize() && node->file.HasHandle(&KernelFile::Handle::WritesPages)) {
     co_await node->changed.Wait();
   }
 }
@@ -241,24 +239,19 @@ Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Actio
 
 Task<> FileUpdater::LockInode(FileNodePointer node) {
   const Future<> call = device_.GetNodeAccess().LockNode(node->id);
-  const TimePoint append_deadline = GetTime() + kGrowthLockTimeout;
+  node->lock_request_time = GetTime();
   while (!co_await AwaitFor(kInodeLockTimeout, call)) {
     if (node->cached_write_count > 0 || GetTime() < node->cached_write_time + kInodeLockTimeout) {
       continue;
     }
     node->file.RecordLockTimeout();
-    if (GetTime() >= append_deadline) node->file.RecordBlockedLockHolder();
     RunActions(node);
   }
 }
 
-Task<> FileUpdater::DetectBlockedLockHolder(FileNodePointer node, pid_t thread_id) {
-  co_await SleepFor(kInodeLockTimeout);
-  if (is_stopped_) co_return;
-  if (!co_await device_.GetNodeAccess().MayHoldInodeLock(thread_id)) co_return;
-  node->file.RecordBlockedLockHolder();
-  node->fill_deadline = GetTime();
-  RunActions(node);
+Future<InodeLockUse> FileUpdater::GetInodeLockUse(pid_t thread_id) {
+  if (is_stopped_) return MakeReadyFuture(InodeLockUse::kNone);
+  return device_.GetNodeAccess().GetInodeLockUse(thread_id);
 }
 
 }  // namespace hivefs

@@ -10,6 +10,11 @@ namespace hivefs {
 // Carries out the actions of each KernelFile.
 class FileUpdater {
  public:
+  // After this time, the holder of the inode lock is probably waiting for the mount.
+  static constexpr Duration kInodeLockTimeout = 250ms;
+  // For that lock, if a fill needs it or its holder may be a descheduled append.
+  static constexpr Duration kGrowthLockTimeout = 4s;
+
   FileUpdater(Filesystem& filesystem, FuseDevice& device)
       : filesystem_(filesystem), device_(device) {}
 
@@ -31,9 +36,8 @@ class FileUpdater {
   Task<bool> WaitForLock(FileNodePointer node);
   // Precedes a reply after which a cached append could take a size that is about to rise.
   static Task<> WaitForSizeStore(FileNodePointer node);
-  // Runs while a GETATTR request of `thread_id` waits for Update.
-  Task<> DetectBlockedLockHolder(FileNodePointer node, pid_t thread_id);
 
+  Future<InodeLockUse> GetInodeLockUse(pid_t thread_id);
   Future<std::optional<Attributes>> GetKernelAttributes(const FileNode& node,
                                                         uint32_t mark_count = 0);
   Future<bool> WriteBackRange(const FileNode& node, FileRange range,
@@ -50,9 +54,6 @@ class FileUpdater {
 
  private:
   using Action = KernelFile::Action;
-
-  // For the inode lock, if a fill needs it or its holder may be a descheduled append.
-  static constexpr Duration kGrowthLockTimeout = 4s;
 
   Task<> RunAction(FileNodePointer node, Action action);
   Future<int> InvalidatePages(const FileNode& node, const std::vector<FileRange>& ranges);

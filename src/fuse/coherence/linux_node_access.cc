@@ -260,8 +260,8 @@ Future<AppendFlag> LinuxNodeAccess::GetAppendFlag(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadAppendFlag(thread_id); });
 }
 
-Future<bool> LinuxNodeAccess::MayHoldInodeLock(pid_t thread_id) {
-  return threads_.Submit([thread_id] { return MayBeInLockingCall(thread_id); });
+Future<InodeLockUse> LinuxNodeAccess::GetInodeLockUse(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return ReadInodeLockUse(thread_id); });
 }
 
 Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {

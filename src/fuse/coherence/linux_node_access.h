@@ -34,7 +34,7 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<bool> FillPage(KernelNodeId node, uint64_t offset,
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
-  Future<bool> MayHoldInodeLock(pid_t thread_id) override;
+  Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
   bool StartReadahead(KernelNodeId node, pid_t reader, FileRange range,

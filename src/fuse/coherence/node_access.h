@@ -32,6 +32,9 @@ enum class CallKind : uint8_t {
   kOther,
 };
 
+// Whether the caller of a regular file's GETATTR holds its inode lock. A write call is kUnknown.
+enum class InodeLockUse : uint8_t { kUnknown, kNone, kHeld };
+
 struct ReaderState {
   // Otherwise it sleeps, which a read call does not between taking the last page and the size.
   bool is_runnable = true;
@@ -125,8 +128,9 @@ class NodeAccess {
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
   }
-  // A hint about the caller of a GETATTR request on a regular file.
-  virtual Future<bool> MayHoldInodeLock(pid_t /*thread_id*/) { return MakeReadyFuture(false); }
+  virtual Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) {
+    return MakeReadyFuture(thread_id != 0 ? InodeLockUse::kNone : InodeLockUse::kUnknown);
+  }
   // Ends the wait for a read call. It is absent if /proc hides the thread.
   virtual Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) {
     return MakeReadyFuture(std::optional<ReaderState>());

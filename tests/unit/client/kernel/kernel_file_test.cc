@@ -151,14 +151,16 @@ TEST_F(KernelFileTest, MisplacedAppendOutdatesTheSizeThatHasJustRisen) {
 }
 
 TEST_F(KernelFileTest, LockTimeoutRaisesNoSizeOverAPossibleAppend) {
-  file_.SetHandle(kWriter, {.is_writable = true, .appends = true});
-  file_.RecordBlockedLockHolder();  // An earlier one.
+  file_.SetHandle(kWriter, {.is_writable = true});
+  file_.ChangeBlockedHolderCount(1);
   const uint64_t ticket = ChangeRemotely(6000);
   RunAction(kRemovePages);
   TakeAction(kLockInode);
+  file_.ChangeBlockedHolderCount(-1);  // The next holder may be an append.
   file_.RecordLockTimeout();
   ExpectUpdated(ticket, false);
-  file_.RecordBlockedLockHolder();
+  EXPECT_TRUE(file_.AwaitsLockToGrow());
+  file_.ChangeBlockedHolderCount(1);
   RunAction(kRaiseSize);
   ExpectUpdated(ticket);
 }

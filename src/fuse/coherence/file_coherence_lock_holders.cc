@@ -1,0 +1,76 @@
+// A cached append takes its offset under the inode lock, and copies its bytes there before it sends
+// a request. A higher size would expose them. So if the mount cannot get that lock, the size rises
+// only while an unanswered request proves that another kind of call has it.
+
+#include "async/wait.h"
+#include "fuse/coherence/file_coherence.h"
+
+namespace hivefs {
+namespace {
+
+class BlockedLockHolder {
+ public:
+  explicit BlockedLockHolder(KernelFile& file) : file_(file) { file_.ChangeBlockedHolderCount(1); }
+  BlockedLockHolder(const BlockedLockHolder&) = delete;
+  BlockedLockHolder& operator=(const BlockedLockHolder&) = delete;
+  ~BlockedLockHolder() { file_.ChangeBlockedHolderCount(-1); }
+
+ private:
+  KernelFile& file_;
+};
+
+// Of the calls that name their handle in a GETATTR, only a seek can have one that reads no pages.
+bool IsSeek(const KernelFile& file, FileHandleId handle) {
+  const auto found = file.handles().find(handle.value);
+  return found != file.handles().end() && !found->second.ReadsPages();
+}
+
+}  // namespace
+
+Task<Status> FileCoherence::RunUnderInodeLock(Call call, Task<Status> handler) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  if (!node) co_return co_await handler;
+  std::optional<BlockedLockHolder> holder(node->file);
+  const auto watch = call.WatchCancellation([&] { holder.reset(); });
+  updater_.RunActions(node);
+  const Status status = co_await handler;
+  holder.reset();
+  co_await FileUpdater::WaitForSizeStore(node);
+  co_return status;
+}
+
+Task<Status> FileCoherence::WatchLockHolder(Call call) {
+  const FileNodePointer node = nodes_.Find(call.node);
+  const TimePoint deadline = GetTime() + FileUpdater::kGrowthLockTimeout;
+  std::optional<BlockedLockHolder> holder;
+  bool is_answered = false;
+  const auto watch = call.WatchCancellation([&] {
+    is_answered = true;
+    holder.reset();
+  });
+  co_await SleepFor(FileUpdater::kInodeLockTimeout);
+  InodeLockUse use = InodeLockUse::kNone;
+  if (node && IsSeek(node->file, call.handle)) {
+    use = InodeLockUse::kHeld;
+  } else if (node) {
+    use = co_await updater_.GetInodeLockUse(call.thread_id);
+  }
+  if (use != InodeLockUse::kNone && !is_answered) {
+    if (use == InodeLockUse::kHeld) holder.emplace(node->file);
+    node->fill_deadline = GetTime();
+    updater_.RunActions(node);
+  }
+  while (true) {
+    if (use == InodeLockUse::kUnknown && node->file.AwaitsLockToGrow()) {
+      // An open descriptor may lack another host's recent writes, so a read or a seek can continue.
+      const bool is_recent = GetTime() < node->lock_request_time + FileUpdater::kGrowthLockTimeout;
+      if (call.handle && is_recent && !node->file.MayLackOwnAppend()) co_return Status();
+      if (GetTime() >= deadline) {
+        co_return Status::FromErrno(ESTALE, "the caller may hold the lock that the size needs");
+      }
+    }
+    co_await SleepFor(FileUpdater::kInodeLockTimeout);
+  }
+}
+
+}  // namespace hivefs
