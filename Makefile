@@ -37,6 +37,7 @@ unit-test: build-tests
 simulation-test: build-tests
 	build/simulator --count=$(SEED_COUNT) --jobs=$(JOBS) --counters
 	build/simulator --count=40 --jobs=$(JOBS) --check-determinism
+	build/simulator --kind=kernel-visible --count=400 --jobs=$(JOBS)
 
 system-test: build-tests
 	$(PYTEST)

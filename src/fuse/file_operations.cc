@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 
+#include "async/wait.h"
 #include "fuse/coherence/own_requests.h"
 #include "fuse/fuse_operations.h"
 #include "protocol/inode_update.h"
@@ -148,15 +149,24 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
 Task<> DropWithdrawnWrite(FuseRequest& request, FileHandleId handle) {
   FuseContext& context = request.context();
   if (!context.files.MayHaveWithdrawnWrite(request.GetCall(handle))) co_return;
+  request.extras().is_dropping_pages = true;
   const CallerState caller = co_await context.environment.RunOnWorker(
       std::bind_front(context.device.GetCallerProbe(), request.thread_id()));
   if (caller != CallerState::kAlive) co_await context.files.DropWithdrawnWrite(request.node());
+  request.extras().is_dropping_pages = false;
 }
 
 Task<Status> HandleFlush(FuseRequest& request, FuseFile file) {
-  // Flush comes first, because it must end only the locks that exist at the request's arrival.
-  const Status status = co_await request.filesystem().Flush(file.GetHandle(), file.info.lock_owner);
-  co_await DropWithdrawnWrite(request, file.GetHandle());
+  // Flush starts first, because it must end only the locks that exist at the request's arrival. The
+  // drop does not await it, because a killed caller does not either.
+  Status status;
+  std::vector<Task<>> tasks;
+  const auto flush = [&]() -> Task<> {
+    status = co_await request.filesystem().Flush(file.GetHandle(), file.info.lock_owner);
+  };
+  tasks.push_back(flush());
+  tasks.push_back(DropWithdrawnWrite(request, file.GetHandle()));
+  co_await AwaitAll(std::move(tasks));
   HIVEFS_CO_TRY(status);
   co_return request.context().files.writeback_errors().ReportToClose(request.node(),
                                                                      file.GetHandle());
@@ -237,6 +247,7 @@ Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseF
                        destination_offset, std::min<uint64_t>(length, kMaxLength)};
   FileCoherence::Call call = request.GetCall(destination.GetHandle());
   call.node = {destination_node};
+  request.context().files.RecordRequest(call, request.extras().opcode);
   return request.context().files.RunUnderInodeLock(call, CopyAndReply(request, call, copy));
 }
 

@@ -13,12 +13,12 @@ namespace hivefs {
 namespace {
 
 // Absent on purpose: the writeback cache ignores sizes that other hosts set, and automatic data
-// invalidation misses changes that keep the size and the modify time. An asynchronous direct write
-// holds no inode lock, and continues after a failed request.
-constexpr unsigned kCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC |
-                                   FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-                                   FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK | FUSE_CAP_READDIRPLUS |
-                                   FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS;
+// invalidation misses changes that keep the size and the modify time. Without FUSE_CAP_ASYNC_DIO,
+// io_uring would continue a short transfer of a direct handle at its first offset.
+constexpr unsigned kCapabilities =
+    FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
+    FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK | FUSE_CAP_READDIRPLUS |
+    FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS;
 constexpr uint32_t kAddedFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2 | FUSE_SETXATTR_EXT;
 
 // Non-zero only while this thread processes an INIT message.
@@ -56,7 +56,9 @@ Status CheckKernelFeatures(std::span<const char> message) {
                    missing_flags);
 }
 
-void NegotiateFuseCapabilities(void*, fuse_conn_info* connection) {
+void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection) {
+  static_cast<FuseDispatcher*>(user_data)->context().files.SetKernelMinorVersion(
+      connection->proto_minor);
   connection->want = connection->capable & kCapabilities;
   connection->max_write = kMaxFuseWriteBytes;
   // Readahead and RELEASE share these slots with writebacks, which can wait for another host.

@@ -111,6 +111,9 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
                                                    thread_id] { return probe_caller(thread_id); });
     FuseRequest* request = FindUnansweredRequest(request_number);
     if (request == nullptr) co_return;
+    if (request->extras().is_dropping_pages && !context_.files.MayBlockDrops(request->node())) {
+      continue;
+    }
     InterruptState& interrupt = *request->GetInterrupt();
     if (ShouldCancel(*request, caller)) interrupt.RequestCancellation();
     if (interrupt.IsCancelled()) request->ReplyErrno(EINTR);

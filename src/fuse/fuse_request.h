@@ -38,6 +38,7 @@ struct FuseRequestExtras {
   bool clears_set_id_bits = false;
   bool is_close = false;  // FLUSH or RELEASE.
   bool reads_root_attributes = false;
+  bool is_dropping_pages = false;  // They may have bytes of the caller's withdrawn write.
 };
 
 struct stat ConvertToStat(const AttributeReply& reply);

@@ -9,7 +9,14 @@ import time
 
 import pytest
 
-from harness.async_io import requires_x86_64, start_ring_write, write_with_aio
+from harness.async_io import (
+    FILE_POSITION,
+    read_with_ring,
+    requires_x86_64,
+    start_ring_write,
+    write_with_aio,
+    write_with_ring,
+)
 from harness.files import MIB
 from harness.posix import open_descriptor, open_yielding_descriptor
 
@@ -70,7 +77,7 @@ def test_ring_append_is_refused_at_an_outdated_size(mounts, remote_content):
 
 
 @pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_WRONLY | os.O_DIRECT], ids=["plain", "direct"])
-def test_refused_aio_append_sends_no_further_request(mounts, flags):
+def test_refused_aio_append_applies_no_further_request(mounts, flags):
     path, owner_path = (mount / "log" for mount in mounts)
     content, record = b"o" * 3 * MIB, b"a" * 3 * MIB
     with contextlib.ExitStack() as stack:
@@ -85,6 +92,64 @@ def test_refused_aio_append_sends_no_further_request(mounts, flags):
             result = write_with_aio(descriptor, record, 0, os.RWF_APPEND)
         assert result == len(record)
     assert (owner_path.read_bytes() == content + record) is True
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["plain", "direct"])
+def test_aio_append_that_gets_ebusy_overwrites_nothing_with_its_next_request(start_cluster, flags):
+    cluster = start_cluster(write_wait="1s")
+    path, owner_path = (cluster.get_mount(index) / "log" for index in range(2))
+    content = b"o" * 4 * MIB
+    with contextlib.ExitStack() as stack:
+        executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+        for delay in (0.9, 1, 1.1):
+            with open_descriptor(owner_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as owner:
+                descriptor = os.open(path, os.O_WRONLY | flags)
+                append = executor.submit(write_with_aio, descriptor, b"a" * 3 * MIB, 0, os.RWF_APPEND)
+                time.sleep(0.3)
+                os.write(owner, content)
+                time.sleep(delay - 0.3)
+            append.result()
+            os.close(descriptor)
+            assert owner_path.read_bytes().startswith(content)
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["plain", "direct"])
+def test_ring_read_of_a_direct_descriptor_ends_with_the_file(mounts, flags):
+    path, owner_path = (mount / "file" for mount in mounts)
+    owner_path.write_bytes(b"0123456789")
+    with (
+        open_descriptor(owner_path, os.O_RDWR),
+        open_descriptor(path, os.O_RDWR | flags) as descriptor,
+    ):
+        assert read_with_ring(descriptor, 35, 0) == b"0123456789"
+
+
+def test_partly_refused_ring_write_reports_only_bytes_that_it_has_written(mounts):
+    path, remote_path = (mount / "image" for mount in mounts)
+    data = b"X" * MIB + b"Y" * MIB
+    with contextlib.ExitStack() as stack:
+        with open_descriptor(remote_path, os.O_WRONLY | os.O_CREAT) as owner:
+            os.write(owner, b"a" * MIB)
+            descriptor = stack.enter_context(open_descriptor(path, os.O_WRONLY | os.O_DIRECT))
+            os.write(owner, b"b" * MIB)  # The second request starts at the outdated size.
+        count = write_with_ring(descriptor, data, 0)
+        if count == -errno.EINTR:
+            count = write_with_ring(descriptor, data, 0)
+    assert count > 0
+    assert remote_path.read_bytes().startswith(data[:count])
+
+
+def test_ring_requests_advance_the_file_position(ordinary_or_container_mounts):
+    for flags in (0, os.O_DIRECT):
+        path, remote_path = (mount / f"file-{flags}" for mount in ordinary_or_container_mounts)
+        records = [b"first,", b"second,", b"third"]
+        with open_descriptor(path, os.O_WRONLY | os.O_CREAT | flags) as descriptor:
+            for record in records:
+                assert write_with_ring(descriptor, record, FILE_POSITION) == len(record)
+        assert remote_path.read_bytes() == b"".join(records)
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        for record in records:
+            assert read_with_ring(descriptor, len(record), FILE_POSITION) == record
 
 
 def test_aio_overwrites_and_extends_a_yielded_file(mounts):

@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import pathlib
+import re
 import shutil
 import subprocess
 import sys
@@ -89,6 +90,12 @@ def test_container_reads_current_bytes(cluster, mounts, container):
 
 
 @requires_root
+@pytest.mark.kernel
+@pytest.mark.xfail(
+    tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 12),
+    reason="io_uring would not advance the position of a direct handle",
+    strict=False,
+)
 def test_hidden_caller_takes_no_page_for_its_reads(cluster, mounts):
     """The mount could not wait for such a caller before it raises the size over that page."""
     (mounts[1] / "file").write_bytes(b"content")

@@ -1,12 +1,16 @@
 """Copies beside a writer and in a full pool, and the chunks of joined copies."""
 
+import contextlib
+import ctypes
 import errno
 import os
 import time
 
+import pytest
+
 from harness.commands import run_command, wait_until
 from harness.files import MIB, generate_blocks, generate_bytes, write_file
-from harness.posix import expect_errno, open_descriptor
+from harness.posix import expect_errno, open_descriptor, requires_root
 from harness.signalled_copies import count_misreported_copies
 from harness.threads import repeat_in_threads
 
@@ -50,6 +54,23 @@ def test_an_unaligned_copy_needs_no_space(start_cluster):
 
 def test_an_interrupted_large_copy_reports_what_it_has_copied(mounts):
     assert count_misreported_copies(mounts[0], 4 * MIB) == 0
+
+
+@requires_root
+@pytest.mark.parametrize("open_count", [1, 2])
+def test_write_after_the_own_copy_is_not_refused(mounts, open_count):
+    libc = ctypes.CDLL(None, use_errno=True)  # os.pwrite would repeat the call after EINTR.
+    path, source_path = mounts[0] / "archive", mounts[0] / "payload"
+    source_path.write_bytes(b"p" * 5000)
+    path.write_bytes(b"old")
+    for _ in range(50):
+        with contextlib.ExitStack() as stack:
+            source = stack.enter_context(open_descriptor(source_path, os.O_RDONLY))
+            for _ in range(open_count):
+                descriptor = stack.enter_context(open_descriptor(path, os.O_RDWR | os.O_TRUNC))
+            assert os.copy_file_range(source, descriptor, 5000, 0, 100) == 5000
+            assert libc.pwrite(descriptor, b"header", 6, ctypes.c_long(0)) == 6
+    assert (mounts[1] / "archive").read_bytes() == b"header".ljust(100, b"\0") + b"p" * 5000
 
 
 def test_joined_copies_end_as_the_chunks_of_a_sequential_write(start_cluster):

@@ -1,5 +1,6 @@
 """Open gaps of cached writes (docs/semantics.md, "Known gaps")."""
 
+import contextlib
 import errno
 import mmap
 import os
@@ -7,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.async_io import FILE_POSITION, requires_x86_64, write_with_ring
 from harness.commands import wait_until
 from harness.files import MIB, generate_blocks, write_file
 from harness.posix import expect_errno, open_descriptor, open_yielding_descriptor, requires_root
@@ -40,9 +42,10 @@ def test_writeback_does_not_store_a_write_that_is_refused_later(start_cluster):
     content = b"o" * 2 * mmap.PAGESIZE
     path.write_bytes(content)
     with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
-        mapping[:1] = b"o"
+        assert mapping[:] == content
         with delay_write(cluster, descriptor, b"X", prefix="X" * mmap.PAGESIZE) as writer:
             wait_until(lambda: mapping[:1] == b"X")
+            mapping[:1] = b"o"
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # Starts the writeback.
             with expect_errno(errno.ENOSPC):
                 write_file(path.with_name("filler"), generate_blocks(512 * MIB))
@@ -61,3 +64,15 @@ def test_hidden_write_can_override_the_append_flag_at_an_outdated_size(cluster, 
         os.write(remote, b"body")
         os.pwritev(local, [b"BODY"], 8, RWF_NOAPPEND)
     assert (mounts[1] / "log").read_bytes() == b"header, BODY"
+
+
+@requires_x86_64
+@pytest.mark.xfail(reason="io_uring does not advance the position of a direct handle", strict=False)
+def test_ring_writes_advance_the_position_after_an_open_without_the_ownership(mounts):
+    path, owner_path = (mount / "file" for mount in mounts)
+    with contextlib.ExitStack() as stack:
+        with open_descriptor(owner_path, os.O_WRONLY | os.O_CREAT):
+            descriptor = stack.enter_context(open_descriptor(path, os.O_WRONLY))
+        for record in (b"first,", b"second"):
+            write_with_ring(descriptor, record, FILE_POSITION)
+    assert owner_path.read_bytes() == b"first,second"

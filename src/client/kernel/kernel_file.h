@@ -84,6 +84,7 @@ class KernelFile {
   // Counts the unanswered requests whose callers hold that lock, and are in no write call. Beside a
   // cached writer, a higher size needs one of them too.
   void ChangeBlockedHolderCount(int delta) { blocked_holder_count_ += delta; }
+  bool HasBlockedHolder() const { return blocked_holder_count_ > 0; }
   bool AwaitsLockToGrow() const;
   bool HoldsLock() const { return lock_ == LockState::kHeld; }
   bool HasLockFailed() const { return lock_ == LockState::kFailed; }
@@ -147,7 +148,6 @@ class KernelFile {
   void ConfirmReplies();
   // The same for a WRITE request whose caller holds that lock, unless it may continue the last one.
   void ConfirmRepliesBeforeWrite(FileRange range);
-  bool IsLastWriteEnd(uint64_t offset) const { return offset != 0 && offset == last_write_end_; }
   // These enclose a request, other than a cached write, whose caller holds the inode lock.
   void BeginLockedRequest() { ++locked_request_count_; }
   void EndLockedRequest();

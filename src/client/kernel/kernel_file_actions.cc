@@ -236,7 +236,7 @@ bool KernelFile::NeedsLockToResize() const {
 // The holder of the lock may be an append that has taken its offset, but has sent no request yet.
 // Any handle can append, after fcntl or with RWF_APPEND.
 bool KernelFile::MayExposeAppend() const {
-  return lock_ == LockState::kTimedOut && blocked_holder_count_ == 0 && !HasLockedRequest() &&
+  return lock_ == LockState::kTimedOut && !HasBlockedHolder() && !HasLockedRequest() &&
          HasHandle(&Handle::WritesPages);
 }
 

@@ -36,6 +36,8 @@ class FileCoherence final : public KernelFileCache {
   ~FileCoherence() override { Stop(); }
   // No further notification or system call starts.
   void Stop();
+  // Of the FUSE protocol.
+  void SetKernelMinorVersion(uint32_t version) { kernel_minor_version_ = version; }
 
   bool RecordRemoteChange(InodeId inode, uint64_t size, bool is_rewritten) override;
   bool RetireMappedNode(InodeId inode) override;
@@ -84,6 +86,8 @@ class FileCoherence final : public KernelFileCache {
   // True if the pages may have bytes of a write through this handle whose request was withdrawn.
   bool MayHaveWithdrawnWrite(const Call& call);
   Task<> DropWithdrawnWrite(KernelNodeId id);
+  // True if a drop of the node's pages may be waiting for an unanswered write or truncation.
+  bool MayBlockDrops(KernelNodeId id);
   // For a READ request that fills pages.
   Task<Result<BufferList>> ReadPages(Call call, FileRange range);
   Task<Status> SetLock(Call call, Caller caller, FileLock lock, bool wait);
@@ -153,6 +157,7 @@ class FileCoherence final : public KernelFileCache {
   std::map<KernelNodeId, FileNodePointer> open_nodes_;
   WritebackErrors writeback_errors_;
   uint64_t barrier_count_ = 0;
+  uint32_t kernel_minor_version_ = 0;
   FileUpdater updater_{filesystem_, device_};
   TaskScope tasks_;
 };

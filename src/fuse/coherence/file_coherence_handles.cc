@@ -15,14 +15,21 @@ constexpr Duration kOutdatedAppendTimeout = 250ms;
 
 using Handle = KernelFile::Handle;
 
+// io_uring does not advance the file position of a direct handle that has O_DIRECT. After Linux
+// 6.12, which shares version 7.41 of the protocol with its successor, it needs no such flag.
+bool HasExactDirectPosition(uint32_t kernel_minor_version, int flags) {
+  return kernel_minor_version < 41 && (flags & O_DIRECT) == 0;
+}
+
 // A direct write drops the padded page, whereas a cached one fills it in place. Nothing shows the
-// end of a read call whose thread /proc hides, so such threads read no pages.
-// `handle.is_direct` is the mode that the handle would have by itself.
+// end of a read call whose thread /proc hides, so such threads read no pages, or else avoid that
+// drop. `handle.is_direct` is the mode that the handle would have by itself.
 bool ChooseDirectMode(const KernelFile& file, const Handle& handle, bool is_opener_visible,
-                      bool is_owned) {
-  if (!is_opener_visible && !handle.is_executable) return true;
+                      bool is_owned, bool has_exact_position) {
+  if (!is_opener_visible && !handle.is_executable && has_exact_position) return true;
   if (!handle.is_direct || handle.is_readable || !is_owned) return handle.is_direct;
-  return !file.HasHandle(&Handle::IsOpenPageReader);
+  return is_opener_visible && (has_exact_position || handle.appends) &&
+         !file.HasHandle(&Handle::IsOpenPageReader);
 }
 
 }  // namespace
@@ -92,7 +99,8 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
                 .appends = (flags & O_APPEND) != 0};
   const bool is_opener_visible = device_.GetNodeAccess().IsVisible(thread_id);
   reply.direct_io = handle.is_direct =
-      !is_updated || ChooseDirectMode(file, handle, is_opener_visible, is_owned);
+      !is_updated || ChooseDirectMode(file, handle, is_opener_visible, is_owned,
+ HasExactDirectPosition(kernel_minor_version_, flags));
   if (is_writable) node->RevokeFill(/*shrinks=*/false);
   file.SetHandle(reply.handle.value, handle);
   if (handle.ReadsPages()) {
@@ -135,6 +143,12 @@ bool FileCoherence::MayHaveWithdrawnWrite(const Call& call) {
 
 Task<> FileCoherence::DropWithdrawnWrite(KernelNodeId id) {
   if (const FileNodePointer node = nodes_.Find(id)) co_await updater_.DropPages(node, kWholeFile);
+}
+
+bool FileCoherence::MayBlockDrops(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  return node && (node->cached_write_count > 0 || node->writeback_count > 0 ||
+                  node->file.HasLockedRequest() || node->file.HasBlockedHolder());
 }
 
 Task<Result<BufferList>> FileCoherence::ReadPages(Call call, FileRange range) {

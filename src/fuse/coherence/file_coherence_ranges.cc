@@ -74,6 +74,7 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
   }
   // The error raises no size, and a write at an outdated one would be refused.
   const LockedRequest locked_request(file);
+  file.RecordChange(range, std::max(file.size(), range.end));
   co_await FinishRangeChange(node, call.thread_id, range, /*may_extend=*/false);
   co_await updater_.Update(node);
   file.ClearOutdatedSizesIfCurrent();

@@ -15,7 +15,8 @@ using Handle = KernelFile::Handle;
 
 }  // namespace
 
-// Except for a writeback, the caller awaits each request, and holds the inode lock.
+// A direct request may be asynchronous. The kernel then sends all requests of its call at once, and
+// keeps the inode lock until their replies only if the call extends the file.
 struct FileCoherence::WriteCall {
   enum class Path : uint8_t {
     kCached,     // The kernel has copied the bytes into its pages.
@@ -30,7 +31,7 @@ struct FileCoherence::WriteCall {
   Path path = SelectPath(flags);
   bool is_append = false;
   bool may_be_misplaced = false;
-  bool may_be_repeated = false;
+  bool holds_lock = false;  // The caller is known to hold the inode lock.
   std::shared_ptr<CachedWrite> cached_write;  // Set for kCached.
 
   static Path SelectPath(const WriteFlags& flags) {
@@ -40,11 +41,12 @@ struct FileCoherence::WriteCall {
 
   bool HasOpenFlag(int flag) const { return (flags.open_flags & flag) != 0; }
 
-  void RecordArrival(FileHandleId handle, bool has_direct_handle) {
+  void RecordArrival(FileHandleId handle) {
     KernelFile& file = node->file;
     if (HasOpenFlag(O_APPEND)) file.RecordAppendMode(handle.value);
     node->failed_direct_writer = {};
-    may_be_repeated = flags.is_direct && !has_direct_handle && file.IsLastWriteEnd(range.begin);
+    holds_lock = path == Path::kCached || HasOpenFlag(O_APPEND) ||
+                 range.end > file.kernel_size().max();
     file.ConfirmRepliesBeforeWrite(range);
   }
 
@@ -103,12 +105,12 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   KernelFile& file = node->file;
   const bool has_direct_handle = file.handles().at(call.handle.value).is_direct;
   WriteCall write{node, call.thread_id, {offset, offset + data.size()}, flags};
-  if (write.path != kWriteback) write.RecordArrival(call.handle, has_direct_handle);
+  if (write.path != kWriteback) write.RecordArrival(call.handle);
   std::optional<LockedRequest> locked_request;
   if (write.path == kDirect) {
     // Since Linux 6.6, the kernel has dropped the pages of an uncached write.
     updater_.readers().RecordForcedDrop(call.node);
-    locked_request.emplace(file);
+    if (write.holds_lock) locked_request.emplace(file);
   }
   const auto watch = call.WatchCancellation([&] { locked_request.reset(); });
   if (write.path == kCached) ++node->cached_write_count;
@@ -282,8 +284,8 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
     if (extends) co_await updater_.WaitForReaders(*node);
   }
   file.RecordWriteReply(end, write.path != kCached);
-  file.SetUnconfirmedThread(write.thread_id);
-  if (!is_misplaced) file.ClearOutdatedSizesIfCurrent();
+  file.SetUnconfirmedThread(write.holds_lock ? write.thread_id : 0);
+  if (!is_misplaced && write.holds_lock) file.ClearOutdatedSizesIfCurrent();
   if (file.HasOutdatedSizes()) file.RequestUpdate();
   updater_.RunActions(node);
 }
@@ -295,12 +297,16 @@ Task<> FileCoherence::FinishRefusedWrite(WriteCall& write) {
   // The kernel keeps refused bytes in clean pages. Those of a writeback are locked until the reply.
   if (write.path == kWriteback) file.RecordChange(write.range, file.size());
   if (write.path == kCached) co_await updater_.DropWrittenPages(node, write.range);
-  if (write.may_be_misplaced) {
+  // Otherwise, the update corrects the size once it has the inode lock.
+  if (write.may_be_misplaced && (write.holds_lock || file.HasLockFailed())) {
     if (write.path == kDirect) co_await updater_.Update(node);
     co_await CorrectSize(node, write.flags.interrupt);
-    // If an earlier request of an O_DIRECT call has succeeded, the kernel repeats this one through
-    // its pages.
-    if (write.may_be_repeated) file.AddOutdatedSizes({write.range.begin, write.range.begin + 1});
+  }
+  // The next request of an append that may have an outdated offset arrives despite the error.
+  const Result<FileState> state = filesystem_.GetFileState(node->inode);
+  if (write.path == kDirect && (write.may_be_misplaced || file.IsOutdatedSize(write.range.begin) ||
+                                !state.ok() || !state->is_owned)) {
+    file.AddOutdatedSizes({write.range.end, write.range.end + 1});
   }
   updater_.StartUpdate(node);
 }

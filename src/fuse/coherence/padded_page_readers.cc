@@ -1,5 +1,7 @@
 #include "fuse/coherence/padded_page_readers.h"
 
+#include <spdlog/spdlog.h>
+
 #include "async/wait.h"
 
 namespace hivefs {
@@ -43,13 +45,13 @@ PaddedPageReaders::Reader& PaddedPageReaders::FindOrAddReader(FileNode& node, Fi
       readers.reserve(2 * readers.size());
     }
     reader = readers.insert(readers.end(), {.handle = handle, .thread_id = thread_id});
+    RestartProbes(*reader);
   }
   if (reader->page_use == PageUse::kNone && MayHavePaddedPage(node)) {
     reader->page_use = PageUse::kMayHaveCachedPage;
   }
   reader->deadline = now + kHiddenReaderTimeout;
-  reader->version = ++last_version_;
-  reader->initial_cpu_time.reset();
+  reader->has_new_reply = true;
   return *reader;
 }
 
@@ -60,16 +62,28 @@ std::span<PaddedPageReaders::Reader> PaddedPageReaders::GetReaders(KernelNodeId 
 
 void PaddedPageReaders::ReleaseThread(FileNode& node, pid_t thread_id) {
   for (Reader& reader : GetReaders(node.id)) {
-    if (thread_id != 0 && reader.thread_id == thread_id) ReleaseReader(node, reader);
+    if (thread_id == 0 || reader.thread_id != thread_id) continue;
+    reader.may_lock_page = false;
+    ReleaseReader(node, reader);
   }
 }
 
 void PaddedPageReaders::ReleaseReader(FileNode& node, Reader& reader) {
   if (reader.page_use == PageUse::kMayHaveDroppedPage) released_.NotifyAll();
   reader.page_use = MayHavePaddedPage(node) ? PageUse::kMayHaveCachedPage : PageUse::kNone;
-  reader.may_lock_page = false;
+  RestartProbes(reader);
+}
+
+void PaddedPageReaders::RestartProbes(Reader& reader) {
   reader.version = ++last_version_;
   reader.initial_cpu_time.reset();
+  reader.has_new_reply = false;
+}
+
+// A later reply cannot give the thread a page that is gone, so only a further drop voids a probe.
+void PaddedPageReaders::AwaitReader(Reader& reader) {
+  reader.page_use = PageUse::kMayHaveDroppedPage;
+  if (reader.has_new_reply) RestartProbes(reader);
 }
 
 void PaddedPageReaders::RemoveHandle(KernelNodeId node, FileHandleId handle) {
@@ -85,7 +99,9 @@ void PaddedPageReaders::RecordPaddedPage(KernelNodeId node) {
 }
 
 void PaddedPageReaders::RecordForcedDrop(KernelNodeId node) {
-  ChangePageUse(node, PageUse::kMayHaveCachedPage, PageUse::kMayHaveDroppedPage);
+  for (Reader& reader : GetReaders(node)) {
+    if (reader.page_use != PageUse::kNone) AwaitReader(reader);
+  }
 }
 
 void PaddedPageReaders::RecordEviction(KernelNodeId node) {
@@ -100,7 +116,7 @@ void PaddedPageReaders::ChangePageUse(KernelNodeId node, PageUse old_use, PageUs
 
 Task<> PaddedPageReaders::WaitForPageLocks(FileNode& node) {
   for (Reader& reader : GetReaders(node.id)) {
-    if (reader.may_lock_page) reader.page_use = PageUse::kMayHaveDroppedPage;
+    if (reader.may_lock_page) AwaitReader(reader);
   }
   return Wait(node);
 }
@@ -128,7 +144,10 @@ Task<> PaddedPageReaders::ProbeReader(FileNode& node, Reader probed) {
   const bool has_left_call =
       state ? !state->is_runnable || state->cpu_time > *reader->initial_cpu_time + kMaxCpuTime
             : GetTime() >= reader->deadline;
-  if (has_left_call) ReleaseReader(node, *reader);
+  if (!has_left_call) co_return;
+  if (!state) spdlog::debug("node {}: the wait for a hidden reader has timed out", node.id);
+  reader->may_lock_page &= reader->has_new_reply;
+  ReleaseReader(node, *reader);
 }
 
 }  // namespace hivefs

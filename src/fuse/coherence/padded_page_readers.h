@@ -39,6 +39,7 @@ class PaddedPageReaders {
     pid_t thread_id = 0;
     PageUse page_use = PageUse::kNone;
     bool may_lock_page = false;
+    bool has_new_reply = false;  // Since `version` changed.
     TimePoint deadline;    // Only for a thread that /proc hides.
     uint64_t version = 0;  // Unique. It changes when an earlier probe no longer applies.
     std::optional<Duration> initial_cpu_time;  // At the first probe of this `version`.
@@ -48,6 +49,8 @@ class PaddedPageReaders {
   std::span<Reader> GetReaders(KernelNodeId node);
   void ChangePageUse(KernelNodeId node, PageUse old_use, PageUse new_use);
   void ReleaseReader(FileNode& node, Reader& reader);
+  void RestartProbes(Reader& reader);
+  void AwaitReader(Reader& reader);
   Task<> ProbeReader(FileNode& node, Reader probed);
 
   NodeAccess& access_;

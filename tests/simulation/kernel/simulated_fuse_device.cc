@@ -83,7 +83,7 @@ void SimulatedFuseDevice::SendInit() {
   // Rocky's 5.14 has a backport of FUSE_HAS_EXPIRE_ONLY.
   const fuse_init_in arguments{
       .major = FUSE_KERNEL_VERSION,
-      .minor = 38,
+      .minor = kernel_.IsAtLeast({6, 12}) ? 41U : 38U,
       .max_readahead = 128 * kKiB,
       .flags = kRequiredCapabilities | kOptionalCapabilities | kUnmodelledCapabilities,
       .flags2 = FUSE_HAS_EXPIRE_ONLY >> 32};

@@ -6,9 +6,9 @@
 
 namespace hivefs {
 
-// Only kKernel uses the model of the kernel. The last two void promises that the general workloads
-// check, so each has a workload of its own.
-enum class SeedKind : uint8_t { kGeneral, kKernel, kJournalFaults, kFullPool };
+// kKernel uses the model of the kernel, and so does kKernelVisible, whose callers all have thread
+// ids. The last two void promises that the general workloads check, so each has its own workload.
+enum class SeedKind : uint8_t { kGeneral, kKernel, kKernelVisible, kJournalFaults, kFullPool };
 
 struct SeedOutcome {
   std::string violation;  // Empty if every checker passed.

@@ -1,4 +1,4 @@
-"""Single writes through io_uring and native AIO, with the system call numbers of x86-64."""
+"""Single requests through io_uring and native AIO, with the system call numbers of x86-64."""
 
 import contextlib
 import ctypes
@@ -11,7 +11,8 @@ import pytest
 
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
-IORING_OP_TIMEOUT, IORING_OP_WRITE = 11, 23
+IORING_OP_TIMEOUT, IORING_OP_READ, IORING_OP_WRITE = 11, 22, 23
+FILE_POSITION = -1  # As the offset of an io_uring request.
 IOSQE_IO_HARDLINK = 8
 IORING_OFF_SQES = 0x10000000
 IOCB_CMD_PWRITE = 1
@@ -28,10 +29,10 @@ def invoke_system_call(*arguments):
 
 
 @contextlib.contextmanager
-def start_ring_write(descriptor, data, offset, flags=0, delay_seconds=0.05):
-    """Yields a function that waits for the write, and returns its count or negative errno.
+def start_ring_request(opcode, descriptor, buffer, offset, flags=0, delay_seconds=0.05):
+    """Yields a function that waits for the request, and returns its count or negative errno.
 
-    The write is linked behind a timeout, so the kernel starts its worker thread during the system
+    The request is linked behind a timeout, so the kernel starts its worker thread during the system
     call that this thread is in after `delay_seconds`.
     """
     parameters = ctypes.create_string_buffer(120)
@@ -41,11 +42,10 @@ def start_ring_write(descriptor, data, offset, flags=0, delay_seconds=0.05):
         pytest.skip(f"io_uring is unavailable: {error}")
     _, tail_offset, *_, array_offset = struct.unpack_from("7I", parameters, 40)
     _, completion_count_offset, *_, completions_offset = struct.unpack_from("6I", parameters, 80)
-    buffer = ctypes.create_string_buffer(data)
     delay = ctypes.create_string_buffer(struct.pack("qq", 0, int(delay_seconds * 1e9)))
     requests = [
         (IORING_OP_TIMEOUT, IOSQE_IO_HARDLINK, -1, 0, ctypes.addressof(delay), 1, 0),
-        (IORING_OP_WRITE, 0, descriptor, offset, ctypes.addressof(buffer), len(data), flags),
+        (opcode, 0, descriptor, offset, ctypes.addressof(buffer), len(buffer), flags),
     ]
     with contextlib.ExitStack() as stack:
         stack.callback(os.close, ring_descriptor)
@@ -64,6 +64,28 @@ def start_ring_write(descriptor, data, offset, flags=0, delay_seconds=0.05):
             return struct.unpack_from("Qi", ring, completions_offset + 16)[1]
 
         yield wait_for_result
+
+
+def start_ring_write(descriptor, data, offset, flags=0):
+    memory = mmap.mmap(-1, len(data))  # It is aligned, so each request has the maximum size.
+    memory[:] = data
+    buffer = (ctypes.c_char * len(data)).from_buffer(memory)
+    return start_ring_request(IORING_OP_WRITE, descriptor, buffer, offset, flags)
+
+
+def write_with_ring(descriptor, data, offset):
+    """Returns the write's count or negative errno."""
+    with start_ring_write(descriptor, data, offset) as wait_for_result:
+        return wait_for_result()
+
+
+def read_with_ring(descriptor, length, offset):
+    buffer = ctypes.create_string_buffer(length)
+    with start_ring_request(IORING_OP_READ, descriptor, buffer, offset) as wait_for_result:
+        count = wait_for_result()
+    if count < 0:
+        raise OSError(-count, os.strerror(-count))
+    return buffer.raw[:count]
 
 
 def write_with_aio(descriptor, data, offset, flags=0):

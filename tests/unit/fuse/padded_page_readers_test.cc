@@ -102,6 +102,27 @@ TEST_F(PaddedPageReadersTest, DoesNotWaitForAComputingThread) {
   EXPECT_FALSE(IsWaitingAfter(20ms));
 }
 
+TEST_F(PaddedPageReadersTest, LaterRepliesDoNotExtendTheWait) {
+  readers_.Add(node_, kHandle, kThreadId);
+  DropPageAndStartWait();
+  for (Duration cpu_time = 0ms; cpu_time <= 30ms; cpu_time += 5ms) {
+    readers_.AddPageReader(node_, kHandle, kThreadId);
+    access_.state = ReaderState{.cpu_time = cpu_time};
+    simulator_.RunFor(20ms);
+  }
+  EXPECT_FALSE(IsWaitingAfter(20ms));
+}
+
+TEST_F(PaddedPageReadersTest, DropAfterALaterReplyExtendsTheWait) {
+  readers_.Add(node_, kHandle, kThreadId);
+  DropPageAndStartWait();
+  EXPECT_TRUE(IsWaitingAfter(20ms));
+  readers_.AddPageReader(node_, kHandle, kThreadId);
+  readers_.RecordForcedDrop(node_.id);
+  access_.state = ReaderState{.cpu_time = 20ms};
+  EXPECT_TRUE(IsWaitingAfter(1s));
+}
+
 TEST_F(PaddedPageReadersTest, RequestWithoutAThreadIdNeitherEndsNorExtendsTheWait) {
   readers_.Add(node_, kHandle, 0);
   DropPageAndStartWait();
