@@ -57,6 +57,7 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
     table_.Retire(inode);
     return false;
   }
+  node->repeated_copies.clear();
   node->RevokeFill(/*shrinks=*/size < file.size());
   node->has_surplus_pages |= size < file.size() && file.pages().MayExist();
   file.RecordRemoteChange(size, is_rewritten);

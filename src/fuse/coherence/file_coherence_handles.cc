@@ -125,6 +125,7 @@ void FileCoherence::RemoveHandle(const Call& call) {
   // A killed caller's direct write may have dropped the padded page without a request.
   if (node->file.HasHandle(&Handle::WritesDirectly)) updater_.readers().RecordForcedDrop(call.node);
   node->file.RemoveHandle(call.handle.value);
+  if (!node->file.HasHandle(&Handle::WritesPages)) node->repeated_copies.clear();
   if (node->file.handles().empty()) open_nodes_.erase(call.node);
   updater_.readers().RemoveHandle(call.node, call.handle);
   updater_.RunActions(node);

@@ -84,16 +84,22 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
 
 // True if the file already has the bytes of this write, which therefore needs no space and must not
 // fail. They can differ, because the source or the destination may have changed since the copy.
+// Only the owner knows the file's bytes.
 Task<bool> FileCoherence::RepeatsCopy(FileNodePointer node, FileHandleId handle, uint64_t offset,
                                       Buffer data) {
   const auto copy = node->repeated_copies.extract(offset);
   const uint64_t end = offset + data.size();
   if (!copy || end > copy.mapped()) co_return false;
   if (end < copy.mapped()) node->repeated_copies[end] = copy.mapped();
+  const auto is_owned = [&] {
+    const Result<FileState> state = filesystem_.GetFileState(node->inode);
+    return state.ok() && state->is_owned;
+  };
+  if (!is_owned()) co_return false;
   const uint64_t change_count = node->change_count;
   const Result<BufferList> current = co_await filesystem_.Read(handle, offset, data.size());
-  co_return current.ok() &&
-      change_count == node->change_count&& JoinBuffers(*current).view() == data.view();
+  if (!current.ok() || !is_owned() || change_count != node->change_count) co_return false;
+  co_return JoinBuffers(*current).view() == data.view();
 }
 
 Task<Status> FileCoherence::AddOpenedHandle(KernelNodeId id, OpenReply& reply, int flags,
