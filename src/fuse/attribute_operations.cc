@@ -67,6 +67,12 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   const bool has_waited =
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
   if (has_waited) reply.valid_until = {};
+  if (!file.GetHandle() && is_verified) {
+    if (const std::optional<uint64_t> size = co_await files.ProbeReadableSize(node)) {
+      reply.attributes.size = std::min(reply.attributes.size, *size);
+      reply.valid_until = {};
+    }
+  }
   files.RecordReader(request.GetCall(file.GetHandle()));
   reply.is_discarded = !files.PrepareAttributeReply(node, reply.attributes, /*is_entry=*/false);
   if (!is_verified && !request.IsAnswered()) {

@@ -173,6 +173,20 @@ def test_reader_beside_a_local_appender_sees_no_zeros(mounts, writer_count):
 
 
 @pytest.mark.kernel
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR])
+def test_size_from_fstat_is_readable_during_a_local_append(mounts, flags):
+    path = mounts[0] / "log"
+    path.write_bytes(b"x")
+    with (
+        open_descriptor(path, flags | os.O_APPEND) as appender,
+        open_descriptor(path, os.O_RDONLY) as reader,
+        repeat_in_threads(lambda: os.write(appender, b"x" * 5000), 1),
+    ):
+        for _ in range(500):
+            assert os.pread(reader, 1, os.fstat(reader).st_size - 1) == b"x"
+
+
+@pytest.mark.kernel
 def test_size_follows_the_owner_while_a_local_truncation_waits(mounts):
     """The kernel discards every reply's size during a truncation."""
     owner_path, path = (mount / "file" for mount in mounts)

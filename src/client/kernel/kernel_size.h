@@ -21,6 +21,8 @@ class KernelSize {
   bool HasUnconfirmedReply() const {
     return unconfirmed_write_end_ > 0 || is_assignment_unconfirmed_;
   }
+  // True if the size may reach its upper bound only when a write call in progress returns.
+  bool MayAwaitWrite() const { return max_ > 0 && unconfirmed_write_end_ == max_; }
   // True if an unconfirmed reply could undo a change to `size`.
   bool MayRevertFrom(uint64_t size) const;
   // The size that the last reply assigns, if nothing else can have changed the size since.

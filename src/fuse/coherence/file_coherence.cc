@@ -200,6 +200,13 @@ Task<Status> FileCoherence::WaitForSize(FileNodePointer node, FileHandleId handl
   co_return Status();
 }
 
+Task<std::optional<uint64_t>> FileCoherence::ProbeReadableSize(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node || !node->file.kernel_size().MayAwaitWrite()) co_return std::nullopt;
+  const auto attributes = co_await AwaitFor(kSizeProbeTimeout, updater_.GetKernelAttributes(*node));
+  co_return attributes && *attributes ? (*attributes)->size : node->file.size();
+}
+
 Task<bool> FileCoherence::ReloadPermissions(KernelNodeId id, Attributes expected) {
   const FileNodePointer node = nodes_.Find(id);
   std::optional<InodeLockDemand> demand;
