@@ -37,8 +37,10 @@ A plain write at exactly the size that the file had before another host extended
 `io_submit` blocks until its requests are complete, so native AIO has a queue depth of one for each thread. An `O_DIRECT` call sends
 its requests of 1 MiB in turn.
 
+That part was undone in [309](309-short-transfers-of-io-uring.md).
+
 ## Test
 
-`test_ring_append_is_refused_at_an_outdated_size`, `test_refused_aio_append_sends_no_further_request` and
+`test_ring_append_is_refused_at_an_outdated_size`, `test_refused_aio_append_applies_no_further_request` and
 `test_concurrent_rewrites_on_one_host_are_not_refused`. `test_plain_write_at_an_outdated_size_is_not_refused` required the admission
 by `/proc`, and now does so only beyond the end of the file.

@@ -27,7 +27,8 @@ every seed, and only the workloads on file data, 4 of 200 seeds read zeros befor
 ## Cost
 
 Callers that `/proc` does not show cannot map a file shared, and their reads are not cached ([295](295-two-live-nodes.md) has the times).
-For all others, `fstat` and each read beyond the size now send a request. BENCH
+For all others, `fstat` and each read beyond the size now send a request. 2,000 `fstat` calls took 0.06 to 0.13 s instead of 0.003 s
+(three alternated runs against 0.2.0, on four cores of a very busy machine). [310](310-file-position-of-io-uring.md) has undone the direct I/O on new kernels.
 
 ## What remains
 

@@ -98,13 +98,13 @@ def test_refused_aio_append_applies_no_further_request(mounts, flags):
 def test_aio_append_that_gets_ebusy_overwrites_nothing_with_its_next_request(start_cluster, flags):
     cluster = start_cluster(write_wait="1s")
     path, owner_path = (cluster.get_mount(index) / "log" for index in range(2))
-    content = b"o" * 4 * MIB
+    content, record = b"o" * 4 * MIB, b"a" * 3 * MIB
     with contextlib.ExitStack() as stack:
         executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor())
         for delay in (0.9, 1, 1.1):
             with open_descriptor(owner_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as owner:
                 descriptor = os.open(path, os.O_WRONLY | flags)
-                append = executor.submit(write_with_aio, descriptor, b"a" * 3 * MIB, 0, os.RWF_APPEND)
+                append = executor.submit(write_with_aio, descriptor, record, 0, os.RWF_APPEND)
                 time.sleep(0.3)
                 os.write(owner, content)
                 time.sleep(delay - 0.3)

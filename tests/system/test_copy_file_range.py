@@ -11,7 +11,7 @@ import pytest
 from harness.commands import run_command, wait_until
 from harness.files import MIB, generate_blocks, generate_bytes, write_file
 from harness.posix import expect_errno, open_descriptor, requires_root
-from harness.signalled_copies import count_misreported_copies
+from harness.signalled_copies import count_misreported_copies, interrupt_copy
 from harness.threads import repeat_in_threads
 
 
@@ -36,6 +36,16 @@ def test_copy_of_a_continuously_written_file_ends(start_cluster):
     assert (mount / "copy").read_bytes() == content
 
 
+def is_synced_after_gc(cluster, descriptor):
+    cluster.collect_garbage()
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+        return False
+    return True
+
+
 def test_an_unaligned_copy_needs_no_space(start_cluster):
     cluster = start_cluster(hosts=1, node_capacity="128MiB", journal_size="8MiB")
     mount = cluster.get_mount(0)
@@ -50,10 +60,27 @@ def test_an_unaligned_copy_needs_no_space(start_cluster):
             write_file(mount / "filler", generate_blocks(512 * MIB))
         assert os.copy_file_range(source, destination, MIB, 0, 100) == len(content)
         assert os.pread(destination, MIB, 100) == content
+        # The journal may be too full for the copy's record, which the close has to sync.
+        (mount / "filler").unlink()
+        wait_until(lambda: is_synced_after_gc(cluster, destination), timeout=60)
 
 
 def test_an_interrupted_large_copy_reports_what_it_has_copied(mounts):
     assert count_misreported_copies(mounts[0], 4 * MIB) == 0
+
+
+def test_write_after_an_interrupted_copy_of_the_same_bytes_takes_effect(mounts):
+    path, remote_path = (mount / "copy" for mount in mounts)
+    (mounts[0] / "source").write_bytes(b"A" * 1000)
+    path.write_bytes(b"0" * 4096)
+    with open_descriptor(path, os.O_RDONLY), contextlib.ExitStack() as stack:
+        interrupt_copy(mounts[0])
+        with open_descriptor(remote_path, os.O_WRONLY) as remote:
+            writer = stack.enter_context(open_descriptor(path, os.O_RDWR))
+            os.pread(writer, 4096, 0)
+            os.pwrite(remote, b"B" * 1000, 100)
+        os.pwrite(writer, b"A" * 1000, 100)
+    assert remote_path.read_bytes()[100:1100] == b"A" * 1000
 
 
 @requires_root

@@ -230,7 +230,7 @@ def test_truncating_open_waits_for_all_requests_of_a_write(start_cluster):
     ):
         cluster.partition("host-0", rate="1MiB")  # The journal has no space for all of `content`.
         write = pool.submit(os.write, descriptor, content)
-        wait_until(lambda: os.fstat(descriptor).st_size > 0)
+        wait_until(lambda: os.fstat(descriptor).st_blocks > 0)  # The size rises with the return.
         truncation = pool.submit(path.write_bytes, b"")
         time.sleep(2)
         cluster.heal("host-0")

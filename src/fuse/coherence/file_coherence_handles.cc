@@ -100,7 +100,7 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   const bool is_opener_visible = device_.GetNodeAccess().IsVisible(thread_id);
   reply.direct_io = handle.is_direct =
       !is_updated || ChooseDirectMode(file, handle, is_opener_visible, is_owned,
- HasExactDirectPosition(kernel_minor_version_, flags));
+                                      HasExactDirectPosition(kernel_minor_version_, flags));
   if (is_writable) node->RevokeFill(/*shrinks=*/false);
   file.SetHandle(reply.handle.value, handle);
   if (handle.ReadsPages()) {
@@ -229,9 +229,14 @@ Task<Status> FileCoherence::SetLock(Call call, Caller caller, FileLock lock, boo
   if (is_unlock) co_return Status();
   if (!co_await updater_.Update(node)) co_await updater_.UpdatePages(node);
   // Otherwise the holder's write at an old size would look like a misplaced append.
-  const TimePoint deadline = GetTime() + kOutdatedAppendTimeout;
-  while (file.HasOutdatedSizes() && !file.HasLockFailed() && GetTime() < deadline) {
-    co_await AwaitUntil(deadline, node->changed.Wait());
+  // A request that has the inode lock may be waiting for the ownership.
+  const TimePoint start_time = GetTime();
+  while (file.HasOutdatedSizes() && !file.HasLockFailed()) {
+    const bool is_blocked = MayBlockDrops(call.node) || !node->pending_direct_writes.empty();
+    const TimePoint deadline =
+        start_time + (is_blocked ? kOutdatedAppendTimeout : FileUpdater::kGrowthLockTimeout);
+    if (GetTime() >= deadline) break;
+    co_await AwaitFor(kOutdatedAppendTimeout, node->changed.Wait());
   }
   co_return Status();
 }

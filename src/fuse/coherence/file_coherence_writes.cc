@@ -31,7 +31,7 @@ struct FileCoherence::WriteCall {
   Path path = SelectPath(flags);
   bool is_append = false;
   bool may_be_misplaced = false;
-  bool holds_lock = false;  // The caller is known to hold the inode lock.
+  bool holds_lock = false;                    // The caller is known to hold the inode lock.
   std::shared_ptr<CachedWrite> cached_write;  // Set for kCached.
 
   static Path SelectPath(const WriteFlags& flags) {
@@ -45,8 +45,8 @@ struct FileCoherence::WriteCall {
     KernelFile& file = node->file;
     if (HasOpenFlag(O_APPEND)) file.RecordAppendMode(handle.value);
     node->failed_direct_writer = {};
-    holds_lock = path == Path::kCached || HasOpenFlag(O_APPEND) ||
-                 range.end > file.kernel_size().max();
+    holds_lock =
+        path == Path::kCached || HasOpenFlag(O_APPEND) || range.end > file.kernel_size().max();
     file.ConfirmRepliesBeforeWrite(range);
   }
 

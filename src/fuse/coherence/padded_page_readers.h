@@ -40,8 +40,8 @@ class PaddedPageReaders {
     PageUse page_use = PageUse::kNone;
     bool may_lock_page = false;
     bool has_new_reply = false;  // Since `version` changed.
-    TimePoint deadline;    // Only for a thread that /proc hides.
-    uint64_t version = 0;  // Unique. It changes when an earlier probe no longer applies.
+    TimePoint deadline;          // Only for a thread that /proc hides.
+    uint64_t version = 0;        // Unique. It changes when an earlier probe no longer applies.
     std::optional<Duration> initial_cpu_time;  // At the first probe of this `version`.
   };
 

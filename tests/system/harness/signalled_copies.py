@@ -24,6 +24,22 @@ for _ in range(10):
 signal.setitimer(signal.ITIMER_REAL, 0)
 print(misreported_count)
 """
+INTERRUPTED_COPY_SCRIPT = """
+import ctypes, os, signal
+copy = ctypes.CDLL(None).copy_file_range
+copy.argtypes = [ctypes.c_int, ctypes.c_void_p] * 2 + [ctypes.c_size_t, ctypes.c_uint]
+source, destination = os.open("source", os.O_RDONLY), os.open("copy", os.O_RDWR)
+os.lseek(destination, 100, os.SEEK_SET)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+copy(source, None, destination, None, 1000, 0)
+signal.setitimer(signal.ITIMER_REAL, 0)
+"""
+
+
+def interrupt_copy(directory):
+    """Starts to copy 1,000 bytes of "source" to offset 100 of "copy"."""
+    run_command(sys.executable, "-c", INTERRUPTED_COPY_SCRIPT, cwd=directory, timeout=60)
 
 
 def count_misreported_copies(directory, size):

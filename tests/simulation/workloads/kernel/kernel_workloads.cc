@@ -23,9 +23,11 @@ kernel_model::KernelOptions GenerateKernelOptions(SeededRandom& random, bool is_
 }  // namespace
 
 std::vector<std::unique_ptr<Workload>> CreateKernelWorkloads(WorkloadContext& context,
-bool is_fault_free, bool has_hidden_callers) {
+                                                             bool is_fault_free,
+                                                             bool has_hidden_callers) {
   SeededRandom& random = context.random();
-  const auto scenario = std::make_shared<kernel_model::Scenario>(context, is_fault_free, has_hidden_callers);
+  const auto scenario =
+      std::make_shared<kernel_model::Scenario>(context, is_fault_free, has_hidden_callers);
   for (SimulatedHost& host : context.cluster().hosts()) {
     const kernel_model::KernelOptions options = GenerateKernelOptions(random, is_fault_free);
     spdlog::info("{} runs Linux {}.{}", host.name(), options.version.first, options.version.second);

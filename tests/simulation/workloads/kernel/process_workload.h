@@ -59,7 +59,8 @@ class ProcessWorkload : public Workload {
   const std::shared_ptr<Scenario> scenario_;
   const double kill_probability_ = random_.PickValue({0.0, 0.02, 0.1});
   const double signal_probability_ = random_.PickValue({0.0, 0.0, 0.05});
-  const double invisible_id_probability_ = scenario_->has_hidden_callers ? random_.PickValue({0.0, 0.0, 0.0, 0.5}) : 0;
+  const double invisible_id_probability_ =
+      scenario_->has_hidden_callers ? random_.PickValue({0.0, 0.0, 0.0, 0.5}) : 0;
   const double long_pause_probability_ = random_.PickValue({0.02, 0.02, 0.3});
   uint32_t last_group_id_ = 1000;
   TaskScope processes_;
