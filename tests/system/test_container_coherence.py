@@ -5,7 +5,6 @@ import errno
 import mmap
 import os
 import pathlib
-import re
 import shutil
 import subprocess
 import sys
@@ -13,7 +12,7 @@ import sys
 import pytest
 
 from harness.commands import HIVEFS, run_command, wait_until
-from harness.posix import expect_errno, open_descriptor, requires_root
+from harness.posix import HIDDEN_CALLERS_ARE_DIRECT, expect_errno, open_descriptor, requires_root
 
 CALLER_SOURCE = """
 import concurrent.futures, fcntl, os, pathlib, sys
@@ -92,7 +91,7 @@ def test_container_reads_current_bytes(cluster, mounts, container):
 @requires_root
 @pytest.mark.kernel
 @pytest.mark.xfail(
-    tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 12),
+    not HIDDEN_CALLERS_ARE_DIRECT,
     reason="io_uring would not advance the position of a direct handle",
     strict=False,
 )
