@@ -78,9 +78,10 @@ class Journal {
   // Appends keep a reference to the bytes; checksums and the only copy are made on a worker.
   virtual JournalChunkLocation AppendChunk(JournalReservation& reservation, const ChunkHash& hash,
                                            BufferList data) = 0;
-  // Assigns the next sequence. `inode` is stored redundantly, to identify a damaged record.
+  // Assigns the next sequence. `inode` is stored redundantly, to identify a damaged record, and so
+  // is `second_inode`, the one that a rename replaces.
   virtual JournalRecordLocation AppendRecord(JournalReservation& reservation, InodeId inode,
-                                             Buffer payload) = 0;
+                                             Buffer payload, InodeId second_inode = {}) = 0;
   virtual Sequence GetNextSequence() const = 0;
 
   // Makes all earlier appends durable. Concurrent callers share the writes and syncs.

@@ -71,7 +71,8 @@ struct JournalEntryHeader {
   InodeId inode;
   uint32_t payload_size = 0;
   JournalEntryKind kind = JournalEntryKind::kChunk;
-  std::array<uint8_t, 3> reserved{};
+  uint8_t has_second_inode = 0;  // Only the record's labels have it.
+  std::array<uint8_t, 2> reserved{};
   uint32_t payload_checksum = 0;
   uint32_t header_checksum = 0;
 
@@ -79,7 +80,7 @@ struct JournalEntryHeader {
   uint64_t GetEnd() const;
 };
 
-// Identifies a record whose own entry is damaged.
+// Identifies a record whose own entry is damaged. A label for its second inode precedes it.
 struct JournalRecordLabel {
   uint64_t position = 0;
   Sequence sequence;

@@ -36,7 +36,7 @@ class RecoveryBuilder {
     written_end_ = header.GetEnd();
     if (header.position > intact_end_) AddGap(header.position, GetPrecedingSequence(header));
     if (ComputeCrc32c(payload) != header.payload_checksum) {
-      if (header.kind == JournalEntryKind::kRecord) {
+      if (header.kind == JournalEntryKind::kRecord && header.has_second_inode == 0) {
         labels_[header.position] = {header.position, header.sequence, header.inode};
       }
       AddGap(header.GetEnd(), header.sequence);
@@ -54,7 +54,13 @@ class RecoveryBuilder {
     } else if (header.kind == JournalEntryKind::kGroupEnd) {
       group_ends_.push_back(header.GetEnd());
       if (gaps_.empty()) return;
-      for (const auto& label : DecodeJournalLabels(payload)) labels_[label.position] = label;
+      std::optional<JournalRecordLabel> previous;
+      for (const auto& label : DecodeJournalLabels(payload)) {
+        if (previous && previous->position == label.position) {
+          second_inodes_[label.position] = previous->inode;
+        }
+        previous = labels_[label.position] = label;
+      }
     }
   }
 
@@ -107,7 +113,8 @@ class RecoveryBuilder {
     for (auto entry = labels_.lower_bound(gap.begin); entry != labels_.end() && entry->first < end;
          ++entry, ++identified_count) {
       const JournalRecordLabel& label = entry->second;
-      recovery_.records.push_back({label.position, label.sequence, label.inode, {}, true});
+      recovery_.records.push_back(
+          {label.position, label.sequence, label.inode, {}, true, second_inodes_[label.position]});
     }
     recovery_.damage.push_back(
         {.position = gap.begin,
@@ -127,6 +134,7 @@ class RecoveryBuilder {
   std::deque<Gap> gaps_;
   std::vector<uint64_t> group_ends_;
   absl::btree_map<uint64_t, JournalRecordLabel> labels_;
+  absl::btree_map<uint64_t, InodeId> second_inodes_;
 };
 
 uint64_t GetScanLimit(const JournalFile& file) {

@@ -33,6 +33,7 @@ struct RecoveredRecord {
   InodeId inode;
   Buffer payload;
   bool is_damaged = false;  // It was synced, but its payload is lost.
+  InodeId second_inode;     // Of a damaged record. See Journal::AppendRecord.
 };
 
 // Synced bytes that fail their checksums.

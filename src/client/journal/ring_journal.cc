@@ -19,8 +19,8 @@ constexpr uint64_t kMaxInlineEncodeBytes = 256 * kKiB;
 constexpr uint64_t kGroupEndBytes = sizeof(JournalEntryHeader) + kDiskBlockSize;
 
 static_assert(Journal::GetAppendCost(0) >= sizeof(JournalEntryHeader) + sizeof(ChunkHash) +
-                                               kJournalEntryAlignment + sizeof(JournalRecordLabel) +
-                                               kGroupEndBytes);
+                                               kJournalEntryAlignment +
+                                               (2 * sizeof(JournalRecordLabel)) + kGroupEndBytes);
 
 }  // namespace
 
@@ -94,13 +94,17 @@ JournalChunkLocation RingJournal::AppendChunk(JournalReservation& reservation,
 }
 
 JournalRecordLocation RingJournal::AppendRecord(JournalReservation& reservation, InodeId inode,
-                                                Buffer payload) {
+                                                Buffer payload, InodeId second_inode) {
   head_.sequence = GetNextSequence();
   const JournalRecordLocation location{head_.position, head_.sequence};
   records_.push_back(location);
+  if (second_inode) open_labels_.push_back({location.position, location.sequence, second_inode});
   open_labels_.push_back({location.position, location.sequence, inode});
-  AppendReserved(reservation, {.header = {.inode = inode, .kind = JournalEntryKind::kRecord},
-                               .data = {std::move(payload)}});
+  AppendReserved(reservation,
+                 {.header = {.inode = inode,
+                             .kind = JournalEntryKind::kRecord,
+                             .has_second_inode = static_cast<uint8_t>(second_inode ? 1 : 0)},
+                  .data = {std::move(payload)}});
   return location;
 }
 

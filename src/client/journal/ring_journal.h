@@ -31,8 +31,8 @@ class RingJournal final : public Journal {
 
   JournalChunkLocation AppendChunk(JournalReservation& reservation, const ChunkHash& hash,
                                    BufferList data) override;
-  JournalRecordLocation AppendRecord(JournalReservation& reservation, InodeId inode,
-                                     Buffer payload) override;
+  JournalRecordLocation AppendRecord(JournalReservation& reservation, InodeId inode, Buffer payload,
+                                     InodeId second_inode) override;
   Sequence GetNextSequence() const override {
     return {durable_.mount_epoch, head_.sequence.counter + 1};
   }

@@ -48,6 +48,7 @@ Result<RecordsByShard> DecodeRecoveredRecords(const JournalRecovery& recovery,
     PendingRecord record{.payload = {{.sequence = recovered.sequence}, {recovered.inode}},
                          .position = recovered.position,
                          .payload_size = recovered.payload.size()};
+    if (recovered.second_inode) record.payload.targets.push_back(recovered.second_inode);
     if (!recovered.is_damaged) record.payload = HIVEFS_TRY(DecodeRecordPayload(recovered.payload));
     for (const Extent& extent : ListWrittenExtents(record.payload.record.operation)) {
       PendingChunk& chunk =

@@ -45,7 +45,7 @@ std::vector<PendingRecord> CopyRecordsAfter(const std::vector<PendingRecord>& re
 using RecordsByShard = std::map<ShardId, std::vector<PendingRecord>>;
 
 // Decodes the records of `recovery`, and locates their chunks. A damaged record becomes a skip
-// record, with its inode as the only target and with no predecessor.
+// record, with its inodes as the targets and with no predecessor.
 Result<RecordsByShard> DecodeRecoveredRecords(const JournalRecovery& recovery, const ShardMap& map);
 
 }  // namespace hivefs

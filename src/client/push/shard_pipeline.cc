@@ -214,7 +214,10 @@ Sequence ShardPipeline::AppendRecord(JournalReservation& reservation, PendingRec
   Buffer payload = EncodeRecordPayload(record.payload);
   record.payload_size = payload.size();
   const InodeId subject = ListChangedInodes(record.payload).front();
-  record.position = journal_.AppendRecord(reservation, subject, std::move(payload)).position;
+  const InodeId replaced =
+      record.payload.targets.size() > 1 ? record.payload.targets.back() : InodeId{};
+  record.position =
+      journal_.AppendRecord(reservation, subject, std::move(payload), replaced).position;
   for (const auto& chunk : record.chunks) {
     if (chunk->state == PendingChunkState::kStored || !chunk->location) continue;
     record.position = std::min(record.position, chunk->location->position);

@@ -77,6 +77,7 @@ Result<std::map<InodeId, JournaledFile>> ListJournaledFiles(const JournalRecover
     if (record.is_damaged) {
       files[record.inode].has_damaged_record = true;
       ++files[record.inode].record_count;
+      if (record.second_inode) files[record.second_inode].has_damaged_record = true;
       continue;
     }
     const RecordPayload payload = HIVEFS_TRY(DecodeRecordPayload(record.payload));

@@ -160,6 +160,9 @@ class JournalSalvage {
           absl::CEscape(path.path), old_id_);
     }
     unapplied.selected_inodes = affected;
+    for (const PendingRecord& record : chain) {
+      if (!record.IsSkipRecord()) unapplied.replayed_sequences.insert(record.GetSequence());
+    }
     HIVEFS_CO_TRY(co_await ExportFiles(session_, export_name_, std::move(unapplied)));
 
     if (!affected.empty()) HIVEFS_CO_TRY(co_await journal_.MarkSkippedRecords());

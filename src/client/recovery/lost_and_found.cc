@@ -229,7 +229,9 @@ Task<Status> ExportNameChanges(ExportSession& session, std::string output_direct
   std::set<InodeId> inodes;
   for (const PendingRecord& record : unapplied.records) {
     NameChange change = DescribeNameChange(record.payload.record.operation);
-    if (change.entries.empty() || !unapplied.IsSelected(record)) continue;
+    if (change.entries.empty() || !unapplied.IsSelected(record) ||
+        unapplied.replayed_sequences.contains(record.GetSequence()))
+      continue;
     for (const auto& [inode, name] : change.entries) inodes.insert(inode);
     changes.push_back(std::move(change));
   }

@@ -12,7 +12,8 @@ struct UnappliedRecords {
   std::vector<PendingRecord> records;
   // The inodes to export; all if it is nullopt.
   std::optional<std::set<InodeId>> selected_inodes;
-  std::set<InodeId> incomplete_inodes;  // Some of their records may be lost.
+  std::set<InodeId> incomplete_inodes;    // Some of their records may be lost.
+  std::set<Sequence> replayed_sequences;  // These records precede the damage, and do commit.
   // After an eviction, the records change these copies and not the inodes themselves.
   std::optional<std::vector<RetainedFile>> retained_files;
   bool is_outdated = false;  // Another copy of the journal has been mounted since the records.

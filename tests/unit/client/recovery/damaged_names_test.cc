@@ -67,6 +67,51 @@ TEST_F(DamagedNamesTest, AnUnlinkAfterALostExchangeRemovesNoOtherFile) {
   EXPECT_EQ(ReadJobFiles(), (ContentsByPath{{"log", "log"}, {"next", "next"}, {"other", "other"}}));
 }
 
+// The parameter is whether a later group has the labels of the exchange.
+class DamagedExchangeTest : public DamagedNamesTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DamagedExchangeTest, AWriteDoesNotReachTheFileThatKeepsItsPublishedName) {
+  const InodeId inode = GetInodeId("/job/log");
+  const TestFile published = OpenPath(0, "/job/log");
+  ASSERT_EQ(GetErrno([](SimulatedMount& mount) {
+              return mount.Rename("/job/next", "/job/log", RenameMode::kExchange);
+            }),
+            0);
+  WriteDurably(published, 0, "unfinished");
+  simulator_.RunFor(200ms);
+  StopHost();
+  SimulatedDisk& disk = GetProcess(0).disk();
+  const size_t offset = disk.ReadFile("/journal").rfind("next");
+  disk.FlipBit("/journal", offset);
+  if (!GetParam()) {
+    // The next group fills one block, and ends with those labels.
+    const std::string_view inode_bytes(reinterpret_cast<const char*>(&inode), sizeof(inode));
+    const size_t block_end = ((offset / kDiskBlockSize) + 2) * kDiskBlockSize;
+    disk.FlipBit("/journal", disk.ReadFile("/journal").rfind(inode_bytes, block_end));
+  }
+  StartHost();
+  EXPECT_EQ(ReadJobFiles(), (ContentsByPath{{"log", "log"}, {"next", "next"}, {"other", "other"}}));
+  EXPECT_EQ(GetErrno([](auto& mount) { return mount.WriteFile("/job/other", "released"); }),
+            GetParam() ? 0 : EBUSY);
+}
+
+INSTANTIATE_TEST_SUITE_P(Labels, DamagedExchangeTest, testing::Bool());
+
+TEST_F(DamagedNamesTest, ARenameBeforeTheDamageIsAppliedAndNotListed) {
+  const TestFile log = OpenPath(0, "/job/log");
+  ASSERT_EQ(TryRename("/job/log", "/job/log.rotated"), 0);
+  WriteDurably(log, 3, " damaged bytes");
+  ASSERT_EQ(TryRename("/job/log.rotated", "/job/log.old"), 0);
+  ReplayWithDamage("damaged bytes");
+  EXPECT_TRUE(ReadJobFiles().contains("log.rotated"));
+  const InodeId exports = GetInodeId("/lost+found");
+  const std::string name =
+      RunOnHost(1, [&](auto& mount) { return mount.ListDirectory(exports); }).front();
+  const ShardId shard = cluster_.router().GetShardMap()->GetMetadataShard(GetInodeId("/job")).id;
+  EXPECT_EQ(ReadPath(1, fmt::format("/lost+found/{0}/{0}.unapplied-{1}", name, shard)),
+            "rename \"/job/log.rotated\" \"/job/log.old\"\n");
+}
+
 TEST_F(DamagedNamesTest, ARepeatedSalvageAppliesNoWriteAfterOneThatItSkippedForAName) {
   const TestFile next = OpenPath(0, "/job/next");
   ASSERT_EQ(TryRename("/job/log", "/job/log.rotated"), 0);
