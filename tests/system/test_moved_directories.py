@@ -8,8 +8,6 @@ import pytest
 from harness.commands import wait_until
 from harness.posix import open_descriptor
 
-pytestmark = pytest.mark.kernel
-
 
 def create_tree(mount):
     for name in ("old", "new"):
@@ -29,6 +27,7 @@ def test_dot_dot_leads_to_the_new_parent(ordinary_or_container_mounts, monkeypat
         assert Path.cwd() == local / "new" / start
 
 
+@pytest.mark.kernel
 def test_getcwd_follows_after_a_lookup_of_the_old_name(mounts, monkeypatch):
     local, remote = mounts
     create_tree(local)
@@ -39,6 +38,7 @@ def test_getcwd_follows_after_a_lookup_of_the_old_name(mounts, monkeypatch):
         wait_until(lambda: os.readlink("/proc/self/cwd") == str(local / "old/renamed/inner"), 10)
 
 
+@pytest.mark.kernel
 def test_a_failed_mkdir_of_the_new_path_keeps_the_working_directory(mounts, monkeypatch):
     local, remote = mounts
     create_tree(local)
