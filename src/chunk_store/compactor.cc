@@ -21,21 +21,42 @@ constexpr Duration kCompactionRetryInterval = 30s;
 // A restart reads one header for each group written since the last flush.
 constexpr uint64_t kMaxUnflushedGroupCount = 32768;
 
-// Moves those of the shard's chunks that are still in `container`, and returns their size.
-Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<ChunkHash> hashes) {
+// Returns the readable ones of the shard's chunks that are still in `container`.
+Task<std::vector<LocatedChunk>> ReadLiveCopies(ChunkShard& shard, ContainerId container,
+                                               std::vector<ChunkHash> hashes) {
   ChunkShardContext& context = shard.GetContext();
   co_await context.table.WaitForMemtableSpace();
   co_await context.copies.PrefetchLocations(hashes);
   std::erase_if(hashes, [&](const ChunkHash& hash) {
     return context.copies.FindLocation(hash).value_or(ChunkLocation()).container != container;
   });
+  std::vector<LocatedChunk> copies;
+  for (Result<LocatedChunk>& copy : co_await shard.GetReader().ReadCopies(hashes, false)) {
+    if (copy.ok()) copies.push_back(*std::move(copy));
+  }
+  co_return copies;
+}
+
+// Returns the live bytes that MoveCopies could take from `container`.
+Task<uint64_t> MeasureCopies(ChunkShard& shard, ContainerId container,
+                             std::vector<ChunkHash> hashes) {
+  ContainerUsage usage;
+  for (const LocatedChunk& copy : co_await ReadLiveCopies(shard, container, std::move(hashes))) {
+    ++usage.copy_count;
+    usage.stored_bytes += copy.location.stored_size;
+  }
+  co_return usage.GetLiveBytes();
+}
+
+// Returns the size of the moved copies.
+Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<ChunkHash> hashes) {
+  ChunkShardContext& context = shard.GetContext();
   std::vector<ContainerRecord> records;
   std::vector<ChunkLocation> old_locations;
-  for (const Result<LocatedChunk>& copy : co_await shard.GetReader().ReadCopies(hashes, false)) {
-    if (!copy.ok()) continue;
+  for (const LocatedChunk& copy : co_await ReadLiveCopies(shard, container, std::move(hashes))) {
     records.push_back(
-        {.shard = context.id, .chunk = copy->chunk, .checksum = copy->location.checksum});
-    old_locations.push_back(copy->location);
+        {.shard = context.id, .chunk = copy.chunk, .checksum = copy.location.checksum});
+    old_locations.push_back(copy.location);
   }
   if (records.empty()) co_return 0;
   const Result<AppendedRecords> appended =
@@ -54,8 +75,10 @@ Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<
 }
 
 // Finds the records whose headers are damaged, by scanning all locations of the shard.
-Task<Unit> MoveUnlistedCopies(ChunkShard& shard, ContainerId container) {
+Task<uint64_t> VisitLocations(ChunkShard& shard, ContainerId container,
+                              ContainerCompactor::CopyVisitor visit) {
   const CopyTable& copies = shard.GetContext().copies;
+  uint64_t byte_count = 0;
   std::optional<ChunkHash> cursor;
   while (copies.UsesContainer(container)) {
     const auto rows = co_await copies.ListLocations(cursor, kMaxRequestChunkCount);
@@ -66,10 +89,10 @@ Task<Unit> MoveUnlistedCopies(ChunkShard& shard, ContainerId container) {
       if (location.container == container) hashes.push_back(hash);
       if (hashes.size() == kMoveWindowBytes / kMaxChunkSize) break;
     }
-    co_await MoveCopies(shard, container, std::move(hashes));
+    byte_count += co_await visit(shard, container, std::move(hashes));
     co_await YieldToLoop();
   }
-  co_return Unit{};
+  co_return byte_count;
 }
 
 }  // namespace
@@ -201,34 +224,52 @@ Task<> ContainerCompactor::EvacuateContainer(ContainerId container) {
   if (contents.status().code() == ErrorCode::kUnsupportedVersion) co_return;
   std::span<const ScannedRecord> records;
   if (contents.ok()) records = contents->records;
-  while (!records.empty()) {
-    size_t count = 0;
-    for (uint64_t size = 0;
-         count < std::min(records.size(), kMoveWindowCount) && size < kMoveWindowBytes; ++count) {
-      size += records[count].location.stored_size;
-    }
-    co_await MoveRecords(container, records.first(count));
-    records = records.subspan(count);
+  // One unreadable copy keeps the container, so moving the others would only use up the reserves.
+  const ContainerTable& table = node_.containers;
+  if (table.GetLiveBytes(container) > table.GetSpace().available_bytes) {
+    uint64_t readable_bytes = co_await VisitRecords(container, records, MeasureCopies);
+    if (readable_bytes < table.GetLiveBytes(container))
+      readable_bytes = co_await VisitAllLocations(container, MeasureCopies);
+    if (readable_bytes < table.GetLiveBytes(container)) co_return;
   }
-  co_await registry_.RunOnAllShards(
-      [container](ChunkShard& shard) { return MoveUnlistedCopies(shard, container); });
+  co_await VisitRecords(container, records, MoveCopies);
+  co_await VisitAllLocations(container, MoveCopies);
 }
 
-Task<> ContainerCompactor::MoveRecords(ContainerId container,
-                                       std::span<const ScannedRecord> records) {
-  std::map<ShardId, std::vector<ChunkHash>> shard_hashes;
-  for (const ScannedRecord& record : records) shard_hashes[record.shard].push_back(record.hash);
-  std::vector<Future<std::optional<uint64_t>>> moves;
-  moves.reserve(shard_hashes.size());
-  for (auto& [id, hashes] : shard_hashes) {
-    moves.push_back(
-        registry_.RunOnShard(id, [container, hashes = std::move(hashes)](ChunkShard& shard) {
-          return MoveCopies(shard, container, hashes);
-        }));
+Task<uint64_t> ContainerCompactor::VisitRecords(ContainerId container,
+                                                std::span<const ScannedRecord> records,
+                                                CopyVisitor visit) {
+  uint64_t total_bytes = 0;
+  while (!records.empty()) {
+    std::map<ShardId, std::vector<ChunkHash>> shard_hashes;
+    for (uint64_t count = 0, size = 0;
+         !records.empty() && count < kMoveWindowCount && size < kMoveWindowBytes;
+         ++count, records = records.subspan(1)) {
+      size += records.front().location.stored_size;
+      shard_hashes[records.front().shard].push_back(records.front().hash);
+    }
+    std::vector<Future<std::optional<uint64_t>>> visits;
+    visits.reserve(shard_hashes.size());
+    for (auto& [id, hashes] : shard_hashes) {
+      visits.push_back(registry_.RunOnShard(
+          id, [container, visit, hashes = std::move(hashes)](ChunkShard& shard) {
+            return visit(shard, container, hashes);
+          }));
+    }
+    uint64_t byte_count = 0;
+    for (const auto& outcome : visits) byte_count += (co_await outcome).value_or(0);
+    if (urgent_pass_count_ == 0) co_await SleepUntil(limiter_.ChargeBytes(byte_count));
+    total_bytes += byte_count;
   }
-  uint64_t moved_bytes = 0;
-  for (const auto& move : moves) moved_bytes += (co_await move).value_or(0);
-  if (urgent_pass_count_ == 0) co_await SleepUntil(limiter_.ChargeBytes(moved_bytes));
+  co_return total_bytes;
+}
+
+Task<uint64_t> ContainerCompactor::VisitAllLocations(ContainerId container, CopyVisitor visit) {
+  const auto outcomes = co_await registry_.RunOnAllShards(
+      [container, visit](ChunkShard& shard) { return VisitLocations(shard, container, visit); });
+  uint64_t byte_count = 0;
+  for (const std::optional<uint64_t>& outcome : outcomes) byte_count += outcome.value_or(0);
+  co_return byte_count;
 }
 
 Task<> ContainerCompactor::RemoveEmptyContainers() {

@@ -14,6 +14,9 @@ namespace hivefs {
 // removes the empty ones. It runs on the main loop.
 class ContainerCompactor {
  public:
+  // Acts on those of the hashes that are live in the container, and returns a number of bytes.
+  using CopyVisitor = Task<uint64_t> (*)(ChunkShard&, ContainerId, std::vector<ChunkHash>);
+
   ContainerCompactor(ChunkNodeContext& node, KeyValueStore& store, ChunkShardRegistry& registry,
                      ContainerVerifier& verifier)
       : node_(node),
@@ -35,7 +38,10 @@ class ContainerCompactor {
   Task<> VerifyContainers(std::vector<ContainerSummary> containers, bool is_urgent);
   Task<> DeferUntilNextSweep(std::vector<ContainerSummary>& due);
   Task<> EvacuateContainer(ContainerId container);
-  Task<> MoveRecords(ContainerId container, std::span<const ScannedRecord> records);
+  // These two return the sum of the results of `visit`.
+  Task<uint64_t> VisitRecords(ContainerId container, std::span<const ScannedRecord> records,
+                              CopyVisitor visit);
+  Task<uint64_t> VisitAllLocations(ContainerId container, CopyVisitor visit);
   Task<> RemoveEmptyContainers();
   // Hands every shard's buffered locations to the key-value store. False if a shard is not open.
   Task<bool> CommitShardWrites();

@@ -218,6 +218,12 @@ void ContainerTable::AddLiveBytes(ContainerId id, int64_t delta) {
   if (container != containers_.end()) container->second.live_bytes += delta;
 }
 
+uint64_t ContainerTable::GetLiveBytes(ContainerId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto container = containers_.find(id);
+  return container != containers_.end() ? container->second.live_bytes : 0;
+}
+
 bool ContainerTable::IsAvailable(ContainerId id) const {
   const std::lock_guard lock(mutex_);
   const auto container = containers_.find(id);

@@ -57,6 +57,7 @@ class ContainerTable {
   void EraseContainer(ContainerId id);
   // Has no effect for an unknown container.
   void AddLiveBytes(ContainerId id, int64_t delta);
+  uint64_t GetLiveBytes(ContainerId id) const;
   // False if the container is unknown or on a failed disk.
   bool IsAvailable(ContainerId id) const;
   // Also false if the container ends before the copy, as one from a backup can.

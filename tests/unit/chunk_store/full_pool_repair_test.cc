@@ -12,6 +12,15 @@ namespace {
 constexpr uint64_t kFullPoolNodeBytes = 32 * kMiB;
 constexpr size_t kFillChunkBytes = 32 * kKiB;
 
+// Half of the reads of containers fail.
+void InjectReadErrors(SimulatedProcess& node, auto& random) {
+  node.disk().options().inject_error = [&random](SimulatedFileOperation operation,
+                                                 const std::string& path) {
+    const bool is_copy = operation == SimulatedFileOperation::kRead && path.ends_with(".chunks");
+    return is_copy && random.Generate() % 2 == 0 ? EIO : 0;
+  };
+}
+
 // The parameter is the used percentage of the space that writers can fill.
 class FullPoolRepairTest : public ChunkPoolTest, public testing::WithParamInterface<uint64_t> {
  protected:
@@ -69,6 +78,17 @@ TEST_P(FullPoolRepairTest, FailedDiskFreesItsPartOfTheCapacity) {
     return path.starts_with("/disk-1") ? EIO : 0;
   };
   simulator_.RunFor(10s);
+  ExpectRecovered();
+}
+
+TEST_P(FullPoolRepairTest, CompactionWithReadErrorsStaysWithinTheCapacity) {
+  FillPool({.chunk_shard_count = 6});
+  InjectReadErrors(*nodes_[1], random_);
+  for (int round = 0; round < 10; ++round) {
+    std::ignore = CallNode(1, {}, SettleChunksRequest{true});
+    ASSERT_LE(GetNodeStatistics(1).container_bytes, kFullPoolNodeBytes);
+  }
+  nodes_[1]->disk().options().inject_error = nullptr;
   ExpectRecovered();
 }
 
@@ -133,13 +153,7 @@ TEST_F(ChunkPoolTest, TransientReadErrorsInAFullPoolLoseNoChunk) {
     ReferenceAndStore(added);
     chunks.insert(chunks.end(), added.begin(), added.end());
   }
-  for (SimulatedProcess* node : nodes_) {
-    node->disk().options().inject_error = [this](SimulatedFileOperation operation,
-                                                 const std::string& path) {
-      const bool is_copy = operation == SimulatedFileOperation::kRead && path.ends_with(".chunks");
-      return is_copy && random_.Generate() % 2 == 0 ? EIO : 0;
-    };
-  }
+  for (SimulatedProcess* node : nodes_) InjectReadErrors(*node, random_);
   for (int round = 0; round < 10; ++round)
     Await(CallNodes(*endpoint_, map_.nodes, SettleChunksRequest{true}));
   for (SimulatedProcess* node : nodes_) node->disk().options().inject_error = nullptr;
