@@ -14,4 +14,4 @@ Marking the last disk as failed was rejected: that lasts until a restart, and it
 
 **Cost.** The first upload after the fault still waits 2 s. In the tester's case, files of 24 MiB then took 1.6, 0.2 and 0.2 s.
 
-**Test.** `NodeThatCannotAppendIsReportedAndDelaysNoUpload`.
+**Test.** `NodeThatCannotAppendIsReportedAndDelaysNoUpload`. This fix missed `ENOSPC`: see [372](372-appends-that-fail-with-enospc.md).

@@ -157,7 +157,9 @@ Task<Result<AppendedRecords>> ContainerWriterSet::AppendRecords(
   for (const size_t disk_index : disks) {
     Result<AppendedRecords> result = co_await writers_[disk_index].AppendRecords(records);
     if (!result.ok() && disk_index != disks.back()) continue;
-    table_.RecordAppend(!result.ok() && !IsDiskFull(result.status()));
+    // A node that reports no space receives no uploads. A disk without free inodes reports space.
+    table_.RecordAppend(!result.ok() &&
+                        (!IsDiskFull(result.status()) || table_.GetSpace().uploadable_bytes > 0));
     co_return result;
   }
   co_return MakeError(ErrorCode::kUnavailable, "all {} data disks have failed", writers_.size());

@@ -174,12 +174,18 @@ TEST_F(ChunkPoolTest, ReplicasLeaveANodeThatHasNoSpaceForThem) {
   EXPECT_GT(GetNodeStatistics(1).available_bytes, 0);
 }
 
-TEST_F(ChunkPoolTest, NodeThatCannotAppendIsReportedAndDelaysNoUpload) {
+// The parameter is the errno of each append.
+class FailedAppendTest : public ChunkPoolTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Errors, FailedAppendTest, testing::Values(EIO, ENOSPC));
+
+TEST_P(FailedAppendTest, NodeThatCannotAppendIsReportedAndDelaysNoUpload) {
   StartPool({.node_count = 5});
   const size_t failing_node = map_.chunk_shards.front().nodes[1].value - 1;
   auto& inject_error = nodes_[failing_node]->disk().options().inject_error;
   inject_error = [](SimulatedFileOperation operation, const std::string& path) {
-    return operation == SimulatedFileOperation::kWrite && path.ends_with(".chunks") ? EIO : 0;
+    return operation == SimulatedFileOperation::kWrite && path.ends_with(".chunks") ? GetParam()
+                                                                                    : 0;
   };
   TestChunks chunks = MakeChunks(20);
   ASSERT_OK(StoreChunks({chunks[0]}));
