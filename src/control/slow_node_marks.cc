@@ -7,6 +7,8 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kMinSlowDuration = 2s;
+// However often the other nodes stall. Commits wait for the mark, and are due within 10 s.
+constexpr Duration kMaxSlowDuration = 5s;
 constexpr Duration kStallWindow = 1min;
 // Rarer stalls cost less than a mark, during which new chunks have one copy fewer.
 constexpr Duration kMaxStallInterval = 10s;
@@ -48,7 +50,9 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
   bool has_new_mark = false;
   for (auto& [id, node] : nodes_) {
     const bool is_persistently_slow =
-        node.slow_round_count >= min_count && end_time - node.slow_start_time >= kMinSlowDuration;
+        node.slow_round_count >= kMinEventCount &&
+        end_time - node.slow_start_time >=
+            (node.slow_round_count >= min_count ? kMinSlowDuration : kMaxSlowDuration);
     const bool stalls_repeatedly = node.has_new_stall && node.stall_times.size() >= min_count &&
                                    end_time - node.stall_times.rbegin()[1] <= kMaxStallInterval;
     if (is_persistently_slow || stalls_repeatedly)

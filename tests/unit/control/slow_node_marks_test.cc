@@ -87,5 +87,13 @@ TEST_F(SlowNodeMarksTest, StallsOfAllNodesPreventAMarkForAMinute) {
   EXPECT_EQ(CountMarks(), 1);
 }
 
+TEST_F(SlowNodeMarksTest, StallsOfAllNodesDelayTheMarkOfASlowNodeByThreeSecondsAtMost) {
+  RunRounds(10s, kNodeCount, {.has_stalled = true});
+  RunRounds(4500ms, 1, {.is_slow = true});
+  EXPECT_EQ(CountMarks(), 0);
+  RunRounds(500ms, 1, {.is_slow = true});
+  EXPECT_EQ(CountMarks(), 1);
+}
+
 }  // namespace
 }  // namespace hivefs

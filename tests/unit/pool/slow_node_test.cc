@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/pool_status.h"
 #include "unit/chunking/test_bytes.h"
@@ -154,6 +155,16 @@ TEST_F(SlowNodeTest, ASlowNodeStoresChunksWhenAnotherNodeFails) {
   other_node.process().disk().options().sync_latency = {.minimum = 1h, .maximum = 1h};
   simulator_.RunFor(20s);
   EXPECT_GT(MeasureWriteRate(20s), kLinkRate / 40);
+}
+
+// A known issue: the entries in flight must first cross the slow link.
+TEST_F(SlowNodeTest, AHungDiskBesideASlowNodeIsExpectedToDelayCommits) {
+  SimulatedNode& other_node = FindNode(/*is_control_leader=*/true);
+  SlowDownNode(FindNode(/*is_control_leader=*/false), Slowness::kLink);
+  simulator_.RunFor(12s);
+  other_node.process().disk().options().sync_latency = {.minimum = 1h, .maximum = 1h};
+  MeasureWriteRate(12s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lag_ms_, 10'000), "max_lag_ms_");
 }
 
 class OverloadedPoolTest : public SlowNodeTest, public testing::WithParamInterface<Slowness> {};
