@@ -12,7 +12,8 @@
 
 With the first two fixes, 14 of 15 faults stayed under 10 s, on a machine with a load average of about 100 on 32 cores. In the other,
 commits took 13.6 s: the mark came after 14 s, and the leaders moved within 0.6 s of it. That run did not log its probes, so the
-third cause is inferred. Six pauses of all nodes do prevent a mark for over 6 s on a real cluster.
+third cause is inferred. Six pauses of all nodes did prevent a mark for over 6 s on a real cluster.
+With all three fixes, the seed that had failed passed its 7 faults, with commits of at most 6.9 s.
 
 ## Cost
 
