@@ -1,5 +1,7 @@
 """Open bugs of host recovery (README.md, "Known issues")."""
 
+import os
+
 import pytest
 
 from harness.commands import run_hivefs
@@ -24,3 +26,17 @@ def test_a_disk_snapshot_from_the_latest_mount_releases_nothing(cluster, mounts)
         run_hivefs("drain", mounts[0], "--timeout", 30, check=False)
         cluster.run_cluster_command("stop", "host-0")
     assert (mounts[1] / "log").read_bytes() == b"synced"
+
+
+@pytest.mark.xfail(reason="the hive names only the directory of a file's newest link", strict=False)
+def test_a_rename_above_a_reverted_file_fails_after_its_newest_link_is_removed(cluster, mounts):
+    (mounts[1] / "job").mkdir()
+    (mounts[1] / "job/log").touch()
+    os.link(mounts[1] / "job/log", mounts[1] / "link")
+    os.unlink(mounts[1] / "link")
+    with open_while_partitioned(cluster, ["job/log"]) as descriptors:
+        write_durably(descriptors["job/log"], b"synced")
+    cluster.run_admin("host", "evict", "host-0")
+    cluster.start("host-0")
+    with pytest.raises(OSError):
+        os.rename(mounts[0] / "job", mounts[0] / "published")
