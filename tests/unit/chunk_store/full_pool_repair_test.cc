@@ -12,6 +12,15 @@ namespace {
 constexpr uint64_t kFullPoolNodeBytes = 32 * kMiB;
 constexpr size_t kFillChunkBytes = 32 * kKiB;
 
+// Half of the reads of containers fail.
+void InjectReadErrors(SimulatedProcess& node, auto& random) {
+  node.disk().options().inject_error = [&random](SimulatedFileOperation operation,
+                                                 const std::string& path) {
+    const bool is_copy = operation == SimulatedFileOperation::kRead && path.ends_with(".chunks");
+    return is_copy && random.Generate() % 2 == 0 ? EIO : 0;
+  };
+}
+
 // The parameter is the used percentage of the space that writers can fill.
 class FullPoolRepairTest : public ChunkPoolTest, public testing::WithParamInterface<uint64_t> {
  protected:
@@ -69,6 +78,17 @@ TEST_P(FullPoolRepairTest, FailedDiskFreesItsPartOfTheCapacity) {
     return path.starts_with("/disk-1") ? EIO : 0;
   };
   simulator_.RunFor(10s);
+  ExpectRecovered();
+}
+
+TEST_P(FullPoolRepairTest, CompactionWithReadErrorsStaysWithinTheCapacity) {
+  FillPool({.chunk_shard_count = 6});
+  InjectReadErrors(*nodes_[1], random_);
+  for (int round = 0; round < 10; ++round) {
+    std::ignore = CallNode(1, {}, SettleChunksRequest{true});
+    ASSERT_LE(GetNodeStatistics(1).container_bytes, kFullPoolNodeBytes);
+  }
+  nodes_[1]->disk().options().inject_error = nullptr;
   ExpectRecovered();
 }
 
@@ -133,13 +153,7 @@ TEST_F(ChunkPoolTest, TransientReadErrorsInAFullPoolLoseNoChunk) {
     ReferenceAndStore(added);
     chunks.insert(chunks.end(), added.begin(), added.end());
   }
-  for (SimulatedProcess* node : nodes_) {
-    node->disk().options().inject_error = [this](SimulatedFileOperation operation,
-                                                 const std::string& path) {
-      const bool is_copy = operation == SimulatedFileOperation::kRead && path.ends_with(".chunks");
-      return is_copy && random_.Generate() % 2 == 0 ? EIO : 0;
-    };
-  }
+  for (SimulatedProcess* node : nodes_) InjectReadErrors(*node, random_);
   for (int round = 0; round < 10; ++round)
     Await(CallNodes(*endpoint_, map_.nodes, SettleChunksRequest{true}));
   for (SimulatedProcess* node : nodes_) node->disk().options().inject_error = nullptr;
@@ -160,12 +174,18 @@ TEST_F(ChunkPoolTest, ReplicasLeaveANodeThatHasNoSpaceForThem) {
   EXPECT_GT(GetNodeStatistics(1).available_bytes, 0);
 }
 
-TEST_F(ChunkPoolTest, NodeThatCannotAppendIsReportedAndDelaysNoUpload) {
+// The parameter is the errno of each append.
+class FailedAppendTest : public ChunkPoolTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Errors, FailedAppendTest, testing::Values(EIO, ENOSPC));
+
+TEST_P(FailedAppendTest, NodeThatCannotAppendIsReportedAndDelaysNoUpload) {
   StartPool({.node_count = 5});
   const size_t failing_node = map_.chunk_shards.front().nodes[1].value - 1;
   auto& inject_error = nodes_[failing_node]->disk().options().inject_error;
   inject_error = [](SimulatedFileOperation operation, const std::string& path) {
-    return operation == SimulatedFileOperation::kWrite && path.ends_with(".chunks") ? EIO : 0;
+    return operation == SimulatedFileOperation::kWrite && path.ends_with(".chunks") ? GetParam()
+                                                                                    : 0;
   };
   TestChunks chunks = MakeChunks(20);
   ASSERT_OK(StoreChunks({chunks[0]}));
