@@ -19,7 +19,8 @@ the administrator's credential before they change anything.
 
 A node that was *started* with a foreign credential served the other pool too. It now records its authority in its state directory, and refuses
 to start with another. It writes that record only once the control leader has answered, so that a wrong first file does not exclude the right one. A pool
-of one node answers itself; there the message names the record to remove.
+of one node answers itself; there the message names the record to remove. A tester (a model) showed that the first version recorded the wrong file's
+authority once the right file had brought an answer, and that a read error of the record stopped the start.
 
 Two neighbouring defects are fixed too. `host add ..` told the operator to copy the directory with `authority.pem` to the host. `node add` without the
 authority added a node that could get no credential.

@@ -12,8 +12,10 @@ The node directory kept format version 2, although log entries and stored values
 
 ## Fix
 
-The version is 3. A start accepts 2, and rewrites the stamp before it opens any data. That costs one synced file for each disk, once.
+The version is 3. A start accepts 2, and rewrites the first disk's stamp before it opens any data. That costs one synced file, once.
+
+The first version rewrote every stamp. A tester of it (a model) showed that a full second disk then counted as failed.
 
 ## Test
 
-`test_format_fixtures.py` requires version 3 in each stamp after a pool of an earlier release has been opened.
+`test_format_fixtures.py` requires version 3 in the first disks' stamps, and 2 in the others, after a pool of an earlier release has been opened.

@@ -103,7 +103,8 @@ Task<Status> ServeUntilStopSignal(LinuxEnvironment& environment, const Config& c
   });
   const auto node = HIVEFS_CO_TRY(co_await Node::Start(environment, options));
   TaskScope scope;
-  scope.Spawn(RecordAuthority(disk, options, node->GetRouter(), credential.authority_digest));
+  scope.Spawn(RecordAuthority(disk, options, node->GetRouter(), config.credential_path,
+                              credential.authority_digest));
   const auto http_server = StartNodeHttpServer(config, node->GetRouter(), info);
   if (!http_server.ok()) spdlog::warn("{}; running without it", http_server.status().message());
   const Future<int> stop_signal = environment.WaitForStopSignal();

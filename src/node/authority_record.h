@@ -9,11 +9,11 @@
 
 namespace hivefs {
 
-// Fails if another authority than `digest` is recorded. A damaged record counts as absent.
+// Fails if another authority than `digest` is recorded. An unreadable record counts as absent.
 Task<Status> CheckRecordedAuthority(Disk& disk, const NodeOptions& options, std::string digest);
 
 // Records `digest` once the control leader has answered, so a wrong first credential leaves none.
 Task<> RecordAuthority(Disk& disk, const NodeOptions& options, ShardRouter& router,
-                       std::string digest);
+                       std::string credential_path, std::string digest);
 
 }  // namespace hivefs

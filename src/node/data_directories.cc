@@ -85,8 +85,9 @@ Task<Result<bool>> DataDirectories::LockDirectory(uint32_t index) {
   content = HIVEFS_CO_TRY(co_await ReadWholeFile(*disk_, path + kStampName));
   if (!content) co_return false;
   HIVEFS_CO_TRY(CheckStamp(content->view(), GetStamp(index)).WithContext(path + kStampName));
-  // An earlier release must not open what this one writes.
-  if (std::string stamp = EncodeStampFile(GetStamp(index)); stamp != content->view()) {
+  // An earlier release must not open what this one writes, and cannot start without this disk.
+  if (std::string stamp = EncodeStampFile(GetStamp(index));
+      index == 0 && stamp != content->view()) {
     HIVEFS_CO_TRY(co_await ReplaceWholeFile(*disk_, path, kStampName, std::move(stamp)));
   }
   // The process that renamed the stamp may have been killed before it synced the directory.

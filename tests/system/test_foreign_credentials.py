@@ -58,6 +58,24 @@ def test_a_node_that_first_started_with_the_credential_accepts_its_own(cluster, 
     cluster.run_admin("node", "list")
 
 
+def test_a_first_start_with_the_credential_records_no_authority(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=0, fault_injection=True)
+    address = tomllib.loads(cluster.admin_config.read_text())["nodes"][0]
+    run_hivefs("init", tmp_path / "other", "--replicas=1", f"--node={address}")
+    path = cluster.get_config_path("node-0").with_suffix(".pem")
+    own_credential = path.read_bytes()
+    replace_credential_of_stopped_node(cluster, tmp_path / "other").unlink()
+    cluster.start("node-0")
+    path.write_bytes(own_credential)
+    cluster.wait_until_healthy()
+    time.sleep(2)
+    for _ in range(2):
+        cluster.kill("node-0")
+        cluster.start("node-0")
+        wait_until(lambda: list(path.parent.glob("*.authority")))
+        cluster.run_cluster_command("disk-fault", "node-0", read_error=1, path=".authority")
+
+
 @pytest.mark.parametrize("command", ["renew", "revoke-older"])
 def test_a_command_changes_nothing_if_one_file_is_foreign(cluster, other_pool, command):
     paths = [pool / "config/node-0/node.pem" for pool in (cluster.directory, other_pool)]
