@@ -6,10 +6,13 @@ only copy of a chunk, another host's read of that file had not ended after 20 s.
 **Cause.** The upload was retried without limit, and the owner kept answering that it was draining. No error showed in the status. Since
 [389](389-synced-records-after-a-disk-error.md), a recall also waited for such a record after a write error.
 
-**Fix.** A chunk whose read fails is retried alone, once a second, so that it does not fail the batch of other chunks. After five errors in a row the
-journal fails as it does for a write error. A recall then waits only for the records before the first chunk that the host cannot deliver, and
-other hosts read the committed version. The retries continue, so the records commit if the disk recovers. Nothing is exported or dropped.
+**Fix.** A chunk whose read fails is retried alone, once a second, so that it does not fail the batch of other chunks. While the next record of a shard
+has a chunk with five errors in a row, the host answers recalls that it cannot finish with an error. Other hosts then read the committed version, as for
+a silent owner. The records commit once the disk recovers, and nothing is exported or dropped.
 
-**Cost.** After 5 s of read errors, writes fail until the next mount.
+A first version failed the journal instead, as for a write error. Another tester (a model) showed that the host's reads and unlocks then failed until a
+remount, although the disk had recovered and all records had committed.
+
+**Cost.** None. The status shows only the age of the backlog, and the log has the error.
 
 **Test.** `UnreadableJournalTest` fails without the fix.

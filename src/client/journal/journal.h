@@ -91,8 +91,6 @@ class Journal {
   virtual Sequence GetSyncedSequence() const = 0;
   // After a failed write or sync, GetSyncedSequence no longer changes.
   virtual bool HasFailed() const = 0;
-  // Has the effect of a failed write.
-  virtual void SetError(const Status& error) = 0;
 
   // Works from the moment of the append. Fails with kNotFound if the chunk was released and
   // overwritten, and with kCorruption if its checksum is wrong.

@@ -41,7 +41,6 @@ class RingJournal final : public Journal {
   Task<Status> SyncThrough(Sequence sequence) override;
   Sequence GetSyncedSequence() const override { return durable_.synced_sequence; }
   bool HasFailed() const override { return !error_.ok(); }
-  void SetError(const Status& error) override;
 
   Task<Result<Buffer>> ReadChunk(JournalChunkLocation location) override;
 
@@ -92,6 +91,7 @@ class RingJournal final : public Journal {
   uint64_t GetSyncedTail() const { return std::min(tail_position_, synced_.position); }
   bool IsSuperblockDue() const;
   JournalSuperblock BuildSuperblock();
+  void SetError(const Status& error);
 
   Environment& environment_;
   const JournalOptions options_;

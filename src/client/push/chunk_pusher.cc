@@ -37,15 +37,13 @@ void ApplyOfferAnswer(OfferAnswer answer, PendingChunk& chunk) {
 
 ChunkPusher::ChunkPusher(Environment& environment, ShardRouter& router, Journal& journal,
                          ShardMonitor& monitor, uint64_t max_in_flight_bytes,
-                         std::function<void(uint64_t)> on_uploaded,
-                         std::function<void(const Status&)> on_unreadable)
+                         std::function<void(uint64_t)> on_uploaded)
     : environment_(environment),
       journal_(journal),
       monitor_(monitor),
       uploader_(environment, router),
       max_batch_bytes_(std::min(kMaxBatchBytes, max_in_flight_bytes / 3)),
       on_uploaded_(std::move(on_uploaded)),
-      on_unreadable_(std::move(on_unreadable)),
       in_flight_bytes_(max_in_flight_bytes) {}
 
 void ChunkPusher::EnqueueChunks(const PendingChunkList& chunks) {
@@ -159,8 +157,7 @@ Task<> ChunkPusher::RetryRead(std::shared_ptr<PendingChunk> chunk) {
     if (IsFinished(chunk)) co_return;
     const Semaphore::Permit permit = co_await in_flight_bytes_.Acquire(chunk->descriptor.size);
     BufferList data;
-    const Status status = co_await ReadJournaledChunk(*chunk, data);
-    if (chunk->IsUnreadable()) on_unreadable_(status);
+    std::ignore = co_await ReadJournaledChunk(*chunk, data);
   }
   EnqueueChunks({chunk});
 }

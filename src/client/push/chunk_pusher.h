@@ -15,12 +15,10 @@ namespace hivefs {
 // until each chunk is stored or lost.
 class ChunkPusher {
  public:
-  // `on_uploaded` gets the size of each chunk that the hive lacked, and `on_unreadable` each read
-  // error of a chunk that IsUnreadable.
-  ChunkPusher(
-      Environment& environment, ShardRouter& router, Journal& journal, ShardMonitor& monitor,
-      uint64_t max_in_flight_bytes, std::function<void(uint64_t)> on_uploaded,
-      std::function<void(const Status&)> on_unreadable = [](const Status&) {});
+  // `on_uploaded` gets the size of each chunk that the hive lacked.
+  ChunkPusher(Environment& environment, ShardRouter& router, Journal& journal,
+              ShardMonitor& monitor, uint64_t max_in_flight_bytes,
+              std::function<void(uint64_t)> on_uploaded);
 
   ChunkUploader& uploader() { return uploader_; }
 
@@ -54,7 +52,6 @@ class ChunkPusher {
   ChunkUploader uploader_;
   const uint64_t max_batch_bytes_;
   const std::function<void(uint64_t)> on_uploaded_;
-  const std::function<void(const Status&)> on_unreadable_;
   Semaphore in_flight_bytes_;
   std::deque<std::shared_ptr<PendingChunk>> queue_;
   PendingChunkList deferred_chunks_;

@@ -23,13 +23,8 @@ PushSession::PushSession(Environment& environment, ShardRouter& router, Journal&
                  pusher_.EnqueueDeferredChunks();
                  backlog_.capacity_changed().NotifyAll();
                }),
-      pusher_(
-          environment, router, journal, monitor_, memory_bytes / 3,
-          [this](uint64_t byte_count) { throttle().RecordUploaded(byte_count, GetTime()); },
-          [this](const Status& error) {
-            journal_.SetError(error);
-            failure_.SetError(error.WithContext("the journal is unreadable"));
-          }) {
+      pusher_(environment, router, journal, monitor_, memory_bytes / 3,
+              [this](uint64_t byte_count) { throttle().RecordUploaded(byte_count, GetTime()); }) {
   const auto map = router.GetShardMap();
   for (const ShardInfo& shard : map->metadata_shards) {
     shards_.try_emplace(shard.id, shard.id, mount_, router, journal, pusher_, backlog_, failure_,

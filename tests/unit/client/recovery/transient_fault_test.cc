@@ -67,11 +67,14 @@ TEST_P(UnreadableJournalTest, DoesNotBlockOtherHostsAndCommitsOnceItIsReadable) 
   const auto status = Await(AwaitFor(20s, cluster_.hosts()[1].RunApplication(read_file)));
   ASSERT_TRUE(status.has_value());
   EXPECT_OK(*status);
-  ASSERT_NE(GetHostStatus(0).write_error, "");
-  EXPECT_EQ(TryDrain(), EIO);
+  EXPECT_GT(GetHostStatus(0).backlog_record_count, 0U);
   inject_error_ = nullptr;
   simulator_.RunFor(10s);
   EXPECT_EQ(ReadPath(1, "/file"), "base synced");
+  if (GetParam()) return;
+  EXPECT_EQ(ReadPath(0, "/file"), "base synced");
+  EXPECT_EQ(TryDrain(), 0);
+  CommitFile(1, "/file", "released");
 }
 
 INSTANTIATE_TEST_SUITE_P(Writes, UnreadableJournalTest, testing::Bool());
