@@ -20,6 +20,10 @@ old size, which an open descriptor may have for 10 s, unless that lacks an appen
 **Cost.** An `open` or `stat` waits for a descheduled append without a limit. On a mount that may not trace its callers, a `setxattr` or `utimensat` can take 4 s
 beside a cached writer, just after another host's growth, and through a descriptor it then gets `ESTALE`. Growth behind a waiting `chmod` takes 250 ms instead of 4 s.
 
+**Regressions.** A reviewing tester (a model) found two holders without proof. `FS_IOC_SETFLAGS` sends `OPEN` under the lock, and hung for good; an open whose caller is not known to
+lack the lock now gets `ESTALE` after 4 s too. And an `O_DIRECT` overwrite that awaited the ownership blocked the file's readers for 30 s; it now counts as the holder if `/proc` shows a plain write call.
+A waiting `fchown(-1, -1)` still blocks them, and so does a write-only descriptor that is cached since [310](310-file-position-of-io-uring.md), as a read-write one always did.
+
 **What remains** is in [316](316-gaps-without-a-test.md).
 
 **Tests.** `test_cached_appends.py`. Both cases of `test_size_does_not_rise_over_the_offset_of_a_delayed_append` fail without the fix.

@@ -16,7 +16,7 @@ The model, which widens that race, shows it again: of the seeds 2,200,001 to 2,2
 and either a read that slept for seconds or waits of 250 ms in turn. So `--kind kernel` is not in `make test` ([307](307-five-stalling-kernel-seeds.md)).
 
 **Cost.** On new kernels, a sole writer copies through the page cache. 200 writes of 1 MiB took 0.80 to 1.00 s, against 0.31 to 0.50 s with 0.2.0
-(three alternated runs, on four cores of a very busy machine; the builds differ in other changes too). We did not measure `O_DIRECT`, which avoids that copy.
+(three alternated runs, on four cores of a very busy machine; the builds differ in other changes too). The changelog has the cost to the main job. We did not measure `O_DIRECT`, which avoids that copy.
 
 **What remains.** A descriptor that is opened for writing while another host has the file must stay direct, so that it cannot be mapped shared.
 `test_ring_writes_advance_the_position_after_an_open_without_the_ownership` is expected to fail. A read with `O_DIRECT` at the offset -1 does not advance the position on ext4 either, which we checked.

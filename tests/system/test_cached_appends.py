@@ -93,14 +93,20 @@ def test_seek_of_an_appender_does_not_await_its_own_inode_lock(mounts):
     assert sorted(seconds)[1] < 4
 
 
+def overwrite_directly(descriptor):
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+    os.pwrite(descriptor, b"o", 0)
+
+
 @pytest.mark.parametrize(
     "change_file",
     [
         lambda descriptor: os.fchmod(descriptor, 0o600),
         lambda descriptor: os.setxattr(descriptor, "user.name", b"value"),
         lambda descriptor: os.posix_fallocate(descriptor, 0, 1),
+        pytest.param(overwrite_directly, marks=requires_root),
     ],
-    ids=["chmod", "setxattr", "fallocate"],
+    ids=["chmod", "setxattr", "fallocate", "direct_write"],
 )
 def test_growth_overtakes_a_change_that_waits_under_the_inode_lock(mounts, change_file):
     with (
@@ -117,6 +123,15 @@ def test_growth_overtakes_a_change_that_waits_under_the_inode_lock(mounts, chang
             assert os.pread(local, 100, 0) == b"old new"
             assert not change.done()
         change.result()
+
+
+def test_ioctl_that_opens_under_the_inode_lock_ends(mounts):
+    set_flags_command = 0x40086602  # FS_IOC_SETFLAGS.
+    with open_on_each_host(mounts, APPEND_FLAGS) as (local, remote):
+        os.write(remote, b"remote")
+        script = f"import fcntl; fcntl.ioctl({local}, {set_flags_command}, bytes(8))"
+        subprocess.run([sys.executable, "-c", script], pass_fds=[local], timeout=20, check=False)
+        assert (mounts[0] / "log").read_bytes() == b"remote"
 
 
 @requires_root

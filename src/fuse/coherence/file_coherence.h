@@ -135,6 +135,7 @@ class FileCoherence final : public KernelFileCache {
 
   bool IsRetired(const FileNode& node) const { return table_.IsRetired(node.id); }
   void ScheduleConfirmation(const FileNodePointer& node);
+  Task<Result<bool>> UpdateForOpen(FileNodePointer node, pid_t thread_id);
   Task<Status> WaitForSize(FileNodePointer node, FileHandleId handle);
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);

@@ -88,7 +88,7 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
     file.RecordTruncatingOpen(reply.handle.value);
   } else {
     do {
-      is_updated = co_await updater_.Update(node);
+      is_updated = HIVEFS_CO_TRY(co_await UpdateForOpen(node, thread_id));
     } while (is_executable && is_updated && !file.HasCurrentPages());
   }
   Handle handle{.is_readable = (flags & O_ACCMODE) != O_WRONLY,

@@ -39,6 +39,19 @@ Task<Status> FileCoherence::RunUnderInodeLock(Call call, Task<Status> handler) {
   co_return status;
 }
 
+// An ioctl that sets a file's flags sends OPEN under the inode lock.
+Task<Result<bool>> FileCoherence::UpdateForOpen(FileNodePointer node, pid_t thread_id) {
+  if (node->file.IsCurrent()) co_return true;
+  const Promise<Result<bool>> result;
+  std::function<void()> on_error_reply;
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> { result.SetValue(co_await updater_.Update(node)); });
+  scope.Spawn([&]() -> Task<> {
+    result.SetValue(co_await WatchLockHolder({node->id, {}, thread_id, &on_error_reply}));
+  });
+  co_return co_await result.GetFuture();
+}
+
 Task<Status> FileCoherence::WatchLockHolder(Call call) {
   const FileNodePointer node = nodes_.Find(call.node);
   const TimePoint deadline = GetTime() + FileUpdater::kGrowthLockTimeout;

@@ -112,7 +112,22 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
     updater_.readers().RecordForcedDrop(call.node);
     if (write.holds_lock) locked_request.emplace(file);
   }
-  const auto watch = call.WatchCancellation([&] { locked_request.reset(); });
+  bool is_answered = false;
+  const auto watch = call.WatchCancellation([&] {
+    is_answered = true;
+    locked_request.reset();
+  });
+  std::optional<TaskScope> lock_probe;
+  if (write.path == kDirect && !write.holds_lock && file.HasHandle(&Handle::WritesPages)) {
+    // A plain write call is synchronous, so the size need not wait until it has the ownership.
+    lock_probe.emplace().Spawn([&]() -> Task<> {
+      co_await SleepFor(FileUpdater::kInodeLockTimeout);
+      const AppendFlag flag = co_await device_.GetNodeAccess().GetAppendFlag(call.thread_id);
+      if (flag != AppendFlag::kNone || is_answered || write.HasOpenFlag(O_NONBLOCK)) co_return;
+      locked_request.emplace(file);
+      updater_.RunActions(node);
+    });
+  }
   if (write.path == kCached) ++node->cached_write_count;
   if (write.path == kWriteback) ++node->writeback_count;
   const absl::Cleanup end_write = [&] {
@@ -158,6 +173,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
       updater_.RunActions(node);
     }
   }
+  lock_probe.reset();
   if (locked_request) co_await FileUpdater::WaitForSizeStore(node);
   co_return status;
 }
