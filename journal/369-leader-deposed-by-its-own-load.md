@@ -14,14 +14,15 @@ The second part needs no congestion. Voters with a round trip of over 200 ms cou
 ## Fix
 
 - A repeated pre-vote counts the grants of the earlier ones.
-- The time until a step-down doubles, up to 11 s, while step-downs are less than a minute apart. Safety never depended on it.
+- The time until a step-down doubles, up to 5.6 s, while step-downs are less than a minute apart and no other node
+  has led ([374](374-flapping-leader-stalled-reads.md)). Safety never depended on it.
 
 Extending the heartbeat timeout by the last round trip was built first. The round trip is short again after each election, so
 the leader still stepped down every 12 s.
 
 ## Cost
 
-A leader that is cut off repeatedly keeps callers that still reach it for longer. In the simulation the read of 512 KiB now
+After repeated losses of the quorum, a leader keeps its callers for longer. In the simulation the read of 512 KiB now
 ends at ten rates from 12 to 32 KiB/s, after one to four minutes. At 8 KiB/s it does not end in ten.
 
 ## Tests

@@ -37,7 +37,7 @@ bool RaftCore::AcceptLeader(NodeId leader, uint64_t term) {
   role_ = RaftRole::kFollower;
   leader_ = leader;
   leader_contact_time_ = context_.GetTime();
-  election_attempt_count_ = 0;
+  election_attempt_count_ = step_down_count_ = 0;
   return true;
 }
 

@@ -10,9 +10,10 @@ namespace {
 
 constexpr Duration kQuorumLossTimeout = 700ms;
 // A link that the leader's own load congests would depose it after every election. So the timeout
-// doubles with each step-down that follows the previous one within this interval.
+// doubles with each step-down that follows the previous one within this interval, unless another
+// node has led since.
 constexpr Duration kStepDownRetention = 1min;
-constexpr int kMaxQuorumLossTimeoutDoublings = 4;
+constexpr int kMaxQuorumLossTimeoutDoublings = 3;  // A read must end within 10 s.
 constexpr Duration kTransferTimeout = 1s;
 constexpr Duration kSlowLeaderDrainTimeout = 200ms;
 // A leader whose disk is this far behind a majority transfers leadership.

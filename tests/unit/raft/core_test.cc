@@ -116,6 +116,19 @@ TEST_F(RaftCoreTest, ElectsALeaderAcrossARoundTripOfHalfASecond) {
   EXPECT_NE(cluster_.FindLeader(), 0);
 }
 
+TEST_F(RaftCoreTest, LeaderThatIsReplacedRepeatedlyStepsDownAsPromptlyEachTime) {
+  for (int count = 0; count < 4; ++count) {
+    cluster_.IsolateNode(1);
+    cluster_.RunFor(2s);
+    ASSERT_FALSE(cluster_.GetCore(1).IsLeader()) << count;
+    cluster_.HealLinks();
+    cluster_.RunFor(2s);
+    ASSERT_TRUE(cluster_.GetCore(cluster_.FindLeader()).StartLeadershipTransfer(NodeId{1}).ok());
+    ASSERT_TRUE(cluster_.RunUntil([&] { return cluster_.FindLeader() == 1; }));
+    cluster_.RunFor(1s);
+  }
+}
+
 TEST_F(RaftCoreTest, OnlyASlowLeaderTransfersToAPeerThatSeemsCongested) {
   cluster_.SetCongestedNode(2);
   EXPECT_FALSE(cluster_.GetCore(1).StartLeadershipTransfer(NodeId{2}).ok());
