@@ -1,6 +1,7 @@
 # The remaining gaps of pages, and which of them a test shows
 
-`test_known_issues_writes.py` shows a refused write in a mapping, a refused write that a writeback stores, `RWF_NOAPPEND` from a hidden caller, and the position of io_uring.
+`test_known_issues_writes.py` shows a refused write in a mapping, a refused write that a writeback stores, `RWF_NOAPPEND` from a hidden caller, the position of io_uring,
+a `stat` behind a waiting write, and a second `EINTR` for `RWF_APPEND`.
 `test_failed_writes.py` waits for the bytes of a killed write in a mapping before the process ends. The other gaps of [docs/semantics.md](../docs/semantics.md#known-gaps) have no such test:
 
 | Gap | Why it stays | Why no system test shows it |

@@ -1,9 +1,11 @@
 """Open gaps of cached writes (docs/semantics.md, "Known gaps")."""
 
 import contextlib
+import ctypes
 import errno
 import mmap
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -13,7 +15,7 @@ from harness.commands import wait_until
 from harness.files import MIB, generate_blocks, write_file
 from harness.posix import expect_errno, open_descriptor, open_yielding_descriptor, requires_root
 from test_cached_appends import delay_write
-from test_kernel_size import RWF_NOAPPEND, open_on_each_host
+from test_kernel_size import RWF_NOAPPEND, hold_lock, open_on_each_host
 
 
 @pytest.mark.xfail(reason="the kernel copies a cached write before its request", strict=False)
@@ -76,3 +78,31 @@ def test_ring_writes_advance_the_position_after_an_open_without_the_ownership(mo
         for record in (b"first,", b"second"):
             write_with_ring(descriptor, record, FILE_POSITION)
     assert owner_path.read_bytes() == b"first,second"
+
+
+@pytest.mark.xfail(reason="growth needs the inode lock, which a cached write keeps", strict=False)
+def test_waiting_cached_write_delays_no_stat(start_cluster):
+    cluster = start_cluster(write_wait="3s")
+    mounts = [cluster.get_mount(index) for index in range(2)]
+    with (
+        open_on_each_host(mounts, os.O_RDWR) as (local, remote),
+        hold_lock(remote),
+        ThreadPoolExecutor() as executor,
+    ):
+        os.write(remote, b"old ")
+        executor.submit(os.pwrite, local, b"x", 0)
+        time.sleep(0.3)
+        os.write(remote, b"new")
+        assert executor.submit(os.stat, mounts[0] / "log").result(timeout=1.5).st_size == 7
+
+
+@pytest.mark.xfail(reason="the kernel accepts no lower size during a cached append", strict=False)
+def test_append_flag_needs_one_repetition_after_a_remote_truncation(mounts):
+    libc = ctypes.CDLL(None)  # os.pwritev would repeat the call after EINTR.
+    record = ctypes.create_string_buffer(b"new")
+    vector = (ctypes.c_size_t * 2)(ctypes.addressof(record), 3)
+    with open_on_each_host(mounts, os.O_RDWR) as (local, remote):
+        os.write(local, b"old content")
+        os.ftruncate(remote, 3)
+        arguments = (local, vector, 1, ctypes.c_long(0), os.RWF_APPEND)
+        assert any(libc.pwritev2(*arguments) == 3 for _ in range(2))
