@@ -18,6 +18,9 @@ The caller holds the directory's lock from its check until the reply. So only th
 can have checked the old ones, and not if its thread has sent a `GETATTR` since. That request now claims no checked permissions: it applies only if the mode
 allows it whatever the caller's groups are, and is restarted otherwise. A file's former owners count until the lock of its directory has had a holder.
 
+An independent tester (a model) found that one `chmod` could then use both attempts of a call: the hive refused the first, and the host learned of the change only during the second.
+After a refusal, the mount now reads the directory while the caller still holds its lock.
+
 What remains: the permissions of a linked file, and of a directory that gets another parent, are still those at the request's arrival.
 
 ## Test

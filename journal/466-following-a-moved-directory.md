@@ -19,13 +19,17 @@ so the thread's next lookup passed as the repetition of a failed one, and retire
 ## Fix
 
 A walk checks a directory's permissions before it follows `..`, and a move revokes those attributes. So each `GETATTR` of a directory compares its recorded entry with the inode's
-parent and name. If they differ, a thread of the mount looks the new path up, and the reply waits for that. The wait ends after a second, since the caller may hold a lock that the move needs.
+parent and name. If they differ, a thread of the mount looks the new path up, and the reply waits for that. The wait ends after half a second, since the caller may hold a lock that the move needs.
 A failed move by the mount retires no node, and is tried again. A lookup of the old name starts the same move in the background, if the kernel still has the node 20 ms later.
 
 Before a lookup by a thread with an unconfirmed move, the mount opens `..` of that node by its handle, which needs no lock. Waiting for a lookup of the
 mount would need no handle, but would delay each call whose move has really failed by a timeout.
 
-In one run of 15 s, with both hosts moving four directories that are in use, no call failed wrongly before or after the change. The slowest took 1.1 s instead of 0.3 s.
+An independent tester (a model) found two defects in the first version:
+
+- A `rename` checks permissions under the mutex that the move needs, so each remote move stalled the renames in that directory for the whole timeout, then a second.
+  A caller that may be in a `rename` now waits for one attempt.
+- A listing of the new parent with attributes retired each moved directory but the first. It now omits their attributes.
 
 ## Tests
 

@@ -11,5 +11,10 @@ Each has an expected failure in `test_known_issues_names.py`. The sources are th
 | `EINTR` for a write at the previous size | `fuse_write_flags` sends the descriptor's flags, `O_DSYNC` and `O_SYNC`, but not `IOCB_APPEND`. `fuse_dev_do_write` refuses errors from 512 up, so no reply restarts the call. | Either reading of the request can overwrite another host's bytes or misplace the caller's. |
 | A stopped mount's stale reply | `time_to_jiffies` adds the timeout to the time at which the caller applies the reply. | Timeouts of 0, so two requests for each component of each path. That is possible, and we did not build it. |
 
+An independent tester (a model) found two more, which 0.2.0 has too. They have expected failures, and we did not try to fix them.
+
+- A directory moves to a name that this host has cached. The kernel's first lookup only revalidates that entry, so its second passes as a repeated call, and the node is retired.
+- After a crash, another mount namespace gets the new mount with its flags, even if its copy of the old one was read-only.
+
 The other `ESTALE` cases under "Known gaps" in `docs/semantics.md` need two restarts of one call, a restart of a call through a descriptor, or a mount that cannot
 reach its nodes. The kernel repeats a call with a path once. We made no new attempt at them, and they have no test of their own.

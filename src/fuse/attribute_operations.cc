@@ -2,6 +2,7 @@
 
 #include <sys/xattr.h>
 
+#include "async/wait.h"
 #include "fuse/coherence/own_requests.h"
 #include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_operations.h"
@@ -14,6 +15,7 @@ namespace {
 // A kernel with SELinux does not pass this attribute to FUSE. After one EOPNOTSUPP, `ls -l` stops
 // asking for it.
 constexpr std::string_view kSelinuxLabelName = "security.selinux";
+constexpr Duration kCallKindQueryTimeout = 1s;
 
 Timestamp ConvertToTimestamp(timespec time) {
   return {time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
@@ -46,7 +48,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
   // A walk checks a directory's permissions before it follows "..".
   if (S_ISDIR(reply.attributes.mode) && names.MayBeMisplaced(node)) {
-    co_await names.FollowMove(node);
+    co_await names.FollowMove(node, request.thread_id());
     reply = HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
     if (names.MayBeMisplaced(node)) reply.valid_until = {};
   }
@@ -112,6 +114,18 @@ Task<Result<std::optional<OwnerIds>>> RefuseOutdatedOwnerCheck(
   co_return Status::FromErrno(ESTALE, "the kernel may have checked an earlier owner or group");
 }
 
+// Follows a change of times or xattrs, and returns true if it must run again without its check. The
+// kernel repeats no call through a descriptor, so that keeps the permission with which it began.
+Task<bool> WaivePermissionCheck(FuseRequest& request, Status status) {
+  if (status.ToErrno() != ESTALE || !request.permission_check()) co_return false;
+  const std::optional<CallKind> kind =
+      co_await AwaitFor(kCallKindQueryTimeout,
+                        request.context().device.GetNodeAccess().GetCallKind(request.thread_id()));
+  if (kind == CallKind::kPathChange) co_return false;
+  request.permission_check().reset();
+  co_return true;
+}
+
 // For a request without fields, which precedes a write or is chown(-1, -1). The kernel checks no
 // owner for either. Returns false if it must not remove the set-ID bits; a write does that itself.
 Task<Result<bool>> AdmitEmptyChange(FuseRequest& request) {
@@ -147,8 +161,11 @@ Task<Status> ChangeAttributes(FuseRequest& request, AttributeChange change) {
   }
   HIVEFS_CO_TRY(co_await request.context().files.PrepareAttributeChange(request.GetCall(), change,
                                                                         request.GetInterrupt()));
-  AttributeReply reply = HIVEFS_CO_TRY(
-      co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change));
+  auto result = co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change);
+  if (!change.size && co_await WaivePermissionCheck(request, result.status())) {
+    result = co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change);
+  }
+  AttributeReply reply = HIVEFS_CO_TRY(std::move(result));
   co_await request.context().files.AssignSize(request.GetCall(), reply, change.size.has_value());
   co_await UpdatePermissions(filesystem, reply);
   co_return request.ReplyAttributes(reply);
@@ -223,8 +240,13 @@ Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
     // The kernel checks no permission in this namespace. Root may remove what a pool already has.
     co_return Status::FromErrno(EOPNOTSUPP);
   }
-  HIVEFS_CO_TRY(co_await request.filesystem().ChangeXattr(request.GetCaller(), request.inode(),
-                                                          std::move(change), derivation));
+  const auto apply_change = [&] {
+    return request.filesystem().ChangeXattr(request.GetCaller(), request.inode(), change,
+                                            derivation);
+  };
+  Status status = co_await apply_change();
+  if (co_await WaivePermissionCheck(request, status)) status = co_await apply_change();
+  HIVEFS_CO_TRY(status);
   request.context().names.RecordInodeChange(request.node());
   co_return Status();
 }

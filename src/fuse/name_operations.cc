@@ -29,6 +29,20 @@ void RemoveUncertainCheck(FuseRequest& request, KernelNodeId directory) {
   }
 }
 
+// Follows ESTALE. The next holder of the lock checks the present permissions, so the change that
+// has restarted this call does not make its second check uncertain too.
+Task<> PrepareRepeatedCheck(FuseRequest& request, KernelNodeId directory) {
+  if (!request.permission_check()) co_return;
+  Filesystem& filesystem = request.filesystem();
+  const auto reply =
+      co_await filesystem.GetAttributes(filesystem.GetNodeTable().GetInode(directory));
+  if (!reply.ok() || request.IsAnswered()) co_return;
+  NameCoherence& names = request.context().names;
+  names.DropOutdatedAcls(directory);
+  names.permissions().MayHaveSeenOtherPermissions(directory, request.thread_id(),
+                                                  reply->attributes);
+}
+
 // Like RecordCheckedNode, for an entry that the request removes, replaces or moves.
 Task<Status> RecordCheckedEntry(FuseRequest& request, NameCoherence::EntryKey key) {
   std::optional<PermissionCheck>& check = request.permission_check();
@@ -138,6 +152,8 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
     names.RecordRename(keys[0], keys[1], mode == RenameMode::kExchange);
   } else if (status.ToErrno() == ESTALE && !request.GetInterrupt()->IsCancelled()) {
     for (const NameCoherence::EntryKey& key : keys) names.RemoveUnusableEntries(key);
+    for (const NameCoherence::EntryKey& key : keys)
+      co_await PrepareRepeatedCheck(request, key.parent);
   }
   co_return status;
 }
@@ -151,8 +167,11 @@ bool AddListedEntry(const FuseRequest& request, const ListedEntry& entry, bool w
       fuse_add_direntry_plus(nullptr, nullptr, 0, name, nullptr, 0) > space.size()) {
     return false;
   }
-  fuse_entry_param parameters = entry.entry ? request.GrantEntry(*entry.entry) : fuse_entry_param{};
-  if (!entry.entry) {
+  // No request would confirm the move of a listed directory.
+  const bool has_entry =
+      entry.entry && request.context().names.MayListEntry(request.node(), *entry.entry);
+  fuse_entry_param parameters = has_entry ? request.GrantEntry(*entry.entry) : fuse_entry_param{};
+  if (!has_entry) {
     parameters.attr.st_ino = entry.inode.value;
     parameters.attr.st_mode = entry.type;
   }
@@ -214,8 +233,10 @@ Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node) {
 
 Task<Status> ChangeNodeEntries(FuseRequest& request, Task<Status> change) {
   HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
-  co_return co_await request.context().names.ChangeEntries(request.thread_id(), {request.node()},
-                                                           std::move(change));
+  const Status status = co_await request.context().names.ChangeEntries(
+      request.thread_id(), {request.node()}, std::move(change));
+  if (status.ToErrno() == ESTALE) co_await PrepareRepeatedCheck(request, request.node());
+  co_return status;
 }
 
 // Without callbacks, libfuse accepts OPENDIR and RELEASEDIR, with the kernel's listing cache off.

@@ -1,5 +1,6 @@
 """Open defects of locks and names. Each test states the correct behaviour."""
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.commands import run_command, wait_until
 from harness.posix import (
     USER_ID,
     expect_errno,
@@ -20,6 +22,7 @@ from harness.posix import (
     requires_root,
 )
 from test_delayed_callers import SPINNER, delay_request, start_real_time_process
+from test_mount_point import is_serving
 
 MODE_CALLER = """
 import os
@@ -133,3 +136,57 @@ def test_a_stopped_mount_leaves_no_outdated_mode(cluster, mounts):
         finally:
             os.kill(mount_pid, signal.SIGCONT)
         assert caller.stdout.read() == b"0o700\n"
+
+
+@pytest.mark.xfail(reason="a lookup after a revalidation passes as a repeated call", strict=False)
+def test_dot_dot_follows_a_move_to_a_cached_name(mounts):
+    local, remote = mounts
+    for name in ("live/current", "staging/next"):
+        (local / name).mkdir(parents=True)
+    with (
+        open_descriptor(local / "live/current", os.O_PATH),
+        open_descriptor(local / "staging/next", os.O_PATH) as descriptor,
+    ):
+        time.sleep(2.5)  # The name expires, so no revocation detaches it.
+        (remote / "live/current").rename(remote / "live/previous")
+        (remote / "staging/next").rename(remote / "live/current")
+        (local / "live/current").stat()
+        assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "live").stat())
+
+
+@pytest.mark.xfail(reason="a call through a descriptor cannot be checked again", strict=False)
+@requires_root
+def test_a_waiting_fsetxattr_needs_the_latest_permission(mounts):
+    script = "import os; os.setxattr(0, 'user.tag', b'user')"
+    with open(mounts[0] / "file", "wb") as owner, open(mounts[1] / "file", "rb") as file:
+        os.fchmod(owner.fileno(), 0o666)
+        os.fsync(owner.fileno())
+        command = [sys.executable, "-I", "-c", script]
+        with subprocess.Popen(command, stdin=file, cwd="/", user=USER_ID):
+            time.sleep(1)
+            os.fchmod(owner.fileno(), 0o600)
+            owner.close()
+    assert os.listxattr(mounts[0] / "file") == []
+
+
+@pytest.mark.xfail(reason="a new mount propagates with its own flags", strict=False)
+@requires_root
+def test_a_read_only_copy_in_another_namespace_stays_unwritable_after_a_crash(cluster):
+    cluster.run_cluster_command("stop", "host-0")
+    parent = cluster.directory / "parent"
+    parent.mkdir()
+    run_command("mount", "--make-shared", "-t", "tmpfs", "tmpfs", parent)
+    (path := parent / "mount").mkdir()
+    script = 'mount -i -o remount,bind,ro "$0"; echo; read line; touch "$0/file"'
+    command = ["unshare", "--mount", "--propagation=slave", "sh", "-ec", script, path]
+    with contextlib.ExitStack() as stack:
+        stack.callback(run_command, "umount", "--lazy", parent)
+        with cluster.run_mount_process("host-0", path):
+            wait_until(lambda: is_serving(path), 60)
+            pipe = subprocess.PIPE
+            shell = stack.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe))
+            shell.stdout.readline()
+        with cluster.run_mount_process("host-0", path):
+            wait_until(lambda: is_serving(path), 60)
+            shell.communicate(b"\n", 30)
+            assert os.listdir(path) == []

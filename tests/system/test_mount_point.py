@@ -15,6 +15,12 @@ from harness.posix import expect_errno, open_descriptor, requires_root
 pytestmark = requires_root
 
 
+def is_serving(path):
+    """A dead mount can still have cached attributes."""
+    with contextlib.suppress(OSError):
+        return os.path.ismount(path) and bool(os.statvfs(path))
+
+
 def count_mounts(path):
     return Path("/proc/self/mounts").read_text().count(f" {path} ")
 
@@ -49,7 +55,7 @@ def test_a_dead_mount_stays_until_the_next_one_serves(cluster, mounts):
 def test_an_unmount_also_removes_the_dead_mount(cluster, mounts):
     cluster.kill("host-0")
     with cluster.run_mount_process("host-0", mounts[0]) as process:
-        wait_until(lambda: os.path.ismount(mounts[0]), 60)
+        wait_until(lambda: is_serving(mounts[0]), 60)
         run_command("umount", mounts[0])
         assert process.wait(60) == 0
     assert count_mounts(mounts[0]) == 0
@@ -62,7 +68,7 @@ def test_the_stop_of_a_detached_mount_leaves_its_successor(cluster, mounts):
     with open_descriptor(path, os.O_RDONLY) as descriptor:
         run_command("umount", "--lazy", path)
         with cluster.run_mount_process("host-1", path):
-            wait_until(lambda: os.path.ismount(path), 60)
+            wait_until(lambda: is_serving(path), 60)
             os.kill(old_pid, signal.SIGTERM)
             wait_until(lambda: "all changes are committed" in cluster.read_log("host-0"))
             assert os.path.ismount(path)
@@ -78,7 +84,7 @@ def test_the_unmount_of_a_stale_bind_mount_leaves_the_new_mount(cluster, mounts)
     run_command("mount", "--bind", mounts[0], bind_path)
     cluster.kill("host-0")
     with cluster.run_mount_process("host-0", mounts[0]):
-        wait_until(lambda: os.path.ismount(mounts[0]), 60)
+        wait_until(lambda: is_serving(mounts[0]), 60)
         run_command("umount", bind_path)
         (mounts[0] / "file").write_text("content")
         assert os.listdir(mounts[1]) == ["file"]
@@ -92,7 +98,7 @@ def test_a_read_only_bind_mount_stays_unwritable_after_a_crash(cluster, mounts):
     run_command("mount", "--bind", "-o", "ro", mounts[0], bind_path)
     cluster.kill("host-0")
     with cluster.run_mount_process("host-0", mounts[0]):
-        wait_until(lambda: os.path.ismount(mounts[0]), 60)
+        wait_until(lambda: is_serving(mounts[0]), 60)
         with expect_errno(errno.ENOTCONN):
             (bind_path / "file").touch()
 
@@ -106,7 +112,7 @@ def test_the_unmount_of_a_bind_mount_in_another_namespace_leaves_the_new_mount(c
         shell.stdout.readline()
         cluster.kill("host-0")
         with cluster.run_mount_process("host-0", mounts[0]):
-            wait_until(lambda: os.path.ismount(mounts[0]), 60)
+            wait_until(lambda: is_serving(mounts[0]), 60)
             shell.communicate(b"\n", 30)
             (mounts[0] / "file").write_text("content")
             assert os.listdir(mounts[1]) == ["file"]
@@ -116,7 +122,7 @@ def test_the_path_of_a_dead_mount_may_have_a_parent_component(cluster, mounts):
     cluster.kill("host-0")
     path = f"{mounts[0].parent}/../{mounts[0].parent.name}/{mounts[0].name}/"
     with cluster.run_mount_process("host-0", path) as process:
-        wait_until(lambda: os.path.ismount(mounts[0]) or process.poll() is not None, 60)
+        wait_until(lambda: is_serving(mounts[0]) or process.poll() is not None, 60)
         assert os.listdir(mounts[0]) == []
 
 

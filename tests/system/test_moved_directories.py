@@ -1,5 +1,6 @@
 """A process follows its working directory when another host moves that."""
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -47,6 +48,21 @@ def test_a_failed_mkdir_of_the_new_path_keeps_the_working_directory(mounts, monk
         (remote / "old/directory").rename(remote / "new/directory")
         os.makedirs(local / "new/directory", exist_ok=True)
         assert Path.cwd() == local / "new/directory"
+
+
+def test_dot_dot_follows_after_a_listing_of_the_new_parent(mounts):
+    local, remote = mounts
+    create_tree(local)
+    with contextlib.ExitStack() as stack:
+        descriptors = []
+        for name in "abc":
+            (path := local / "old" / name).mkdir()
+            descriptors.append(stack.enter_context(open_descriptor(path, os.O_PATH)))
+        for name in "abc":
+            (remote / "old" / name).rename(remote / "new" / name)
+        os.listdir(local / "new")
+        parents = {os.stat("..", dir_fd=descriptor).st_ino for descriptor in descriptors}
+        assert parents == {(local / "new").stat().st_ino}
 
 
 def test_fstat_succeeds_after_a_remote_move_and_chmod(ordinary_or_container_mounts):

@@ -112,6 +112,14 @@ def test_a_change_needs_the_latest_write_permission(mounts, owner, script):
     assert (mounts[1] / "file").read_bytes() == b"first"
 
 
+def test_touch_through_a_descriptor_outlasts_a_harmless_chmod(mounts, owner):
+    os.fchown(owner.fileno(), 0, USER_ID + 1)
+    os.fchmod(owner.fileno(), 0o666)
+    with wait_for_owner(owner, run_as_user, mounts[1], "touch file", [USER_ID + 1]) as call:
+        os.fchmod(owner.fileno(), 0o664)
+    assert call.result()
+
+
 @pytest.mark.parametrize("create", [os.mknod, os.mkdir])
 def test_fchmod_sets_the_set_group_id_bit_after_a_remote_chgrp(mounts, create):
     create(mounts[0] / "node")

@@ -97,6 +97,16 @@ def test_an_uncommitted_chown_permits_a_removal_from_a_sticky_directory(start_cl
         assert run_as_user(mount, script)
 
 
+def test_one_chmod_restarts_a_group_members_unlink_only_once(ordinary_or_container_mounts):
+    local, remote = ordinary_or_container_mounts
+    os.chown(remote, 0, USER_ID)
+    remote.chmod(0o775)
+    create_file(remote / "file", USER_ID)
+    with wait_for_writer((remote, local), "file", "unlink file") as call:
+        remote.chmod(0o770)
+    assert call.result()
+
+
 def test_link_needs_the_latest_permission_of_its_file(mounts):
     with open("/proc/sys/fs/protected_hardlinks") as setting:
         if int(setting.read()) == 0:

@@ -54,6 +54,14 @@ bool IsWriteWithoutFlags(int64_t call_number) {
 
 }  // namespace
 
+bool MayBeInRename(pid_t thread_id) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+#ifdef SYS_rename
+  if (call && call->number == SYS_rename) return true;
+#endif
+  return !call || call->number == SYS_renameat || call->number == SYS_renameat2;
+}
+
 CallKind ReadCallKind(pid_t thread_id) {
   const std::optional<SystemCall> call = ReadSystemCall(thread_id);
   if (!call) return CallKind::kUnknown;

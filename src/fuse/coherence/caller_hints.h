@@ -12,6 +12,7 @@ AppendFlag ReadAppendFlag(pid_t thread_id);
 // For a thread that awaits a reply.
 CallKind ReadCallKind(pid_t thread_id);
 InodeLockUse ReadInodeLockUse(pid_t thread_id);
+bool MayBeInRename(pid_t thread_id);
 std::optional<ReaderState> ReadReaderState(pid_t thread_id);
 // False if none of the thread's descriptors has a lease from F_SETLEASE.
 bool MayHoldLease(pid_t thread_id);

@@ -264,6 +264,10 @@ Future<InodeLockUse> LinuxNodeAccess::GetInodeLockUse(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadInodeLockUse(thread_id); });
 }
 
+Future<bool> LinuxNodeAccess::MayBeRenaming(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return MayBeInRename(thread_id); });
+}
+
 Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadCallKind(thread_id); });
 }

@@ -25,6 +25,7 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<PathTarget> RefreshPath(const NodePath& path) override;
   Future<> LockPath(const NodePath& path) override;
   Future<InodeId> GetParent(KernelNodeId directory) override;
+  Future<bool> MayBeRenaming(pid_t thread_id) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
   Future<> LockNode(KernelNodeId node) override;
   Future<> SyncNode(KernelNodeId node) override;

@@ -91,7 +91,8 @@ class NameCoherence final : public KernelNameCache {
   // True if the kernel may not have the directory `node` where the host last saw it.
   bool MayBeMisplaced(KernelNodeId node) const;
   // Makes the kernel move its entry, which ".." and getcwd use. The wait for its locks is bounded.
-  Task<> FollowMove(KernelNodeId node);
+  // `thread` awaits it, or is 0.
+  Task<> FollowMove(KernelNodeId node, pid_t thread);
   // Precedes a reply that gives `key` to `inode`. The kernel then detaches any other directory from
   // it, whose getcwd fails until its move is followed.
   void FollowReplacedDirectory(const EntryKey& key, InodeId inode);

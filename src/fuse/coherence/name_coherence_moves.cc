@@ -7,7 +7,7 @@ namespace hivefs {
 namespace {
 
 // The caller of the waiting request may hold a lock that the mount's call needs.
-constexpr Duration kMoveTimeout = 1s;
+constexpr Duration kMoveTimeout = 500ms;
 // For the single attempt of each later request.
 constexpr Duration kLateMoveTimeout = 25ms;
 constexpr Duration kMoveRetryDelay = 5ms;
@@ -21,7 +21,7 @@ bool NameCoherence::MayBeMisplaced(KernelNodeId node) const {
   return location && directories_.MayBeMisplaced(node, location->parent, location->name);
 }
 
-Task<> NameCoherence::FollowMove(KernelNodeId node) {
+Task<> NameCoherence::FollowMove(KernelNodeId node, pid_t thread) {
   const InodeId inode = nodes_.GetInode(node);
   while (true) {
     const Result<std::string> path = co_await filesystem_.GetDirectoryPath(inode);
@@ -35,6 +35,10 @@ Task<> NameCoherence::FollowMove(KernelNodeId node) {
     co_await AwaitUntil(std::max(deadline, GetTime() + kLateMoveTimeout),
                         device_.GetNodeAccess().RefreshPath({*path}));
     if (!MayBeMisplaced(node) || GetTime() >= deadline) co_return;
+    // A rename checks permissions under the lock that makes each further attempt fail.
+    const auto may_be_renaming =
+        co_await AwaitUntil(deadline, device_.GetNodeAccess().MayBeRenaming(thread));
+    if (may_be_renaming.value_or(true)) co_return;
     co_await SleepFor(kMoveRetryDelay);
   }
 }
@@ -44,7 +48,8 @@ void NameCoherence::FollowReplacedDirectory(const EntryKey& key, InodeId inode) 
   if (!node || nodes_.GetInode(node) == inode || !detached_directories_.insert(node).second) return;
   tasks_.Spawn([this, node]() -> Task<> {
     co_await SleepFor(kForgetDelay);
-    if (directories_.FindEntry(node).parent && !nodes_.IsRetired(node)) co_await FollowMove(node);
+    if (directories_.FindEntry(node).parent && !nodes_.IsRetired(node))
+      co_await FollowMove(node, 0);
     detached_directories_.erase(node);
   });
 }

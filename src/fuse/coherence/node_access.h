@@ -131,6 +131,7 @@ class NodeAccess {
   virtual Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) {
     return MakeReadyFuture(thread_id != 0 ? InodeLockUse::kNone : InodeLockUse::kUnknown);
   }
+  virtual Future<bool> MayBeRenaming(pid_t /*thread_id*/) { return MakeReadyFuture(true); }
   // Ends the wait for a read call. It is absent if /proc hides the thread.
   virtual Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) {
     return MakeReadyFuture(std::optional<ReaderState>());
