@@ -9,4 +9,5 @@ as with 0.2.0. Under QEMU they took 0.35 to 0.58 s in 12 runs, and the waiting c
 
 ## Fix
 
-The test repeats a call whose `EBUSY` follows that wait. An earlier `EBUSY` and each other error still fail it, and its assertion is unchanged.
+The test repeats a call once after `EBUSY`, and only if its own four calls have kept the file open for over half a second. Its assertion is unchanged.
+Our first version repeated without a limit. A second reader (a model) pointed out that a real stall would then pass.

@@ -92,17 +92,6 @@ def test_directory_that_is_moved_during_rmdir_stays_usable(cluster, mounts):
         assert os.listdir(remote) == ["moved"]
 
 
-def retry_after_owner_timeout(function, *arguments, **options):
-    """EBUSY is correct after a second, which the other host's calls can take under emulation."""
-    while True:
-        start_time = time.monotonic()
-        try:
-            return function(*arguments, **options)
-        except OSError as error:
-            if error.errno != errno.EBUSY or time.monotonic() - start_time < 0.9:
-                raise
-
-
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_file_that_gets_a_name_during_unlink_keeps_its_count(
     ordinary_or_container_mounts, is_replaced
@@ -116,18 +105,24 @@ def test_file_that_gets_a_name_during_unlink_keeps_its_count(
         ThreadPoolExecutor(2) as pool,
     ):
         # The first call waits for the owner, and the second for the first.
-        removal = pool.submit(retry_after_owner_timeout, (local / "first").unlink)
-        time.sleep(0.05)
         paths = f"/proc/self/fd/{file}", "third"
-        link = pool.submit(retry_after_owner_timeout, os.link, *paths, dst_dir_fd=directory)
-        time.sleep(0.05)
+        calls = (local / "first").unlink, lambda: os.link(*paths, dst_dir_fd=directory)
+        start_time, futures = time.monotonic(), []
+        for call in calls:
+            futures.append(pool.submit(call))
+            time.sleep(0.05)
         os.link(remote / "first", remote / "second")
         if is_replaced:
             os.mknod(remote / "other")
             (remote / "other").rename(remote / "first")
         writer.close()
-        removal.result()
-        link.result()
+        # EBUSY is correct after a second, of which the owner can use most under emulation.
+        is_owner_slow = time.monotonic() - start_time > 0.5
+        for call, future in zip(calls, futures, strict=True):
+            if is_owner_slow and getattr(future.exception(), "errno", 0) == errno.EBUSY:
+                call()
+            else:
+                future.result()
     assert (remote / "second").stat().st_nlink == 2
 
 

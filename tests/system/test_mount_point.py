@@ -14,6 +14,9 @@ from harness.posix import expect_errno, open_descriptor, requires_root
 
 pytestmark = requires_root
 
+# MOVE_MOUNT_BENEATH needs Linux 6.5.
+KEEPS_DEAD_MOUNT = tuple(map(int, os.uname().release.split(".")[:2])) < (6, 5)
+
 
 def is_serving(path):
     """A dead mount can still have cached attributes."""
@@ -45,7 +48,7 @@ def test_a_dead_mount_stays_until_the_next_one_serves(cluster, mounts):
         with cluster.run_mount_process("host-0", path, "-o", "noexec") as process:
             wait_until(create_file, 60, interval=0)
             assert set(os.listdir(mounts[1])) == expected_names
-            assert count_mounts(path) <= 2  # Before Linux 6.5, the dead one stays beneath.
+            assert count_mounts(path) == (2 if KEEPS_DEAD_MOUNT else 1)
             assert os.statvfs(path).f_flag & os.ST_NOEXEC
             process.send_signal(stop_signal)
             process.wait(60)
