@@ -19,5 +19,8 @@ behaviour of Linux 7.3, whose source we did not have.
 
 **Cost.** A call that fails may have written some of its requests, as in 0.2.0. Native AIO has its queue depth again.
 
+**A regression.** A reviewing tester (a model) found that `SIGKILL` did not end `dd oflag=direct` on a cut-off host. Since [310](310-file-position-of-io-uring.md) its handle is cached, so its requests are in the
+background and get no interrupt. The mount now probes the caller of each direct write that waits (`test_killed_direct_writer_ends_while_its_host_is_cut_off`). A caller that `/proc` does not show still waits.
+
 **Tests.** `test_ring_read_of_a_direct_descriptor_ends_with_the_file` and `test_partly_refused_ring_write_reports_only_bytes_that_it_has_written` fail without the fix.
 Two tests of AIO appends guard the older loss. The kernel model has no asynchronous calls.

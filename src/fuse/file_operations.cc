@@ -129,6 +129,7 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
                    .is_writeback = file.info.writepage != 0,
                    .is_direct = file.info.lock_owner != 0,
                    .interrupt = request.GetInterrupt()};
+  request.extras().is_direct_write = flags.is_direct && !flags.is_writeback;
   FileCoherence& files = request.context().files;
   Semaphore::Permit append_lock;
   if (!flags.is_writeback) {

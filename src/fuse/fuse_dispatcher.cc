@@ -13,9 +13,10 @@ constexpr Duration kScanDelay = 100ms;
 // Longer than a failover, so that a signal that may be handled causes EINTR only in an outage.
 constexpr Duration kUnknownSignalTimeout = 5s;
 
-// The kernel may send no interrupt for the close of an exit, and umount(8) has no signal.
+// The kernel may send no interrupt for the close of an exit or for a direct write, and umount(8)
+// has no signal.
 bool NeedsCallerCheck(FuseRequest& request) {
-  return request.IsInterrupted() || request.extras().is_close ||
+  return request.IsInterrupted() || request.extras().is_close || request.extras().is_direct_write ||
          request.extras().reads_root_attributes;
 }
 
@@ -67,7 +68,7 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
                                            RunningRequest{.request = request.get()});
   const size_t write_size = request->extras().write_data.size();
   context_.write_intake.BeginWrite(write_size);
-  if (NeedsCallerCheck(*request)) StartRequestScan();
+  if (write_size > 0 || NeedsCallerCheck(*request)) StartRequestScan();
   const Status status = co_await handler;
   if (status.ToErrno() == EIO) spdlog::error("inode {}: {}", request->inode(), status.message());
   if (status.ToErrno() == ESTALE) {

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import errno
 import os
+import subprocess
 import threading
 import time
 
@@ -17,6 +18,7 @@ from harness.async_io import (
     write_with_aio,
     write_with_ring,
 )
+from harness.commands import wait_until
 from harness.files import MIB
 from harness.posix import open_descriptor, open_yielding_descriptor
 
@@ -150,6 +152,24 @@ def test_ring_requests_advance_the_file_position(ordinary_or_container_mounts):
     with open_descriptor(path, os.O_RDONLY) as descriptor:
         for record in records:
             assert read_with_ring(descriptor, len(record), FILE_POSITION) == record
+
+
+def test_killed_direct_writer_ends_while_its_host_is_cut_off(start_cluster):
+    """The kernel sends the requests of O_DIRECT in the background, and interrupts none of them."""
+    cluster = start_cluster(hosts=1, fault_injection=True, journal_size="8MiB")
+    path = cluster.get_mount(0) / "image"
+    # This process must not have the file open: each child would wait in its close.
+    command = ["dd", "if=/dev/urandom", f"of={path}", "bs=4M", "oflag=direct", "status=none"]
+    with subprocess.Popen(command) as writer:
+        try:
+            wait_until(path.exists)
+            cluster.partition("host-0")
+            time.sleep(3)  # It fills the journal and the host's buffers.
+            writer.kill()
+            writer.wait(timeout=10)
+        finally:
+            writer.kill()
+            cluster.heal("host-0")
 
 
 def test_aio_overwrites_and_extends_a_yielded_file(mounts):

@@ -98,7 +98,6 @@ def test_container_reads_current_bytes(cluster, mounts, container):
 def test_hidden_caller_takes_no_page_for_its_reads(cluster, mounts):
     """The mount could not wait for such a caller before it raises the size over that page."""
     (mounts[1] / "file").write_bytes(b"content")
-    shutil.copy("/bin/true", mounts[1])
     with (
         cluster.mount_in_pid_namespace() as mount,
         open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
@@ -106,6 +105,18 @@ def test_hidden_caller_takes_no_page_for_its_reads(cluster, mounts):
         assert os.pread(descriptor, 100, 0) == b"content"
         with expect_errno(errno.ENODEV):
             mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ)
+
+
+@requires_root
+@pytest.mark.kernel
+def test_hidden_caller_can_read_map_privately_and_execute(cluster, mounts):
+    (mounts[1] / "file").write_bytes(b"content")
+    shutil.copy("/bin/true", mounts[1])
+    with (
+        cluster.mount_in_pid_namespace() as mount,
+        open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
+    ):
+        assert os.pread(descriptor, 100, 0) == b"content"
         with mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
             assert mapping[:] == b"content"
         run_command(mount / "true")
