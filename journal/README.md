@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision as it was made: the problem, the options, the numbers and what failed.
+Each entry records one design decision or one bug: the problem, the options, the numbers and what failed.
 A later entry may supersede an earlier one. [docs/](../docs/) describes the product as it is.
 
 ## Runtime, network and formats
@@ -206,3 +206,145 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [236](236-health-and-metrics.md) What health means, advice that works, and request metrics
 - [238](238-trying-the-manual.md) Trying the deployment guide and the runbook
 - [277](277-planned-stops.md) Planned stops
+
+## Bugs of release 0.2.0 and of its fixes: file content and pages
+
+- [300](300-refused-ring-write-truncated-a-file.md) A refused io_uring write truncated another host's data
+- [301](301-ring-append-overwrote-data.md) An io_uring append overwrote another host's data
+- [302](302-rollback-after-an-invalid-address.md) The rollback of a hidden caller's write from an invalid address
+- [303](303-readers-of-a-dropped-last-page.md) Timeouts in the wait for readers of a dropped last page
+- [304](304-a-readers-page-lock.md) A reader's page lock was taken for the write's
+- [305](305-waiting-writes-took-all-background-slots.md) Waiting writes took all background slots
+- [306](306-bytes-of-a-refused-cached-write.md) The bytes of a refused cached write stay visible during the call
+- [307](307-five-stalling-kernel-seeds.md) Five kernel seeds with a call of about a second
+- [308](308-growth-after-a-lock-timeout.md) The size rose over a delayed append after a timeout
+- [309](309-short-transfers-of-io-uring.md) io_uring repeated a short transfer at its first offset
+- [310](310-file-position-of-io-uring.md) io_uring writes at the file position overwrote each other
+- [311](311-killed-write-outlived-its-process.md) The bytes of a killed write outlived its process
+- [312](312-eintr-after-the-own-copy.md) A write after the caller's own copy got `EINTR`
+- [313](313-random-readers-stalled-an-append.md) Random readers stalled an append
+- [314](314-stat-reported-unreadable-bytes.md) `fstat` reported bytes that could not be read yet
+- [315](315-write-skipped-after-an-interrupted-copy.md) A write after an interrupted copy was skipped
+- [316](316-gaps-without-a-test.md) The remaining gaps of pages, and which of them a test shows
+- [320](320-copies-discarded-mapped-stores.md) `copy_file_range` discarded stores to its first and last page
+- [321](321-sparse-copies-omitted-mapped-stores.md) `cp` and `tar -S` copied zeros in place of mapped stores
+- [322](322-own-truncation-discarded-mapped-stores.md) A host's own truncation discarded its mapped stores
+- [323](323-writeback-replaced-a-later-modify-time.md) A writeback replaced a later modify time
+- [324](324-copy-of-a-written-file-never-ended.md) `cp` of a file that its host kept writing never ended
+- [325](325-joined-copies-were-not-rechunked.md) Files joined with `copy_file_range` never deduplicated
+- [326](326-unused-descriptor-did-not-yield.md) An unused SQLite connection kept its database
+- [327](327-busy-appender-starved-other-hosts.md) A busy appender starved other hosts
+- [328](328-unlink-of-a-relinked-name.md) `unlink` kept failing after another host had relinked the name
+- [329](329-waiting-write-kept-set-id-bits.md) A waiting write kept a set-user-ID bit
+- [330](330-rechunking-passed-as-an-overwrite.md) Re-chunking and a `touch` passed as an overwrite
+- [331](331-copy-hung-in-a-full-pool.md) `cp` of an uncommitted file hung in a full pool
+
+## Bugs of release 0.2.0 and of its fixes: consensus and metadata
+
+- [340](340-restored-first-node.md) A restored first node led alone
+- [341](341-several-restored-voters.md) Restored voters, old membership changes, and a sole voter's last frames
+- [342](342-moved-group-without-logs.md) A moved shard never recovered from the loss of all its logs
+- [343](343-namespace-repair.md) A repair left two names with one link
+- [344](344-reaping-and-paused-hosts.md) `gc --wait` removed the open file of a paused host
+- [345](345-bounded-file-map-changes.md) Unbounded work in one entry of a file map
+- [346](346-unsynced-directories.md) State that a killed process left unsynced
+- [347](347-outdated-seed-maps.md) An emptied node never found its peers
+- [348](348-inode-numbers-after-a-restore.md) A restored pool reused inode numbers
+- [349](349-rename-over-an-incomplete-entry.md) A rename over an incomplete entry hung in a full pool
+- [350](350-eviction-of-a-large-image.md) An eviction freed small files only after a large one
+- [351](351-logical-bytes-overflow.md) `logical_bytes` wrapped
+- [352](352-health-after-an-accepted-loss.md) Health was `ok` after an accepted loss
+- [353](353-lag-at-scale.md) Three limits at scale that remain
+
+## Bugs of release 0.2.0 and of its fixes: chunks and nodes
+
+- [360](360-restored-data-disk.md) A restored data disk was never repaired
+- [361](361-unverified-sole-copy.md) A host dropped good bytes in favour of one unverified copy
+- [362](362-repair-of-damaged-containers.md) Repair of damaged containers filled the node
+- [363](363-failed-disk-and-capacity.md) A failed disk still counted against the capacity
+- [364](364-moves-that-cannot-finish.md) Moves filled their targets
+- [365](365-gc-exit-status.md) `gc --wait` exited 0 without having settled
+- [366](366-unwritable-last-disk.md) Write errors on a node's last disk throttled the pool
+- [367](367-another-node-confirmed-copies.md) A node confirmed copies for another whose address led to it
+- [368](368-slow-node-delayed-commits.md) One slow node delayed commits by up to 29 s
+- [369](369-leader-deposed-by-its-own-load.md) A leader was deposed by its own load, for ever
+- [370](370-read-errors-dropped-all-copies.md) Transient read errors made every holder drop its copy
+- [371](371-compaction-exceeded-the-capacity.md) Compaction copied containers that it could not free
+- [372](372-appends-that-fail-with-enospc.md) `ENOSPC` on a disk with free bytes throttled the pool
+- [373](373-two-delays-that-remain.md) Two delays that remain
+- [374](374-flapping-leader-stalled-reads.md) A leader with a flapping link stalled reads for 12 s
+
+## Bugs of release 0.2.0 and of its fixes: journals and recovery
+
+- [380](380-damaged-rename.md) A damaged rename record deleted a committed file
+- [381](381-damage-to-the-last-sync.md) Damage to the journal's last sync passed as a torn tail
+- [382](382-drain-after-a-loss.md) `drain` exited 0 for data that was only in lost+found
+- [383](383-collected-chunk-taken-for-damage.md) Damage to one file withheld the synced writes of another
+- [384](384-journal-replaced-symlink.md) The first mount replaced a symlink to the journal
+- [385](385-export-across-ownerships.md) `journal export` labelled zeros as complete
+- [386](386-export-stopped-at-an-error.md) `journal export` stopped at the first file that it could not write
+- [387](387-exported-names.md) An export had a replaced version at the file's path
+- [388](388-own-export-was-invisible.md) An evicted host did not see its own export
+- [389](389-synced-records-after-a-disk-error.md) A journal's disk error blocked data that was already synced
+- [390](390-refused-credential-was-latched.md) One refused credential stopped a mount's commits for good
+- [391](391-failed-mounts-outdated-the-journal.md) Refused mounts made the current journal outdated
+- [392](392-continuing-on-a-reverted-file.md) An append or a truncation succeeded on a file that an eviction had reverted
+- [393](393-copy-of-the-latest-mount.md) A copy of a journal released the original's files
+- [394](394-marks-of-reverted-files.md) Calls continued on a reverted file that had no mark
+- [395](395-unreadable-journal.md) An unreadable journal blocked other hosts' reads
+- [396](396-copy-onto-the-journal.md) `cp` onto the journal passed for the original
+- [397](397-new-journal-hid-an-earlier-one.md) `drain` exited 0 on a new journal while the earlier one held a synced write
+- [398](398-export-after-a-restore.md) An export after a restore of the pool had unmarked zeros
+- [399](399-export-listed-as-offline.md) `status` advised evicting a running export
+- [400](400-checks-of-reported-losses.md) Checks that the reports of losses had loosened
+- [401](401-damaged-exchange.md) After a damaged exchange, a replay overwrote the published file
+- [402](402-applied-rename-listed-as-unapplied.md) A rename was both applied and listed as unapplied
+- [403](403-failures-without-records.md) Four old failures whose records were gone
+
+## Bugs of release 0.2.0 and of its fixes: access, mount points and commands
+
+- [410](410-changes-derived-before-a-wait.md) A waiting `chmod` reverted another host's ACL
+- [411](411-clock-read-before-a-wait.md) A waiting `touch` moved the modify time back
+- [412](412-cached-acls.md) A removed ACL entry stayed in another host's kernel
+- [413](413-system-attributes.md) Any user could change `system.*` attributes
+- [414](414-fsck-and-silent-holders.md) `fsck` counted a silent holder as empty
+- [415](415-fsck-with-a-slow-node.md) `fsck` failed while one node was slow
+- [416](416-complete-list-of-damaged-files.md) `fsck` named only 1,000 damaged files
+- [417](417-check-stop-and-relays.md) `--check-stop` approved the stop of the only relay
+- [418](418-credentials-of-another-pool.md) Another pool's credentials were accepted
+- [419](419-directory-beneath-a-dead-mount.md) The restart of a crashed mount exposed the directory beneath it
+- [420](420-unmounting-by-path.md) A stopping mount detached its successor
+- [421](421-evicted-owner-of-a-directory.md) An evicted host with synced data left `host list`
+- [422](422-interrupted-eviction.md) An interrupted eviction could not be repeated
+- [423](423-relative-data-directories.md) `init` made an absolute data directory relative
+- [424](424-address-of-another-node.md) A dead node was "up" if its address led to another node
+- [425](425-fsck-with-two-replicas.md) `fsck` failed during writes with `--replicas 2`
+- [426](426-expired-credentials.md) An expired credential kept its open connections
+- [427](427-small-defects-of-commands.md) Small defects of commands
+- [428](428-earlier-release-on-upgraded-disks.md) Release 0.2.0 started on upgraded disks
+- [429](429-unexplained-audit-failures.md) Audit failures whose records are gone
+
+## Bugs of release 0.2.0 and of its fixes: names and permissions
+
+- [450](450-permission-checks-of-waiting-name-changes.md) A user's waiting `unlink` removed root's file from a sticky directory
+- [451](451-unlinks-after-a-link-without-a-thread-id.md) Consecutive unlinks gave `ESTALE` on a mount in its own PID namespace
+- [452](452-race-in-the-interrupted-push-test.md) A race in the test of an interrupted push
+- [453](453-sync-and-dirsync.md) `sync` and `dirsync` did not make a create durable
+- [454](454-suid-and-dev-in-fstab.md) `suid` and `dev` had no effect through mount(8)
+- [455](455-locks-on-directories-and-fifos.md) Two hosts can both lock one directory or FIFO
+- [456](456-path-descriptors-of-unlinked-files.md) An `O_PATH` descriptor did not keep an unlinked file
+- [457](457-stalls-of-cross-shard-changes.md) Not reproduced: stalls of 5 s in changes across directories
+- [458](458-waiting-name-change-moved-times-back.md) A waiting change of names moved a directory's times back
+- [459](459-watchdog-aborted-a-successor.md) A killed mount's watchdog aborted the next mount
+- [460](460-bind-mounts-of-a-dead-mount.md) A mount on top of a dead one reached its bind mounts
+- [461](461-write-permission-of-waiting-changes.md) A waiting `truncate` ignored a `chmod`
+- [462](462-uncommitted-chown-and-sticky-directories.md) The new owner's `unlink` gave `ESTALE` on one host
+- [463](463-former-owners-were-never-forgotten.md) `fchmod` gave `ESTALE` long after another host's `chgrp`
+- [464](464-removal-behind-an-inode-lock.md) An `unlink` that waited in the kernel escaped the recheck
+- [465](465-new-owner-of-a-directory.md) The new owner of a directory got `EPERM` for a second
+- [466](466-following-a-moved-directory.md) `..` led to the former parent of a moved directory
+- [467](467-what-fuse-leaves-open-for-names.md) Wrong errors and stale paths that stay open
+- [468](468-empty-chown-cleared-set-id-bits.md) Any user cleared a file's set-ID bits
+- [469](469-default-acl-cleared-set-group-id.md) A default ACL cleared its directory's set-group-ID bit
+- [470](470-unused-fstab-entry.md) The mount helper took `suid` and `dev` from an unused fstab entry
+- [471](471-link-count-test-under-emulation.md) A test of link counts got `EBUSY` under emulation

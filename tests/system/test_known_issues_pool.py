@@ -1,7 +1,8 @@
-"""Open bugs of time limits and credentials."""
+"""Open bugs of time limits, credentials and set-ID bits."""
 
 import os
 import shutil
+import stat
 import subprocess
 import time
 import tomllib
@@ -9,8 +10,9 @@ import tomllib
 import pytest
 
 from harness.commands import run_hivefs
-from harness.files import MIB
+from harness.files import MIB, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
+from harness.posix import requires_root, run_as_user
 
 
 @pytest.mark.xfail(reason="a journal admits more than the hive may take in 10 s", strict=False)
@@ -57,3 +59,22 @@ def test_a_new_process_takes_no_map_from_a_revoked_node(start_cluster, tmp_path)
     admin_config.write_text(f'nodes = ["{address}"]\ncredential = "admin.pem"\n')
     result = run_hivefs("node", "list", "--config", admin_config, check=False, timeout=20)
     assert result.returncode == 1
+
+
+@pytest.mark.xfail(reason="a node repairs few chunks in each round trip", strict=False)
+def test_gc_ends_beside_a_link_of_200_milliseconds(start_cluster):
+    cluster = start_cluster(fault_injection=True, hosts=1)
+    cluster.partition("node-2", delay_ms=200)
+    write_file(cluster.get_mount(0) / "file", os.urandom(24 * MIB))
+    cluster.drain(0)
+    cluster.run_admin("gc", "--wait", timeout=20)
+
+
+@requires_root
+@pytest.mark.xfail(reason="a write request does not name the caller's groups", strict=False)
+def test_a_write_of_a_non_member_clears_set_group_id_without_group_execute(mounts):
+    path = mounts[0] / "file"
+    path.touch()
+    path.chmod(0o2767)
+    assert run_as_user(mounts[0], "echo content >>file")
+    assert stat.S_IMODE(path.stat().st_mode) == 0o767
