@@ -42,8 +42,11 @@ simulation-test: build-tests
 system-test: build-tests
 	$(PYTEST)
 
+# An emulated machine uses at most 8 processors, so two share the tests if there are 24.
+kernel-test: MACHINE_COUNT = $(shell echo $$((1 + ($(JOBS) >= 24))))
 kernel-test: build-tests
-	scripts/emulation/run $(PYTEST) -m kernel
+	seq 0 $$(($(MACHINE_COUNT) - 1)) | xargs -P0 -I% \
+		scripts/emulation/run $(PYTEST) -m kernel --shard=%/$(MACHINE_COUNT)
 
 # QEMU's default processor has neither AES-NI nor AVX.
 package-test: build-tests

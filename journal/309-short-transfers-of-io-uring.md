@@ -24,3 +24,6 @@ background and get no interrupt. The mount now probes the caller of each direct 
 
 **Tests.** `test_ring_read_of_a_direct_descriptor_ends_with_the_file` and `test_partly_refused_ring_write_reports_only_bytes_that_it_has_written` fail without the fix.
 Two tests of AIO appends guard the older loss. The kernel model has no asynchronous calls.
+
+A tester (a model) of the fix for a killed direct writer found zeros in the middle of a killed write of 256 MiB: each request was cancelled alone, and later ones applied.
+Now all requests of that thread are cancelled together, and its further ones are refused. `test_killed_direct_write_leaves_a_prefix` shows it.

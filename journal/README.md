@@ -323,6 +323,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [427](427-small-defects-of-commands.md) Small defects of commands
 - [428](428-earlier-release-on-upgraded-disks.md) Release 0.2.0 started on upgraded disks
 - [429](429-unexplained-audit-failures.md) Audit failures whose records are gone
+- [430](430-two-races-in-ci.md) Two races that failed CI
 
 ## Bugs of release 0.2.0 and of its fixes: names and permissions
 

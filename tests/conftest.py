@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 CORES_PER_WORKER = 4
 
 
@@ -12,6 +14,13 @@ def pytest_addoption(parser):
     group.addoption("--power-cuts", type=int, default=60, help="number of host power cuts")
     group.addoption("--full-size", action="store_true", help="do not scale scenarios down")
     group.addoption("--keep-files", action="store_true", help="keep each test's directory")
+    group.addoption("--shard", default="0/1", help="INDEX/COUNT: run every COUNT-th test")
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    index, count = map(int, config.getoption("shard").split("/"))
+    items[:] = items[index::count]
 
 
 def pytest_xdist_auto_num_workers():

@@ -25,15 +25,17 @@ constexpr Duration kPoolStartTimeout = 120s;
 
 Status AddNodes(const std::string& directory, const ClusterOptions& options,
                 const std::vector<NodeInfo>& nodes) {
-  return RunWithPool(GetAdminConfigPath(directory),
-                     [&](Environment&, ShardRouter& router) -> Task<Status> {
-                       for (const NodeInfo& node : nodes) {
-                         const ShardMap map = HIVEFS_CO_TRY(co_await router.Call(
-                             kControlShard, AddNodeRequest{node}, GetTime() + kPoolStartTimeout));
-                         HIVEFS_CO_TRY(ConfigureAddedNode(directory, options, map, node.name));
-                       }
-                       co_return co_await WaitUntilAvailable(router, GetTime() + kPoolStartTimeout);
-                     });
+  return RunWithPool(
+      GetAdminConfigPath(directory),
+      [&](Environment&, ShardRouter& router) -> Task<Status> {
+        for (const NodeInfo& node : nodes) {
+          const ShardMap map = HIVEFS_CO_TRY(co_await router.Call(
+              kControlShard, AddNodeRequest{node}, GetTime() + kPoolStartTimeout));
+          HIVEFS_CO_TRY(ConfigureAddedNode(directory, options, map, node.name));
+        }
+        co_return co_await WaitUntilAvailable(router, GetTime() + kPoolStartTimeout);
+      },
+      kPoolStartTimeout);
 }
 
 Status CheckMount(const ClusterTarget& host) {

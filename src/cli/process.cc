@@ -19,8 +19,6 @@ extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t)
 namespace hivefs {
 namespace {
 
-constexpr Duration kConnectTimeout = 3s;
-
 // What the child of Daemonize needs at NotifyReady.
 struct DaemonDescriptors {
   FileDescriptor ready_pipe;
@@ -71,14 +69,15 @@ Status RunInEnvironment(const Config& config,
 }
 
 Status RunWithPool(const std::string& config_path,
-                   const std::function<Task<Status>(Environment&, ShardRouter&)>& main) {
+                   const std::function<Task<Status>(Environment&, ShardRouter&)>& main,
+                   Duration connect_timeout) {
   const Config config = HIVEFS_TRY(LoadConfig(config_path));
   // A command reports unreachable nodes in its own output.
   if (spdlog::get_level() == spdlog::level::info) spdlog::set_level(spdlog::level::err);
   return RunInEnvironment(config, [&](Environment& environment) -> Task<Status> {
     const auto endpoint = RpcEndpoint::Create(environment);
     const auto router = HIVEFS_CO_TRY(co_await ShardRouter::Connect(
-        *endpoint, config.node_addresses, GetTime() + kConnectTimeout));
+        *endpoint, config.node_addresses, GetTime() + connect_timeout));
     co_return co_await main(environment, *router);
   });
 }

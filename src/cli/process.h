@@ -28,7 +28,8 @@ Status RunInEnvironment(const Config& config,
 
 // The same, with a router that is connected to the pool.
 Status RunWithPool(const std::string& config_path,
-                   const std::function<Task<Status>(Environment&, ShardRouter&)>& main);
+                   const std::function<Task<Status>(Environment&, ShardRouter&)>& main,
+                   Duration connect_timeout = 3s);
 
 // Forks; call it before any thread exists. Only the child returns. The parent exits with status 0
 // at the child's NotifyReady, or else with the child's status. The child keeps the standard streams

@@ -69,7 +69,8 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   const size_t write_size = request->extras().write_data.size();
   context_.write_intake.BeginWrite(write_size);
   if (write_size > 0 || NeedsCallerCheck(*request)) StartRequestScan();
-  const Status status = co_await handler;
+  const bool is_refused = write_size > 0 && dying_writers_.contains(request->thread_id());
+  const Status status = is_refused ? Status::FromErrno(EINTR) : co_await handler;
   if (status.ToErrno() == EIO) spdlog::error("inode {}: {}", request->inode(), status.message());
   if (status.ToErrno() == ESTALE) {
     spdlog::debug("opcode {} of thread {} on inode {}: {}", request->extras().opcode,
@@ -102,18 +103,38 @@ Task<> FuseDispatcher::ScanRequests() {
   }
 }
 
+Task<CallerState> FuseDispatcher::ProbeCaller(pid_t thread_id) {
+  co_return co_await context_.environment.RunOnWorker(
+      std::bind_front(context_.device.GetCallerProbe(), thread_id));
+}
+
+// A direct write sends all its requests at once. None may apply after a cancelled one.
+Task<> FuseDispatcher::CancelWritesOfThread(pid_t thread_id) {
+  for (const auto& [request_number, running] : running_) {
+    if (running.request->thread_id() == thread_id && running.request->extras().is_direct_write) {
+      running.request->GetInterrupt()->RequestCancellation();
+    }
+  }
+  while (co_await ProbeCaller(thread_id) == CallerState::kDying) {
+    co_await SleepFor(kCallerCheckInterval);
+  }
+  dying_writers_.erase(thread_id);
+}
+
 Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
   const pid_t thread_id = running_.at(request_number).request->thread_id();
   while (true) {
     co_await SleepFor(kCallerCheckInterval);
     if (FindUnansweredRequest(request_number) == nullptr) co_return;
-    const CallerState caller =
-        co_await context_.environment.RunOnWorker([probe_caller = context_.device.GetCallerProbe(),
-                                                   thread_id] { return probe_caller(thread_id); });
+    const CallerState caller = co_await ProbeCaller(thread_id);
     FuseRequest* request = FindUnansweredRequest(request_number);
     if (request == nullptr) co_return;
     if (request->extras().is_dropping_pages && !context_.files.MayBlockDrops(request->node())) {
       continue;
+    }
+    if (caller == CallerState::kDying && request->extras().is_direct_write &&
+        dying_writers_.insert(thread_id).second) {
+      tasks_.Spawn(CancelWritesOfThread(thread_id));
     }
     InterruptState& interrupt = *request->GetInterrupt();
     if (ShouldCancel(*request, caller)) interrupt.RequestCancellation();

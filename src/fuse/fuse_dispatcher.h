@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "async/task_scope.h"
 #include "fuse/caller_state.h"
@@ -44,6 +45,8 @@ class FuseDispatcher {
   FuseRequest* FindUnansweredRequest(uint64_t request_number) const;
   void StartRequestScan();
   Task<> ScanRequests();
+  Task<CallerState> ProbeCaller(pid_t thread_id);
+  Task<> CancelWritesOfThread(pid_t thread_id);
   Task<> WatchCaller(uint64_t request_number);
 
   FuseContext context_;
@@ -53,6 +56,7 @@ class FuseDispatcher {
   bool is_scan_pending_ = false;
   uint64_t last_request_number_ = 0;
   std::map<uint64_t, RunningRequest> running_;
+  std::set<pid_t> dying_writers_;  // Their further writes are refused.
   TaskScope tasks_;
 };
 

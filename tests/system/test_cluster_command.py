@@ -62,3 +62,13 @@ def test_bad_requests_are_refused_and_stop_nothing(cluster):
         assert result.returncode == 1
         assert expected_error in result.stderr
     assert set(get_states(cluster).values()) == {"running"}
+
+
+def test_up_waits_for_nodes_that_answer_late(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=0)
+    node_id = cluster.list_targets()["node-0"]["pid"]
+    # `up` resumes a paused node once, so this pauses it repeatedly.
+    script = f"timeout 6 sh -c 'while kill -STOP {node_id}; do :; done'; kill -CONT {node_id}"
+    with subprocess.Popen(["sh", "-c", script]):
+        cluster.up(nodes=1, hosts=0)
+    assert cluster.get_status()["leaderless_shard_count"] == 0

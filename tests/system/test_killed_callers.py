@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from harness.commands import run_command
+from harness.commands import run_command, wait_until
 from harness.posix import requires_root
 
 # Longer than a lease, and than the time after which an idle inode is released.
@@ -244,3 +244,21 @@ def test_cancelled_open_leaves_no_outdated_page(cluster, mounts, start_job):
         time.sleep(EXPIRY_SECONDS)
         with open(mounts[0] / "file", "rb", buffering=0) as reader:
             assert reader.read(3) == b"new"
+
+
+def test_killed_direct_write_leaves_a_prefix(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=1, fault_injection=True, journal_size="8MiB")
+    path, source = cluster.get_mount(0) / "image", tmp_path / "source"
+    source.write_bytes(content := os.urandom(256 << 20))
+    cluster.partition("host-0", rate="20MB")
+    command = ["dd", f"if={source}", f"of={path}", "bs=256M", "oflag=direct", "status=none"]
+    with subprocess.Popen(command) as writer:
+        try:
+            wait_until(path.exists)
+            time.sleep(1)
+        finally:
+            writer.kill()
+    cluster.heal("host-0")
+    cluster.drain(0)
+    is_prefix = content.startswith(path.read_bytes())
+    assert is_prefix

@@ -20,7 +20,8 @@ def cluster(start_cluster):
         write_file(cluster.get_mount(0) / name, name.encode())
     cluster.run_cluster_command("stop", "host-0")
     cluster.collect_garbage()
-    cluster.down()
+    # A stop would transfer the leaderships, and so leave the nodes with different logs.
+    cluster.kill("node-*")
     return cluster
 
 

@@ -41,9 +41,6 @@ Task<Result<RecallReply>> HostCallbackService::Handle(RecallRequest request) {
   const bool is_out_of_space = recall->outcome ? recall->outcome->status().ToErrno() == ENOSPC
                                                : host_.pipeline->IsStalledByFullPool();
   if (is_out_of_space) co_return RecallReply{RecallOutcome::kOutOfSpace};
-  if (!recall->outcome && host_.pipeline->IsStalledByReadErrors(request.inode.inode)) {
-    co_return Status::FromErrno(EIO, "the journal is unreadable");
-  }
   const RecallOutcome outcome = HIVEFS_CO_TRY(recall->outcome.value_or(RecallOutcome::kDraining));
   co_return RecallReply{outcome};
 }

@@ -83,11 +83,6 @@ bool RecordPipeline::IsStalledByFullPool() const {
   return status.backlog_age_ms * 1ms >= kFullPoolStallTimeout;
 }
 
-bool RecordPipeline::IsStalledByReadErrors(InodeId inode) const {
-  return std::ranges::any_of(session().GetShard(inode).GetFirstRecordChunks(),
-                             [](const auto& chunk) { return chunk->IsUnreadable(); });
-}
-
 Task<Status> RecordPipeline::AwaitUnlessOutOfSpace(Task<Status> wait) const {
   std::optional<Status> outcome;
   Notifier finished;

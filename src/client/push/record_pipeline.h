@@ -58,8 +58,6 @@ class RecordPipeline {
   bool IsPoolFull() const;
   // The pool is full, and a record has been waiting for several seconds.
   bool IsStalledByFullPool() const;
-  // True while read errors of the journal keep the shard of `inode` from its next commit.
-  bool IsStalledByReadErrors(InodeId inode) const;
   // Cancels `wait`, and fails with ENOSPC, once it has lasted a second and the host is stalled.
   Task<Status> AwaitUnlessOutOfSpace(Task<Status> wait) const;
 

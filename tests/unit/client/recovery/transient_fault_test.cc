@@ -59,14 +59,12 @@ class UnreadableJournalTest : public RecoveryFixture, public testing::WithParamI
   bool has_failed_ = false;
 };
 
-TEST_P(UnreadableJournalTest, DoesNotBlockOtherHostsAndCommitsOnceItIsReadable) {
+TEST_P(UnreadableJournalTest, GivesOtherHostsNoStaleVersionAndCommitsOnceItIsReadable) {
   const auto read_file = [](SimulatedMount& mount) -> Task<Status> {
-    EXPECT_EQ(HIVEFS_CO_TRY(co_await mount.ReadFile("/file")), "base");
+    EXPECT_EQ(HIVEFS_CO_TRY(co_await mount.ReadFile("/file")), "base synced");
     co_return Status();
   };
-  const auto status = Await(AwaitFor(20s, cluster_.hosts()[1].RunApplication(read_file)));
-  ASSERT_TRUE(status.has_value());
-  EXPECT_OK(*status);
+  EXPECT_FALSE(Await(AwaitFor(20s, cluster_.hosts()[1].RunApplication(read_file))).has_value());
   EXPECT_GT(GetHostStatus(0).backlog_record_count, 0U);
   inject_error_ = nullptr;
   simulator_.RunFor(10s);
