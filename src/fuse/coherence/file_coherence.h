@@ -140,6 +140,7 @@ class FileCoherence final : public KernelFileCache {
   void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
   Task<> CorrectSize(FileNodePointer node, InterruptFlag interrupt);
+  Task<Status> SyncWrite(FileNodePointer node, FileHandleId handle);
   Task<> HideWaitingWrite(WriteCall& write, bool is_owned);
   Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Status> ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);

@@ -50,6 +50,19 @@ struct FileCoherence::WriteCall {
     file.ConfirmRepliesBeforeWrite(range);
   }
 
+  void RecordStart() const {
+    if (path == Path::kCached) ++node->cached_write_count;
+    if (path == Path::kWriteback) ++node->writeback_count;
+  }
+
+  void RecordEnd() const {
+    if (path == Path::kWriteback && --node->writeback_count == 0) node->changed.NotifyAll();
+    if (path != Path::kCached) return;
+    --node->cached_write_count;
+    node->cached_write_time = GetTime();
+    node->file.pages().ResetWriteRace();
+  }
+
   // The pages no longer have unapplied bytes of this write.
   void ForgetCachedWrite() const {
     if (node->cached_write == cached_write) node->cached_write.reset();
@@ -128,15 +141,8 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
       updater_.RunActions(node);
     });
   }
-  if (write.path == kCached) ++node->cached_write_count;
-  if (write.path == kWriteback) ++node->writeback_count;
-  const absl::Cleanup end_write = [&] {
-    if (write.path == kWriteback && --node->writeback_count == 0) node->changed.NotifyAll();
-    if (write.path != kCached) return;
-    --node->cached_write_count;
-    node->cached_write_time = GetTime();
-    file.pages().ResetWriteRace();
-  };
+  write.RecordStart();
+  const absl::Cleanup end_write = [&] { write.RecordEnd(); };
   std::optional<PendingDirectWrite> pending_write;
   if (has_direct_handle && !flags.is_writeback) pending_write.emplace(*node, write.range);
   std::optional<TaskScope> scope;
@@ -166,15 +172,18 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
     writeback_errors_.RecordError(*node, status);
     co_return Status();
   }
-  if (status.ok() && is_synchronous) {
-    status = co_await filesystem_.Sync(call.handle);
-    if (!status.ok()) {
-      file.RecordFailedWriteReply();
-      updater_.RunActions(node);
-    }
-  }
+  if (status.ok() && is_synchronous) status = co_await SyncWrite(node, call.handle);
   lock_probe.reset();
   if (locked_request) co_await FileUpdater::WaitForSizeStore(node);
+  co_return status;
+}
+
+Task<Status> FileCoherence::SyncWrite(FileNodePointer node, FileHandleId handle) {
+  const Status status = co_await filesystem_.Sync(handle);
+  if (!status.ok()) {
+    node->file.RecordFailedWriteReply();
+    updater_.RunActions(node);
+  }
   co_return status;
 }
 
