@@ -134,6 +134,15 @@ def test_ioctl_that_opens_under_the_inode_lock_ends(mounts):
         assert (mounts[0] / "log").read_bytes() == b"remote"
 
 
+@pytest.mark.xfail(reason="the mount does not know that an ioctl has the inode lock", strict=False)
+def test_ioctl_that_opens_under_the_inode_lock_gets_no_estale(mounts):
+    with open_on_each_host(mounts, APPEND_FLAGS) as (local, remote):
+        os.write(remote, b"remote")
+        command = [sys.executable, "-c", f"import fcntl; fcntl.ioctl({local}, 0x40086602, b'0')"]
+        result = subprocess.run(command, pass_fds=[local], timeout=20, capture_output=True)
+        assert b"Stale" not in result.stderr
+
+
 @requires_root
 def test_caller_that_the_mount_cannot_trace_releases_the_inode_lock(cluster, mounts):
     """The mount cannot tell these calls from a read and a stat beside a delayed append."""
