@@ -349,3 +349,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [469](469-default-acl-cleared-set-group-id.md) A default ACL cleared its directory's set-group-ID bit
 - [470](470-unused-fstab-entry.md) The mount helper took `suid` and `dev` from an unused fstab entry
 - [471](471-link-count-test-under-emulation.md) A test of link counts got `EBUSY` under emulation
+- [540](540-killed-writer-lost-mapped-stores.md) A killed direct writer lost another process's mapped stores

@@ -127,9 +127,8 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
   if ((file.info.fh & kBorrowedHandleBit) != 0) co_return HandleOwnWrite(request, size);
   WriteFlags flags{.open_flags = file.info.flags,
                    .is_writeback = file.info.writepage != 0,
-                   .is_direct = file.info.lock_owner != 0,
+                   .is_direct = request.extras().is_direct_write,
                    .interrupt = request.GetInterrupt()};
-  request.extras().is_direct_write = flags.is_direct && !flags.is_writeback;
   FileCoherence& files = request.context().files;
   Semaphore::Permit append_lock;
   if (!flags.is_writeback) {

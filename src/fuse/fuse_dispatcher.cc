@@ -69,7 +69,9 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   const size_t write_size = request->extras().write_data.size();
   context_.write_intake.BeginWrite(write_size);
   if (write_size > 0 || NeedsCallerCheck(*request)) StartRequestScan();
-  const bool is_refused = write_size > 0 && dying_writers_.contains(request->thread_id());
+  // The exit of a dying writer also sends writebacks, which have the stores of other processes.
+  const bool is_refused =
+      request->extras().is_direct_write && dying_writers_.contains(request->thread_id());
   const Status status = is_refused ? Status::FromErrno(EINTR) : co_await handler;
   if (status.ToErrno() == EIO) spdlog::error("inode {}: {}", request->inode(), status.message());
   if (status.ToErrno() == ESTALE) {

@@ -56,7 +56,7 @@ class FuseDispatcher {
   bool is_scan_pending_ = false;
   uint64_t last_request_number_ = 0;
   std::map<uint64_t, RunningRequest> running_;
-  std::set<pid_t> dying_writers_;  // Their further writes are refused.
+  std::set<pid_t> dying_writers_;  // Their further direct writes are refused.
   TaskScope tasks_;
 };
 

@@ -41,6 +41,11 @@ bool HasKillSetIdFlag(uint32_t opcode, const char* message) {
   }
 }
 
+// Only a direct write has a lock owner.
+bool IsDirectWrite(const fuse_write_in& write) {
+  return write.lock_owner != 0 && (write.write_flags & FUSE_WRITE_CACHE) == 0;
+}
+
 // libfuse parses a SETXATTR `message` without the fields that FUSE_SETXATTR_EXT adds.
 std::span<char> RemoveSetXattrExtension(fuse_in_header header, std::span<char> message) {
   constexpr size_t kExtensionSize = sizeof(fuse_setxattr_in) - FUSE_COMPAT_SETXATTR_IN_SIZE;
@@ -81,6 +86,7 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(FuseDev
                   .extras = {.opcode = header.opcode}};
   if (header.opcode == FUSE_WRITE) {
     message.extras.write_data = TakeWriteData(header.len - kWriteHeaderSize);
+    message.extras.is_direct_write = IsDirectWrite(LoadArguments<fuse_write_in>(message_.data()));
   } else if (header.len > kWriteHeaderSize) {
     std::memcpy(message_.data() + kWriteHeaderSize, write_data_.data(),
                 std::min(header.len - kWriteHeaderSize, write_data_.size()));

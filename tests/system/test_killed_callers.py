@@ -262,3 +262,27 @@ def test_killed_direct_write_leaves_a_prefix(start_cluster, tmp_path):
     cluster.drain(0)
     is_prefix = content.startswith(path.read_bytes())
     assert is_prefix
+
+
+def test_killed_direct_writer_loses_no_mapped_store_of_another_process(start_cluster, start_job):
+    """The writer's exit closes the mapped file, and so sends its writeback."""
+    cluster = start_cluster(hosts=2, fault_injection=True, journal_size="8MiB")
+    directory = cluster.get_mount(0)
+    (directory / "mapped").write_bytes(b"old")
+    open_mapped = "import mmap; mapped = os.open('mapped', os.O_RDWR); "
+    open_image = "image = os.open('image', os.O_WRONLY | os.O_CREAT | os.O_DIRECT); "
+    fill_buffer = "data = mmap.mmap(-1, 256 << 20); data.write(os.urandom(256 << 20))"
+    writer = start_job(directory, open_mapped + open_image + fill_buffer, "os.write(image, data)")
+    mapper = start_job(directory, open_mapped + "data = mmap.mmap(mapped, 3); data[:] = b'new'", "")
+    cluster.partition("host-0")
+    try:
+        start_calls([writer])
+        assert not writer.wait_for_statement(1)
+        writer.kill()
+        time.sleep(1)
+    finally:
+        cluster.heal("host-0")
+    writer.wait(timeout=30)
+    mapper.communicate(b"\n\n", timeout=30)
+    assert mapper.returncode == 0
+    assert (cluster.get_mount(1) / "mapped").read_bytes() == b"new"
