@@ -350,3 +350,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [470](470-unused-fstab-entry.md) The mount helper took `suid` and `dev` from an unused fstab entry
 - [471](471-link-count-test-under-emulation.md) A test of link counts got `EBUSY` under emulation
 - [540](540-killed-writer-lost-mapped-stores.md) A killed direct writer lost another process's mapped stores
+- [541](541-raw-calls-with-a-path.md) A waiting `futimesat` or `setxattrat` ignored a `chmod`

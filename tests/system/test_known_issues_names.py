@@ -169,21 +169,6 @@ def test_a_waiting_fsetxattr_needs_the_latest_permission(mounts):
     assert os.listxattr(mounts[0] / "file") == []
 
 
-@pytest.mark.xfail(reason="the mount does not know that this call has a path", strict=False)
-@requires_root
-def test_a_waiting_futimesat_needs_the_latest_permission(mounts):
-    script = "import ctypes; exit(ctypes.CDLL(None).syscall(261, -100, b'file', None))"  # x86-64.
-    with open(mounts[0] / "file", "wb") as owner:
-        os.fchmod(owner.fileno(), 0o666)
-        os.fsync(owner.fileno())
-        command = [sys.executable, "-I", "-c", script]
-        with subprocess.Popen(command, cwd=mounts[1], user=USER_ID) as caller:
-            time.sleep(1)
-            os.fchmod(owner.fileno(), 0o600)
-            owner.close()
-    assert caller.returncode != 0
-
-
 @pytest.mark.xfail(reason="a new mount propagates with its own flags", strict=False)
 @requires_root
 def test_a_read_only_copy_in_another_namespace_stays_unwritable_after_a_crash(cluster):

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.async_io import requires_x86_64
 from harness.commands import run_command
 from harness.posix import USER_ID, expect_errno, requires_root, run_as_user
 
@@ -110,6 +111,30 @@ def test_a_change_needs_the_latest_write_permission(mounts, owner, script):
         os.fchmod(owner.fileno(), 0o600)
     assert not call.result()
     assert (mounts[1] / "file").read_bytes() == b"first"
+
+
+@requires_x86_64
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "261, -100, $path, 0",
+        "463, -100, $path, 0, $name, $empty_value, 16",
+        "466, -100, $path, 0, $name",
+    ],
+    ids=["futimesat", "setxattrat", "removexattrat"],
+)
+def test_a_raw_system_call_needs_the_latest_write_permission(mounts, owner, arguments):
+    variables = "($path, $name, $empty_value) = (q(file), q(user.tag), pack(q(x16)))"
+    script = f"perl -e '{variables}; exit(syscall({arguments}) != 0)'"
+    os.fchmod(owner.fileno(), 0o666)
+    os.setxattr(owner.fileno(), "user.tag", b"root")
+    if not run_as_user(mounts[0], script):
+        pytest.skip("the kernel lacks this system call")
+    os.setxattr(owner.fileno(), "user.tag", b"root")
+    with wait_for_owner(owner, run_as_user, mounts[1], script) as call:
+        os.fchmod(owner.fileno(), 0o600)
+    assert not call.result()
+    assert os.getxattr(mounts[1] / "file", "user.tag") == b"root"
 
 
 def test_touch_through_a_descriptor_outlasts_a_harmless_chmod(mounts, owner):

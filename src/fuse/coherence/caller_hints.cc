@@ -1,5 +1,6 @@
 #include "fuse/coherence/caller_hints.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -16,6 +17,10 @@
 
 namespace hivefs {
 namespace {
+
+// Calls of Linux 6.13, which have the same numbers on each architecture.
+constexpr int64_t kSetXattrAtNumber = 463;
+constexpr int64_t kRemoveXattrAtNumber = 466;
 
 struct SystemCall {
   int64_t number = -1;
@@ -96,6 +101,12 @@ CallKind ReadCallKind(pid_t thread_id) {
     case SYS_fsetxattr:
     case SYS_fremovexattr:
       return CallKind::kDescriptorChange;
+    case kSetXattrAtNumber:
+    case kRemoveXattrAtNumber:  // With AT_EMPTY_PATH, only the path's content tells.
+      return (call->arguments[2] & AT_EMPTY_PATH) == 0 ? CallKind::kPathChange : CallKind::kOther;
+#ifdef SYS_futimesat
+    case SYS_futimesat:
+#endif
     case SYS_utimensat:
       return call->arguments[1] == 0 ? CallKind::kDescriptorChange : CallKind::kPathChange;
     case SYS_ftruncate:
