@@ -351,3 +351,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [471](471-link-count-test-under-emulation.md) A test of link counts got `EBUSY` under emulation
 - [540](540-killed-writer-lost-mapped-stores.md) A killed direct writer lost another process's mapped stores
 - [541](541-raw-calls-with-a-path.md) A waiting `futimesat` or `setxattrat` ignored a `chmod`
+- [500](500-damaged-directory-rename.md) Writes were replayed below a directory whose rename was lost
+- [501](501-export-on-a-restored-version.md) An export trusted a version that a restore had brought back
+- [502](502-earlier-mount-ended-later.md) `drain` exited 0 after the host's earlier mount had ended with a backlog
+- [503](503-removed-newest-link.md) A rename published a reverted file whose newest link was removed
+- [504](504-eviction-cuts-an-append.md) An eviction can leave the first part of an append (open)

@@ -70,7 +70,8 @@ Task<Status> Filesystem::Drain() {
     HIVEFS_CO_TRY(co_await host_->context.pipeline->WaitUntilRegistered(shard.id));
   }
   HIVEFS_CO_TRY(co_await host_->context.pipeline->Drain());
-  if (!host_->context.pipeline->journal().HasLostChanges()) co_return Status();
+  const bool is_unreachable = HIVEFS_CO_TRY(co_await host_->supervisor.HasUnreachableChanges());
+  if (!is_unreachable && !host_->context.pipeline->journal().HasLostChanges()) co_return Status();
   co_return Status::FromErrno(EIO,
                               "some changes of this host could not be committed, or may be in "
                               "another journal; see /lost+found and the mount's log. "

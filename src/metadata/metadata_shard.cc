@@ -49,13 +49,13 @@ class MetadataShard final : public StateMachine {
   void ServeRequests() {
     Serve<RegisterRequest, PrepareRequest, CommitRequest, ExecuteRequest, RenewLeaseRequest,
           GetInodeRequest, LookupRequest, ReadDirectoryRequest, GetExtentsRequest, TestLockRequest,
-          UnregisterRequest>();
+          UnregisterRequest, CheckOtherJournalsRequest>();
     Serve<VoteRequest, ResolveRequest, AllocateSerialsRequest, ResolveEntryRequest,
           GetParentRequest, RepairRequest>();
     Serve<ReapOrphansRequest, SealRequest, PullDeltasRequest, RechunkFilesRequest>();
     Serve<PullRecountRequest, FindChunkUsersRequest, FindEntriesRequest, ListDirectoriesRequest>();
     Serve<GetMetadataStatisticsRequest, ListJournalsRequest, EvictJournalRequest,
-          ForgetJournalRequest, InspectInodesRequest>();
+          ForgetJournalRequest, InspectInodesRequest, InspectEntriesRequest>();
   }
 
   template <typename... Requests>

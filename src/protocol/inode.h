@@ -83,6 +83,9 @@ struct Inode {
   JournalId sole_writer;
   // Set while only re-chunking has changed content_version: its value before that.
   Extension<uint64_t> bytes_version;
+  // Of a copy that an eviction retains: the generation of the broken ownership. Absent before
+  // 0.3.0.
+  Extension<uint64_t> evicted_generation;
 
   // The log index of the last change that may have changed the size or the bytes.
   uint64_t GetBytesVersion() const { return bytes_version.value_or(content_version); }

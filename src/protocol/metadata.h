@@ -75,6 +75,7 @@ struct RegisterReply {
   // Another journal of this host may have uncommitted changes: the current copy of an outdated one,
   // or, for a new one, a journal whose mount is offline or silent.
   bool has_unreachable_changes = false;
+  Extension<bool> has_active_journal;  // For a new journal: see OtherJournalState::kActive.
 };
 
 // Fences earlier mounts and ends their shared locks. It precedes a mount's first change on a shard.
@@ -94,6 +95,20 @@ struct RegisterRequest {
   // current epoch. A registration of a later epoch fences the export and releases what it holds.
   JournalId exported_journal;
   Extension<bool> is_new_journal;  // See RegisterReply::has_unreachable_changes. Not logged.
+};
+
+enum class OtherJournalState : uint8_t {
+  kDrained,      // None may have uncommitted changes.
+  kActive,       // Some may, and their mounts answer.
+  kUnreachable,  // One may, and its mount is offline or silent.
+};
+
+// Asks for the state of the calling host's journals other than that of `mount`.
+struct CheckOtherJournalsRequest {
+  static constexpr Method kMethod{"metadata.CheckOtherJournals", kAllRoles};
+  using Reply = OtherJournalState;
+
+  MountId mount;
 };
 
 // Follows a clean unmount. The shard stops listing and querying the journal until its next

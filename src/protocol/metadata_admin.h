@@ -81,4 +81,12 @@ struct InspectInodesRequest {
   std::vector<InodeId> inodes;
 };
 
+// Reads committed entries with no recall and no lease. An absent name gives inode 0.
+struct InspectEntriesRequest {
+  static constexpr Method kMethod{"metadata.InspectEntries", kAllRoles};
+  using Reply = std::vector<InodeId>;
+
+  std::vector<std::pair<InodeId, std::string>> names;  // Each is a directory and a name in it.
+};
+
 }  // namespace hivefs

@@ -12,6 +12,7 @@ struct ParentLink {
   InodeId parent;  // 0 if the inode could not be read.
   std::string name;
   uint32_t name_count = 0;
+  bool is_directory = false;
   Status error;
 };
 
@@ -45,12 +46,38 @@ Task<ParentLinks> FetchParentLinks(ShardRouter& router, std::vector<InodeId> ino
       for (const Inode& inode : reply->inodes) {
         const uint32_t link_count = inode.attributes.link_count;
         links[inode.id] = {inode.parent, inode.name,
-                           inode.IsDirectory() ? std::min(link_count, 1U) : link_count};
+                           inode.IsDirectory() ? std::min(link_count, 1U) : link_count,
+                           inode.IsDirectory()};
         inodes.push_back(inode.parent);
       }
     }
   }
   co_return links;
+}
+
+// Returns the files of `links` with one name, which is not the one that the hive lists.
+Task<Result<std::set<InodeId>>> FindStaleLinks(ShardRouter& router, const ParentLinks& links) {
+  std::map<ShardId, std::vector<InodeId>> files;
+  for (const auto& [inode, link] : links) {
+    if (link.is_directory || link.name_count != 1) continue;
+    files[router.GetShardMap()->GetMetadataShard(link.parent).id].push_back(inode);
+  }
+  std::set<InodeId> stale_files;
+  for (const auto& [shard, inodes] : files) {
+    stale_files.insert(inodes.begin(), inodes.end());
+    for (auto next = inodes.begin(); next != inodes.end();) {
+      auto expected = next;
+      InspectEntriesRequest request;
+      for (; next != inodes.end() && request.names.size() < kMaxReplyEntryCount; ++next) {
+        request.names.emplace_back(links.at(*next).parent, links.at(*next).name);
+      }
+      const std::vector<InodeId> targets = HIVEFS_CO_TRY(co_await router.Call(shard, request));
+      for (size_t index = 0; index < targets.size() && expected != next; ++index, ++expected) {
+        if (targets[index] == *expected) stale_files.erase(*expected);
+      }
+    }
+  }
+  co_return stale_files;
 }
 
 std::string JoinPath(const ParentLinks& links, InodeId inode) {
@@ -77,18 +104,33 @@ Task<std::map<InodeId, std::string>> FindInodePaths(ShardRouter& router,
   co_return paths;
 }
 
-Task<Result<InodeAncestors>> FindInodeAncestors(ShardRouter& router, std::set<InodeId> inodes) {
+Task<Result<std::map<InodeId, InodeLocation>>> LocateInodes(ShardRouter& router,
+                                                            std::set<InodeId> inodes) {
   const ParentLinks links =
       co_await FetchParentLinks(router, {inodes.begin(), inodes.end()}, kNoDeadline);
-  InodeAncestors ancestors;
+  for (const auto& [inode, link] : links) HIVEFS_CO_TRY(link.error);
+  const std::set<InodeId> stale_files = HIVEFS_CO_TRY(co_await FindStaleLinks(router, links));
+  std::map<InodeId, InodeLocation> locations;
   for (const InodeId inode : inodes) {
-    for (auto link = links.find(inode); link != links.end();
-         link = links.find(link->second.parent)) {
-      HIVEFS_CO_TRY(link->second.error);
-      if (link->second.name_count > 1) ancestors.is_complete = false;
-      if (link->second.name_count == 0 || !ancestors.directories.insert(link->second.parent).second)
-        break;
+    auto link = links.find(inode);
+    if (link == links.end() || link->second.name_count == 0) continue;
+    locations[inode].is_directory = link->second.is_directory;
+    InodeAncestors& ancestors = locations[inode].ancestors;
+    ancestors.is_complete = link->second.name_count == 1 && !stale_files.contains(inode);
+    while (link != links.end() && link->second.name_count > 0 &&
+           ancestors.directories.insert(link->second.parent).second) {
+      link = links.find(link->second.parent);
     }
+  }
+  co_return locations;
+}
+
+Task<Result<InodeAncestors>> FindInodeAncestors(ShardRouter& router, std::set<InodeId> inodes) {
+  auto locations = HIVEFS_CO_TRY(co_await LocateInodes(router, std::move(inodes)));
+  InodeAncestors ancestors;
+  for (auto& [inode, location] : locations) {
+    ancestors.directories.merge(location.ancestors.directories);
+    ancestors.is_complete &= location.ancestors.is_complete;
   }
   co_return ancestors;
 }

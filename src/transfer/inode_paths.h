@@ -19,10 +19,20 @@ Task<std::map<InodeId, std::string>> FindInodePaths(ShardRouter& router,
 
 struct InodeAncestors {
   std::set<InodeId> directories;
-  bool is_complete = true;  // False if a file has several links, of which the hive lists one.
+  // The hive lists only a file's newest link. False if a file has other links, or has lost that
+  // one.
+  bool is_complete = true;
 };
 
-// Returns the committed ancestors of those of `inodes` that have a name.
+struct InodeLocation {
+  InodeAncestors ancestors;
+  bool is_directory = false;
+};
+
+// Returns the committed location of each of `inodes` that has a name.
+Task<Result<std::map<InodeId, InodeLocation>>> LocateInodes(ShardRouter& router,
+                                                            std::set<InodeId> inodes);
+// Returns the union of the ancestors that LocateInodes finds.
 Task<Result<InodeAncestors>> FindInodeAncestors(ShardRouter& router, std::set<InodeId> inodes);
 
 // Follows no symlink. Live owners first commit their writes.

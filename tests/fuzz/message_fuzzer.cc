@@ -57,7 +57,8 @@ constexpr auto kChecks = MakeChecks<
     metadata::ResolveEntryRequest, metadata::ResolveRequest, RevokeCredentialsRequest, RunGcRequest,
     SealRequest, SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest,
     UploadRequest, metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest,
-    RaftDiscardRequest, RaftMarkVerifiedRequest, RecountReferencesRequest, AnnounceStopRequest>();
+    RaftDiscardRequest, RaftMarkVerifiedRequest, RecountReferencesRequest, AnnounceStopRequest,
+    InspectEntriesRequest, CheckOtherJournalsRequest>();
 
 }  // namespace
 

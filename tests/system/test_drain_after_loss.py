@@ -6,7 +6,7 @@ import os
 import pytest
 
 from harness.commands import run_hivefs, wait_until
-from harness.files import overwrite_blocks
+from harness.files import MIB, generate_bytes, overwrite_blocks
 from harness.offline_writes import open_while_partitioned, write_durably
 
 OTHER_USER = 12345
@@ -92,3 +92,30 @@ def test_replacing_a_drained_journal_is_no_loss(cluster, mounts, replacement):
     journal.write_bytes(old_image)
     cluster.start("host-0")
     cluster.drain(0)
+
+
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_a_drain_fails_once_an_earlier_mount_has_ended_with_a_backlog(
+    cluster, mounts, tmp_path, is_replayed
+):
+    with open(mounts[0] / "log", "wb", buffering=0) as file:
+        cluster.partition("host-0", rate="10KiB")
+        write_durably(file.fileno(), generate_bytes(MIB))
+    config = cluster.get_config_path("host-0")
+    (cluster.directory / "faults/second").mkdir()
+    config.write_text(config.read_text().replace("faults/host-0", "faults/second"))
+    mount = cluster.directory / "second-mount"
+    mount.mkdir()
+    with cluster.run_mount_process("host-0", mount, "--journal", tmp_path / "journal"):
+        wait_until(mount.is_mount)
+        run_hivefs("drain", mount, "--timeout", 10, check=False)
+        cluster.kill("host-0")
+        assert run_hivefs("drain", mount, "--timeout", 10, check=False).returncode != 0
+        if is_replayed:
+            config.write_text(config.read_text().replace("faults/second", "faults/host-0"))
+            cluster.heal("host-0")
+            cluster.start("host-0")
+            cluster.drain(0)
+        else:
+            run_hivefs("drain", mount, "--timeout", 60, "--acknowledge-loss")
+        run_hivefs("drain", mount, "--timeout", 60)

@@ -128,3 +128,29 @@ def test_damage_locks_only_the_affected_file(cluster, mounts, journal_path):
     cluster.run_admin("host", "evict", "host-0")
     write_file(mounts[0] / "damaged", b"repaired")
     assert (mounts[1] / "damaged").read_bytes() == b"repaired"
+
+
+def test_no_write_is_replayed_below_a_directory_whose_rename_is_damaged(start_cluster):
+    cluster = start_cluster(fault_injection=True, journal_size="8MiB", metadata_shards=1)
+    job = cluster.get_mount(0) / "job"
+    (job / "current").mkdir(parents=True)
+    with open_while_partitioned(cluster, ["job/current/data"]) as descriptors:
+        os.rename(job / "current", job / "retired")
+        write_durably(descriptors["job/current/data"], b"unfinished")
+    journal = cluster.directory / "host-0/journal"
+    overwrite_blocks(journal, journal.read_bytes().replace(b"retired", b"damaged"))
+    cluster.start("host-0")
+    assert (cluster.get_mount(1) / "job/current/data").read_bytes() == b""
+
+
+def test_a_rename_above_a_reverted_file_fails_after_its_newest_link_is_removed(cluster, mounts):
+    (mounts[1] / "job").mkdir()
+    (mounts[1] / "job/log").touch()
+    os.link(mounts[1] / "job/log", mounts[1] / "link")
+    os.unlink(mounts[1] / "link")
+    with open_while_partitioned(cluster, ["job/log"]) as descriptors:
+        write_durably(descriptors["job/log"], b"synced")
+    cluster.run_admin("host", "evict", "host-0")
+    cluster.start("host-0")
+    with pytest.raises(OSError):
+        os.rename(mounts[0] / "job", mounts[0] / "published")

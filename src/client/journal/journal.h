@@ -118,7 +118,8 @@ class Journal {
   virtual Task<Status> MarkSkippedRecords() = 0;
   // A shard has registered this mount, so later mounts must keep its nonce.
   virtual void RecordRegistration() = 0;
-  // True from the creation of the file until all shards have answered one mount's registration.
+  // True from the creation of the file until all shards have answered one mount's registration,
+  // and no other running mount of the host owns an inode. AcknowledgeLostChanges ends it too.
   virtual bool IsNew() const = 0;
   virtual void RecordCompleteRegistration() = 0;
 

@@ -311,6 +311,7 @@ void RingJournal::RecordLostChanges(const std::set<InodeId>& reverted_inodes) {
 
 void RingJournal::AcknowledgeLostChanges() {
   marks_.has_lost_changes = 0;
+  marks_.is_new = 0;
   reverted_inodes_.Clear();
   sync_requested_.NotifyAll();
 }

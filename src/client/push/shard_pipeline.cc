@@ -73,6 +73,7 @@ void ShardPipeline::StartReplay(RegisterReply registration,
     spdlog::error("an offline journal of this host may have uncommitted changes on shard {}", id_);
     journal_.RecordLostChanges({});
   }
+  has_active_journal_ = registration.has_active_journal.value_or(false);
   has_earlier_prepares_ = registration.has_earlier_prepares;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
   RemoveCommittedRecords(registration.watermark);

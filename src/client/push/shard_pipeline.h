@@ -39,6 +39,8 @@ class ShardPipeline {
                 RefusalHandler on_refusal);
 
   ShardId id() const { return id_; }
+  // See RegisterReply::has_active_journal.
+  bool has_active_journal() const { return has_active_journal_; }
 
   // Queues the records of earlier mounts, before StartReplay.
   void LoadRecoveredRecords(std::vector<PendingRecord> records);
@@ -158,6 +160,7 @@ class ShardPipeline {
   bool is_replayed_ = false;
   bool is_committing_ = false;  // RunCommitLoop is running.
   bool has_earlier_prepares_ = false;
+  bool has_active_journal_ = false;
   bool is_inheritance_known_ = false;
   absl::flat_hash_set<InodeId> inherited_inodes_;
   uint64_t backlog_bytes_ = 0;

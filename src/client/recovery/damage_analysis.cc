@@ -94,4 +94,53 @@ std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
   return affected;
 }
 
+void AddDivergence(PathDivergences& divergences, InodeId inode, Sequence sequence) {
+  Sequence& earliest = divergences.try_emplace(inode, sequence).first->second;
+  earliest = std::min(earliest, sequence);
+}
+
+PathDivergences ListLostRenames(const std::vector<PendingRecord>& records, Sequence watermark,
+                                const std::set<InodeId>& affected,
+                                std::optional<Sequence> first_gap) {
+  PathDivergences renames;
+  for (const PendingRecord& record : records) {
+    if (first_gap && record.GetSequence() > *first_gap) break;
+    if (!record.IsSkipRecord() || record.GetSequence() <= watermark) continue;
+    for (const InodeId inode : record.payload.targets) {
+      if (affected.contains(inode)) renames.emplace(inode, record.GetSequence());
+    }
+  }
+  if (first_gap) {
+    for (const InodeId inode : affected) renames.emplace(inode, *first_gap);
+  }
+  return renames;
+}
+
+std::optional<Sequence> FindFirstGap(const std::vector<PendingRecord>& records, Sequence watermark,
+                                     std::vector<JournalDamage> damage) {
+  std::erase_if(damage, [&](const JournalDamage& range) { return range.before <= watermark; });
+  const std::set<Sequence> gaps = ListGaps(records, damage);
+  return gaps.empty() ? std::nullopt : std::optional(*gaps.begin());
+}
+
+void SkipRecordsOfDivergedPaths(std::vector<PendingRecord>& records, Sequence watermark,
+                                PathDivergences divergences) {
+  for (PendingRecord& record : records) {
+    if (record.GetSequence() <= watermark) continue;
+    const auto has_diverged = [&](InodeId inode) {
+      return divergences.contains(inode) && divergences.at(inode) < record.GetSequence();
+    };
+    if (std::ranges::any_of(ListChangedInodes(record.payload), has_diverged)) {
+      record.payload.targets = ListSubjectInodes(record.payload);
+      record.payload.record.operation = {};
+      record.chunks.clear();
+    }
+    // A record before the divergence can give an inode a name that the hive does not have yet.
+    for (const EntryChange& change : ListEntryChanges(record.payload)) {
+      if (!change.inode || !divergences.contains(change.directory)) continue;
+      AddDivergence(divergences, change.inode, divergences.at(change.directory));
+    }
+  }
+}
+
 }  // namespace hivefs

@@ -26,4 +26,26 @@ std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
                                      const std::vector<JournalDamage>& damage,
                                      EntryTargets entries = {}, bool has_skipped_records = false);
 
+// For each inode, the sequence after which its path on the host may differ from the committed one.
+using PathDivergences = std::map<InodeId, Sequence>;
+
+// Keeps the earlier sequence if `inode` has one.
+void AddDivergence(PathDivergences& divergences, InodeId inode, Sequence sequence);
+
+// Returns those of `affected` whose rename may be among the records above `watermark` that
+// SkipDamagedRecords has skipped in `records`, or among the unidentified ones after `first_gap`.
+PathDivergences ListLostRenames(const std::vector<PendingRecord>& records, Sequence watermark,
+                                const std::set<InodeId>& affected,
+                                std::optional<Sequence> first_gap);
+
+// Returns the first sequence after which unidentified records of this shard above `watermark` may
+// be lost. It needs the predecessors of `records` from before SkipDamagedRecords.
+std::optional<Sequence> FindFirstGap(const std::vector<PendingRecord>& records, Sequence watermark,
+                                     std::vector<JournalDamage> damage);
+
+// Gives the form of a damaged record to each one above `watermark` that changes an inode after the
+// divergence of its path. Otherwise a write to "retired/data" would appear in "current/data".
+void SkipRecordsOfDivergedPaths(std::vector<PendingRecord>& records, Sequence watermark,
+                                PathDivergences divergences);
+
 }  // namespace hivefs

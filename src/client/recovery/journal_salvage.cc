@@ -11,6 +11,7 @@
 #include "client/recovery/refused_records.h"
 #include "client/recovery/uncommitted_paths.h"
 #include "protocol/metadata_admin.h"
+#include "transfer/inode_paths.h"
 
 namespace hivefs {
 namespace {
@@ -56,6 +57,10 @@ class JournalSalvage {
  private:
   Task<Status> SalvageShards(const ShardRegistrations& registrations) {
     HIVEFS_CO_TRY(co_await session_.Register());
+    if (!contents_.damage.empty()) {
+      const PathDivergences renames = HIVEFS_CO_TRY(co_await FindLostRenames(registrations));
+      divergences_ = HIVEFS_CO_TRY(co_await FindDivergedPaths(renames));
+    }
     for (const auto& [shard, registration] : registrations) {
       HIVEFS_CO_TRY(co_await ExportSupersededRecords(shard, registration.watermark));
       if (registration.outcome == RegisterOutcome::kOutdated) continue;
@@ -113,15 +118,61 @@ class JournalSalvage {
     co_return co_await ExportFiles(session_, export_name_, std::move(superseded));
   }
 
-  Task<Status> SalvageShard(ShardId shard, RegisterReply registration) {
-    std::vector<PendingRecord> chain = CopyShardRecords(shard, {});
+  // The hive has applied the records up to this sequence, and no skip records in their place.
+  Sequence GetAppliedSequence(const RegisterReply& registration) const {
+    return has_skipped_records_ ? Sequence{} : registration.watermark;
+  }
+
+  // Returns the directories of all shards whose rename the damage may have cost.
+  Task<Result<PathDivergences>> FindLostRenames(const ShardRegistrations& registrations) {
+    PathDivergences renames;
+    for (const auto& [shard, registration] : registrations) {
+      if (registration.outcome != RegisterOutcome::kRegistered) continue;
+      std::vector<PendingRecord> chain = CopyShardRecords(shard, {});
+      const Sequence applied = GetAppliedSequence(registration);
+      const std::optional<Sequence> first_gap = FindFirstGap(chain, applied, contents_.damage);
+      const auto affected = HIVEFS_CO_TRY(co_await AnalyzeChain(shard, registration, chain));
+      renames.merge(ListLostRenames(chain, applied, affected, first_gap));
+    }
+    std::set<InodeId> inodes;
+    for (const auto& [inode, sequence] : renames) inodes.insert(inode);
+    auto locations = HIVEFS_CO_TRY(co_await LocateInodes(router_, std::move(inodes)));
+    std::erase_if(renames, [&](const auto& entry) { return !locations[entry.first].is_directory; });
+    co_return renames;
+  }
+
+  // Returns the inodes of the journal's records that may be below a directory of `renames`.
+  Task<Result<PathDivergences>> FindDivergedPaths(const PathDivergences& renames) {
+    PathDivergences divergences;
+    if (renames.empty()) co_return divergences;
+    std::set<InodeId> inodes;
+    for (const auto& [shard, records] : contents_.records) {
+      for (const PendingRecord& record : records) {
+        for (const InodeId inode : ListChangedInodes(record.payload)) inodes.insert(inode);
+      }
+    }
+    const InodeId first_renamed =
+        std::ranges::min_element(renames, {}, &PathDivergences::value_type::second)->first;
+    auto locations = HIVEFS_CO_TRY(co_await LocateInodes(router_, std::move(inodes)));
+    for (auto& [inode, location] : locations) {
+      if (!location.ancestors.is_complete) location.ancestors.directories.insert(first_renamed);
+      for (const InodeId directory : location.ancestors.directories) {
+        if (renames.contains(directory)) AddDivergence(divergences, inode, renames.at(directory));
+      }
+    }
+    co_return divergences;
+  }
+
+  // Applies SkipDamagedRecords to `chain`, and returns the affected inodes.
+  Task<Result<std::set<InodeId>>> AnalyzeChain(ShardId shard, RegisterReply registration,
+                                               std::vector<PendingRecord>& chain) {
     // Without damage, a skip record replaces a refused one. All that depends on it is exported.
     if (registration.outcome == RegisterOutcome::kEvicted && contents_.damage.empty()) {
       std::erase_if(chain, std::mem_fn(&PendingRecord::IsSkipRecord));
     }
+    SkipRecordsOfDivergedPaths(chain, GetAppliedSequence(registration), divergences_);
     // GC may have deleted the chunks of a committed record, which is no damage.
-    HIVEFS_CO_TRY(
-        co_await MarkLostChunks(chain, has_skipped_records_ ? Sequence{} : registration.watermark));
+    HIVEFS_CO_TRY(co_await MarkLostChunks(chain, GetAppliedSequence(registration)));
     // After an eviction, the retained files are the ones that unidentified damage may affect.
     for (const RetainedFile& file : registration.retained_files) {
       if (!contents_.damage.empty()) registration.owned_inodes.push_back({file.inode});
@@ -131,8 +182,13 @@ class JournalSalvage {
       entries = HIVEFS_CO_TRY(
           co_await LookUpNames(shard, ListNamesAfterDamage(chain, registration.watermark)));
     }
-    const std::set<InodeId> affected = SkipDamagedRecords(chain, registration, contents_.damage,
-                                                          std::move(entries), has_skipped_records_);
+    co_return SkipDamagedRecords(chain, registration, contents_.damage, std::move(entries),
+                                 has_skipped_records_);
+  }
+
+  Task<Status> SalvageShard(ShardId shard, RegisterReply registration) {
+    std::vector<PendingRecord> chain = CopyShardRecords(shard, {});
+    const auto affected = HIVEFS_CO_TRY(co_await AnalyzeChain(shard, registration, chain));
     // An eviction keeps no list of the directories that unidentified records may have changed.
     if (!affected.empty() ||
         (registration.outcome == RegisterOutcome::kEvicted &&
@@ -252,6 +308,7 @@ class JournalSalvage {
   const Sequence journal_end_ = request_.journal_end;
   const bool has_skipped_records_ = journal_.HasSkippedRecords();  // By an earlier attempt.
   bool is_outdated_ = false;
+  PathDivergences divergences_;
   const MountId successor_;
   ExportSession session_;
   const std::string export_name_ = GenerateExportName(old_id_);

@@ -5,12 +5,14 @@
 #include "client/recovery/journal_salvage.h"
 #include "client/recovery/refused_records.h"
 #include "client/recovery/retry_delay.h"
+#include "rpc/fan_out.h"
 
 namespace hivefs {
 namespace {
 
 constexpr Duration kRegistrationTimeout = 1s;
 constexpr Duration kMountSalvageTimeout = 10s;
+constexpr Duration kOtherJournalCheckInterval = 60s;
 constexpr Duration kMaxReplayDelay = 5s;
 constexpr Duration kReplayTimePerMiB = 10ms;  // On a link of 1 Gbit/s.
 
@@ -95,11 +97,29 @@ void JournalSupervisor::StartShards(ShardRegistrations registrations) {
   if (journal_.IsNew()) scope_.Spawn(RecordCompleteRegistration());
 }
 
+// Another mount of this host that still answers can end with a backlog later.
 Task<> JournalSupervisor::RecordCompleteRegistration() {
+  bool has_active_journal = false;
   for (auto& [id, shard] : pipeline_.session().shards()) {
     if (!(co_await shard.WaitUntilRegistered()).ok()) co_return;
+    has_active_journal |= shard.has_active_journal();
   }
-  journal_.RecordCompleteRegistration();
+  if (!has_active_journal) journal_.RecordCompleteRegistration();
+  while (journal_.IsNew()) {
+    co_await SleepFor(kOtherJournalCheckInterval);
+    std::ignore = co_await HasUnreachableChanges();
+  }
+}
+
+Task<Result<bool>> JournalSupervisor::HasUnreachableChanges() {
+  if (!journal_.IsNew()) co_return false;
+  const auto map = router_.GetShardMap();
+  const CheckOtherJournalsRequest request{pipeline_.GetMountId()};
+  const std::vector<OtherJournalState> states =
+      HIVEFS_CO_TRY(CollectValues(co_await CallShards(router_, map->metadata_shards, request)));
+  const OtherJournalState state = std::ranges::max(states);
+  if (state == OtherJournalState::kDrained) journal_.RecordCompleteRegistration();
+  co_return state == OtherJournalState::kUnreachable;
 }
 
 Task<> JournalSupervisor::ReportReplay(size_t record_count, TimePoint start_time) {

@@ -37,6 +37,9 @@ class JournalSupervisor {
   // waiting about a second at most for unavailable ones. The replay continues in the background,
   // and so does a salvage that takes long.
   Task<Status> Start();
+  // Whether changes from before this journal's creation may be in another journal of the host whose
+  // mount does not answer. It asks the shards only while Journal::IsNew.
+  Task<Result<bool>> HasUnreachableChanges();
 
  private:
   RegisterRequest MakeRegisterRequest() const;

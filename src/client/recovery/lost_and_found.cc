@@ -27,6 +27,14 @@ struct ExportedFile {
   bool is_removed = false;  // Another file may have had `path` last.
 };
 
+// An ownership ends only after its records have committed. So a restore has undone those of the
+// earlier one, together with any change that another host made before the later one.
+bool SpansOwnerships(const ExportedFile& file) {
+  if (file.changes.empty()) return false;
+  const uint64_t generation = file.create ? 1 : file.changes.front()->payload.record.generation;
+  return file.changes.back()->payload.record.generation != generation;
+}
+
 std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapplied) {
   std::map<InodeId, ExportedFile> files;
   for (const PendingRecord& record : unapplied.records) {
@@ -45,7 +53,8 @@ std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapp
   std::erase_if(files, [&](const auto& entry) { return !unapplied.IsSelected(entry.first); });
   for (auto& [inode, file] : files) {
     file.inode = inode;
-    file.is_incomplete = unapplied.follows_gap || unapplied.incomplete_inodes.contains(inode);
+    file.is_incomplete = unapplied.follows_gap || unapplied.incomplete_inodes.contains(inode) ||
+                         SpansOwnerships(file);
     if (!unapplied.retained_files && !file.create) file.base_inode = inode;
   }
   for (const auto [inode, copy] : unapplied.retained_files.value_or(std::vector<RetainedFile>())) {
@@ -114,12 +123,17 @@ Task<Result<bool>> IsBaseUnchanged(ShardRouter& router, const UnappliedRecords& 
   if (base == inodes.end() || base->owner.journal != unapplied.journal || base->is_discarded) {
     co_return false;
   }
+  if (file.changes.empty()) co_return !unapplied.is_outdated;
+  // After a restore of the pool, the eviction may have broken an earlier ownership of this journal.
+  const uint64_t generation = file.changes.front()->payload.record.generation;
+  if (base->evicted_generation.value_or(generation) != generation) co_return false;
+  const auto current = std::ranges::find(inodes, file.inode, &Inode::id);
   // Only another copy of the journal can have acquired the file again before the eviction.
   const bool is_retained_copy = file.base_inode != file.inode;
-  if (!unapplied.is_outdated && (is_retained_copy || file.changes.empty())) co_return true;
-  const auto current = std::ranges::find(inodes, file.inode, &Inode::id);
-  co_return current != inodes.end() && !file.changes.empty() &&
-      current->owner.generation == file.changes.front()->payload.record.generation;
+  if (!unapplied.is_outdated && is_retained_copy) {
+    co_return current == inodes.end() || current->owner.generation >= generation;
+  }
+  co_return current != inodes.end() && current->owner.generation == generation;
 }
 
 // For a file without content, whose copy is created in its final state.

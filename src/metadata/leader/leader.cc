@@ -9,17 +9,21 @@ bool MayHoldChanges(Tables& tables, JournalId id) {
   return tables.GetJournal(id).awaits_salvage || !tables.ListInodes(MakeKey(kOwnerTag, id)).empty();
 }
 
-Task<bool> HasOfflineWriter(const ShardContext& context, HostCaller& hosts, std::string host_name,
-                            JournalId ignored) {
+Task<OtherJournalState> CheckOtherJournals(const ShardContext& context, HostCaller& hosts,
+                                           std::string host_name, JournalId ignored,
+                                           bool awaits_connection) {
   const std::set<JournalId> connected = context.router.GetEndpoint().ListConnectedJournals();
   const auto journals = context.tables.ListHostJournals();
+  OtherJournalState state = OtherJournalState::kDrained;
   for (const auto& [id, journal] : journals) {
     if (journal.host_name != host_name || id == ignored || !MayHoldChanges(context.tables, id))
       continue;
-    if (!connected.contains(id)) co_return true;
-    if (!co_await hosts.Call(id, PingHostRequest{}, kOwnerSilenceTimeout)) co_return true;
+    if (!awaits_connection && !connected.contains(id)) co_return OtherJournalState::kUnreachable;
+    if (!co_await hosts.Call(id, PingHostRequest{}, kOwnerSilenceTimeout))
+      co_return OtherJournalState::kUnreachable;
+    state = OtherJournalState::kActive;
   }
-  co_return false;
+  co_return state;
 }
 
 }  // namespace
@@ -63,10 +67,20 @@ Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
   if (reply.is_outdated) {
     reply.has_unreachable_changes = MayHoldChanges(context_.tables, mount.journal);
   } else if (is_new_journal) {
-    reply.has_unreachable_changes =
-        co_await HasOfflineWriter(context_, hosts_, command.caller.name, mount.journal);
+    const OtherJournalState state = co_await CheckOtherJournals(
+        context_, hosts_, command.caller.name, mount.journal, /*awaits_connection=*/false);
+    reply.has_unreachable_changes = state == OtherJournalState::kUnreachable;
+    if (state == OtherJournalState::kActive) reply.has_active_journal = true;
   }
   co_return reply;
+}
+
+// After this node's restart, a live mount needs time to connect again.
+Task<Result<OtherJournalState>> Leader::RecheckOtherJournals(std::string host_name,
+                                                             JournalId ignored) {
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  co_return co_await CheckOtherJournals(context_, hosts_, std::move(host_name), ignored,
+                                        /*awaits_connection=*/true);
 }
 
 Task<Result<EmptyReply>> Leader::EvictJournal(JournalId journal) {

@@ -170,6 +170,24 @@ Task<Result<InspectInodesReply>> ReadService::Handle(InspectInodesRequest reques
   co_return reply;
 }
 
+Task<Result<std::vector<InodeId>>> ReadService::Handle(InspectEntriesRequest request) {
+  if (request.names.size() > kMaxReplyEntryCount) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "name count {} exceeds {}",
+                        request.names.size(), kMaxReplyEntryCount);
+  }
+  for (const auto& [directory, name] : request.names) {
+    const EntryName entry{directory, name};
+    co_await context_.intents.AwaitEntry(entry);
+  }
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  std::vector<InodeId> inodes;
+  inodes.reserve(request.names.size());
+  for (const auto& [directory, name] : request.names) {
+    inodes.push_back(ResolveEntryName(context_.tables, {directory, name}).inode);
+  }
+  co_return inodes;
+}
+
 Task<Result<MetadataStatistics>> ReadService::Handle(GetMetadataStatisticsRequest /*request*/) {
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   co_return context_.tables.statistics();

@@ -40,6 +40,7 @@ class ReadService {
   Task<Result<StoredEntry>> Handle(ResolveEntryRequest request);
   Task<Result<InodeId>> Handle(GetParentRequest request);
   Task<Result<InspectInodesReply>> Handle(InspectInodesRequest request);
+  Task<Result<std::vector<InodeId>>> Handle(InspectEntriesRequest request);
   Task<Result<MetadataStatistics>> Handle(GetMetadataStatisticsRequest request);
   Task<Result<ListJournalsReply>> Handle(ListJournalsRequest request);
 

@@ -26,6 +26,7 @@ Inode FindOrMakeCopy(Tables& tables, const Inode& inode) {
   copy.attributes.link_count = 0;
   copy.attributes.size = 0;
   copy.attributes.mapped_bytes = 0;
+  if (tables.has_rules(RuleVersion::k3)) copy.evicted_generation = inode.owner.generation;
   tables.Put(key, copy.id);
   return copy;
 }

@@ -141,5 +141,97 @@ TEST_F(DamagedNamesTest, AFileThatIsCreatedUnderAnOccupiedNameIsExported) {
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/job/log.incomplete", "new log"}}));
 }
 
+// "/job" has files on both shards, and moves to "/top/current".
+class DamagedDirectoryRenameTest : public RecoveryFixture {
+ protected:
+  DamagedDirectoryRenameTest() {
+    MakeDirectory(1, "/job");
+    std::set<ShardId> shards;
+    while (shards.size() < 2) {
+      const std::string directory = fmt::format("/job/{}", paths_.size());
+      MakeDirectory(1, directory);
+      shards.insert(cluster_.router().GetShardMap()->GetMetadataShard(GetInodeId(directory)).id);
+      CommitFile(1, paths_.emplace_back(directory + "/data"), "published");
+    }
+  }
+
+  // Renames "/top/current" offline, then writes to `paths_` and to "/outside", and loses power.
+  void RenameAndWrite() {
+    std::vector<TestFile> files{OpenPath(0, "/outside")};
+    for (const std::string& path : paths_) files.push_back(OpenPath(0, path));
+    // Only directories that no other host has changed can be renamed by a record.
+    for (const char* path : {"/top", "/top/current"}) MakeDirectory(0, path);
+    ASSERT_EQ(TryRename("/job", "/top/current/job"), 0);
+    const InodeId top = GetInodeId("/top");
+    DrainHost(0);
+    IsolateHost();
+    RunOnHost(0, [&](auto& mount) {
+      return mount.filesystem().Rename(top, "current", top, "retired", RenameMode::kReplace);
+    });
+    for (const TestFile file : files) WriteDurably(file, 0, "unfinished");
+    simulator_.RunFor(200ms);
+    StopHost();
+  }
+  void ExpectUnchangedTree() {
+    for (const std::string& path : paths_)
+      EXPECT_EQ(ReadPath(1, "/top/current" + path), "published");
+  }
+
+  std::vector<std::string> paths_;
+};
+
+TEST_F(DamagedDirectoryRenameTest, LaterWritesBelowItAreExportedOnAllShards) {
+  RenameAndWrite();
+  DamageBytes(GetProcess(0), "retired");
+  StartHost();
+  ExpectUnchangedTree();
+  EXPECT_EQ(ReadPath(1, "/outside"), "unfinished");
+  ContentsByPath expected;
+  for (const std::string& path : paths_)
+    expected["/top/current" + path + ".incomplete"] = "unfinished";
+  EXPECT_EQ(ReadExports(), expected);
+}
+
+TEST_F(DamagedDirectoryRenameTest, ANewerLinkOutsideItDoesNotHideAFile) {
+  for (const size_t index : {0, 1}) {
+    const InodeId file = GetInodeId(paths_[index]);
+    RunOnHost(1, [&](auto& mount) {
+      return mount.filesystem().Link(file, kRootInode, fmt::format("link{}", index));
+    });
+  }
+  RunOnHost(1, [](auto& mount) { return mount.Remove("/link0"); });
+  RenameAndWrite();
+  DamageBytes(GetProcess(0), "retired");
+  StartHost();
+  ExpectUnchangedTree();
+}
+
+TEST_F(DamagedDirectoryRenameTest, AnUnidentifiedRecordCountsAsARename) {
+  RenameAndWrite();
+  // The header and the label of the record name the directory, and no later entry does.
+  const InodeId inode =
+      RunOnHost(1, [](auto& mount) { return mount.ResolvePath("/top/current"); }).inode;
+  const std::string_view inode_bytes(reinterpret_cast<const char*>(&inode), sizeof(inode));
+  SimulatedDisk& disk = GetProcess(0).disk();
+  const std::string journal = disk.ReadFile("/journal");
+  size_t offset = journal.find("retired") / kDiskBlockSize * kDiskBlockSize;
+  while ((offset = journal.find(inode_bytes, offset)) != std::string::npos)
+    disk.FlipBit("/journal", offset++);
+  StartHost();
+  ExpectUnchangedTree();
+}
+
+TEST_F(DamagedDirectoryRenameTest, ARepeatedSalvageAppliesNoLaterWrite) {
+  RenameAndWrite();
+  DamageBytes(GetProcess(0), "retired");
+  for (Duration crash_delay = 1ms; crash_delay < 300ms; crash_delay += 3ms) {
+    cluster_.hosts()[0].Start();
+    simulator_.RunFor(crash_delay);
+    StopHost();
+  }
+  StartHost();
+  ExpectUnchangedTree();
+}
+
 }  // namespace
 }  // namespace hivefs

@@ -129,6 +129,14 @@ TEST_P(RevertedTreeTest, ARenameAboveAnOlderHardLinkFails) {
   EXPECT_EQ(TryRename("/job", "/published"), EIO);
 }
 
+TEST_P(RevertedTreeTest, ARenameAboveAFileFailsAfterItsNewestLinkIsRemoved) {
+  const InodeId file = GetInodeId("/job/shot/file");
+  RunOnHost(1, [&](auto& mount) { return mount.filesystem().Link(file, kRootInode, "link"); });
+  RunOnHost(1, [](auto& mount) { return mount.Remove("/link"); });
+  RevertFiles({OpenPath(0, "/job/shot/file")});
+  EXPECT_EQ(TryRename("/job", "/published"), EIO);
+}
+
 TEST_P(RevertedTreeTest, MoreFilesThanTheSuperblockListsStayMarked) {
   std::vector<TestFile> files;
   files.reserve(400);
