@@ -356,3 +356,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [502](502-earlier-mount-ended-later.md) `drain` exited 0 after the host's earlier mount had ended with a backlog
 - [503](503-removed-newest-link.md) A rename published a reverted file whose newest link was removed
 - [504](504-eviction-cuts-an-append.md) An eviction can leave the first part of an append (open)
+- [505](505-skip-record-without-a-subject.md) A slow salvage of a damaged journal crashed the mount

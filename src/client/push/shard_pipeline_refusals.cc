@@ -95,7 +95,9 @@ Task<Status> ShardPipeline::SkipRefusedRecords() {
 Task<> ShardPipeline::MonitorDiscardedFiles() {
   for (; !records_.empty() && failure_.status().ok(); co_await SleepFor(kDiscardCheckInterval)) {
     const PendingRecord& first = records_.front();
-    const InodeId first_file = ListSubjectInodes(first.payload).front();
+    // A skip record may have no subject.
+    const InodeId first_file =
+        first.chunks.empty() ? InodeId{} : ListSubjectInodes(first.payload).front();
     const PendingChunk* chunk = FindUnstoredChunk(first.chunks);
     Refusal damage{first.GetSequence()};
     if (chunk != nullptr && chunk->state == PendingChunkState::kLost) {

@@ -141,6 +141,30 @@ TEST_F(DamagedNamesTest, AFileThatIsCreatedUnderAnOccupiedNameIsExported) {
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/job/log.incomplete", "new log"}}));
 }
 
+// The parameter is the latency of the nodes' syncs, in milliseconds.
+class SlowSalvageTest : public DamagedNamesTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SlowSalvageTest, ASkippedChangeCanBeTheFirstRecordOfACommit) {
+  WriteDurably(OpenPath(0, "/job/other"), 0, "needs an upload");
+  const InodeId log = GetInodeId("/job/log");
+  WriteDurably(OpenPath(0, "/job/log"), 3, " damaged bytes");
+  // The skip records fill several Commits.
+  for (uint64_t size = 100; size < 10000; ++size) {
+    RunOnHost(0, [&](auto& mount) {
+      return mount.filesystem().SetAttributes({}, log, AttributeChange{.size = size});
+    });
+  }
+  for (SimulatedNode& node : cluster_.nodes()) {
+    node.process().disk().options().sync_latency = {.minimum = GetParam() * 1ms,
+                                                    .maximum = GetParam() * 1ms};
+  }
+  ReplayWithDamage("damaged bytes");
+  simulator_.RunFor(30s);
+  EXPECT_EQ(ReadPath(1, "/job/other"), "needs an upload");
+}
+
+INSTANTIATE_TEST_SUITE_P(Latencies, SlowSalvageTest, testing::Values(150, 300));
+
 // "/job" has files on both shards, and moves to "/top/current".
 class DamagedDirectoryRenameTest : public RecoveryFixture {
  protected:
