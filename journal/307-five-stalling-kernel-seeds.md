@@ -14,3 +14,10 @@ An earlier run had failures whose records are gone. Since [310](310-file-positio
 
 `make test` therefore runs 400 seeds without hidden callers. Of 1,500 such seeds, one failed: in seed 931, a write under a file lock got `EINTR`. The lock's reply had waited only 250 ms for
 the mount's own thread to take the inode lock and clear the outdated sizes. It now waits for up to 4 s, unless a waiting request has that lock. The 400 seeds pass with that change.
+
+Two later seeds are diagnosed from their logs, and open:
+
+| Seed | Cause |
+|---|---|
+| 7,100,091 without hidden callers: a `stat` took 1.1 s | An open with `O_TRUNC` raced with a write, and left the kernel's size too high. A `READ` of the last page waited for the lower size, which the kernel kept discarding. That fits a cached write that waits for the same page. |
+| 2,199: `ESTALE` from `rename` | Another host had moved the directory, and the kernel cannot move its entry during a `rename` ([467](467-what-fuse-leaves-open-for-names.md)). |

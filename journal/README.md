@@ -357,3 +357,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [503](503-removed-newest-link.md) A rename published a reverted file whose newest link was removed
 - [504](504-eviction-cuts-an-append.md) An eviction can leave the first part of an append (open)
 - [505](505-skip-record-without-a-subject.md) A slow salvage of a damaged journal crashed the mount
+- [542](542-killed-direct-reader.md) A killed process waited in an `O_DIRECT` read
+- [543](543-ring-write-of-an-ended-job.md) An ended job's io_uring write overwrote later data
+- [544](544-mount-after-a-slow-drain.md) A mount right after an unmount failed
+- [545](545-short-write-of-tar.md) The audit took a short write of `tar` for a spurious error
+- [546](546-requests-behind-direct-writes.md) Requests wait behind a deep queue of direct writes

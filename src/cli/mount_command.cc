@@ -23,6 +23,8 @@
 namespace hivefs {
 namespace {
 
+constexpr Duration kDefaultStopTimeout = 20s;
+
 struct MountArguments {
   std::string config_path;
   std::string journal_path;
@@ -146,11 +148,16 @@ Task<std::optional<Value>> AwaitUnlessSignalled(LinuxEnvironment& environment,
 // After umount(8) returns, the previous process holds the journal while it drains.
 Task<Result<std::unique_ptr<Filesystem>>> StartFilesystem(Environment& environment,
                                                           const FilesystemOptions& options) {
-  const TimePoint deadline = GetTime() + 4s;
-  while (true) {
+  constexpr Duration kTimeout = kDefaultStopTimeout + 4s;
+  const TimePoint deadline = GetTime() + kTimeout;
+  for (int attempt = 0;; ++attempt) {
     auto filesystem = co_await Filesystem::Start(environment, options);
     if (filesystem.status().code() != ErrorCode::kBusy || GetTime() >= deadline)
       co_return filesystem;
+    if (attempt == 10) {
+      spdlog::warn("waiting up to {} s for the process that uses journal {}", kTimeout / 1s,
+                   options.journal_path);
+    }
     co_await SleepFor(200ms);
   }
 }
@@ -174,7 +181,7 @@ Task<Status> ServeMount(LinuxEnvironment& environment, const MountArguments& arg
   }));
   co_await mount.Unmount();
   const auto outcome = co_await AwaitFor(
-      arguments.stop_timeout.value_or(20s),
+      arguments.stop_timeout.value_or(kDefaultStopTimeout),
       AwaitUnlessSignalled(environment, scope.Submit([&] { return filesystem->Shutdown(); })));
   const Status status =
       outcome.value_or(std::nullopt)

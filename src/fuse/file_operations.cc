@@ -101,8 +101,7 @@ Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, F
 
 Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, FuseFile file) {
   const FileHandleId handle{file.info.fh & ~kBorrowedHandleBit};
-  // Only a direct read has a lock owner.
-  const bool fills_pages = file.info.lock_owner == 0;
+  const bool fills_pages = !request.extras().is_direct_read;
   if (handle == file.GetHandle() && fills_pages) {
     request.context().page_prefetcher.RecordRead(handle,
                                                  {request.node(), request.thread_id(), offset, size,

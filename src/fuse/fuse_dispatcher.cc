@@ -13,11 +13,11 @@ constexpr Duration kScanDelay = 100ms;
 // Longer than a failover, so that a signal that may be handled causes EINTR only in an outage.
 constexpr Duration kUnknownSignalTimeout = 5s;
 
-// The kernel may send no interrupt for the close of an exit or for a direct write, and umount(8)
-// has no signal.
+// The kernel may send no interrupt for the close of an exit or for direct I/O, and umount(8) has no
+// signal.
 bool NeedsCallerCheck(FuseRequest& request) {
   return request.IsInterrupted() || request.extras().is_close || request.extras().is_direct_write ||
-         request.extras().reads_root_attributes;
+         request.extras().is_direct_read || request.extras().reads_root_attributes;
 }
 
 bool ShouldCancel(FuseRequest& request, CallerState caller) {
@@ -141,6 +141,12 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
     InterruptState& interrupt = *request->GetInterrupt();
     if (ShouldCancel(*request, caller)) interrupt.RequestCancellation();
     if (interrupt.IsCancelled()) request->ReplyErrno(EINTR);
+    // An exit does not await an io_uring write. The process may also live on without that thread,
+    // so this ends only a wait for another host's file, as a handled signal does.
+    if (request->extras().is_direct_write && thread_id != 0 &&
+        context_.device.GetNodeAccess().HasExited(thread_id)) {
+      co_return interrupt.RecordSignal();
+    }
   }
 }
 

@@ -38,6 +38,7 @@ struct FuseRequestExtras {
   bool clears_set_id_bits = false;
   bool is_close = false;  // FLUSH or RELEASE.
   bool reads_root_attributes = false;
+  bool is_direct_read = false;  // Only such a read has a lock owner.
   bool is_direct_write = false;
   bool is_dropping_pages = false;  // They may have bytes of the caller's withdrawn write.
 };

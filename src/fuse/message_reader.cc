@@ -91,6 +91,8 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(FuseDev
     std::memcpy(message_.data() + kWriteHeaderSize, write_data_.data(),
                 std::min(header.len - kWriteHeaderSize, write_data_.size()));
   }
+  message.extras.is_direct_read =
+      header.opcode == FUSE_READ && LoadArguments<fuse_read_in>(message_.data()).lock_owner != 0;
   message.extras.clears_set_id_bits = HasKillSetIdFlag(header.opcode, message_.data());
   if (header.opcode == FUSE_SETXATTR) {
     message.bytes = RemoveSetXattrExtension(header, message.bytes);

@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from harness.async_io import requires_x86_64, write_with_ring
 from harness.commands import run_command, wait_until
 from harness.posix import requires_root
 
@@ -286,3 +287,39 @@ def test_killed_direct_writer_loses_no_mapped_store_of_another_process(start_clu
     mapper.communicate(b"\n\n", timeout=30)
     assert mapper.returncode == 0
     assert (cluster.get_mount(1) / "mapped").read_bytes() == b"new"
+
+
+def test_killed_direct_reader_ends_while_its_host_is_cut_off(start_cluster, start_job):
+    cluster = start_cluster(hosts=2, fault_injection=True)
+    (cluster.get_mount(1) / "image").write_bytes(content := os.urandom(4 << 20))
+    cluster.drain(1)
+    setup = "import mmap; image = os.open('image', os.O_RDONLY | os.O_DIRECT)"
+    reader = start_job(cluster.get_mount(0), setup, "os.readv(image, [mmap.mmap(-1, 4 << 20)])")
+    cluster.partition("host-0")
+    try:
+        reader.start_call()
+        assert not reader.wait_for_statement(1) and reader.poll() is None
+        reader.kill()
+        reader.wait(timeout=10)
+    finally:
+        cluster.heal("host-0")
+    is_intact = (cluster.get_mount(0) / "image").read_bytes() == content
+    assert is_intact
+
+
+@requires_x86_64
+def test_ring_write_of_an_ended_job_overwrites_no_later_write(cluster, mounts, start_job):
+    setup = f"""
+import sys; sys.path = {sys.path!r}
+from harness.async_io import write_with_ring
+file = os.open('file', os.O_WRONLY)"""
+    with open(mounts[1] / "file", "wb", buffering=0) as owner:
+        assert write_with_ring(owner.fileno(), b"first", 0) == 5
+        job = start_job(mounts[0], setup, "write_with_ring(file, b'ended', 0)")
+        start_calls([job])
+        job.kill()
+        assert job.wait(timeout=10) == -signal.SIGKILL
+        time.sleep(EXPIRY_SECONDS)
+        owner.write(b"later")
+    time.sleep(EXPIRY_SECONDS)
+    assert (mounts[0] / "file").read_bytes() == b"later"

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -34,6 +35,28 @@ def test_daemon_can_be_mounted_again_right_after_unmount(cluster, mounts):
     run_command("fusermount3", "-u", mounts[0])
     log = cluster.directory / "host-0" / "journal.log"
     wait_until(lambda: log.read_text().count("all changes are committed") == 4)
+
+
+def test_mount_waits_for_the_drain_of_the_previous_one(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1)
+    path = cluster.get_mount(0) / "file"
+    with open(path, "wb") as file:
+        cluster.pause("node-0")
+        file.write(b"content")
+    run_command("fusermount3", "-uz", path.parent)
+    cluster.pause("host-0")
+    cluster.resume("node-0")
+    with ThreadPoolExecutor(1) as pool:
+        mount = pool.submit(run_mount, cluster)
+        time.sleep(6)
+        cluster.resume("host-0")
+    mount.result()
+    try:
+        assert path.read_bytes() == b"content"
+    finally:
+        run_command("fusermount3", "-u", path.parent)
+        log = cluster.directory / "host-0" / "journal.log"
+        wait_until(lambda: "unmounted" in log.read_text())
 
 
 def test_bad_arguments_name_their_cause(cluster, tmp_path):

@@ -43,12 +43,21 @@ def format_attributes(member):
     return " ".join(map(str, (*fields, member.linkname)))
 
 
+def parse_error_number(message, next_message):
+    """tar omits a short write's errno. It is that of the next call on the file, or else ENOSPC."""
+    prefix, _, reason = message.rpartition(": ")
+    if not reason.startswith("Wrote only "):
+        return ERROR_NUMBERS.get(reason, errno.EPROTO)
+    is_same_file = next_message.startswith(f"{prefix}: ")
+    return parse_error_number(next_message, "") if is_same_file else errno.ENOSPC
+
+
 def run_program(*arguments, ignored_error=None, input=b""):
     """Returns the output, or raises the first error that the program reports."""
     process = subprocess.run(arguments, input=input, capture_output=True, env={"LC_ALL": "C"})
     messages = process.stderr.decode().splitlines()
-    for message in messages:
-        number = ERROR_NUMBERS.get(message.rpartition(": ")[2], errno.EPROTO)
+    for message, next_message in zip(messages, [*messages[1:], ""]):
+        number = parse_error_number(message, next_message)
         if number != ignored_error:
             raise OSError(number, message)
     assert messages or process.returncode == 0, process
