@@ -362,3 +362,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [544](544-mount-after-a-slow-drain.md) A mount right after an unmount failed
 - [545](545-short-write-of-tar.md) The audit took a short write of `tar` for a spurious error
 - [546](546-requests-behind-direct-writes.md) Requests wait behind a deep queue of direct writes
+- [547](547-empty-journal-id.md) An empty `--journal` forgot the whole host

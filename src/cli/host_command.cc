@@ -132,7 +132,8 @@ HostArguments& SetJournalAction(CLI::App& command,
                                 Task<Status> (*action)(ShardRouter&, const HostArguments&)) {
   HostArguments& arguments = SetPoolAction(command, action);
   command.add_option("NAME", arguments.name, "The host")->required();
-  command.add_option("--journal", arguments.journal, "Only this journal id from `host list`");
+  command.add_option("--journal", arguments.journal, "Only this journal id from `host list`")
+      ->check([](const std::string& id) { return id.empty() ? "the journal id is empty" : ""; });
   return arguments;
 }
 

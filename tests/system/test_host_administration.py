@@ -50,6 +50,8 @@ def test_lost_journal_is_forgotten_while_its_host_keeps_working(cluster):
     cluster.start("host-0")
     codes = [warning["code"] for warning in cluster.get_status()["warnings"]]
     assert codes == ["host_exported", "host_offline"]
+    command = ["host", "forget", "host-0", "--journal", "", "--accept-data-loss"]
+    assert "the journal id is empty" in cluster.run_admin(*command, check=False).stderr
     cluster.run_admin("host", "forget", "host-0", "--journal", journal, "--accept-data-loss")
     run_hivefs("drain", cluster.get_mount(0), "--acknowledge-loss")
     (cluster.get_mount(0) / "file").write_text("content")
