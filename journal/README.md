@@ -363,3 +363,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [545](545-short-write-of-tar.md) The audit took a short write of `tar` for a spurious error
 - [546](546-requests-behind-direct-writes.md) Requests wait behind a deep queue of direct writes
 - [547](547-empty-journal-id.md) An empty `--journal` forgot the whole host
+- [548](548-probe-below-a-detached-disk.md) The latency probe writes below a detached disk

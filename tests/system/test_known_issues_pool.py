@@ -78,3 +78,13 @@ def test_a_write_of_a_non_member_clears_set_group_id_without_group_execute(mount
     path.chmod(0o2767)
     assert run_as_user(mounts[0], "echo content >>file")
     assert stat.S_IMODE(path.stat().st_mode) == 0o767
+
+
+@pytest.mark.xfail(reason="the latency probe creates its file by path", strict=False)
+def test_a_running_node_writes_nothing_below_a_detached_disk(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=0, disks=2)
+    mount_point = cluster.directory / "node-1" / "disk-1"
+    mount_point.rename(tmp_path / "detached")
+    mount_point.mkdir()
+    time.sleep(3)
+    assert not list(mount_point.iterdir())
