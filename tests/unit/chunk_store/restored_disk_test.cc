@@ -70,5 +70,37 @@ INSTANTIATE_TEST_SUITE_P(Subsets, RestoredDiskTest,
                          testing::Combine(testing::Range(1U, 1U << kRestoredNodeDiskCount),
                                           testing::Bool()));
 
+using RestoredStoreTest = RestoredDiskTest;
+
+TEST_F(RestoredStoreTest, ContainersWithoutLocationsAreKeptUntilTheIndexIsCurrent) {
+  StartPool({.disk_count = kRestoredNodeDiskCount});
+  SimulatedDisk& disk = nodes_[1]->disk();
+  const auto list_containers = [&] {
+    std::vector<std::string> paths = disk.ListFiles();
+    std::erase_if(paths, [](const std::string& path) { return !path.ends_with(".chunks"); });
+    return paths;
+  };
+  ASSERT_OK(CallNode(1, {}, CompactNodeRequest{}));
+  const SimulatedDiskImage backup = disk.TakeSnapshot();
+  // Unlike an uploaded copy, a repaired one has no log index, so no recovery stages it.
+  nodes_[1]->Kill();
+  for (int round = 0; round < 4; ++round) {
+    StoreSeparately(5);
+    StartNode(1);
+    SettleNodes();
+    nodes_[1]->Kill();
+  }
+  nodes_[0]->Kill();
+  nodes_[2]->Kill();
+  RestoreDisks(disk, backup, /*disk_mask=*/1);
+  const std::vector<std::string> expected_paths = list_containers();
+  ASSERT_FALSE(expected_paths.empty());
+
+  StartNode(1);
+  simulator_.RunFor(1min);
+  std::ignore = CallNode(1, {}, CompactNodeRequest{});
+  EXPECT_EQ(list_containers(), expected_paths);
+}
+
 }  // namespace
 }  // namespace hivefs

@@ -1,0 +1,63 @@
+#include <linux/fuse.h>
+
+#include "fuse/coherence/name_coherence.h"
+#include "unit/client/open_file_fixture.h"
+
+namespace hivefs {
+namespace {
+
+// Sends no request, and counts the calls of InvalidateAttributes.
+class InvalidationCountingDevice final : public FuseDevice {
+ public:
+  CallerProbe GetCallerProbe() override {
+    return [](pid_t) { return CallerState{}; };
+  }
+  ssize_t ReadMessage(std::span<const iovec> /*segments*/) override { return -1; }
+  Future<> WaitUntilReadable() override { return MakeReadyFuture(Unit{}); }
+  ssize_t WriteMessage(std::span<const iovec> /*segments*/) override {
+    ++invalidation_count;
+    return 0;
+  }
+  Future<int> SendNotifications(std::vector<FuseNotification> /*notifications*/) override {
+    return MakeReadyFuture(0);
+  }
+
+  int invalidation_count = 0;
+};
+
+using NameCoherenceLinksTest = OpenFileFixture<SimulationTest>;
+
+// The kernel would decrement that count to 0, although the file keeps a name.
+TEST_F(NameCoherenceLinksTest, NoReplyInstallsALinkCountOfOneDuringARemoval) {
+  CommitFile(0, "/kept", "content");
+  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
+    Filesystem& filesystem = mount.filesystem();
+    const InodeId inode = HIVEFS_CO_TRY(co_await mount.ResolvePath("/kept")).inode;
+    const EntryReply link = HIVEFS_CO_TRY(co_await filesystem.Link(inode, kRootInode, "removed"));
+    InvalidationCountingDevice device;
+    NameCoherence names(
+        filesystem, device, [](KernelNodeId) { return 0; }, [](KernelNodeId) { return false; });
+    const KernelNodeId root{kRootInode.value};
+    constexpr pid_t kRemovingThread = 1;
+    constexpr pid_t kOtherThread = 2;
+    const KernelNodeId node = names.AddLookup({FUSE_LOOKUP, kRemovingThread, root}, link);
+    names.GrantEntry({FUSE_LOOKUP, kRemovingThread, root}, node, link);
+
+    const auto remove_name = [&](InodeId) { return filesystem.Unlink(kRootInode, "removed"); };
+    HIVEFS_CO_TRY(co_await names.RemoveLink({FUSE_UNLINK, kRemovingThread, root}, {root, "removed"},
+                                            std::make_shared<InterruptState>(), remove_name));
+
+    // No later request of kRemovingThread has confirmed the kernel's decrement.
+    const EntryReply kept = HIVEFS_CO_TRY(co_await filesystem.Lookup(kRootInode, "kept"));
+    EXPECT_EQ(kept.target.attributes.link_count, 1U);
+    device.invalidation_count = 0;
+    names.GrantEntry({FUSE_GETATTR, kOtherThread, node}, node, {.target = kept.target});
+    EXPECT_EQ(device.invalidation_count, 1);
+    names.GrantEntry({FUSE_LOOKUP, kOtherThread, root}, node, kept);
+    EXPECT_EQ(device.invalidation_count, 2);
+    co_return Status();
+  });
+}
+
+}  // namespace
+}  // namespace hivefs
