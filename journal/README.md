@@ -365,3 +365,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [547](547-empty-journal-id.md) An empty `--journal` forgot the whole host
 - [548](548-probe-below-a-detached-disk.md) The latency probe writes below a detached disk
 - [520](520-mutations-that-few-seeds-showed.md) Two mutations depended on rare seeds
+- [521](521-an-election-discarded-an-intact-replica.md) A missed election discarded an intact replica

@@ -30,6 +30,7 @@ class ChunkShard final : public StateMachine {
     return ChunkIndex::NormalizeRow(key, value);
   }
   Status VisitNormalizedRows(const SnapshotPart& part, RowVisitor visitor) const override;
+  bool HasSnapshotParts() const override { return true; }
   SnapshotPartSource OpenSnapshotParts() override { return context_.table.OpenSnapshotParts(); }
   Task<Status> StageSnapshotPart(SnapshotPart part) override {
     return context_.table.StageSnapshotPart(std::move(part));

@@ -40,6 +40,8 @@ class RaftCoreContext {
   virtual RaftPlacement GetPlacement() = 0;
   // See RaftHostOptions::has_restored_disk.
   virtual bool HasRestoredDisk() = 0;
+  // True while the driver repeats a failed StateMachine::PersistAttachment.
+  virtual bool HasFailedAttachment() { return false; }
 };
 
 // The actions that a core asks of its driver. They may all start at once.
@@ -49,6 +51,8 @@ struct RaftOutput {
   std::vector<NodeId> snapshot_targets;        // Answered with CompleteSnapshotTransfer.
   std::vector<RaftPosition> attachment_loads;  // Answered with CompleteAttachmentLoad.
   bool must_rebuild = false;  // The replica is to be replaced by one with no state.
+  // With `must_rebuild`: the last entry that the leader's log has too, if that is known.
+  std::optional<RaftPosition> common_position;
 };
 
 inline constexpr Duration kRaftTickInterval = 50ms;
@@ -238,6 +242,7 @@ class RaftCore {
   // Returns nullptr if the response must be ignored.
   Progress* RecordResponse(const RaftMessageHeader& header);
   void BecomeLeader();
+  void AppendTermRecord();
   void ClearLeaderState();
   void UpdateFollowerSet();
   void RunLeaderTick();

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "raft/core.h"
+#include "raft/history.h"
 
 namespace hivefs {
 namespace {
@@ -74,8 +75,7 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendRequest 
 void RaftCore::RemoveLogSuffix(uint64_t first_index) {
   log_.RemoveSuffix(first_index);
   const uint64_t last_index = first_index - 1;
-  std::erase_if(history_,
-                [&](const RaftTermRecord& record) { return record.position.index > last_index; });
+  TruncateRaftHistory(history_, last_index);
   written_index_ = std::min(written_index_, last_index);
   durable_index_ = std::min(durable_index_, last_index);
   for (PendingWrite& write : pending_writes_) {

@@ -25,6 +25,7 @@ bool RaftCore::VerifyLeaderHistory(const RaftMessageHeader& header,
   output_.must_rebuild =
       (header.term & kRaftUnacceptedLossBit) == 0 &&
       header.term / kRaftTermsPerDataLoss > log_.GetLastPosition().term / kRaftTermsPerDataLoss;
+  output_.common_position = FindRaftCommonPosition(history_, committed, request.history);
   return false;
 }
 

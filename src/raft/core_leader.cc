@@ -30,10 +30,15 @@ void RaftCore::BecomeLeader() {
   UpdateFollowerSet();
   // Most followers are up to date, so streaming at once saves a round trip.
   for (auto& [node, progress] : followers_) progress.mode = ReplicationMode::kStreaming;
+  AppendTermRecord();
+  term_start_index_ = log_.GetLastIndex();
+}
+
+// A history must show where each term of the log starts.
+void RaftCore::AppendTermRecord() {
   AppendEntry({.term = term(),
                .type = RaftEntryType::kNoOperation,
                .command = EncodeToBuffer(context_.GenerateRandom())});
-  term_start_index_ = log_.GetLastIndex();
 }
 
 void RaftCore::ClearLeaderState() {
@@ -189,6 +194,8 @@ bool RaftCore::HasSlowDisk() const { return own_lag_timer_.lag > kMaxLeaderLag; 
 
 // Pending proposals get their results first, unless they wait for a slow disk or a slow node.
 bool RaftCore::IsTransferDue() const {
+  // If a majority cannot persist that attachment, no successor could commit its first entry.
+  if (context_.HasFailedAttachment() && commit_index_ < log_.GetLastIndex()) return false;
   const uint64_t finished_index =
       HasSlowDisk() ? commit_index_ : std::min(commit_index_, durable_index_);
   const TimePoint start_time = transfer_deadline_ - kTransferTimeout;

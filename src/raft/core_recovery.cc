@@ -109,6 +109,7 @@ bool RaftCore::MustFoundGroup() const {
 }
 
 void RaftCore::FoundGroup() {
+  AppendTermRecord();
   const RaftMembership founded{.position = {.term = term(), .index = log_.GetLastIndex() + 1},
                                .voters = {self_}};
   AppendEntry(

@@ -221,7 +221,7 @@ void RaftGroup::RunStep() {
   *is_step_scheduled_ = false;
   EndLostLeadership();
   RaftOutput output = core_.TakeOutput();
-  if (output.must_rebuild) services_.rebuild_replica(shard_);
+  if (output.must_rebuild) services_.rebuild_replica(shard_, output.common_position);
   SendMessages(std::move(output.messages));
   if (output.write) SubmitWrite(std::move(*output.write));
   for (const NodeId target : output.snapshot_targets) leader_tasks_.Spawn(SendSnapshot(target));
@@ -304,6 +304,7 @@ void RaftGroup::ApplyCommittedEntries() {
     const bool is_marker = RaftReplicaComparer::IsMarker(entry);
     if (entry.type == RaftEntryType::kCommand && !is_marker) {
       result = state_machine_->Apply(index, entry.command);
+      if (state_machine_->HasSnapshotParts()) stores_.RecordStateChange();
     }
     if (const auto* undecodable = std::any_cast<UndecodableCommand>(&result)) {
       StopApplying(index, undecodable->error);

@@ -11,6 +11,11 @@ const RaftTermRecord* FindTermRecord(const RaftHistory& history, uint64_t term) 
 
 }  // namespace
 
+void TruncateRaftHistory(RaftHistory& history, uint64_t last_index) {
+  std::erase_if(history,
+                [&](const RaftTermRecord& record) { return record.position.index > last_index; });
+}
+
 void ExtendRaftHistory(RaftHistory& history, uint64_t index, const RaftEntry& entry,
                        uint64_t commit_index) {
   if (entry.type != RaftEntryType::kNoOperation) return;
@@ -45,6 +50,21 @@ bool IsRaftHistoryForked(const RaftHistory& local, RaftPosition committed,
       leader.size() >= kRaftHistoryTermCount && committed.term < leader.front().position.term;
   return !may_be_dropped && (FindTermRecord(local, committed.term) == nullptr) !=
                                 (FindTermRecord(leader, committed.term) == nullptr);
+}
+
+std::optional<RaftPosition> FindRaftCommonPosition(const RaftHistory& local, RaftPosition committed,
+                                                   const RaftHistory& leader) {
+  std::optional<RaftPosition> common;
+  for (auto record = local.begin(); record != local.end(); ++record) {
+    const auto leader_record = std::ranges::find(leader, *record);
+    if (leader_record == leader.end() || record->position.index > committed.index) continue;
+    uint64_t end_index = committed.index + 1;
+    if (record + 1 != local.end()) end_index = std::min(end_index, record[1].position.index);
+    if (leader_record + 1 != leader.end())
+      end_index = std::min(end_index, leader_record[1].position.index);
+    common = {.term = record->position.term, .index = end_index - 1};
+  }
+  return common;
 }
 
 }  // namespace hivefs

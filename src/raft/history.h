@@ -13,6 +13,8 @@ inline constexpr size_t kRaftHistoryTermCount = 64;
 void ExtendRaftHistory(RaftHistory& history, uint64_t index, const RaftEntry& entry,
                        uint64_t commit_index);
 
+void TruncateRaftHistory(RaftHistory& history, uint64_t last_index);
+
 // Updates `applied` for the next entry.
 void AdvanceRaftAppliedState(RaftAppliedState& applied, uint64_t index, const RaftEntry& entry);
 
@@ -20,5 +22,10 @@ void AdvanceRaftAppliedState(RaftAppliedState& applied, uint64_t index, const Ra
 // `committed` is a position in the log of `local`, and its term is at most the leader's.
 bool IsRaftHistoryForked(const RaftHistory& local, RaftPosition committed,
                          const RaftHistory& leader);
+
+// Returns the last position up to `committed` that both logs have, or nullopt if the histories
+// share no record.
+std::optional<RaftPosition> FindRaftCommonPosition(const RaftHistory& local, RaftPosition committed,
+                                                   const RaftHistory& leader);
 
 }  // namespace hivefs

@@ -34,12 +34,18 @@ bool CloseGroup(LoopGroups& loop, ShardId shard) {
   return !group.empty();
 }
 
-Task<> RebuildGroup(LoopGroups& loop, ShardId shard) {
+Task<> RebuildGroup(LoopGroups& loop, ShardId shard, std::optional<RaftPosition> common_position) {
   co_await YieldToLoop();  // The caller is a task of the group.
   if (!CloseGroup(loop, shard)) co_return;
-  spdlog::error("rebuilding the replica of shard {}, which differs from the majority", shard);
   // This decodes only what CloseGroup has just encoded.
-  RaftStoredReplica stored = TakeValue(ResetRaftReplica(loop.services->store, shard));
+  RaftStoredReplica stored =
+      TakeValue(ResetRaftReplica(loop.services->store, shard, common_position));
+  if (const uint64_t index = stored.applied.state.position.index; index != 0) {
+    spdlog::warn("the forked replica of shard {} keeps its rows, and continues from index {}",
+                 shard, index);
+  } else {
+    spdlog::error("rebuilding the replica of shard {}, which differs from the majority", shard);
+  }
   loop.groups[shard] = std::make_unique<RaftGroup>(*loop.services, shard, std::move(stored),
                                                    loop.factories.at(shard));
 }
@@ -69,8 +75,8 @@ class RaftHostImpl final : public RaftHost {
       loop->services =
           std::make_unique<RaftServices>(options_, environment, store, router, *log_, flusher_,
                                          monitor_, counters_, loop->snapshot_slots, loop->scope);
-      loop->services->rebuild_replica = [&groups = *loop](ShardId shard) {
-        groups.scope.Spawn(RebuildGroup(groups, shard));
+      loop->services->rebuild_replica = [&groups = *loop](ShardId shard, auto common_position) {
+        groups.scope.Spawn(RebuildGroup(groups, shard, common_position));
       };
     }
     scope_.Spawn(WriteCheckpoints());

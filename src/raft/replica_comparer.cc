@@ -267,7 +267,7 @@ Task<Result<EmptyReply>> RaftReplicaComparer::HandleDiscardRequest(uint64_t mark
   }
   tasks_.Spawn([this]() -> Task<> {
     co_await SleepFor(kDiscardDelay);
-    services_.rebuild_replica(replica_.GetShardId());
+    services_.rebuild_replica(replica_.GetShardId(), /*common_position=*/std::nullopt);
   });
   co_return EmptyReply{};
 }

@@ -80,6 +80,7 @@ void RaftReplicaStores::PrefixedStore::SetValue(std::string_view key,
                                                 RaftWriteBuffer::Value value) {
   HIVEFS_CHECK(owner_.is_applying_ || this == &owner_.local_,
                "the replicated store is written outside Apply");
+  if (this == &owner_.replicated_) owner_.RecordStateChange();
   owner_.GetMutableBuffer().SetValue(AddPrefix(key), value);
 }
 
@@ -102,6 +103,11 @@ RaftWriteBuffer& RaftReplicaStores::GetMutableBuffer() {
 void RaftReplicaStores::EndApply(uint64_t index, const RaftEntry& entry) {
   is_applying_ = false;
   must_write_applied_ = true;
+  if (std::exchange(has_changed_state_, false) || entry.type == RaftEntryType::kMembership) {
+    applied_.last_change_index.reset();
+  } else if (!applied_.last_change_index) {
+    applied_.last_change_index = index - 1;
+  }
   AdvanceRaftAppliedState(applied_.state, index, entry);
 }
 

@@ -31,6 +31,8 @@ class RaftReplicaStores {
   void BeginApply() { is_applying_ = true; }
   void CancelApply() { is_applying_ = false; }  // For an entry that has written nothing.
   void EndApply(uint64_t index, const RaftEntry& entry);
+  // The entry that is being applied may change the replicated state.
+  void RecordStateChange() { has_changed_state_ = true; }
   void PutCheckpoint(std::string_view checkpoint);
   // Ends the batch. The caller writes it, on any thread.
   std::shared_ptr<RaftWriteBuffer> SealBatch();
@@ -88,6 +90,7 @@ class RaftReplicaStores {
   uint64_t max_buffer_bytes_ = 0;
   bool must_write_applied_ = false;
   bool is_applying_ = false;
+  bool has_changed_state_ = false;
   PrefixedStore replicated_;
   PrefixedStore local_;
 };

@@ -32,8 +32,8 @@ struct RaftServices {
   RaftCounters& counters;
   Semaphore& snapshot_slots;
   TaskScope& loop_scope;  // Outlives any one group.
-  // Soon replaces the group by one with no state, which recovers as from a damaged disk.
-  std::function<void(ShardId)> rebuild_replica;
+  // Soon replaces the group by the result of ResetRaftReplica, which recovers as a damaged disk.
+  std::function<void(ShardId, std::optional<RaftPosition> common_position)> rebuild_replica;
 };
 
 }  // namespace hivefs

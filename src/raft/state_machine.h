@@ -138,6 +138,8 @@ class StateMachine {
   virtual Status VisitNormalizedRows(const SnapshotPart& /*part*/, RowVisitor /*visitor*/) const {
     return {};
   }
+  // True if Apply can change the replicated state without a write to GetStore.
+  virtual bool HasSnapshotParts() const { return false; }
   // Returns the parts as of this call, or nullptr if GetStore has the whole replicated state.
   virtual SnapshotPartSource OpenSnapshotParts() { return nullptr; }
   // Stores the next part beside the state; the last makes all durable. Calls do not overlap, and

@@ -40,6 +40,8 @@ struct RaftLogAnchor {
 struct RaftAppliedRecord {
   RaftAppliedState state;
   RaftKeySpace replicated_space = RaftKeySpace::kReplicatedEven;
+  // If set, no later entry up to the applied position has changed the rows or the membership.
+  Extension<uint64_t> last_change_index;
 };
 
 }  // namespace hivefs

@@ -1,6 +1,7 @@
 #include "raft/stored_replica.h"
 
 #include "base/codec.h"
+#include "raft/history.h"
 
 namespace hivefs {
 namespace {
@@ -55,11 +56,22 @@ Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
   return replica;
 }
 
-Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard) {
-  const uint64_t term = HIVEFS_TRY(LoadRaftReplica(store, shard, {})).state.hard_state.term;
-  RaftStoredReplica replica = MakeReplicaWithoutLog({}, term, RaftDiskCondition::kDamaged);
-  KeyValueBatch batch{.deleted_ranges = {{MakeRaftDataPrefix(shard, RaftKeySpace::kReplicatedEven),
-                                          MakeRaftDataPrefix(shard, RaftKeySpace::kLocal)}}};
+Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard,
+                                           std::optional<RaftPosition> common_position) {
+  auto [state, applied] = HIVEFS_TRY(LoadRaftReplica(store, shard, {}));
+  KeyValueBatch batch;
+  RaftPosition& position = applied.state.position;
+  if (common_position &&
+      applied.last_change_index.value_or(position.index) <= common_position->index) {
+    position = std::min(position, *common_position);
+    if (applied.state.history) TruncateRaftHistory(*applied.state.history, position.index);
+  } else {
+    applied = {};
+    batch.deleted_ranges = {{MakeRaftDataPrefix(shard, RaftKeySpace::kReplicatedEven),
+                             MakeRaftDataPrefix(shard, RaftKeySpace::kLocal)}};
+  }
+  RaftStoredReplica replica =
+      MakeReplicaWithoutLog(std::move(applied), state.hard_state.term, RaftDiskCondition::kDamaged);
   batch.values[MakeRaftKey(RaftKeyType::kCheckpoint, shard)] = replica.state.EncodeCheckpoint();
   batch.values[MakeRaftKey(RaftKeyType::kApplied, shard)] = EncodeToString(replica.applied);
   store.Write(batch);

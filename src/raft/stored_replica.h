@@ -21,7 +21,9 @@ Result<RaftStoredReplica> LoadRaftReplica(KeyValueStore& store, ShardId shard,
 
 // Deletes the log and the replicated store, and returns a replica that knows of its loss and needs
 // a snapshot. The local store stays, because it may locate the only copy of a chunk.
-Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard);
+// If no entry after `common_position` has changed the state, it deletes only the log.
+Result<RaftStoredReplica> ResetRaftReplica(KeyValueStore& store, ShardId shard,
+                                           std::optional<RaftPosition> common_position);
 
 // Leaves a tombstone, so that a later replica of `shard` can only join the existing group.
 Status DeleteRaftReplica(KeyValueStore& store, ShardId shard);

@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import time
 
 import pytest
 
@@ -20,8 +21,7 @@ def cluster(start_cluster):
         write_file(cluster.get_mount(0) / name, name.encode())
     cluster.run_cluster_command("stop", "host-0")
     cluster.collect_garbage()
-    # A stop would transfer the leaderships, and so leave the nodes with different logs.
-    cluster.kill("node-*")
+    cluster.down()
     return cluster
 
 
@@ -140,6 +140,40 @@ def test_damaged_replica_and_its_copy_do_not_outvote_the_intact_one(cluster):
     assert report["differing_replicas"] == 3
     cluster.down()
     assert len(list_stored_rows(cluster, "node-1", b"E")) == len(NAMES)
+
+
+def test_election_that_the_damaged_replica_missed_discards_no_intact_one(cluster):
+    def count_elections():
+        return sum(log.count("leads shard 2 ") for log in cluster.read_logs().values())
+
+    cluster.start("node-*")
+    cluster.wait_until_healthy()
+    cluster.kill("node-*")
+    election_count = count_elections()
+    cluster.start("node-1", "node-2")
+    for node in ("node-1", "node-2"):
+        cluster.run_admin("node", "confirm-disk", node)
+    wait_until(lambda: count_elections() > election_count, timeout=60)
+    time.sleep(1)  # Node-1 applies the first entries of the term.
+    cluster.down()
+    test_damaged_replica_and_its_copy_do_not_outvote_the_intact_one(cluster)
+
+
+def test_replica_that_returns_with_changes_whose_loss_was_accepted_is_rebuilt(cluster):
+    cluster.start("node-*")
+    cluster.wait_until_healthy()
+    cluster.kill("node-0")
+    cluster.start("host-0")
+    write_file(cluster.get_mount(0) / "lost", b"lost")
+    cluster.down()
+    shutil.rmtree(cluster.directory / "node-2")
+    cluster.start("node-0", "node-2")
+    for node in ("node-0", "node-2"):
+        cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
+    wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 0)
+    cluster.start("node-1")
+    messages = [f"rebuilding the replica of shard {shard}," for shard in (2, 3)]
+    wait_until(lambda: all(message in cluster.read_log("node-1") for message in messages))
 
 
 def test_copy_joins_majorities_once_all_replicas_have_agreed(cluster):

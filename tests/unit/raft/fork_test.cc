@@ -168,6 +168,18 @@ TEST_F(RaftThreeVoterForkTest, ReplicaThatReturnsAfterAnAcceptedLossIsRebuilt) {
   EXPECT_EQ(cluster_.counters().installed_snapshot_count, 1U);
 }
 
+TEST(RaftHistoryTest, CommonPositionPrecedesTheFirstTermThatOneLogLacks) {
+  const RaftHistory local{{{2, 2}, 1}, {{3, 10}, 2}, {{4, 12}, 3}};
+  const auto find_position = [&](RaftPosition committed, uint64_t leader_term_start_index) {
+    return FindRaftCommonPosition(local, committed, {local[0], {{9, leader_term_start_index}, 4}});
+  };
+  EXPECT_EQ(find_position({4, 13}, 10), (RaftPosition{2, 9}));
+  EXPECT_EQ(find_position({4, 13}, 15), (RaftPosition{2, 9}));
+  EXPECT_EQ(find_position({4, 13}, 7), (RaftPosition{2, 6}));
+  EXPECT_EQ(find_position({2, 5}, 7), (RaftPosition{2, 5}));
+  EXPECT_FALSE(FindRaftCommonPosition(local, {4, 13}, {{{2, 2}, 5}, {{9, 10}, 4}}));
+}
+
 TEST_F(RaftThreeVoterForkTest, ReplicaThatMissedMoreTermsThanTheHistoryHoldsCatchesUp) {
   cluster_.CrashNode(3);
   for (size_t count = 0; count < 2 * kRaftHistoryTermCount; ++count) {
