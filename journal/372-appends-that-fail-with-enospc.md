@@ -8,6 +8,6 @@ full nor unwritable.
 
 **Fix.** `ENOSPC` counts as a failed append while the node reports space for uploads.
 
-**Cost.** None is known. A disk that is really full is reported as before.
+**Cost.** It spread [a stall](522-unwritable-majority-lost-its-leader.md) to `ENOSPC`. A disk that is really full is reported as before.
 
 **Test.** `FailedAppendTest` with `ENOSPC`.

@@ -366,3 +366,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [548](548-probe-below-a-detached-disk.md) The latency probe writes below a detached disk
 - [520](520-mutations-that-few-seeds-showed.md) Two mutations depended on rare seeds
 - [521](521-an-election-discarded-an-intact-replica.md) A missed election discarded an intact replica
+- [522](522-unwritable-majority-lost-its-leader.md) A majority that could not append lost its leader

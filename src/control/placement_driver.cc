@@ -22,6 +22,11 @@ bool LacksChunks(const NodeReport& report, ShardId shard) {
   return statistics != nullptr && statistics->repair_count > statistics->unrepairable_count;
 }
 
+bool IsUnwritable(const NodeReports& reports, NodeId node) {
+  const auto report = reports.find(node);
+  return report != reports.end() && !report->second.chunks.unwritable_directories.empty();
+}
+
 // Returns nullptr unless `node` could take over from `leader`.
 const RaftFollowerStatus* FindCurrentFollower(NodeId node, const RaftReplicaStatus& leader) {
   const auto follower = std::ranges::find(leader.followers, node, &RaftFollowerStatus::node);
@@ -225,10 +230,7 @@ void PlacementDriver::SendMapToNodes(const ShardMap& map) {
 void PlacementDriver::MarkSlowNodes(ShardMap& map) const {
   for (NodeInfo& node : map.nodes) {
     // Each upload would wait for a node that cannot store it.
-    const auto report = reports_.find(node.id);
-    const bool is_unwritable =
-        report != reports_.end() && !report->second.chunks.unwritable_directories.empty();
-    if (node.is_slow != (is_unwritable || slow_nodes_.IsSlow(node.id))) {
+    if (node.is_slow != (IsUnwritable(reports_, node.id) || slow_nodes_.IsSlow(node.id))) {
       node.is_slow = !node.is_slow;
       spdlog::warn("{} is {} marked as slow", node.name, node.is_slow ? "now" : "no longer");
     }
@@ -341,6 +343,11 @@ void PlacementDriver::MoveLeadersFromSlowNodes(const ShardMap& map) {
     if (leader_report == nullptr || !map.HasNodeFlag(leader_report->node, &NodeInfo::is_slow))
       continue;
     const RaftReplicaStatus& leader = *leader_report->FindReplica(shard->id);
+    // The votes of unwritable nodes wait behind any pending upload, so an election needs the
+    // others.
+    const size_t unwritable_count = std::ranges::count_if(
+        leader.voters, [this](NodeId node) { return IsUnwritable(reports_, node); });
+    if (2 * unwritable_count >= leader.voters.size()) continue;
     std::vector<std::tuple<bool, uint64_t, NodeId>> costs;
     for (const NodeId node : leader.voters) {
       const auto report = reports_.find(node);

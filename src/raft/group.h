@@ -76,6 +76,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   bool IsIndexOnlyVoter(NodeId node) override;
   RaftPlacement GetPlacement() override;
   bool HasRestoredDisk() override { return services_.options.has_restored_disk; }
+  bool HasFailedAttachment() override { return writer_.HasFailedAttachment(); }
 
   template <typename Request>
   void ServeMessages();

@@ -48,11 +48,13 @@ Task<> RaftGroupWriter::PersistAttachment(StateMachine& state_machine, uint64_t 
   const absl::Cleanup release_bytes = [&] {
     services_.counters.unpersisted_attachment_bytes -= size;
   };
-  for (int attempt = 0;; ++attempt) {
+  bool has_failed = false;
+  while (true) {
     const Status status =
         co_await state_machine.PersistAttachment(index, entry.command, entry.attachment);
     if (status.ok()) break;
-    if (attempt == 0) {
+    if (!std::exchange(has_failed, true)) {
+      ++failed_attachment_count_;
       spdlog::warn("shard {} cannot persist the attachment of entry {}: {}", shard_, index,
                    status.message());
     }
@@ -63,6 +65,7 @@ Task<> RaftGroupWriter::PersistAttachment(StateMachine& state_machine, uint64_t 
       break;
     }
   }
+  if (has_failed) --failed_attachment_count_;
   // A snapshot may have superseded the write.
   if (queue_.empty() || serial < queue_.front().write.serial) co_return;
   --queue_[serial - queue_.front().write.serial].pending_attachment_count;

@@ -26,6 +26,7 @@ class RaftGroupWriter {
   void PutCheckpoint();
   // Drops the applied entries that a checkpoint need not hold.
   void TrimState();
+  bool HasFailedAttachment() const { return failed_attachment_count_ > 0; }
   // Must precede the destruction of the state machine.
   void CancelWrites() { scope_.CancelAll(); }
 
@@ -52,6 +53,7 @@ class RaftGroupWriter {
   std::deque<QueuedWrite> queue_;
   // Recovery ignores a record whose preceding checkpoint was lost, so records wait for these.
   int unflushed_checkpoint_count_ = 0;
+  int failed_attachment_count_ = 0;  // Those that PersistAttachment is retrying.
   bool is_paused_ = false;
   TaskScope scope_;
 };

@@ -137,6 +137,41 @@ def test_nodes_that_are_killed_and_restarted_in_turn_cause_no_error(cluster):
     cluster.assert_consistent()
 
 
+@pytest.mark.parametrize(
+    "node_count, failing_count, fault",
+    [(3, 2, "no_space"), (3, 2, "write_error"), (3, 3, "no_space"), (5, 3, "no_space")],
+)
+def test_majority_that_cannot_append_keeps_its_leaders(
+    start_cluster, node_count, failing_count, fault
+):
+    cluster = start_cluster(nodes=node_count, hosts=2, fault_injection=True)
+    old_content, new_content = (generate_bytes(1024 * KIB, seed) for seed in ("old", "new"))
+    directory = cluster.get_mount(1) / "directory"
+    directory.mkdir()
+    write_file(directory / "old", old_content)
+    cluster.drain(1)
+    failing_nodes = [f"node-{index}" for index in range(failing_count)]
+    cluster.run_cluster_command("disk-fault", *failing_nodes, path=".chunks", **{fault: 1})
+
+    def commit_changes():
+        write_file(directory / "duplicate", old_content)
+        (directory / "old").unlink()
+        cluster.drain(1)
+
+    with ThreadPoolExecutor() as executor:
+        try:
+            write_file(cluster.get_mount(0) / "new", new_content)
+            wait_until(lambda: "is far slower" in cluster.run_admin("status", check=False).stdout)
+            time.sleep(2 * DETECTION_SECONDS)
+            wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 0)
+            executor.submit(commit_changes).result(timeout=60)
+        finally:
+            cluster.run_cluster_command("disk-fault", *failing_nodes)
+    cluster.drain(0)
+    assert (cluster.get_mount(1) / "new").read_bytes() == new_content
+    cluster.assert_consistent()
+
+
 @pytest.mark.parametrize("path", ["/", "/store/"])
 def test_nodes_wait_while_another_program_has_filled_their_disks(start_cluster, path):
     cluster = start_cluster(fault_injection=True)

@@ -204,5 +204,43 @@ TEST_P(FailedAppendTest, NodeThatCannotAppendIsReportedAndDelaysNoUpload) {
   ExpectExactReplicas(chunks);
 }
 
+// The parameters are the errno of each append, and for each voter of the chunk shard whether its
+// appends fail ('x'). The first voter leads.
+class UnwritableMajorityTest : public ChunkPoolTest,
+                               public testing::WithParamInterface<std::tuple<int, std::string>> {};
+
+INSTANTIATE_TEST_SUITE_P(Errors, UnwritableMajorityTest,
+                         testing::Combine(testing::Values(EIO, ENOSPC),
+                                          testing::Values("xx-", "-xx", "xxx", "xxx--", "x--xx",
+                                                          "-xxx-")));
+
+TEST_P(UnwritableMajorityTest, ShardKeepsItsLeaderAndConfirmsDuplicates) {
+  const auto& [error, voters] = GetParam();
+  StartPool({.node_count = static_cast<uint32_t>(voters.size())});
+  TestChunks chunks = MakeChunks(5);
+  ReferenceAndStore(chunks);
+  simulator_.RunFor(5s);
+  for (size_t index = 0; index < voters.size(); ++index) {
+    if (voters[index] != 'x') continue;
+    nodes_[map_.chunk_shards.front().nodes.at(index).value - 1]->disk().options().inject_error =
+        [error](SimulatedFileOperation operation, const std::string& path) {
+          const bool is_write = operation == SimulatedFileOperation::kWrite;
+          return is_write && path.ends_with(".chunks") ? error : 0;
+        };
+  }
+  const TestChunks new_chunks = MakeChunks(1);
+  UploadRequest upload;
+  upload.chunks = new_chunks;
+  ASSERT_FALSE(Await(router_->Call(GetShard(), upload, GetTime() + 20s)).ok());
+  const LookupChunksRequest lookup{GetHashes(chunks)};
+  ASSERT_OK(Await(router_->Call(GetShard(), lookup, GetTime() + 5s)));
+  EXPECT_THAT(OfferChunks(chunks), testing::Each(OfferAnswer::kStored));
+
+  for (SimulatedProcess* node : nodes_) node->disk().options().inject_error = nullptr;
+  ReferenceAndStore(new_chunks);
+  chunks.push_back(new_chunks.front());
+  ExpectExactReplicas(chunks);
+}
+
 }  // namespace
 }  // namespace hivefs
