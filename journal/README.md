@@ -367,3 +367,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [520](520-mutations-that-few-seeds-showed.md) Two mutations depended on rare seeds
 - [521](521-an-election-discarded-an-intact-replica.md) A missed election discarded an intact replica
 - [522](522-unwritable-majority-lost-its-leader.md) A majority that could not append lost its leader
+- [523](523-recovered-node-kept-the-only-mark.md) A recovered node kept the mark that a slow one needed

@@ -95,6 +95,7 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
   for (const auto& [node, latency] : latencies) {
     verdicts[node].has_stalled = latency >= kMinStallDuration;
     const bool is_outlier = latency >= min_outlier_latency;
+    verdicts[node].has_usual_latency = !is_outlier;
     const bool is_suspect =
         IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod) : is_outlier;
     const bool renews_mark = is_suspect && IsSlow(node) && latency >= min_renewal_latency;
@@ -155,7 +156,9 @@ Task<SlowNodeDetector::NodeDurations> SlowNodeDetector::ProbeNodes(const ShardMa
     for (size_t offset = 1, count = 0; offset < map.nodes.size() && count < kProberCount;
          ++offset) {
       const NodeId prober = map.nodes[(index + offset) % map.nodes.size()].id;
-      if (silent_nodes_.contains(prober) || IsSlow(prober)) continue;
+      // Without a recovered node, the only prober of a healthy one could be the next slow one.
+      if (silent_nodes_.contains(prober) || (IsSlow(prober) && !marks_.HasRecovered(prober)))
+        continue;
       targets_by_prober[prober].push_back(target);
       ++count;
     }

@@ -36,11 +36,14 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
     NodeHistory& node = nodes_[id];
     if (node.slow_round_count == 0) node.slow_start_time = start_time;
     node.slow_round_count = verdict.is_slow ? node.slow_round_count + 1 : 0;
+    const bool is_healthy = verdict.has_usual_latency && !verdict.is_slow && !verdict.has_stalled;
+    node.recovery_time = is_healthy ? std::min(node.recovery_time, start_time) : TimePoint::max();
     std::erase_if(node.stall_times, [&](TimePoint time) { return time + kStallWindow < end_time; });
     // One stall can show in two consecutive rounds.
     node.has_new_stall = verdict.has_stalled && !node.has_new_stall;
     if (node.has_new_stall) node.stall_times.push_back(end_time);
-    stall_counts.push_back(node.stall_times.size());
+    // The earlier stalls of a recovered node would delay the mark of the next slow one.
+    stall_counts.push_back(is_healthy && IsMarked(id, end_time) ? 0 : node.stall_times.size());
   }
   std::ranges::sort(stall_counts);
   // Where most nodes stall, one of them is often slower than the others for a few rounds.
@@ -66,18 +69,38 @@ bool SlowNodeMarks::IsMarked(NodeId node, TimePoint time) const {
   return history != nodes_.end() && time < history->second.mark_end_time;
 }
 
+bool SlowNodeMarks::HasRecovered(NodeId node) const {
+  const auto history = nodes_.find(node);
+  return history != nodes_.end() && history->second.recovery_time != TimePoint::max();
+}
+
 bool SlowNodeMarks::MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow) {
   const bool is_new = now >= node.mark_end_time;
   if (is_new) {
     const size_t marked_count = std::ranges::count_if(
         nodes_, [&](const auto& other) { return IsMarked(other.first, now); });
-    if (marked_count >= nodes_.size() / kNodesPerMark) return false;
+    if (marked_count >= nodes_.size() / kNodesPerMark &&
+        !(is_persistently_slow && UnmarkRecoveredNode(now - kMinSlowDuration, now))) {
+      return false;
+    }
     node.mark_duration = is_persistently_slow && now < node.mark_end_time + kRecurrenceWindow
                              ? std::min(2 * node.mark_duration, kMaxMarkDuration)
                              : kMinMarkDuration;
   }
   node.mark_end_time = now + node.mark_duration;
   return is_new;
+}
+
+bool SlowNodeMarks::UnmarkRecoveredNode(TimePoint max_recovery_time, TimePoint now) {
+  for (auto& [id, node] : nodes_) {
+    // A node with a longer mark is slow only under load. Two such nodes would keep exchanging it.
+    if (IsMarked(id, now) && node.mark_duration == kMinMarkDuration &&
+        node.recovery_time <= max_recovery_time) {
+      node.mark_end_time = now;
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace hivefs

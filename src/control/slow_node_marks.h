@@ -15,6 +15,7 @@ inline constexpr int kSlowNodeFactor = 4;
 struct ProbeVerdict {
   bool is_slow = false;  // Compared with the other nodes.
   bool has_stalled = false;
+  bool has_usual_latency = false;  // It has answered the routine probe, and was no outlier.
 };
 
 // Decides from the rounds of probes which nodes are marked as slow (docs/control-plane.md).
@@ -28,11 +29,15 @@ class SlowNodeMarks {
   bool RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts, TimePoint start_time,
                    TimePoint end_time);
   bool IsMarked(NodeId node, TimePoint time) const;
+  // True if `node` had the usual latency in the last round, and was neither slow nor stalled.
+  bool HasRecovered(NodeId node) const;
 
  private:
   struct NodeHistory {
     size_t slow_round_count = 0;  // Consecutive rounds, since `slow_start_time`.
     TimePoint slow_start_time;
+    // Since then, it has had the usual latency in each round, and was never slow or stalled.
+    TimePoint recovery_time = TimePoint::max();
     bool has_new_stall = false;  // In the last round.
     std::deque<TimePoint> stall_times;
     Duration mark_duration{};
@@ -41,6 +46,8 @@ class SlowNodeMarks {
 
   // Returns true if the mark is new.
   bool MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow);
+  // Ends the mark of one node that had recovered by `max_recovery_time`. Returns false if none had.
+  bool UnmarkRecoveredNode(TimePoint max_recovery_time, TimePoint now);
 
   std::map<NodeId, NodeHistory> nodes_;
 };

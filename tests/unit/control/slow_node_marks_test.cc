@@ -45,6 +45,24 @@ TEST_F(SlowNodeMarksTest, AtMostAThirdOfTheNodesAreMarked) {
   EXPECT_EQ(CountMarks(), 3);
 }
 
+TEST_F(SlowNodeMarksTest, ASlowNodeTakesOnlyTheFirstMarkOfARecoveredOne) {
+  const auto run_slow_rounds = [this](NodeId slow_node, bool others_have_usual_latency) {
+    std::map<NodeId, ProbeVerdict> verdicts;
+    for (uint32_t id = 1; id <= 3; ++id)
+      verdicts[{id}].has_usual_latency = others_have_usual_latency;
+    verdicts[slow_node] = {.is_slow = true};
+    for (int round = 0; round < 4; ++round, now_ += 500ms)
+      marks_.RecordRound(verdicts, now_, now_ + 500ms);
+    EXPECT_EQ(CountMarks(), 1);
+    return marks_.IsMarked(slow_node, now_);
+  };
+  EXPECT_TRUE(run_slow_rounds({1}, true));
+  EXPECT_FALSE(run_slow_rounds({2}, false));
+  EXPECT_TRUE(run_slow_rounds({2}, true));
+  EXPECT_TRUE(run_slow_rounds({1}, true));
+  EXPECT_FALSE(run_slow_rounds({2}, true));
+}
+
 TEST_F(SlowNodeMarksTest, OnlySlownessRightAfterAMarkLengthensTheNext) {
   const auto expect_shortest_mark = [this](ProbeVerdict verdict) {
     RunRounds(2s, 1, verdict);
