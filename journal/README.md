@@ -368,3 +368,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [521](521-an-election-discarded-an-intact-replica.md) A missed election discarded an intact replica
 - [522](522-unwritable-majority-lost-its-leader.md) A majority that could not append lost its leader
 - [523](523-recovered-node-kept-the-only-mark.md) A recovered node kept the mark that a slow one needed
+- [524](524-cluster-start-exposed-the-directory.md) `cluster start` exposed the directory beneath a dead mount

@@ -83,10 +83,14 @@ Status AbortFuseConnection(const ClusterTarget& host) {
   return {};
 }
 
+bool HasStaleMount(const ClusterTarget& host) {
+  struct statfs information{};
+  return statfs(host.GetMountPath().c_str(), &information) != 0 && errno != ENOENT;
+}
+
 // Detaches the mount of a host whose process has exited.
 Status RemoveStaleMount(const ClusterTarget& host) {
-  struct statfs information{};
-  while (statfs(host.GetMountPath().c_str(), &information) != 0 && errno != ENOENT) {
+  while (HasStaleMount(host)) {
     HIVEFS_TRY(RunProgram({"fusermount3", "-u", "-z", host.GetMountPath()}));
   }
   return {};
@@ -104,8 +108,9 @@ Status StartTarget(const ClusterTarget& target) {
 
   std::vector<std::string> arguments{"node", "run"};
   if (target.IsHost()) {
-    HIVEFS_TRY(RemoveStaleMount(target));
-    HIVEFS_TRY(CreateLocalDirectories(target.GetMountPath()));
+    // Root's `hivefs mount` replaces a stale mount, and never exposes the directory beneath it.
+    if (geteuid() != 0) HIVEFS_TRY(RemoveStaleMount(target));
+    if (!HasStaleMount(target)) HIVEFS_TRY(CreateLocalDirectories(target.GetMountPath()));
     HIVEFS_TRY(CreateLocalDirectories(target.GetStateDirectory()));
     arguments = {"mount", target.GetMountPath(), "--foreground"};
   }

@@ -5,6 +5,7 @@ import errno
 import os
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -53,6 +54,20 @@ def test_a_dead_mount_stays_until_the_next_one_serves(cluster, mounts):
             process.send_signal(stop_signal)
             process.wait(60)
     assert (count_mounts(path), os.listdir(path)) == (0, [])
+
+
+def test_cluster_start_keeps_a_dead_mount_until_the_next_one_serves(cluster, mounts):
+    def create_directory():
+        with contextlib.suppress(OSError):
+            os.mkdir(mounts[0] / "directory")
+            return True
+
+    cluster.kill("host-0")
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start, "host-0")
+        wait_until(create_directory, 60, interval=0)
+        start.result()
+    assert os.listdir(mounts[1]) == ["directory"]
 
 
 def test_an_unmount_also_removes_the_dead_mount(cluster, mounts):
