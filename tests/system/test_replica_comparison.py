@@ -164,7 +164,10 @@ def test_replica_that_returns_with_changes_whose_loss_was_accepted_is_rebuilt(cl
     cluster.wait_until_healthy()
     cluster.kill("node-0")
     cluster.start("host-0")
-    write_file(cluster.get_mount(0) / "lost", b"lost")
+    # A log records that an entry has committed only with a later entry.
+    for name in ("lost-0", "lost-1"):
+        write_file(cluster.get_mount(0) / name, name.encode())
+        cluster.drain(0)
     cluster.down()
     shutil.rmtree(cluster.directory / "node-2")
     cluster.start("node-0", "node-2")
