@@ -369,3 +369,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [522](522-unwritable-majority-lost-its-leader.md) A majority that could not append lost its leader
 - [523](523-recovered-node-kept-the-only-mark.md) A recovered node kept the mark that a slow one needed
 - [524](524-cluster-start-exposed-the-directory.md) `cluster start` exposed the directory beneath a dead mount
+- [549](549-eintr-after-a-local-writeback.md) A write after `O_TRUNC` got `EINTR` beside a local mapping
+- [550](550-truncating-opens-block-a-read.md) Two truncating writers and a reader block each other

@@ -95,11 +95,15 @@ void KernelFile::RecordChange(FileRange range, uint64_t size) {
   if (lowering_ && lowering_->size > size) CancelLowering();
 }
 
-void KernelFile::RecordRemoteChange(uint64_t size, bool is_rewritten) {
+void KernelFile::RecordUnseenChange(uint64_t size) {
   RecordChange(kWholeFile, size);
-  may_have_remote_bytes_ = true;
   RecordPossibleAppendOffsets();
   if (!handles_.empty()) RequestUpdate();
+}
+
+void KernelFile::RecordRemoteChange(uint64_t size, bool is_rewritten) {
+  RecordUnseenChange(size);
+  may_have_remote_bytes_ = true;
   if (is_rewritten && HasHandle(&Handle::WritesPages)) rewrite_ticket_ = requested_ticket_;
 }
 

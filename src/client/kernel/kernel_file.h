@@ -124,6 +124,8 @@ class KernelFile {
   void RecordChange(FileRange range, uint64_t size);
   // The same for any change that no request of this kernel has made.
   void RecordRemoteChange(uint64_t size, bool is_rewritten);
+  // The same for a change whose size the kernel lacks, although it may have made it.
+  void RecordUnseenChange(uint64_t size);
   // True if a dirty page may have bytes that another host has replaced since.
   bool MayWriteBackOldBytes() const { return dropped_ticket_ < rewrite_ticket_; }
   // A request has written up to `end`, at the offset that the kernel chose.

@@ -278,7 +278,7 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
   const uint64_t old_kernel_size = file.kernel_size().min();
   if (write.path == kWriteback) {
     // It extends the file only if it was sent before an open with O_TRUNC.
-    if (end > old_size) file.RecordRemoteChange(end, /*is_rewritten=*/false);
+    if (end > old_size) file.RecordUnseenChange(end);
     co_return updater_.RunActions(node);
   }
 
