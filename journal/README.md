@@ -371,3 +371,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [524](524-cluster-start-exposed-the-directory.md) `cluster start` exposed the directory beneath a dead mount
 - [549](549-eintr-after-a-local-writeback.md) A write after `O_TRUNC` got `EINTR` beside a local mapping
 - [550](550-truncating-opens-block-a-read.md) Two truncating writers and a reader block each other
+- [525](525-unverified-leader-overwrote-a-replica.md) An unverified leader overwrote an intact replica

@@ -17,6 +17,7 @@ constexpr Duration kApplyTimePerStep = 20ms;  // A short command, such as a swee
 constexpr uint64_t kMaxWriteBufferBytes = 4 * kMiB;
 constexpr Duration kCatchUpPollInterval = 100ms;
 constexpr Duration kCatchUpSilenceTimeout = 10s;
+constexpr Duration kLeadershipOfferTimeout = 2s;
 constexpr Duration kDivergedSnapshotRetryInterval = 30s;
 
 bool HasAttachment(const RaftMessage& message) {
@@ -384,7 +385,21 @@ void RaftGroup::ScheduleTick() {
   });
 }
 
+// The log of an unverified replica starts at its snapshot. Another voter may have the entries that
+// `target` lacks, which then keeps its rows for a comparison. A transfer cancels this task.
+Task<> RaftGroup::OfferLeadershipBeforeSnapshot(NodeId target) {
+  for (const TimePoint deadline = GetTime() + kLeadershipOfferTimeout; GetTime() < deadline;) {
+    co_await SleepFor(kCatchUpPollInterval);
+    for (const NodeId voter : core_.membership().voters) {
+      if (voter != target) std::ignore = GetMutableCore().StartLeadershipTransfer(voter);
+    }
+  }
+}
+
 Task<> RaftGroup::SendSnapshot(NodeId target) {
+  // Only once, so that two unverified voters do not keep exchanging the leadership.
+  if (stores_.applied().unverified_index != 0 && !std::exchange(has_offered_leadership_, true))
+    co_await OfferLeadershipBeforeSnapshot(target);
   const auto catch_up_index = catch_up_indexes_.insert(catch_up_indexes_.end(), UINT64_MAX);
   const absl::Cleanup release_entries = [&] { catch_up_indexes_.erase(catch_up_index); };
   std::optional slot = co_await services_.snapshot_slots.Acquire();

@@ -98,6 +98,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
   void TrimLog();
   void AnnounceLinks();
   void ScheduleTick();
+  Task<> OfferLeadershipBeforeSnapshot(NodeId target);
   Task<> SendSnapshot(NodeId target);
   Task<> WaitForCatchUp(NodeId follower, uint64_t& matched_index);
   Task<> LoadAttachment(RaftPosition position);
@@ -117,6 +118,7 @@ class RaftGroup final : public Replica, private RaftCoreContext {
 
   uint64_t led_term_ = 0;  // 0 unless the core led at the last step.
   bool is_leading_ = false;
+  bool has_offered_leadership_ = false;
   bool has_undecodable_entry_ = false;
   std::deque<Proposal> proposals_;
   uint64_t proposal_bytes_ = 0;

@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from harness.backups import Backup
 from harness.commands import wait_until
 from harness.files import write_file
 from harness.stores import list_stored_rows, run_ldb
@@ -121,13 +122,19 @@ def test_new_disk_gets_no_snapshot_while_the_other_two_replicas_differ(
     assert f"shard {shard} on node 3 installed" in cluster.read_log("node-2")
 
 
-def copy_replica_without_comparison(cluster):
-    """Sends node-2 a snapshot of node-0 while node-1 is down, and then starts node-1."""
+def send_unverified_snapshot(cluster):
+    """Sends node-2 a snapshot of node-0 while node-1 is down."""
     shutil.rmtree(cluster.directory / "node-2")
     cluster.start("node-0", "node-2")
     for node in ("node-0", "node-2"):
         cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
     wait_until(lambda: "shard 2 on node 3 installed" in cluster.read_log("node-2"))
+    # That line precedes the flush of the snapshot, which an election needs.
+    wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 0)
+
+
+def copy_replica_without_comparison(cluster):
+    send_unverified_snapshot(cluster)
     cluster.down()
     cluster.up()
     cluster.wait_until_healthy(ignored_codes=["data_lost"])  # A caller has deleted an entry.
@@ -169,14 +176,36 @@ def test_replica_that_returns_with_changes_whose_loss_was_accepted_is_rebuilt(cl
         write_file(cluster.get_mount(0) / name, name.encode())
         cluster.drain(0)
     cluster.down()
-    shutil.rmtree(cluster.directory / "node-2")
-    cluster.start("node-0", "node-2")
-    for node in ("node-0", "node-2"):
-        cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
-    wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 0)
+    send_unverified_snapshot(cluster)
     cluster.start("node-1")
     messages = [f"rebuilding the replica of shard {shard}," for shard in (2, 3)]
     wait_until(lambda: all(message in cluster.read_log("node-1") for message in messages))
+
+
+def test_unverified_leader_does_not_overwrite_a_replica_that_can_catch_up(cluster):
+    def append_entries():
+        cluster.start("host-0")
+        cluster.run_cluster_command("stop", "host-0")
+
+    delete_entry(cluster, "node-0")
+    cluster.start("node-*")
+    cluster.wait_until_healthy()
+    cluster.kill("node-1")
+    append_entries()
+    cluster.kill("node-*")
+    send_unverified_snapshot(cluster)
+    append_entries()
+    # After the restore, node-2 has the longest log, and so wins the election.
+    cluster.kill("node-0")
+    backup = Backup(cluster, ["node-0"], True)
+    cluster.start("node-0")
+    cluster.run_admin("node", "confirm-disk", "node-0")
+    append_entries()
+    cluster.kill("node-*")
+    backup.restore()
+    cluster.up()
+    cluster.wait_until_healthy(ignored_codes=["data_lost"])
+    assert cluster.query_admin("fsck", "--deep", check=False)["differing_replicas"] == 3
 
 
 def test_copy_joins_majorities_once_all_replicas_have_agreed(cluster):
