@@ -372,3 +372,6 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [549](549-eintr-after-a-local-writeback.md) A write after `O_TRUNC` got `EINTR` beside a local mapping
 - [550](550-truncating-opens-block-a-read.md) Two truncating writers and a reader block each other
 - [525](525-unverified-leader-overwrote-a-replica.md) An unverified leader overwrote an intact replica
+- [580](580-remounted-disk-ends-a-blocked-move.md) The remedy for `move_blocked` deleted the only copies
+- [581](581-disk-detaches-during-a-move.md) `node remove` succeeded without the chunks of a detached disk
+- [582](582-damaged-store-on-a-leaving-node.md) A leaving node with a damaged store deleted its intact containers

@@ -11,6 +11,8 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+// Longer than the interval of repair passes, each of which may unblock a move.
+constexpr Duration kBlockedMoveTimeout = 5s;
 
 Task<Result<ShardMap>> WaitForPlacement(
     ShardRouter& router, const StepCallback& report_step,
@@ -90,13 +92,17 @@ Task<Result<SettleOutcome>> SettlePool(ShardRouter& router, bool scrubs, StepCal
 
 Task<Status> WaitForNodeRemoval(ShardRouter& router, NodeId node, StepCallback report_step) {
   NodeId blocking_node;
+  TimePoint last_unblocked_time = GetTime();
   const auto is_finished = [&](const CheckPlacementReply& placement) {
+    blocking_node = {};
     for (const ShardInfo& shard : placement.map.chunk_shards) {
       const auto move = placement.blocked_moves.find(shard.id);
       if (move != placement.blocked_moves.end() && shard.HasReplicaOn(node))
         blocking_node = move->second;
     }
-    return blocking_node || placement.map.FindNode(node) == nullptr;
+    if (blocking_node) return GetTime() - last_unblocked_time >= kBlockedMoveTimeout;
+    last_unblocked_time = GetTime();
+    return placement.map.FindNode(node) == nullptr;
   };
   const ShardMap map = HIVEFS_CO_TRY(co_await WaitForPlacement(router, report_step, is_finished));
   if (!blocking_node) co_return Status();

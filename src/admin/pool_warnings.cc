@@ -422,11 +422,12 @@ bool CanStopNode(const PoolStatus& status) {
 PoolWarning DescribeBlockedMove(std::string_view node_name) {
   return {
       "move_blocked", PoolHealth::kDegraded,
-      fmt::format("{} may have the only intact copies of some chunks, but is down or has a "
-                  "failed disk",
+      fmt::format("{} may have the only intact copies of some chunks, but a replica move "
+                  "cannot read them",
                   node_name),
-      fmt::format("Start it with its disks, or give up those chunks with `hivefs node remove {} "
-                  "--accept-data-loss`. `hivefs fsck --deep` names the affected files.",
+      fmt::format("Start it with its disks. If the chunks are lost, delete the files that `hivefs "
+                  "fsck --deep` names and run `hivefs gc --wait`, or run `hivefs node remove {} "
+                  "--accept-data-loss`.",
                   node_name)};
 }
 

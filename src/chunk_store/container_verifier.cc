@@ -35,11 +35,20 @@ bool IsReferencedButNotStored(ChunkShardContext& shard, const ChunkHash& hash) {
   return entry.size == 0 && entry.reference_count != 0;
 }
 
+// A leaving replica may never receive a current index, so it offers all of its records to the move.
+bool MayBeNeededByMove(ChunkShardContext& shard, const ChunkHash& hash, Evidence evidence) {
+  return evidence != Evidence::kGarbage && shard.IsLeaving() && !shard.copies.FindLocation(hash);
+}
+
 Task<Records> SelectNeededRecords(ChunkShardContext& shard, Records records, Evidence evidence) {
   co_await shard.index.PrefetchEntries(GetRecordHashes(records));
   Records needed;
   Records surplus;
   for (const ScannedRecord& record : records) {
+    if (MayBeNeededByMove(shard, record.hash, evidence)) {
+      needed.push_back(record);
+      continue;
+    }
     if (LacksIndexedChunk(shard, record.hash)) {
       if (shard.copies.FindLocation(record.hash) == record.location) continue;  // Damaged.
       (shard.IsHolder() ? needed : surplus).push_back(record);
@@ -67,6 +76,10 @@ Task<Result<uint64_t>> AdoptBatch(ChunkShardContext& shard, Records records, Evi
     if (bytes.status().code() == ErrorCode::kCorruption) continue;
     HIVEFS_CO_TRY(bytes.status());
     if (LacksIndexedChunk(shard, record.hash)) {
+      shard.copies.PutLocation(record.hash, location);
+      ++adopted_count;
+    } else if (MayBeNeededByMove(shard, record.hash, evidence)) {
+      shard.copies.RequestReconciliation();  // Drops unindexed copies if the move is reversed.
       shard.copies.PutLocation(record.hash, location);
       ++adopted_count;
     } else if (IsReferencedButNotStored(shard, record.hash)) {
@@ -118,10 +131,15 @@ Task<Evidence> ContainerVerifier::GetEvidence() {
   bool lacks_copies = false;
   const auto shards = co_await registry_.RunOnAllShards(
       [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
+  const std::shared_ptr<const ShardMap> map = node_.router.GetShardMap();
   for (const std::optional<ChunkShardStatistics>& shard : shards) {
-    if (!shard || shard->applied_index <= kRaftBootstrapPosition.index) co_return Evidence::kNone;
+    if (!shard) co_return Evidence::kNone;
+    const bool is_leaving =
+        std::ranges::count(map->FindShard(shard->shard)->leaving_nodes, node_.options.node) != 0;
+    if (!is_leaving && shard->applied_index <= kRaftBootstrapPosition.index)
+      co_return Evidence::kNone;
     is_current = is_current && shard->swept_epoch >= required_epoch_;
-    lacks_copies = lacks_copies || shard->repair_count > 0;
+    lacks_copies = lacks_copies || is_leaving || shard->repair_count > 0;
   }
   if (is_current) co_return Evidence::kGarbage;
   co_return lacks_copies ? Evidence::kNeededChunks : Evidence::kNone;

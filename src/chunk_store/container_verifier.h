@@ -15,7 +15,7 @@ class ContainerVerifier {
   // What the local indexes can prove.
   enum class Evidence : uint8_t {
     kNone,
-    kNeededChunks,  // They lack copies, but may be outdated.
+    kNeededChunks,  // They lack copies or are leaving, but may be outdated.
     kGarbage,       // They are current: a chunk that they do not name is not needed.
   };
 

@@ -64,6 +64,7 @@ class CopyTable {
                                      size_t max_count) const;
   // Records the verdict of a repair attempt in the row of `hash`, if that is still in the queue.
   void SetUnrepairable(const ChunkHash& hash, bool is_unrepairable);
+  bool IsUnrepairable(const ChunkHash& hash) const;
   // Invalidates all verdicts, because a peer may have gained a copy. So does a restart.
   void ResetVerdicts();
   // Changes at each ResetVerdicts.
@@ -94,7 +95,6 @@ class CopyTable {
     bool operator==(const Flags&) const = default;
   };
 
-  bool IsUnrepairable(const ChunkHash& hash) const;
   void InsertLocation(const ChunkHash& hash, const ChunkLocation& location);
   // `sign` is 1 or -1.
   void CountLocation(const ChunkLocation& location, int sign);

@@ -50,7 +50,9 @@ Task<Status> ChunkRepairer::RunPass() {
   is_waiting_for_peer_ = false;
   refused_bytes_ = 0;
   write_status_ = {};
-  while (shard_.copies.NeedsReconciliation() || (shard_.copies.IsSparse() && shard_.IsHolder())) {
+  // A leaving replica keeps the copies that its index lacks, since that index may be outdated.
+  while ((shard_.copies.NeedsReconciliation() && !shard_.IsLeaving()) ||
+         (shard_.copies.IsSparse() && shard_.IsHolder())) {
     co_await Reconcile();
   }
   if (shard_.copies.GetRepairCount() > 0) shard_.node.repair_space.BeginPass(shard_.id);
@@ -243,6 +245,12 @@ Task<> ChunkRepairer::FetchChunks(std::vector<ChunkHash> hashes,
   batch_bytes = std::clamp(
       GetTime() - start_time < kSlowRepairBatchDuration ? batch_bytes * 2 : batch_bytes / 2,
       kMinRepairBatchBytes, kRepairBatchBytes);
+  // A peer that has regained one copy has usually regained a disk, so a move is no longer blocked.
+  if (std::ranges::any_of(chunks, [this](const Result<EncodedChunk>& chunk) {
+        return chunk.ok() && shard_.copies.IsUnrepairable(chunk->descriptor.hash);
+      })) {
+    shard_.copies.ResetVerdicts();
+  }
   const bool are_verdicts_valid = verdict_id == shard_.copies.GetVerdictId();
   for (size_t index = 0; index < hashes.size(); ++index) {
     Result<EncodedChunk>& chunk = chunks[index];

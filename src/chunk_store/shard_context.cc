@@ -34,6 +34,10 @@ bool ChunkShardContext::IsHolder() {
   return std::ranges::find(holders_, node.options.node) != holders_.end();
 }
 
+bool ChunkShardContext::IsLeaving() {
+  return std::ranges::count(GetShardInfo().leaving_nodes, node.options.node) != 0;
+}
+
 Status ChunkShardContext::CheckHashes(const std::vector<ChunkHash>& hashes) {
   if (hashes.size() > kMaxRequestChunkCount) {
     return MakeError(ErrorCode::kInvalidArgument, "the request has {} chunks; the limit is {}",

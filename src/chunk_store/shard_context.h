@@ -17,6 +17,7 @@ class ChunkShardContext {
   // This shard in the node's current map. Valid until the next call.
   const ShardInfo& GetShardInfo();
   bool IsHolder();
+  bool IsLeaving();
   // Adopts the node's current map. If that names other sources for repairs, it resets the verdicts
   // of `copies`.
   void RefreshPlacement();

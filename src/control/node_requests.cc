@@ -56,11 +56,7 @@ NodeId FindNodeBlockingMove(const ShardMap& map, const ShardInfo& shard,
   });
   if (!lacks_chunks) return {};
   for (const NodeId node : shard.leaving_nodes) {
-    const auto report = reports.find(node);
-    const bool is_readable = !map.HasNodeFlag(node, &NodeInfo::is_lost) &&
-                             report != reports.end() &&
-                             report->second.chunks.failed_directories.empty();
-    if (!is_readable && !map.HasNodeFlag(node, &NodeInfo::accepts_data_loss)) return node;
+    if (!map.HasNodeFlag(node, &NodeInfo::accepts_data_loss)) return node;
   }
   return {};
 }

@@ -50,8 +50,9 @@ using NodeReports = std::map<NodeId, NodeReport>;
 const NodeReport* FindLeaderReport(const NodeReports& reports, ShardId shard);
 // False if the node of `report` should hold all chunks of `shard`, and does not yet.
 bool HasCompleteReplica(const ShardMap& map, const ShardInfo& shard, const NodeReport& report);
-// Returns a leaving node of `shard` that may have the only intact copy of a chunk, on a disk that
-// cannot be read now, or 0. The move must not finish, because that node would delete the copy.
+// If a voter of `shard` has unrepairable chunks, returns a leaving node without accepts_data_loss,
+// and otherwise 0. The move must not finish: a verdict does not prove that the disks of that node
+// have no intact copy, and the node would delete it.
 NodeId FindNodeBlockingMove(const ShardMap& map, const ShardInfo& shard,
                             const NodeReports& reports);
 // True if the final membership of a leader consists of `voters`, in any order.

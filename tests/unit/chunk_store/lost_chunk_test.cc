@@ -65,6 +65,83 @@ TEST_F(LostChunkTest, AcceptedDataLossEndsAMoveFromAnUnreadableDisk) {
   EXPECT_EQ(GetReadError(chunks[0]), ErrorCode::kCorruption);
 }
 
+// The only holder of `chunks_` is removed.
+class LeavingHolderTest : public LostChunkTest {
+ protected:
+  LeavingHolderTest() {
+    StartPool({.node_count = 4, .replica_count = 1, .disk_count = 2});
+    source_ = GetHolder(0);
+    prepare_id_ = ReferenceChunks(chunks_);
+    for (const EncodedChunk& chunk : chunks_) EXPECT_OK(StoreChunks({chunk}));
+    SettleNodes();
+    EXPECT_OK(CallNode(source_, {}, CompactNodeRequest{}));
+  }
+
+  // Each operation on a path that contains `path_part` fails with `error_number`.
+  void InjectError(std::string path_part, int error_number) {
+    nodes_[source_]->disk().options().inject_error = [=](SimulatedFileOperation /*operation*/,
+                                                         const std::string& path) {
+      return path.find(path_part) != std::string::npos ? error_number : 0;
+    };
+  }
+
+  void ClearErrors() { nodes_[source_]->disk().options().inject_error = nullptr; }
+
+  void ExpectRemovalWithoutLoss() {
+    EXPECT_EQ(RemoveNode(source_), ErrorCode::kOk);
+    nodes_[source_]->Kill();
+    ExpectReadable(chunks_);
+  }
+
+  const TestChunks chunks_ = MakeChunks(40);
+  size_t source_ = 0;
+  uint64_t prepare_id_ = 0;
+};
+
+TEST_F(LeavingHolderTest, BlockedMoveFetchesTheChunksOfARemountedDisk) {
+  nodes_[source_]->Kill();
+  InjectError("/disk-1/containers", ENOENT);
+  StartNode(source_);
+  EXPECT_EQ(RemoveNode(source_), ErrorCode::kFailedPrecondition);
+  nodes_[source_]->Kill();
+  ClearErrors();
+  StartNode(source_);
+  ExpectRemovalWithoutLoss();
+}
+
+TEST_F(LeavingHolderTest, DetachedDiskBlocksTheMoveBeforeItCountsAsFailed) {
+  InjectError(".chunks", ENOENT);
+  SettleNodes(/*scrubs=*/true);  // Closes the containers.
+  EXPECT_EQ(RemoveNode(source_), ErrorCode::kFailedPrecondition);
+  ClearErrors();
+  ExpectRemovalWithoutLoss();
+}
+
+TEST_F(LeavingHolderTest, MoveFetchesTheContainersOfADamagedStore) {
+  InjectError(".chunks", EIO);  // The move continues after the change of membership.
+  EXPECT_EQ(RemoveNode(source_), ErrorCode::kTimeout);
+  nodes_[source_]->Kill();
+  ClearErrors();
+  ASSERT_OK(Await(nodes_[source_]->disk().OpenFile("/disk-0/store.damaged", {.create = true})));
+  StartNode(source_);
+  ExpectRemovalWithoutLoss();
+}
+
+TEST_F(LeavingHolderTest, BlockedMoveEndsOnceTheLostChunkIsDeleted) {
+  DamageCopy(source_, chunks_[0]);
+  EXPECT_EQ(RemoveNode(source_), ErrorCode::kFailedPrecondition);
+  ReleaseReferences(prepare_id_);
+  RunEpochs(3);
+  EXPECT_EQ(RemoveNode(source_), ErrorCode::kOk);
+}
+
+TEST_F(LeavingHolderTest, BlockedMoveEndsOnceTheLostChunkIsWrittenAgain) {
+  DamageCopy(source_, chunks_[0]);
+  EXPECT_EQ(RemoveNode(source_), ErrorCode::kFailedPrecondition);
+  ASSERT_OK(StoreChunks({chunks_[0]}));
+  ExpectRemovalWithoutLoss();
+}
+
 // One of two holders is dead, and the other's copy is damaged.
 class DeadHolderTest : public LostChunkTest {
  protected:
