@@ -10,4 +10,7 @@ This error is not stored, so it ends when the other journal is mounted again. An
 
 **Cost.** Only beside such a mount: one request to each metadata shard for each drain, and 1.8 s if that mount is silent.
 
+**A regression.** An independent tester (a model) crashed both mounts, and started the new one first. It registered as new again, and so stored a loss that outlasted the other's replay.
+The journal now has a third state, in which only `drain` asks.
+
 **Test.** `test_a_drain_fails_once_an_earlier_mount_has_ended_with_a_backlog`.

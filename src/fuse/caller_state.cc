@@ -54,15 +54,23 @@ bool HasSignalExitCode(const std::string& directory) {
          WIFSIGNALED(exit_code);
 }
 
+std::string ReadThreadField(pid_t thread_id, const char* name) {
+  if (!IsProcOfOwnNamespace()) return "";
+  return ReadStatusFields(fmt::format("/proc/{0}/task/{0}", thread_id))[name];
+}
+
 }  // namespace
 
 bool IsProcOfOwnNamespace() {
   return ReadStatusFields("/proc/self")["NStgid"] == std::to_string(getpid());
 }
 
-std::string ReadSchedulerState(pid_t thread_id) {
-  if (!IsProcOfOwnNamespace()) return "";
-  return ReadStatusFields(fmt::format("/proc/{0}/task/{0}", thread_id))["State"];
+std::string ReadSchedulerState(pid_t thread_id) { return ReadThreadField(thread_id, "State"); }
+
+std::optional<pid_t> ReadProcessId(pid_t thread_id) {
+  pid_t process_id = 0;
+  if (!absl::SimpleAtoi(ReadThreadField(thread_id, "Tgid"), &process_id)) return std::nullopt;
+  return process_id;
 }
 
 CallerState ReadCallerState(pid_t thread_id) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 namespace hivefs {
@@ -24,6 +25,8 @@ using CallerProbe = std::function<CallerState(pid_t thread_id)>;
 CallerState ReadCallerState(pid_t thread_id);
 // The same. Returns the field "State" of proc_pid_status(5), or "" if /proc hides the thread.
 std::string ReadSchedulerState(pid_t thread_id);
+// The same for the field "Tgid".
+std::optional<pid_t> ReadProcessId(pid_t thread_id);
 // If /proc belongs to another PID namespace, a request's thread id names another thread there.
 bool IsProcOfOwnNamespace();
 

@@ -124,7 +124,15 @@ Task<> FuseDispatcher::CancelWritesOfThread(pid_t thread_id) {
 }
 
 Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
-  const pid_t thread_id = running_.at(request_number).request->thread_id();
+  FuseRequest& watched = *running_.at(request_number).request;
+  const pid_t thread_id = watched.thread_id();
+  NodeAccess& access = context_.device.GetNodeAccess();
+  // The process of a direct write can outlive its thread, such as an idle worker of io_uring.
+  pid_t writer_id = 0;
+  TaskScope scope;
+  if (watched.extras().is_direct_write) {
+    scope.Spawn([&]() -> Task<> { writer_id = co_await access.GetProcessId(thread_id); });
+  }
   while (true) {
     co_await SleepFor(kCallerCheckInterval);
     if (FindUnansweredRequest(request_number) == nullptr) co_return;
@@ -141,12 +149,8 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
     InterruptState& interrupt = *request->GetInterrupt();
     if (ShouldCancel(*request, caller)) interrupt.RequestCancellation();
     if (interrupt.IsCancelled()) request->ReplyErrno(EINTR);
-    // An exit does not await an io_uring write. The process may also live on without that thread,
-    // so this ends only a wait for another host's file, as a handled signal does.
-    if (request->extras().is_direct_write && thread_id != 0 &&
-        context_.device.GetNodeAccess().HasExited(thread_id)) {
-      co_return interrupt.RecordSignal();
-    }
+    // An exit does not await an io_uring write. This ends only a wait for another host's file.
+    if (writer_id != 0 && access.HasExited(writer_id)) co_return interrupt.RecordSignal();
   }
 }
 

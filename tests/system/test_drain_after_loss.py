@@ -111,6 +111,10 @@ def test_a_drain_fails_once_an_earlier_mount_has_ended_with_a_backlog(
         run_hivefs("drain", mount, "--timeout", 10, check=False)
         cluster.kill("host-0")
         assert run_hivefs("drain", mount, "--timeout", 10, check=False).returncode != 0
+    (mount := cluster.directory / "third-mount").mkdir()
+    with cluster.run_mount_process("host-0", mount, "--journal", tmp_path / "journal"):
+        wait_until(mount.is_mount)
+        assert run_hivefs("drain", mount, "--timeout", 10, check=False).returncode != 0
         if is_replayed:
             config.write_text(config.read_text().replace("faults/second", "faults/host-0"))
             cluster.heal("host-0")

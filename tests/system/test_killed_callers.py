@@ -7,12 +7,13 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.async_io import requires_x86_64, write_with_ring
+from harness.async_io import invoke_system_call, requires_x86_64, write_with_aio, write_with_ring
 from harness.commands import run_command, wait_until
-from harness.posix import requires_root
+from harness.posix import open_descriptor, requires_root
 
 # Longer than a lease, and than the time after which an idle inode is released.
 EXPIRY_SECONDS = 2
@@ -323,3 +324,19 @@ file = os.open('file', os.O_WRONLY)"""
         owner.write(b"later")
     time.sleep(EXPIRY_SECONDS)
     assert (mounts[0] / "file").read_bytes() == b"later"
+
+
+@requires_x86_64
+def test_aio_write_outlasts_its_thread(mounts):
+    def submit_from_thread(*arguments):
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(invoke_system_call, *arguments).result()
+            time.sleep(EXPIRY_SECONDS)
+        time.sleep(1)
+        owner.close()
+
+    with open(mounts[1] / "file", "wb", buffering=0) as owner:
+        owner.write(b"first")
+        with open_descriptor(mounts[0] / "file", os.O_WRONLY | os.O_DIRECT) as descriptor:
+            assert write_with_aio(descriptor, b"later", 0, submit=submit_from_thread) == 5
+    assert (mounts[1] / "file").read_bytes() == b"later"

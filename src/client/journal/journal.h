@@ -118,10 +118,12 @@ class Journal {
   virtual Task<Status> MarkSkippedRecords() = 0;
   // A shard has registered this mount, so later mounts must keep its nonce.
   virtual void RecordRegistration() = 0;
-  // True from the creation of the file until all shards have answered one mount's registration,
-  // and no other running mount of the host owns an inode. AcknowledgeLostChanges ends it too.
+  // True from the creation of the file until all shards have answered one mount's registration.
   virtual bool IsNew() const = 0;
-  virtual void RecordCompleteRegistration() = 0;
+  // The same, and then until no other mount of the host owns an inode. AcknowledgeLostChanges ends
+  // both.
+  virtual bool WatchesOtherJournals() const = 0;
+  virtual void RecordCompleteRegistration(bool has_active_journal) = 0;
 
   virtual uint64_t GetCapacityBytes() const = 0;
   virtual uint64_t GetUsedBytes() const = 0;

@@ -327,8 +327,9 @@ void RingJournal::RecordRegistration() {
   sync_requested_.NotifyAll();
 }
 
-void RingJournal::RecordCompleteRegistration() {
-  marks_.is_new = 0;
+void RingJournal::RecordCompleteRegistration(bool has_active_journal) {
+  constexpr uint32_t kRegisteredAndWatching = 2;
+  marks_.is_new = has_active_journal && WatchesOtherJournals() ? kRegisteredAndWatching : 0;
   sync_requested_.NotifyAll();
 }
 

@@ -56,8 +56,9 @@ class RingJournal final : public Journal {
   bool HasSkippedRecords() const override { return marks_.has_skipped_records != 0; }
   Task<Status> MarkSkippedRecords() override;
   void RecordRegistration() override;
-  bool IsNew() const override { return marks_.is_new != 0; }
-  void RecordCompleteRegistration() override;
+  bool IsNew() const override { return marks_.is_new == 1; }
+  bool WatchesOtherJournals() const override { return marks_.is_new != 0; }
+  void RecordCompleteRegistration(bool has_active_journal) override;
 
   uint64_t GetCapacityBytes() const override { return durable_.capacity; }
   uint64_t GetUsedBytes() const override { return head_.position - tail_position_; }

@@ -94,31 +94,33 @@ void JournalSupervisor::StartShards(ShardRegistrations registrations) {
       shard.StartRegistration(request);
     }
   }
-  if (journal_.IsNew()) scope_.Spawn(RecordCompleteRegistration());
+  if (journal_.WatchesOtherJournals()) scope_.Spawn(RecordCompleteRegistration());
 }
 
 // Another mount of this host that still answers can end with a backlog later.
 Task<> JournalSupervisor::RecordCompleteRegistration() {
-  bool has_active_journal = false;
+  bool has_active_journal = !journal_.IsNew();  // An earlier mount has seen one.
   for (auto& [id, shard] : pipeline_.session().shards()) {
     if (!(co_await shard.WaitUntilRegistered()).ok()) co_return;
     has_active_journal |= shard.has_active_journal();
   }
-  if (!has_active_journal) journal_.RecordCompleteRegistration();
-  while (journal_.IsNew()) {
+  journal_.RecordCompleteRegistration(has_active_journal);
+  while (journal_.WatchesOtherJournals()) {
     co_await SleepFor(kOtherJournalCheckInterval);
     std::ignore = co_await HasUnreachableChanges();
   }
 }
 
 Task<Result<bool>> JournalSupervisor::HasUnreachableChanges() {
-  if (!journal_.IsNew()) co_return false;
+  if (!journal_.WatchesOtherJournals()) co_return false;
   const auto map = router_.GetShardMap();
   const CheckOtherJournalsRequest request{pipeline_.GetMountId()};
   const std::vector<OtherJournalState> states =
       HIVEFS_CO_TRY(CollectValues(co_await CallShards(router_, map->metadata_shards, request)));
   const OtherJournalState state = std::ranges::max(states);
-  if (state == OtherJournalState::kDrained) journal_.RecordCompleteRegistration();
+  if (state == OtherJournalState::kDrained) {
+    journal_.RecordCompleteRegistration(/*has_active_journal=*/false);
+  }
   co_return state == OtherJournalState::kUnreachable;
 }
 

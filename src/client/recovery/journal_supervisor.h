@@ -38,7 +38,7 @@ class JournalSupervisor {
   // and so does a salvage that takes long.
   Task<Status> Start();
   // Whether changes from before this journal's creation may be in another journal of the host whose
-  // mount does not answer. It asks the shards only while Journal::IsNew.
+  // mount does not answer. It asks the shards only while Journal::WatchesOtherJournals.
   Task<Result<bool>> HasUnreachableChanges();
 
  private:

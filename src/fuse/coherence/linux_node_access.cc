@@ -268,6 +268,10 @@ Future<bool> LinuxNodeAccess::MayBeRenaming(pid_t thread_id) {
   return threads_.Submit([thread_id] { return MayBeInRename(thread_id); });
 }
 
+Future<pid_t> LinuxNodeAccess::GetProcessId(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return ReadProcessId(thread_id).value_or(thread_id); });
+}
+
 Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadCallKind(thread_id); });
 }

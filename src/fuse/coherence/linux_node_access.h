@@ -36,6 +36,7 @@ class LinuxNodeAccess final : public NodeAccess {
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;
+  Future<pid_t> GetProcessId(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
   bool StartReadahead(KernelNodeId node, pid_t reader, FileRange range,

@@ -125,6 +125,8 @@ class NodeAccess {
   virtual Future<AppendFlag> GetAppendFlag(pid_t /*thread_id*/) {
     return MakeReadyFuture(AppendFlag::kMayAppend);
   }
+  // The result is `thread_id` itself if /proc does not show that thread.
+  virtual Future<pid_t> GetProcessId(pid_t thread_id) { return MakeReadyFuture(thread_id); }
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
   }

@@ -88,8 +88,8 @@ def read_with_ring(descriptor, length, offset):
     return buffer.raw[:count]
 
 
-def write_with_aio(descriptor, data, offset, flags=0):
-    """Returns the write's count or negative errno."""
+def write_with_aio(descriptor, data, offset, flags=0, submit=invoke_system_call):
+    """Returns the write's count or negative errno. `submit` makes the call io_submit."""
     context = ctypes.c_ulong()
     invoke_system_call(SYS_IO_SETUP, 1, ctypes.addressof(context))
     try:
@@ -97,7 +97,7 @@ def write_with_aio(descriptor, data, offset, flags=0):
         fields = (flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(data), offset)
         request = ctypes.create_string_buffer(struct.pack("12xIH2xIQQq16x", *fields))
         pointer = ctypes.c_void_p(ctypes.addressof(request))
-        invoke_system_call(SYS_IO_SUBMIT, context.value, 1, ctypes.addressof(pointer))
+        submit(SYS_IO_SUBMIT, context.value, 1, ctypes.addressof(pointer))
         event = ctypes.create_string_buffer(32)
         invoke_system_call(SYS_IO_GETEVENTS, context.value, 1, 1, ctypes.addressof(event), 0)
         return struct.unpack_from("16xq", event)[0]
