@@ -375,3 +375,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [580](580-remounted-disk-ends-a-blocked-move.md) The remedy for `move_blocked` deleted the only copies
 - [581](581-disk-detaches-during-a-move.md) `node remove` succeeded without the chunks of a detached disk
 - [582](582-damaged-store-on-a-leaving-node.md) A leaving node with a damaged store deleted its intact containers
+- [583](583-move-after-a-lost-index.md) A move that follows the accepted loss of an index drops intact chunks (open)

@@ -88,3 +88,19 @@ def test_a_running_node_writes_nothing_below_a_detached_disk(start_cluster, tmp_
     mount_point.mkdir()
     time.sleep(3)
     assert not list(mount_point.iterdir())
+
+
+@pytest.mark.xfail(reason="a move does not wait for the recount after a lost index", strict=False)
+def test_a_removal_right_after_an_accepted_store_loss_keeps_the_intact_chunks(start_cluster):
+    cluster = start_cluster(nodes=4, hosts=1, replicas=1, chunk_shards=8)
+    (cluster.get_mount(0) / "file").write_bytes(os.urandom(8 * MIB))
+    cluster.drain(0)
+    cluster.collect_garbage()
+    cluster.kill("node-3")
+    (cluster.directory / "node-3" / "store.damaged").touch()
+    cluster.start("node-3")
+    cluster.run_admin("node", "remove", "node-3", "--timeout=2s", check=False)
+    cluster.run_admin("node", "confirm-disk", "node-3", "--accept-data-loss")
+    cluster.run_admin("node", "remove", "node-3", "--timeout=20s")
+    cluster.run_admin("gc", "--wait", "--timeout=20s")
+    cluster.run_admin("fsck", "--deep", "--timeout=20s")
