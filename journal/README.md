@@ -376,3 +376,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [581](581-disk-detaches-during-a-move.md) `node remove` succeeded without the chunks of a detached disk
 - [582](582-damaged-store-on-a-leaving-node.md) A leaving node with a damaged store deleted its intact containers
 - [583](583-move-after-a-lost-index.md) A move that follows the accepted loss of an index drops intact chunks (open)
+- [560](560-map-of-an-abandoned-history.md) The map of an abandoned history deleted replicas
+- [561](561-removed-node-ended-data-lost.md) Removing the node that had accepted a loss ended `data_lost`

@@ -2,14 +2,22 @@
 
 #include "control/gc_driver.h"
 #include "control/placement_driver.h"
+#include "rpc/fan_out.h"
 
 namespace hivefs {
 namespace {
 
+constexpr Duration kMapFetchTimeout = 5s;
+
 class ControlShard final : public StateMachine {
  public:
-  ControlShard(ShardRouter& router, Replica& replica, ControlOptions options)
-      : router_(router), replica_(replica), options_(options), state_(router, replica) {
+  ControlShard(Environment& environment, ShardRouter& router, Replica& replica,
+               ControlOptions options)
+      : environment_(environment),
+        router_(router),
+        replica_(replica),
+        options_(options),
+        state_(router, replica) {
     ServeRequests();
   }
 
@@ -43,8 +51,10 @@ class ControlShard final : public StateMachine {
     ServeOnLeader<AddNodeRequest, RemoveNodeRequest, AnnounceStopRequest, RevokeCredentialsRequest,
                   CheckPlacementRequest>(
         [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
-    ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest, RecountReferencesRequest>(
+    ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest>(
         [this](auto request) { return gc_driver_->HandleRequest(request); });
+    ServeOnLeader<RecountReferencesRequest>(
+        [this](auto request) { return HandleAcceptedLoss(request); });
     ServeOnLeader<GetControlStatusRequest>([this](auto) { return GetControlStatus(); });
   }
 
@@ -65,6 +75,33 @@ class ControlShard final : public StateMachine {
     co_return ControlStatus{state_.gc_progress(), gc_driver_->last_error()};
   }
 
+  // Absent nodes and hosts may have maps of an abandoned history, with higher versions. The current
+  // map must supersede them, but only if it reaches every shard: otherwise it may be the outdated
+  // one. The time orders even two histories that were restored from the same backup.
+  Task<Result<EmptyReply>> HandleAcceptedLoss(RecountReferencesRequest request) {
+    for (bool is_new_map = true; is_new_map;) {
+      HIVEFS_CO_TRY(co_await gc_driver_->AwaitShardLeaders());
+      is_new_map = co_await FetchNewerMap();
+    }
+    const uint64_t microseconds =
+        std::max<int64_t>(environment_.GetWallTime().seconds, 0) * 1'000'000;
+    HIVEFS_CO_TRY(co_await state_.ModifyShardMap([](ShardMap&) { return Status(); }, microseconds));
+    co_return co_await gc_driver_->HandleRequest(request);
+  }
+
+  // Returns whether the router has adopted the map of another node.
+  Task<bool> FetchNewerMap() {
+    const auto map = router_.GetShardMap();
+    std::vector<Result<ShardMap>> replies = co_await CallNodes(
+        router_.GetEndpoint(), map->nodes, GetShardMapRequest{}, GetTime() + kMapFetchTimeout);
+    const uint64_t previous_version = router_.GetShardMap()->version;
+    for (Result<ShardMap>& reply : replies) {
+      if (reply.ok()) router_.UpdateShardMap(*std::move(reply));
+    }
+    co_return router_.GetShardMap()->version != previous_version;
+  }
+
+  Environment& environment_;
   ShardRouter& router_;
   Replica& replica_;
   const ControlOptions options_;
@@ -76,9 +113,9 @@ class ControlShard final : public StateMachine {
 
 }  // namespace
 
-std::unique_ptr<StateMachine> CreateControlShard(ShardRouter& router, Replica& replica,
-                                                 ControlOptions options) {
-  return std::make_unique<ControlShard>(router, replica, options);
+std::unique_ptr<StateMachine> CreateControlShard(Environment& environment, ShardRouter& router,
+                                                 Replica& replica, ControlOptions options) {
+  return std::make_unique<ControlShard>(environment, router, replica, options);
 }
 
 }  // namespace hivefs

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "control/control_options.h"
+#include "io/environment.h"
 #include "raft/state_machine.h"
 #include "rpc/shard_router.h"
 
@@ -10,7 +11,7 @@ namespace hivefs {
 
 // Creates the service of one control group replica, on the replica's loop. It serves
 // protocol/control.h through the router's endpoint. The references outlive the result.
-std::unique_ptr<StateMachine> CreateControlShard(ShardRouter& router, Replica& replica,
-                                                 ControlOptions options);
+std::unique_ptr<StateMachine> CreateControlShard(Environment& environment, ShardRouter& router,
+                                                 Replica& replica, ControlOptions options);
 
 }  // namespace hivefs

@@ -71,7 +71,8 @@ Result<std::string> ControlState::NormalizeRow(std::string_view key, std::string
   return EncodeToString(HIVEFS_TRY(Decode<GcProgress>(value)));
 }
 
-Task<Status> ControlState::ModifyShardMap(std::function<Status(ShardMap&)> modify) {
+Task<Status> ControlState::ModifyShardMap(std::function<Status(ShardMap&)> modify,
+                                          uint64_t min_version) {
   const Semaphore::Permit permit = co_await map_update_mutex_.Acquire();
   HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
   const std::shared_ptr<const ShardMap> current_map = router_.GetShardMap();
@@ -81,8 +82,8 @@ Task<Status> ControlState::ModifyShardMap(std::function<Status(ShardMap&)> modif
   }
   ShardMap map = map_without_revocations_;
   HIVEFS_CO_TRY(modify(map));
-  if (map == map_without_revocations_) co_return Status();
-  ++map.version;
+  if (map == map_without_revocations_ && map.version >= min_version) co_return Status();
+  map.version = std::max(map.version + 1, min_version);
   HIVEFS_CO_TRY(MergeRevocations(*current_map, map));
   HIVEFS_CO_TRY(ValidateNextShardMap(*current_map, map));
   co_return co_await CommitCommand(replica_, std::move(map));

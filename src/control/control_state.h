@@ -31,7 +31,8 @@ class ControlState {
 
   // On the leader: commits what `modify` makes of the current map. It gets the map without the
   // revocations, so a call that changes nothing does not copy them. Those that it adds are merged.
-  Task<Status> ModifyShardMap(std::function<Status(ShardMap&)> modify);
+  // The version rises to at least `min_version`, even if nothing else changes.
+  Task<Status> ModifyShardMap(std::function<Status(ShardMap&)> modify, uint64_t min_version = 0);
   // The same, and returns the whole map.
   Task<Result<ShardMap>> UpdateShardMap(std::function<Status(ShardMap&)> modify);
   // On the leader.

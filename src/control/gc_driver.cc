@@ -122,6 +122,11 @@ Task<Result<EmptyReply>> GcDriver::HandleRequest(RecountReferencesRequest /*requ
   co_return EmptyReply{};
 }
 
+Task<Status> GcDriver::AwaitShardLeaders() {
+  HIVEFS_CO_TRY(co_await FetchShardEpochs(router_));
+  co_return Status();
+}
+
 Task<> GcDriver::RequestPeriodicEpochs(Duration interval) {
   constexpr Duration kMinInterval = 10ms;
   while (true) {

@@ -20,6 +20,8 @@ class GcDriver {
   Task<Result<GcProgress>> HandleRequest(StartGcRequest request);
   Task<Result<HoldGcReply>> HandleRequest(HoldGcRequest request);
   Task<Result<EmptyReply>> HandleRequest(RecountReferencesRequest request);
+  // Returns once the leader of every metadata and chunk shard has answered.
+  Task<Status> AwaitShardLeaders();
 
   // Empty unless the last attempt at the running epoch failed.
   const std::string& last_error() const { return last_error_; }

@@ -93,6 +93,14 @@ struct ConfirmDiskRequest {
   NodeId node;  // If it is set, another node refuses the request.
 };
 
+// Makes the receiver audit and report a loss in the stead of a node that is being removed.
+struct RecordLossRequest {
+  static constexpr Method kMethod{"node.RecordLoss"};
+  using Reply = EmptyReply;
+
+  bool needs_recount = false;
+};
+
 // Returns the unused disk space of the Raft log and the key-value store.
 struct CompactNodeRequest {
   static constexpr Method kMethod{"node.Compact", kAdminRoles};

@@ -4,6 +4,7 @@
 #include "audit/pool_audit.h"
 #include "protocol/control.h"
 #include "raft/types.h"
+#include "rpc/fan_out.h"
 
 namespace hivefs {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr const char* kAcceptedLossKey = "L";
 constexpr const char* kPendingAuditKey = "M";
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kTransferTimeout = 3s;
 constexpr Duration kRestorePollInterval = 50ms;
 constexpr Duration kMinAuditInterval = 5s;
 // An audit delays GC, so the pause after it is this many times as long.
@@ -46,6 +48,22 @@ Task<Status> DataLossReporter::RecordLoss(bool is_accepted) {
   if (is_accepted) store_.Write({.values = {{kAcceptedLossKey, ""}}});
   loss_accepted_.NotifyAll();
   co_return co_await store_.Flush();
+}
+
+Task<> DataLossReporter::TransferLossIfRemoving(NodeId self) {
+  if (state_ == AcceptedLossState::kNone || transferred_loss_count_ == accepted_loss_count_)
+    co_return;
+  const auto map = router_.GetShardMap();
+  if (!map->HasNodeFlag(self, &NodeInfo::is_removing)) co_return;
+  std::vector<NodeInfo> targets = map->nodes;
+  std::erase_if(targets, [](const NodeInfo& node) { return node.is_removing; });
+  if (targets.empty()) co_return;
+  const uint64_t loss_count = accepted_loss_count_;
+  const RecordLossRequest request{.needs_recount = store_.Get(kAcceptedLossKey).has_value()};
+  const Result<EmptyReply> reply =
+      co_await CallNode(router_.GetEndpoint(), targets[GenerateRandom() % targets.size()], request,
+                        GetTime() + kTransferTimeout);
+  if (reply.ok()) transferred_loss_count_ = loss_count;
 }
 
 Task<> DataLossReporter::ResolveLosses() {

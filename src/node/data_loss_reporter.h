@@ -16,13 +16,15 @@ class DataLossReporter {
  public:
   DataLossReporter(KeyValueStore& store, ShardRouter& router);
 
-  Task<Status> RecordAcceptedLoss() { return RecordLoss(/*is_accepted=*/true); }
+  // Only an accepted loss causes a recount.
+  Task<Status> RecordLoss(bool is_accepted);
+  // If `self` is being removed, makes one attempt to record its unresolved loss on another node.
+  Task<> TransferLossIfRemoving(NodeId self);
   // Starts the audits, but no recount, if this node's restore turns out to be that of a majority.
   void WatchRestore(const RestoreDetector& detector, RaftHost& raft);
   AcceptedLossState state() const { return state_; }
 
  private:
-  Task<Status> RecordLoss(bool is_accepted);
   Task<> ResolveLosses();
   Task<> RequestRecount();
   Task<> AuditDamage();
@@ -31,6 +33,7 @@ class DataLossReporter {
   ShardRouter& router_;
   AcceptedLossState state_ = AcceptedLossState::kNone;
   uint64_t accepted_loss_count_ = 0;
+  std::optional<uint64_t> transferred_loss_count_;
   Notifier loss_accepted_;
   TaskScope tasks_;
 };

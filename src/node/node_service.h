@@ -22,6 +22,7 @@ class NodeService {
   Task<Result<NodeReport>> HandleRequest(SyncNodeRequest request);
   Task<Result<EmptyReply>> HandleRequest(MoveLeaderRequest request);
   Task<Result<ConfirmDiskReply>> HandleRequest(ConfirmDiskRequest request);
+  Task<Result<EmptyReply>> HandleRequest(RecordLossRequest request);
   Task<Result<EmptyReply>> HandleRequest(CompactNodeRequest request);
   Task<Result<QueryHostsReply>> HandleRequest(QueryHostsRequest request);
 

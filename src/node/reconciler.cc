@@ -120,7 +120,7 @@ Task<Status> Reconciler::OpenReplica(const ShardMap& map, const ShardInfo& shard
   const auto create_state_machine = [&parts = components_, is_chunk_shard](Replica& replica) {
     if (is_chunk_shard) return parts.chunk_store->CreateShard(replica);
     if (replica.GetShardId() == kControlShard) {
-      return CreateControlShard(*parts.router, replica, parts.options.control);
+      return CreateControlShard(parts.environment, *parts.router, replica, parts.options.control);
     }
     return CreateMetadataShard(parts.environment, *parts.router, replica,
                                parts.options.GetSpillDirectory());

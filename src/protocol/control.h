@@ -86,8 +86,9 @@ struct StartGcRequest {
   bool is_deferred = false;  // The epoch starts only at the end of the current gc_interval.
 };
 
-// States that an operator has accepted the loss of committed entries. Returns after an epoch that
-// is higher than any shard's, in which every chunk shard has recounted its references.
+// States that an operator has accepted the loss of committed entries. Raises the map's version
+// above those of the lost history, and returns after an epoch that is higher than any shard's, in
+// which every chunk shard has recounted its references.
 struct RecountReferencesRequest {
   static constexpr Method kMethod{"control.RecountReferences"};
   using Reply = EmptyReply;

@@ -49,16 +49,16 @@ constexpr auto kChecks = MakeChecks<
     GetNodeReportRequest, metadata::GetParentRequest, GetShardMapRequest, HoldGcRequest,
     InspectInodesRequest, InvalidateRequest, ListChunkIndexRequest, ListDirectoriesRequest,
     ListJournalsRequest, ListReplicaRecordsRequest, LocateChunksRequest, LookupChunksRequest,
-    LookupRequest, MoveLeaderRequest, OfferRequest, PrepareRequest, ProbePeersRequest, ProbeRequest,
-    PingHostRequest, PullDeltasRequest, PullRecountRequest, QueryHostsRequest,
-    QueryOpenInodesRequest, RaftBulkRequest, RaftControlRequest, RaftNodeHeartbeatRequest,
-    RaftSnapshotPageRequest, ReadChunksRequest, ReadDirectoryRequest, ReapOrphansRequest,
-    RecallRequest, RechunkFilesRequest, RegisterRequest, RemoveNodeRequest, RenewLeaseRequest,
-    metadata::ResolveEntryRequest, metadata::ResolveRequest, RevokeCredentialsRequest, RunGcRequest,
-    SealRequest, SettleChunksRequest, StartGcRequest, SyncNodeRequest, TestLockRequest,
-    UploadRequest, metadata::VoteRequest, CompareReplicasRequest, RaftDigestRequest,
-    RaftDiscardRequest, RaftMarkVerifiedRequest, RecountReferencesRequest, AnnounceStopRequest,
-    InspectEntriesRequest, CheckOtherJournalsRequest>();
+    LookupRequest, MoveLeaderRequest, RecordLossRequest, OfferRequest, PrepareRequest,
+    ProbePeersRequest, ProbeRequest, PingHostRequest, PullDeltasRequest, PullRecountRequest,
+    QueryHostsRequest, QueryOpenInodesRequest, RaftBulkRequest, RaftControlRequest,
+    RaftNodeHeartbeatRequest, RaftSnapshotPageRequest, ReadChunksRequest, ReadDirectoryRequest,
+    ReapOrphansRequest, RecallRequest, RechunkFilesRequest, RegisterRequest, RemoveNodeRequest,
+    RenewLeaseRequest, metadata::ResolveEntryRequest, metadata::ResolveRequest,
+    RevokeCredentialsRequest, RunGcRequest, SealRequest, SettleChunksRequest, StartGcRequest,
+    SyncNodeRequest, TestLockRequest, UploadRequest, metadata::VoteRequest, CompareReplicasRequest,
+    RaftDigestRequest, RaftDiscardRequest, RaftMarkVerifiedRequest, RecountReferencesRequest,
+    AnnounceStopRequest, InspectEntriesRequest, CheckOtherJournalsRequest>();
 
 }  // namespace
 

@@ -180,6 +180,43 @@ def test_nodes_from_before_the_growth_keep_the_current_history(start_cluster, ar
     assert_files_exist(cluster, paths)
 
 
+@pytest.mark.parametrize("returning_count", [1, 4])
+def test_later_nodes_do_not_replace_the_map_after_an_accepted_restore(
+    start_cluster, returning_count
+):
+    cluster = start_cluster(nodes=3, hosts=1, metadata_shards=2, chunk_shards=2)
+    nodes = FOUR_NODES[:3]
+    paths = create_files(cluster, "before-backup")
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.kill(*nodes)
+    backup = Backup(cluster, nodes)
+    cluster.up(nodes=7)
+    cluster.collect_garbage()
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.kill("node-*")
+    backup.restore()
+    cluster.start(*nodes)
+    wait_until(lambda: has_warning(cluster, "restart_wait"))
+    time.sleep(ELECTION_SECONDS)
+    for node in nodes:
+        cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
+    cluster.wait_until_healthy()
+    cluster.start("host-0")
+    paths += create_files(cluster, "after-restore")
+    cluster.run_cluster_command("stop", "host-0")
+
+    def count_removals():
+        return sum(cluster.read_log(node).count("removed the replica") for node in nodes)
+
+    removal_count = count_removals()
+    cluster.start(*(f"node-{3 + index}" for index in range(returning_count)))
+    # A node that is not polled exchanges maps with one random peer per second.
+    time.sleep(8)
+    assert count_removals() == removal_count
+    assert len(cluster.get_status()["nodes"]) == len(nodes)
+    assert_files_exist(cluster, paths)
+
+
 @pytest.mark.parametrize("is_one_node_gone", [False, True])
 def test_pool_that_is_restored_as_a_whole_reuses_no_inode_number(start_cluster, is_one_node_gone):
     cluster = start_cluster(hosts=2, metadata_shards=1)
@@ -260,3 +297,17 @@ def test_health_is_degraded_until_the_files_that_lost_chunks_are_deleted(
     path.unlink()
     cluster.collect_garbage()
     cluster.wait_until_healthy()
+
+
+def test_health_stays_degraded_after_the_node_that_accepted_a_loss_is_removed(start_cluster):
+    cluster = start_cluster(nodes=4, hosts=1, replicas=1)
+    path = cluster.get_mount(0) / "file"
+    write_file(path, generate_bytes(4096 * KIB, "old"))
+    cluster.drain(0)
+    cluster.kill("node-3")
+    shutil.rmtree(cluster.directory / "node-3")
+    cluster.start("node-3")
+    accept_loss(cluster, "node-3")
+    cluster.run_admin("node", "remove", "node-3")
+    assert has_warning(cluster, "data_lost")
+    wait_until(lambda: "files lack chunks" in cluster.run_admin("status", check=False).stdout, 60)

@@ -1,0 +1,13 @@
+# Removing the node that had accepted a loss ended `data_lost`
+
+**Found by** an independent tester (a model). With `--replicas 1`, health was `ok` after `node remove` of the emptied node, while files gave `EIO`.
+
+**Cause.** The pending audit and recount are stored only on the node that accepted the loss.
+
+**Fix.** A node that is being removed records them on a remaining node (`node.RecordLoss`) before it answers the control leader's poll. It repeats a failed attempt at the next poll.
+
+**Cost.** One new method. Both nodes audit until the removed one stops.
+
+**Still open.** A node that is down during its removal transfers nothing, and the warning is absent while it is down.
+
+**Test.** `test_health_stays_degraded_after_the_node_that_accepted_a_loss_is_removed`.
