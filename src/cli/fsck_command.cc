@@ -4,12 +4,14 @@
 #include "audit/pool_audit.h"
 #include "cli/pool_command.h"
 #include "cli/progress.h"
+#include "rpc/fan_out.h"
 #include "transfer/inode_paths.h"
 
 namespace hivefs {
 namespace {
 
 constexpr Duration kPathTimeout = 1ms;  // For each path, in addition to kCommandTimeout.
+constexpr size_t kInodesPerEntryScan = 16384;
 
 struct FsckArguments {
   std::string config_path;
@@ -19,15 +21,51 @@ struct FsckArguments {
   std::optional<Duration> timeout;
 };
 
-Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit) {
+using EntriesByInode = std::map<InodeId, std::vector<FoundEntry>>;
+
+// An inode records its newest name, which may by now belong to another file. The operator deletes
+// the damaged files, so their names come from a scan of the directories.
+Task<Result<EntriesByInode>> FindFileEntries(ShardRouter& router, std::span<const InodeId> files) {
+  const auto map = router.GetShardMap();
+  EntriesByInode entries;
+  for (const InodeId file : files) entries[file] = {};
+  while (!files.empty()) {
+    const auto batch = files.first(std::min(files.size(), kInodesPerEntryScan));
+    files = files.subspan(batch.size());
+    const FindEntriesRequest request{{batch.begin(), batch.end()}};
+    const auto replies =
+        HIVEFS_CO_TRY(CollectValues(co_await CallShards(router, map->metadata_shards, request)));
+    for (const auto& reply : replies) {
+      for (const FoundEntry& entry : reply) entries[entry.inode].push_back(entry);
+    }
+  }
+  co_return entries;
+}
+
+Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit,
+                           const EntriesByInode& damaged_entries) {
   const AuditFindings& findings = audit.findings;
   std::vector<InodeId> inodes = audit.affected_files;
   for (const InodeProblem& problem : findings.inode_problems) inodes.push_back(problem.inode);
+  for (const auto& [file, entries] : damaged_entries) {
+    for (const FoundEntry& entry : entries) inodes.push_back(entry.directory);
+  }
   auto paths = co_await FindInodePaths(router, inodes,
                                        GetTime() + kCommandTimeout + kPathTimeout * inodes.size());
   const auto list_paths = [&](const std::vector<InodeId>& files) {
     std::set<std::string> names;
-    for (const InodeId file : files) names.insert(EscapeName(paths[file]));
+    for (const InodeId file : files) {
+      const auto entries = damaged_entries.find(file);
+      if (entries == damaged_entries.end()) {
+        names.insert(EscapeName(paths[file]));
+        continue;
+      }
+      if (entries->second.empty()) names.insert(fmt::format("<inode {}>", file));
+      for (const FoundEntry& entry : entries->second) {
+        const std::string prefix = entry.directory == kRootInode ? "" : paths[entry.directory];
+        names.insert(EscapeName(prefix + "/" + entry.name));
+      }
+    }
     return names;
   };
   std::vector<std::string> problems = findings.replica_problems;
@@ -74,6 +112,7 @@ void PrintReport(const JsonValue& report) {
 
 Task<Status> CheckPool(ShardRouter& router, const FsckArguments& arguments) {
   PoolAudit audit;
+  EntriesByInode damaged_entries;
   HIVEFS_CO_TRY(co_await RunWithProgress(
       router, arguments.timeout, [&](StepCallback report_step) -> Task<Status> {
         if (arguments.repairs_entries) {
@@ -81,9 +120,10 @@ Task<Status> CheckPool(ShardRouter& router, const FsckArguments& arguments) {
           HIVEFS_CO_TRY(co_await AuditPool(router, /*is_deep=*/false, report_step, time));
         }
         audit = HIVEFS_CO_TRY(co_await AuditPool(router, arguments.is_deep, report_step));
+        damaged_entries = HIVEFS_CO_TRY(co_await FindFileEntries(router, audit.damaged_files));
         co_return Status();
       }));
-  const JsonValue report = co_await MakeReport(router, audit);
+  const JsonValue report = co_await MakeReport(router, audit, damaged_entries);
   if (arguments.use_json) {
     fmt::print("{}", FormatJson(report));
   } else {

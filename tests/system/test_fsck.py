@@ -129,3 +129,20 @@ def test_repair_links_an_unreachable_directory_into_the_root(cluster):
     cluster.run_admin("fsck", "--repair")
     assert os.listdir(root) == [name]
     assert (root / name / "file").read_bytes() == b"content"
+
+
+def test_damaged_paths_omit_a_removed_link_whose_name_is_reused(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1)
+    mount = cluster.get_mount(0)
+    write_file(mount / "file", generate_bytes(16 * KIB))
+    (mount / "directory").mkdir()
+    for name in ("directory/link", "latest"):
+        os.link(mount / "file", mount / name)
+    os.unlink(mount / "latest")
+    write_file(mount / "latest", b"")
+    cluster.run_cluster_command("stop", "host-0")
+    container_path = cluster.query_admin("info", "/file")["extents"][0]["replicas"][0]["path"]
+    cluster.down()
+    os.remove(container_path)
+    cluster.start("node-0")
+    assert run_failing_fsck(cluster)[1]["damaged_paths"] == ["/directory/link", "/file"]

@@ -189,3 +189,14 @@ def test_a_direct_descriptor_reads_mapped_stores(mounts, flags):
         _, mapping = stack.enter_context(map_file(mounts[0] / "file"))
         mapping[:3] = b"new"
         assert os.pread(direct, 3, 0) == b"new"
+
+
+def test_drain_commits_earlier_stores(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=2)
+    write_file(cluster.get_mount(0) / "file", bytes(PAGE_SIZE))
+    with map_file_in_process(cluster.get_mount(0) / "file") as store_data:
+        store_data(0)
+        cluster.drain(0)
+        cluster.kill("host-0")
+    cluster.start("host-0")
+    assert (cluster.get_mount(1) / "file").read_bytes()[:4] == b"data"
