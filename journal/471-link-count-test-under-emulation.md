@@ -11,3 +11,5 @@ as with 0.2.0. Under QEMU they took 0.35 to 0.58 s in 12 runs, and the waiting c
 
 The test repeats a call once after `EBUSY`, and only if its own four calls have kept the file open for over half a second. Its assertion is unchanged.
 Our first version repeated without a limit. A second reader (a model) pointed out that a real stall would then pass.
+
+`test_lookup_by_another_caller_without_a_thread_id_leaves_a_moved_directory_usable` later failed with the same error, at a load of about 280. In that case it now runs once more on a new cluster, where no error is accepted.

@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -130,13 +131,25 @@ def test_damage_locks_only_the_affected_file(cluster, mounts, journal_path):
     assert (mounts[1] / "damaged").read_bytes() == b"repaired"
 
 
-def test_no_write_is_replayed_below_a_directory_whose_rename_is_damaged(start_cluster):
-    cluster = start_cluster(fault_injection=True, journal_size="8MiB", metadata_shards=1)
+def rename_while_partitioned(cluster):
+    """Returns False if the ownership of "job", which lasts a second, ended before the rename."""
     job = cluster.get_mount(0) / "job"
     (job / "current").mkdir(parents=True)
-    with open_while_partitioned(cluster, ["job/current/data"]) as descriptors:
-        os.rename(job / "current", job / "retired")
+    with (
+        ThreadPoolExecutor(1) as pool,
+        open_while_partitioned(cluster, ["job/current/data"]) as descriptors,
+    ):
+        try:
+            pool.submit(os.rename, job / "current", job / "retired").result(timeout=5)
+        except TimeoutError:
+            return False
         write_durably(descriptors["job/current/data"], b"unfinished")
+    return True
+
+
+def test_no_write_is_replayed_below_a_directory_whose_rename_is_damaged(start_cluster):
+    options = {"fault_injection": True, "journal_size": "8MiB", "metadata_shards": 1}
+    cluster = next(filter(rename_while_partitioned, (start_cluster(**options) for _ in range(3))))
     journal = cluster.directory / "host-0/journal"
     overwrite_blocks(journal, journal.read_bytes().replace(b"retired", b"damaged"))
     cluster.start("host-0")

@@ -152,10 +152,9 @@ def test_unreachable_open_file_loses_a_link_only_with_a_known_count(unreachable_
         assert file.read() == b"content"
 
 
-def test_lookup_by_another_caller_without_a_thread_id_leaves_a_moved_directory_usable(
-    cluster, mounts
-):
-    remote = mounts[1]
+def check_moved_directory(cluster):
+    """Returns False if the owner kept its file open for so long that EBUSY is correct."""
+    remote = cluster.get_mount(1)
 
     def replace_directory(name):
         (remote / name).rename(remote / f"moved-{name}")
@@ -173,6 +172,7 @@ def test_lookup_by_another_caller_without_a_thread_id_leaves_a_moved_directory_u
         (local / "first").rmdir()  # This call is restarted.
         with open(remote / "second/busy", "wb"):
             # The first call waits for the owner, and the second for the first, after its lookup.
+            start_time = time.monotonic()
             calls = [pool.submit(os.unlink, "busy", dir_fd=directory)]
             time.sleep(0.05)
             calls.append(pool.submit((local / "second").rmdir))
@@ -180,11 +180,21 @@ def test_lookup_by_another_caller_without_a_thread_id_leaves_a_moved_directory_u
             replace_directory("second")
             calls.append(pool.submit((local / "second").exists))
             time.sleep(0.1)
+        is_owner_slow = time.monotonic() - start_time > 0.8
+        if is_owner_slow and getattr(calls[0].exception(), "errno", 0) == errno.EBUSY:
+            return False
         for call in calls:
             call.result()
         (local / "moved-second/file").touch()
         assert os.listdir(directory) == ["file"]
         assert sorted(os.listdir(remote)) == ["moved-first", "moved-second"]
+    return True
+
+
+def test_lookup_by_another_caller_without_a_thread_id_leaves_a_moved_directory_usable(
+    start_cluster,
+):
+    assert check_moved_directory(start_cluster()) or check_moved_directory(start_cluster())
 
 
 def test_unlink_succeeds_after_another_host_has_relinked_the_name(mounts):
