@@ -13,3 +13,5 @@
 **Still open.** The abandoned map wins if a later node starts before that commit, or if the restore included the state directories and nobody has accepted a loss. The ids of the later nodes are issued again.
 
 **Test.** `test_later_nodes_do_not_replace_the_map_after_an_accepted_restore`.
+
+By our reading, restoring one backup twice can also reuse terms and inode serials. We have not tested that.

@@ -4,10 +4,10 @@
 
 **Cause.** Nothing started the kernel's writeback.
 
-**Fix.** A drain first drops the pages of each open file that may have a writable mapping, which writes them back.
+**Failed attempt.** 7829d04 dropped the pages of each open file that may have a writable mapping, which writes them back. Another tester (a model) then lost synced data
+in 3 of 3 runs: a process read a local file with `O_DIRECT` into such a mapping, and the drop probably detached the pinned pages. That is worse, so we undid it.
+Other drops of a mapped file's pages may have the same effect, which we have not tested.
 
-**Rejected.** `sync_file_range` would keep the pages, but needs an open, which breaks another process's lease.
+**State.** Open. `sync_file_range` would keep the pages, but needs an open, which breaks another process's lease.
 
-**Cost.** Such files lose their cached pages at each drain. A drain waits for a write that has locked one of those pages.
-
-**Test.** `test_drain_commits_earlier_stores`.
+**Test.** `test_drain_commits_earlier_stores` is expected to fail.

@@ -380,3 +380,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [561](561-removed-node-ended-data-lost.md) Removing the node that had accepted a loss ended `data_lost`
 - [562](562-fsck-named-a-removed-link.md) `fsck` named an intact file as damaged
 - [563](563-drain-omitted-mapped-stores.md) `drain` omitted the stores to a mapping
+- [584](584-blocked-move-stopped-growth.md) A blocked move kept other groups at one voter

@@ -485,8 +485,12 @@ ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions) {
            std::ranges::all_of(shard->nodes,
                                [&](NodeId node) { return candidates.contains(node); });
   });
-  if (!is_stable || conditions.has_growing_shards || CountMovingShards(map) != 0) return map;
+  if (!is_stable || conditions.has_growing_shards ||
+      CountMovingShards(map) > conditions.blocked_move_count) {
+    return map;
+  }
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
+    if (conditions.blocked_move_count != 0 && map.IsChunkShard(shards.front().id)) continue;
     Placer placer(map, shards, candidates, conditions);
     bool is_balanced = true;
     while (placer.StartRebalanceMove()) is_balanced = false;

@@ -275,7 +275,8 @@ Task<NodeReports> PlacementDriver::PollNodes() {
 PlacementConditions PlacementDriver::GetConditions(const ShardMap& map,
                                                    Duration dead_node_timeout) const {
   PlacementConditions conditions{.has_growing_shards = CountGrowingShards(map, reports_) != 0,
-                                 .space = CreateSpaceBudget(reports_)};
+                                 .space = CreateSpaceBudget(reports_),
+                                 .blocked_move_count = blocked_moves_.size()};
   for (const auto& [node, report] : reports_) {
     conditions.live_nodes.insert(node);
     if (report.IsNearlyFull()) conditions.nearly_full_nodes.insert(node);

@@ -136,7 +136,8 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
   while (true) {
     co_await SleepFor(kCallerCheckInterval);
     if (FindUnansweredRequest(request_number) == nullptr) co_return;
-    const CallerState caller = co_await ProbeCaller(thread_id);
+    const bool has_thread_exited = writer_id != 0 && access.HasExited(thread_id);
+    const CallerState caller = co_await ProbeCaller(has_thread_exited ? writer_id : thread_id);
     FuseRequest* request = FindUnansweredRequest(request_number);
     if (request == nullptr) co_return;
     if (request->extras().is_dropping_pages && !context_.files.MayBlockDrops(request->node())) {

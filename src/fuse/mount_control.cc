@@ -169,7 +169,6 @@ Task<Status> HandleMountControl(FuseRequest& request, std::string xattr_name, si
   TaskScope scope;
   scope.Spawn(ReplyAtDeadlineOrInterrupt(request,
                                          has_timeout ? GetTime() + timeout_ms * 1ms : kNoDeadline));
-  co_await request.context().files.WriteBackAllStores();
   SendControlReply(request, DrainReply{co_await request.filesystem().Drain()});
   co_return Status();
 }

@@ -309,7 +309,8 @@ def test_killed_direct_reader_ends_while_its_host_is_cut_off(start_cluster, star
 
 
 @requires_x86_64
-def test_ring_write_of_an_ended_job_overwrites_no_later_write(cluster, mounts, start_job):
+@pytest.mark.parametrize("is_reaped", [True, False])
+def test_ring_write_of_an_ended_job_overwrites_no_later_write(mounts, start_job, is_reaped):
     setup = f"""
 import sys; sys.path = {sys.path!r}
 from harness.async_io import write_with_ring
@@ -319,7 +320,8 @@ file = os.open('file', os.O_WRONLY)"""
         job = start_job(mounts[0], setup, "write_with_ring(file, b'ended', 0)")
         start_calls([job])
         job.kill()
-        assert job.wait(timeout=10) == -signal.SIGKILL
+        if is_reaped:
+            assert job.wait(timeout=10) == -signal.SIGKILL
         time.sleep(EXPIRY_SECONDS)
         owner.write(b"later")
     time.sleep(EXPIRY_SECONDS)

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.commands import run_command, wait_until
-from harness.files import KIB, MIB, generate_bytes, hash_file, write_file
+from harness.files import KIB, MIB, generate_bytes, hash_file, overwrite_blocks, write_file
 from harness.writer import write_continuously
 
 
@@ -199,3 +199,19 @@ def test_counts_stay_exact_through_churn_replays_and_membership_changes(start_cl
     assert cluster.assert_consistent()["chunk_count"] == 0
     containers = cluster.directory.glob("node-[!1]/containers/**/*")
     assert sum(path.stat().st_size for path in containers if path.is_file()) < MIB
+
+
+def test_a_blocked_move_lets_the_metadata_shards_grow(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, replicas=1)
+    write_file(cluster.get_mount(0) / "file", generate_bytes(8 * MIB))
+    cluster.drain(0)
+    cluster.collect_garbage()
+    for path in cluster.directory.rglob("*.chunks"):
+        content = bytearray(path.read_bytes())
+        for offset in range(100 * KIB, len(content), 100 * KIB):
+            content[offset] ^= 1
+        overwrite_blocks(path, content)
+    cluster.up(nodes=2)
+    wait_until(lambda: "move_blocked" in cluster.run_admin("status").stdout, timeout=60)
+    cluster.up(nodes=3)
+    wait_until(lambda: list_nodes(cluster)["node-2"]["replica_count"] > 0, timeout=60)

@@ -116,8 +116,6 @@ class FileCoherence final : public KernelFileCache {
   // Waits until the host has answered the writeback of each earlier store to `range`. The caller of
   // the request may hold the inode lock.
   Task<> WriteBackStores(Call call, FileRange range);
-  // The same for all open files. It drops the pages of those that may have a writable mapping.
-  Task<> WriteBackAllStores();
   // Directly precedes Filesystem::SetAttributes.
   Task<Status> PrepareAttributeChange(Call call, AttributeChange change, InterruptFlag interrupt);
   // Replaces AddHandle for an OPEN request, whose node may be mapped or the target of a copy.

@@ -47,16 +47,6 @@ Task<> FileCoherence::WriteBackStores(Call call, FileRange range) {
   }
 }
 
-// A drop waits for the writeback of each dirty page. Unlike WriteBackRange, it does not open the
-// file, which would break a lease.
-Task<> FileCoherence::WriteBackAllStores() {
-  const auto nodes = open_nodes_;
-  for (const auto& [id, node] : nodes) {
-    if (MayHaveDirtyPages(id) && node->file.pages().MayExist())
-      co_await updater_.DropPages(node, kWholeFile);
-  }
-}
-
 // For a new reader, which would otherwise see the time change at its first seek. No byte depends on
 // this, so the open waits neither for the ownership nor beyond the timeout.
 Task<> FileCoherence::UpdateModifyTime(FileNodePointer node) {
