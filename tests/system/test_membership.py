@@ -201,7 +201,7 @@ def test_counts_stay_exact_through_churn_replays_and_membership_changes(start_cl
     assert sum(path.stat().st_size for path in containers if path.is_file()) < MIB
 
 
-def test_a_blocked_move_lets_the_metadata_shards_grow(start_cluster):
+def start_blocked_move(start_cluster):
     cluster = start_cluster(nodes=1, hosts=1, replicas=1)
     write_file(cluster.get_mount(0) / "file", generate_bytes(8 * MIB))
     cluster.drain(0)
@@ -213,5 +213,24 @@ def test_a_blocked_move_lets_the_metadata_shards_grow(start_cluster):
         overwrite_blocks(path, content)
     cluster.up(nodes=2)
     wait_until(lambda: "move_blocked" in cluster.run_admin("status").stdout, timeout=60)
+    return cluster
+
+
+@pytest.mark.xfail(reason="a leaving replica sweeps no epoch", strict=False)
+def test_a_blocked_move_lets_its_restarted_node_reclaim_space(start_cluster):
+    cluster = start_blocked_move(start_cluster)
+    write_file(cluster.get_mount(0) / "garbage", generate_bytes(64 * MIB, 1))
+    cluster.drain(0)
+    cluster.kill("node-0")
+    cluster.start("node-0")
+    (cluster.get_mount(0) / "garbage").unlink()
+    cluster.drain(0)
+    cluster.run_admin("gc", "--wait", "--timeout=15s")
+    containers = (cluster.directory / "node-0").rglob("*.chunks")
+    assert sum(path.stat().st_size for path in containers) < 12 * MIB
+
+
+def test_a_blocked_move_lets_the_metadata_shards_grow(start_cluster):
+    cluster = start_blocked_move(start_cluster)
     cluster.up(nodes=3)
     wait_until(lambda: list_nodes(cluster)["node-2"]["replica_count"] > 0, timeout=60)
