@@ -381,3 +381,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [562](562-fsck-named-a-removed-link.md) `fsck` named an intact file as damaged
 - [563](563-drain-omitted-mapped-stores.md) `drain` omitted the stores to a mapping
 - [584](584-blocked-move-stopped-growth.md) A blocked move kept other groups at one voter
+- [700](700-waiting-change-through-a-descriptor.md) A waiting `fsetxattr` ignored a `chmod`
+- [701](701-set-group-id-without-group-execute.md) A non-member's write kept set-group-ID

@@ -89,6 +89,7 @@ class Filesystem {
 
   // Attributes.
   Task<Result<AttributeReply>> GetAttributes(InodeId inode);
+  Task<Result<Inode>> GetInodeState(InodeId inode);  // With its xattrs.
   Task<Result<AttributeReply>> SetAttributes(Caller caller, InodeId inode, AttributeChange change);
   Task<Result<std::string>> ReadSymlink(InodeId inode);
   Task<Result<std::string>> GetXattr(InodeId inode, std::string name);

@@ -12,6 +12,10 @@ Task<Result<AttributeReply>> Filesystem::GetAttributes(InodeId inode) {
   co_return reader.MakeAttributeReply(*target);
 }
 
+Task<Result<Inode>> Filesystem::GetInodeState(InodeId inode) {
+  co_return HIVEFS_CO_TRY(co_await BeginOperation().reader.GetInode(inode))->state;
+}
+
 Task<Result<Attributes>> Filesystem::GetKnownAttributes(InodeId inode) {
   co_return HIVEFS_CO_TRY(co_await host_->reader.GetKnownInode(inode))->state.attributes;
 }
@@ -34,6 +38,7 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
       change.size ? !change.handle : change.access_time_is_now && change.modify_time_is_now;
   const AttributeDerivation derivation{
       .clears_set_id_bits = change.clears_set_id_bits,
+      .clears_set_group_id = change.clears_set_group_id,
       .access_time_is_now = change.access_time_is_now,
       .modify_time_is_now = change.modify_time_is_now || (change.size && !change.modify_time),
       .checked_owner = change.checked_owner,

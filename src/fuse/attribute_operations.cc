@@ -3,6 +3,7 @@
 #include <sys/xattr.h>
 
 #include "async/wait.h"
+#include "fuse/caller_groups.h"
 #include "fuse/coherence/own_requests.h"
 #include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_operations.h"
@@ -15,7 +16,6 @@ namespace {
 // A kernel with SELinux does not pass this attribute to FUSE. After one EOPNOTSUPP, `ls -l` stops
 // asking for it.
 constexpr std::string_view kSelinuxLabelName = "security.selinux";
-constexpr Duration kCallKindQueryTimeout = 1s;
 
 Timestamp ConvertToTimestamp(timespec time) {
   return {time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
@@ -114,18 +114,6 @@ Task<Result<std::optional<OwnerIds>>> RefuseOutdatedOwnerCheck(
   co_return Status::FromErrno(ESTALE, "the kernel may have checked an earlier owner or group");
 }
 
-// Follows a change of times or xattrs, and returns true if it must run again without its check. The
-// kernel repeats no call through a descriptor, so that keeps the permission with which it began.
-Task<bool> WaivePermissionCheck(FuseRequest& request, Status status) {
-  if (status.ToErrno() != ESTALE || !request.permission_check()) co_return false;
-  const std::optional<CallKind> kind =
-      co_await AwaitFor(kCallKindQueryTimeout,
-                        request.context().device.GetNodeAccess().GetCallKind(request.thread_id()));
-  if (kind == CallKind::kPathChange) co_return false;
-  request.permission_check().reset();
-  co_return true;
-}
-
 // For a request without fields, which precedes a write or is chown(-1, -1). The kernel checks no
 // owner for either. Returns false if it must not remove the set-ID bits; a write does that itself.
 Task<Result<bool>> AdmitEmptyChange(FuseRequest& request) {
@@ -155,6 +143,10 @@ Task<Status> ChangeAttributes(FuseRequest& request, AttributeChange change) {
   if (change.clears_set_id_bits && !change.uid && !change.gid && !change.size) {
     change.clears_set_id_bits = HIVEFS_CO_TRY(co_await AdmitEmptyChange(request));
   }
+  if (change.clears_set_id_bits && request.GetCaller().uid != 0) {
+    const Attributes known = HIVEFS_CO_TRY(co_await filesystem.GetKnownAttributes(request.inode()));
+    change.clears_set_group_id = co_await MustClearSetGroupId(request, known);
+  }
   if (change.handle && change.size) {
     HIVEFS_CO_TRY(co_await request.context().files.AdmitTruncation(
         request.GetCall(change.handle), *change.size, request.GetCaller().interrupt));
@@ -162,7 +154,9 @@ Task<Status> ChangeAttributes(FuseRequest& request, AttributeChange change) {
   HIVEFS_CO_TRY(co_await request.context().files.PrepareAttributeChange(request.GetCall(), change,
                                                                         request.GetInterrupt()));
   auto result = co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change);
-  if (!change.size && co_await WaivePermissionCheck(request, result.status())) {
+  if (!change.size && change.access_time_is_now && change.modify_time_is_now &&
+      result.status().ToErrno() == ESTALE && request.permission_check()) {
+    HIVEFS_CO_TRY(co_await RenewWriteCheck(request));
     result = co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change);
   }
   AttributeReply reply = HIVEFS_CO_TRY(std::move(result));
@@ -245,7 +239,11 @@ Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
                                             derivation);
   };
   Status status = co_await apply_change();
-  if (co_await WaivePermissionCheck(request, status)) status = co_await apply_change();
+  if (status.ToErrno() == ESTALE && request.permission_check() &&
+      change.name.starts_with("user.")) {
+    HIVEFS_CO_TRY(co_await RenewWriteCheck(request));
+    status = co_await apply_change();
+  }
   HIVEFS_CO_TRY(status);
   request.context().names.RecordInodeChange(request.node());
   co_return Status();

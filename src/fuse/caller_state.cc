@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <iterator>
 #include <map>
+#include <sstream>
 
 #include "io/posix_file.h"
 
@@ -71,6 +73,17 @@ std::optional<pid_t> ReadProcessId(pid_t thread_id) {
   pid_t process_id = 0;
   if (!absl::SimpleAtoi(ReadThreadField(thread_id, "Tgid"), &process_id)) return std::nullopt;
   return process_id;
+}
+
+std::optional<std::set<uint32_t>> ReadUnprivilegedGroups(pid_t thread_id, uint32_t uid) {
+  StatusFields fields = ReadStatusFields(fmt::format("/proc/{0}/task/{0}", thread_id));
+  if (!IsProcOfOwnNamespace() || !fields["Uid"].ends_with(fmt::format("\t{}", uid)) ||
+      fields["CapEff"].find_first_not_of('0') != std::string::npos) {
+    return std::nullopt;
+  }
+  std::istringstream groups(fields["Groups"]);
+  return std::set<uint32_t>(std::istream_iterator<uint32_t>(groups),
+                            std::istream_iterator<uint32_t>());
 }
 
 CallerState ReadCallerState(pid_t thread_id) {

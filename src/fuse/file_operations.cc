@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "async/wait.h"
+#include "fuse/caller_groups.h"
 #include "fuse/coherence/own_requests.h"
 #include "fuse/fuse_operations.h"
 #include "protocol/inode_update.h"
@@ -20,9 +21,11 @@ Task<Status> RemovePrivileges(FuseRequest& request, KernelNodeId node, bool clea
   const InodeId inode = filesystem.GetNodeTable().GetInode(node);
   if (clears_set_id_bits) {
     const AttributeReply current = HIVEFS_CO_TRY(co_await filesystem.GetAttributes(inode));
-    if (GetPermissionsWithoutSetId(current.attributes.mode)) {
-      HIVEFS_CO_TRY(co_await filesystem.SetAttributes(request.GetCaller(), inode,
-                                                      {.clears_set_id_bits = true}));
+    const bool clears_group = co_await MustClearSetGroupId(request, current.attributes);
+    if (clears_group || GetPermissionsWithoutSetId(current.attributes.mode)) {
+      HIVEFS_CO_TRY(co_await filesystem.SetAttributes(
+          request.GetCaller(), inode,
+          {.clears_set_id_bits = true, .clears_set_group_id = clears_group}));
       request.context().device.InvalidateAttributes(node.value);
     }
   }

@@ -54,6 +54,8 @@ class Acl {
     }
   }
 
+  const std::vector<posix_acl_xattr_entry>& entries() const { return entries_; }
+
   bool IsEquivalentToMode() const { return entries_.size() == class_indexes_.size(); }
 
   std::string Serialize() const {
@@ -86,6 +88,30 @@ AclValues GetAclValues(const Inode& inode) {
 uint64_t HashAcl(const Inode& inode, const char* name) {
   const auto found = inode.xattrs.find(name);
   return found == inode.xattrs.end() ? 0 : GetEntryCookie(found->second);
+}
+
+bool GrantsWriteAccess(const Attributes& attributes, const std::string& access_acl, uint32_t uid,
+                       const std::set<uint32_t>& groups, bool has_all_groups) {
+  if (uid == attributes.uid) return (attributes.mode & S_IWUSR) != 0;
+  const bool is_in_mask = (attributes.mode & S_IWGRP) != 0;
+  std::vector<posix_acl_xattr_entry> entries{{.e_tag = ACL_GROUP_OBJ, .e_perm = ACL_WRITE}};
+  // Linux ignores an ACL whose mask is empty.
+  if (const Result<Acl> acl = Acl::Parse(access_acl);
+      acl.ok() && (attributes.mode & S_IRWXG) != 0) {
+    entries = acl->entries();
+  }
+  bool is_other = has_all_groups;
+  // The entries of users precede those of groups.
+  for (const posix_acl_xattr_entry& entry : entries) {
+    const bool grants_write = (entry.e_perm & ACL_WRITE) != 0 && is_in_mask;
+    if (entry.e_tag == ACL_USER && entry.e_id == uid) return grants_write;
+    if ((entry.e_tag == ACL_GROUP_OBJ && groups.contains(attributes.gid)) ||
+        (entry.e_tag == ACL_GROUP && groups.contains(entry.e_id))) {
+      if (grants_write) return true;
+      is_other = false;
+    }
+  }
+  return is_other && (attributes.mode & S_IWOTH) != 0;
 }
 
 InheritedPermissions GetInheritedPermissions(const Inode& parent) {

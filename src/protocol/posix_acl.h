@@ -4,6 +4,7 @@
 // enforces them; the filesystem keeps the mode in step and applies default ACLs.
 
 #include <array>
+#include <set>
 #include <string_view>
 
 #include "base/status.h"
@@ -23,6 +24,11 @@ using AclValues = std::array<std::string, 2>;
 AclValues GetAclValues(const Inode& inode);
 // Returns 0 if `inode` lacks the ACL `name`. Log entries have these values.
 uint64_t HashAcl(const Inode& inode, const char* name);
+
+// Returns whether the mode and `access_acl` let an unprivileged user write. If `groups` may lack
+// some of the user's groups, the result is true only if the others cannot change it.
+bool GrantsWriteAccess(const Attributes& attributes, const std::string& access_acl, uint32_t uid,
+                       const std::set<uint32_t>& groups, bool has_all_groups);
 
 // What InheritPermissions reads from a directory.
 struct InheritedPermissions {

@@ -154,21 +154,6 @@ def test_dot_dot_follows_a_move_to_a_cached_name(mounts):
         assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "live").stat())
 
 
-@pytest.mark.xfail(reason="a call through a descriptor cannot be checked again", strict=False)
-@requires_root
-def test_a_waiting_fsetxattr_needs_the_latest_permission(mounts):
-    script = "import os; os.setxattr(0, 'user.tag', b'user')"
-    with open(mounts[0] / "file", "wb") as owner, open(mounts[1] / "file", "rb") as file:
-        os.fchmod(owner.fileno(), 0o666)
-        os.fsync(owner.fileno())
-        command = [sys.executable, "-I", "-c", script]
-        with subprocess.Popen(command, stdin=file, cwd="/", user=USER_ID):
-            time.sleep(1)
-            os.fchmod(owner.fileno(), 0o600)
-            owner.close()
-    assert os.listxattr(mounts[0] / "file") == []
-
-
 @pytest.mark.xfail(reason="a new mount propagates with its own flags", strict=False)
 @requires_root
 def test_a_read_only_copy_in_another_namespace_stays_unwritable_after_a_crash(cluster):

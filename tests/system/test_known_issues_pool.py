@@ -1,8 +1,7 @@
-"""Open bugs of time limits, credentials and set-ID bits."""
+"""Open bugs of time limits and credentials."""
 
 import os
 import shutil
-import stat
 import subprocess
 import time
 import tomllib
@@ -12,7 +11,6 @@ import pytest
 from harness.commands import run_hivefs
 from harness.files import MIB, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
-from harness.posix import requires_root, run_as_user
 
 
 @pytest.mark.xfail(reason="a journal admits more than the hive may take in 10 s", strict=False)
@@ -68,16 +66,6 @@ def test_gc_ends_beside_a_link_of_200_milliseconds(start_cluster):
     write_file(cluster.get_mount(0) / "file", os.urandom(24 * MIB))
     cluster.drain(0)
     cluster.run_admin("gc", "--wait", timeout=20)
-
-
-@requires_root
-@pytest.mark.xfail(reason="a write request does not name the caller's groups", strict=False)
-def test_a_write_of_a_non_member_clears_set_group_id_without_group_execute(mounts):
-    path = mounts[0] / "file"
-    path.touch()
-    path.chmod(0o2767)
-    assert run_as_user(mounts[0], "echo content >>file")
-    assert stat.S_IMODE(path.stat().st_mode) == 0o767
 
 
 @pytest.mark.xfail(reason="the latency probe creates its file by path", strict=False)

@@ -145,6 +145,35 @@ def test_touch_through_a_descriptor_outlasts_a_harmless_chmod(mounts, owner):
     assert call.result()
 
 
+@pytest.mark.parametrize(
+    ("acl", "is_permitted"),
+    [
+        ("g::-,o::-", False),
+        ("g::-,o::rw", True),
+        (f"g:{USER_ID + 1}:rw,o::-", True),
+        (f"g:{USER_ID + 1}:r", False),
+        (f"u:{USER_ID}:rw,m::r", False),
+    ],
+)
+def test_fsetxattr_needs_the_latest_write_permission(mounts, owner, acl, is_permitted):
+    os.fchmod(owner.fileno(), 0o666)
+    script = """/usr/bin/python3 -I -c 'import os; os.setxattr(0, "user.tag", b"")' <file"""
+    with wait_for_owner(owner, run_as_user, mounts[1], script, [USER_ID + 1]) as call:
+        run_command("setfacl", "-m", acl, owner.name)
+    assert call.result() == is_permitted
+    assert ("user.tag" in os.listxattr(mounts[0] / "file")) == is_permitted
+
+
+@pytest.mark.parametrize("script", ["echo x >>file", "truncate -s1 file", "fallocate -l1 file"])
+def test_only_a_member_keeps_set_group_id_without_group_execute(mounts, script):
+    (path := mounts[0] / "file").touch()
+    os.chown(path, 0, USER_ID + 1)
+    path.chmod(0o2767)
+    for groups, expected_mode in (([USER_ID + 1], 0o2767), ([], 0o767)):
+        assert run_as_user(mounts[0], script, groups)
+        assert stat.S_IMODE(path.stat().st_mode) == expected_mode
+
+
 @pytest.mark.parametrize("create", [os.mknod, os.mkdir])
 def test_fchmod_sets_the_set_group_id_bit_after_a_remote_chgrp(mounts, create):
     create(mounts[0] / "node")

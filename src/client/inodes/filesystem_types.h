@@ -104,7 +104,8 @@ struct AttributeChange {
   bool modify_time_is_now = false;
   FileHandleId handle;                    // Of an ftruncate.
   bool clears_set_id_bits = false;        // Unless `permissions` is set.
-  std::optional<OwnerIds> checked_owner;  // See AttributeDerivation.
+  bool clears_set_group_id = false;       // See AttributeDerivation.
+  std::optional<OwnerIds> checked_owner;  // The same.
 };
 
 // Runs under the ownership that then applies a change of content, and may refuse that change.

@@ -272,6 +272,11 @@ Future<pid_t> LinuxNodeAccess::GetProcessId(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadProcessId(thread_id).value_or(thread_id); });
 }
 
+Future<std::optional<std::set<uint32_t>>> LinuxNodeAccess::GetGroups(pid_t thread_id,
+                                                                     uint32_t uid) {
+  return threads_.Submit([thread_id, uid] { return ReadUnprivilegedGroups(thread_id, uid); });
+}
+
 Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadCallKind(thread_id); });
 }

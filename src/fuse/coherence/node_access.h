@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -127,6 +128,11 @@ class NodeAccess {
   }
   // The result is `thread_id` itself if /proc does not show that thread.
   virtual Future<pid_t> GetProcessId(pid_t thread_id) { return MakeReadyFuture(thread_id); }
+  // See ReadUnprivilegedGroups.
+  virtual Future<std::optional<std::set<uint32_t>>> GetGroups(pid_t /*thread_id*/,
+                                                              uint32_t /*uid*/) {
+    return MakeReadyFuture(std::optional<std::set<uint32_t>>());
+  }
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
   }
