@@ -10,6 +10,6 @@ and another tester (a model) got `EINTR` in a live `fio`. `test_aio_write_outlas
 
 **Cost.** A thread that ends before the first probe, within 0.1 s, has no known process. If its write waits for another host, it gets `EINTR`.
 
-**What remains.** The probes are 0.2 to 0.3 s apart, and a hidden caller has no thread ID.
+**What remains.** The probes are 0.2 to 0.3 s apart, and a hidden caller has no thread ID. [640](640-ring-write-after-an-exit.md) closes both.
 
 **Test.** `test_ring_write_of_an_ended_job_overwrites_no_later_write`.

@@ -383,3 +383,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [584](584-blocked-move-stopped-growth.md) A blocked move kept other groups at one voter
 - [700](700-waiting-change-through-a-descriptor.md) A waiting `fsetxattr` ignored a `chmod`
 - [701](701-set-group-id-without-group-execute.md) A non-member's write kept set-group-ID
+- [640](640-ring-write-after-an-exit.md) An io_uring write applied after its process had exited

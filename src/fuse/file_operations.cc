@@ -123,6 +123,24 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
   co_return Status();
 }
 
+// An exit does not await an io_uring write, and ends its worker thread. So the process of a write
+// that needs the ownership is determined at once.
+std::optional<Future<pid_t>> StartWriterLookup(FuseRequest& request) {
+  if (!request.extras().is_direct_write || request.thread_id() == 0) return std::nullopt;
+  const Result<FileState> state = request.filesystem().GetFileState(request.inode());
+  if (state.ok() && state->is_owned) return std::nullopt;
+  request.extras().writer_id = request.thread_id();
+  return request.context().device.GetNodeAccess().GetProcessId(request.thread_id());
+}
+
+Status CheckWriter(FuseRequest& request) {
+  const pid_t writer_id = request.extras().writer_id;
+  if (writer_id != 0 && request.context().device.GetNodeAccess().HasProcessExited(writer_id)) {
+    return Status::FromErrno(EINTR, "the process that submitted the write has exited");
+  }
+  return {};
+}
+
 // The bytes are in the request's extras, not in the buffer that libfuse has seen.
 Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t offset,
                          FuseFile file) {
@@ -132,6 +150,7 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
                    .is_direct = request.extras().is_direct_write,
                    .interrupt = request.GetInterrupt()};
   FileCoherence& files = request.context().files;
+  const std::optional<Future<pid_t>> writer_id = StartWriterLookup(request);
   Semaphore::Permit append_lock;
   if (!flags.is_writeback) {
     const bool may_append =
@@ -139,7 +158,11 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
     append_lock =
         HIVEFS_CO_TRY(co_await request.filesystem().LockAppends(file.GetHandle(), may_append));
     flags.queue_time = GetTime() - request.arrival_time();
-    flags.prepare = [&request] { return RemovePrivileges(request); };
+    flags.prepare = [&]() -> Task<Status> {
+      if (writer_id) request.extras().writer_id = co_await *writer_id;
+      co_return co_await RemovePrivileges(request);
+    };
+    flags.check_caller = [&request] { return CheckWriter(request); };
   }
   HIVEFS_CO_TRY(co_await files.Write(request.GetCall(file.GetHandle()), offset,
                                      std::move(request.extras().write_data), flags));

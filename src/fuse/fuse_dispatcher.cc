@@ -1,5 +1,6 @@
 #include "fuse/fuse_dispatcher.h"
 
+#include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
@@ -10,6 +11,7 @@ namespace {
 // The kernel sends one interrupt for the first signal, and none for a later SIGKILL.
 constexpr Duration kCallerCheckInterval = 200ms;
 constexpr Duration kScanDelay = 100ms;
+constexpr Duration kWriteCheckInterval = 10ms;
 // Longer than a failover, so that a signal that may be handled causes EINTR only in an outage.
 constexpr Duration kUnknownSignalTimeout = 5s;
 
@@ -78,10 +80,28 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
     spdlog::debug("opcode {} of thread {} on inode {}: {}", request->extras().opcode,
                   request->thread_id(), request->inode(), status.message());
   }
+  while (!ListWritesBeforeFlush(entry->first).empty()) co_await SleepFor(kWriteCheckInterval);
   request->ReplyErrno(status.ToErrno());
   on_reply_();
   context_.write_intake.EndWrite(write_size);
   running_.erase(entry);
+}
+
+// An exit sends FLUSH, but does not await an io_uring write. If the process of such a write is
+// unknown, only the reply to that FLUSH can order the two.
+std::vector<FuseRequest*> FuseDispatcher::ListWritesBeforeFlush(uint64_t flush_number) const {
+  FuseRequest& flush = *running_.at(flush_number).request;
+  std::vector<FuseRequest*> writes;
+  if (flush.extras().opcode != FUSE_FLUSH || flush.IsAnswered()) return writes;
+  for (const auto& [request_number, running] : running_) {
+    if (request_number == flush_number) break;
+    FuseRequest& write = *running.request;
+    if (write.extras().is_direct_write && write.extras().writer_id == 0 && !write.IsAnswered() &&
+        write.node() == flush.node() && write.extras().lock_owner == flush.extras().lock_owner) {
+      writes.push_back(&write);
+    }
+  }
+  return writes;
 }
 
 FuseRequest* FuseDispatcher::FindUnansweredRequest(uint64_t request_number) const {
@@ -128,10 +148,18 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
   const pid_t thread_id = watched.thread_id();
   NodeAccess& access = context_.device.GetNodeAccess();
   // The process of a direct write can outlive its thread, such as an idle worker of io_uring.
+  const pid_t known_writer_id = watched.extras().writer_id;
   pid_t writer_id = 0;
   TaskScope scope;
   if (watched.extras().is_direct_write) {
-    scope.Spawn([&]() -> Task<> { writer_id = co_await access.GetProcessId(thread_id); });
+    scope.Spawn([&]() -> Task<> {
+      writer_id = co_await access.GetProcessId(known_writer_id != 0 ? known_writer_id : thread_id);
+      FuseRequest* request = FindUnansweredRequest(request_number);
+      // If /proc does not show the thread, `writer_id` may be no process id.
+      if (request != nullptr && (writer_id != thread_id || access.IsVisible(thread_id))) {
+        request->extras().writer_id = writer_id;
+      }
+    });
   }
   while (true) {
     co_await SleepFor(kCallerCheckInterval);
@@ -147,11 +175,16 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
         dying_writers_.insert(thread_id).second) {
       tasks_.Spawn(CancelWritesOfThread(thread_id));
     }
+    if (caller == CallerState::kDying) {
+      for (FuseRequest* write : ListWritesBeforeFlush(request_number)) {
+        write->GetInterrupt()->RequestCancellation();
+      }
+    }
     InterruptState& interrupt = *request->GetInterrupt();
     if (ShouldCancel(*request, caller)) interrupt.RequestCancellation();
     if (interrupt.IsCancelled()) request->ReplyErrno(EINTR);
     // An exit does not await an io_uring write. This ends only a wait for another host's file.
-    if (writer_id != 0 && access.HasExited(writer_id)) co_return interrupt.RecordSignal();
+    if (writer_id != 0 && access.HasProcessExited(writer_id)) co_return interrupt.RecordSignal();
   }
 }
 

@@ -41,6 +41,8 @@ class FuseDispatcher {
   };
 
   Task<> RunHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler);
+  // The reply to a FLUSH waits until this is empty. It is empty for any other request.
+  std::vector<FuseRequest*> ListWritesBeforeFlush(uint64_t flush_number) const;
   // Returns nullptr if the request has been answered.
   FuseRequest* FindUnansweredRequest(uint64_t request_number) const;
   void StartRequestScan();

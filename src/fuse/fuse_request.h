@@ -41,6 +41,8 @@ struct FuseRequestExtras {
   bool is_direct_read = false;  // Only such a read has a lock owner.
   bool is_direct_write = false;
   bool is_dropping_pages = false;  // They may have bytes of the caller's withdrawn write.
+  uint64_t lock_owner = 0;         // Identifies the descriptor table of a direct write or a FLUSH.
+  pid_t writer_id = 0;             // If set, the write is refused after the exit of this process.
 };
 
 struct stat ConvertToStat(const AttributeReply& reply);

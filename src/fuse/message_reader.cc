@@ -86,7 +86,11 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(FuseDev
                   .extras = {.opcode = header.opcode}};
   if (header.opcode == FUSE_WRITE) {
     message.extras.write_data = TakeWriteData(header.len - kWriteHeaderSize);
-    message.extras.is_direct_write = IsDirectWrite(LoadArguments<fuse_write_in>(message_.data()));
+    const auto write = LoadArguments<fuse_write_in>(message_.data());
+    message.extras.is_direct_write = IsDirectWrite(write);
+    message.extras.lock_owner = write.lock_owner;
+  } else if (header.opcode == FUSE_FLUSH) {
+    message.extras.lock_owner = LoadArguments<fuse_flush_in>(message_.data()).lock_owner;
   } else if (header.len > kWriteHeaderSize) {
     std::memcpy(message_.data() + kWriteHeaderSize, write_data_.data(),
                 std::min(header.len - kWriteHeaderSize, write_data_.size()));

@@ -328,6 +328,51 @@ file = os.open('file', os.O_WRONLY)"""
     assert (mounts[0] / "file").read_bytes() == b"later"
 
 
+def start_exiting_ring_writer(start_job, directory):
+    """The job exits while its write of the first 5 bytes of "file" awaits the ownership."""
+    setup = f"""
+import sys, time; sys.path = {sys.path!r}
+from harness.async_io import start_ring_write
+file = os.open('file', os.O_RDWR | os.O_DIRECT)
+write = start_ring_write(file, b'ended', 0)"""
+    job = start_job(directory, setup, "with write: time.sleep(0.5); os._exit(0)")
+    job.start_call()
+    return job
+
+
+def has_exited(job):
+    """Does not reap `job`."""
+    return os.waitid(os.P_PID, job.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+
+
+@requires_x86_64
+@pytest.mark.parametrize("is_reaped", [True, False])
+def test_ring_write_does_not_apply_just_after_an_exit(mounts, start_job, is_reaped):
+    with open(mounts[1] / "file", "wb", buffering=0) as owner:
+        owner.write(b"first")
+        job = start_exiting_ring_writer(start_job, mounts[0])
+        wait_until(lambda: has_exited(job))
+        if is_reaped:
+            assert job.wait() == 0
+        os.pwrite(owner.fileno(), b"later", 0)
+    time.sleep(EXPIRY_SECONDS)
+    assert (mounts[0] / "file").read_bytes() == b"later"
+
+
+@requires_root
+@requires_x86_64
+def test_exit_of_a_hidden_job_awaits_its_ring_write(cluster, mounts, start_job):
+    with cluster.mount_in_pid_namespace() as mount:
+        with open(mounts[1] / "file", "wb", buffering=0) as owner:
+            owner.write(b"first")
+            job = start_exiting_ring_writer(start_job, mount)
+            time.sleep(EXPIRY_SECONDS)
+            has_exited_early = has_exited(job)
+        assert job.wait(timeout=30) == 0
+        assert (mounts[1] / "file").read_bytes() == b"ended"
+    assert not has_exited_early
+
+
 @requires_x86_64
 def test_aio_write_outlasts_its_thread(mounts):
     def submit_from_thread(*arguments):

@@ -118,6 +118,8 @@ struct WriteFlags {
   // Called under the ownership, just before the change. It overrides O_APPEND, or refuses the
   // write.
   std::function<Task<Result<bool>>()> is_append;
+  // May refuse the write. Nothing suspends between this call and the change.
+  std::function<Status()> check_caller;
   Duration queue_time{};  // Counts towards FilesystemOptions::write_wait.
   InterruptFlag interrupt;
   ChangePreparation prepare;

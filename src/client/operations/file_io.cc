@@ -61,6 +61,7 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
     const OwnershipPin pin(inode);
     is_append = HIVEFS_CO_TRY(co_await flags.is_append());
   }
+  if (flags.check_caller) HIVEFS_CO_TRY(flags.check_caller());
   file->only_appends &= is_append;
   file->first_append_deadline = {};
   if (is_append) offset = inode.content->GetSize();

@@ -2,10 +2,12 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -101,6 +103,13 @@ void LinuxNodeAccess::Detach() {
 
 bool LinuxNodeAccess::HasExited(pid_t thread_id) const {
   return kill(thread_id, 0) != 0 && errno == ESRCH;
+}
+
+// A pidfd is readable once all threads of its process have exited. Unlike /proc, it cannot block.
+bool LinuxNodeAccess::HasProcessExited(pid_t process_id) const {
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+  pollfd state{.fd = process.get(), .events = POLLIN};
+  return poll(&state, 1, 0) > 0 || HasExited(process_id);
 }
 
 // Unlike a read of that file, its lookup waits for no lock of the thread.

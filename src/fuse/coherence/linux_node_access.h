@@ -21,6 +21,7 @@ class LinuxNodeAccess final : public NodeAccess {
 
   bool IsOwnThread(pid_t thread_id) const override;
   bool HasExited(pid_t thread_id) const override;
+  bool HasProcessExited(pid_t process_id) const override;
   bool IsVisible(pid_t thread_id) const override;
   Future<PathTarget> RefreshPath(const NodePath& path) override;
   Future<> LockPath(const NodePath& path) override;

@@ -83,6 +83,8 @@ class NodeAccess {
   // True for the caller of a request that this class has caused.
   virtual bool IsOwnThread(pid_t /*thread_id*/) const { return false; }
   virtual bool HasExited(pid_t /*thread_id*/) const { return false; }
+  // Also true for a process that its parent has not reaped.
+  virtual bool HasProcessExited(pid_t process_id) const { return HasExited(process_id); }
   // True if GetReaderState has a result for the thread.
   virtual bool IsVisible(pid_t thread_id) const { return thread_id != 0; }
   // These two follow no symlink. RefreshPath ends with a GETATTR,
