@@ -13,7 +13,7 @@ Each has an expected failure in `test_known_issues_names.py`. The sources are th
 
 An independent tester (a model) found two more, which 0.2.0 has too. They have expected failures, and we did not try to fix them.
 
-- A directory moves to a name that this host has cached. The kernel's first lookup only revalidates that entry, so its second passes as a repeated call, and the node is retired.
+- A directory moves to a name that this host has cached. The kernel's first lookup only revalidates that entry, so its second passes as a repeated call, and the node is retired. [702](702-move-to-a-cached-name.md) fixes it.
 - After a crash, another mount namespace gets the new mount with its flags, even if its copy of the old one was read-only.
 
 The other `ESTALE` cases under "Known gaps" in `docs/semantics.md` need two restarts of one call, a restart of a call through a descriptor, or a mount that cannot

@@ -65,6 +65,10 @@ Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   co_await context.names.ResolveLastMove(request.thread_id());
   EntryReply entry = HIVEFS_CO_TRY(co_await context.create_retries.Lookup(
       request.thread_id(), request.inode(), std::move(name)));
+  if (S_ISDIR(entry.target.attributes.mode)) {
+    co_await context.names.FollowMoveToCachedName(request.thread_id(), {request.node(), entry.name},
+                                                  entry.target.inode);
+  }
   const KernelNodeId node = context.filesystem.GetNodeTable().GetCurrentNode(entry.target.inode);
   // No GETATTR precedes the check of a sticky directory, which root always passes.
   if ((S_ISREG(entry.target.attributes.mode) || request.GetCaller().uid != 0) &&

@@ -138,22 +138,6 @@ def test_a_stopped_mount_leaves_no_outdated_mode(cluster, mounts):
         assert caller.stdout.read() == b"0o700\n"
 
 
-@pytest.mark.xfail(reason="a lookup after a revalidation passes as a repeated call", strict=False)
-def test_dot_dot_follows_a_move_to_a_cached_name(mounts):
-    local, remote = mounts
-    for name in ("live/current", "staging/next"):
-        (local / name).mkdir(parents=True)
-    with (
-        open_descriptor(local / "live/current", os.O_PATH),
-        open_descriptor(local / "staging/next", os.O_PATH) as descriptor,
-    ):
-        time.sleep(2.5)  # The name expires, so no revocation detaches it.
-        (remote / "live/current").rename(remote / "live/previous")
-        (remote / "staging/next").rename(remote / "live/current")
-        (local / "live/current").stat()
-        assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "live").stat())
-
-
 @pytest.mark.xfail(reason="a new mount propagates with its own flags", strict=False)
 @requires_root
 def test_a_read_only_copy_in_another_namespace_stays_unwritable_after_a_crash(cluster):

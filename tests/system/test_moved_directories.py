@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -73,3 +74,18 @@ def test_fstat_succeeds_after_a_remote_move_and_chmod(ordinary_or_container_moun
         (remote / "old/directory").rename(remote / "new/directory")
         (remote / "new/directory").chmod(0o700)
         assert os.fstat(descriptor).st_mode & 0o777 == 0o700
+
+
+def test_dot_dot_follows_a_move_to_a_cached_name(mounts):
+    local, remote = mounts
+    for name in ("live/current", "staging/next"):
+        (local / name).mkdir(parents=True)
+    with (
+        open_descriptor(local / "live/current", os.O_PATH),
+        open_descriptor(local / "staging/next", os.O_PATH) as descriptor,
+    ):
+        time.sleep(2.5)  # The name expires, so no revocation detaches it.
+        (remote / "live/current").rename(remote / "live/previous")
+        (remote / "staging/next").rename(remote / "live/current")
+        (local / "live/current").stat()
+        assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "live").stat())

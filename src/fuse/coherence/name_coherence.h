@@ -96,6 +96,9 @@ class NameCoherence final : public KernelNameCache {
   // Precedes a reply that gives `key` to `inode`. The kernel then detaches any other directory from
   // it, whose getcwd fails until its move is followed.
   void FollowReplacedDirectory(const EntryKey& key, InodeId inode);
+  // Precedes the same reply. If that only revalidates another entry, it moves no directory, and the
+  // next lookup of `thread` would pass as a repetition. So the mount's own lookup does the move.
+  Task<> FollowMoveToCachedName(pid_t thread, EntryKey key, InodeId inode);
   // Precedes a LOOKUP, which must not pass as the repetition of a call whose move has succeeded.
   Task<> ResolveLastMove(pid_t thread);
 

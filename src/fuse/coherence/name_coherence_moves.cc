@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMoveTimeout = 500ms;
 // For the single attempt of each later request.
 constexpr Duration kLateMoveTimeout = 25ms;
+// A lookup that is no revalidation blocks the mount's own, and waits this long.
+constexpr Duration kRevalidationTimeout = 200ms;
 constexpr Duration kMoveRetryDelay = 5ms;
 // By then the kernel has forgotten a detached directory that no process uses.
 constexpr Duration kForgetDelay = 20ms;
@@ -52,6 +54,17 @@ void NameCoherence::FollowReplacedDirectory(const EntryKey& key, InodeId inode) 
       co_await FollowMove(node, 0);
     detached_directories_.erase(node);
   });
+}
+
+Task<> NameCoherence::FollowMoveToCachedName(pid_t thread, EntryKey key, InodeId inode) {
+  if (!directories_.NeedsMove(inode, key.parent) || is_stopped_ ||
+      device_.GetNodeAccess().IsOwnThread(thread)) {
+    co_return;
+  }
+  const auto is_other_inode = [&](KernelNodeId node) { return nodes_.GetInode(node) != inode; };
+  const std::optional<NodeAccess::NodePath> path = FindEntryPath(key);
+  if (!path || std::ranges::none_of(links_.ListNodes(key, thread), is_other_inode)) co_return;
+  co_await AwaitFor(kRevalidationTimeout, device_.GetNodeAccess().RefreshPath({path->text}));
 }
 
 Task<> NameCoherence::ResolveLastMove(pid_t thread) {
