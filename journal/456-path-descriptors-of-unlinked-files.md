@@ -19,4 +19,4 @@ would have to detach the name, of which it stores only a hash, and which may be 
 
 ## Test
 
-`test_path_descriptors.py`, whose four cases fail on 0.2.0. `test_known_issues_names.py` has the open case.
+`test_path_descriptors.py`, whose four cases fail on 0.2.0. [703](703-path-descriptor-after-a-remote-removal.md) continues with the open case.

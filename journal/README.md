@@ -385,3 +385,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [701](701-set-group-id-without-group-execute.md) A non-member's write kept set-group-ID
 - [640](640-ring-write-after-an-exit.md) An io_uring write applied after its process had exited
 - [702](702-move-to-a-cached-name.md) `..` stayed old after a move to a cached name
+- [703](703-path-descriptor-after-a-remote-removal.md) An `O_PATH` descriptor lost a file that another host removed

@@ -6,7 +6,7 @@ namespace hivefs {
 namespace {
 
 template <typename Arguments>
-FuseNotification EncodeNotification(fuse_notify_code code, const Arguments& arguments,
+FuseNotification EncodeNotification(int32_t code, const Arguments& arguments,
                                     std::string_view suffix = {},
                                     size_t unreadable_byte_count = 0) {
   const size_t size =
@@ -34,6 +34,16 @@ FuseNotification EncodeEntryInvalidation(uint64_t parent_node_id, std::string_vi
   const fuse_notify_inval_entry_out arguments{parent_node_id, static_cast<uint32_t>(name.size()),
                                               expires_only ? uint32_t{FUSE_EXPIRE_ONLY} : 0};
   return EncodeNotification(FUSE_NOTIFY_INVAL_ENTRY, arguments, std::string(name) + '\0');
+}
+
+FuseNotification EncodePrune(uint64_t node_id) {
+  struct PruneArguments {  // A fuse_notify_prune_out, and its list of nodes.
+    uint32_t count = 1;
+    uint32_t padding = 0;
+    uint64_t spare = 0;
+    uint64_t node_id = 0;
+  };
+  return EncodeNotification(kNotifyPrune, PruneArguments{.node_id = node_id});
 }
 
 // The kernel raises its size for a store of the last byte before it copies that byte. The copy

@@ -9,6 +9,8 @@
 
 namespace hivefs {
 
+inline constexpr int32_t kNotifyPrune = 9;  // FUSE_NOTIFY_PRUNE, which Debian 12's headers lack.
+
 struct FuseNotification {
   std::string bytes;
   // The number of bytes that follow `bytes`, at an address that the kernel cannot read.
@@ -26,6 +28,10 @@ FuseNotification EncodePageInvalidation(uint64_t node_id, uint64_t offset, uint6
 // the parent.
 FuseNotification EncodeEntryInvalidation(uint64_t parent_node_id, std::string_view name,
                                          bool expires_only);
+
+// Removes the entries of a node that nothing uses. Fails with EINVAL before Linux 6.18, and never
+// with ENOENT.
+FuseNotification EncodePrune(uint64_t node_id);
 
 // Raises the kernel's size of a file to at least `size`, which is positive.
 FuseNotification EncodeSizeStore(uint64_t node_id, uint64_t size);

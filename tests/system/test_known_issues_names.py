@@ -48,15 +48,6 @@ def test_a_lock_on_a_directory_or_fifo_excludes_another_host(mounts, create):
             fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@pytest.mark.xfail(reason="an O_PATH descriptor cannot be told from a cached name", strict=False)
-def test_a_path_descriptor_keeps_a_file_that_another_host_removes(cluster, mounts):
-    (mounts[0] / "file").write_bytes(b"data")
-    with open_descriptor(mounts[1] / "file", os.O_PATH) as descriptor:
-        (mounts[0] / "file").unlink()
-        cluster.collect_garbage()
-        assert Path(f"/proc/self/fd/{descriptor}").read_bytes() == b"data"
-
-
 @pytest.mark.xfail(reason="the kernel checks its cached owner, without a request", strict=False)
 @requires_root
 def test_a_new_owner_changes_the_mode_through_a_descriptor(mounts):

@@ -6,12 +6,17 @@ from pathlib import Path
 import pytest
 
 from harness.commands import wait_until
-from harness.posix import open_descriptor
+from harness.posix import KERNEL_VERSION, open_descriptor
+
+needs_prune_notification = pytest.mark.xfail(
+    KERNEL_VERSION < (6, 18), reason="the descriptor cannot be told from a cached name"
+)
 
 
+@pytest.mark.parametrize("host_index", [0, pytest.param(1, marks=needs_prune_notification)])
 @pytest.mark.parametrize("removal", ["unlink", "rename"])
 def test_an_unlinked_file_lasts_as_long_as_its_descriptor(
-    cluster, ordinary_or_container_mounts, removal
+    cluster, ordinary_or_container_mounts, removal, host_index
 ):
     local, remote = ordinary_or_container_mounts
     (remote / "file").write_bytes(b"longer data")
@@ -20,11 +25,12 @@ def test_an_unlinked_file_lasts_as_long_as_its_descriptor(
         # The mount lowers the kernel's size through an entry of its own, which also keeps the node.
         (remote / "file").write_bytes(b"data")
         assert path.read_bytes() == b"data"
+        mount = ordinary_or_container_mounts[host_index]
         if removal == "rename":
-            (local / "empty").touch()
-            (local / "empty").rename(local / "file")
+            (mount / "empty").touch()
+            (mount / "empty").rename(mount / "file")
         else:
-            (local / "file").unlink()
+            (mount / "file").unlink()
         for _ in range(2):
             cluster.collect_garbage()
             assert path.read_bytes() == b"data"

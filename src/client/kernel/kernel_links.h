@@ -40,7 +40,8 @@ class KernelLinks {
 
   // For a removal of an entry of `node`. It has no effect unless that is the only one.
   void SetLastEntryRemoved(KernelNodeId node, bool is_removed);
-  // True if this host has removed the node's last entry, so that no cached name keeps it.
+  void RecordPrune(KernelNodeId node) { nameless_nodes_.insert(node); }
+  // True if this host has removed or pruned the node's last entry, so that no cached name keeps it.
   bool IsNameless(KernelNodeId node) const { return nameless_nodes_.contains(node); }
 
   void AddRemoval(KernelNodeId node, std::shared_ptr<const Removal> removal);

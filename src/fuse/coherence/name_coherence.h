@@ -172,6 +172,8 @@ class NameCoherence final : public KernelNameCache {
   std::optional<uint32_t> ChooseLinkCount(const Request& request, KernelNodeId node,
                                           uint32_t true_count);
   Task<CallKind> GetCallKind(pid_t thread);
+  // Makes the kernel forget each of these regular files, unless a descriptor or a mount uses it.
+  Task<> PruneOrphans(std::vector<InodeId> orphans);
   Task<> CacheName(EntryKey key);
   Task<> CacheReservedDirectory();
   Status RefuseRequest(const Request& request, std::string_view reason);

@@ -14,6 +14,8 @@ constexpr Duration kNameLookupTimeout = 10ms;
 constexpr Duration kReservedLookupTimeout = 100ms;
 // A node that the kernel keeps for longer is reported as open, until the next query.
 constexpr Duration kForgetTimeout = 1s;
+// For a node that was in use at the last query, so that it does not slow each one.
+constexpr Duration kRepeatedForgetTimeout = 100ms;
 
 }  // namespace
 
@@ -53,7 +55,32 @@ Task<> NameCoherence::CacheReservedDirectory() {
   own_lookup_finished_.NotifyAll();
 }
 
+Task<> NameCoherence::PruneOrphans(std::vector<InodeId> orphans) {
+  const auto is_in_kernel = [this](KernelNodeId node) {
+    return S_ISREG(permissions_.GetFileType(node));
+  };
+  std::vector<KernelNodeId> nodes;
+  std::vector<FuseNotification> notifications;
+  Duration timeout = kRepeatedForgetTimeout;
+  for (const InodeId inode : orphans) {
+    const KernelNodeId node = nodes_.GetCurrentNode(inode);
+    if (!is_in_kernel(node) || is_open_file_(node)) continue;
+    if (!links_.IsNameless(node)) timeout = kForgetTimeout;
+    nodes.push_back(node);
+    notifications.push_back(EncodePrune(node.value));
+  }
+  if (nodes.empty() || is_stopped_) co_return;
+  const TimePoint deadline = GetTime() + timeout;
+  if (co_await AwaitUntil(deadline, device_.SendNotifications(std::move(notifications))) != 0)
+    co_return;
+  while (std::ranges::any_of(nodes, is_in_kernel) && GetTime() < deadline) co_await SleepFor(5ms);
+  for (const KernelNodeId node : nodes) {
+    if (is_in_kernel(node)) links_.RecordPrune(node);
+  }
+}
+
 Task<> NameCoherence::RemoveOwnEntries(std::vector<InodeId> orphans) {
+  co_await PruneOrphans(orphans);
   std::vector<KernelNodeId> nodes;
   std::vector<FuseNotification> notifications;
   for (const InodeId inode : orphans) {

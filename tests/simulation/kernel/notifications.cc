@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fuse/fuse_notification.h"
 #include "simulation/kernel/page_cache.h"
 #include "simulation/kernel/path_walk.h"
 
@@ -62,9 +63,10 @@ Task<int> StoreUnreadableBytes(Inode& inode, fuse_notify_store_out range) {
 }  // namespace
 
 Task<int> HandleNotification(Kernel& kernel, std::string message) {
+  const int code = DecodeStruct<fuse_out_header>(message).error;
+  if (code == kNotifyPrune) co_return EINVAL;  // As before Linux 6.18.
   const std::shared_ptr<Inode> inode = FindTarget(kernel, message);
   if (!inode) co_return ENOENT;
-  const int code = DecodeStruct<fuse_out_header>(message).error;
   if (code == FUSE_NOTIFY_INVAL_INODE) {
     co_return co_await InvalidateInode(*inode,
                                        DecodeArguments<fuse_notify_inval_inode_out>(message));
