@@ -386,3 +386,6 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [640](640-ring-write-after-an-exit.md) An io_uring write applied after its process had exited
 - [702](702-move-to-a-cached-name.md) `..` stayed old after a move to a cached name
 - [703](703-path-descriptor-after-a-remote-removal.md) An `O_PATH` descriptor lost a file that another host removed
+- [704](704-early-rename-after-a-drain.md) An early rename gave up bytes that `drain` had confirmed
+- [705](705-full-journal-disk.md) `ENOSPC` from the journal's disk passed for a full pool
+- [706](706-fsck-with-large-xattrs.md) `fsck` failed on directories with large xattrs

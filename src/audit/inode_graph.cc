@@ -36,7 +36,8 @@ Task<Result<InodeMap>> ReadInodes(ShardRouter& router, const std::set<InodeId>& 
   for (const InodeId id : ids) {
     inodes[id] = {};
     auto& pages = requests[router.GetShardMap()->GetMetadataShard(id).id];
-    if (pages.empty() || pages.back().inodes.size() == kMaxReplyEntryCount) pages.emplace_back();
+    if (pages.empty() || pages.back().inodes.size() == InspectInodesRequest::kMaxInodeCount)
+      pages.emplace_back();
     pages.back().inodes.push_back(id);
   }
   std::vector<Task<Result<InspectInodesReply>>> calls;

@@ -63,6 +63,7 @@ NodeTable& Filesystem::GetNodeTable() { return host_->context.nodes; }
 uint64_t Filesystem::GetLossCount() const { return host_->loss_count; }
 
 Task<Status> Filesystem::Drain() {
+  host_->context.last_drain_time = GetTime();
   HIVEFS_CO_TRY(co_await host_->context.contents.FlushAll());
   // Any shard's answer can reveal a loss.
   const auto map = host_->context.router->GetShardMap();

@@ -77,6 +77,7 @@ struct InspectInodesReply {
 struct InspectInodesRequest {
   static constexpr Method kMethod{"metadata.InspectInodes", kAllRoles};
   using Reply = InspectInodesReply;
+  static constexpr size_t kMaxInodeCount = 128;  // One message holds them with kMaxXattrBytes each.
 
   std::vector<InodeId> inodes;
 };

@@ -28,7 +28,7 @@ Task<ParentLinks> FetchParentLinks(ShardRouter& router, std::vector<InodeId> ino
     for (const InodeId inode : std::exchange(inodes, {})) {
       if (!inode || links.contains(inode)) continue;
       std::vector<InodeId>& batch = requests[map->GetMetadataShard(inode).id].inodes;
-      if (batch.size() == kMaxReplyEntryCount) {
+      if (batch.size() == InspectInodesRequest::kMaxInodeCount) {
         inodes.push_back(inode);
       } else {
         batch.push_back(inode);

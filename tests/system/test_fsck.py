@@ -146,3 +146,13 @@ def test_damaged_paths_omit_a_removed_link_whose_name_is_reused(start_cluster):
     os.remove(container_path)
     cluster.start("node-0")
     assert run_failing_fsck(cluster)[1]["damaged_paths"] == ["/directory/link", "/file"]
+
+
+def test_directories_with_large_xattrs_are_clean(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, metadata_shards=1)
+    for index in range(600):
+        (directory := cluster.get_mount(0) / str(index)).mkdir()
+        for name in ("user.first", "user.second"):
+            os.setxattr(directory, name, bytes(60 * KIB))
+    cluster.drain(0)
+    cluster.assert_consistent()

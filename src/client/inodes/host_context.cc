@@ -71,6 +71,7 @@ Task<Status> HostContext::DrainForNewName(HostInodePointer inode) {
 }
 
 Task<Status> HostContext::DrainAll() {
+  last_drain_time = GetTime();
   HIVEFS_CO_TRY(co_await contents.FlushAll());
   co_return co_await pipeline->AwaitUnlessOutOfSpace(pipeline->WaitUntilAllCommitted());
 }

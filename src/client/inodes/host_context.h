@@ -37,6 +37,7 @@ struct HostContext {
   KernelNameCache* kernel_names = nullptr;
   std::function<SyncMode()> get_sync_mode = [] { return SyncMode::kNone; };
   uint64_t open_report_tick = 0;  // When the host last told the hive which orphans are open.
+  TimePoint last_drain_time;      // The start of the last drain of all inodes.
   // See ApplyOwnershipLoss. Their first rename or link fails even after an acknowledgement, which
   // may have come too early.
   std::set<InodeId> inodes_with_unreported_loss;

@@ -370,6 +370,8 @@ Task<Result<Buffer>> RingJournal::ReadChunk(JournalChunkLocation location) {
 void RingJournal::SetError(const Status& error) {
   if (!error_.ok()) return;
   error_ = error.WithContext("the journal failed");
+  // To a recall and to an unlock, ENOSPC means that the pool is full.
+  if (error_.ToErrno() == ENOSPC) error_ = Status::FromErrno(EIO, error_.message());
   spdlog::error("{}; writes fail until the disk is repaired and the filesystem is mounted again",
                 error_.message());
   space_->SetError(error_);

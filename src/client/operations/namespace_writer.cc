@@ -329,8 +329,9 @@ Task<Result<bool>> NamespaceWriter::TryRenameEarly(RenameOperation operation,
   // The hive unlinks the file if a crash loses this record. Writes append later ones meanwhile.
   const Sequence last_sequence = content->GetUncommittedSequence();
   HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(last_sequence));
-  // A recall during these waits has shown the file to another host.
-  if (std::exchange(source->early_rename_deadline, {}) == TimePoint{}) co_return false;
+  // A recall has shown the file to another host, and a drain has confirmed it as committed.
+  const TimePoint deadline = std::exchange(source->early_rename_deadline, {});
+  if (deadline <= host_.last_drain_time + kMaxEarlyRenameAge) co_return false;
   operation.mode = RenameMode::kNoReplace;
   operation.incomplete_file = source->id();
   operation.last_record = {host_.mount.journal, last_sequence};

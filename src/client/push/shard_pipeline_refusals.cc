@@ -160,7 +160,7 @@ Task<Result<std::vector<Inode>>> ShardPipeline::InspectInodes(std::set<InodeId> 
   std::vector<Inode> inodes;
   while (!ids.empty()) {
     InspectInodesRequest request;
-    while (!ids.empty() && request.inodes.size() < kMaxReplyEntryCount) {
+    while (!ids.empty() && request.inodes.size() < InspectInodesRequest::kMaxInodeCount) {
       request.inodes.push_back(ids.extract(ids.begin()).value());
     }
     const InspectInodesReply reply = HIVEFS_CO_TRY(co_await CallShard(request));

@@ -157,9 +157,9 @@ Task<Result<InodeId>> ReadService::Handle(GetParentRequest request) {
 }
 
 Task<Result<InspectInodesReply>> ReadService::Handle(InspectInodesRequest request) {
-  if (request.inodes.size() > kMaxReplyEntryCount) {
+  if (request.inodes.size() > InspectInodesRequest::kMaxInodeCount) {
     co_return MakeError(ErrorCode::kInvalidArgument, "inode count {} exceeds {}",
-                        request.inodes.size(), kMaxReplyEntryCount);
+                        request.inodes.size(), InspectInodesRequest::kMaxInodeCount);
   }
   for (const InodeId id : request.inodes) co_await context_.intents.AwaitInode(id);
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
