@@ -19,6 +19,6 @@ and either a read that slept for seconds or waits of 250 ms in turn. So `--kind 
 (three alternated runs, on four cores of a very busy machine; the builds differ in other changes too). The changelog has the cost to the main job. We did not measure `O_DIRECT`, which avoids that copy.
 
 **What remains.** A descriptor that is opened for writing while another host has the file must stay direct, so that it cannot be mapped shared.
-`test_ring_writes_advance_the_position_after_an_open_without_the_ownership` is expected to fail. A read with `O_DIRECT` at the offset -1 does not advance the position on ext4 either, which we checked.
+[641](641-outdated-file-position.md) refuses its calls at an outdated position. A read with `O_DIRECT` at the offset -1 does not advance the position on ext4 either, which we checked.
 
 **Test.** `test_ring_requests_advance_the_file_position`.

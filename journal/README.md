@@ -389,3 +389,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [704](704-early-rename-after-a-drain.md) An early rename gave up bytes that `drain` had confirmed
 - [705](705-full-journal-disk.md) `ENOSPC` from the journal's disk passed for a full pool
 - [706](706-fsck-with-large-xattrs.md) `fsck` failed on directories with large xattrs
+- [641](641-outdated-file-position.md) io_uring writes at the position of a direct descriptor overwrote each other

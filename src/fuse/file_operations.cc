@@ -102,6 +102,19 @@ Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, F
   co_return status;
 }
 
+Task<Result<BufferList>> ReadDirectly(FuseRequest& request, FileHandleId handle, FileRange range,
+                                      int open_flags) {
+  FileCoherence& files = request.context().files;
+  const bool outdates_position =
+      HIVEFS_CO_TRY(co_await files.AdmitOffset(request.GetCall(handle), range, open_flags));
+  Result<BufferList> data =
+      co_await request.filesystem().Read(handle, range.begin, range.end - range.begin);
+  if (outdates_position && (!data.ok() || GetTotalSize(*data) == 0)) {
+    files.positions().RevertRequest(handle, range.begin);
+  }
+  co_return data;
+}
+
 Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, FuseFile file) {
   const FileHandleId handle{file.info.fh & ~kBorrowedHandleBit};
   const bool fills_pages = !request.extras().is_direct_read;
@@ -117,7 +130,7 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
   Task<Result<BufferList>> read =
       fills_pages
           ? request.context().files.ReadPages(request.GetCall(handle), {offset, offset + size})
-          : request.filesystem().Read(handle, offset, size);
+          : ReadDirectly(request, handle, {offset, offset + size}, file.info.flags);
   BufferList data = HIVEFS_CO_TRY(co_await read);
   co_await request.ReplyData(std::move(data));
   co_return Status();
@@ -151,6 +164,12 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
                    .interrupt = request.GetInterrupt()};
   FileCoherence& files = request.context().files;
   const std::optional<Future<pid_t>> writer_id = StartWriterLookup(request);
+  const FileCoherence::Call call = request.GetCall(file.GetHandle());
+  Result<bool> outdates_position = false;
+  if (flags.is_direct && (flags.open_flags & O_APPEND) == 0) {
+    const FileRange range{static_cast<uint64_t>(offset), offset + size};
+    outdates_position = co_await files.AdmitOffset(call, range, flags.open_flags);
+  }
   Semaphore::Permit append_lock;
   if (!flags.is_writeback) {
     const bool may_append =
@@ -159,15 +178,21 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
         HIVEFS_CO_TRY(co_await request.filesystem().LockAppends(file.GetHandle(), may_append));
     flags.queue_time = GetTime() - request.arrival_time();
     flags.prepare = [&]() -> Task<Status> {
+      // FileCoherence::Write must see this refusal, because the kernel truncates after it.
+      HIVEFS_CO_TRY(outdates_position.status());
       if (writer_id) request.extras().writer_id = co_await *writer_id;
       co_return co_await RemovePrivileges(request);
     };
     flags.check_caller = [&request] { return CheckWriter(request); };
   }
-  HIVEFS_CO_TRY(co_await files.Write(request.GetCall(file.GetHandle()), offset,
-                                     std::move(request.extras().write_data), flags));
-  request.SendReply(fuse_reply_write, size);
-  co_return Status();
+  const Status status =
+      co_await files.Write(call, offset, std::move(request.extras().write_data), flags);
+  if (status.ok()) {
+    request.SendReply(fuse_reply_write, size);
+  } else if (outdates_position.ok() && *outdates_position) {
+    files.positions().RevertRequest(call.handle, offset);
+  }
+  co_return status;
 }
 
 // A killed process closes its descriptors before it ends. /proc only saves a live one the drop.

@@ -20,7 +20,7 @@ from harness.async_io import (
 )
 from harness.commands import wait_until
 from harness.files import MIB
-from harness.posix import open_descriptor, open_yielding_descriptor
+from harness.posix import open_descriptor, open_yielding_descriptor, requires_root
 
 pytestmark = [pytest.mark.kernel, requires_x86_64]
 
@@ -152,6 +152,76 @@ def test_ring_requests_advance_the_file_position(ordinary_or_container_mounts):
     with open_descriptor(path, os.O_RDONLY) as descriptor:
         for record in records:
             assert read_with_ring(descriptor, len(record), FILE_POSITION) == record
+
+
+@contextlib.contextmanager
+def open_without_ownership(mounts, flags):
+    with contextlib.ExitStack() as stack:
+        with open_descriptor(mounts[1] / "file", os.O_WRONLY | os.O_CREAT):
+            descriptor = stack.enter_context(open_descriptor(mounts[0] / "file", flags))
+        yield descriptor
+
+
+def write_at_position(descriptor, data, uses_ring):
+    """Returns the write's count or negative errno."""
+    if uses_ring:
+        return write_with_ring(descriptor, data, FILE_POSITION)
+    try:
+        return os.write(descriptor, data)
+    except OSError as error:
+        return -error.errno
+
+
+@requires_root
+@pytest.mark.parametrize("size", [6, 2 * MIB + 6])
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR | os.O_DIRECT], ids=["plain", "direct"])
+def test_write_at_a_position_that_a_ring_has_not_advanced_overwrites_nothing(mounts, flags, size):
+    # Some kernels do advance the position for a write that extends the file.
+    (mounts[1] / "file").write_bytes(b"." * 4 * size)
+    expected = b"a" * size
+    with open_without_ownership(mounts, flags) as descriptor:
+        assert write_with_ring(descriptor, expected, FILE_POSITION) == size
+        for uses_ring in (True, True, False):
+            result = write_at_position(descriptor, b"b" * size, uses_ring)
+            assert result in (size, -errno.ESPIPE)
+            expected += b"b" * max(result, 0)
+        os.lseek(descriptor, 0, os.SEEK_END)
+        assert write_with_ring(descriptor, b"end", FILE_POSITION) == 3
+        assert os.pwrite(descriptor, b"a", 0) == 1
+    assert ((mounts[1] / "file").read_bytes() == expected.ljust(4 * size, b".") + b"end") is True
+
+
+@requires_root
+def test_ring_read_at_the_position_repeats_no_bytes(mounts):
+    (mounts[1] / "file").write_bytes(b"first,second")
+    with open_without_ownership(mounts, os.O_RDWR) as descriptor:
+        assert read_with_ring(descriptor, 6, FILE_POSITION) == b"first,"
+        try:
+            assert read_with_ring(descriptor, 6, FILE_POSITION) == b"second"
+        except OSError as error:
+            assert error.errno == errno.ESPIPE
+
+
+@requires_root
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["plain", "direct"])
+def test_explicit_offset_can_repeat_the_position(mounts, flags):
+    with open_without_ownership(mounts, os.O_RDWR | flags) as descriptor:
+        for write in 2 * [write_with_ring, write_with_aio, os.pwrite]:
+            assert write(descriptor, b"header", 0) == 6
+            assert read_with_ring(descriptor, 6, 0) == b"header"
+        assert os.read(descriptor, 6) == b"header"
+
+
+@requires_root
+def test_hidden_write_only_descriptor_advances_its_position(cluster, mounts):
+    (mounts[1] / "file").write_bytes(bytes(12))
+    with (
+        cluster.mount_in_pid_namespace() as mount,
+        open_without_ownership([mount, mounts[1]], os.O_WRONLY) as descriptor,
+    ):
+        for record in (b"first,", b"second"):
+            assert write_with_ring(descriptor, record, FILE_POSITION) == 6
+        assert (mounts[1] / "file").read_bytes() == b"first,second"
 
 
 def test_killed_direct_writer_ends_while_its_host_is_cut_off(start_cluster):

@@ -1,6 +1,5 @@
 """Open gaps of cached writes (docs/semantics.md, "Known gaps")."""
 
-import contextlib
 import ctypes
 import errno
 import mmap
@@ -15,6 +14,7 @@ from harness.async_io import FILE_POSITION, requires_x86_64, write_with_ring
 from harness.commands import wait_until
 from harness.files import MIB, generate_blocks, write_file
 from harness.posix import expect_errno, open_descriptor, open_yielding_descriptor, requires_root
+from test_asynchronous_writes import open_without_ownership
 from test_cached_appends import delay_write
 from test_kernel_size import RWF_NOAPPEND, hold_lock, open_on_each_host
 
@@ -69,16 +69,18 @@ def test_hidden_write_can_override_the_append_flag_at_an_outdated_size(cluster, 
     assert (mounts[1] / "log").read_bytes() == b"header, BODY"
 
 
+@requires_root
 @requires_x86_64
 @pytest.mark.xfail(reason="io_uring does not advance the position of a direct handle", strict=False)
-def test_ring_writes_advance_the_position_after_an_open_without_the_ownership(mounts):
-    path, owner_path = (mount / "file" for mount in mounts)
-    with contextlib.ExitStack() as stack:
-        with open_descriptor(owner_path, os.O_WRONLY | os.O_CREAT):
-            descriptor = stack.enter_context(open_descriptor(path, os.O_WRONLY))
+def test_hidden_ring_write_at_the_position_overwrites_nothing(cluster, mounts):
+    (mounts[1] / "file").write_bytes(bytes(12))
+    with (
+        cluster.mount_in_pid_namespace() as mount,
+        open_without_ownership([mount, mounts[1]], os.O_RDWR) as descriptor,
+    ):
         for record in (b"first,", b"second"):
             write_with_ring(descriptor, record, FILE_POSITION)
-    assert owner_path.read_bytes() == b"first,second"
+        assert (mounts[1] / "file").read_bytes().startswith(b"first,")
 
 
 @pytest.mark.xfail(reason="growth needs the inode lock, which a cached write keeps", strict=False)

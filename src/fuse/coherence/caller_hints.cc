@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "fuse/caller_state.h"
+#include "fuse/coherence/caller_descriptors.h"
 #include "io/posix_file.h"
 
 namespace hivefs {
@@ -27,11 +28,10 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
-std::optional<SystemCall> ReadSystemCall(pid_t thread_id) {
-  constexpr int kMaxAttemptCount = 1000;
+std::optional<SystemCall> ReadSystemCall(pid_t thread_id, int max_attempt_count = 1000) {
   std::string line;
   // The thread has sent its request, but may not be asleep yet.
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
     const Result<std::string> contents =
         ReadFileContents(fmt::format("/proc/{}/syscall", thread_id));
     line = contents.ok() ? *contents : "";
@@ -57,7 +57,53 @@ bool IsWriteWithoutFlags(int64_t call_number) {
   return std::ranges::count(kCallNumbers, call_number) > 0;
 }
 
+// The result is absent unless the thread sleeps in a read or a write of the file of `call`.
+std::optional<PositionUse> ReadSynchronousPositionUse(DirectCall call) {
+  const std::optional<SystemCall> system_call = ReadSystemCall(call.thread_id, 1);
+  if (!system_call) return std::nullopt;
+  const auto& [number, arguments] = *system_call;
+  bool uses_position = true;
+  switch (number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_write:
+    case SYS_writev:
+      break;
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_preadv2:
+    case SYS_pwrite64:
+    case SYS_pwritev:
+    case SYS_pwritev2:
+      uses_position = arguments[3] == kFilePositionOffset;
+      break;
+    default:
+      return std::nullopt;
+  }
+  if (!IsDescriptorOf(call.thread_id, static_cast<int>(arguments[0]), call.inode)) {
+    return std::nullopt;
+  }
+  return uses_position ? PositionUse::kAdvanced : PositionUse::kNone;
+}
+
 }  // namespace
+
+PositionUse ReadPositionUse(DirectCall call) {
+  if (const std::optional<PositionUse> use = ReadSynchronousPositionUse(call)) return *use;
+  if (!IsProcOfOwnNamespace()) return PositionUse::kNone;
+  const Result<std::string> name = ReadFileContents(fmt::format("/proc/{}/comm", call.thread_id));
+  const bool is_ring_worker = name.ok() && name->starts_with("iou-");
+  const FileOffsets offsets = ReadFileOffsets(call.thread_id, call.inode);
+  // A file that is registered with a ring needs no descriptor.
+  if (!offsets.positions.empty() && !offsets.positions.contains(call.offset)) {
+    return PositionUse::kNone;
+  }
+  const auto ring_use =
+      offsets.positions.empty() ? PositionUse::kUnknown : PositionUse::kNotAdvanced;
+  if (offsets.ring_offsets.contains(kFilePositionOffset)) return ring_use;
+  if (offsets.ring_offsets.contains(call.offset)) return PositionUse::kNone;
+  return is_ring_worker ? ring_use : PositionUse::kAdvanced;
+}
 
 bool MayBeInRename(pid_t thread_id) {
   const std::optional<SystemCall> call = ReadSystemCall(thread_id);

@@ -7,6 +7,7 @@
 
 #include "client/filesystem.h"
 #include "fuse/coherence/file_updater.h"
+#include "fuse/coherence/position_guard.h"
 #include "fuse/coherence/writeback_errors.h"
 
 namespace hivefs {
@@ -111,6 +112,9 @@ class FileCoherence final : public KernelFileCache {
   WritebackErrors& writeback_errors() { return writeback_errors_; }
 
   bool IsDirectHandle(const Call& call) const;
+  // PositionGuard::AdmitRequest, if the handle needs it with the current `open_flags`.
+  Task<Result<bool>> AdmitOffset(Call call, FileRange range, int open_flags);
+  PositionGuard& positions() { return positions_; }
   // True if the kernel may have stores to a mapping that no request has shown yet.
   bool MayHaveDirtyPages(KernelNodeId id) const;
   // Waits until the host has answered the writeback of each earlier store to `range`. The caller of
@@ -161,6 +165,7 @@ class FileCoherence final : public KernelFileCache {
   FileNodes nodes_{table_};
   std::map<KernelNodeId, FileNodePointer> open_nodes_;
   WritebackErrors writeback_errors_;
+  PositionGuard positions_{device_.GetNodeAccess()};
   uint64_t barrier_count_ = 0;
   uint32_t kernel_minor_version_ = 0;
   FileUpdater updater_{filesystem_, device_};

@@ -27,6 +27,8 @@ bool HasExactDirectPosition(uint32_t kernel_minor_version, int flags) {
 bool ChooseDirectMode(const KernelFile& file, const Handle& handle, bool is_opener_visible,
                       bool is_owned, bool has_exact_position) {
   if (!is_opener_visible && !handle.is_executable && has_exact_position) return true;
+  // PositionGuard cannot see the calls of a hidden thread.
+  if (!is_opener_visible && !handle.is_readable && !handle.appends) return false;
   if (!handle.is_direct || handle.is_readable || !is_owned) return handle.is_direct;
   return is_opener_visible && (has_exact_position || handle.appends) &&
          !file.HasHandle(&Handle::IsOpenPageReader);
@@ -118,7 +120,17 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   co_return Status();
 }
 
+Task<Result<bool>> FileCoherence::AdmitOffset(Call call, FileRange range, int open_flags) {
+  if (call.thread_id == 0 || !IsDirectHandle(call) ||
+      HasExactDirectPosition(kernel_minor_version_, open_flags)) {
+    co_return false;
+  }
+  const DirectCall direct_call{call.thread_id, table_.GetInode(call.node), range.begin};
+  co_return co_await positions_.AdmitRequest(call.handle, direct_call, range.end - range.begin);
+}
+
 void FileCoherence::RemoveHandle(const Call& call) {
+  positions_.RemoveHandle(call.handle);
   writeback_errors_.RemoveHandle(call.handle);
   const FileNodePointer node = nodes_.Find(call.node);
   if (!node) return;

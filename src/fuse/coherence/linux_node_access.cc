@@ -286,6 +286,10 @@ Future<std::optional<std::set<uint32_t>>> LinuxNodeAccess::GetGroups(pid_t threa
   return threads_.Submit([thread_id, uid] { return ReadUnprivilegedGroups(thread_id, uid); });
 }
 
+Future<PositionUse> LinuxNodeAccess::GetPositionUse(DirectCall call) {
+  return threads_.Submit([call] { return ReadPositionUse(call); });
+}
+
 Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadCallKind(thread_id); });
 }

@@ -36,6 +36,17 @@ enum class CallKind : uint8_t {
 // Whether the caller of a regular file's GETATTR holds its inode lock. A write call is kUnknown.
 enum class InodeLockUse : uint8_t { kUnknown, kNone, kHeld };
 
+// Whether a call has taken its offset from the file position, and then advances that position.
+// kUnknown is like kNotAdvanced, but /proc shows no position.
+enum class PositionUse : uint8_t { kNone, kAdvanced, kNotAdvanced, kUnknown };
+
+// A read or a write through a direct handle.
+struct DirectCall {
+  pid_t thread_id = 0;
+  InodeId inode;
+  uint64_t offset = 0;
+};
+
 struct ReaderState {
   // Otherwise it sleeps, which a read call does not between taking the last page and the size.
   bool is_runnable = true;
@@ -134,6 +145,9 @@ class NodeAccess {
   virtual Future<std::optional<std::set<uint32_t>>> GetGroups(pid_t /*thread_id*/,
                                                               uint32_t /*uid*/) {
     return MakeReadyFuture(std::optional<std::set<uint32_t>>());
+  }
+  virtual Future<PositionUse> GetPositionUse(DirectCall /*call*/) {
+    return MakeReadyFuture(PositionUse::kNone);
   }
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);

@@ -99,7 +99,11 @@ def write_with_aio(descriptor, data, offset, flags=0, submit=invoke_system_call)
         pointer = ctypes.c_void_p(ctypes.addressof(request))
         submit(SYS_IO_SUBMIT, context.value, 1, ctypes.addressof(pointer))
         event = ctypes.create_string_buffer(32)
-        invoke_system_call(SYS_IO_GETEVENTS, context.value, 1, 1, ctypes.addressof(event), 0)
-        return struct.unpack_from("16xq", event)[0]
+        address = ctypes.addressof(event)
+        while True:
+            # The teardown of an earlier ring interrupts this wait.
+            with contextlib.suppress(InterruptedError):
+                invoke_system_call(SYS_IO_GETEVENTS, context.value, 1, 1, address, 0)
+                return struct.unpack_from("16xq", event)[0]
     finally:
         invoke_system_call(SYS_IO_DESTROY, context.value)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "async/semaphore.h"
+#include "client/inodes/filesystem_types.h"
+#include "fuse/coherence/node_access.h"
+
+namespace hivefs {
+
+// The kernel does not advance the position of a direct handle after a call of io_uring. This
+// refuses each later call that takes its offset from such a position.
+class PositionGuard {
+ public:
+  explicit PositionGuard(NodeAccess& access) : access_(access) {}
+
+  // For a request of `size` bytes. Requests of one handle pass in order. Returns true if this one
+  // leaves the position outdated, in which case RevertRequest follows its failure.
+  Task<Result<bool>> AdmitRequest(FileHandleId handle, DirectCall call, uint64_t size);
+  void RevertRequest(FileHandleId handle, uint64_t offset);
+  void RemoveHandle(FileHandleId handle) { handles_.erase(handle); }
+
+ private:
+  struct HandleState {
+    Semaphore mutex{1};
+    std::optional<uint64_t> outdated_position;
+    std::optional<uint64_t> next_offset;  // Of a further request of the call at that position.
+    // The kernel sends the further requests of a refused call too. By the calling thread.
+    std::map<pid_t, FileRange> refused_ranges;
+  };
+
+  NodeAccess& access_;
+  std::map<FileHandleId, std::shared_ptr<HandleState>> handles_;
+};
+
+}  // namespace hivefs
