@@ -1,12 +1,13 @@
 """The file that a mount uses as its journal."""
 
 import errno
+import os
 import shutil
 
 import pytest
 
 from harness.commands import run_command, run_hivefs
-from harness.files import MIB, write_file
+from harness.files import MIB, overwrite_blocks, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
 
 
@@ -74,6 +75,23 @@ def test_a_copy_onto_the_journal_releases_nothing(cluster, mounts, journal):
     cluster.start("host-0")
     assert "another journal" in run_hivefs("drain", mounts[0], check=False).stderr
     assert_locked(mounts[1] / "log")
+
+
+def test_a_copy_that_is_restored_in_place_releases_nothing(cluster, mounts, journal):
+    try:
+        os.setxattr(journal.parent, "user.probe", b"")
+    except OSError:
+        pytest.skip("the filesystem has no extended attributes")
+    with open_while_partitioned(cluster, ["log"]) as descriptors:
+        copy = journal.read_bytes()
+        write_durably(descriptors["log"], b"synced")
+    for content in (copy, journal.read_bytes()):
+        overwrite_blocks(journal, content)
+        cluster.start("host-0")
+        assert "another journal" in run_hivefs("drain", mounts[0], check=False).stderr
+        assert_locked(mounts[1] / "log")
+        cluster.run_cluster_command("stop", "host-0")
+    assert (mounts[1] / "log").read_bytes() == b"synced"
 
 
 def test_a_copy_of_a_dead_hosts_journal_commits_its_writes(cluster, mounts, journal, birth_times):

@@ -1,5 +1,6 @@
 """Open bugs of host recovery (README.md, "Known issues")."""
 
+import os
 import time
 
 import pytest
@@ -14,14 +15,20 @@ def cluster(start_cluster):
     return start_cluster(fault_injection=True, journal_size="8MiB", write_wait="1s")
 
 
+def read_image(path):
+    return path.read_bytes(), {name: os.getxattr(path, name) for name in os.listxattr(path)}
+
+
 @pytest.mark.xfail(reason="a snapshot keeps the journal's inode and machine", strict=False)
 def test_a_disk_snapshot_from_the_latest_mount_releases_nothing(cluster, mounts):
     journal = cluster.directory / "host-0/journal"
     with open_while_partitioned(cluster, ["log"]) as descriptors:
-        snapshot = journal.read_bytes()
+        snapshot = read_image(journal)
         write_durably(descriptors["log"], b"synced")
-    for image in (snapshot, journal.read_bytes()):
-        overwrite_blocks(journal, image)
+    for content, attributes in (snapshot, read_image(journal)):
+        overwrite_blocks(journal, content)
+        for name, value in attributes.items():
+            os.setxattr(journal, name, value)
         cluster.start("host-0")
         run_hivefs("drain", mounts[0], "--timeout", 30, check=False)
         cluster.run_cluster_command("stop", "host-0")

@@ -1,6 +1,8 @@
 #include "client/journal/journal.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -34,14 +36,15 @@ void AddMountNonce(JournalSuperblock& superblock) {
   nonces.front() = GenerateRandom() | 1;
 }
 
-Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan, JournalOrigin origin) {
+Task<Status> StartMountEpoch(JournalFile& file, const JournalScan& scan, JournalOrigin origin,
+                             bool is_rolled_back) {
   const JournalRecovery& recovery = scan.recovery;
   const bool is_empty =
       recovery.records.empty() && recovery.chunks.empty() && recovery.damage.empty();
   JournalSuperblock superblock = file.superblock();
   ++superblock.mount_epoch;
   // The original may have later records. Without its nonces, the shards find this copy outdated.
-  if (origin.DiffersFrom(std::exchange(superblock.origin, origin))) {
+  if (origin.DiffersFrom(std::exchange(superblock.origin, origin)) || is_rolled_back) {
     spdlog::warn("journal {:016x} is a copy, or was last mounted on another machine",
                  superblock.id);
     superblock.mount_nonces = {};
@@ -97,7 +100,19 @@ Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
   LogRecovery(options.path, scan.recovery);
   const JournalOrigin origin =
       options.detects_copies ? ReadJournalOrigin(options.path) : JournalOrigin{};
-  HIVEFS_CO_TRY(co_await StartMountEpoch(file, scan, origin));
+  std::shared_ptr<FileDescriptor> descriptor;
+  if (options.detects_copies) {
+    descriptor =
+        std::make_shared<FileDescriptor>(HIVEFS_CO_TRY(OpenDescriptor(options.path, O_RDONLY)));
+  }
+  const auto get_progress = [&] {
+    return Sequence{file.superblock().mount_epoch, scan.recovery.last_sequence.counter};
+  };
+  const bool is_rolled_back = descriptor && ReadProgressAttribute(*descriptor) > get_progress();
+  HIVEFS_CO_TRY(co_await StartMountEpoch(file, scan, origin, is_rolled_back));
+  if (descriptor) WriteProgressAttribute(*descriptor, get_progress());
+  // A power cut must not bring the higher value back.
+  if (is_rolled_back && fsync(descriptor->get()) != 0) co_return Status::FromErrno(errno, "fsync");
   HIVEFS_CO_TRY(co_await ApplySize(file, options));
   if (options.detects_copies && file.superblock().origin.has_marker_block == 0 &&
       AllocateMarkerBlock(options.path)) {
@@ -106,7 +121,7 @@ Task<Result<std::unique_ptr<Journal>>> OpenRingJournal(Environment& environment,
   const auto& nonces = file.superblock().mount_nonces;
   scan.recovery.mount_nonces.assign(nonces.begin(), std::ranges::find(nonces, 0));
   co_return std::make_unique<RingJournal>(environment, std::move(options), std::move(file),
-                                          std::move(scan.recovery));
+                                          std::move(scan.recovery), std::move(descriptor));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <optional>
@@ -19,6 +20,7 @@ namespace {
 
 // Out of the reach of a filesystem's speculative preallocation, which is up to 8 GiB in XFS.
 constexpr uint64_t kMarkerOffset = kMaxJournalBytes + (16 * kGiB);
+constexpr const char* kProgressAttributeName = "user.hivefs.progress";
 
 // Returns nullopt if the filesystem cannot tell.
 std::optional<bool> HasMarkerBlock(const FileDescriptor& file) {
@@ -45,7 +47,7 @@ JournalOrigin ReadJournalOrigin(const std::string& path) {
   JournalOrigin origin;
   // A filesystem without birth times may have no persistent inode numbers either.
   constexpr unsigned kMask = STATX_INO | STATX_BTIME;
-  struct statx file{};
+  struct statx file {};
   if (statx(AT_FDCWD, path.c_str(), 0, kMask, &file) == 0 && (file.stx_mask & kMask) == kMask) {
     origin.file = ComputeNonzeroChecksum(
         fmt::format("{} {} {}", file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec));
@@ -65,6 +67,16 @@ bool AllocateMarkerBlock(const std::string& path) {
   return file.ok() && HasMarkerBlock(*file).has_value() &&
          fallocate(file->get(), FALLOC_FL_KEEP_SIZE, kMarkerOffset, kDiskBlockSize) == 0 &&
          fsync(file->get()) == 0 && HasMarkerBlock(*file).value_or(false);
+}
+
+Sequence ReadProgressAttribute(const FileDescriptor& file) {
+  Sequence progress;
+  const ssize_t size = fgetxattr(file.get(), kProgressAttributeName, &progress, sizeof(progress));
+  return size == sizeof(progress) ? progress : Sequence{};
+}
+
+void WriteProgressAttribute(const FileDescriptor& file, Sequence progress) {
+  fsetxattr(file.get(), kProgressAttributeName, &progress, sizeof(progress), 0);
 }
 
 }  // namespace hivefs

@@ -25,10 +25,11 @@ static_assert(Journal::GetAppendCost(0) >= sizeof(JournalEntryHeader) + sizeof(C
 }  // namespace
 
 RingJournal::RingJournal(Environment& environment, JournalOptions options, JournalFile file,
-                         JournalRecovery recovery)
+                         JournalRecovery recovery, std::shared_ptr<FileDescriptor> descriptor)
     : environment_(environment),
       options_(std::move(options)),
       file_(std::move(file)),
+      descriptor_(std::move(descriptor)),
       recovery_(std::move(recovery)),
       durable_(file_.superblock()),
       head_{durable_.synced_position, durable_.synced_sequence},
@@ -239,8 +240,21 @@ Task<Status> RingJournal::RunSyncCycle() {
   const Cursor written = written_;
   HIVEFS_CO_TRY(co_await file_.Sync());
   HIVEFS_CO_TRY(error_);
+  if (descriptor_ && file_.superblock().synced_sequence != durable_.synced_sequence) {
+    co_await StoreProgress();
+  }
   synced_ = written;
   co_return Status();
+}
+
+// Follows the sync of a superblock, and precedes the confirmation of its records.
+Task<> RingJournal::StoreProgress() {
+  const Sequence progress{durable_.mount_epoch, file_.superblock().synced_sequence.counter};
+  auto write = [descriptor = descriptor_, progress] {
+    WriteProgressAttribute(*descriptor, progress);
+    return Unit{};
+  };
+  co_await environment_.RunOnWorker(std::move(write));
 }
 
 void RingJournal::FinishSync(const Status& status) {

@@ -16,8 +16,9 @@ namespace hivefs {
 class RingJournal final : public Journal {
  public:
   // The superblock of `file` is synced, and its synced_position is the end of `recovery`.
+  // `descriptor` is for WriteProgressAttribute, and may be null.
   RingJournal(Environment& environment, JournalOptions options, JournalFile file,
-              JournalRecovery recovery);
+              JournalRecovery recovery, std::shared_ptr<FileDescriptor> descriptor);
 
   JournalId GetId() const override { return durable_.id; }
   uint64_t GetMountEpoch() const override { return durable_.mount_epoch; }
@@ -87,6 +88,7 @@ class RingJournal final : public Journal {
   Task<Status> SyncToPosition(uint64_t position);
   Task<> RunSyncLoop();
   Task<Status> RunSyncCycle();
+  Task<> StoreProgress();
   void FinishSync(const Status& status);
   Task<> RunTimerLoop();
   uint64_t GetSyncedTail() const { return std::min(tail_position_, synced_.position); }
@@ -97,6 +99,7 @@ class RingJournal final : public Journal {
   Environment& environment_;
   const JournalOptions options_;
   JournalFile file_;
+  const std::shared_ptr<FileDescriptor> descriptor_;
   JournalRecovery recovery_;
   JournalSuperblock durable_;  // The last synced superblock.
   Status error_;
