@@ -8,6 +8,6 @@
 
 **Cost.** One scan of all entries per 16,384 damaged files.
 
-**Still open.** `host list`, exports and the other paths of `fsck` use the recorded name. The remaining name can only be found by a scan, which is too slow for `status`, and which hosts may not request.
+Entry [681](681-paths-of-removed-links.md) corrects `host list`, exports and the other paths of `fsck`.
 
-**Tests.** `test_damaged_paths_omit_a_removed_link_whose_name_is_reused`; `test_host_list_omits_a_removed_link` is expected to fail.
+**Tests.** `test_damaged_paths_omit_a_removed_link_whose_name_is_reused`.

@@ -110,7 +110,7 @@ Task<Result<std::vector<HostSummary>>> ListHosts(ShardRouter& router, uint32_t m
     // A forgotten journal stays fenced, and holds nothing.
     if (!host.is_active_on_a_shard && !host.status && !host.MayHoldUncommittedData()) continue;
     for (const InodeId inode : inodes_by_owner[journal])
-      host.owned_paths.push_back(paths.at(inode));
+      host.owned_paths.push_back(paths.at(inode).Format(inode));
     std::ranges::sort(host.owned_paths);
     summaries.push_back(std::move(host));
   }

@@ -50,8 +50,10 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit,
   for (const auto& [file, entries] : damaged_entries) {
     for (const FoundEntry& entry : entries) inodes.push_back(entry.directory);
   }
-  auto paths = co_await FindInodePaths(router, inodes,
-                                       GetTime() + kCommandTimeout + kPathTimeout * inodes.size());
+  const auto inode_paths = co_await FindInodePaths(
+      router, inodes, GetTime() + kCommandTimeout + kPathTimeout * inodes.size());
+  std::map<InodeId, std::string> paths;
+  for (const auto& [inode, path] : inode_paths) paths[inode] = path.Format(inode);
   const auto list_paths = [&](const std::vector<InodeId>& files) {
     std::set<std::string> names;
     for (const InodeId file : files) {

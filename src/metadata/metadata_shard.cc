@@ -11,9 +11,9 @@ class MetadataShard final : public StateMachine {
  public:
   MetadataShard(Environment& environment, ShardRouter& router, Replica& replica,
                 std::string spill_directory)
-      : state_(replica.GetStore()),
-        context_{environment,   router,         replica,
-                 state_.tables, state_.intents, std::move(spill_directory)} {
+      : state_(replica.GetStore()), context_{environment,    router,
+                                             replica,        state_.tables,
+                                             state_.intents, std::move(spill_directory)} {
     ServeRequests();
   }
 
@@ -55,7 +55,7 @@ class MetadataShard final : public StateMachine {
     Serve<ReapOrphansRequest, SealRequest, PullDeltasRequest, RechunkFilesRequest>();
     Serve<PullRecountRequest, FindChunkUsersRequest, FindEntriesRequest, ListDirectoriesRequest>();
     Serve<GetMetadataStatisticsRequest, ListJournalsRequest, EvictJournalRequest,
-          ForgetJournalRequest, InspectInodesRequest, InspectEntriesRequest>();
+          ForgetJournalRequest, InspectInodesRequest, InspectEntriesRequest, FindNamesRequest>();
   }
 
   template <typename... Requests>

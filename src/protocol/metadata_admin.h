@@ -90,4 +90,14 @@ struct InspectEntriesRequest {
   std::vector<std::pair<InodeId, std::string>> names;  // Each is a directory and a name in it.
 };
 
+// Searches the first 16,384 committed entries of `directory`, with no recall and no lease. Returns
+// one name for each of `inodes` that it finds.
+struct FindNamesRequest {
+  static constexpr Method kMethod{"metadata.FindNames", kAllRoles};
+  using Reply = std::map<InodeId, std::string>;
+
+  InodeId directory;
+  std::vector<InodeId> inodes;
+};
+
 }  // namespace hivefs

@@ -13,6 +13,7 @@ struct ParentLink {
   std::string name;
   uint32_t name_count = 0;
   bool is_directory = false;
+  InodeId first_parent;  // Of a file.
   Status error;
 };
 
@@ -47,7 +48,7 @@ Task<ParentLinks> FetchParentLinks(ShardRouter& router, std::vector<InodeId> ino
         const uint32_t link_count = inode.attributes.link_count;
         links[inode.id] = {inode.parent, inode.name,
                            inode.IsDirectory() ? std::min(link_count, 1U) : link_count,
-                           inode.IsDirectory()};
+                           inode.IsDirectory(), inode.cache_group};
         inodes.push_back(inode.parent);
       }
     }
@@ -55,11 +56,13 @@ Task<ParentLinks> FetchParentLinks(ShardRouter& router, std::vector<InodeId> ino
   co_return links;
 }
 
-// Returns the files of `links` with one name, which is not the one that the hive lists.
-Task<Result<std::set<InodeId>>> FindStaleLinks(ShardRouter& router, const ParentLinks& links) {
+// Returns the linked files of `links` whose recorded names are not confirmed to lead to them. Sets
+// the error of each link that could not be checked.
+Task<std::set<InodeId>> FindStaleLinks(ShardRouter& router, ParentLinks& links,
+                                       TimePoint deadline) {
   std::map<ShardId, std::vector<InodeId>> files;
   for (const auto& [inode, link] : links) {
-    if (link.is_directory || link.name_count != 1) continue;
+    if (link.is_directory || link.name_count == 0) continue;
     files[router.GetShardMap()->GetMetadataShard(link.parent).id].push_back(inode);
   }
   std::set<InodeId> stale_files;
@@ -71,13 +74,45 @@ Task<Result<std::set<InodeId>>> FindStaleLinks(ShardRouter& router, const Parent
       for (; next != inodes.end() && request.names.size() < kMaxReplyEntryCount; ++next) {
         request.names.emplace_back(links.at(*next).parent, links.at(*next).name);
       }
-      const std::vector<InodeId> targets = HIVEFS_CO_TRY(co_await router.Call(shard, request));
-      for (size_t index = 0; index < targets.size() && expected != next; ++index, ++expected) {
-        if (targets[index] == *expected) stale_files.erase(*expected);
+      const auto targets = co_await router.Call(shard, request, deadline);
+      for (size_t index = 0; expected != next; ++index, ++expected) {
+        links.at(*expected).error = targets.status();
+        if (targets.ok() && index < targets->size() && (*targets)[index] == *expected) {
+          stale_files.erase(*expected);
+        }
       }
     }
   }
   co_return stale_files;
+}
+
+// Removes from `stale_files` those that have another name in the directory of their creation or of
+// their newest link, and records that name in `links`.
+Task<> FindOtherLinks(ShardRouter& router, ParentLinks& links, std::set<InodeId>& stale_files,
+                      TimePoint deadline) {
+  std::map<InodeId, std::set<InodeId>> files_by_directory;
+  for (const InodeId file : stale_files) {
+    const ParentLink& link = links.at(file);
+    if (!link.error.ok()) continue;
+    files_by_directory[link.parent].insert(file);
+    files_by_directory[link.first_parent].insert(file);
+  }
+  for (auto& [directory, files] : files_by_directory) {
+    const ShardId shard = router.GetShardMap()->GetMetadataShard(directory).id;
+    while (!files.empty()) {
+      FindNamesRequest request{directory};
+      while (!files.empty() && request.inodes.size() < kMaxReplyEntryCount) {
+        request.inodes.push_back(files.extract(files.begin()).value());
+      }
+      const auto names = co_await router.Call(shard, request, deadline);
+      if (!names.ok()) break;
+      for (const auto& [file, name] : *names) {
+        if (stale_files.erase(file) == 0) continue;
+        links.at(file).parent = directory;
+        links.at(file).name = name;
+      }
+    }
+  }
 }
 
 std::string JoinPath(const ParentLinks& links, InodeId inode) {
@@ -95,21 +130,32 @@ std::string JoinPath(const ParentLinks& links, InodeId inode) {
 
 }  // namespace
 
-Task<std::map<InodeId, std::string>> FindInodePaths(ShardRouter& router,
-                                                    std::vector<InodeId> inodes,
-                                                    TimePoint deadline) {
-  const ParentLinks links = co_await FetchParentLinks(router, inodes, deadline);
-  std::map<InodeId, std::string> paths;
-  for (const InodeId inode : inodes) paths[inode] = JoinPath(links, inode);
+std::string InodePath::Format(InodeId inode) const {
+  return is_current ? text : fmt::format("<inode {}, last named {}>", inode, text);
+}
+
+Task<std::map<InodeId, InodePath>> FindInodePaths(ShardRouter& router, std::vector<InodeId> inodes,
+                                                  TimePoint deadline) {
+  ParentLinks links = co_await FetchParentLinks(router, inodes, deadline);
+  std::set<InodeId> stale_files = co_await FindStaleLinks(router, links, deadline);
+  // The search is optional, so it leaves the caller half of the remaining time.
+  const TimePoint now = GetTime();
+  co_await FindOtherLinks(router, links, stale_files,
+                          deadline == kNoDeadline ? deadline : now + ((deadline - now) / 2));
+  std::map<InodeId, InodePath> paths;
+  for (const InodeId inode : inodes) {
+    const bool is_orphan = links[inode].parent && links[inode].name_count == 0;
+    paths[inode] = {JoinPath(links, inode), !is_orphan && !stale_files.contains(inode), is_orphan};
+  }
   co_return paths;
 }
 
 Task<Result<std::map<InodeId, InodeLocation>>> LocateInodes(ShardRouter& router,
                                                             std::set<InodeId> inodes) {
-  const ParentLinks links =
+  ParentLinks links =
       co_await FetchParentLinks(router, {inodes.begin(), inodes.end()}, kNoDeadline);
+  const std::set<InodeId> stale_files = co_await FindStaleLinks(router, links, kNoDeadline);
   for (const auto& [inode, link] : links) HIVEFS_CO_TRY(link.error);
-  const std::set<InodeId> stale_files = HIVEFS_CO_TRY(co_await FindStaleLinks(router, links));
   std::map<InodeId, InodeLocation> locations;
   for (const InodeId inode : inodes) {
     auto link = links.find(inode);

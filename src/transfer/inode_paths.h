@@ -11,11 +11,20 @@
 
 namespace hivefs {
 
+struct InodePath {
+  std::string text;
+  // Otherwise `text` is a former or unverified path, which another file may have.
+  bool is_current = true;
+  bool is_orphan = false;
+
+  // Returns `text` if it is current, and otherwise "<inode N, last named TEXT>".
+  std::string Format(InodeId inode) const;
+};
+
 // Returns the last committed path of each of `inodes`, without disturbing their owners. An ancestor
 // that cannot be read appears as "<inode N>".
-Task<std::map<InodeId, std::string>> FindInodePaths(ShardRouter& router,
-                                                    std::vector<InodeId> inodes,
-                                                    TimePoint deadline);
+Task<std::map<InodeId, InodePath>> FindInodePaths(ShardRouter& router, std::vector<InodeId> inodes,
+                                                  TimePoint deadline);
 
 struct InodeAncestors {
   std::set<InodeId> directories;

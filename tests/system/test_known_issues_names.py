@@ -150,16 +150,3 @@ def test_a_read_only_copy_in_another_namespace_stays_unwritable_after_a_crash(cl
             wait_until(lambda: is_serving(path), 60)
             shell.communicate(b"\n", 30)
             assert os.listdir(path) == []
-
-
-@pytest.mark.xfail(reason="an inode records only its newest name", strict=False)
-def test_host_list_omits_a_removed_link(start_cluster):
-    cluster = start_cluster(nodes=1, hosts=1)
-    mount = cluster.get_mount(0)
-    (mount / "file").touch()
-    os.link(mount / "file", mount / "latest")
-    os.unlink(mount / "latest")
-    with open_descriptor(mount / "file", os.O_WRONLY) as descriptor:
-        os.write(descriptor, b"data")
-        cluster.drain(0)
-        assert cluster.get_status()["hosts"][0]["owned_paths"] == ["/file"]

@@ -59,7 +59,8 @@ Task<std::map<InodeId, UncommittedPath>> FindUncommittedPaths(
   const auto committed_paths = co_await FindInodePaths(router, ancestors, kNoDeadline);
   std::map<InodeId, UncommittedPath> paths;
   for (size_t index = 0; index < inodes.size(); ++index) {
-    const std::string& prefix = committed_paths.at(ancestors[index]);
+    const InodePath& committed = committed_paths.at(ancestors[index]);
+    const std::string& prefix = committed.text;
     std::string path = suffixes[index];
     if (prefix != "/") path.insert(0, prefix.starts_with('/') ? prefix : "/" + prefix);
     const NameHistory& history = histories[inodes[index]];
@@ -67,7 +68,8 @@ Task<std::map<InodeId, UncommittedPath>> FindUncommittedPaths(
         history.SelectName() != nullptr
             ? history.new_names.empty()
             : history.removed_committed_names.contains(path.substr(path.rfind('/') + 1));
-    paths[inodes[index]] = {std::move(path), is_removed};
+    const bool has_unknown_name = !committed.is_current && !committed.is_orphan;
+    paths[inodes[index]] = {std::move(path), is_removed || has_unknown_name};
   }
   co_return paths;
 }

@@ -11,6 +11,7 @@ namespace {
 
 // A listing omits further inodes once their extended attributes reach this size.
 constexpr size_t kMaxListingXattrBytes = 512 * kKiB;
+constexpr size_t kMaxSearchedPageCount = 16;
 
 }  // namespace
 
@@ -186,6 +187,27 @@ Task<Result<std::vector<InodeId>>> ReadService::Handle(InspectEntriesRequest req
     inodes.push_back(ResolveEntryName(context_.tables, {directory, name}).inode);
   }
   co_return inodes;
+}
+
+Task<Result<FindNamesRequest::Reply>> ReadService::Handle(FindNamesRequest request) {
+  if (request.inodes.size() > kMaxReplyEntryCount) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "inode count {} exceeds {}",
+                        request.inodes.size(), kMaxReplyEntryCount);
+  }
+  HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
+  std::set<InodeId> inodes(request.inodes.begin(), request.inodes.end());
+  FindNamesRequest::Reply names;
+  ReadDirectoryRequest scan{.directory = request.directory, .max_count = kMaxReplyEntryCount};
+  for (size_t index = 0; index < kMaxSearchedPageCount && !inodes.empty(); ++index) {
+    const EntryPage page = ScanVisibleEntries(context_.tables, scan, inodes);
+    for (const DirectoryEntry& entry : page.entries) {
+      if (inodes.erase(entry.inode) > 0) names[entry.inode] = entry.name;
+      scan.after_cookie = entry.cookie;
+    }
+    if (page.end_cookie == UINT64_MAX) break;
+    co_await YieldToLoop();
+  }
+  co_return names;
 }
 
 Task<Result<MetadataStatistics>> ReadService::Handle(GetMetadataStatisticsRequest /*request*/) {

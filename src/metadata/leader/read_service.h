@@ -41,6 +41,7 @@ class ReadService {
   Task<Result<InodeId>> Handle(GetParentRequest request);
   Task<Result<InspectInodesReply>> Handle(InspectInodesRequest request);
   Task<Result<std::vector<InodeId>>> Handle(InspectEntriesRequest request);
+  Task<Result<FindNamesRequest::Reply>> Handle(FindNamesRequest request);
   Task<Result<MetadataStatistics>> Handle(GetMetadataStatisticsRequest request);
   Task<Result<ListJournalsReply>> Handle(ListJournalsRequest request);
 
