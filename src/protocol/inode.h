@@ -86,6 +86,8 @@ struct Inode {
   // Of a copy that an eviction retains: the generation of the broken ownership. Absent before
   // 0.3.0.
   Extension<uint64_t> evicted_generation;
+  // Set by a truncation to size 0: the content depends on no ownership of a lower generation.
+  Extension<uint64_t> first_content_generation;
 
   // The log index of the last change that may have changed the size or the bytes.
   uint64_t GetBytesVersion() const { return bytes_version.value_or(content_version); }

@@ -70,8 +70,12 @@ Task<> ExportSession::Close() {
                       GetTime() + kUnregisterTimeout);
 }
 
-Task<> ExportSession::RecordLostChanges(std::set<InodeId> reverted_inodes) {
+Task<> ExportSession::RecordLostChanges(std::set<InodeId> reverted_inodes,
+                                        std::map<InodeId, uint64_t> generations) {
   journal_.RecordLostChanges(reverted_inodes);
+  for (const auto& [inode, generation] : generations) {
+    journal_.SetRevertedGeneration(inode, generation);
+  }
   // A failed journal keeps all its records, and must not prevent their export.
   std::ignore = co_await journal_.Checkpoint();
 }
