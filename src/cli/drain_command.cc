@@ -14,9 +14,17 @@ struct DrainArguments {
   std::string mount_point;
   std::optional<Duration> timeout;
   bool acknowledges_loss = false;
+  bool uses_stop_timeout = false;
 };
 
-Status RunDrain(const DrainArguments& arguments) {
+Status RunDrain(DrainArguments arguments) {
+  if (arguments.uses_stop_timeout) {
+    const HostStatus status = HIVEFS_TRY(QueryMountStatus(arguments.mount_point));
+    // A mount of an earlier release can outlast the upgrade of the package, and reports none.
+    constexpr uint64_t kEarlierTimeoutMs = 20'000;
+    arguments.timeout =
+        static_cast<int64_t>(status.stop_timeout_ms.value_or(kEarlierTimeoutMs)) * 1ms;
+  }
   if (arguments.acknowledges_loss) HIVEFS_TRY(AcknowledgeMountLoss(arguments.mount_point));
   auto drain =
       std::async(std::launch::async, RequestMountDrain, arguments.mount_point, arguments.timeout);
@@ -39,6 +47,10 @@ const CommandRegistration kDrainCommand([](CLI::App& program) {
   command.add_option("MOUNTPOINT", arguments->mount_point, "A hivefs mount")->required();
   AddDurationOption(command, "--timeout", arguments->timeout,
                     "Fail after this many seconds (default: no limit)");
+  command
+      .add_flag("--use-stop-timeout", arguments->uses_stop_timeout,
+                "Fail after the mount's --stop-timeout")
+      ->excludes("--timeout");
   command.add_flag("--acknowledge-loss", arguments->acknowledges_loss,
                    "First clear the error that each drain gives after a loss of changes");
   SetAction(command, [arguments] { return RunDrain(*arguments); });

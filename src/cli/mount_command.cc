@@ -99,7 +99,8 @@ Result<FilesystemOptions> BuildFilesystemOptions(const MountArguments& arguments
                      config.credential_path, GetRoleName(identity.role));
   }
   FilesystemOptions options{.node_addresses = config.node_addresses,
-                            .detects_journal_copies = true};
+                            .detects_journal_copies = true,
+                            .stop_timeout = arguments.stop_timeout.value_or(kDefaultStopTimeout)};
   std::string path =
       arguments.journal_path.empty() ? config.mount.journal_path : arguments.journal_path;
   if (path.empty()) path = fmt::format("/var/lib/hivefs/{}.journal", identity.name);

@@ -101,6 +101,7 @@ HostStatus Filesystem::GetHostStatus() {
                     .is_read_only = host_->context.options.read_only,
                     .write_error = host_->context.pipeline->GetFailure().message(),
                     .has_unreported_loss = host_->context.pipeline->journal().HasLostChanges()};
+  status.stop_timeout_ms = host_->context.options.stop_timeout / 1ms;
   host_->context.pipeline->FillStatus(status);
   host_->context.contents.FillStatus(status);
   return status;

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/codec.h"
 #include "protocol/method.h"
 
 namespace hivefs {
@@ -23,6 +24,7 @@ struct HostStatus {
   bool is_read_only = false;
   std::string write_error;           // Why every write fails, or empty.
   bool has_unreported_loss = false;  // Changes are lost, and no operator has acknowledged that.
+  Extension<uint64_t> stop_timeout_ms;
 };
 
 // From a node to a mounted host (ShardId 0).

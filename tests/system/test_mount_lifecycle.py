@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.commands import run_command, run_hivefs, wait_until
+from harness.commands import HIVEFS, REPOSITORY, run_command, run_hivefs, wait_until
 from harness.files import MIB, generate_bytes
 
 
@@ -186,3 +186,18 @@ def test_umount_needs_no_reachable_node(cluster, mounts):
     for mount in mounts:
         run_command("umount", mount, timeout=10)
         assert not os.path.ismount(mount)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs umount")
+def test_umount_helper_waits_for_the_stop_timeout(cluster, mounts):
+    (template,) = REPOSITORY.glob("packaging/umount*")
+    script = template.read_text().replace("@HIVEFS_PROGRAM@", str(HIVEFS))
+    cluster.kill("host-0")
+    run_mount(cluster, "--stop-timeout=1s")
+    with open(mounts[0] / "file", "wb") as file:
+        cluster.pause("node-*")
+        file.write(b"data")
+    result = run_command("sh", "-c", script, "helper", mounts[0], timeout=15)
+    assert "not committed" in result.stderr
+    assert not os.path.ismount(mounts[0])
+    run_command("flock", cluster.directory / "host-0/journal", "true", timeout=30)

@@ -31,6 +31,7 @@ struct FilesystemOptions {
   // Overrides the pool's parameters, for scale tests. Such content matches no other host's chunks.
   std::optional<ChunkingParameters> chunking;
   bool detects_journal_copies = false;  // A mount sets it; a simulated disk cannot support it.
+  Duration stop_timeout{};              // Only reported.
 };
 
 // The changes of open files that are durable without an fsync: none, creates, or all.
