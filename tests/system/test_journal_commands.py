@@ -80,6 +80,7 @@ def test_torn_tail_is_dropped_and_reported(cluster, mounts):
         os.fsync(file.fileno())
         time.sleep(0.5)
         image = bytearray(journal.read_bytes())
+        attributes = {name: os.getxattr(journal, name) for name in os.listxattr(journal)}
         file.write(CONTENTS["last"])
         os.fsync(file.fileno())
         cluster.kill("host-0")
@@ -87,6 +88,8 @@ def test_torn_tail_is_dropped_and_reported(cluster, mounts):
     written = slice(16 * KIB, later_image.rindex(CONTENTS["last"][-64:]))
     image[written] = later_image[written]
     overwrite_blocks(journal, image)
+    for name, value in attributes.items():
+        os.setxattr(journal, name, value)
 
     cluster.heal("host-0")
     cluster.start("host-0")

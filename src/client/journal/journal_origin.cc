@@ -47,7 +47,7 @@ JournalOrigin ReadJournalOrigin(const std::string& path) {
   JournalOrigin origin;
   // A filesystem without birth times may have no persistent inode numbers either.
   constexpr unsigned kMask = STATX_INO | STATX_BTIME;
-  struct statx file {};
+  struct statx file{};
   if (statx(AT_FDCWD, path.c_str(), 0, kMask, &file) == 0 && (file.stx_mask & kMask) == kMask) {
     origin.file = ComputeNonzeroChecksum(
         fmt::format("{} {} {}", file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec));
