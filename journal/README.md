@@ -394,3 +394,6 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [705](705-full-journal-disk.md) `ENOSPC` from the journal's disk passed for a full pool
 - [706](706-fsck-with-large-xattrs.md) `fsck` failed on directories with large xattrs
 - [641](641-outdated-file-position.md) io_uring writes at the position of a direct descriptor overwrote each other
+- [707](707-overlapping-idle-appenders.md) Overlapping idle appenders starved another host
+- [708](708-reader-blocked-a-disconnected-appender.md) `tail -f` blocked the appends of a disconnected host
+- [709](709-touch-of-a-running-program.md) Another host's `touch` gave a running program `SIGBUS`

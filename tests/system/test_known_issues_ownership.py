@@ -1,7 +1,10 @@
 """Open bugs of the ownership of files."""
 
 import contextlib
+import os
 import sqlite3
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -18,3 +21,17 @@ def test_an_unused_connection_yields_its_database(start_cluster):
         connection.execute("CREATE TABLE jobs (id)")
     with connect_database(paths[0]), connect_database(paths[1]) as remote:
         remote.execute("INSERT INTO jobs VALUES (1)")
+
+
+@pytest.mark.xfail(reason="a READ keeps its page locked", strict=False)
+def test_a_disconnected_host_overwrites_a_page_that_a_reader_awaits(start_cluster):
+    cluster = start_cluster(nodes=1, fault_injection=True)
+    (cluster.get_mount(1) / "file").write_bytes(b"remote")
+    with open(cluster.get_mount(0) / "file", "r+b") as file, ThreadPoolExecutor(2) as pool:
+        cluster.partition("host-0")
+        try:
+            pool.submit(os.pread, file.fileno(), 1, 0)
+            time.sleep(0.5)
+            pool.submit(os.pwrite, file.fileno(), b"R", 0).result(2)
+        finally:
+            cluster.heal("host-0")

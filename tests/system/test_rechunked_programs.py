@@ -1,4 +1,4 @@
-"""Re-chunking changes no bytes, so it is no overwrite of a running program."""
+"""Re-chunking and `touch` change no bytes, so they are no overwrite of a running program."""
 
 import os
 import shutil
@@ -28,3 +28,12 @@ def test_touch_after_rechunking_is_no_overwrite(cluster, mounts):
             assert os.pread(reader, len(content), 0) == content
         finally:
             process.kill()
+
+
+def test_a_new_program_outlasts_a_remote_touch(mounts):
+    shutil.copy("/bin/cat", mounts[0] / "cat")
+    with subprocess.Popen([mounts[0] / "cat"], stdin=subprocess.PIPE) as process:
+        os.utime(mounts[1] / "cat")
+        expected = (mounts[0] / "cat").read_bytes()
+        with open(f"/proc/{process.pid}/exe", "rb") as program:
+            assert program.read() == expected

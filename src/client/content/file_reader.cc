@@ -45,6 +45,7 @@ Task<Result<BufferList>> FileReader::Read(uint64_t offset, size_t length) {
   ChunkHash missing_hash;
   for (int missing_count = 0;;) {
     auto parts = HIVEFS_CO_TRY(co_await ResolveParts(offset, offset + length));
+    parts = view_.InsertTailBytes(std::move(parts));
     StartReadahead(offset, length);
     const ChunkHash previous_hash = missing_hash;
     Result<BufferList> data = co_await ReadParts(std::move(parts), missing_hash);

@@ -7,6 +7,7 @@ constexpr size_t kMinTrimmedExtentCount = 64;
 // A read that continues into a new page needs the end of the preceding one.
 constexpr uint64_t kRetainedMapBytes = 16 * kMiB;
 constexpr uint64_t kExpectedPageBytes = 16 * kMiB;
+constexpr uint64_t kTailPageBytes = 4 * kKiB;
 
 std::vector<RangeUpdate> ListRangeUpdates(const Operation& operation) {
   if (const auto* write = std::get_if<WriteOperation>(&operation)) return write->ranges;
@@ -45,6 +46,39 @@ void FileView::VisitParts(uint64_t begin, uint64_t end,
   });
 }
 
+std::vector<FilePart> FileView::InsertTailBytes(std::vector<FilePart> parts) const {
+  if (tail_.size() == 0) return parts;
+  std::vector<FilePart> result;
+  for (FilePart& part : parts) {
+    if (part.kind != FilePart::Kind::kChunk) {
+      result.push_back(std::move(part));
+      continue;
+    }
+    tail_.VisitRange(part.begin, part.end, [&](uint64_t from, uint64_t to, const Change* copy) {
+      if (copy == nullptr) {
+        result.push_back({from, to, part.kind, {}, part.extent.Clip(from, to), part.pending});
+      } else {
+        result.push_back(
+            {from, to, FilePart::Kind::kBytes, copy->bytes.Slice(from - copy->origin, to - from)});
+      }
+      return true;
+    });
+  }
+  return result;
+}
+
+void FileView::CopyTailBytes(uint64_t size) {
+  if (size < tail_end_) return;
+  tail_end_ = size;
+  VisitParts(size - (size % kTailPageBytes), size, [this](const FilePart& part) {
+    if (part.kind == FilePart::Kind::kBytes) {
+      tail_.AssignRange(part.begin, part.end,
+                        {.origin = part.begin, .bytes = Buffer::CopyFrom(part.bytes.view())});
+    }
+    return true;
+  });
+}
+
 void FileView::Refresh(const Inode& inode) {
   if (owned_generation_ != 0 || inode.content_version <= content_version_) return;
   DropCommittedMap();
@@ -61,6 +95,10 @@ void FileView::AdoptInode(const Inode& inode) {
 
 void FileView::SetOwnedGeneration(uint64_t generation) {
   owned_generation_ = generation;
+  if (generation == 0) {
+    tail_ = {};
+    tail_end_ = 0;
+  }
   for (PageFetch& fetch : fetches_) fetch.is_obsolete = true;
 }
 
@@ -111,6 +149,7 @@ void FileView::FinishFetch(PageFetchHandle fetch) {
 void FileView::WriteBytes(uint64_t serial, uint64_t offset, Buffer bytes) {
   const uint64_t end = offset + bytes.size();
   size_ = std::max(size_, end);
+  tail_.EraseRange(offset, end);
   AssignChange(offset, end, {serial, offset, std::move(bytes)});
 }
 
@@ -121,16 +160,19 @@ void FileView::ApplyChange(uint64_t serial, const Operation& operation,
   }
   VisitChanges(serial, ListRangeUpdates(operation), chunks,
                [&](uint64_t begin, uint64_t end, const Change& change) {
+                 tail_.EraseRange(begin, end);
                  AssignChange(begin, end, change);
                });
   if (const auto* change = std::get_if<SetAttributesOperation>(&operation)) {
     size_ = change->size.value_or(size_);
+    tail_end_ = std::min(tail_end_, size_);
     mapped_bytes_ = std::min(mapped_bytes_, size_);
   }
 }
 
 void FileView::ReplaceBytes(uint64_t serial, const WriteOperation& write,
                             const PendingChunkList& chunks) {
+  CopyTailBytes(write.min_size);
   VisitChanges(serial, write.ranges, chunks,
                [&](uint64_t begin, uint64_t end, const Change& change) {
                  for (const auto [from, to] : ListChangedRanges(serial, begin, end)) {
@@ -142,6 +184,7 @@ void FileView::ReplaceBytes(uint64_t serial, const WriteOperation& write,
 void FileView::CommitRecord(uint64_t serial, const Operation& operation) {
   if (const auto* write = std::get_if<WriteOperation>(&operation)) {
     needs_rechunk_ = needs_rechunk_ || write->needs_rechunk;
+    tail_.EraseRange(0, write->min_size - (write->min_size % kTailPageBytes));
   }
   for (const RangeUpdate& range : ListRangeUpdates(operation)) {
     const uint64_t end = range.offset + range.length;

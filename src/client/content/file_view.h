@@ -61,6 +61,9 @@ class FileView {
   // Visits consecutive parts of [begin, end) until `visitor` returns false.
   void VisitParts(uint64_t begin, uint64_t end, absl::FunctionRef<bool(FilePart)> visitor) const;
 
+  // Gives `parts`, which are current, the bytes of the last page that this host has written.
+  std::vector<FilePart> InsertTailBytes(std::vector<FilePart> parts) const;
+
   // Adopts `inode` if its content_version is later and the file is not owned.
   void Refresh(const Inode& inode);
   // `generation` is that of this host's ownership, or 0 if the file is not owned.
@@ -100,6 +103,7 @@ class FileView {
 
   static void VisitChanges(uint64_t serial, const std::vector<RangeUpdate>& ranges,
                            const PendingChunkList& chunks, ChangeVisitor visitor);
+  void CopyTailBytes(uint64_t size);
   void AdoptInode(const Inode& inode);
   void AssignChange(uint64_t begin, uint64_t end, Change change);
   // The maximal parts of [begin, end) that changes up to `serial` cover.
@@ -124,6 +128,10 @@ class FileView {
   bool needs_rechunk_ = false;
   RangeMap<Extent> committed_;  // Unclipped extents; a hole has length 0.
   RangeMap<Change> overlay_;
+  // Copies from the page in which the last committed record, or a later one, ends the file. A READ
+  // of it locks out the next append, which must not wait for the hive.
+  RangeMap<Change> tail_;
+  uint64_t tail_end_ = 0;
   std::list<PageFetch> fetches_;
 };
 

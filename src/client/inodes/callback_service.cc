@@ -10,6 +10,19 @@ constexpr Duration kHandleReleaseDelay = 50ms;
 // An open follows the lookup of its name within this time.
 constexpr Duration kOpenDelay = 200ms;
 constexpr Duration kUnreportedOutcomeRetention = 5s;
+constexpr Duration kRepeatedRecallTimeout = 500ms;
+
+// Overlapping opens would otherwise postpone the other host's turn for ever.
+void DelayNewAppenders(HostInode& inode) {
+  const auto takes_turns = [](const OpenFile* handle) {
+    return !handle->holds_ownership || handle->only_appends || handle->uses_locks;
+  };
+  if (inode.has_locks || !std::ranges::all_of(inode.handles, takes_turns)) return;
+  for (const OpenFile* handle : inode.handles) {
+    inode.append_yield_deadline = std::max(inode.append_yield_deadline,
+                                           handle->first_append_deadline + kRepeatedRecallTimeout);
+  }
+}
 
 }  // namespace
 
@@ -85,6 +98,7 @@ Task<Result<RecallOutcome>> HostCallbackService::DrainOrRelease(RecallRequest re
       HIVEFS_CO_TRY(co_await ownership_.Release(inode, reason))) {
     co_return RecallOutcome::kReleased;
   }
+  if (request.for_append) DelayNewAppenders(*inode);
   HIVEFS_CO_TRY(co_await host_.DrainInode(inode));
   co_return RecallOutcome::kDeclined;
 }

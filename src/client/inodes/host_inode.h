@@ -103,6 +103,8 @@ struct HostInode {
   std::unique_ptr<OwnedName> owned_name;  // Its key in HostDirectory::owned_names.
   TimePoint last_change_time;
   TimePoint next_acquire_time;  // Until then, the host that has asked for it goes first.
+  // Until then, or until the release, an appender's open waits for another host's turn.
+  TimePoint append_yield_deadline;
   TimePoint last_lookup_time;
   TimePoint last_open_time;
   TimePoint early_rename_deadline;  // Set by its creation, and cleared by a drain or rename.

@@ -1,5 +1,7 @@
 #include "client/inodes/ownership_manager.h"
 
+#include "protocol/metadata_admin.h"
+
 namespace hivefs {
 namespace {
 
@@ -7,6 +9,7 @@ constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr Duration kMinYieldDelay = 2ms;
 constexpr Duration kMaxYieldDelay = 500ms;
+constexpr Duration kVersionQueryTimeout = 3s;
 
 }  // namespace
 
@@ -101,6 +104,9 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   for (OpenFile* handle : inode->handles) handle->holds_ownership = false;
   inode->ownership = OwnershipState::kDraining;
   const Status drained = co_await host_.DrainInode(inode);
+  if (drained.ok() && !inode->handles.empty() && !inode->HasWritableHandle()) {
+    co_await AdoptCommittedVersion(inode);
+  }
   if (!inode->IsOwned()) co_return false;  // It was abandoned meanwhile.
   if (!drained.ok()) {
     inode->ownership = OwnershipState::kOwned;
@@ -121,11 +127,27 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   co_return true;
 }
 
+// A commit does not report the version. Without it, another host's change of attributes after the
+// release would pass for a rewrite, which a running program does not survive.
+Task<> OwnershipManager::AdoptCommittedVersion(HostInodePointer inode) {
+  const InspectInodesRequest request{{inode->id()}};
+  const auto reply = co_await host_.router->Call(host_.GetShardOf(inode->id()), request,
+                                                 GetTime() + kVersionQueryTimeout);
+  if (!reply.ok() || reply->inodes.empty() || !inode->IsOwned()) co_return;
+  const Inode& committed = reply->inodes.front();
+  if (committed.owner != inode->state.owner) co_return;
+  inode->state.content_version = committed.content_version;
+  inode->state.bytes_version = committed.bytes_version;
+  inode->state.inline_extents = committed.inline_extents;
+  inode->state.has_extent_pages = committed.has_extent_pages;
+}
+
 void OwnershipManager::EndOwnership(HostInode& inode) {
   inode.ownership = OwnershipState::kReleasing;
   host_.inodes.ForgetOwnedName(inode);
   inode.state.owner.journal = {};
   inode.last_name_sequence = {};
+  inode.append_yield_deadline = {};
   if (inode.content) inode.content->EndOwnership();
   if (inode.handles.empty()) inode.content = nullptr;
   if (inode.directory) inode.directory->entries = {};

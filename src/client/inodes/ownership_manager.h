@@ -54,6 +54,7 @@ class OwnershipManager {
 
  private:
   bool IsIdle(const HostInode& inode) const;
+  Task<> AdoptCommittedVersion(HostInodePointer inode);
   void EndOwnership(HostInode& inode);
   void FinishRelease(HostInode& inode);
   Task<> RunMaintenance();

@@ -10,6 +10,7 @@ namespace {
 // The kernel chooses an append's offset, and so the file position, before the write can wait for
 // the ownership. So the open waits, unless one owner keeps the file for longer than this.
 constexpr Duration kAppendOwnerTimeout = 1s;
+constexpr Duration kYieldCheckInterval = 5ms;
 
 }  // namespace
 
@@ -93,6 +94,10 @@ Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int
                                         Duration write_wait) {
   const HostInodePointer inode = file->inode;
   HIVEFS_CO_TRY(host_.CheckWritable());
+  while (file->only_appends && GetTime() < inode->append_yield_deadline) {
+    HIVEFS_CO_TRY(CheckCancelled(caller.interrupt));
+    co_await SleepFor(kYieldCheckInterval);
+  }
   BusyRetry retry(write_wait, caller.interrupt);
   uint64_t owner_generation = 0;
   TimePoint owner_deadline;
