@@ -6,8 +6,11 @@
 
 **Failed attempt.** 7829d04 dropped the pages of each open file that may have a writable mapping, which writes them back. Another tester (a model) then lost synced data
 in 3 of 3 runs: a process read a local file with `O_DIRECT` into such a mapping, and the drop probably detached the pinned pages. That is worse, so we undid it.
-Other drops of a mapped file's pages may have the same effect, which we have not tested.
+Other drops had the same effect ([660](660-drops-of-pinned-pages.md)).
 
-**State.** Open. `sync_file_range` would keep the pages, but needs an open, which breaks another process's lease.
+**Fix.** The mount calls `sync_file_range` on its own node of each such file, [as for a seek](321-sparse-copies-omitted-mapped-stores.md), and never drops a page instead.
+`drain` fails if the mount cannot open the node, or if a writeback has failed and no call has reported that yet. `syncfs` would need no open, but new kernels do not wait for it on FUSE (`SB_I_NO_DATA_INTEGRITY`).
 
-**Test.** `test_drain_commits_earlier_stores` is expected to fail.
+**Cost.** One open for each file that is open for reading and writing and has cached pages. It breaks a write lease, and `drain` waits for the end of that.
+
+**Tests.** `test_drain_commits_earlier_stores`, and the three tests of `drain` in `test_pinned_pages.py`.

@@ -397,3 +397,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [707](707-overlapping-idle-appenders.md) Overlapping idle appenders starved another host
 - [708](708-reader-blocked-a-disconnected-appender.md) `tail -f` blocked the appends of a disconnected host
 - [709](709-touch-of-a-running-program.md) Another host's `touch` gave a running program `SIGBUS`
+- [660](660-drops-of-pinned-pages.md) Drops of pages lost a direct read into a mapping

@@ -125,7 +125,7 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
   }
   // For O_DIRECT on a cached handle, the kernel has written the range back.
   if (!fills_pages && request.context().files.IsDirectHandle(request.GetCall(handle))) {
-    co_await request.context().files.WriteBackStores(request.GetCall(), {offset, offset + size});
+    co_await request.context().files.PrepareDirectRead(request.node(), {offset, offset + size});
   }
   Task<Result<BufferList>> read =
       fills_pages
@@ -266,13 +266,15 @@ Task<Result<uint64_t>> FindHoleBlock(Filesystem& filesystem, FileHandleId handle
 // Holes have any alignment, but only whole blocks are reported: qemu aborts on unaligned results.
 Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
-  co_await request.context().files.WriteBackStores(request.GetCall(),
-                                                   {GetBlockStart(offset), kWholeFile.end});
+  const bool has_all_stores = co_await request.context().files.WriteBackStores(
+      request.GetCall(), {GetBlockStart(offset), kWholeFile.end});
   const uint64_t size =
       HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode())).attributes.size;
   if (offset >= size) co_return Status::FromErrno(ENXIO);
   uint64_t result = GetBlockStart(offset);
-  if (whence == SEEK_HOLE) {
+  if (!has_all_stores) {
+    if (whence == SEEK_HOLE) result = size;  // Any hole may have a store.
+  } else if (whence == SEEK_HOLE) {
     result = HIVEFS_CO_TRY(co_await FindHoleBlock(filesystem, file.GetHandle(), result, size));
   } else {
     result =

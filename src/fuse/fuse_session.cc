@@ -89,6 +89,7 @@ bool FuseSession::ProcessMessage() {
     state_changed_.NotifyAll();
     return false;
   }
+  files_.RecordMessage(message->opcode, message->request_id);
   if (message->opcode == FUSE_INIT) {
     init_status_ = CheckKernelFeatures(message->bytes);
     if (init_status_->ok()) ProcessFuseInit(session_.get(), message->bytes);

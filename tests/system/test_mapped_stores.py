@@ -191,7 +191,6 @@ def test_a_direct_descriptor_reads_mapped_stores(mounts, flags):
         assert os.pread(direct, 3, 0) == b"new"
 
 
-@pytest.mark.xfail(reason="drain does not start the kernel's writeback", strict=False)
 def test_drain_commits_earlier_stores(start_cluster):
     cluster = start_cluster(nodes=1, hosts=2)
     write_file(cluster.get_mount(0) / "file", bytes(PAGE_SIZE))

@@ -8,6 +8,7 @@
 #include "client/filesystem.h"
 #include "fuse/coherence/file_updater.h"
 #include "fuse/coherence/position_guard.h"
+#include "fuse/coherence/withdrawn_request_counter.h"
 #include "fuse/coherence/writeback_errors.h"
 
 namespace hivefs {
@@ -87,6 +88,10 @@ class FileCoherence final : public KernelFileCache {
   // error.
   Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags, pid_t thread_id);
   void RemoveHandle(const Call& call);
+  // For each message of the kernel, in their order.
+  void RecordMessage(uint32_t opcode, uint64_t request_id) {
+    withdrawn_requests_.RecordMessage(opcode, request_id);
+  }
   // True if the pages may have bytes of a write through this handle whose request was withdrawn.
   bool MayHaveWithdrawnWrite(const Call& call);
   Task<> DropWithdrawnWrite(KernelNodeId id);
@@ -118,8 +123,12 @@ class FileCoherence final : public KernelFileCache {
   // True if the kernel may have stores to a mapping that no request has shown yet.
   bool MayHaveDirtyPages(KernelNodeId id) const;
   // Waits until the host has answered the writeback of each earlier store to `range`. The caller of
-  // the request may hold the inode lock.
-  Task<> WriteBackStores(Call call, FileRange range);
+  // the request may hold the inode lock. Returns false if the mount cannot open its node.
+  Task<bool> WriteBackStores(Call call, FileRange range);
+  // The same for a READ request of a direct handle.
+  Task<> PrepareDirectRead(KernelNodeId id, FileRange range);
+  // The same for all open files. It breaks their write leases, and waits for the end of those.
+  Task<Status> WriteBackAllStores();
   // Directly precedes Filesystem::SetAttributes.
   Task<Status> PrepareAttributeChange(Call call, AttributeChange change, InterruptFlag interrupt);
   // Replaces AddHandle for an OPEN request, whose node may be mapped or the target of a copy.
@@ -156,7 +165,11 @@ class FileCoherence final : public KernelFileCache {
   Task<bool> RepeatsCopy(FileNodePointer node, FileHandleId handle, uint64_t offset, Buffer data);
   Task<> DropChangingPages(FileNodePointer node, FileRange range);
   Task<> UpdateModifyTime(FileNodePointer node);
-  Task<bool> WaitForWritebackRequests(FileNodePointer node, FileRange range, pid_t thread_id);
+  // `lock_holder` is the waiting thread, if that may hold the inode lock.
+  Task<NodeAccess::WritebackResult> WriteBackRange(FileNodePointer node, FileRange range,
+                                                   std::optional<pid_t> lock_holder);
+  Task<NodeAccess::WritebackResult> WaitForWritebackRequests(FileNodePointer node, FileRange range,
+                                                             std::optional<pid_t> lock_holder);
   Task<> RefreshOpenFiles();
 
   Filesystem& filesystem_;
@@ -166,6 +179,7 @@ class FileCoherence final : public KernelFileCache {
   std::map<KernelNodeId, FileNodePointer> open_nodes_;
   WritebackErrors writeback_errors_;
   PositionGuard positions_{device_.GetNodeAccess()};
+  WithdrawnRequestCounter withdrawn_requests_;
   uint64_t barrier_count_ = 0;
   uint32_t kernel_minor_version_ = 0;
   FileUpdater updater_{filesystem_, device_};

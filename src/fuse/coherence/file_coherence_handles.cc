@@ -75,6 +75,7 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   // A handle that can dirty pages also waits for the direct writes that have not seen it.
   const bool may_undo_write =
       is_writable && !reply.direct_io && file.HasHandle(&Handle::WritesDirectly);
+  if (file.handles().empty()) node->checked_gap_count = withdrawn_requests_.gap_count();
   file.SetHandle(reply.handle.value, {.is_writable = may_undo_write});
   open_nodes_.emplace(id, node);
   while (may_undo_write && !node->pending_direct_writes.empty()) co_await node->changed.Wait();
@@ -147,7 +148,7 @@ void FileCoherence::RemoveHandle(const Call& call) {
 // the pages as not up to date, but leaves them mapped.
 bool FileCoherence::MayHaveWithdrawnWrite(const Call& call) {
   const FileNodePointer node = nodes_.Find(call.node);
-  if (!node) return false;
+  if (!node || node->checked_gap_count == withdrawn_requests_.gap_count()) return false;
   KernelFile& file = node->file;
   const auto found = file.handles().find(call.handle.value);
   return found != file.handles().end() && found->second.WritesPages() &&
@@ -155,7 +156,11 @@ bool FileCoherence::MayHaveWithdrawnWrite(const Call& call) {
 }
 
 Task<> FileCoherence::DropWithdrawnWrite(KernelNodeId id) {
-  if (const FileNodePointer node = nodes_.Find(id)) co_await updater_.DropPages(node, kWholeFile);
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node) co_return;
+  const uint64_t gap_count = withdrawn_requests_.gap_count();
+  co_await updater_.DropPages(node, kWholeFile);
+  node->checked_gap_count = std::max(node->checked_gap_count, gap_count);
 }
 
 bool FileCoherence::MayBlockDrops(KernelNodeId id) {

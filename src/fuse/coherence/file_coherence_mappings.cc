@@ -10,9 +10,11 @@ namespace hivefs {
 namespace {
 
 using Handle = KernelFile::Handle;
+using WritebackResult = NodeAccess::WritebackResult;
 
-// A call of NodeAccess may need the root's lock, whose holder may be waiting for the inode lock.
+// An open of NodeAccess may need the root's lock, whose holder may be waiting for the inode lock.
 constexpr Duration kWritebackCallTimeout = 1s;
+constexpr Duration kLeaseRetryInterval = 50ms;
 // No open file has a handle with this bit.
 constexpr uint64_t kBarrierHandleBit = kBorrowedHandleBit >> 1;
 
@@ -31,20 +33,58 @@ bool FileCoherence::MayHaveDirtyPages(KernelNodeId id) const {
   return found != open_nodes_.end() && found->second->file.HasHandle(&Handle::MayDirtyPages);
 }
 
+Task<bool> FileCoherence::WriteBackStores(Call call, FileRange range) {
+  if (!MayHaveDirtyPages(call.node)) co_return true;
+  co_return co_await WriteBackRange(nodes_.Find(call.node), range, call.thread_id) ==
+      WritebackResult::kQueued;
+}
+
+Task<> FileCoherence::PrepareDirectRead(KernelNodeId id, FileRange range) {
+  if (!MayHaveDirtyPages(id)) co_return;
+  const FileNodePointer node = nodes_.Find(id);
+  if (co_await WriteBackRange(node, range, std::nullopt) == WritebackResult::kQueued) co_return;
+  co_await updater_.DropPages(node, range);
+  while (node->writeback_count > 0) co_await node->changed.Wait();
+}
+
+Task<Status> FileCoherence::WriteBackAllStores() {
+  Status status;
+  const auto nodes = open_nodes_;
+  for (const auto& [id, node] : nodes) {
+    while (MayHaveDirtyPages(id) && !IsRetired(*node)) {
+      const WritebackResult result = co_await WriteBackRange(node, kWholeFile, std::nullopt);
+      if (result == WritebackResult::kFailed) {
+        status = MakeError(ErrorCode::kUnavailable,
+                           "the mount cannot open inode {} to write back the stores to its "
+                           "mappings; close that file, and drain again",
+                           node->inode);
+      }
+      if (result != WritebackResult::kLeased) break;
+      co_await SleepFor(kLeaseRetryInterval);
+    }
+    if (const Status error = writeback_errors_.GetUnreportedError(id);
+        !error.ok() && MayHaveDirtyPages(id)) {
+      status =
+          Status::FromErrno(EIO, fmt::format("stores to a mapping of inode {} were discarded ({})",
+                                             node->inode, error.message()));
+    }
+  }
+  co_return status;
+}
+
 // Linux 6.1 writes back a copy of a page, and only a holder of the inode lock can wait for that. It
 // sends a page's second copy after the reply to the first, so that needs a second round.
-Task<> FileCoherence::WriteBackStores(Call call, FileRange range) {
-  if (!MayHaveDirtyPages(call.node) || range.IsEmpty()) co_return;
-  const FileNodePointer node = nodes_.Find(call.node);
-  for (int round = 0; round < 2 && node->file.pages().MayExist(); ++round) {
+Task<WritebackResult> FileCoherence::WriteBackRange(FileNodePointer node, FileRange range,
+                                                    std::optional<pid_t> lock_holder) {
+  for (int round = 0; round < 2 && node->file.pages().MayExist() && !range.IsEmpty(); ++round) {
     const uint64_t write_request_count = node->write_request_count;
     const bool was_idle = node->writeback_count == 0;
-    if (!co_await WaitForWritebackRequests(node, range, call.thread_id)) {
-      co_await updater_.DropPages(node, range);
-    }
+    const WritebackResult result = co_await WaitForWritebackRequests(node, range, lock_holder);
+    if (result != WritebackResult::kQueued) co_return result;
     while (node->writeback_count > 0) co_await node->changed.Wait();
     if (was_idle && write_request_count == node->write_request_count) break;
   }
+  co_return WritebackResult::kQueued;
 }
 
 // For a new reader, which would otherwise see the time change at its first seek. No byte depends on
@@ -53,28 +93,38 @@ Task<> FileCoherence::UpdateModifyTime(FileNodePointer node) {
   if (!MayHaveDirtyPages(node->id) || !node->file.pages().MayExist()) co_return;
   const Result<FileState> state = filesystem_.GetFileState(node->inode);
   if (!state.ok() || !state->is_owned) co_return;
-  const TimePoint deadline = GetTime() + kWritebackCallTimeout;
-  if (!co_await WaitForWritebackRequests(node, kWholeFile, /*thread_id=*/0)) co_return;
-  while (node->writeback_count > 0 && GetTime() < deadline) {
-    co_await AwaitUntil(deadline, node->changed.Wait());
-  }
+  const Promise<> finished;
+  TaskScope scope;
+  scope.Spawn([&]() -> Task<> {
+    if (co_await WaitForWritebackRequests(node, kWholeFile, std::nullopt) ==
+        WritebackResult::kQueued) {
+      while (node->writeback_count > 0) co_await node->changed.Wait();
+    }
+    finished.SetValue();
+  });
+  co_await AwaitFor(kWritebackCallTimeout, finished.GetFuture());
 }
 
 // A RELEASE request is in the same queue as the writebacks, and so arrives after the earlier ones.
-Task<bool> FileCoherence::WaitForWritebackRequests(FileNodePointer node, FileRange range,
-                                                   pid_t thread_id) {
+Task<WritebackResult> FileCoherence::WaitForWritebackRequests(FileNodePointer node, FileRange range,
+                                                              std::optional<pid_t> lock_holder) {
   // Beside a writable descriptor, only that one can have a lease, and only if it is the only one.
   std::optional<pid_t> lease_holder;
-  if (node->file.handles().size() == 1 && thread_id != 0) lease_holder = thread_id;
-  const TimePoint deadline = GetTime() + kWritebackCallTimeout;
-  const Future<bool> call = updater_.WriteBackRange(*node, range, lease_holder);
-  if (!(co_await AwaitUntil(deadline, call)).value_or(false)) co_return false;
+  if (node->file.handles().size() == 1 && lock_holder != 0) lease_holder = lock_holder;
+  const Future<WritebackResult> call = updater_.WriteBackRange(*node, range, lease_holder);
+  std::optional<WritebackResult> result;
+  while (!result) {
+    const bool was_open = !node->barrier_handles.empty();
+    result = co_await AwaitFor(kWritebackCallTimeout, call);
+    if (!result && lock_holder && !was_open && node->barrier_handles.empty())
+      co_return WritebackResult::kFailed;
+  }
+  if (*result != WritebackResult::kQueued) co_return *result;
   const uint64_t last_handle = kBorrowedHandleBit | kBarrierHandleBit | barrier_count_;
   while (!node->barrier_handles.empty() && *node->barrier_handles.begin() <= last_handle) {
-    if (GetTime() >= deadline) co_return false;
-    co_await AwaitUntil(deadline, node->changed.Wait());
+    co_await node->changed.Wait();
   }
-  co_return true;
+  co_return WritebackResult::kQueued;
 }
 
 uint64_t FileCoherence::AddBarrierHandle(KernelNodeId id) {
@@ -87,7 +137,7 @@ Task<Status> FileCoherence::PrepareAttributeChange(Call call, AttributeChange ch
                                                    InterruptFlag interrupt) {
   if (!MayHaveDirtyPages(call.node) || table_.IsRetired(call.node)) co_return Status();
   if (!change.size) {
-    // A later writeback would replace the time.
+    // A later writeback would replace the time. POSIX permits that, so a failure is ignored.
     if (change.modify_time || change.modify_time_is_now) co_await WriteBackStores(call, kWholeFile);
     co_return Status();
   }

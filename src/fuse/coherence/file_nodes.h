@@ -37,6 +37,8 @@ struct FileNode {
   TimePoint lock_request_time;  // Of the last kLockInode.
   // Set while the pages may have bytes of a write that the host has not applied.
   std::shared_ptr<const CachedWrite> cached_write;
+  // No page has bytes of a write that the kernel withdrew in this many first gaps of request ids.
+  uint64_t checked_gap_count = 0;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.
   uint64_t raced_write_count = 0;
   // Direct writes that the host has not applied. A mapping could dirty a page that is read

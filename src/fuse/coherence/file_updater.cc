@@ -75,9 +75,10 @@ Future<std::optional<Attributes>> FileUpdater::GetKernelAttributes(const FileNod
   return device_.GetNodeAccess().GetAttributes(node.id, mark_count);
 }
 
-Future<bool> FileUpdater::WriteBackRange(const FileNode& node, FileRange range,
-                                         std::optional<pid_t> lease_holder) {
-  if (is_stopped_) return MakeReadyFuture(false);
+Future<NodeAccess::WritebackResult> FileUpdater::WriteBackRange(const FileNode& node,
+                                                                FileRange range,
+                                                                std::optional<pid_t> lease_holder) {
+  if (is_stopped_) return MakeReadyFuture(NodeAccess::WritebackResult::kFailed);
   return device_.GetNodeAccess().WriteBackRange(node.id, range, lease_holder);
 }
 
@@ -177,11 +178,11 @@ Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
   co_await finished.GetFuture();
 }
 
-// Linux 6.1 writes back a copy of a page, so a drop does not wait for a writeback that has started.
 Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
   if (!node->file.HasHandle(&KernelFile::Handle::WritesPages)) co_return;
-  co_await DropPages(node, kWholeFile);
-  if (!is_stopped_) co_await device_.GetNodeAccess().SyncNode(node->id);
+  bool is_synced = false;
+  if (!is_stopped_) is_synced = co_await device_.GetNodeAccess().SyncNode(node->id);
+  if (!is_synced) co_await DropPages(node, kWholeFile);
   while (node->writeback_count > 0) co_await node->changed.Wait();
 }
 

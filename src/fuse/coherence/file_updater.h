@@ -40,10 +40,11 @@ class FileUpdater {
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id);
   Future<std::optional<Attributes>> GetKernelAttributes(const FileNode& node,
                                                         uint32_t mark_count = 0);
-  Future<bool> WriteBackRange(const FileNode& node, FileRange range,
-                              std::optional<pid_t> lease_holder);
+  Future<NodeAccess::WritebackResult> WriteBackRange(const FileNode& node, FileRange range,
+                                                     std::optional<pid_t> lease_holder);
 
-  // Starts to write back and drop the pages of `range`.
+  // Starts to write back and drop the pages of `range`. A direct read into a mapping loses its
+  // bytes if it has pinned one of them, so this must not replace a writeback that is possible.
   Future<> StartDrop(const FileNodePointer& node, std::vector<FileRange> ranges);
   // The same, until each page has been dropped or locked by a READ request.
   Task<> DropPages(FileNodePointer node, FileRange range);

@@ -189,7 +189,7 @@ int LinuxNodeAccess::CallOnNode(
     const std::function<int(int directory, const char* path)>& system_call) const {
   const std::string path = GetDirectoryName() + "/" + node_name;
   const int result = system_call(AT_FDCWD, (mount_point_ + "/" + path).c_str());
-  if (result >= 0) return result;
+  if (result >= 0 || errno == EWOULDBLOCK) return result;
   const FileDescriptor root = MountConnection(descriptor_);
   return root.IsOpen() ? system_call(root.get(), path.c_str()) : -1;
 }
@@ -220,21 +220,25 @@ Future<> LinuxNodeAccess::LockNode(KernelNodeId node) {
   });
 }
 
-Future<> LinuxNodeAccess::SyncNode(KernelNodeId node) {
+Future<bool> LinuxNodeAccess::SyncNode(KernelNodeId node) {
   return threads_.Submit([this, node] {
-    fsync(OpenNode(node).get());  // Its FSYNC request, which follows the wait, fails.
-    return Unit{};
+    const FileDescriptor file = OpenNode(node);
+    fsync(file.get());  // Its FSYNC request, which follows the wait, fails.
+    return file.IsOpen();
   });
 }
 
-Future<bool> LinuxNodeAccess::WriteBackRange(KernelNodeId node, FileRange range,
-                                             std::optional<pid_t> lease_holder) {
+Future<NodeAccess::WritebackResult> LinuxNodeAccess::WriteBackRange(
+    KernelNodeId node, FileRange range, std::optional<pid_t> lease_holder) {
   return threads_.Submit([this, node, range, lease_holder] {
-    if (lease_holder && MayHoldLease(*lease_holder)) return false;
+    using enum WritebackResult;
+    if (lease_holder && MayHoldLease(*lease_holder)) return kLeased;
     const FileDescriptor file = OpenNode(node, O_RDONLY | kBarrierFlag);
-    return sync_file_range(file.get(), static_cast<off_t>(range.begin),
-                           static_cast<off_t>(range.end - range.begin),
-                           SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
+    if (!file.IsOpen()) return errno == EWOULDBLOCK ? kLeased : kFailed;
+    const int result = sync_file_range(file.get(), static_cast<off_t>(range.begin),
+                                       static_cast<off_t>(range.end - range.begin),
+                                       SYNC_FILE_RANGE_WRITE_AND_WAIT);
+    return result == 0 ? kQueued : kFailed;
   });
 }
 

@@ -29,9 +29,9 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<bool> MayBeRenaming(pid_t thread_id) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
   Future<> LockNode(KernelNodeId node) override;
-  Future<> SyncNode(KernelNodeId node) override;
-  Future<bool> WriteBackRange(KernelNodeId node, FileRange range,
-                              std::optional<pid_t> lease_holder) override;
+  Future<bool> SyncNode(KernelNodeId node) override;
+  Future<WritebackResult> WriteBackRange(KernelNodeId node, FileRange range,
+                                         std::optional<pid_t> lease_holder) override;
   Future<PageState> EvictPage(KernelNodeId node, FileRange page, bool awaits_lock) override;
   Future<bool> FillPage(KernelNodeId node, uint64_t offset,
                         const std::shared_ptr<RevocableBuffer>& bytes) override;

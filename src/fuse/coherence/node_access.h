@@ -67,6 +67,7 @@ class NodeAccess {
   static constexpr int kBarrierFlag = O_APPEND;  // Marks the open of WriteBackRange.
 
   enum class PageState : uint8_t { kUnknown, kUpToDate, kNotUpToDate };
+  enum class WritebackResult : uint8_t { kFailed, kLeased, kQueued };
 
   struct NodePath {
     std::string text;  // Below the root.
@@ -116,13 +117,15 @@ class NodeAccess {
   }
   // Makes the kernel send a request while it holds the inode lock.
   virtual Future<> LockNode(KernelNodeId /*node*/) { return MakeReadyFuture(Unit{}); }
-  // Calls fsync, which takes the inode lock and waits for the replies to all writebacks.
-  virtual Future<> SyncNode(KernelNodeId /*node*/) { return MakeReadyFuture(Unit{}); }
+  // Calls fsync, which takes the inode lock and waits for the replies to all writebacks. Returns
+  // false if it cannot open the node.
+  virtual Future<bool> SyncNode(KernelNodeId /*node*/) { return MakeReadyFuture(false); }
   // Opens the node, queues the writeback of each dirty page of `range`, and closes it, without the
-  // inode lock. Returns false after a failure, or if it might break a lease of `lease_holder`.
-  virtual Future<bool> WriteBackRange(KernelNodeId /*node*/, FileRange /*range*/,
-                                      std::optional<pid_t> /*lease_holder*/) {
-    return MakeReadyFuture(false);
+  // inode lock. Returns kLeased if `lease_holder` may have a lease, or if the open has started to
+  // break another one.
+  virtual Future<WritebackResult> WriteBackRange(KernelNodeId /*node*/, FileRange /*range*/,
+                                                 std::optional<pid_t> /*lease_holder*/) {
+    return MakeReadyFuture(WritebackResult::kFailed);
   }
   // Removes `page` unless it is locked, mapped, dirty or used by a call. Returns its state then.
   // With `awaits_lock`, it first waits for a READ reply that is about to fill the page.

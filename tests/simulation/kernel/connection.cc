@@ -96,10 +96,12 @@ bool Connection::ReceiveReply(const fuse_out_header& header, std::string body) {
 std::shared_ptr<Connection::Request> Connection::QueueRequest(Queue& queue, const Thread& thread,
                                                               Message message,
                                                               ReplyCallback on_reply) {
+  const bool is_interrupt = message.opcode == FUSE_INTERRUPT;
+  if (!is_interrupt) last_request_id_ += 2;
   const fuse_in_header header{
       .len = static_cast<uint32_t>(sizeof(header) + message.arguments.size()),
       .opcode = message.opcode,
-      .unique = ++last_request_id_,
+      .unique = last_request_id_ + (is_interrupt ? 1 : 0),
       .nodeid = message.node_id,
       .uid = thread.credentials.uid,
       .gid = thread.credentials.gid,

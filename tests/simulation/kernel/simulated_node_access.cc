@@ -133,15 +133,23 @@ Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, 
   });
 }
 
-Future<bool> SimulatedNodeAccess::WriteBackRange(KernelNodeId node, FileRange range,
-                                                 std::optional<pid_t> /*lease_holder*/) {
+Future<bool> SimulatedNodeAccess::SyncNode(KernelNodeId node) {
   return RunThread([=](const Process& process) -> Task<bool> {
+    const auto file = co_await OpenPath(process, GetNodePath(node), O_RDONLY | O_NONBLOCK);
+    if (file.ok()) std::ignore = co_await SyncFile(process, **file);
+    co_return file.ok();
+  });
+}
+
+Future<NodeAccess::WritebackResult> SimulatedNodeAccess::WriteBackRange(
+    KernelNodeId node, FileRange range, std::optional<pid_t> /*lease_holder*/) {
+  return RunThread([=](const Process& process) -> Task<WritebackResult> {
     const auto file =
         co_await OpenPath(process, GetNodePath(node), O_RDONLY | O_NONBLOCK | kBarrierFlag);
-    if (!file.ok()) co_return false;
+    if (!file.ok()) co_return WritebackResult::kFailed;
     co_await kernel_model::StartWriteback((*file)->inode, range.begin / kPageSize,
                                           (range.end - 1) / kPageSize);
-    co_return true;
+    co_return WritebackResult::kQueued;
   });
 }
 
