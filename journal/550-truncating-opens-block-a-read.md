@@ -5,7 +5,7 @@
 **Cause.** After the reply to one open with `O_TRUNC`, another writer can take the inode lock before the opener does. A `READ` keeps its page locked until the kernel's size has fallen.
 The writer needs that page, and the kernel accepts no lower size during its call. After 5 s the `READ` gets `ESTALE`.
 
-**State.** Open, and not attempted. An earlier reply would expose zeros. Without `FUSE_ATOMIC_O_TRUNC`, the kernel would truncate under the inode lock, which would remove this race and
+**State.** Fixed in [643](643-size-store-after-a-truncating-open.md), which corrects this cause. An earlier reply would expose zeros. Without `FUSE_ATOMIC_O_TRUNC`, the kernel would truncate under the inode lock, which would remove this race and
 the mount's tracking of truncating opens. That changes how such an open waits and checks permissions.
 
-**Test.** `test_truncating_writers_block_no_reader` is expected to fail, but is so short that it usually passes.
+**Test.** `test_truncating_writers_block_no_reader`.

@@ -134,7 +134,7 @@ def test_ioctl_that_opens_under_the_inode_lock_ends(mounts):
         assert (mounts[0] / "log").read_bytes() == b"remote"
 
 
-@pytest.mark.xfail(reason="the mount does not know that an ioctl has the inode lock", strict=False)
+@requires_root
 def test_ioctl_that_opens_under_the_inode_lock_gets_no_estale(mounts):
     with open_on_each_host(mounts, APPEND_FLAGS) as (local, remote):
         os.write(remote, b"remote")

@@ -3,8 +3,6 @@
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.commands import run_command
 
 # Prints the operation and the errno of each failure. os.write would hide EINTR.
@@ -33,11 +31,11 @@ while time.monotonic() < deadline:
 """
 
 
-def collect_errors(path, *operations):
+def collect_errors(path, *operations, worker_count=4):
     path.touch()
     command = (sys.executable, "-I", "-c", WORKER, path, *operations)
-    with ThreadPoolExecutor() as pool:
-        workers = [pool.submit(run_command, *command) for _ in range(4)]
+    with ThreadPoolExecutor(worker_count) as pool:
+        workers = [pool.submit(run_command, *command) for _ in range(worker_count)]
     return {line for worker in workers for line in worker.result().stdout.splitlines()}
 
 
@@ -45,6 +43,9 @@ def test_a_write_after_a_truncating_open_gets_no_eintr_beside_a_mapping(mounts):
     assert "write EINTR" not in collect_errors(mounts[0] / "file", "map", "write")
 
 
-@pytest.mark.xfail(reason="a writer can take the inode lock before the opener", strict=False)
 def test_truncating_writers_block_no_reader(mounts):
-    assert not collect_errors(mounts[0] / "file", "read", "write")
+    def collect_file_errors(index):
+        return collect_errors(mounts[0] / f"file-{index}", "read", "write", worker_count=8)
+
+    with ThreadPoolExecutor(4) as pool:
+        assert not set().union(*pool.map(collect_file_errors, range(8)))

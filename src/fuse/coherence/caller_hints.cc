@@ -1,6 +1,7 @@
 #include "fuse/coherence/caller_hints.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -180,7 +181,8 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
 // A 32-bit program has other numbers, and its lseek has that of readv.
 InodeLockUse ReadInodeLockUse(pid_t thread_id) {
   const std::optional<SystemCall> call = ReadSystemCall(thread_id);
-  switch (call ? call->number : -1) {
+  if (!call) return InodeLockUse::kUnknown;
+  switch (call->number) {
 #ifdef SYS_open
     case SYS_utime:
     case SYS_utimes:
@@ -194,6 +196,11 @@ InodeLockUse ReadInodeLockUse(pid_t thread_id) {
     case SYS_fremovexattr:
     case SYS_utimensat:
       return InodeLockUse::kHeld;
+    case SYS_ioctl: {
+      const auto command = static_cast<uint32_t>(call->arguments[1]);
+      const bool sets_flags = command == FS_IOC_SETFLAGS || command == FS_IOC_FSSETXATTR;
+      return sets_flags ? InodeLockUse::kHeld : InodeLockUse::kUnknown;
+    }
 #ifdef SYS_open
     case SYS_open:
     case SYS_access:

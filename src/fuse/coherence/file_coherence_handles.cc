@@ -88,6 +88,8 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
       const InodeLockDemand demand(updater_, node);
       co_await updater_.WaitForLock(node);
     }
+    // The opener sets the size to 0 at once. A later store would restore the old one.
+    while (file.IsStoringSize()) co_await node->changed.Wait();
     file.RecordTruncatingOpen(reply.handle.value);
   } else {
     do {
