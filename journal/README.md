@@ -398,3 +398,6 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [708](708-reader-blocked-a-disconnected-appender.md) `tail -f` blocked the appends of a disconnected host
 - [709](709-touch-of-a-running-program.md) Another host's `touch` gave a running program `SIGBUS`
 - [660](660-drops-of-pinned-pages.md) Drops of pages lost a direct read into a mapping
+- [642](642-spilled-writes.md) Other requests waited behind a deep queue of writes
+- [643](643-size-store-after-a-truncating-open.md) A late size store undid the truncation of an open
+- [644](644-flags-ioctl-under-the-inode-lock.md) `FS_IOC_SETFLAGS` got `ESTALE` after another host's append

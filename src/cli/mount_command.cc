@@ -227,6 +227,7 @@ Status RunMount(MountArguments& arguments) {
   if (options.read_only) arguments.fuse.kernel_options.SetFlag("ro");
   arguments.fuse.allows_polling = !arguments.no_polling;
   arguments.fuse.max_unanswered_write_bytes = std::max(options.memory_bytes / 4, 16 * kMiB);
+  arguments.fuse.spill_directory = "/var/tmp";
 
   if (options.memory_bytes >= 64 * kMiB) EnableHugePages();
   // A host with little memory gets few threads too.

@@ -68,9 +68,9 @@ void FuseDispatcher::RefuseRequests() {
 Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler) {
   const auto entry = running_.emplace_hint(running_.end(), ++last_request_number_,
                                            RunningRequest{.request = request.get()});
-  const size_t write_size = request->extras().write_data.size();
+  const size_t write_size = request->extras().is_spilled ? 0 : request->extras().write_data.size();
   context_.write_intake.BeginWrite(write_size);
-  if (write_size > 0 || NeedsCallerCheck(*request)) StartRequestScan();
+  if (request->extras().opcode == FUSE_WRITE || NeedsCallerCheck(*request)) StartRequestScan();
   // The exit of a dying writer also sends writebacks, which have the stores of other processes.
   const bool is_refused =
       request->extras().is_direct_write && dying_writers_.contains(request->thread_id());

@@ -35,6 +35,7 @@ struct FuseContext {
 struct FuseRequestExtras {
   uint32_t opcode = 0;
   Buffer write_data;
+  bool is_spilled = false;  // WriteSpill has moved `write_data`.
   bool clears_set_id_bits = false;
   bool is_close = false;  // FLUSH or RELEASE.
   bool reads_root_attributes = false;

@@ -29,6 +29,7 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
             return std::ranges::count(files_.ListOpenNodes(), node) > 0;
           }),
       create_retries_(filesystem),
+      write_spill_(environment, options_.spill_directory),
       files_(filesystem, device),
       dispatcher_({environment, device, filesystem, names_, create_retries_, write_intake_,
                    page_prefetcher_, files_},
@@ -73,15 +74,26 @@ bool FuseSession::IsIdle() { return dispatcher_.context().worker_reply_count == 
 
 Task<> FuseSession::ReceiveRequests() {
   while (!is_disconnected_) {
-    if (write_intake_.IsFull()) co_await write_intake_.WaitForSpace();
+    if (write_intake_.IsFull() && !write_spill_.IsAvailable()) {
+      co_await write_intake_.WaitForSpace();
+    }
     co_await (ProcessMessage() ? YieldToLoop() : device_.WaitUntilReadable());
+    if (auto write = std::exchange(write_to_spill_, {})) co_await SpillWrite(std::move(*write));
   }
+}
+
+Task<> FuseSession::SpillWrite(FuseMessageReader::Message message) {
+  message.extras.is_spilled = co_await write_spill_.MoveToFile(message.extras.write_data);
+  DispatchMessage(std::move(message));
 }
 
 bool FuseSession::ProcessMessage() {
   std::optional<FuseMessageReader::Message> message = reader_.ReadMessage(device_);
   if (!message) {
-    if (errno == EAGAIN) return reader_.WarmWriteBuffer();
+    if (errno == EAGAIN) {
+      files_.RecordEmptyQueue();
+      return reader_.WarmWriteBuffer();
+    }
     if (errno == EINTR || errno == ENOENT) return true;  // ENOENT: the request was interrupted.
     if (errno != ENODEV) spdlog::error("{}", Status::FromErrno(errno, "/dev/fuse").message());
     fuse_session_exit(session_.get());
@@ -96,14 +108,22 @@ bool FuseSession::ProcessMessage() {
     state_changed_.NotifyAll();
     return true;
   }
-  if (HasWaitingCaller(message->opcode)) {
-    device_.RecordRequest(message->request_id, message->thread_id, message->bytes.size());
+  if (message->opcode == FUSE_WRITE && write_intake_.IsFull() && write_spill_.IsAvailable()) {
+    write_to_spill_ = std::move(message);
+  } else {
+    DispatchMessage(std::move(*message));
   }
-  names_.RecordRequest({message->opcode, message->thread_id, message->node});
-  dispatcher_.SetExtras(std::move(message->extras));
-  const fuse_buf buffer{.size = message->bytes.size(), .mem = message->bytes.data()};
-  fuse_session_process_buf(session_.get(), &buffer);
   return true;
+}
+
+void FuseSession::DispatchMessage(FuseMessageReader::Message message) {
+  if (HasWaitingCaller(message.opcode)) {
+    device_.RecordRequest(message.request_id, message.thread_id, message.bytes.size());
+  }
+  names_.RecordRequest({message.opcode, message.thread_id, message.node});
+  dispatcher_.SetExtras(std::move(message.extras));
+  const fuse_buf buffer{.size = message.bytes.size(), .mem = message.bytes.data()};
+  fuse_session_process_buf(session_.get(), &buffer);
 }
 
 }  // namespace hivefs

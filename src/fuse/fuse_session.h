@@ -5,6 +5,7 @@
 
 #include "fuse/fuse_dispatcher.h"
 #include "fuse/message_reader.h"
+#include "fuse/write_spill.h"
 
 namespace hivefs {
 
@@ -12,6 +13,7 @@ struct FuseSessionOptions {
   std::string mount_point;  // From PrepareMountPoint.
   bool prefetches_pages = true;
   uint64_t max_unanswered_write_bytes = 0;
+  std::string spill_directory;  // For the writes beyond that limit.
 };
 
 // Serves a Filesystem over a FuseDevice. Requests are read, handled and answered on the main loop.
@@ -38,6 +40,8 @@ class FuseSession {
   Task<> ReceiveRequests();
   // Returns false if no message was available.
   bool ProcessMessage();
+  void DispatchMessage(FuseMessageReader::Message message);
+  Task<> SpillWrite(FuseMessageReader::Message message);
 
   const FuseSessionOptions options_;
   FuseDevice& device_;
@@ -45,10 +49,12 @@ class FuseSession {
   NameCoherence names_;
   CreateRetryHandler create_retries_;
   WriteIntake write_intake_{options_.max_unanswered_write_bytes};
+  WriteSpill write_spill_;
   PagePrefetcher page_prefetcher_{device_.GetNodeAccess(), options_.prefetches_pages};
   FileCoherence files_;
   FuseDispatcher dispatcher_;
   FuseMessageReader reader_;
+  std::optional<FuseMessageReader::Message> write_to_spill_;
   std::optional<Status> init_status_;
   bool is_disconnected_ = false;
   Notifier state_changed_;

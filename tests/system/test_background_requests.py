@@ -1,9 +1,10 @@
-"""Writes that wait for another host's file delay no read of other files."""
+"""Writes that wait delay no request for other files."""
 
 import concurrent.futures
 import contextlib
 import mmap
 import os
+import subprocess
 import time
 
 import pytest
@@ -56,3 +57,22 @@ def test_waiting_writebacks_delay_no_other_file(mounts, executor):
             assert not sync.done()
         sync.result()
     assert (mounts[1] / "image").read_bytes().count(b"x") == WRITE_COUNT
+
+
+def test_closed_file_is_released_beside_many_direct_writes(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=2, fault_injection=True, journal_size="8MiB")
+    image, path = cluster.get_mount(0) / "image", cluster.get_mount(0) / "file"
+    command = ["fio", "--name=image", f"--filename={image}", "--size=1G", "--rw=write", "--bs=1M"]
+    command += ["--direct=1", "--ioengine=libaio", "--iodepth=256", "--refill_buffers", "--thread"]
+    cluster.partition("host-0", rate="20MB")
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as writer:
+        try:
+            with open(path, "wb", buffering=0) as file:
+                file.write(b"content")
+                os.fsync(file.fileno())
+                time.sleep(2)
+            with open(cluster.get_mount(1) / "file", "r+b") as file:
+                mmap.mmap(file.fileno(), 0).close()
+        finally:
+            writer.kill()
+            cluster.heal("host-0")

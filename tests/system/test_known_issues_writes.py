@@ -4,7 +4,6 @@ import ctypes
 import errno
 import mmap
 import os
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -109,23 +108,3 @@ def test_append_flag_needs_one_repetition_after_a_remote_truncation(mounts):
         os.ftruncate(remote, 3)
         arguments = (local, vector, 1, ctypes.c_long(0), os.RWF_APPEND)
         assert any(libc.pwritev2(*arguments) == 3 for _ in range(2))
-
-
-@pytest.mark.xfail(reason="its RELEASE waits behind the queued writes", strict=False)
-def test_closed_file_is_released_beside_many_direct_writes(start_cluster):
-    cluster = start_cluster(nodes=1, hosts=2, fault_injection=True, journal_size="8MiB")
-    image, path = cluster.get_mount(0) / "image", cluster.get_mount(0) / "file"
-    command = ["fio", "--name=image", f"--filename={image}", "--size=1G", "--rw=write", "--bs=1M"]
-    command += ["--direct=1", "--ioengine=libaio", "--iodepth=256", "--refill_buffers", "--thread"]
-    cluster.partition("host-0", rate="20MB")
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as writer:
-        try:
-            with open(path, "wb", buffering=0) as file:
-                file.write(b"content")
-                os.fsync(file.fileno())
-                time.sleep(2)
-            with open(cluster.get_mount(1) / "file", "r+b") as file:
-                mmap.mmap(file.fileno(), 0).close()
-        finally:
-            writer.kill()
-            cluster.heal("host-0")

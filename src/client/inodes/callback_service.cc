@@ -7,6 +7,8 @@ namespace {
 
 // The kernel reports the end of a handle after close(2) has returned.
 constexpr Duration kHandleReleaseDelay = 50ms;
+// That report can be queued behind a burst of writes.
+constexpr Duration kQueuedReleaseTimeout = 2s;
 // An open follows the lookup of its name within this time.
 constexpr Duration kOpenDelay = 200ms;
 constexpr Duration kUnreportedOutcomeRetention = 5s;
@@ -89,10 +91,15 @@ Task<Result<RecallOutcome>> HostCallbackService::DrainOrRelease(RecallRequest re
   host_.inodes.ForgetOwnedName(*inode);
   auto reason = request.for_write ? ReleaseReason::kRemoteWrite : ReleaseReason::kRemoteRead;
   if (request.for_append) reason = ReleaseReason::kRemoteAppend;
-  const TimePoint deadline = GetTime() + kHandleReleaseDelay;
+  const TimePoint start_time = GetTime();
+  TimePoint deadline = start_time + kHandleReleaseDelay;
   while (request.for_write && !OwnershipManager::CanRelease(*inode, reason) &&
          GetTime() < deadline) {
     co_await AwaitUntil(deadline, inode->changed.Wait());
+    const KernelFileCache* files = host_.inodes.kernel_files();
+    if (files != nullptr && files->MayHaveQueuedRequest(start_time)) {
+      deadline = std::min(GetTime() + kHandleReleaseDelay, start_time + kQueuedReleaseTimeout);
+    }
   }
   if (OwnershipManager::CanHandlesYield(*inode, reason) &&
       HIVEFS_CO_TRY(co_await ownership_.Release(inode, reason))) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "async/task.h"
+#include "base/units.h"
 #include "client/kernel/node_table.h"
 #include "protocol/inode.h"
 
@@ -19,6 +20,8 @@ class KernelFileCache {
   virtual bool RetireMappedNode(InodeId inode) = 0;
   // Writes back the mapped pages. Returns true at a time when no write call is partly applied.
   virtual Task<bool> FinishWrites(InodeId inode) = 0;
+  // True if a request that the kernel has sent before `time` may still be queued behind writes.
+  virtual bool MayHaveQueuedRequest(TimePoint time) const = 0;
   // Returns true once the kernel is known to have the mode and the owners of `expected`.
   virtual Task<bool> ReloadPermissions(KernelNodeId id, Attributes expected) = 0;
 };

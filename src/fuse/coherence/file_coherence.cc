@@ -111,7 +111,10 @@ void FileCoherence::RecordRequest(const Call& call, uint32_t opcode) {
   if (opcode != FUSE_READ) updater_.readers().ReleaseThread(*node, call.thread_id);
   KernelFile& file = node->file;
   file.ConfirmOpen(call.handle.value);
-  if (opcode == FUSE_WRITE) ++node->write_request_count;
+  if (opcode == FUSE_WRITE) {
+    ++node->write_request_count;
+    backlog_time_ = std::min(backlog_time_, GetTime());
+  }
   if (opcode == FUSE_RELEASE) {
     node->barrier_handles.erase(call.handle.value);
     node->partial_page_copiers.erase(call.handle);

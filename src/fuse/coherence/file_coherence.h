@@ -45,6 +45,8 @@ class FileCoherence final : public KernelFileCache {
   bool RetireMappedNode(InodeId inode) override;
   Task<bool> FinishWrites(InodeId inode) override;
   Task<bool> ReloadPermissions(KernelNodeId id, Attributes expected) override;
+  bool MayHaveQueuedRequest(TimePoint time) const override { return backlog_time_ <= time; }
+  void RecordEmptyQueue() { backlog_time_ = kNoDeadline; }
   bool HasWriter(KernelNodeId id);
   auto ListOpenNodes() const { return std::views::keys(open_nodes_); }
 
@@ -181,6 +183,7 @@ class FileCoherence final : public KernelFileCache {
   PositionGuard positions_{device_.GetNodeAccess()};
   WithdrawnRequestCounter withdrawn_requests_;
   uint64_t barrier_count_ = 0;
+  TimePoint backlog_time_ = kNoDeadline;  // Of the first WRITE since the kernel's queue was empty.
   uint32_t kernel_minor_version_ = 0;
   FileUpdater updater_{filesystem_, device_};
   TaskScope tasks_;
