@@ -4,6 +4,6 @@
 
 **Cause.** Each probe opens that file by its path, in the directories that were usable at the node's start.
 
-**State.** Open. The file has no data and is never read. In `containers/` it could not be created, but the simulator's bit flips would first have to skip it.
+**Fix.** The probe creates its file only in a directory that has `containers/`. That costs nothing.
 
-**Test.** `test_a_running_node_writes_nothing_below_a_detached_disk` is expected to fail.
+**Test.** `test_a_running_node_writes_nothing_below_a_detached_disk`.

@@ -17,9 +17,18 @@ Status CheckProbeSize(uint64_t byte_count) {
                    kDiskBlockSize, kMaxProbeBytes);
 }
 
-Task<Status> WriteProbeFile(Disk& disk, std::string path, Buffer bytes) {
+Task<Result<std::shared_ptr<File>>> OpenProbeFile(Disk& disk, std::string directory) {
+  const std::string path = directory + "/latency-probe";
+  Result<std::shared_ptr<File>> file = co_await disk.OpenFile(path, {.direct = true});
+  if (file.ok()) co_return file;
+  // The mount point of a detached disk lacks this subdirectory.
+  HIVEFS_CO_TRY(co_await disk.ListDirectory(directory + "/containers"));
+  co_return co_await disk.OpenFile(path, {.create = true, .direct = true});
+}
+
+Task<Status> WriteProbeFile(Disk& disk, std::string directory, Buffer bytes) {
   const std::shared_ptr<File> file =
-      HIVEFS_CO_TRY(co_await disk.OpenFile(std::move(path), {.create = true, .direct = true}));
+      HIVEFS_CO_TRY(co_await OpenProbeFile(disk, std::move(directory)));
   HIVEFS_CO_TRY(co_await file->WriteAndSync(0, BufferList(1, bytes)));
   if (bytes.size() <= kMaxRetainedProbeBytes) co_return Status();
   co_return co_await file->Truncate(kMaxRetainedProbeBytes);
@@ -52,8 +61,7 @@ Task<Result<Buffer>> ProbeService::HandleProbe(const Identity& /*caller*/, Probe
   std::vector<Task<Status>> writes;
   writes.reserve(directories_.size());
   for (const std::string& directory : directories_) {
-    writes.push_back(
-        WriteProbeFile(environment_.GetDisk(), directory + "/latency-probe", request.bytes));
+    writes.push_back(WriteProbeFile(environment_.GetDisk(), directory, request.bytes));
   }
   // Only the duration matters. The chunk store detects disks that fail or are full.
   co_await AwaitAll(std::move(writes));

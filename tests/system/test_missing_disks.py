@@ -165,3 +165,12 @@ def test_idle_pool_frees_the_containers_of_a_restarted_node(start_cluster):
     assert not list_containers(cluster.directory / "node-0")
     cluster.start("node-2")
     wait_until(lambda: not list_containers(cluster.directory / "node-2"), timeout=60)
+
+
+def test_a_running_node_writes_nothing_below_a_detached_disk(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=0, disks=2)
+    mount_point = cluster.directory / "node-1" / "disk-1"
+    mount_point.rename(tmp_path / "detached")
+    mount_point.mkdir()
+    time.sleep(3)
+    assert not list(mount_point.iterdir())
