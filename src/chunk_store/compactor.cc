@@ -13,7 +13,7 @@ namespace {
 constexpr double kMaxLiveFraction = 0.5;
 constexpr double kUrgentMaxLiveFraction = 0.8;
 constexpr double kFullMaxLiveFraction = 0.9;
-// More than the padding of a few groups, so that compaction's own output is not due.
+// More than the padding of a few groups.
 constexpr uint64_t kMinGarbageBytes = 64 * kKiB;
 constexpr uint64_t kMoveWindowBytes = 16 * kMiB;
 constexpr size_t kMoveWindowCount = 512;
@@ -62,6 +62,8 @@ Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<
   const Result<AppendedRecords> appended =
       co_await context.node.background_writers.AppendRecords(records);
   if (!appended.ok()) co_return 0;
+  context.node.containers.AddOverheadBytes(appended->locations.front().container,
+                                           appended->overhead_bytes);
   uint64_t moved_bytes = 0;
   const auto batch = context.copies.BeginBatch();
   for (size_t index = 0; index < records.size(); ++index) {
@@ -174,9 +176,10 @@ Task<> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
 }
 
 bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_live_fraction) const {
-  const bool has_enough_garbage = container.live_bytes + kMinGarbageBytes <= container.size &&
-                                  static_cast<double>(container.live_bytes) <
-                                      max_live_fraction * static_cast<double>(container.size);
+  const bool has_enough_garbage =
+      container.live_bytes + kMinGarbageBytes <= container.size &&
+      static_cast<double>(container.live_bytes) <
+          max_live_fraction * static_cast<double>(container.size - container.overhead_bytes);
   if (container.live_bytes != 0 && !has_enough_garbage) return false;
   const auto retry = retry_times_.find(container.id);
   return (retry == retry_times_.end() || retry->second <= GetTime() ||

@@ -195,6 +195,11 @@ void ContainerTable::GrowContainer(ContainerId id, uint64_t added_bytes, bool is
   }
 }
 
+void ContainerTable::AddOverheadBytes(ContainerId id, uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  containers_.at(id).overhead_bytes += byte_count;
+}
+
 void ContainerTable::MarkCheckpointed(ContainerId id) {
   const std::lock_guard lock(mutex_);
   containers_.at(id).is_checkpointed = true;
@@ -247,6 +252,7 @@ std::vector<ContainerSummary> ContainerTable::ListContainers() const {
     summaries.push_back({.id = id,
                          .size = container.size,
                          .live_bytes = container.live_bytes,
+                         .overhead_bytes = container.overhead_bytes,
                          .is_pinned = !container.pin.expired(),
                          .is_checkpointed = container.is_checkpointed});
   }

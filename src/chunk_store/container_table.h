@@ -19,7 +19,8 @@ using ContainerPin = std::shared_ptr<const void>;
 struct ContainerSummary {
   ContainerId id;
   uint64_t size = 0;
-  uint64_t live_bytes = 0;  // The records that a location names, with their headers.
+  uint64_t live_bytes = 0;      // The records that a location names, with their headers.
+  uint64_t overhead_bytes = 0;  // See AddOverheadBytes.
   bool is_pinned = false;
   bool is_checkpointed = false;  // A restart need not scan it.
 };
@@ -53,6 +54,8 @@ class ContainerTable {
   ContainerPin AddContainer(ContainerId id, size_t disk_index);
   // `is_new` bytes are not yet reflected in the last SetDiskSpace.
   void GrowContainer(ContainerId id, uint64_t added_bytes, bool is_new);
+  // Counts group headers and padding that another compaction would write again.
+  void AddOverheadBytes(ContainerId id, uint64_t byte_count);
   void MarkCheckpointed(ContainerId id);
   void EraseContainer(ContainerId id);
   // Has no effect for an unknown container.
@@ -80,6 +83,7 @@ class ContainerTable {
     size_t disk_index = 0;
     uint64_t size = 0;
     uint64_t live_bytes = 0;
+    uint64_t overhead_bytes = 0;
     bool is_checkpointed = false;
     std::weak_ptr<const void> pin;
     std::shared_ptr<File> file;

@@ -60,7 +60,10 @@ Task<> ContainerWriter::RunStream(AppendStream& stream) {
     auto location = group->locations.begin();
     for (const PendingAppend& append : appends) {
       const auto first = std::exchange(location, location + std::ssize(append.records));
-      append.promise.SetValue(AppendedRecords{.locations = {first, location}, .pin = group->pin});
+      append.promise.SetValue(AppendedRecords{
+          .locations = {first, location},
+          .pin = group->pin,
+          .overhead_bytes = &append == &appends.front() ? group->overhead_bytes : 0});
     }
   }
 }
@@ -115,9 +118,14 @@ Task<Result<AppendedRecords>> ContainerWriter::WriteGroup(AppendStream& stream,
   if (container->size >= container->target_size) stream.container.reset();
   table_.GrowContainer(container->id, group_size, /*is_new=*/true);
   ++group_count_;
+  uint64_t overhead_bytes = group_size;
+  for (const ChunkLocation& location : group.locations)
+    overhead_bytes -= kRecordHeaderSize + location.stored_size;
   records.clear();
   HIVEFS_CO_TRY(co_await WriteBuffers(*container->file, offset, std::move(group.buffers)));
-  co_return AppendedRecords{.locations = std::move(group.locations), .pin = container->pin};
+  co_return AppendedRecords{.locations = std::move(group.locations),
+                            .pin = container->pin,
+                            .overhead_bytes = overhead_bytes};
 }
 
 // Direct I/O needs an aligned copy of the unaligned buffers. A large one runs on a worker.

@@ -14,6 +14,7 @@ namespace hivefs {
 struct AppendedRecords {
   std::vector<ChunkLocation> locations;
   ContainerPin pin;
+  uint64_t overhead_bytes = 0;  // The group's header and padding, for its first append.
 };
 
 // Appends records to the containers of one disk. The records of all callers that are waiting

@@ -175,6 +175,21 @@ TEST_F(ChunkPoolTest, ReplicasLeaveANodeThatHasNoSpaceForThem) {
 }
 
 // The parameter is the errno of each append.
+TEST_F(ChunkPoolTest, CompactionOfSmallChunksEndsInANearlyFullPool) {
+  StartPool({.node_count = 1,
+             .replica_count = 1,
+             .chunk_shard_count = 16,
+             .disk_count = 4,
+             .capacity_bytes = 128 * kMiB});
+  for (int count = 0; count < 120; ++count) ASSERT_OK(StoreChunks(MakeChunks(400, 10)));
+  while (GetNodeStatistics(0).available_bytes > 6 * kMiB)
+    ASSERT_OK(StoreChunks(MakeChunks(32, 64 * kKiB)));
+  simulator_.RunFor(30s);
+  const uint64_t compacted_bytes = GetNodeStatistics(0).counters.compacted_bytes;
+  simulator_.RunFor(10s);
+  EXPECT_EQ(GetNodeStatistics(0).counters.compacted_bytes, compacted_bytes);
+}
+
 class FailedAppendTest : public ChunkPoolTest, public testing::WithParamInterface<int> {};
 
 INSTANTIATE_TEST_SUITE_P(Errors, FailedAppendTest, testing::Values(EIO, ENOSPC));
