@@ -159,7 +159,8 @@ void ChunkAttachmentStore::ApplyCommand(uint64_t log_index, const StoreChunksCom
       } else if (!shard_.copies.FindLocation(hash)) {
         shard_.HandleAbsentChunk(hash);
       }
-    } else if (copy->second->is_unreadable) {
+    } else if (copy->second->is_unreadable ||
+               !shard_.node.containers.IsAvailable(copy->second->location.container)) {
       InstallIfAbsent(*copy->second);
     } else if (is_new[index]) {
       shard_.copies.PutNewLocation(hash, copy->second->location);

@@ -87,11 +87,12 @@ void CopyTable::PutLocation(const ChunkHash& hash, const ChunkLocation& location
   InsertLocation(hash, location);
   if (previous) CountLocation(*previous, -1);
   DequeueRepair(hash);
+  if (!containers_.IsAvailable(location.container)) EnqueueNewRepair(hash);
 }
 
 void CopyTable::PutNewLocation(const ChunkHash& hash, const ChunkLocation& location) {
   // Only a snapshot leaves locations and repairs of chunks that are not indexed.
-  if (flags_.needs_reconciliation) {
+  if (flags_.needs_reconciliation || !containers_.IsAvailable(location.container)) {
     PutLocation(hash, location);
   } else {
     InsertLocation(hash, location);

@@ -48,7 +48,8 @@ class CopyTable {
       SaveUsage();
     });
   }
-  // Replaces any earlier copy, and ends the repair.
+  // Replaces any earlier copy, and ends the repair. A copy whose disk has failed since the write
+  // is queued for repair instead.
   void PutLocation(const ChunkHash& hash, const ChunkLocation& location);
   // The same, usually with no lookup, for a chunk that has just entered the index.
   void PutNewLocation(const ChunkHash& hash, const ChunkLocation& location);

@@ -342,6 +342,33 @@ TEST_F(ChunkRepairTest, OnlyCopiesLeaveADiskThatRefusesWrites) {
   ExpectExactReplicas(chunks);
 }
 
+TEST_F(ChunkRepairTest, CopyThatWasStagedOnAFailedDiskIsRepaired) {
+  StartPool({.disk_count = 2});
+  const size_t leader = GetPreferredReplica();
+  MoveLeader(leader);
+  for (const size_t offset : {1, 2})
+    FailContainerOperations((leader + offset) % 3, SimulatedFileOperation::kWrite);
+  UploadRequest upload;
+  upload.chunks = MakeChunks(1);
+  ASSERT_FALSE(Await(router_->Call(GetShard(), upload, GetTime() + 1s)).ok());
+  std::string directory;
+  for (const std::string& path : nodes_[leader]->disk().ListFiles()) {
+    if (path.ends_with(".chunks")) directory = path.substr(0, path.rfind('/'));
+  }
+  nodes_[leader]->disk().options().inject_error = [=](SimulatedFileOperation /*operation*/,
+                                                      const std::string& path) {
+    return path.starts_with(directory) ? EIO : 0;
+  };
+  simulator_.RunFor(10s);
+  ASSERT_THAT(GetNodeStatistics(leader).failed_directories, testing::ElementsAre(directory));
+  for (const size_t offset : {1, 2})
+    nodes_[(leader + offset) % 3]->disk().options().inject_error = nullptr;
+  simulator_.RunFor(10s);
+  EXPECT_THAT(LocateCopy(leader, upload.chunks[0]),
+              testing::Optional(
+                  testing::Field(&ChunkCopy::path, testing::Not(testing::StartsWith(directory)))));
+}
+
 TEST_F(ChunkRepairTest, AuditOmitsCopiesWhoseContainerIsGone) {
   StartPool();
   const TestChunks chunks = MakeChunks(5);
