@@ -9,6 +9,4 @@ Its control and metadata shards kept their sole voter.
 
 **Test.** `test_a_blocked_move_lets_the_metadata_shards_grow`.
 
-**What remains.** Chunk shards still gain no voters meanwhile. The same tester found that a leaving replica sweeps no epoch, so its node verifies no container after a restart.
-It then frees none of them, and with `--replicas 1` and a damaged store it recovers no chunks of its other shards. The evidence would have to be kept for each shard.
-We kept the fix of 580, because the older bug deleted chunks. `test_a_blocked_move_lets_its_restarted_node_reclaim_space` is expected to fail.
+**What remained** is fixed in [602](602-blocked-move-stalled-its-node.md).

@@ -379,7 +379,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [580](580-remounted-disk-ends-a-blocked-move.md) The remedy for `move_blocked` deleted the only copies
 - [581](581-disk-detaches-during-a-move.md) `node remove` succeeded without the chunks of a detached disk
 - [582](582-damaged-store-on-a-leaving-node.md) A leaving node with a damaged store deleted its intact containers
-- [583](583-move-after-a-lost-index.md) A move that follows the accepted loss of an index drops intact chunks (open)
+- [583](583-move-after-a-lost-index.md) A move that follows the accepted loss of an index drops intact chunks
 - [560](560-map-of-an-abandoned-history.md) The map of an abandoned history deleted replicas
 - [561](561-removed-node-ended-data-lost.md) Removing the node that had accepted a loss ended `data_lost`
 - [562](562-fsck-named-a-removed-link.md) `fsck` named an intact file as damaged
@@ -401,3 +401,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [642](642-spilled-writes.md) Other requests waited behind a deep queue of writes
 - [643](643-size-store-after-a-truncating-open.md) A late size store undid the truncation of an open
 - [644](644-flags-ioctl-under-the-inode-lock.md) `FS_IOC_SETFLAGS` got `ESTALE` after another host's append
+- [600](600-adopted-copies-were-not-flushed.md) A replica reported adopted copies as durable
+- [601](601-staged-copy-on-a-failed-disk.md) A copy that was staged on a failed disk was never repaired
+- [602](602-blocked-move-stalled-its-node.md) A blocked move stopped the growth of chunk shards, and its node's verification
+- [603](603-repair-behind-a-long-link.md) `gc --wait` took minutes beside a link of 200 ms
+- [604](604-endless-compaction.md) A nearly full node compacted small chunks without end

@@ -112,14 +112,18 @@ ChunkShardStatistics ChunkShard::GetStatistics() {
       .repair_count = context_.copies.GetRepairCount(),
       .unrepairable_count = repairer_.GetUnrepairableCount(),
       .is_complete = has_caught_up_ && repairer_.IsComplete(),
-      .applied_index = context_.replica.GetAppliedIndex()};
+      .applied_index = context_.replica.GetAppliedIndex(),
+      .data_loss_count = context_.replica.GetDataLossCount(),
+      .loss_scan = context_.loss_scan};
 }
 
 Task<Status> ChunkShard::Settle(bool scrubs) {
-  const Status status = co_await CatchUpWithLeader();
+  const bool is_leaving = context_.IsLeaving();  // It may receive no more entries.
+  Status status;
+  if (!is_leaving) status = co_await CatchUpWithLeader();
   if (!status.ok()) spdlog::warn("settling an outdated replica: {}", status.message());
   co_await attachments_.ReleaseAppliedCopies();
-  if (status.ok()) attachments_.ReleaseTruncatedCopies();
+  if (status.ok() && !is_leaving) attachments_.ReleaseTruncatedCopies();
   if (scrubs) co_await ScrubCopies(std::nullopt, UINT64_MAX);
   const Status repair_status = co_await repairer_.RunUrgentPasses();
   co_await repairer_.FlushRepairs();

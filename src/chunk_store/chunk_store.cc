@@ -74,6 +74,7 @@ class ChunkStoreImpl final : public ChunkStore {
   void StartCompaction() override {
     registry_.ForgetUnopenedShards();
     scope_.Spawn(verifier_.FetchRequiredEpoch());
+    scope_.Spawn(RunLossScans());
     handlers_.push_back(node_.router.GetEndpoint().Serve<SettleChunksRequest>(
         ShardId{}, [this](const Identity& /*caller*/, SettleChunksRequest request) {
           return Settle(request.scrubs);
@@ -163,6 +164,16 @@ class ChunkStoreImpl final : public ChunkStore {
       if (outcome && !outcome->ok() && status.code() != ErrorCode::kNoSpace) status = *outcome;
     }
     co_return status;
+  }
+
+  Task<> RunLossScans() {
+    for (std::string last_error;;) {
+      co_await SleepFor(kMaintenanceInterval);
+      const Status status = co_await verifier_.ScanLeavingShards(compactor_.GetPassMutex());
+      if (!status.ok() && status.message() != last_error)
+        spdlog::warn("a move waits for the scan of the containers: {}", status.message());
+      last_error = status.message();
+    }
   }
 
   Task<> MonitorDisk(size_t disk_index) {

@@ -32,6 +32,8 @@ class ContainerCompactor {
   Task<> RunPass(bool is_urgent, bool verifies_all = false);
   // Makes the earlier writes of all shards durable. False if that fails or a shard is not open.
   Task<bool> FlushShardWrites();
+  // While it is held, no record moves and no container is removed.
+  Semaphore& GetPassMutex() { return mutex_; }
 
  private:
   bool IsDue(const ContainerSummary& container, double max_live_fraction) const;

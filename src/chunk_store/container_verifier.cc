@@ -15,7 +15,9 @@ using Records = std::vector<ScannedRecord>;
 constexpr size_t kBatchRecordCount = 512;
 constexpr Duration kEvidenceTimeout = 10s;
 constexpr Duration kUploadTimeout = 10s;
+constexpr Duration kLeaderTimeout = 5s;
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kLeaderPollInterval = 200ms;
 constexpr Duration kStatusRetryInterval = 1s;
 constexpr Duration kEpochRequestInterval = 30s;
 
@@ -30,8 +32,7 @@ bool LacksIndexedChunk(ChunkShardContext& shard, const ChunkHash& hash) {
 }
 
 // True if the index has been lost with all of its replicas, and a file still uses the chunk.
-bool IsReferencedButNotStored(ChunkShardContext& shard, const ChunkHash& hash) {
-  const ChunkIndexEntry entry = shard.index.ReadEntry(hash);
+bool IsReferencedButNotStored(const ChunkIndexEntry& entry) {
   return entry.size == 0 && entry.reference_count != 0;
 }
 
@@ -52,7 +53,8 @@ Task<Records> SelectNeededRecords(ChunkShardContext& shard, Records records, Evi
     if (LacksIndexedChunk(shard, record.hash)) {
       if (shard.copies.FindLocation(record.hash) == record.location) continue;  // Damaged.
       (shard.IsHolder() ? needed : surplus).push_back(record);
-    } else if (evidence == Evidence::kGarbage && IsReferencedButNotStored(shard, record.hash)) {
+    } else if (evidence == Evidence::kGarbage &&
+               IsReferencedButNotStored(shard.index.ReadEntry(record.hash))) {
       needed.push_back(record);
     }
   }
@@ -65,7 +67,24 @@ Task<Records> SelectNeededRecords(ChunkShardContext& shard, Records records, Evi
   co_return needed;
 }
 
-// Returns the number of adopted records.
+Task<Result<ChunkShardStatistics>> FetchLeaderStatistics(ShardRouter& router, ShardId shard) {
+  return router.Call(shard, GetChunkShardStatisticsRequest{}, GetTime() + kLeaderTimeout);
+}
+
+void AdoptCopy(ChunkShardContext& shard, const ScannedRecord& record) {
+  shard.copies.PutLocation(record.hash, record.location);
+  ++shard.installed_batch_count;
+}
+
+Task<Status> UploadRecord(ChunkShardContext& shard, ScannedRecord record, Buffer bytes) {
+  UploadRequest upload;
+  upload.chunks.push_back(
+      {{record.hash, record.location.size}, record.location.compression, std::move(bytes)});
+  co_return (co_await shard.node.router.Call(shard.id, upload, GetTime() + kUploadTimeout))
+      .status();
+}
+
+// These two return the number of adopted records.
 Task<Result<uint64_t>> AdoptBatch(ChunkShardContext& shard, Records records, Evidence evidence) {
   co_await shard.table.WaitForMemtableSpace();
   records = co_await SelectNeededRecords(shard, std::move(records), evidence);
@@ -76,29 +95,73 @@ Task<Result<uint64_t>> AdoptBatch(ChunkShardContext& shard, Records records, Evi
     if (bytes.status().code() == ErrorCode::kCorruption) continue;
     HIVEFS_CO_TRY(bytes.status());
     if (LacksIndexedChunk(shard, record.hash)) {
-      shard.copies.PutLocation(record.hash, location);
+      AdoptCopy(shard, record);
       ++adopted_count;
     } else if (MayBeNeededByMove(shard, record.hash, evidence)) {
       shard.copies.RequestReconciliation();  // Drops unindexed copies if the move is reversed.
-      shard.copies.PutLocation(record.hash, location);
+      AdoptCopy(shard, record);
       ++adopted_count;
-    } else if (IsReferencedButNotStored(shard, record.hash)) {
-      UploadRequest upload;
-      upload.chunks.push_back({{record.hash, location.size}, location.compression, *bytes});
-      HIVEFS_CO_TRY(co_await shard.node.router.Call(shard.id, upload, GetTime() + kUploadTimeout));
+    } else if (IsReferencedButNotStored(shard.index.ReadEntry(record.hash))) {
+      HIVEFS_CO_TRY(co_await UploadRecord(shard, record, *bytes));
       ++adopted_count;
     }
   }
   co_return adopted_count;
 }
 
-Task<Result<uint64_t>> AdoptShardRecords(ChunkShard& shard, Records records, Evidence evidence) {
+Task<Result<uint64_t>> AdoptBatchForLeader(ChunkShardContext& shard, Records records,
+                                           uint64_t required_epoch) {
+  ShardRouter& router = shard.node.router;
+  const LookupChunksRequest request{GetRecordHashes(records)};
+  const auto before = HIVEFS_CO_TRY(co_await FetchLeaderStatistics(router, shard.id));
+  const auto lookup =
+      HIVEFS_CO_TRY(co_await router.Call(shard.id, request, GetTime() + kLeaderTimeout));
+  const auto after = HIVEFS_CO_TRY(co_await FetchLeaderStatistics(router, shard.id));
+  if (before.swept_epoch < required_epoch || before.data_loss_count != after.data_loss_count ||
+      lookup.entries.size() != records.size()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the leader of shard {} lacks the counts of epoch {}", shard.id,
+                        required_epoch);
+  }
+  co_await shard.table.WaitForMemtableSpace();
+  co_await shard.copies.PrefetchLocations(request.hashes);
+  uint64_t adopted_count = 0;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const ScannedRecord& record = records[index];
+    const bool needs_upload = IsReferencedButNotStored(lookup.entries[index]);
+    const std::optional<ChunkLocation> location = shard.copies.FindLocation(record.hash);
+    const bool has_copy =
+        location == record.location || (location && shard.node.containers.ContainsCopy(*location) &&
+                                        !shard.copies.NeedsRepair(record.hash));
+    if (!needs_upload && (lookup.entries[index].size == 0 || has_copy)) continue;
+    const Result<Buffer> bytes = co_await shard.node.containers.ReadCopy(record.location);
+    if (bytes.status().code() == ErrorCode::kCorruption) continue;
+    HIVEFS_CO_TRY(bytes.status());
+    if (needs_upload) {
+      HIVEFS_CO_TRY(co_await UploadRecord(shard, record, *bytes));
+    } else {
+      shard.adoption_log_index = after.applied_index;
+      shard.copies.RequestReconciliation();
+      AdoptCopy(shard, record);
+    }
+    ++adopted_count;
+  }
+  co_return adopted_count;
+}
+
+Task<Result<uint64_t>> AdoptShardRecords(ChunkShardContext& shard, Records records,
+                                         Evidence evidence, uint64_t required_epoch) {
   uint64_t adopted_count = 0;
   for (std::span remaining(records); !remaining.empty();) {
     const std::span batch = remaining.first(std::min(remaining.size(), kBatchRecordCount));
     remaining = remaining.subspan(batch.size());
-    const uint64_t count = HIVEFS_CO_TRY(
-        co_await AdoptBatch(shard.GetContext(), Records(batch.begin(), batch.end()), evidence));
+    // A leaving replica receives no more entries, so the leader's index decides instead.
+    const bool is_outdated =
+        shard.IsLeaving() || shard.index.GetSummary().swept_epoch < required_epoch;
+    auto adoption = evidence == Evidence::kGarbage && is_outdated
+                        ? AdoptBatchForLeader(shard, {batch.begin(), batch.end()}, required_epoch)
+                        : AdoptBatch(shard, {batch.begin(), batch.end()}, evidence);
+    const uint64_t count = HIVEFS_CO_TRY(co_await adoption);
     adopted_count += count;
     co_await YieldToLoop();
   }
@@ -129,6 +192,7 @@ Task<> ContainerVerifier::FetchRequiredEpoch() {
 Task<Evidence> ContainerVerifier::GetEvidence() {
   bool is_current = is_placement_confirmed_;
   bool lacks_copies = false;
+  std::set<ShardId> leaving_shards;
   const auto shards = co_await registry_.RunOnAllShards(
       [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
   const std::shared_ptr<const ShardMap> map = node_.router.GetShardMap();
@@ -138,11 +202,21 @@ Task<Evidence> ContainerVerifier::GetEvidence() {
         std::ranges::count(map->FindShard(shard->shard)->leaving_nodes, node_.options.node) != 0;
     if (!is_leaving && shard->applied_index <= kRaftBootstrapPosition.index)
       co_return Evidence::kNone;
-    is_current = is_current && shard->swept_epoch >= required_epoch_;
+    if (is_leaving) leaving_shards.insert(shard->shard);
+    is_current = is_current && (is_leaving || shard->swept_epoch >= required_epoch_);
     lacks_copies = lacks_copies || is_leaving || shard->repair_count > 0;
   }
+  if (is_current) is_current = co_await HaveLeadersSwept(leaving_shards, required_epoch_);
   if (is_current) co_return Evidence::kGarbage;
   co_return lacks_copies ? Evidence::kNeededChunks : Evidence::kNone;
+}
+
+Task<bool> ContainerVerifier::HaveLeadersSwept(std::set<ShardId> shards, uint64_t epoch) {
+  for (const ShardId shard : shards) {
+    const Result<ChunkShardStatistics> leader = co_await FetchLeaderStatistics(node_.router, shard);
+    if (!leader.ok() || leader->swept_epoch < epoch) co_return false;
+  }
+  co_return true;
 }
 
 Task<Evidence> ContainerVerifier::RequestEvidence() {
@@ -172,25 +246,85 @@ Task<Evidence> ContainerVerifier::WaitForEvidence() {
 
 Task<Status> ContainerVerifier::VerifyContainer(ContainerId container, Evidence evidence) {
   if (evidence <= unverified_.at(container)) co_return Status();
-  const Status status = co_await AdoptRecords(container, evidence);
+  const Status status = co_await AdoptRecords(container, evidence, required_epoch_);
   if (!IsAbsenceError(status)) HIVEFS_CO_TRY(status);
   unverified_[container] = evidence;
   if (evidence == Evidence::kGarbage) unverified_.erase(container);
   co_return Status();
 }
 
-Task<Status> ContainerVerifier::AdoptRecords(ContainerId container, Evidence evidence) {
+Task<std::map<ShardId, uint64_t>> ContainerVerifier::FetchUnscannedLossCounts() {
+  std::map<ShardId, uint64_t> loss_counts;
+  const std::shared_ptr<const ShardMap> map = node_.router.GetShardMap();
+  for (const ShardId id : registry_.ListShards()) {
+    if (!ContainsNode(map->FindShard(id)->leaving_nodes, node_.options.node)) continue;
+    const Result<ChunkShardStatistics> leader = co_await FetchLeaderStatistics(node_.router, id);
+    if (!leader.ok() || leader->data_loss_count == 0) continue;
+    const std::optional<LossScanResult> scan = co_await registry_.RunOnShard(
+        id,
+        [](ChunkShard& shard) -> Task<LossScanResult> { co_return shard.GetContext().loss_scan; });
+    if (scan && (scan->data_loss_count != leader->data_loss_count ||
+                 (scan->has_unreadable_containers && GetTime() >= next_rescan_time_))) {
+      loss_counts[id] = leader->data_loss_count;
+    }
+  }
+  co_return loss_counts;
+}
+
+Task<Status> ContainerVerifier::ScanLeavingShards(Semaphore& compaction_mutex) {
+  const std::map<ShardId, uint64_t> loss_counts = co_await FetchUnscannedLossCounts();
+  if (loss_counts.empty()) co_return Status();
+  std::set<ShardId> shards;
+  for (const auto& [id, count] : loss_counts) shards.insert(id);
+  // An epoch that starts after the loss restores the reference counts.
+  const GcProgress progress = HIVEFS_CO_TRY(
+      co_await node_.router.Call(kControlShard, StartGcRequest{}, GetTime() + kLeaderTimeout));
+  const uint64_t epoch = progress.started_epoch + 1;
+  for (const TimePoint deadline = GetTime() + kEpochRequestInterval;;) {
+    co_await SleepFor(kLeaderPollInterval);
+    if (co_await HaveLeadersSwept(shards, epoch)) break;
+    if (GetTime() < deadline) continue;
+    // A new control leader has forgotten the request.
+    const auto status =
+        HIVEFS_CO_TRY(co_await node_.router.Call(kControlShard, GetControlStatusRequest{}));
+    if (status.gc.started_epoch < epoch)
+      co_return MakeError(ErrorCode::kTimeout, "GC epoch {} has not started", epoch);
+  }
+  const Semaphore::Permit lock = co_await compaction_mutex.Acquire();
+  bool has_unreadable_containers = !node_.containers.ListFailedDirectories().empty();
+  for (const ContainerSummary& container : node_.containers.ListContainers()) {
+    if (container.is_pinned && container.size == 0) continue;  // Its file may not exist yet.
+    const Status status = co_await AdoptRecords(container.id, Evidence::kGarbage, epoch, shards);
+    if (status.code() != ErrorCode::kErrno) HIVEFS_CO_TRY(status);
+    has_unreadable_containers |= !status.ok();
+  }
+  next_rescan_time_ = GetTime() + kEpochRequestInterval;
+  for (const auto& [id, count] : loss_counts) {
+    const LossScanResult result{count, has_unreadable_containers};
+    co_await registry_.RunOnShard(id, [result](ChunkShard& shard) -> Task<Unit> {
+      shard.GetContext().loss_scan = result;
+      co_return Unit{};
+    });
+  }
+  co_return Status();
+}
+
+Task<Status> ContainerVerifier::AdoptRecords(ContainerId container, Evidence evidence,
+                                             uint64_t required_epoch, std::set<ShardId> shards) {
   const auto file = HIVEFS_CO_TRY(co_await node_.containers.OpenContainer(container));
   const ContainerContents contents = HIVEFS_CO_TRY(co_await ScanContainer(file, container));
   std::map<ShardId, Records> shard_records;
-  for (const ScannedRecord& record : contents.records)
-    shard_records[record.shard].push_back(record);
+  for (const ScannedRecord& record : contents.records) {
+    if (shards.empty() || shards.contains(record.shard))
+      shard_records[record.shard].push_back(record);
+  }
   std::map<ShardId, Future<std::optional<Result<uint64_t>>>> adoptions;
   for (auto& [id, records] : shard_records) {
     adoptions.emplace(
-        id, registry_.RunOnShard(id, [evidence, records = std::move(records)](ChunkShard& shard) {
-          return AdoptShardRecords(shard, records, evidence);
-        }));
+        id, registry_.RunOnShard(
+                id, [evidence, required_epoch, records = std::move(records)](ChunkShard& shard) {
+                  return AdoptShardRecords(shard.GetContext(), records, evidence, required_epoch);
+                }));
   }
   Status status;
   uint64_t adopted_count = 0;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "async/semaphore.h"
 #include "chunk_store/shard_registry.h"
 
 namespace hivefs {
@@ -12,7 +14,7 @@ namespace hivefs {
 // current indexes, and the needed ones have been adopted. Runs on the main loop.
 class ContainerVerifier {
  public:
-  // What the local indexes can prove.
+  // What the indexes can prove. For kGarbage, a leaving replica uses its leader's.
   enum class Evidence : uint8_t {
     kNone,
     kNeededChunks,  // They lack copies or are leaving, but may be outdated.
@@ -37,16 +39,24 @@ class ContainerVerifier {
   // Adopts the needed records, unless that was done with the same evidence. Success with kGarbage
   // makes the container verified. It must not be compacted during the call.
   Task<Status> VerifyContainer(ContainerId container, Evidence evidence);
+  // Brings the LossScanResult of each leaving replica up to date.
+  Task<Status> ScanLeavingShards(Semaphore& compaction_mutex);
 
  private:
   Task<Evidence> GetEvidence();
-  Task<Status> AdoptRecords(ContainerId container, Evidence evidence);
+  Task<bool> HaveLeadersSwept(std::set<ShardId> shards, uint64_t epoch);
+  // Returns the leader's data_loss_count for each leaving replica that needs a scan.
+  Task<std::map<ShardId, uint64_t>> FetchUnscannedLossCounts();
+  // An empty `shards` selects all.
+  Task<Status> AdoptRecords(ContainerId container, Evidence evidence, uint64_t required_epoch,
+                            std::set<ShardId> shards = {});
 
   ChunkNodeContext& node_;
   ChunkShardRegistry& registry_;
   std::map<ContainerId, Evidence> unverified_;  // With the evidence of the last comparison.
   uint64_t required_epoch_ = UINT64_MAX;
   TimePoint next_request_time_;
+  TimePoint next_rescan_time_;
   bool is_placement_confirmed_ = false;
 };
 

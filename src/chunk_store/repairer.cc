@@ -26,6 +26,20 @@ uint64_t EstimateRepairBytes(const ChunkIndex& index) {
          (summary.distinct_bytes / std::max<uint64_t>(summary.chunk_count, 1));
 }
 
+// Leaves `round_trip_time` unchanged if no other replica answers.
+Task<> MeasureRoundTrip(ChunkShardContext& shard, Duration& round_trip_time) {
+  const std::shared_ptr<const ShardMap> map = shard.node.router.GetShardMap();
+  for (const NodeId peer : map->FindShard(shard.id)->ListReplicaNodes()) {
+    if (peer == shard.node.options.node) continue;
+    const TimePoint start_time = GetTime();
+    const Result<ChunkSpace> reply = co_await shard.node.router.GetEndpoint().Call(
+        map->FindNode(peer)->address, ShardId{}, GetChunkSpaceRequest{});
+    if (!reply.ok()) continue;
+    round_trip_time = GetTime() - start_time;
+    break;
+  }
+}
+
 }  // namespace
 
 ChunkRepairer::ChunkRepairer(ChunkShardContext& shard, CopyReader& reader)
@@ -50,8 +64,7 @@ Task<Status> ChunkRepairer::RunPass() {
   is_waiting_for_peer_ = false;
   refused_bytes_ = 0;
   write_status_ = {};
-  // A leaving replica keeps the copies that its index lacks, since that index may be outdated.
-  while ((shard_.copies.NeedsReconciliation() && !shard_.IsLeaving()) ||
+  while ((shard_.copies.NeedsReconciliation() && shard_.CanDropUnindexedCopies()) ||
          (shard_.copies.IsSparse() && shard_.IsHolder())) {
     co_await Reconcile();
   }
@@ -70,7 +83,7 @@ Task<Status> ChunkRepairer::RunPass() {
 }
 
 Task<> ChunkRepairer::FlushRepairs() {
-  const uint64_t batch_count = installed_batch_count_;
+  const uint64_t batch_count = shard_.installed_batch_count;
   if (flushed_batch_count_ == batch_count) co_return;
   co_await shard_.replica.FlushStores();
   flushed_batch_count_ = std::max(flushed_batch_count_, batch_count);
@@ -112,7 +125,7 @@ bool ChunkRepairer::IsComplete() {
   const CopyTable& copies = shard_.copies;
   return shard_.IsHolder() && !copies.NeedsReconciliation() && !copies.IsSparse() &&
          copies.GetRepairCount() == GetUnrepairableCount() &&
-         flushed_batch_count_ == installed_batch_count_;
+         flushed_batch_count_ == shard_.installed_batch_count;
 }
 
 Task<> ChunkRepairer::Reconcile() {
@@ -152,6 +165,10 @@ std::optional<ChunkHash> ChunkRepairer::ReconcilePage(const std::optional<ChunkH
           absent_hashes.push_back(row.hash);
         }
       });
+  if (!unindexed_hashes.empty() && !shard_.CanDropUnindexedCopies()) {
+    unindexed_hashes.clear();
+    shard_.copies.RequestReconciliation();
+  }
   const auto batch = shard_.copies.BeginBatch();
   for (const ChunkHash& hash : unindexed_hashes) shard_.copies.EraseChunk(hash);
   for (const ChunkHash& hash : absent_hashes) shard_.HandleAbsentChunk(hash);
@@ -238,13 +255,19 @@ Task<> ChunkRepairer::FetchChunks(std::vector<ChunkHash> hashes,
                                   std::vector<ContainerRecord>& records) {
   shard_.RefreshPlacement();
   const std::string verdict_id = shard_.copies.GetVerdictId();
+  // A smaller batch shortens only the time beyond the link's latency.
+  Duration round_trip_time{};
+  TaskScope measurement;
+  if (shard_.node.router.GetShardMap()->HasNodeFlag(shard_.node.options.node, &NodeInfo::is_slow))
+    measurement.Spawn(MeasureRoundTrip(shard_, round_trip_time));
   const TimePoint start_time = GetTime();
   std::vector<Result<EncodedChunk>> chunks =
       co_await fetcher_.ReadEncodedChunks(hashes, start_time + kRepairReadTimeout);
   std::atomic<uint64_t>& batch_bytes = shard_.node.slow_repair_batch_bytes;
-  batch_bytes = std::clamp(
-      GetTime() - start_time < kSlowRepairBatchDuration ? batch_bytes * 2 : batch_bytes / 2,
-      kMinRepairBatchBytes, kRepairBatchBytes);
+  batch_bytes = std::clamp(GetTime() - start_time < round_trip_time + kSlowRepairBatchDuration
+                               ? batch_bytes * 2
+                               : batch_bytes / 2,
+                           kMinRepairBatchBytes, kRepairBatchBytes);
   // A peer that has regained one copy has usually regained a disk, so a move is no longer blocked.
   if (std::ranges::any_of(chunks, [this](const Result<EncodedChunk>& chunk) {
         return chunk.ok() && shard_.copies.IsUnrepairable(chunk->descriptor.hash);
@@ -314,7 +337,7 @@ Task<uint64_t> ChunkRepairer::InstallRecords(std::vector<ContainerRecord> record
       byte_count += records[index].chunk.bytes.size();
     }
   }
-  ++installed_batch_count_;
+  ++shard_.installed_batch_count;
   shard_.node.AddToCounter(&ChunkStoreCounters::repaired_bytes, byte_count);
   co_return byte_count;
 }

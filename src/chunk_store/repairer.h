@@ -57,7 +57,6 @@ class ChunkRepairer {
   bool is_waiting_for_peer_ = false;
   uint64_t refused_bytes_ = 0;  // For lack of space.
   Status write_status_;
-  uint64_t installed_batch_count_ = 0;
   uint64_t flushed_batch_count_ = 0;
 };
 

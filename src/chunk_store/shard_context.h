@@ -18,6 +18,10 @@ class ChunkShardContext {
   const ShardInfo& GetShardInfo();
   bool IsHolder();
   bool IsLeaving();
+  // False while the local index may lack a chunk whose copy was adopted for a move.
+  bool CanDropUnindexedCopies() {
+    return !IsLeaving() && replica.GetAppliedIndex() >= adoption_log_index;
+  }
   // Adopts the node's current map. If that names other sources for repairs, it resets the verdicts
   // of `copies`.
   void RefreshPlacement();
@@ -39,6 +43,11 @@ class ChunkShardContext {
   ChunkTable table;
   ChunkIndex index;
   CopyTable copies;
+  // Of repaired and adopted copies. See ChunkRepairer::FlushRepairs.
+  uint64_t installed_batch_count = 0;
+  LossScanResult loss_scan;
+  // Copies were adopted for the leader's chunk index as of this log index.
+  uint64_t adoption_log_index = 0;
 
  private:
   std::shared_ptr<const ShardMap> map_;

@@ -2,7 +2,31 @@
 
 #include <algorithm>
 
+#include "raft/types.h"
+
 namespace hivefs {
+namespace {
+
+uint64_t GetChunkDataLossCount(const ShardMap& map, ShardId shard, const NodeReports& reports) {
+  const NodeReport* leader = FindLeaderReport(reports, shard);
+  if (leader == nullptr || !map.IsChunkShard(shard)) return 0;
+  return leader->FindReplica(shard)->term / kRaftTermsPerDataLoss;
+}
+
+// True if `node` cannot scan containers that may hold the only copy of an unindexed chunk.
+bool MayHoldUnindexedChunks(const ShardMap& map, ShardId shard, NodeId node,
+                            const NodeReports& reports) {
+  if (GetChunkDataLossCount(map, shard, reports) == 0) return false;
+  const auto report = reports.find(node);
+  if (report == reports.end()) return map.replica_count == 1;
+  const ChunkShardStatistics* statistics = report->second.FindChunkShard(shard);
+  if (statistics == nullptr || !statistics->loss_scan.has_unreadable_containers) return false;
+  return map.replica_count == 1 || std::ranges::any_of(reports, [](const auto& entry) {
+           return entry.second.accepted_loss != AcceptedLossState::kNone;
+         });
+}
+
+}  // namespace
 
 const RaftReplicaStatus* NodeReport::FindReplica(ShardId shard) const {
   const auto replica = std::ranges::lower_bound(replicas, shard, {}, &RaftReplicaStatus::shard);
@@ -54,11 +78,22 @@ NodeId FindNodeBlockingMove(const ShardMap& map, const ShardInfo& shard,
     const ChunkShardStatistics* statistics = report->second.FindChunkShard(shard.id);
     return statistics != nullptr && statistics->unrepairable_count != 0;
   });
-  if (!lacks_chunks) return {};
   for (const NodeId node : shard.leaving_nodes) {
-    if (!map.HasNodeFlag(node, &NodeInfo::accepts_data_loss)) return node;
+    if (map.HasNodeFlag(node, &NodeInfo::accepts_data_loss)) continue;
+    if (lacks_chunks || MayHoldUnindexedChunks(map, shard.id, node, reports)) return node;
   }
   return {};
+}
+
+bool AwaitsLossScan(const ShardMap& map, const ShardInfo& shard, const NodeReports& reports) {
+  const uint64_t loss_count = GetChunkDataLossCount(map, shard.id, reports);
+  return loss_count != 0 && std::ranges::any_of(shard.leaving_nodes, [&](NodeId node) {
+           const auto report = reports.find(node);
+           if (report == reports.end() || map.HasNodeFlag(node, &NodeInfo::accepts_data_loss))
+             return false;
+           const ChunkShardStatistics* statistics = report->second.FindChunkShard(shard.id);
+           return statistics == nullptr || statistics->loss_scan.data_loss_count != loss_count;
+         });
 }
 
 uint64_t CountGrowingShards(const ShardMap& map, const NodeReports& reports) {

@@ -52,9 +52,13 @@ const NodeReport* FindLeaderReport(const NodeReports& reports, ShardId shard);
 bool HasCompleteReplica(const ShardMap& map, const ShardInfo& shard, const NodeReport& report);
 // If a voter of `shard` has unrepairable chunks, returns a leaving node without accepts_data_loss,
 // and otherwise 0. The move must not finish: a verdict does not prove that the disks of that node
-// have no intact copy, and the node would delete it.
+// have no intact copy, and the node would delete it. The same holds for a node that cannot finish
+// the scan of LossScanResult.
 NodeId FindNodeBlockingMove(const ShardMap& map, const ShardInfo& shard,
                             const NodeReports& reports);
+// True if `shard` has lost entries, and a running node that leaves it has no current
+// LossScanResult.
+bool AwaitsLossScan(const ShardMap& map, const ShardInfo& shard, const NodeReports& reports);
 // True if the final membership of a leader consists of `voters`, in any order.
 bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters);
 

@@ -101,7 +101,13 @@ class Placer {
           move_counts_[SelectNode(shard, old_count)] >= kMaxRebalanceMovesPerNode) {
         continue;
       }
+      // The source of a blocked move may become a voter again.
+      std::vector<NodeId> leaving_nodes = std::exchange(shard.leaving_nodes, {});
       AddVoters(shard, voter_count_);
+      if (std::erase_if(leaving_nodes, [&](NodeId node) { return Contains(shard.nodes, node); }) !=
+          0)
+        shard.substitute_node = {};
+      shard.leaving_nodes = std::move(leaving_nodes);
       for (const NodeId node : shard.nodes | std::views::drop(old_count)) ++move_counts_[node];
     }
   }
@@ -490,7 +496,6 @@ ShardMap PlanReplicaMoves(ShardMap map, const PlacementConditions& conditions) {
     return map;
   }
   for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
-    if (conditions.blocked_move_count != 0 && map.IsChunkShard(shards.front().id)) continue;
     Placer placer(map, shards, candidates, conditions);
     bool is_balanced = true;
     while (placer.StartRebalanceMove()) is_balanced = false;

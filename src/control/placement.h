@@ -38,7 +38,7 @@ struct PlacementConditions {
   bool has_growing_shards = false;      // See CountGrowingShards.
   std::set<ShardId> recovering_shards;  // A restarted or new replica awaits another voter.
   SpaceBudget space;                    // With no shard counted.
-  uint64_t blocked_move_count = 0;      // These delay only the rebalancing of chunk shards.
+  uint64_t blocked_move_count = 0;      // These delay no other move.
 };
 
 // Returns `map` with the next moves started: replicas leave dead, removing and full nodes, and if

@@ -300,7 +300,7 @@ bool PlacementDriver::IsMoveFinished(const ShardMap& map, const ShardInfo& shard
   const NodeReport* leader_report = FindLeaderReport(reports_, shard.id);
   if (leader_report == nullptr || leader_report->map_version != map.version) return false;
   const RaftReplicaStatus& leader = *leader_report->FindReplica(shard.id);
-  if (!HasMembership(leader, shard.nodes) ||
+  if (!HasMembership(leader, shard.nodes) || AwaitsLossScan(map, shard, reports_) ||
       std::ranges::count(leader_report->changing_shards, shard.id) != 0) {
     return false;
   }

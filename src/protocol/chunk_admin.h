@@ -14,6 +14,13 @@ namespace hivefs {
 // order but chosen independently of it. Another voter keeps a chunk until all holders have it.
 std::vector<NodeId> GetHolderNodes(const ShardMap& map, const ShardInfo& shard);
 
+// After its shard has lost entries, a leaving node scans its containers, and uploads each chunk
+// that is referenced and not indexed. The move would not copy such a chunk.
+struct LossScanResult {
+  uint64_t data_loss_count = 0;  // The leader's, before the scan began.
+  bool has_unreadable_containers = false;
+};
+
 // One replica's view of its shard.
 struct ChunkShardStatistics {
   ShardId shard;
@@ -36,6 +43,8 @@ struct ChunkShardStatistics {
   // of its applied entries.
   bool is_complete = false;
   uint64_t applied_index = 0;
+  uint64_t data_loss_count = 0;  // See Replica::GetDataLossCount.
+  LossScanResult loss_scan;
 };
 
 // To the leader.

@@ -83,3 +83,29 @@ def test_node_stops_after_three_rebuilds(start_cluster):
     shutil.rmtree(directory / "damaged-1")
     cluster.start("node-0")
     cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("has_read_errors", [False, True])
+def test_a_removal_right_after_an_accepted_store_loss_keeps_the_intact_chunks(
+    start_cluster, has_read_errors
+):
+    cluster = start_cluster(nodes=4, hosts=1, replicas=1, chunk_shards=8, fault_injection=True)
+    (cluster.get_mount(0) / "file").write_bytes(generate_bytes(8 * MIB))
+    cluster.drain(0)
+    cluster.collect_garbage()
+    cluster.kill("node-3")
+    (cluster.directory / "node-3" / "store.damaged").touch()
+    cluster.start("node-3")
+    cluster.run_admin("node", "remove", "node-3", "--timeout=2s", check=False)
+    if has_read_errors:  # The move then always precedes the node's verification of its containers.
+        cluster.run_cluster_command("disk-fault", "node-3", read_error=1, path=".chunks")
+    cluster.run_admin("node", "confirm-disk", "node-3", "--accept-data-loss")
+    if has_read_errors:
+        result = cluster.run_admin("node", "remove", "node-3", "--timeout=60s", check=False)
+        assert "may have the only intact copies" in result.stderr
+        cluster.kill("node-3")
+        cluster.run_cluster_command("disk-fault", "node-3")
+        cluster.start("node-3")
+    cluster.run_admin("node", "remove", "node-3", "--timeout=90s")
+    cluster.run_admin("gc", "--wait", "--timeout=60s")
+    cluster.run_admin("fsck", "--deep", "--timeout=60s")

@@ -1,11 +1,11 @@
-"""fsck does not report the copies that stand in for those of a slow holder."""
+"""fsck and gc --wait beside a slow holder, for whose copies others stand in."""
 
 import itertools
 import os
 import time
 
 from harness.commands import wait_until
-from harness.files import KIB, write_file
+from harness.files import KIB, MIB, write_file
 from harness.threads import repeat_in_threads
 
 
@@ -25,3 +25,11 @@ def test_fsck_is_clean_during_writes(start_cluster):
     with repeat_in_threads(write_next_file, 1):
         wait_until(lambda: cluster.get_status()["logical_bytes"] > 4096 * KIB)
         assert cluster.query_admin("fsck", "--deep")["chunk_count"] > 0
+
+
+def test_gc_ends_beside_a_link_of_200_milliseconds(start_cluster):
+    cluster = start_cluster(fault_injection=True, hosts=1)
+    cluster.partition("node-2", delay_ms=200)
+    write_file(cluster.get_mount(0) / "file", os.urandom(24 * MIB))
+    cluster.drain(0)
+    cluster.run_admin("gc", "--wait", timeout=20)

@@ -9,7 +9,7 @@ import tomllib
 import pytest
 
 from harness.commands import run_hivefs
-from harness.files import MIB, write_file
+from harness.files import MIB
 from harness.offline_writes import open_while_partitioned, write_durably
 
 
@@ -57,38 +57,3 @@ def test_a_new_process_takes_no_map_from_a_revoked_node(start_cluster, tmp_path)
     admin_config.write_text(f'nodes = ["{address}"]\ncredential = "admin.pem"\n')
     result = run_hivefs("node", "list", "--config", admin_config, check=False, timeout=20)
     assert result.returncode == 1
-
-
-@pytest.mark.xfail(reason="a node repairs few chunks in each round trip", strict=False)
-def test_gc_ends_beside_a_link_of_200_milliseconds(start_cluster):
-    cluster = start_cluster(fault_injection=True, hosts=1)
-    cluster.partition("node-2", delay_ms=200)
-    write_file(cluster.get_mount(0) / "file", os.urandom(24 * MIB))
-    cluster.drain(0)
-    cluster.run_admin("gc", "--wait", timeout=20)
-
-
-@pytest.mark.xfail(reason="the latency probe creates its file by path", strict=False)
-def test_a_running_node_writes_nothing_below_a_detached_disk(start_cluster, tmp_path):
-    cluster = start_cluster(hosts=0, disks=2)
-    mount_point = cluster.directory / "node-1" / "disk-1"
-    mount_point.rename(tmp_path / "detached")
-    mount_point.mkdir()
-    time.sleep(3)
-    assert not list(mount_point.iterdir())
-
-
-@pytest.mark.xfail(reason="a move does not wait for the recount after a lost index", strict=False)
-def test_a_removal_right_after_an_accepted_store_loss_keeps_the_intact_chunks(start_cluster):
-    cluster = start_cluster(nodes=4, hosts=1, replicas=1, chunk_shards=8)
-    (cluster.get_mount(0) / "file").write_bytes(os.urandom(8 * MIB))
-    cluster.drain(0)
-    cluster.collect_garbage()
-    cluster.kill("node-3")
-    (cluster.directory / "node-3" / "store.damaged").touch()
-    cluster.start("node-3")
-    cluster.run_admin("node", "remove", "node-3", "--timeout=2s", check=False)
-    cluster.run_admin("node", "confirm-disk", "node-3", "--accept-data-loss")
-    cluster.run_admin("node", "remove", "node-3", "--timeout=20s")
-    cluster.run_admin("gc", "--wait", "--timeout=20s")
-    cluster.run_admin("fsck", "--deep", "--timeout=20s")

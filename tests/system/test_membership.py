@@ -216,16 +216,18 @@ def start_blocked_move(start_cluster):
     return cluster
 
 
-@pytest.mark.xfail(reason="a leaving replica sweeps no epoch", strict=False)
 def test_a_blocked_move_lets_its_restarted_node_reclaim_space(start_cluster):
     cluster = start_blocked_move(start_cluster)
+    cluster.kill("node-0")  # Seals the container that the damaged chunks keep.
+    cluster.start("node-0")
     write_file(cluster.get_mount(0) / "garbage", generate_bytes(64 * MIB, 1))
     cluster.drain(0)
     cluster.kill("node-0")
     cluster.start("node-0")
     (cluster.get_mount(0) / "garbage").unlink()
     cluster.drain(0)
-    cluster.run_admin("gc", "--wait", "--timeout=15s")
+    result = cluster.run_admin("gc", "--wait", check=False)
+    assert "could not be repaired" in result.stdout + result.stderr
     containers = (cluster.directory / "node-0").rglob("*.chunks")
     assert sum(path.stat().st_size for path in containers) < 12 * MIB
 

@@ -127,6 +127,58 @@ TEST_F(LeavingHolderTest, MoveFetchesTheContainersOfADamagedStore) {
   ExpectRemovalWithoutLoss();
 }
 
+// The target has become the only voter and has fetched no chunk. Then both nodes lose their stores.
+class LostIndexTest : public LeavingHolderTest {
+ protected:
+  LostIndexTest() {
+    InjectError(".chunks", EIO);
+    EXPECT_EQ(RemoveNode(source_), ErrorCode::kTimeout);
+    target_ = CallNode(source_, {}, GetShardMapRequest{})->chunk_shards[0].nodes[0].value - 1;
+    // One store at a time, so that the other shards keep their majority.
+    nodes_[source_]->disk().options().inject_error = [](SimulatedFileOperation operation,
+                                                        const std::string& path) {
+      return operation == SimulatedFileOperation::kRead && path.ends_with(".chunks") ? EIO : 0;
+    };
+    for (const size_t index : {source_, target_}) {
+      nodes_[index]->Kill();
+      EXPECT_OK(Await(nodes_[index]->disk().OpenFile("/disk-0/store.damaged", {.create = true})));
+      StartNode(index);
+      simulator_.RunFor(10s);
+    }
+  }
+
+  void AcceptLoss() {
+    for (const size_t index : {source_, target_})
+      EXPECT_OK(CallNode(index, {}, ConfirmDiskRequest{.accept_data_loss = true}));
+  }
+
+  size_t target_ = 0;
+};
+
+TEST_F(LostIndexTest, LeavingNodeUploadsTheReferencedChunks) {
+  ClearErrors();
+  AcceptLoss();
+  ExpectRemovalWithoutLoss();
+}
+
+TEST_F(LostIndexTest, UnreadableContainersBlockTheMove) {
+  AcceptLoss();
+  EXPECT_EQ(RemoveNode(source_), ErrorCode::kFailedPrecondition);
+  ClearErrors();
+  simulator_.RunFor(40s);
+  ExpectRemovalWithoutLoss();
+}
+
+TEST_F(LostIndexTest, SilentLeavingNodeBlocksTheMove) {
+  AcceptLoss();
+  simulator_.RunFor(10s);
+  nodes_[source_]->Kill();
+  ClearErrors();
+  EXPECT_EQ(RemoveNode(source_), ErrorCode::kFailedPrecondition);
+  StartNode(source_);
+  ExpectRemovalWithoutLoss();
+}
+
 TEST_F(LeavingHolderTest, BlockedMoveEndsOnceTheLostChunkIsDeleted) {
   DamageCopy(source_, chunks_[0]);
   EXPECT_EQ(RemoveNode(source_), ErrorCode::kFailedPrecondition);

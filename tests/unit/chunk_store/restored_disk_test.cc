@@ -102,5 +102,35 @@ TEST_F(RestoredStoreTest, ContainersWithoutLocationsAreKeptUntilTheIndexIsCurren
   EXPECT_EQ(list_containers(), expected_paths);
 }
 
+TEST_F(RestoredStoreTest, CompleteReplicaKeepsItsAdoptedCopiesThroughAPowerCut) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(20);
+  // Repaired copies have no log index, so no recovery stages them.
+  nodes_[1]->disk().options().inject_error = [](SimulatedFileOperation operation,
+                                                const std::string& path) {
+    return operation == SimulatedFileOperation::kWrite && path.ends_with(".chunks") ? EIO : 0;
+  };
+  ReferenceAndStore(chunks);
+  simulator_.RunFor(1s);
+  nodes_[1]->disk().options().inject_error = nullptr;
+  SettleNodes();
+  RestartAllNodesAfterPowerCut();  // Empties the read caches.
+  SettleNodes();
+  for (const size_t peer : {0, 2}) {  // No repair succeeds.
+    nodes_[peer]->disk().options().inject_error = [](SimulatedFileOperation operation,
+                                                     const std::string& path) {
+      return operation == SimulatedFileOperation::kRead && path.ends_with(".chunks") ? EIO : 0;
+    };
+  }
+  nodes_[1]->Kill();
+  ASSERT_OK(Await(nodes_[1]->disk().OpenFile("/disk-0/store.damaged", {.create = true})));
+  StartNode(1);
+  const TimePoint deadline = GetTime() + 1min;
+  while (!GetNodeStatistics(1).shards.at(0).is_complete) ASSERT_LT(GetTime(), deadline);
+  for (SimulatedProcess* node : nodes_) node->CutPower();
+  StartNode(1);
+  EXPECT_EQ(GetNodeStatistics(1).shards.at(0).held_count, chunks.size());
+}
+
 }  // namespace
 }  // namespace hivefs

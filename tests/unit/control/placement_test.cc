@@ -245,6 +245,28 @@ TEST(PlacementTest, AddedNodeReceivesItsShareWithFewOtherMoves) {
   ExpectDistinctRacks(map);
 }
 
+TEST(PlacementTest, AllShardsGainVotersDuringABlockedMove) {
+  for (const uint32_t node_count : {3, 5}) {
+    ShardMap map = *CreateInitialShardMap(CreateLayout(2, 0, /*replica_count=*/2));
+    for (uint32_t id = 3; id <= node_count; ++id) map.nodes.push_back(CreateNode(id, 0));
+    const ShardId blocked_id = map.chunk_shards[0].id;
+    map.chunk_shards[0].leaving_nodes = {std::exchange(map.chunk_shards[0].nodes[0], NodeId{3})};
+    for (int round = 0; round < 20; ++round) {
+      PlacementConditions conditions = CreateConditions(map);
+      conditions.blocked_move_count = CountMovingShards(map);
+      map = PlanReplicaMoves(map, conditions);
+      for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
+        for (ShardInfo& shard : shards) {
+          for (const NodeId node : shard.leaving_nodes)
+            EXPECT_THAT(shard.nodes, Not(Contains(node)));
+          if (shard.id != blocked_id) shard.leaving_nodes.clear();
+        }
+      }
+    }
+    ExpectVoterCount(map, node_count);
+  }
+}
+
 TEST(PlacementTest, ShardsDependOnOneRackOnlyWhileAMoveCanEndThat) {
   for (uint32_t replica_count = 1; replica_count <= kMaxReplicaCount; ++replica_count) {
     for (uint32_t rack_count = 0; rack_count <= 6; ++rack_count) {
