@@ -119,6 +119,8 @@ class Filesystem {
   Task<Result<Semaphore::Permit>> LockAppends(FileHandleId handle, bool may_append);
   // Writes all of `data`, or fails.
   Task<Status> Write(FileHandleId handle, uint64_t offset, Buffer data, WriteFlags flags = {});
+  // States that no further request of an earlier write call on this file will arrive.
+  void EndAppend(FileHandleId handle);
   // close(2): makes the file's changes durable, and ends the fcntl locks of `lock_owner`.
   Task<Status> Flush(FileHandleId handle, uint64_t lock_owner = 0);
   // Ends the handle, and its flock and open-file-description locks.

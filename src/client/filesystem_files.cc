@@ -63,6 +63,11 @@ Task<Status> Filesystem::Write(FileHandleId handle, uint64_t offset, Buffer data
   co_return file->CheckNotStale();
 }
 
+void Filesystem::EndAppend(FileHandleId handle) {
+  const Result<OpenFilePointer> file = host_->handles.GetFile(handle);
+  if (file.ok() && (*file)->inode->content) (*file)->inode->content->EndAppend();
+}
+
 Task<Status> Filesystem::Flush(FileHandleId handle, uint64_t lock_owner) {
   const OpenFilePointer file = HIVEFS_CO_TRY(BeginOperation().handles.GetFile(handle));
   const HostInodePointer inode = file->inode;

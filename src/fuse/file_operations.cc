@@ -233,6 +233,8 @@ Task<Status> HandleRelease(FuseRequest& request, FuseFile file) {
 }
 
 Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) {
+  // The caller holds the inode lock. With O_SYNC, it is a write call that has not returned yet.
+  request.filesystem().EndAppend(file.GetHandle());
   HIVEFS_CO_TRY(co_await request.filesystem().Sync(file.GetHandle()));
   // A cancelled request has had its reply, and so must not clear an error.
   HIVEFS_CO_TRY(CheckCancelled(request.GetInterrupt()));

@@ -88,12 +88,21 @@ struct Inode {
   Extension<uint64_t> evicted_generation;
   // Set by a truncation to size 0: the content depends on no ownership of a lower generation.
   Extension<uint64_t> first_content_generation;
+  // Only of an owned file: its size with the committed parts of an unfinished append. The file map
+  // includes those parts, but only the owner reads them.
+  Extension<uint64_t> unfinished_size;
 
   // The log index of the last change that may have changed the size or the bytes.
   uint64_t GetBytesVersion() const { return bytes_version.value_or(content_version); }
   void RecordBytesChange(uint64_t log_index) {
     content_version = log_index;
     bytes_version.reset();
+  }
+  void ExposeUnfinishedAppend(uint64_t log_index) {
+    if (!unfinished_size) return;
+    attributes.size = *unfinished_size;
+    unfinished_size.reset();
+    RecordBytesChange(log_index);
   }
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   bool IsRegularFile() const { return S_ISREG(attributes.mode); }

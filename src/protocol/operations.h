@@ -125,6 +125,9 @@ struct WriteOperation {
   uint64_t min_size = 0;            // The file grows to this size, which covers all extents.
   std::optional<Timestamp> time;    // The new modify and change time.
   bool needs_rechunk = false;       // The boundaries may differ from those of a sequential write.
+  // Set if later records have the rest of an append. The file's size then grows only to this value,
+  // and the bytes beyond it are hidden (Inode::unfinished_size).
+  Extension<uint64_t> max_visible_size;
 };
 
 // Only a request: takes ownership of an inode. If the host has it, the generation stays.

@@ -532,10 +532,11 @@ def build_append_cut_by_crash(changes):
     yield make_call("read_log", 1, 20, promise="durability", details=details)
 
 
-@plant_violation("integrity", {}, {"whole_ids": []}, {"evicted_host": 1})
+@plant_violation("integrity", {}, {"whole_ids": []}, {"evicted_host": 1}, {"is_divisible": False})
 def build_append_cut_by_eviction(changes):
     host = changes.get("evicted_host", 0)
-    yield make_call("append", 0, 1, confirmed=math.inf, details={"id": "a/0"})
+    details = {"id": "a/0", "is_divisible": changes.get("is_divisible", True)}
+    yield make_call("append", 0, 1, confirmed=math.inf, details=details)
     yield make_call("journal_loss", host, 3, "evicted", end=6)
     details = {"exports": [], "ids": ["a/0"], "digests": [], "damaged_paths": []}
     yield make_call("salvage", host, 7, details=details | {"whole_ids": ["a/0"]} | changes)

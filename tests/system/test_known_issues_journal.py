@@ -35,10 +35,11 @@ def test_a_disk_snapshot_from_the_latest_mount_releases_nothing(cluster, mounts)
     assert (mounts[1] / "log").read_bytes() == b"synced"
 
 
-@pytest.mark.xfail(reason="the requests of one write commit separately", strict=False)
-def test_an_eviction_leaves_all_or_nothing_of_an_append(cluster, mounts):
+@pytest.mark.xfail(reason="no request marks the end of an uncached O_SYNC call", strict=False)
+def test_an_eviction_leaves_all_or_nothing_of_a_direct_synchronous_append(cluster, mounts):
     content = bytes(2 * MIB) + generate_bytes(MIB)  # The zeros commit without an upload.
-    with open(mounts[0] / "log", "ab", buffering=0) as file:
+    flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT | os.O_SYNC
+    with open(os.open(mounts[0] / "log", flags), "ab", buffering=0) as file:
         cluster.partition("host-0", rate="10KiB")
         write_durably(file.fileno(), content)
     time.sleep(1)

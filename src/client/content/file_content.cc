@@ -117,6 +117,14 @@ void FileContent::Write(uint64_t offset, Buffer data, Timestamp time) {
   if (!data.empty() && !is_abandoned_) GetWriter().Write(offset, std::move(data), time);
 }
 
+void FileContent::SetAppendCall(std::optional<AppendCall> call) {
+  if (!is_abandoned_) GetWriter().SetAppendCall(std::move(call));
+}
+
+void FileContent::EndAppend() {
+  if (writer_) writer_->EndAppend();
+}
+
 void FileContent::PunchHole(uint64_t offset, uint64_t length, Timestamp time) {
   if (is_abandoned_) return;
   GetWriter().ApplyChange(WriteOperation{.inode = view_->GetInode(),
@@ -189,6 +197,7 @@ Task<Result<uint64_t>> FileContent::CopyBytes(FileContent& source, CloneRange ra
 }
 
 void FileContent::FinishWriting() {
+  EndAppend();
   if (writer_) writer_->FinishStream();
 }
 

@@ -8,6 +8,7 @@
 #include "async/task.h"
 #include "base/buffer.h"
 #include "base/status.h"
+#include "client/content/append_call.h"
 #include "protocol/operations.h"
 
 namespace hivefs {
@@ -70,6 +71,8 @@ class FileContent {
   // Changes need the ownership and valid arguments. They are visible at once, and become records in
   // call order within a second. `time` is the new modify and change time.
   void Write(uint64_t offset, Buffer data, Timestamp time);
+  void SetAppendCall(std::optional<AppendCall> call);  // See FileWriter for these two.
+  void EndAppend();
   void PunchHole(uint64_t offset, uint64_t length, Timestamp time);
   // Any attribute change of the owned file, so that it is ordered with the writes. It truncates or
   // extends the content if operation.size is set.

@@ -34,7 +34,8 @@ FileWriter::~FileWriter() {
 }
 
 void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
-  BufferedWrite write{.offset = offset, .data = std::move(data), .time = time};
+  BufferedWrite write{
+      .offset = offset, .data = std::move(data), .time = time, .max_visible_size = append_offset_};
   const uint64_t cost =
       write.GetBacklogBytes() + (stream_end_ == offset ? 0 : Journal::GetAppendCost(0));
   // A record also holds the chunk overheads and the end of the preceding batch.
@@ -57,6 +58,7 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
 
 void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {
   const auto* change = std::get_if<SetAttributesOperation>(&operation);
+  if (change == nullptr || change->size) EndAppend();  // The caller holds the inode lock.
   if (change == nullptr || (change->size && change->size < stream_end_)) FinishStream();
   SealBatch(StreamCut::kForced);
   cut_serial_ = StartChange(kChangeBacklogBytes);
@@ -71,18 +73,77 @@ void FileWriter::FinishStream() {
   SealBatch(StreamCut::kFinal);
 }
 
+void FileWriter::SetAppendCall(std::optional<AppendCall> call) {
+  if (call == append_call_) return;
+  if (!call) {
+    // Deferred flushes stay, because they must include the write that exposes the bytes.
+    append_call_.reset();
+    append_offset_.reset();
+    return;
+  }
+  append_call_ = std::move(call);
+  append_offset_ = view_->GetSize();
+  registry_.dirty_writers[view_->GetInode()] = this;
+  if (!std::exchange(is_monitoring_appends_, true)) scope_.Spawn(MonitorAppendCalls());
+}
+
+void FileWriter::EndAppend() {
+  if (append_call_) {
+    SetAppendCall(std::nullopt);
+    SealBatch(StreamCut::kForced);
+    cut_serial_ = StartChange(kChangeBacklogBytes);
+    const WriteOperation exposure{.inode = view_->GetInode(), .min_size = view_->GetSize()};
+    EnqueueSealed(StagedRecord{exposure, {}, cut_serial_, kChangeBacklogBytes});
+  }
+  for (const auto& [id, flush] : std::exchange(deferred_flushes_, {})) StartFlush(flush);
+}
+
+Task<> FileWriter::EndAppendIfReturned() {
+  if (!append_call_) co_return;
+  const AppendCall call = *append_call_;
+  const bool is_running = co_await call.is_running();
+  if (!is_running && call == append_call_) EndAppend();
+}
+
+Task<> FileWriter::MonitorAppendCalls() {
+  while (append_call_) {
+    co_await SleepFor(kTimerInterval);
+    co_await EndAppendIfReturned();
+  }
+  is_monitoring_appends_ = false;
+}
+
 Future<Status> FileWriter::Flush() {
+  const Promise<Status> flush;
+  Future<Status> result = flush.GetFuture();
+  if (!append_call_) {
+    StartFlush(flush);
+    return result;
+  }
+  deferred_flushes_.emplace(++last_flush_id_, flush);
+  scope_.Spawn([this, id = last_flush_id_]() -> Task<> {
+    co_await EndAppendIfReturned();
+    if (const auto entry = deferred_flushes_.extract(id)) StartFlush(entry.mapped());
+  });
+  return result;
+}
+
+void FileWriter::StartFlush(const Promise<Status>& flush) {
   // A rename or another host's open often follows the flush of a large file.
   if (std::exchange(unflushed_bytes_, 0) >= kMinBatchBytes) expedited_serial_ = last_serial_;
   DemandJournaling(last_serial_);
   SealBatch(StreamCut::kForced);
-  if (!IsDirty() || !journal_error_.ok()) return MakeReadyFuture(journal_error_);
-  return flushes_.emplace(last_serial_, Promise<Status>())->second.GetFuture();
+  if (journaled_serial_ >= last_serial_ || !journal_error_.ok()) {
+    flush.SetValue(journal_error_);
+  } else {
+    flushes_.emplace(last_serial_, flush);
+  }
 }
 
 void FileWriter::DiscardChanges(const Status& error) {
   scope_.CancelAll();
   journal_error_ = error;
+  for (const auto& [id, flush] : std::exchange(deferred_flushes_, {})) flush.SetValue(error);
   CompleteFlushes();
   shard_.DiscardChanges(std::exchange(unjournaled_bytes_, 0));
 }

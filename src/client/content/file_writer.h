@@ -3,6 +3,7 @@
 #include <list>
 #include <variant>
 
+#include "client/content/append_call.h"
 #include "client/content/file_view.h"
 #include "client/content/write_chunker.h"
 #include "client/content/writer_registry.h"
@@ -28,14 +29,21 @@ class FileWriter {
   // Queues a change that needs no chunking. `chunks` are stored, and there is one for each extent.
   void ApplyChange(Operation operation, PendingChunkList chunks = {});
   void FinishStream();
+  // Precedes each Write of a system call. `call` is set if more of its requests may follow. The
+  // hive hides its bytes until another call writes, until it has returned, or until EndAppend.
+  void SetAppendCall(std::optional<AppendCall> call);
+  void EndAppend();
 
-  bool IsDirty() const { return journaled_serial_ < last_serial_; }
+  bool IsDirty() const { return journaled_serial_ < last_serial_ || append_call_.has_value(); }
   // Starts to journal all earlier changes. Fails with ENOSPC while a full pool prevents that.
   Future<Status> Flush();
   // Drops the changes that are not journaled, and fails their flushes. Only destruction may follow.
   void DiscardChanges(const Status& error);
 
  private:
+  void StartFlush(const Promise<Status>& flush);
+  Task<> EndAppendIfReturned();
+  Task<> MonitorAppendCalls();
   uint64_t StartChange(uint64_t backlog_bytes);
   uint64_t GetMinBatchBytes() const;
   void SealBatch(StreamCut cut);
@@ -64,6 +72,13 @@ class FileWriter {
   uint64_t demanded_serial_ = 0;   // Changes up to this one do not wait for the hive.
   uint64_t expedited_serial_ = 0;  // The chunks of its record do not wait for a larger batch.
   uint64_t journaled_serial_ = 0;
+
+  std::optional<AppendCall> append_call_;
+  Extension<uint64_t> append_offset_;  // Where that call has started.
+  // Flushes that await the answer whether that call has returned, by id.
+  std::map<uint64_t, Promise<Status>> deferred_flushes_;
+  uint64_t last_flush_id_ = 0;
+  bool is_monitoring_appends_ = false;
 
   FileWriteBatch open_batch_;
   uint64_t open_batch_cost_ = 0;        // An estimate of its journal space.

@@ -43,7 +43,9 @@ std::vector<StagedRecord> DivideRecord(StagedRecord record, uint64_t max_cost) {
     if (part_cost + cost > max_cost) {
       part_cost = kEmptyWriteCost;
       parts.push_back(
-          {.operation = WriteOperation{whole->inode, {}, 0, whole->time, whole->needs_rechunk},
+          {.operation =
+               WriteOperation{
+                   whole->inode, {}, 0, whole->time, whole->needs_rechunk, /*max_visible_size=*/0},
            .serial = record.serial,
            .is_partial = true});
     }
@@ -67,6 +69,7 @@ std::vector<StagedRecord> DivideRecord(StagedRecord record, uint64_t max_cost) {
     const uint64_t end = range.offset + range.length;
     if (offset < end) add_range({offset, end - offset}, nullptr);
   }
+  std::get<WriteOperation>(parts.back().operation).max_visible_size = whole->max_visible_size;
   parts.back().is_partial = false;
   parts.back().backlog_bytes = record.backlog_bytes;
   return parts;

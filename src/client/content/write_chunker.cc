@@ -29,8 +29,10 @@ Task<ChunkedBatch> WriteChunker::ChunkBatch(FileWriteBatch batch) {
 
 Task<ChunkedBatch> WriteChunker::ChunkScatteredWrites(FileWriteBatch batch) {
   StagedRecord record{
-      .operation =
-          WriteOperation{.inode = inode_, .time = batch.writes.back().time, .needs_rechunk = true},
+      .operation = WriteOperation{.inode = inode_,
+                                  .time = batch.writes.back().time,
+                                  .needs_rechunk = true,
+                                  .max_visible_size = batch.writes.back().max_visible_size},
       .serial = batch.serial};
   RangeMap<const BufferedWrite*> latest_writes;
   for (const BufferedWrite& write : batch.writes) {
@@ -135,10 +137,12 @@ std::optional<StagedRecord> WriteChunker::MakeStreamRecord() {
     record.serial = write->serial;
     record.backlog_bytes += write->GetBacklogBytes();
     stream_.recorded_end = write->GetEnd();
+    stream_.max_visible_size = write->max_visible_size;
   }
   // With no pending write at all, the record only joins a divided tail.
   if (write == stream_.writes.begin() && !stream_.writes.empty()) return std::nullopt;
   stream_.writes.erase(stream_.writes.begin(), write);
+  operation.max_visible_size = stream_.max_visible_size;
   record.operation = std::move(operation);
   MapPieces(stream_.pieces, stream_.recorded_end, record);
   std::erase_if(stream_.pieces,

@@ -11,6 +11,7 @@ struct BufferedWrite {
   uint64_t offset = 0;
   Buffer data;
   Timestamp time;
+  Extension<uint64_t> max_visible_size;  // For the record that ends with this write.
 
   uint64_t GetEnd() const { return offset + data.size(); }
   // Its share of the WriteThrottle's backlog, which includes the memory that describes it.
@@ -77,6 +78,7 @@ class WriteChunker {
     std::vector<Piece> pieces;          // Those that no record has mapped in full.
     std::vector<BufferedWrite> writes;  // Those that no record includes.
     bool needs_rechunk = false;
+    Extension<uint64_t> max_visible_size;  // Of the last record.
   };
 
   Task<ChunkedBatch> ChunkScatteredWrites(FileWriteBatch batch);

@@ -12,6 +12,7 @@
 #include "async/task.h"
 #include "base/status.h"
 #include "chunking/parameters.h"
+#include "client/content/append_call.h"
 #include "protocol/operations.h"
 #include "protocol/permission_check.h"
 
@@ -121,6 +122,8 @@ struct WriteFlags {
   std::function<Task<Result<bool>>()> is_append;
   // May refuse the write. Nothing suspends between this call and the change.
   std::function<Status()> check_caller;
+  // Precedes `is_append`. Returns the appending system call if more of its requests may follow.
+  std::function<Task<std::optional<AppendCall>>()> find_append_call;
   Duration queue_time{};  // Counts towards FilesystemOptions::write_wait.
   InterruptFlag interrupt;
   ChangePreparation prepare;

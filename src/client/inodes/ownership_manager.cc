@@ -102,6 +102,7 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   }
 
   for (OpenFile* handle : inode->handles) handle->holds_ownership = false;
+  if (inode->content) inode->content->EndAppend();
   inode->ownership = OwnershipState::kDraining;
   const Status drained = co_await host_.DrainInode(inode);
   if (drained.ok() && !inode->handles.empty() && !inode->HasWritableHandle()) {

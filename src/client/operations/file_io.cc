@@ -57,6 +57,12 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   HostInode& inode = *file->inode;
   const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
   bool is_append = (open_flags & O_APPEND) != 0;
+  std::optional<AppendCall> append_call;
+  if (flags.find_append_call) {
+    const OwnershipPin pin(inode);
+    append_call = co_await flags.find_append_call();
+    HIVEFS_CO_TRY(file->CheckNotStale());
+  }
   if (flags.is_append) {
     const OwnershipPin pin(inode);
     is_append = HIVEFS_CO_TRY(co_await flags.is_append());
@@ -68,6 +74,7 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   HIVEFS_CO_TRY(CheckRange(offset, length));
   HIVEFS_CO_TRY(BeginCommit(flags.interrupt));
   const Timestamp now = host_.GetWallTime();
+  if (!flags.is_writeback) inode.content->SetAppendCall(std::move(append_call));
   inode.content->Write(offset, std::move(data), now);
   RecordContentChange(inode, now);
   if ((open_flags & O_DSYNC) != 0) co_return co_await Sync(file->inode);

@@ -91,10 +91,12 @@ Task<Result<bool>> CopyBaseContent(ExportSession& session, InodeId base, InodeId
   bool is_complete = true;
   for (GetExtentsRequest request{base}; request.offset < kMaxFileSize;) {
     const GetExtentsReply page = HIVEFS_CO_TRY(co_await router.Call(shard, request));
+    // The extents of an unfinished append are beyond the size.
+    const uint64_t mapped_end = page.extents.empty() ? 0 : page.extents.back().GetEnd();
     PendingRecord record;
     record.payload.record.operation =
         WriteOperation{.ranges = {{request.offset, page.end_offset - request.offset, page.extents}},
-                       .min_size = page.size};
+                       .min_size = std::max(page.size, mapped_end)};
     for (const Extent& extent : page.extents) {
       record.chunks.push_back(MakePendingChunk({extent.hash, extent.chunk_size}));
     }

@@ -178,6 +178,22 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
   return IsWriteWithoutFlags(number) ? AppendFlag::kNone : AppendFlag::kMayAppend;
 }
 
+bool IsInSynchronousAppend(pid_t thread_id, bool has_append_mode) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call || call->number == SYS_splice) return false;  // The kernel counts no splice.
+  if (call->number != SYS_pwritev2) return has_append_mode && IsWriteWithoutFlags(call->number);
+  return has_append_mode || (call->arguments[5] & RWF_APPEND) != 0;
+}
+
+std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id) {
+  constexpr std::string_view kLabel = "syscw: ";
+  const Result<std::string> text =
+      ReadFileContents(fmt::format("/proc/{0}/task/{0}/io", thread_id));
+  const size_t index = text.ok() ? text->find(kLabel) : std::string::npos;
+  if (index == std::string::npos) return std::nullopt;
+  return std::strtoull(text->c_str() + index + kLabel.size(), nullptr, 10);
+}
+
 // A 32-bit program has other numbers, and its lseek has that of readv.
 InodeLockUse ReadInodeLockUse(pid_t thread_id) {
   const std::optional<SystemCall> call = ReadSystemCall(thread_id);

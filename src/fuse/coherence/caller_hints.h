@@ -9,6 +9,9 @@ namespace hivefs {
 
 // For a thread that awaits the reply to a write, as the caller of an append always does.
 AppendFlag ReadAppendFlag(pid_t thread_id);
+bool IsInSynchronousAppend(pid_t thread_id, bool has_append_mode);
+// The kernel counts each synchronous write call of a thread just before it returns.
+std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id);
 // For a thread that awaits a reply.
 CallKind ReadCallKind(pid_t thread_id);
 InodeLockUse ReadInodeLockUse(pid_t thread_id);

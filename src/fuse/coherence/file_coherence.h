@@ -160,6 +160,7 @@ class FileCoherence final : public KernelFileCache {
   Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Status> ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Result<bool>> IsAppend(WriteCall& write);
+  Task<std::optional<AppendCall>> FindAppendCall(WriteCall& write, FileHandleId handle);
   Task<> FinishWrite(WriteCall& write);
   Task<> FinishRefusedWrite(WriteCall& write);
   Task<> FinishUncachedChange(FileNodePointer node, FileRange range, uint64_t old_size);

@@ -2,6 +2,7 @@
 
 #include "async/wait.h"
 #include "fuse/coherence/file_coherence.h"
+#include "fuse/message_reader.h"
 
 namespace hivefs {
 namespace {
@@ -40,6 +41,13 @@ struct FileCoherence::WriteCall {
   }
 
   bool HasOpenFlag(int flag) const { return (flags.open_flags & flag) != 0; }
+
+  // The kernel ends a request at its size limit, and after a first page that is not up to date.
+  bool MayHaveSuccessor() const {
+    const uint64_t size = range.end - range.begin;
+    return size > kMaxFuseWriteBytes - kKernelPageSize ||
+           (path == Path::kCached && size < kKernelPageSize && range.end % kKernelPageSize == 0);
+  }
 
   void RecordArrival(FileHandleId handle) {
     KernelFile& file = node->file;
@@ -204,6 +212,14 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
     if (co_await RepeatsCopy(write.node, handle, write.range.begin, data)) co_return Status();
   }
   flags.is_append = [&] { return IsAppend(write); };
+  // O_DIRECT requests are concurrent. No FSYNC ends an uncached call with O_DSYNC before it
+  // returns.
+  const bool can_be_hidden =
+      !write.HasOpenFlag(O_DIRECT) &&
+      (write.path == WriteCall::Path::kCached || !write.HasOpenFlag(O_DSYNC));
+  if (can_be_hidden && write.MayHaveSuccessor()) {
+    flags.find_append_call = [&] { return FindAppendCall(write, handle); };
+  }
   co_return co_await filesystem_.Write(handle, write.range.begin, std::move(data), flags);
 }
 
@@ -267,6 +283,18 @@ Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
     co_return Status::FromErrno(EINTR, "the offset may be an outdated size of the file");
   }
   co_return write.is_append = has_append_mode;
+}
+
+Task<std::optional<AppendCall>> FileCoherence::FindAppendCall(WriteCall& write,
+                                                              FileHandleId handle) {
+  FileNode& node = *write.node;
+  const bool has_append_mode = write.HasOpenFlag(O_APPEND);
+  if (!has_append_mode && (write.range.begin != node.file.size() || node.plain_writer == handle)) {
+    co_return std::nullopt;
+  }
+  auto call = co_await device_.GetNodeAccess().FindAppendCall(write.thread_id, has_append_mode);
+  if (!call && !has_append_mode) node.plain_writer = handle;
+  co_return call;
 }
 
 Task<> FileCoherence::FinishWrite(WriteCall& write) {

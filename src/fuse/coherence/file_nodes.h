@@ -46,6 +46,7 @@ struct FileNode {
   std::vector<FileRange> pending_direct_writes;
   // Set if the last write was direct, ended beyond the kernel's size, and has failed.
   FileHandleId failed_direct_writer;
+  FileHandleId plain_writer;  // It has extended the file with no flag for appending.
   // The handles of NodeAccess::WriteBackRange, until their RELEASE requests.
   std::set<uint64_t> barrier_handles;
   uint64_t write_request_count = 0;

@@ -273,6 +273,21 @@ Future<AppendFlag> LinuxNodeAccess::GetAppendFlag(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadAppendFlag(thread_id); });
 }
 
+Future<std::optional<AppendCall>> LinuxNodeAccess::FindAppendCall(pid_t thread_id,
+                                                                  bool has_append_mode) {
+  const std::weak_ptr<Unit> lifetime = lifetime_;
+  return threads_.Submit([=, this]() -> std::optional<AppendCall> {
+    if (!IsInSynchronousAppend(thread_id, has_append_mode)) return std::nullopt;
+    const std::optional<uint64_t> count = ReadWriteCallCount(thread_id);
+    if (!count) return std::nullopt;
+    const auto is_running = [=, this] {
+      if (lifetime.expired()) return MakeReadyFuture(false);
+      return threads_.Submit([=] { return ReadWriteCallCount(thread_id) == count; });
+    };
+    return AppendCall{thread_id, *count, is_running};
+  });
+}
+
 Future<InodeLockUse> LinuxNodeAccess::GetInodeLockUse(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadInodeLockUse(thread_id); });
 }

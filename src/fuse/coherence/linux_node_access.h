@@ -36,6 +36,7 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<bool> FillPage(KernelNodeId node, uint64_t offset,
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
+  Future<std::optional<AppendCall>> FindAppendCall(pid_t thread_id, bool has_append_mode) override;
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;
   Future<pid_t> GetProcessId(pid_t thread_id) override;
   Future<std::optional<std::set<uint32_t>>> GetGroups(pid_t thread_id, uint32_t uid) override;
@@ -61,6 +62,8 @@ class LinuxNodeAccess final : public NodeAccess {
   bool has_own_proc_ = false;
   IsolatedThreadPool threads_{"fuse-access", 16};
   IsolatedThreadPool readahead_threads_{"fuse-readahead", 2};
+  // An AppendCall can outlast the mount.
+  const std::shared_ptr<Unit> lifetime_ = std::make_shared<Unit>();
 };
 
 }  // namespace hivefs

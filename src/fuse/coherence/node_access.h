@@ -11,6 +11,7 @@
 
 #include "async/future.h"
 #include "base/units.h"
+#include "client/content/append_call.h"
 #include "client/kernel/kernel_pages.h"
 #include "client/kernel/node_table.h"
 #include "fuse/coherence/revocable_buffer.h"
@@ -141,6 +142,11 @@ class NodeAccess {
   // A hint about the caller of a WRITE request, which saves it a repeated call.
   virtual Future<AppendFlag> GetAppendFlag(pid_t /*thread_id*/) {
     return MakeReadyFuture(AppendFlag::kMayAppend);
+  }
+  // Identifies the call of a WRITE request, if /proc shows that it is synchronous and appends.
+  virtual Future<std::optional<AppendCall>> FindAppendCall(pid_t /*thread_id*/,
+                                                           bool /*has_append_mode*/) {
+    return MakeReadyFuture(std::optional<AppendCall>());
   }
   // The result is `thread_id` itself if /proc does not show that thread.
   virtual Future<pid_t> GetProcessId(pid_t thread_id) { return MakeReadyFuture(thread_id); }

@@ -2,6 +2,7 @@
 
 #include "metadata/state/file_map.h"
 #include "metadata/state/incomplete_entries.h"
+#include "metadata/state/step_effects.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -32,7 +33,8 @@ Inode FindOrMakeCopy(Tables& tables, const Inode& inode) {
 }
 
 // Returns true if the copy is complete.
-bool ExtendCopy(Tables& tables, const Inode& inode, size_t& cost) {
+bool ExtendCopy(Tables& tables, Inode inode, size_t& cost) {
+  inode.ExposeUnfinishedAppend(tables.log_index());  // The export completes it.
   Inode copy = FindOrMakeCopy(tables, inode);
   uint64_t& offset = copy.attributes.size;
   while (offset < inode.attributes.size && cost < kMaxCommandCost) {
@@ -43,6 +45,15 @@ bool ExtendCopy(Tables& tables, const Inode& inode, size_t& cost) {
   }
   tables.PutInode(copy);
   return offset == inode.attributes.size;
+}
+
+void RemoveUnfinishedAppend(Tables& tables, const Inode& inode) {
+  const SetAttributesOperation truncation{
+      .inode = inode.id, .size = inode.attributes.size, .time = inode.attributes.change_time};
+  ApplySteps(tables, inode.owner.journal, {truncation});
+  Inode truncated = *tables.ShareInode(inode.id);
+  truncated.first_content_generation = inode.first_content_generation;  // This is no rewrite.
+  tables.PutInode(std::move(truncated));
 }
 
 // No small file then waits for the copy of a large one.
@@ -84,6 +95,7 @@ bool ContinueEviction(Tables& tables, JournalId journal) {
                             (is_linked || tables.has_rules(RuleVersion::k2));
     if (needs_copy && !ExtendCopy(tables, inode, cost)) return false;
     cost += kInodeCost;
+    if (inode.unfinished_size) RemoveUnfinishedAppend(tables, inode);
     if (needs_copy && is_linked) RemoveIncompleteEntry(tables, inode);
     ReleaseInode(tables, journal, id);
   }

@@ -169,6 +169,7 @@ void AddRechunkRange(Inode& inode, uint64_t begin, uint64_t end) {
 }
 
 void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperation& change) {
+  if (change.size) inode.ExposeUnfinishedAppend(tables.log_index());
   const uint64_t old_size = inode.attributes.size;
   // An earlier step of the same command can invalidate the check.
   if (!ApplySetAttributes(change, inode).ok()) return;
@@ -188,6 +189,8 @@ void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperati
 
 void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
   if (inode.is_discarded) return;
+  const uint64_t old_visible_size = inode.attributes.size;
+  inode.ExposeUnfinishedAppend(tables.log_index());
   const uint64_t old_size = inode.attributes.size;
   // The end of the file forced the last boundary.
   if (write.needs_rechunk && write.min_size > old_size && inode.attributes.mapped_bytes > 0) {
@@ -198,6 +201,11 @@ void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
     if (write.needs_rechunk) AddRechunkRange(inode, range.offset, range.offset + range.length);
   }
   ApplyWriteAttributes(write, inode);
+  const uint64_t visible_size =
+      std::max(old_visible_size, write.max_visible_size.value_or(kMaxFileSize));
+  if (visible_size < inode.attributes.size) {
+    inode.unfinished_size = std::exchange(inode.attributes.size, visible_size);
+  }
   inode.RecordBytesChange(tables.log_index());
 }
 

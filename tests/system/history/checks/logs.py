@@ -47,7 +47,7 @@ def is_exported_by_eviction(append, latest_time, history):
 def may_be_cut_by_crash(append, read, appends_by_id, history):
     """A crash may cut the last surviving write, unless it was durable or read by another host.
 
-    So may an eviction, which leaves the committed requests of that write in the file.
+    So may an eviction, if the mount cannot tell where that call ends.
     """
     record_id, record_ids = append.details["id"], read.details["ids"]
     later_appends = map(appends_by_id.get, record_ids[record_ids.index(record_id) + 1 :])
@@ -59,7 +59,8 @@ def may_be_cut_by_crash(append, read, appends_by_id, history):
         for other in history.list_successes("read_log")
     )
     has_crashed = history.timeline.crashes[append.host].overlaps(append.end, latest_crash_time)
-    has_crashed = has_crashed or is_exported_by_eviction(append, latest_crash_time, history)
+    if append.details.get("is_divisible"):
+        has_crashed = has_crashed or is_exported_by_eviction(append, latest_crash_time, history)
     return has_crashed and append.confirmed == math.inf and not was_committed
 
 

@@ -25,12 +25,15 @@ class Appender(Workload):
         flags = os.O_WRONLY | os.O_CREAT | open_flag | sync_flag | self.pick_direct_flag()
         session = next(self.unique_names)
         mode = {"has_append_mode": open_flag == os.O_APPEND, "open_time": time.time()}
+        # See "Durability" in docs/semantics.md. The mount decides whether a descriptor is cached.
+        is_divisible = bool(sync_flag or (flags & os.O_DIRECT and write_flag))
         with contextlib.ExitStack() as stack:
             opened_file = self.open_file(path, flags, unconfirmed_ids, details=mode)
             descriptor = stack.enter_context(opened_file)
             for index in range(self.random.randint(1, 3)):
                 record_id = pick_record_id(self.random, f"{session}/{index}", 0.08)
-                record, details = encode_record(record_id), {"id": record_id, **mode}
+                record = encode_record(record_id)
+                details = {"id": record_id, "is_divisible": is_divisible, **mode}
                 with self.record_call("append", path, unconfirmed_ids, details=details) as result:
                     size = os.pwritev(descriptor, [record], -1, write_flag)
                     if size < len(record):
