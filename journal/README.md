@@ -368,6 +368,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [681](681-paths-of-removed-links.md) Reports named a file by a removed link
 - [682](682-rewritten-reverted-file.md) A reverted file gave `EIO` after another host had rewritten it
 - [683](683-umount-helper-timeout.md) The `umount` helper ignored `--stop-timeout`
+- [685](685-early-commits.md) One blocked chunk delayed the host's later files
 - [520](520-mutations-that-few-seeds-showed.md) Two mutations depended on rare seeds
 - [521](521-an-election-discarded-an-intact-replica.md) A missed election discarded an intact replica
 - [522](522-unwritable-majority-lost-its-leader.md) A majority that could not append lost its leader
