@@ -1,4 +1,4 @@
-# An eviction can leave the first part of an append (open)
+# An eviction can leave the first part of an append
 
 **Found by** the history audit ([392](392-continuing-on-a-reverted-file.md)). A host syncs one append of 3 MiB over a slow link, fails and is evicted. The live file has
 only its first part. The export has all of it, and the host's drains and further changes of the file fail.
@@ -14,4 +14,4 @@ only its first part. The export has all of it, and the host's drains and further
 | Let the eviction truncate to the last known end of a call. | That takes committed bytes from hosts that have read them, among them whole appends that end on a page boundary. |
 | Commit all records of one `fsync` together. | The first ones can have committed before the `fsync`. |
 
-**Test.** `test_an_eviction_leaves_all_or_nothing_of_an_append` is expected to fail.
+Entry [684](684-unfinished-appends.md) has the fix, and the kinds of write that it omits.

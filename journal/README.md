@@ -355,7 +355,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [501](501-export-on-a-restored-version.md) An export trusted a version that a restore had brought back
 - [502](502-earlier-mount-ended-later.md) `drain` exited 0 after the host's earlier mount had ended with a backlog
 - [503](503-removed-newest-link.md) A rename published a reverted file whose newest link was removed
-- [504](504-eviction-cuts-an-append.md) An eviction can leave the first part of an append (open)
+- [504](504-eviction-cuts-an-append.md) An eviction can leave the first part of an append
 - [505](505-skip-record-without-a-subject.md) A slow salvage of a damaged journal crashed the mount
 - [542](542-killed-direct-reader.md) A killed process waited in an `O_DIRECT` read
 - [543](543-ring-write-of-an-ended-job.md) An ended job's io_uring write overwrote later data
@@ -368,6 +368,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [681](681-paths-of-removed-links.md) Reports named a file by a removed link
 - [682](682-rewritten-reverted-file.md) A reverted file gave `EIO` after another host had rewritten it
 - [683](683-umount-helper-timeout.md) The `umount` helper ignored `--stop-timeout`
+- [684](684-unfinished-appends.md) An eviction left the first part of an append
 - [685](685-early-commits.md) One blocked chunk delayed the host's later files
 - [520](520-mutations-that-few-seeds-showed.md) Two mutations depended on rare seeds
 - [521](521-an-election-discarded-an-intact-replica.md) A missed election discarded an intact replica

@@ -49,6 +49,13 @@ struct FileCoherence::WriteCall {
            (path == Path::kCached && size < kKernelPageSize && range.end % kKernelPageSize == 0);
   }
 
+  // O_DIRECT requests are concurrent, and only those with O_APPEND can wait and keep their order.
+  // No FSYNC need end an uncached call with O_DSYNC before it returns.
+  bool CanBeHidden() const {
+    return (!HasOpenFlag(O_DIRECT) || HasOpenFlag(O_APPEND)) &&
+           (path == Path::kCached || !HasOpenFlag(O_DSYNC));
+  }
+
   void RecordArrival(FileHandleId handle) {
     KernelFile& file = node->file;
     if (HasOpenFlag(O_APPEND)) file.RecordAppendMode(handle.value);
@@ -212,12 +219,7 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
     if (co_await RepeatsCopy(write.node, handle, write.range.begin, data)) co_return Status();
   }
   flags.is_append = [&] { return IsAppend(write); };
-  // O_DIRECT requests are concurrent. No FSYNC ends an uncached call with O_DSYNC before it
-  // returns.
-  const bool can_be_hidden =
-      !write.HasOpenFlag(O_DIRECT) &&
-      (write.path == WriteCall::Path::kCached || !write.HasOpenFlag(O_DSYNC));
-  if (can_be_hidden && write.MayHaveSuccessor()) {
+  if (write.CanBeHidden() && write.MayHaveSuccessor()) {
     flags.find_append_call = [&] { return FindAppendCall(write, handle); };
   }
   co_return co_await filesystem_.Write(handle, write.range.begin, std::move(data), flags);
