@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 import signal
 import subprocess
@@ -198,3 +199,24 @@ def test_growth_exposes_no_page_that_an_append_has_left_beyond_the_size(start_cl
                 expected += record
             os.write(remote, b"n" * 20_000)
             assert (mounts[0] / "log").read_bytes() == expected + b"n" * 20_000
+
+
+@pytest.mark.parametrize("is_written_back", [True, False])
+def test_file_has_the_bytes_of_a_write_only_if_it_succeeds(start_cluster, is_written_back):
+    """The pool becomes full between the write's copy and its request."""
+    cluster = start_cluster(hosts=3, node_capacity="128MiB", journal_size="8MiB")
+    path = cluster.get_mount(0) / "file"
+    content = b"o" * 2 * mmap.PAGESIZE
+    path.write_bytes(content)
+    with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        assert mapping[:] == content
+        with delay_write(cluster, descriptor, b"X", prefix="X" * mmap.PAGESIZE) as writer:
+            wait_until(lambda: mapping[:1] == b"X")
+            if is_written_back:
+                mapping[:1] = b"o"
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # Starts the writeback.
+            with expect_errno(errno.ENOSPC):
+                write_file(path.with_name("filler"), generate_blocks(512 * MIB))
+    if writer.returncode == 0:
+        content = (b"o" + b"X" * mmap.PAGESIZE).ljust(len(content), b"o")
+    assert path.read_bytes() == content

@@ -10,11 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.async_io import FILE_POSITION, requires_x86_64, write_with_ring
-from harness.commands import wait_until
-from harness.files import MIB, generate_blocks, write_file
-from harness.posix import expect_errno, open_descriptor, open_yielding_descriptor, requires_root
+from harness.posix import open_descriptor, open_yielding_descriptor, requires_root
 from test_asynchronous_writes import open_without_ownership
-from test_cached_appends import delay_write
 from test_kernel_size import RWF_NOAPPEND, hold_lock, open_on_each_host
 
 
@@ -35,24 +32,6 @@ def test_refused_cached_write_is_never_visible(start_cluster):
             while not write.done():
                 assert mapping[:] == b"content"
             assert write.exception().errno == errno.EBUSY
-
-
-@pytest.mark.xfail(reason="a writeback can precede the request of a cached write", strict=False)
-def test_writeback_does_not_store_a_write_that_is_refused_later(start_cluster):
-    cluster = start_cluster(hosts=3, node_capacity="128MiB", journal_size="8MiB")
-    path = cluster.get_mount(0) / "file"
-    content = b"o" * 2 * mmap.PAGESIZE
-    path.write_bytes(content)
-    with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
-        assert mapping[:] == content
-        with delay_write(cluster, descriptor, b"X", prefix="X" * mmap.PAGESIZE) as writer:
-            wait_until(lambda: mapping[:1] == b"X")
-            mapping[:1] = b"o"
-            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # Starts the writeback.
-            with expect_errno(errno.ENOSPC):
-                write_file(path.with_name("filler"), generate_blocks(512 * MIB))
-        assert writer.returncode != 0
-    assert path.read_bytes() == content
 
 
 @requires_root

@@ -19,8 +19,7 @@ std::vector<FileRange> ExcludeRange(const std::vector<FileRange>& ranges, FileRa
 
 void KernelPages::MarkOutdated(FileRange range) {
   if (!may_exist_ || range.IsEmpty()) return;
-  if (outdated_.IsEmpty()) outdated_ = range;
-  outdated_ = {std::min(outdated_.begin, range.begin), std::max(outdated_.end, range.end)};
+  outdated_.Include(range);
 }
 
 FileRange KernelPages::TakeOutdatedRange() {

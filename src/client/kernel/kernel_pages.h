@@ -18,6 +18,9 @@ struct FileRange {
   bool Overlaps(FileRange other) const {
     return std::max(begin, other.begin) < std::min(end, other.end);
   }
+  void Include(FileRange other) {
+    *this = IsEmpty() ? other : FileRange{std::min(begin, other.begin), std::max(end, other.end)};
+  }
 };
 
 inline constexpr FileRange kWholeFile{0, INT64_MAX};

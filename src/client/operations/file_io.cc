@@ -52,8 +52,8 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   const uint64_t length = data.size();
   if (length == 0) co_return Status();
   file->only_appends &= (flags.open_flags & O_APPEND) != 0;
-  HIVEFS_CO_TRY(
-      co_await PrepareChange(file, length, flags.interrupt, flags.prepare, flags.queue_time));
+  HIVEFS_CO_TRY(co_await PrepareChange(file, flags.ignores_full_pool ? 0 : length, flags.interrupt,
+                                       flags.prepare, flags.queue_time));
   HostInode& inode = *file->inode;
   const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
   bool is_append = (open_flags & O_APPEND) != 0;

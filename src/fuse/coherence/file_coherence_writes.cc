@@ -74,6 +74,7 @@ struct FileCoherence::WriteCall {
     if (path == Path::kWriteback && --node->writeback_count == 0) node->changed.NotifyAll();
     if (path != Path::kCached) return;
     --node->cached_write_count;
+    node->written_back_range = {};
     node->cached_write_time = GetTime();
     node->file.pages().ResetWriteRace();
   }
@@ -163,7 +164,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   std::optional<TaskScope> scope;
   if (write.path == kCached) {
     file.pages().BeginCachedWrite(write.range);
-    node->cached_write = write.cached_write = std::make_shared<CachedWrite>(write.range);
+    write.cached_write = node->BeginCachedWrite(write.range);
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
     scope.emplace().Spawn(HideWaitingWrite(write, is_owned));
   } else if (has_direct_handle && file.HasHandle(&Handle::WritesPages)) {
@@ -222,6 +223,11 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
   if (write.CanBeHidden() && write.MayHaveSuccessor()) {
     flags.find_append_call = [&] { return FindAppendCall(write, handle); };
   }
+  const Status status = co_await filesystem_.Write(handle, write.range.begin, data, flags);
+  // A writeback may have stored some of the bytes already, so the call must not fail.
+  flags.ignores_full_pool = status.ToErrno() == ENOSPC && write.cached_write &&
+                            write.node->written_back_range.Overlaps(write.range);
+  if (!flags.ignores_full_pool) co_return status;
   co_return co_await filesystem_.Write(handle, write.range.begin, std::move(data), flags);
 }
 
@@ -232,6 +238,7 @@ Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle
   FileNode& node = *write.node;
   const auto other = node.cached_write;
   const bool may_contain_other = other && other->range.Overlaps(write.range);
+  const auto next = node.GetNextCachedWrite();
   Status result;
   for (std::vector<FileRange> parts{write.range}; !parts.empty();) {
     const FileRange part = parts.back();
@@ -245,8 +252,11 @@ Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle
         co_return Status::FromErrno(ESTALE, "another host has changed the mapped file");
       }
       std::vector<FileRange> valid = node.file.pages().ExcludeMissedWrites(part);
-      if (may_contain_other && !other->is_applied.value_or(false)) {
-        valid = ExcludeRange(valid, other->range);
+      for (const CachedWrite* cached : std::array<const CachedWrite*, 2>{other.get(), next.get()}) {
+        if (cached == nullptr || cached->is_applied.value_or(true) ||
+            !cached->range.Overlaps(write.range))
+          continue;
+        valid = ExcludeRange(valid, cached->range);
         result = Status::FromErrno(ESTALE, "a failed write may have overwritten mapped stores");
       }
       is_split = valid.size() != 1 || valid.front() != part;
@@ -257,7 +267,9 @@ Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle
     const Status status = co_await filesystem_.Write(
         handle, part.begin, data.Slice(part.begin - write.range.begin, part.end - part.begin),
         flags);
-    if (!is_split) HIVEFS_CO_TRY(status);
+    if (is_split) continue;
+    HIVEFS_CO_TRY(status);
+    node.written_back_range.Include(part);
   }
   co_return result;
 }

@@ -37,6 +37,11 @@ struct FileNode {
   TimePoint lock_request_time;  // Of the last kLockInode.
   // Set while the pages may have bytes of a write that the host has not applied.
   std::shared_ptr<const CachedWrite> cached_write;
+  // The write whose request arrives next, which may have copied its bytes already. Its range is
+  // empty until then.
+  std::shared_ptr<CachedWrite> next_cached_write;
+  FileRange written_back_range;  // Covers the writebacks that the host has applied since the last
+                                 // cached write.
   // No page has bytes of a write that the kernel withdrew in this many first gaps of request ids.
   uint64_t checked_gap_count = 0;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.
@@ -67,6 +72,17 @@ struct FileNode {
   bool has_surplus_pages = false;  // Pages that were beyond the end of the file may be cached.
   bool awaits_fill = false;
   bool delays_opens = false;  // A removal covers the last page, because it has found no reader.
+
+  const std::shared_ptr<CachedWrite>& GetNextCachedWrite() {
+    if (!next_cached_write) next_cached_write = std::make_shared<CachedWrite>();
+    return next_cached_write;
+  }
+
+  std::shared_ptr<CachedWrite> BeginCachedWrite(FileRange range) {
+    GetNextCachedWrite()->range = range;
+    cached_write = next_cached_write;
+    return std::exchange(next_cached_write, nullptr);
+  }
 
   // Precedes each change of the file's bytes that no fill may overwrite.
   void RevokeFill(bool shrinks) {
