@@ -168,6 +168,9 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
     const CallerState caller = co_await ProbeCaller(has_thread_exited ? writer_id : thread_id);
     FuseRequest* request = FindUnansweredRequest(request_number);
     if (request == nullptr) co_return;
+    // The caller may hold the inode lock that permits the higher size.
+    if (request->extras().opcode != FUSE_READ && context_.files.IsRaisingSize(request->node()))
+      continue;
     if (request->extras().is_dropping_pages && !context_.files.MayBlockDrops(request->node())) {
       continue;
     }

@@ -103,6 +103,8 @@ class FileCoherence final : public KernelFileCache {
   Task<Result<BufferList>> ReadPages(Call call, FileRange range);
   Task<Status> SetLock(Call call, Caller caller, FileLock lock, bool wait);
 
+  // True if a cached append that took the inode lock now could take a size that is about to rise.
+  bool IsRaisingSize(KernelNodeId id);
   // True if a write without O_APPEND may be an append at the wrong offset.
   bool HasOutdatedSizes(KernelNodeId id);
   // After a failed direct write beyond its size, the kernel truncates the file to that `size`, and

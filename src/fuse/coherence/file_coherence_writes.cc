@@ -118,7 +118,14 @@ Task<> FileCoherence::CorrectSize(FileNodePointer node, InterruptFlag interrupt)
   if (!BeginCommit(interrupt).ok()) co_return;
   const LockedRequest locked_request(node->file);
   co_await AwaitFor(kSizeCorrectionTimeout, updater_.Update(node));
+  while (IsRaisingSize(node->id)) co_await node->changed.Wait();
   node->file.ClearOutdatedSizesIfCurrent();
+}
+
+bool FileCoherence::IsRaisingSize(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  return node && node->file.IsStoringSize() && !node->is_size_store_unobservable &&
+         node->file.HasHandle(&Handle::WritesPages);
 }
 
 bool FileCoherence::HasOutdatedSizes(KernelNodeId id) {

@@ -62,6 +62,8 @@ struct FileNode {
   uint32_t mappable_open_count = 0;  // Of the unanswered opens that permit a writable mapping.
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.
+  // The kRaiseSize in progress may be waiting for a request, and a probe of the size has failed.
+  bool is_size_store_unobservable = false;
   bool is_confirming = false;
   bool is_refreshing = false;
 

@@ -208,7 +208,7 @@ Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
   }
   co_await WaitForReaders(*node);
   if (action.may_have_size) {
-    if (co_await HasSize(node, action.size)) co_return;
+    if (co_await ReadSize(node) >= action.size) co_return;
   }
   const Future<int> store =
       device_.SendNotifications({EncodeSizeStore(node->id.value, action.size)});
@@ -216,13 +216,17 @@ Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
     const bool may_await_request = node->cached_write_count > 0 ||
                                    node->file.pages().IsBeingRead(GetPageRange(action.size - 1));
     if (!may_await_request) continue;
-    if (co_await HasSize(node, action.size)) break;
+    const std::optional<uint64_t> size = co_await ReadSize(node);
+    if (size >= action.size) break;
+    node->is_size_store_unobservable = !size;
+    node->changed.NotifyAll();
   }
+  node->is_size_store_unobservable = false;
 }
 
-Task<bool> FileUpdater::HasSize(FileNodePointer node, uint64_t min_size) {
+Task<std::optional<uint64_t>> FileUpdater::ReadSize(FileNodePointer node) {
   const auto attributes = co_await AwaitFor(kRootLockTimeout, GetKernelAttributes(*node));
-  co_return attributes.has_value() && attributes->has_value() && (*attributes)->size >= min_size;
+  co_return attributes && *attributes ? std::optional((*attributes)->size) : std::nullopt;
 }
 
 Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Action action) {

@@ -67,7 +67,7 @@ class FileUpdater {
   Task<NodeAccess::PageState> WaitUntilEvicted(FileNodePointer node, FileRange page,
                                                bool awaits_lock, int max_attempt_count);
   Task<> RaiseSize(FileNodePointer node, Action action);
-  Task<bool> HasSize(FileNodePointer node, uint64_t min_size);
+  Task<std::optional<uint64_t>> ReadSize(FileNodePointer node);
   Task<std::optional<uint64_t>> ProbeSize(FileNodePointer node, Action action);
   Task<> LockInode(FileNodePointer node);
 
