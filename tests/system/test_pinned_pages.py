@@ -137,6 +137,17 @@ def test_unlock_of_a_yielded_file_drops_no_page(cluster):
             fcntl.flock(descriptor, fcntl.LOCK_UN)
 
 
+def test_growth_by_truncation_drops_no_page(cluster):
+    write_file(cluster.get_mount(0) / "file", b"." * PAGE_SIZE)
+    with (
+        map_file(cluster.get_mount(0) / "file") as (descriptor, mapping),
+        read_into_mapping(cluster, mapping),
+    ):
+        for size in (2 * PAGE_SIZE, 3 * PAGE_SIZE + 1):
+            os.ftruncate(descriptor, size)
+            assert os.pread(descriptor, MIB, PAGE_SIZE) == bytes(size - PAGE_SIZE)
+
+
 def test_drain_drops_no_page(cluster):
     write_file(cluster.get_mount(0) / "file", b"." * PAGE_SIZE)
     # A later process would wait for host 2, to close its copy of the read's descriptor.

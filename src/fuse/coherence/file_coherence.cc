@@ -34,6 +34,12 @@ bool HoldsInodeLock(uint32_t opcode) {
 // A write call sets the size after its last request. It sends a READ if its buffer is a mapping.
 bool MayContinueWrite(uint32_t opcode) { return opcode == FUSE_WRITE || opcode == FUSE_READ; }
 
+// True if a truncation to `size` only adds pages to a file that may have a writable mapping.
+bool CanKeepMappedPages(KernelFile& file, uint64_t size) {
+  return file.IsCurrent() && size > file.size() && file.size() % kKernelPageSize == 0 &&
+         file.pages().MayExist() && file.HasHandle(&Handle::MayDirtyPages);
+}
+
 }  // namespace
 
 FileCoherence::FileCoherence(Filesystem& filesystem, FuseDevice& device)
@@ -241,7 +247,11 @@ Task<> FileCoherence::AssignSize(Call call, AttributeReply& reply, bool is_trunc
   KernelFile& file = node->file;
   file.ConfirmReplies();
   const LockedRequest locked_request(file);
-  if (is_truncation) {
+  if (is_truncation && CanKeepMappedPages(file, size) && !IsRetired(*node)) {
+    // The kernel drops all pages, also pinned ones, unless it already has the size of the reply.
+    file.RecordChange({}, size);
+    co_await updater_.Update(node);
+  } else if (is_truncation) {
     RecordTruncation(*node, size);
   } else if (!file.handles().empty()) {
     while (!file.GetKnownSize() && !file.MayBeTruncatedByOpen()) {
