@@ -13,4 +13,4 @@ a `stat` behind a waiting write, and a second `EINTR` for `RWF_APPEND`.
 | The size rises as the lock's holder is killed, or after the 100 ms for which a refused write corrects the size | A killed caller must end, and the refused write may hold the page that the store waits for. | It needs a thread of the mount that is descheduled just before its notification. |
 | The size rises without the lock on a mount that cannot reach its nodes | Otherwise no file with a cached writer could follow another host's growth there. | A test is possible, with an unprivileged mount whose mount point is covered. We had no time for it. |
 
-So three timeouts still decide a byte in a race: the 250 ms, and the two of 100 ms.
+So three timeouts still decide a byte in a race: the 250 ms, and the two of 100 ms. [662](662-timeouts-that-decide-a-byte.md) has since removed that of the refused write, and [661](661-writeback-before-a-refused-write.md) the writeback of a refused write.

@@ -12,7 +12,7 @@ so it must not drop a page that is current.
 | A seek or `utimensat` whose writeback took over a second | Yes | The timeout covers only the open of the mount's own node. |
 | The same calls of a lease's holder | Yes | No drop. The seek reports no holes, and a later writeback may replace the time. |
 | An unlock without the ownership, and a yield | Yes | `fsync` on the mount's own node, which followed the drop anyway |
-| A change of the size by `truncate` | Yes | `fuse_do_setattr` itself drops all pages. |
+| A change of the size by `truncate` | Yes | `fuse_do_setattr` itself drops all pages if the reply changes its size. For growth from a page boundary, the mount now raises the size first. Otherwise it is open: the old last page may have stores beyond the size. |
 | A punched hole, a copy or a direct write in the same page | Yes | Open. The page is outdated, and the kernel drops it too. |
 | Another host has had the ownership | Yes | Open. The host does not know which pages are outdated. |
 | Those three calls in another page; cached writes, also extending ones; `fallocate`; opens, reads and locks; `chmod`, `link`, `fsync` | No | |
@@ -21,4 +21,4 @@ so it must not drop a page that is current.
 
 **Cost.** A seek now waits for the whole writeback, as it did for the drop. POSIX permits both answers that the holder of a lease gets, but they are less exact; so are those of a mount that cannot reach its nodes.
 
-**Tests.** `test_pinned_pages.py` fails without the fix for each of the first four rows. `test_known_issues_pages.py` has the open cases.
+**Tests.** `test_pinned_pages.py` fails without the fix for each of the first five rows. `test_known_issues_pages.py` has the open cases.

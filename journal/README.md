@@ -408,3 +408,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [602](602-blocked-move-stalled-its-node.md) A blocked move stopped the growth of chunk shards, and its node's verification
 - [603](603-repair-behind-a-long-link.md) `gc --wait` took minutes beside a link of 200 ms
 - [604](604-endless-compaction.md) A nearly full node compacted small chunks without end
+- [661](661-writeback-before-a-refused-write.md) A writeback stored the bytes of a write that then failed
+- [662](662-timeouts-that-decide-a-byte.md) The three timeouts that decided a byte (partly open)
