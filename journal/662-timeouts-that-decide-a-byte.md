@@ -22,6 +22,13 @@ On a9f5882, the kernel seeds 8100097, 8100226 and 8100502 read zeros in a log. I
 | Refuse to mount outside the machine's PID namespace on these kernels | Exact, but no mount could run in a container. Not built. |
 
 Since [660](660-drops-of-pinned-pages.md), a yield and a hidden writer's `close` no longer drop the page, which removes two causes of that wait.
+But 4 of the seeds 8,100,001 to 8,100,600 still failed afterwards, and none of 500 others. So `--kind kernel` stays out of `make test`.
+
+| Seeds | Log |
+|---|---|
+| 8100014, 8100245 | Zeros, after that timeout on a new kernel |
+| 8100181 | A write of 816 ms, during three such waits in turn |
+| 8100039 | A hidden direct write got `EINTR` over 30 times in 3 ms. The kernel had the true size, but the mount had not yet got the inode lock, under which it forgets the outdated ones. We did not find out why. |
 
 ## The 100 ms of a mount that cannot reach its nodes (open)
 
