@@ -62,6 +62,7 @@ Task<Status> RecordCheckedEntry(FuseRequest& request, NameCoherence::EntryKey ke
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
   FuseContext& context = request.context();
+  co_await context.files.WaitForGrowthAfterRestart(request.thread_id());
   co_await context.names.ResolveLastMove(request.thread_id());
   EntryReply entry = HIVEFS_CO_TRY(co_await context.create_retries.Lookup(
       request.thread_id(), request.inode(), std::move(name)));

@@ -76,6 +76,9 @@ class FileCoherence final : public KernelFileCache {
   // Runs while a GETATTR request waits for the size, and lets that rise if its caller holds the
   // inode lock. If that is unknown, it ends once the request must be answered without the size.
   Task<Status> WatchLockHolder(Call call);
+  // Precedes a LOOKUP. After ESTALE from WatchLockHolder, the repeated call would otherwise take
+  // the inode lock again before the mount does.
+  Task<> WaitForGrowthAfterRestart(pid_t thread_id);
   // Runs the `handler` of a request whose caller holds the inode lock, and is in no write call.
   Task<Status> RunUnderInodeLock(Call call, Task<Status> handler);
   // Precedes the reply to SETATTR or LINK, whose size the kernel applies unconditionally. It may
@@ -188,6 +191,7 @@ class FileCoherence final : public KernelFileCache {
   uint64_t barrier_count_ = 0;
   TimePoint backlog_time_ = kNoDeadline;  // Of the first WRITE since the kernel's queue was empty.
   uint32_t kernel_minor_version_ = 0;
+  Call last_restarted_call_;
   FileUpdater updater_{filesystem_, device_};
   TaskScope tasks_;
 };

@@ -8,6 +8,9 @@
 namespace hivefs {
 namespace {
 
+// The holder of the inode lock may be waiting for the directory lock of a LOOKUP.
+constexpr Duration kRestartedCallTimeout = 1s;
+
 class BlockedLockHolder {
  public:
   explicit BlockedLockHolder(KernelFile& file) : file_(file) { file_.ChangeBlockedHolderCount(1); }
@@ -52,6 +55,12 @@ Task<Result<bool>> FileCoherence::UpdateForOpen(FileNodePointer node, pid_t thre
   co_return co_await result.GetFuture();
 }
 
+Task<> FileCoherence::WaitForGrowthAfterRestart(pid_t thread_id) {
+  if (!last_restarted_call_.node || last_restarted_call_.thread_id != thread_id) co_return;
+  const FileNodePointer node = nodes_.Find(std::exchange(last_restarted_call_, {}).node);
+  if (node) co_await AwaitFor(kRestartedCallTimeout, updater_.Update(node));
+}
+
 Task<Status> FileCoherence::WatchLockHolder(Call call) {
   const FileNodePointer node = nodes_.Find(call.node);
   const TimePoint deadline = GetTime() + FileUpdater::kGrowthLockTimeout;
@@ -79,6 +88,7 @@ Task<Status> FileCoherence::WatchLockHolder(Call call) {
       const bool is_recent = GetTime() < node->lock_request_time + FileUpdater::kGrowthLockTimeout;
       if (call.handle && is_recent && !node->file.MayLackOwnAppend()) co_return Status();
       if (GetTime() >= deadline) {
+        last_restarted_call_ = {.node = call.node, .thread_id = call.thread_id};
         co_return Status::FromErrno(ESTALE, "the caller may hold the lock that the size needs");
       }
     }
