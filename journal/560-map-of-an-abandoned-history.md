@@ -10,7 +10,7 @@
 
 **Cost.** One commit and one request per node for each accepted loss. A silent node delays the recount by 5 s. No format changes.
 
-**Still open.** The abandoned map wins if a later node starts before that commit, or if the restore included the state directories and nobody has accepted a loss. The ids of the later nodes are issued again.
+**Fixed later** ([620](620-replicas-that-a-map-omits.md)). The abandoned map won if a later node starts before that commit, or if the restore included the state directories and nobody has accepted a loss. The ids of the later nodes are issued again.
 
 **Test.** `test_later_nodes_do_not_replace_the_map_after_an_accepted_restore`.
 

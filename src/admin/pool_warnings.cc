@@ -283,6 +283,9 @@ void CheckReplication(const PoolStatus& status, Warnings& warnings) {
       if (is_lagging && status.reports.contains(follower.node)) lagging_nodes.insert(follower.node);
     }
   }
+  for (const auto& [node, report] : status.reports) {
+    if (report.retained_shards) lagging_nodes.insert(node);
+  }
   if (lagging_nodes.empty()) return;
   warnings.push_back({"catching_up", PoolHealth::kDegraded,
                       "replicas are catching up on " + SummarizeNodes(status.map, lagging_nodes),

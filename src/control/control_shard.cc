@@ -28,7 +28,9 @@ class ControlShard final : public StateMachine {
   }
 
   void StartLeading() override {
-    gc_driver_ = std::make_unique<GcDriver>(router_, replica_, state_, options_.gc_interval);
+    gc_driver_ =
+        std::make_unique<GcDriver>(router_, replica_, state_, options_.gc_interval,
+                                   [this] { return placement_driver_->HasForkedReplicas(); });
     placement_driver_ = std::make_unique<PlacementDriver>(router_, replica_, state_, options_);
   }
 

@@ -71,6 +71,17 @@ Result<std::string> ControlState::NormalizeRow(std::string_view key, std::string
   return EncodeToString(HIVEFS_TRY(Decode<GcProgress>(value)));
 }
 
+std::map<std::string, Timestamp> ControlState::ListMissingRevocations(const ShardMap& map) {
+  const auto value = replica_.GetStore().Get(kShardMapKey);
+  if (!value) return {};
+  std::map<std::string, Timestamp> times = Decode<ShardMap>(*value)->revocation_times;
+  std::erase_if(times, [&](const auto& stored) {
+    const auto entry = map.revocation_times.find(stored.first);
+    return entry != map.revocation_times.end() && entry->second >= stored.second;
+  });
+  return times;
+}
+
 Task<Status> ControlState::ModifyShardMap(std::function<Status(ShardMap&)> modify,
                                           uint64_t min_version) {
   const Semaphore::Permit permit = co_await map_update_mutex_.Acquire();
@@ -81,6 +92,8 @@ Task<Status> ControlState::ModifyShardMap(std::function<Status(ShardMap&)> modif
     map_without_revocations_.revocation_times.clear();
   }
   ShardMap map = map_without_revocations_;
+  if (current_map->version > map_version_)
+    map.revocation_times = ListMissingRevocations(*current_map);
   HIVEFS_CO_TRY(modify(map));
   if (map == map_without_revocations_ && map.version >= min_version) co_return Status();
   map.version = std::max(map.version + 1, min_version);

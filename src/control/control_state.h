@@ -39,6 +39,9 @@ class ControlState {
   Task<Status> CommitGcProgress(GcProgress progress);
 
  private:
+  // Returns the committed revocations that `map` lacks, because it comes from another history.
+  std::map<std::string, Timestamp> ListMissingRevocations(const ShardMap& map);
+
   ShardRouter& router_;
   Replica& replica_;
   uint64_t map_version_ = 0;

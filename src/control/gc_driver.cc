@@ -61,10 +61,12 @@ Status CheckShardEpochs(const ShardEpochs& epochs, uint64_t epoch) {
 
 }  // namespace
 
-GcDriver::GcDriver(ShardRouter& router, Replica& replica, ControlState& state, Duration interval)
+GcDriver::GcDriver(ShardRouter& router, Replica& replica, ControlState& state, Duration interval,
+                   std::function<bool()> has_forked_replicas)
     : router_(router),
       replica_(replica),
       state_(state),
+      has_forked_replicas_(std::move(has_forked_replicas)),
       proposed_epoch_(state.gc_progress().started_epoch) {
   tasks_.Spawn(RunRequestedEpochs());
   tasks_.Spawn(RequestPeriodicEpochs(interval));
@@ -196,6 +198,11 @@ Task<> GcDriver::RunRequestedEpochs() {
 }
 
 Task<Status> GcDriver::RunEpoch() {
+  // The references of a stopped replica are not counted, and the operator may still choose it.
+  if (has_forked_replicas_()) {
+    co_return Status(ErrorCode::kFailedPrecondition,
+                     "some shard has two histories; see \"Forked history\" in the runbook");
+  }
   HIVEFS_CO_TRY(co_await CommitEpochStart());
   const ShardEpochs epochs = HIVEFS_CO_TRY(co_await FetchShardEpochs(router_));
   const uint64_t recount_count = requested_recount_count_;

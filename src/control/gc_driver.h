@@ -14,7 +14,8 @@ namespace hivefs {
 // so a new leader repeats an unfinished epoch.
 class GcDriver {
  public:
-  GcDriver(ShardRouter& router, Replica& replica, ControlState& state, Duration interval);
+  GcDriver(ShardRouter& router, Replica& replica, ControlState& state, Duration interval,
+           std::function<bool()> has_forked_replicas);
 
   Task<Result<GcProgress>> HandleRequest(RunGcRequest request);
   Task<Result<GcProgress>> HandleRequest(StartGcRequest request);
@@ -40,6 +41,7 @@ class GcDriver {
   ShardRouter& router_;
   Replica& replica_;
   ControlState& state_;
+  const std::function<bool()> has_forked_replicas_;
   uint64_t requested_epoch_ = 0;
   uint64_t proposed_epoch_;  // The last one whose start may have been committed.
   bool has_deferred_request_ = false;

@@ -104,6 +104,15 @@ uint64_t CountGrowingShards(const ShardMap& map, const NodeReports& reports) {
   });
 }
 
+std::vector<NodeId> ListUnassignedVoters(const ShardMap& map, const RaftReplicaStatus& replica) {
+  const ShardInfo& shard = *map.FindShard(replica.shard);
+  std::vector<NodeId> voters = replica.voters;
+  std::erase_if(voters, [&](NodeId node) {
+    return shard.HasReplicaOn(node) || map.FindNode(node) == nullptr;
+  });
+  return voters;
+}
+
 bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters) {
   return replica.is_membership_final && replica.learners.empty() &&
          std::ranges::is_permutation(replica.voters, voters);

@@ -32,6 +32,8 @@ struct NodeReport {
   uint64_t repair_bytes_per_second = 0;  // Over the last few seconds.
   std::vector<std::string> relayed_peers;
   AcceptedLossState accepted_loss = AcceptedLossState::kNone;
+  // The map omits these replicas, but no leader has confirmed that they are obsolete.
+  Extension<std::vector<ShardId>> retained_shards;  // Absent if there is none.
 
   // These return nullptr if the node has no such replica.
   const RaftReplicaStatus* FindReplica(ShardId shard) const;
@@ -59,6 +61,8 @@ NodeId FindNodeBlockingMove(const ShardMap& map, const ShardInfo& shard,
 // True if `shard` has lost entries, and a running node that leaves it has no current
 // LossScanResult.
 bool AwaitsLossScan(const ShardMap& map, const ShardInfo& shard, const NodeReports& reports);
+// Returns the voters of `replica` that are nodes of `map`, but to which it gives no such replica.
+std::vector<NodeId> ListUnassignedVoters(const ShardMap& map, const RaftReplicaStatus& replica);
 // True if the final membership of a leader consists of `voters`, in any order.
 bool HasMembership(const RaftReplicaStatus& replica, const std::vector<NodeId>& voters);
 

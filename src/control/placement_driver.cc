@@ -58,6 +58,38 @@ void PostponeMovesToOutdatedNodes(const ShardMap& current_map, const NodeReports
   }
 }
 
+// The map of an abandoned history omits replicas that the present one uses. As leaving nodes they
+// keep serving until an ordinary move has finished. Returns whether `map` has changed.
+bool AddOmittedReplicas(const NodeReports& reports, ShardMap& map) {
+  bool has_changed = false;
+  for (const std::span<ShardInfo> shards : GetShardsByKind(map)) {
+    for (ShardInfo& shard : shards) {
+      std::vector<NodeId> nodes;
+      const NodeReport* leader = FindLeaderReport(reports, shard.id);
+      if (leader != nullptr && leader->map_version == map.version)
+        nodes = ListUnassignedVoters(map, *leader->FindReplica(shard.id));
+      for (const auto& [node, report] : reports) {
+        if (report.retained_shards && std::ranges::binary_search(*report.retained_shards, shard.id))
+          nodes.push_back(node);
+      }
+      for (const NodeId node : nodes) {
+        if (shard.HasReplicaOn(node) || map.FindNode(node) == nullptr) continue;
+        spdlog::warn("{} still has a replica of shard {}", map.GetNodeName(node), shard.id);
+        shard.leaving_nodes.push_back(node);
+        has_changed = true;
+      }
+    }
+  }
+  return has_changed;
+}
+
+bool HasForkedReplica(const NodeReports& reports, ShardId shard) {
+  return std::ranges::any_of(reports, [shard](const auto& report) {
+    const RaftReplicaStatus* replica = report.second.FindReplica(shard);
+    return replica != nullptr && replica->has_forked;
+  });
+}
+
 }  // namespace
 
 PlacementDriver::PlacementDriver(ShardRouter& router, Replica& replica, ControlState& state,
@@ -180,7 +212,14 @@ Task<Status> PlacementDriver::AdoptNewestMap() {
   co_return Status();
 }
 
+bool PlacementDriver::HasForkedReplicas() const {
+  return std::ranges::any_of(reports_, [](const auto& report) {
+    return std::ranges::any_of(report.second.replicas, &RaftReplicaStatus::has_forked);
+  });
+}
+
 void PlacementDriver::UpdatePlacement(ShardMap& map) {
+  if (AddOmittedReplicas(reports_, map)) return;
   // A node that returns, or that regains free space, can make a further move possible.
   const SpaceBudget space = CreateSpaceBudget(reports_);
   const bool is_every_node_usable =
@@ -301,6 +340,7 @@ bool PlacementDriver::IsMoveFinished(const ShardMap& map, const ShardInfo& shard
   if (leader_report == nullptr || leader_report->map_version != map.version) return false;
   const RaftReplicaStatus& leader = *leader_report->FindReplica(shard.id);
   if (!HasMembership(leader, shard.nodes) || AwaitsLossScan(map, shard, reports_) ||
+      HasForkedReplica(reports_, shard.id) ||
       std::ranges::count(leader_report->changing_shards, shard.id) != 0) {
     return false;
   }

@@ -26,6 +26,8 @@ class PlacementDriver {
   Task<Result<ShardMap>> HandleRequest(AnnounceStopRequest request);
   Task<Result<ShardMap>> HandleRequest(RevokeCredentialsRequest request);
   Task<Result<CheckPlacementReply>> HandleRequest(CheckPlacementRequest request);
+  // As of the last round.
+  bool HasForkedReplicas() const;
 
  private:
   Task<> RunRounds();

@@ -51,6 +51,8 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
                     .raft = components_.raft->GetStatistics(),
                     .relayed_peers = components_.endpoint->ListRelayedPeers(),
                     .accepted_loss = data_loss_reporter_.state()};
+  if (const std::set<ShardId>& shards = reconciler_.retained_shards(); !shards.empty())
+    report.retained_shards.emplace(shards.begin(), shards.end());
   report.replicas = co_await components_.raft->GetReplicaStatuses();
   report.chunks = co_await components_.chunk_store->GetStatistics();
   report.repair_bytes_per_second = UpdateRepairRate(report.chunks.counters.repaired_bytes);

@@ -12,6 +12,7 @@ namespace {
 
 // A node that the control leader has not polled for this long asks its peers for the map.
 constexpr Duration kPeerFetchInterval = 1s;
+constexpr Duration kObsolescenceCheckTimeout = 1s;
 
 }  // namespace
 
@@ -22,13 +23,15 @@ Task<Status> Reconciler::Start() {
 }
 
 void Reconciler::ConfirmShardMap(const std::vector<RaftReplicaStatus>& replicas) {
-  is_map_confirmed_ = true;
+  confirmed_map_version_ = components_.router->GetShardMap()->version;
   map_confirmed_.NotifyAll();
   if (applied_map_ != components_.router->GetShardMap()) return;
   if (!has_deferred_replicas_) components_.chunk_store->ConfirmPlacement();
   for (const RaftReplicaStatus& replica : replicas) {
     if (replica.role != RaftRole::kLeader) continue;
     const ShardInfo& shard = *applied_map_->FindShard(replica.shard);
+    // Such a voter must first become a leaving node, which keeps its chunks until they are copied.
+    if (!ListUnassignedVoters(*applied_map_, replica).empty()) continue;
     if (!HasMembership(replica, shard.nodes) && changing_shards_.insert(shard.id).second) {
       tasks_.Spawn(ChangeMembership(shard));
     }
@@ -61,7 +64,7 @@ Task<> Reconciler::ExchangeShardMapWithPeer() {
 
 Task<Status> Reconciler::ApplyShardMap() {
   const std::shared_ptr<const ShardMap> map = components_.router->GetShardMap();
-  const bool was_confirmed = is_map_confirmed_;
+  const uint64_t confirmed_version = confirmed_map_version_;
   const NodeId node = components_.options.id;
   RaftHost& raft = *components_.raft;
   if (map->version > saved_map_version_) {
@@ -74,9 +77,10 @@ Task<Status> Reconciler::ApplyShardMap() {
   // a sole voter, which no peer could tell that the shard has moved. Ids are never reused, so a map
   // that has issued this node's id and lacks it needs no confirmation.
   const bool is_removed = map->FindNode(node) == nullptr && node <= map->last_node_id;
-  const bool is_confirmed = is_removed || was_confirmed;
+  const bool is_confirmed = is_removed || confirmed_version == map->version;
   const std::vector<ShardId> stored_shards = raft.ListStoredGroups();
   bool has_deferred_replicas = false;
+  std::vector<ShardId> unassigned_shards;
   for (const ShardInfo* shard : map->ListShards()) {
     const bool is_assigned = shard->HasReplicaOn(node);
     if (!is_assigned && !raft.IsGroupOpen(shard->id) &&
@@ -90,13 +94,13 @@ Task<Status> Reconciler::ApplyShardMap() {
     if (!is_current && (!is_assigned || is_sole_voter)) {
       has_deferred_replicas = true;
     } else if (!is_assigned) {
-      HIVEFS_CO_TRY(co_await raft.RemoveGroup(shard->id));
-      if (map->IsChunkShard(shard->id)) components_.chunk_store->ForgetShard(shard->id);
-      spdlog::info("removed the replica of shard {}", shard->id);
+      unassigned_shards.push_back(shard->id);
     } else if (!raft.IsGroupOpen(shard->id)) {
       HIVEFS_CO_TRY(co_await OpenReplica(*map, *shard));
     }
   }
+  HIVEFS_CO_TRY(co_await RemoveObsoleteReplicas(std::move(unassigned_shards)));
+  has_deferred_replicas |= !retained_shards_.empty();
   if (!has_deferred_replicas && !is_compaction_started_) {
     // A replica that is absent at a later start counts as lost, so the new ones become durable
     // first.
@@ -108,10 +112,38 @@ Task<Status> Reconciler::ApplyShardMap() {
   }
   if (is_removed && (!applied_map_ || applied_map_->FindNode(node) != nullptr)) {
     spdlog::warn("this node has been removed from the pool, and can be stopped");
-    components_.chunk_store->ConfirmPlacement();
   }
+  if (is_removed && !has_deferred_replicas) components_.chunk_store->ConfirmPlacement();
   has_deferred_replicas_ = has_deferred_replicas;
   applied_map_ = map;
+  co_return Status();
+}
+
+// Even a confirmed map may come from a history that a restore has abandoned, so only the leader of
+// a shard can tell that a replica is no longer needed.
+Task<Status> Reconciler::RemoveObsoleteReplicas(std::vector<ShardId> shards) {
+  RaftHost& raft = *components_.raft;
+  std::vector<Task<Status>> checks;
+  checks.reserve(shards.size());
+  for (const ShardId shard : shards)
+    checks.push_back(raft.CheckReplicaObsolete(shard, GetTime() + kObsolescenceCheckTimeout));
+  const std::vector<Status> outcomes = co_await AwaitAll(std::move(checks));
+  const std::set<ShardId> logged_shards = std::exchange(retained_shards_, {});
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const ShardId shard = shards[index];
+    const std::shared_ptr<const ShardMap> map = components_.router->GetShardMap();
+    if (outcomes[index].ok() && !map->FindShard(shard)->HasReplicaOn(components_.options.id)) {
+      HIVEFS_CO_TRY(co_await raft.RemoveGroup(shard));
+      if (map->IsChunkShard(shard)) components_.chunk_store->ForgetShard(shard);
+      spdlog::info("removed the replica of shard {}", shard);
+      continue;
+    }
+    // Also if it is assigned again: compaction must not start until the replica is open.
+    retained_shards_.insert(shard);
+    if (outcomes[index].ok() || logged_shards.contains(shard)) continue;
+    spdlog::warn("keeping the replica of shard {}, which the shard map omits: {}", shard,
+                 outcomes[index].message());
+  }
   co_return Status();
 }
 

@@ -42,11 +42,14 @@ class Reconciler {
     return has_deferred_replicas_ ? 0 : applied_map_->version;
   }
   const std::set<ShardId>& changing_shards() const { return changing_shards_; }
+  // See NodeReport::retained_shards.
+  const std::set<ShardId>& retained_shards() const { return retained_shards_; }
 
  private:
   Task<> FollowShardMap();
   Task<> ExchangeShardMapWithPeer();
   Task<Status> ApplyShardMap();
+  Task<Status> RemoveObsoleteReplicas(std::vector<ShardId> shards);
   Task<Status> OpenReplica(const ShardMap& map, const ShardInfo& shard);
   std::vector<NodeId> GetInitialVoters(const ShardInfo& shard) const;
   Task<> ChangeMembership(ShardInfo shard);
@@ -54,10 +57,11 @@ class Reconciler {
   NodeComponents& components_;
   uint64_t saved_map_version_;
   std::shared_ptr<const ShardMap> applied_map_;
-  bool is_map_confirmed_ = false;
+  uint64_t confirmed_map_version_ = 0;
   bool has_deferred_replicas_ = false;
   bool is_compaction_started_ = false;
   std::set<ShardId> changing_shards_;
+  std::set<ShardId> retained_shards_;
   Notifier map_confirmed_;
   TaskScope tasks_;
 };

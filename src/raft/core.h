@@ -103,6 +103,8 @@ class RaftCore {
   // recovery of its peers.
   void StopAppending();
 
+  // The replica keeps its state, and counts in no quorum until ConfirmDisk.
+  void StopForkedReplica();
   // Ends a voter's recovery without the missing responses, or discards a forked log. Returns false
   // if nothing changed.
   bool ConfirmDisk();
@@ -125,6 +127,7 @@ class RaftCore {
   uint64_t term() const { return hard_state_.term; }
   RaftDiskCondition disk_condition() const { return hard_state_.disk_condition; }
   bool has_forked() const { return has_forked_; }
+  const RaftHistory& history() const { return history_; }
   uint64_t commit_index() const { return commit_index_; }
   uint64_t durable_index() const { return durable_index_; }
   const RaftEntryLog& log() const { return log_; }
@@ -299,7 +302,6 @@ class RaftCore {
   void HandleMessage(const RaftMessageHeader& header, RaftForkNotice notice);
   // Returns false if the request must be ignored.
   bool VerifyLeaderHistory(const RaftMessageHeader& header, const RaftAppendRequest& request);
-  void StopForkedReplica();
 
   RaftCoreContext& context_;
   const NodeId self_;

@@ -21,10 +21,7 @@ bool RaftCore::VerifyLeaderHistory(const RaftMessageHeader& header,
     return false;
   }
   StopForkedReplica();
-  // The operator has already given up the entries that the leader lacks.
-  output_.must_rebuild =
-      (header.term & kRaftUnacceptedLossBit) == 0 &&
-      header.term / kRaftTermsPerDataLoss > log_.GetLastPosition().term / kRaftTermsPerDataLoss;
+  output_.must_rebuild = IsRaftLossAccepted(header.term, log_.GetLastPosition().term);
   output_.common_position = FindRaftCommonPosition(history_, committed, request.history);
   return false;
 }

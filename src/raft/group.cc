@@ -50,6 +50,11 @@ RaftGroup::RaftGroup(const RaftServices& services, ShardId shard, RaftStoredRepl
         HIVEFS_CO_TRY(co_await ReceiveSnapshotPage(std::move(page)));
         co_return EmptyReply{};
       }));
+  registrations_.push_back(services_.router.GetEndpoint().Serve<RaftHistoryRequest>(
+      shard_, [this](const Identity&, RaftHistoryRequest) -> Task<Result<RaftHistoryReply>> {
+        HIVEFS_CO_TRY(co_await AwaitReadBarrier());
+        co_return RaftHistoryReply{core_.term(), core_.memberships(), core_.history()};
+      }));
   ScheduleStep();
 }
 

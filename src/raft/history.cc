@@ -52,6 +52,11 @@ bool IsRaftHistoryForked(const RaftHistory& local, RaftPosition committed,
                                 (FindTermRecord(leader, committed.term) == nullptr);
 }
 
+bool IsRaftLossAccepted(uint64_t leader_term, uint64_t last_term) {
+  return (leader_term & kRaftUnacceptedLossBit) == 0 &&
+         leader_term / kRaftTermsPerDataLoss > last_term / kRaftTermsPerDataLoss;
+}
+
 std::optional<RaftPosition> FindRaftCommonPosition(const RaftHistory& local, RaftPosition committed,
                                                    const RaftHistory& leader) {
   std::optional<RaftPosition> common;

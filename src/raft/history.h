@@ -23,6 +23,10 @@ void AdvanceRaftAppliedState(RaftAppliedState& applied, uint64_t index, const Ra
 bool IsRaftHistoryForked(const RaftHistory& local, RaftPosition committed,
                          const RaftHistory& leader);
 
+// True if the operator has given up the entries of a log that ends in `last_term`, where the log of
+// the leader of `leader_term` lacks them.
+bool IsRaftLossAccepted(uint64_t leader_term, uint64_t last_term);
+
 // Returns the last position up to `committed` that both logs have, or nullopt if the histories
 // share no record.
 std::optional<RaftPosition> FindRaftCommonPosition(const RaftHistory& local, RaftPosition committed,

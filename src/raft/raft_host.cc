@@ -8,6 +8,7 @@
 #include "async/wait.h"
 #include "protocol/voter_roles.h"
 #include "raft/group.h"
+#include "raft/history.h"
 #include "raft/log_replay.h"
 #include "raft/membership_plan.h"
 
@@ -16,6 +17,7 @@ namespace {
 
 constexpr uint64_t kSnapshotSlotsPerLoop = 4;
 constexpr Duration kPollInterval = 10ms;
+constexpr Duration kLeaderPollInterval = 100ms;
 constexpr Duration kTransferTimeout = 1s;
 
 // The groups of one loop. Other loops use only `scope.Submit`.
@@ -48,6 +50,46 @@ Task<> RebuildGroup(LoopGroups& loop, ShardId shard, std::optional<RaftPosition>
   }
   loop.groups[shard] = std::make_unique<RaftGroup>(*loop.services, shard, std::move(stored),
                                                    loop.factories.at(shard));
+}
+
+// Asks only the nodes of the map: the router may remember this node as the leader of a fork.
+Task<Result<RaftHistoryReply>> FetchLeaderHistory(ShardRouter& router, ShardId shard,
+                                                  TimePoint deadline) {
+  const std::shared_ptr<const ShardMap> map = router.GetShardMap();
+  const Promise<RaftHistoryReply> outcome;
+  TaskScope calls;
+  for (const NodeId node : map->FindShard(shard)->ListReplicaNodes()) {
+    calls.Spawn([&, node]() -> Task<> {
+      while (true) {
+        Result<RaftHistoryReply> reply = co_await router.GetEndpoint().Call(
+            map->FindNode(node)->address, shard, RaftHistoryRequest{});
+        if (reply.ok()) co_return outcome.SetValue(*std::move(reply));
+        co_await SleepFor(kLeaderPollInterval);
+      }
+    });
+  }
+  if (auto reply = co_await AwaitUntil(deadline, outcome.GetFuture())) co_return *std::move(reply);
+  co_return Status(ErrorCode::kTimeout, "none of the assigned nodes leads the shard");
+}
+
+Status CheckLeaderHasLog(const RaftHistoryReply& leader, const RaftHistory& history,
+                         const RaftEntryLog& log, uint64_t commit_index) {
+  if (!IsRaftHistoryForked(history, log.GetPosition(commit_index), leader.history) ||
+      IsRaftLossAccepted(leader.term, log.GetLastPosition().term)) {
+    return {};
+  }
+  return {ErrorCode::kConflict, "its log and the leader's have forked"};
+}
+
+Status CheckLeaderHasLog(const RaftHistoryReply& leader, const RaftStoredReplica& stored) {
+  const RaftAppliedState& applied = stored.applied.state;
+  const RaftEntryLog& log = stored.state.log;
+  const uint64_t commit_index = std::max(stored.state.commit_index, applied.position.index);
+  RaftHistory history = applied.history.value_or(RaftHistory());
+  for (uint64_t index = applied.position.index + 1; index <= log.GetLastIndex(); ++index) {
+    ExtendRaftHistory(history, index, log.GetEntry(index), commit_index);
+  }
+  return CheckLeaderHasLog(leader, history, log, commit_index);
 }
 
 // Returns the result of `function`, which runs on `loop`.
@@ -125,6 +167,24 @@ class RaftHostImpl final : public RaftHost {
       co_return;
     });
     co_return Status();
+  }
+
+  Task<Status> CheckReplicaObsolete(ShardId shard, TimePoint deadline) override {
+    const RaftHistoryReply leader = HIVEFS_CO_TRY(
+        co_await FetchLeaderHistory(loops_.front()->services->router, shard, deadline));
+    if (leader.memberships.HasVoter(options_.node))
+      co_return Status(ErrorCode::kFailedPrecondition, "this node is still a voter");
+    if (!IsGroupOpen(shard)) {
+      const RaftStoredReplica stored = HIVEFS_CO_TRY(LoadRaftReplica(store_, shard, {}));
+      co_return CheckLeaderHasLog(leader, stored);
+    }
+    co_return co_await CallGroup(shard, ErrorCode::kNotFound, [leader](RaftGroup& group) {
+      RaftCore& core = group.GetMutableCore();
+      Status status = CheckLeaderHasLog(leader, core.history(), core.log(), core.commit_index());
+      // The operator may already have given up the history of that leader.
+      if (!status.ok() && !IsRaftLossAccepted(core.term(), leader.term)) core.StopForkedReplica();
+      return status;
+    });
   }
 
   Task<Status> RemoveGroup(ShardId shard) override {

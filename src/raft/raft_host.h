@@ -84,6 +84,10 @@ class RaftHost {
   // leader has or will have this node as a member. Fails with kAlreadyExists if it is open.
   virtual Task<Status> OpenGroup(ShardId shard, std::vector<NodeId> initial_voters,
                                  StateMachineFactory factory) = 0;
+  // Succeeds if a leader of `shard` confirms that this node is no voter, and that its log has every
+  // entry that the stored replica has committed, or that the operator has accepted their loss. An
+  // open replica whose log has forked from the leader's stops.
+  virtual Task<Status> CheckReplicaObsolete(ShardId shard, TimePoint deadline) = 0;
   // Stops the replica if it is open, and deletes both of its stores. Call it only after a
   // membership without this node is final (RaftReplicaStatus).
   virtual Task<Status> RemoveGroup(ShardId shard) = 0;

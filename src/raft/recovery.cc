@@ -51,7 +51,9 @@ std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) co
 std::set<NodeId> RaftRecovery::GetRequestTargets(const RaftMemberships& local) const {
   std::set<NodeId> nodes = GetRequiredNodes(local);
   nodes.insert(contacts_.begin(), contacts_.end());
-  if (!local.latest.HasVoter(self_))
+  // An emptied node may have opened the replica under the initial map, although the shard has
+  // moved.
+  if (!local.latest.HasVoter(self_) || local.latest.position == kRaftBootstrapPosition)
     nodes.insert(placement_.assigned_nodes.begin(), placement_.assigned_nodes.end());
   nodes.erase(self_);
   return nodes;

@@ -63,6 +63,18 @@ struct RaftMarkVerifiedRequest {
   uint64_t marker_index = 0;
 };
 
+struct RaftHistoryReply {
+  uint64_t term = 0;
+  RaftMemberships memberships;
+  RaftHistory history;
+};
+
+// To the leader. See RaftHost::CheckReplicaObsolete.
+struct RaftHistoryRequest {
+  static constexpr Method kMethod{"raft.History"};
+  using Reply = RaftHistoryReply;
+};
+
 // Sorted (shard, term) pairs in which one of two nodes leads the other.
 using RaftLinks = std::vector<std::pair<ShardId, uint64_t>>;
 

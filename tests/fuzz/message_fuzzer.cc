@@ -57,8 +57,9 @@ constexpr auto kChecks = MakeChecks<
     RenewLeaseRequest, metadata::ResolveEntryRequest, metadata::ResolveRequest,
     RevokeCredentialsRequest, RunGcRequest, SealRequest, SettleChunksRequest, StartGcRequest,
     SyncNodeRequest, TestLockRequest, UploadRequest, metadata::VoteRequest, CompareReplicasRequest,
-    RaftDigestRequest, RaftDiscardRequest, RaftMarkVerifiedRequest, RecountReferencesRequest,
-    AnnounceStopRequest, InspectEntriesRequest, CheckOtherJournalsRequest>();
+    RaftDigestRequest, RaftDiscardRequest, RaftHistoryRequest, RaftMarkVerifiedRequest,
+    RecountReferencesRequest, AnnounceStopRequest, InspectEntriesRequest,
+    CheckOtherJournalsRequest>();
 
 }  // namespace
 

@@ -36,22 +36,3 @@ def test_restore_of_all_machines_reuses_no_inode_number(start_cluster):
         if index == 0:
             backup.restore()
     assert numbers[0] != numbers[1]
-
-
-@pytest.mark.xfail(reason="only an accepted loss raises the version of the map", strict=False)
-def test_later_node_removes_no_replica_after_an_unrecognized_restore(start_cluster):
-    cluster = start_cluster(nodes=3, hosts=0, metadata_shards=2, chunk_shards=2)
-    nodes = [f"node-{index}" for index in range(3)]
-    cluster.kill(*nodes)
-    backup = Backup(cluster, nodes, is_whole_machine=True)
-    cluster.up(nodes=7)
-    cluster.collect_garbage()
-    cluster.kill("node-*")
-    backup.restore()
-    removal_counts = []
-    for started_nodes in (nodes, ["node-3"]):
-        cluster.start(*started_nodes)
-        time.sleep(6)
-        logs = "".join(map(cluster.read_log, nodes))
-        removal_counts.append(logs.count("removed the replica"))
-    assert removal_counts[0] == removal_counts[1]

@@ -1,0 +1,146 @@
+"""The first nodes continue from a backup that precedes a growth, and then later nodes start."""
+
+import shutil
+import time
+
+import pytest
+
+from harness.backups import Backup
+from harness.commands import run_hivefs, wait_until
+from harness.files import KIB, generate_bytes, write_file
+
+FIRST_NODES = [f"node-{index}" for index in range(3)]
+LATER_NODES = [f"node-{index}" for index in range(3, 7)]
+
+
+def write_files(cluster, host_index, prefix):
+    """Returns their contents by path, and leaves the host stopped."""
+    cluster.start(f"host-{host_index}")
+    paths = [f"{prefix}-{index}/file" for index in range(8)]
+    contents = {path: generate_bytes(256 * KIB, path) for path in paths}
+    for path, content in contents.items():
+        (cluster.get_mount(host_index) / path).parent.mkdir()
+        write_file(cluster.get_mount(host_index) / path, content)
+    cluster.drain(host_index)
+    cluster.run_cluster_command("stop", f"host-{host_index}")
+    return contents
+
+
+def assert_contents(cluster, host_index, contents):
+    cluster.start(f"host-{host_index}")
+    for path, content in contents.items():
+        assert (cluster.get_mount(host_index) / path).read_bytes() == content
+    cluster.assert_consistent()
+
+
+def list_forked_nodes(cluster):
+    warnings = cluster.get_status()["warnings"]
+    message = "".join(item["message"] for item in warnings if item["code"] == "history_forked")
+    return [node for node in FIRST_NODES + LATER_NODES if node in message]
+
+
+def count_log_lines(cluster, nodes, text):
+    return sum(cluster.read_log(node).count(text) for node in nodes)
+
+
+def grow_and_restore(start_cluster, replica_count, is_whole_machine=True):
+    """Returns the stopped cluster, and the files that host 0 wrote after the growth."""
+    cluster = start_cluster(
+        nodes=3, hosts=2, replicas=replica_count, metadata_shards=2, chunk_shards=6
+    )
+    cluster.run_cluster_command("stop", "host-*")
+    cluster.kill(*FIRST_NODES)
+    backup = Backup(cluster, [*FIRST_NODES, "host-1"], is_whole_machine)
+    cluster.up(nodes=7)
+    cluster.run_cluster_command("stop", "host-*")
+    cluster.collect_garbage()
+    abandoned_files = write_files(cluster, 0, "abandoned")
+    cluster.kill("node-*")
+    backup.restore()
+    return cluster, abandoned_files
+
+
+def create_two_histories(start_cluster, replica_count):
+    """Returns the cluster, the abandoned files of host 0, and the present ones of host 1."""
+    cluster, abandoned_files = grow_and_restore(start_cluster, replica_count)
+    cluster.start(*FIRST_NODES)
+    return cluster, abandoned_files, write_files(cluster, 1, "present")
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_map_of_a_later_node_removes_no_current_replica(start_cluster, replica_count):
+    cluster, *_ = create_two_histories(start_cluster, replica_count)
+    removal_count = count_log_lines(cluster, FIRST_NODES, "removed the replica")
+    cluster.start("node-3")
+    wait_until(lambda: list_forked_nodes(cluster), timeout=60)
+    assert count_log_lines(cluster, FIRST_NODES, "removed the replica") == removal_count
+    assert "two histories" in cluster.run_admin("fsck", check=False).stderr
+
+
+@pytest.mark.parametrize("replica_count, keeps_present", [(1, True), (3, True), (3, False)])
+def test_operator_can_keep_either_history(start_cluster, replica_count, keeps_present):
+    cluster, *files = create_two_histories(start_cluster, replica_count)
+    cluster.start(*LATER_NODES)
+    wait_until(lambda: list_forked_nodes(cluster), timeout=60)
+    cluster.kill("node-*")
+    discarded_nodes = LATER_NODES if keeps_present else FIRST_NODES
+    for node in discarded_nodes:
+        (cluster.directory / node / "store.damaged").touch()
+    cluster.start("node-*")
+
+    def accept_loss():
+        status = cluster.get_status()
+        if any(warning["code"] == "majority_lost" for warning in status["warnings"]):
+            for node in discarded_nodes:
+                cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
+        return status["health"] == "ok" and len(status["nodes"]) == 7
+
+    wait_until(accept_loss, timeout=60, interval=1)
+    assert_contents(cluster, int(keeps_present), files[keeps_present])
+
+
+def test_later_nodes_start_before_all_shards_serve_after_an_accepted_loss(start_cluster):
+    cluster, _ = grow_and_restore(start_cluster, replica_count=1, is_whole_machine=False)
+    # The chunk shards of node 2 have no leader, so the map keeps its version.
+    cluster.start("node-0", "node-1")
+    time.sleep(2)
+    for node in ("node-0", "node-1"):
+        cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
+    cluster.start("host-1")
+    names = [f"present-{index}" for index in range(8)]
+    for name in names:
+        (cluster.get_mount(1) / name).mkdir()
+    cluster.drain(1)
+    cluster.run_cluster_command("stop", "host-1")
+    # The sole voters have been opened since.
+    for node in ("node-0", "node-1"):
+        cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
+    wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 2)
+
+    def count_metadata_removals():
+        lines = [f"removed the replica of shard {shard}\n" for shard in (2, 3)]
+        return sum(count_log_lines(cluster, FIRST_NODES, line) for line in lines)
+
+    removal_count = count_metadata_removals()
+    cluster.start("node-3")
+    wait_until(lambda: count_log_lines(cluster, FIRST_NODES, "still has a replica"), timeout=60)
+    assert count_metadata_removals() == removal_count
+    cluster.start("node-2", *LATER_NODES[1:])
+    cluster.wait_until_healthy()
+    cluster.start("host-1")
+    assert sorted(path.name for path in cluster.get_mount(1).iterdir()) == names
+    cluster.assert_consistent()
+
+
+def test_map_of_a_later_node_ends_no_revocation(start_cluster):
+    cluster, _ = grow_and_restore(start_cluster, replica_count=3)
+    cluster.start(*FIRST_NODES)
+    credential = cluster.directory / "admin.pem"
+    shutil.copy(credential, cluster.directory / "revoked.pem")
+    config = cluster.directory / "revoked.toml"
+    config.write_text(cluster.admin_config.read_text().replace("admin.pem", "revoked.pem"))
+    cluster.run_admin("credential", "renew", credential)
+    cluster.run_admin("credential", "revoke-older", credential)
+    cluster.start("node-3")
+    wait_until(lambda: list_forked_nodes(cluster), timeout=60)
+    wait_until(lambda: run_hivefs("node", "list", "--config", config, check=False).returncode, 30)
