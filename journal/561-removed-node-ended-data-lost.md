@@ -8,6 +8,6 @@
 
 **Cost.** One new method. Both nodes audit until the removed one stops.
 
-**Still open.** A node that is down during its removal transfers nothing, and the warning is absent while it is down.
+**Replaced** by [621](621-loss-in-the-control-group.md), because a node that was down transferred and reported nothing.
 
 **Test.** `test_health_stays_degraded_after_the_node_that_accepted_a_loss_is_removed`.

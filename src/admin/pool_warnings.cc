@@ -148,9 +148,10 @@ void CheckDivergence(const NodeReports& reports, Warnings& warnings) {
   }
 }
 
-void CheckAcceptedLosses(const NodeReports& reports, Warnings& warnings) {
+void CheckAcceptedLosses(const PoolStatus& status, Warnings& warnings) {
   AcceptedLossState state = AcceptedLossState::kNone;
-  for (const auto& [node, report] : reports) state = std::max(state, report.accepted_loss);
+  if (status.control) state = status.control->accepted_loss.value_or(state);
+  for (const auto& [node, report] : status.reports) state = std::max(state, report.accepted_loss);
   if (state == AcceptedLossState::kNone) return;
   warnings.push_back(
       {"data_lost", PoolHealth::kDegraded,
@@ -384,7 +385,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   CheckLostMajorities(status, warnings);
   CheckDivergence(status.reports, warnings);
   CheckForks(status, warnings);
-  CheckAcceptedLosses(status.reports, warnings);
+  CheckAcceptedLosses(status, warnings);
   CheckUndecodableEntries(status, warnings);
   CheckEnlargedQuorums(status, warnings);
   CheckRestartWaits(status, warnings);

@@ -2,21 +2,19 @@
 
 #include "control/gc_driver.h"
 #include "control/placement_driver.h"
-#include "rpc/fan_out.h"
 
 namespace hivefs {
 namespace {
 
-constexpr Duration kMapFetchTimeout = 5s;
-
 class ControlShard final : public StateMachine {
  public:
   ControlShard(Environment& environment, ShardRouter& router, Replica& replica,
-               ControlOptions options)
+               ControlOptions options, DamageAudit audit_damage)
       : environment_(environment),
         router_(router),
         replica_(replica),
         options_(options),
+        audit_damage_(std::move(audit_damage)),
         state_(router, replica) {
     ServeRequests();
   }
@@ -32,11 +30,14 @@ class ControlShard final : public StateMachine {
         std::make_unique<GcDriver>(router_, replica_, state_, options_.gc_interval,
                                    [this] { return placement_driver_->HasForkedReplicas(); });
     placement_driver_ = std::make_unique<PlacementDriver>(router_, replica_, state_, options_);
+    loss_driver_ =
+        std::make_unique<LossDriver>(environment_, router_, state_, *gc_driver_, audit_damage_);
   }
 
   void StopLeading() override {
     // Cancels the running handlers, which use the drivers.
     registrations_.clear();
+    loss_driver_.reset();
     gc_driver_.reset();
     placement_driver_.reset();
     ServeRequests();
@@ -55,8 +56,8 @@ class ControlShard final : public StateMachine {
         [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
     ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest>(
         [this](auto request) { return gc_driver_->HandleRequest(request); });
-    ServeOnLeader<RecountReferencesRequest>(
-        [this](auto request) { return HandleAcceptedLoss(request); });
+    ServeOnLeader<RecordLossRequest>(
+        [this](auto request) { return loss_driver_->HandleRequest(request); });
     ServeOnLeader<GetControlStatusRequest>([this](auto) { return GetControlStatus(); });
   }
 
@@ -74,50 +75,33 @@ class ControlShard final : public StateMachine {
 
   Task<Result<ControlStatus>> GetControlStatus() {
     HIVEFS_CO_TRY(co_await replica_.AwaitReadBarrier());
-    co_return ControlStatus{state_.gc_progress(), gc_driver_->last_error()};
-  }
-
-  // Absent nodes and hosts may have maps of an abandoned history, with higher versions. The current
-  // map must supersede them, but only if it reaches every shard: otherwise it may be the outdated
-  // one. The time orders even two histories that were restored from the same backup.
-  Task<Result<EmptyReply>> HandleAcceptedLoss(RecountReferencesRequest request) {
-    for (bool is_new_map = true; is_new_map;) {
-      HIVEFS_CO_TRY(co_await gc_driver_->AwaitShardLeaders());
-      is_new_map = co_await FetchNewerMap();
+    ControlStatus status{state_.gc_progress(), gc_driver_->last_error()};
+    if (const AcceptedLossState loss = state_.loss_progress().state;
+        loss != AcceptedLossState::kNone) {
+      status.accepted_loss = loss;
     }
-    const uint64_t microseconds =
-        std::max<int64_t>(environment_.GetWallTime().seconds, 0) * 1'000'000;
-    HIVEFS_CO_TRY(co_await state_.ModifyShardMap([](ShardMap&) { return Status(); }, microseconds));
-    co_return co_await gc_driver_->HandleRequest(request);
-  }
-
-  // Returns whether the router has adopted the map of another node.
-  Task<bool> FetchNewerMap() {
-    const auto map = router_.GetShardMap();
-    std::vector<Result<ShardMap>> replies = co_await CallNodes(
-        router_.GetEndpoint(), map->nodes, GetShardMapRequest{}, GetTime() + kMapFetchTimeout);
-    const uint64_t previous_version = router_.GetShardMap()->version;
-    for (Result<ShardMap>& reply : replies) {
-      if (reply.ok()) router_.UpdateShardMap(*std::move(reply));
-    }
-    co_return router_.GetShardMap()->version != previous_version;
+    co_return status;
   }
 
   Environment& environment_;
   ShardRouter& router_;
   Replica& replica_;
   const ControlOptions options_;
+  const DamageAudit audit_damage_;
   ControlState state_;
   std::unique_ptr<GcDriver> gc_driver_;
   std::unique_ptr<PlacementDriver> placement_driver_;
+  std::unique_ptr<LossDriver> loss_driver_;
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };
 
 }  // namespace
 
 std::unique_ptr<StateMachine> CreateControlShard(Environment& environment, ShardRouter& router,
-                                                 Replica& replica, ControlOptions options) {
-  return std::make_unique<ControlShard>(environment, router, replica, options);
+                                                 Replica& replica, ControlOptions options,
+                                                 DamageAudit audit_damage) {
+  return std::make_unique<ControlShard>(environment, router, replica, options,
+                                        std::move(audit_damage));
 }
 
 }  // namespace hivefs

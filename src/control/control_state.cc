@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kShardMapKey = "map";
 constexpr std::string_view kGcProgressKey = "gc";
+constexpr std::string_view kLossProgressKey = "loss";
 // Every initial node has this version as its seed, so it is not stored.
 constexpr uint64_t kInitialMapVersion = 1;
 
@@ -48,6 +49,8 @@ bool ControlState::ApplyCommand(const ControlCommand& command) {
     if (map->version <= map_version_ || !ValidateNextShardMap(*router_.GetShardMap(), *map).ok())
       return false;
     replica_.GetStore().Put(kShardMapKey, EncodeToString(*map));
+  } else if (const auto* loss = std::get_if<LossProgress>(&command)) {
+    replica_.GetStore().Put(kLossProgressKey, EncodeToString(*loss));
   } else {
     replica_.GetStore().Put(kGcProgressKey, EncodeToString(std::get<GcProgress>(command)));
   }
@@ -64,10 +67,13 @@ void ControlState::LoadFromStore() {
   }
   const auto value = replica_.GetStore().Get(kGcProgressKey);
   gc_progress_ = value ? *Decode<GcProgress>(*value) : GcProgress{};
+  const auto loss = replica_.GetStore().Get(kLossProgressKey);
+  loss_progress_ = loss ? *Decode<LossProgress>(*loss) : LossProgress{};
 }
 
 Result<std::string> ControlState::NormalizeRow(std::string_view key, std::string_view value) {
   if (key == kShardMapKey) return EncodeToString(HIVEFS_TRY(Decode<ShardMap>(value)));
+  if (key == kLossProgressKey) return EncodeToString(HIVEFS_TRY(Decode<LossProgress>(value)));
   return EncodeToString(HIVEFS_TRY(Decode<GcProgress>(value)));
 }
 
@@ -108,6 +114,10 @@ Task<Result<ShardMap>> ControlState::UpdateShardMap(std::function<Status(ShardMa
 }
 
 Task<Status> ControlState::CommitGcProgress(GcProgress progress) {
+  return CommitCommand(replica_, progress);
+}
+
+Task<Status> ControlState::CommitLossProgress(LossProgress progress) {
   return CommitCommand(replica_, progress);
 }
 

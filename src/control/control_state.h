@@ -12,12 +12,21 @@ namespace hivefs {
 // Bounds the shard map, which every process fetches after each change.
 inline constexpr size_t kMaxRevokedNameCount = 16384;
 
+// The work that remains after the losses of RecordLossRequest.
+struct LossProgress {
+  AcceptedLossState state = AcceptedLossState::kNone;
+  bool needs_new_map = false;
+  bool needs_recount = false;
+
+  bool operator==(const LossProgress&) const = default;
+};
+
 // A map takes effect only if it is newer than the stored one. It may skip versions after the group
 // has lost its majority's disks, because it is derived from the leader's cached map.
-using ControlCommand = std::variant<ShardMap, GcProgress>;
+using ControlCommand = std::variant<ShardMap, GcProgress, LossProgress>;
 
-// The replicated state of the control group: the shard map and the GC epoch. Each applied map goes
-// to the node's router, so the router of the leader has the current one.
+// The replicated state of the control group: the shard map, the GC epoch and any loss. Each applied
+// map goes to the node's router, so the router of the leader has the current one.
 class ControlState {
  public:
   ControlState(ShardRouter& router, Replica& replica);
@@ -28,6 +37,7 @@ class ControlState {
   // See StateMachine::NormalizeRow.
   static Result<std::string> NormalizeRow(std::string_view key, std::string_view value);
   const GcProgress& gc_progress() const { return gc_progress_; }
+  const LossProgress& loss_progress() const { return loss_progress_; }
 
   // On the leader: commits what `modify` makes of the current map. It gets the map without the
   // revocations, so a call that changes nothing does not copy them. Those that it adds are merged.
@@ -37,6 +47,7 @@ class ControlState {
   Task<Result<ShardMap>> UpdateShardMap(std::function<Status(ShardMap&)> modify);
   // On the leader.
   Task<Status> CommitGcProgress(GcProgress progress);
+  Task<Status> CommitLossProgress(LossProgress progress);
 
  private:
   // Returns the committed revocations that `map` lacks, because it comes from another history.
@@ -47,6 +58,7 @@ class ControlState {
   uint64_t map_version_ = 0;
   ShardMap map_without_revocations_;
   GcProgress gc_progress_;
+  LossProgress loss_progress_;
   Semaphore map_update_mutex_{1};
 };
 

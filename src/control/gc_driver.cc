@@ -117,11 +117,11 @@ Task<Result<HoldGcReply>> GcDriver::HandleRequest(HoldGcRequest request) {
   co_return HoldGcReply{epoch};
 }
 
-Task<Result<EmptyReply>> GcDriver::HandleRequest(RecountReferencesRequest /*request*/) {
+Task<Status> GcDriver::RecountReferences() {
   const uint64_t recount_number = ++requested_recount_count_;
   refusal_count_ = 0;
   while (finished_recount_count_ < recount_number) HIVEFS_CO_TRY(co_await RunFreshEpoch());
-  co_return EmptyReply{};
+  co_return Status();
 }
 
 Task<Status> GcDriver::AwaitShardLeaders() {

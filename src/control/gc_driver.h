@@ -20,7 +20,9 @@ class GcDriver {
   Task<Result<GcProgress>> HandleRequest(RunGcRequest request);
   Task<Result<GcProgress>> HandleRequest(StartGcRequest request);
   Task<Result<HoldGcReply>> HandleRequest(HoldGcRequest request);
-  Task<Result<EmptyReply>> HandleRequest(RecountReferencesRequest request);
+  // Returns after an epoch that is higher than any shard's, in which every chunk shard has
+  // recounted.
+  Task<Status> RecountReferences();
   // Returns once the leader of every metadata and chunk shard has answered.
   Task<Status> AwaitShardLeaders();
 

@@ -6,19 +6,13 @@
 #include <vector>
 
 #include "protocol/chunk_admin.h"
+#include "protocol/control.h"
 #include "protocol/control_host_status.h"
 #include "raft/raft_host.h"
 
 namespace hivefs {
 
 inline constexpr uint64_t kLowSpacePercent = 10;
-
-// What a node knows of a data loss that the operator has accepted on it.
-enum class AcceptedLossState : uint8_t {
-  kNone,
-  kUnchecked,
-  kDamaged,  // Its last audit found missing chunks or namespace errors.
-};
 
 struct NodeReport {
   NodeId node;
@@ -31,6 +25,7 @@ struct NodeReport {
   ChunkNodeStatistics chunks;
   uint64_t repair_bytes_per_second = 0;  // Over the last few seconds.
   std::vector<std::string> relayed_peers;
+  // kUnchecked while the node knows of a loss that the control group has not recorded.
   AcceptedLossState accepted_loss = AcceptedLossState::kNone;
   // The map omits these replicas, but no leader has confirmed that they are obsolete.
   Extension<std::vector<ShardId>> retained_shards;  // Absent if there is none.
@@ -99,14 +94,6 @@ struct ConfirmDiskRequest {
 
   bool accept_data_loss = false;
   NodeId node;  // If it is set, another node refuses the request.
-};
-
-// Makes the receiver audit and report a loss in the stead of a node that is being removed.
-struct RecordLossRequest {
-  static constexpr Method kMethod{"node.RecordLoss"};
-  using Reply = EmptyReply;
-
-  bool needs_recount = false;
 };
 
 // Returns the unused disk space of the Raft log and the key-value store.

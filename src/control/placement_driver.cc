@@ -244,6 +244,10 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
   const PlacementConditions worst_case = GetConditions(map, 0s);
   if (CountMovingShards(map) == blocked_moves_.size() && !worst_case.has_growing_shards &&
       worst_case.available_shards.size() == map.ListShards().size() &&
+      std::ranges::all_of(reports_,
+                          [](const auto& report) {
+                            return report.second.accepted_loss == AcceptedLossState::kNone;
+                          }) &&
       PlanReplicaMoves(map, worst_case) == map) {
     settled_map_version_ = map.version;
   }
@@ -373,7 +377,10 @@ void PlacementDriver::FinishMoves(ShardMap& map) {
     }
   }
   std::erase_if(map.nodes, [&](const NodeInfo& node) {
-    return node.is_removing && !occupied_nodes.contains(node.id);
+    const auto report = reports_.find(node.id);
+    const bool has_unrecorded_loss =
+        report != reports_.end() && report->second.accepted_loss != AcceptedLossState::kNone;
+    return node.is_removing && !occupied_nodes.contains(node.id) && !has_unrecorded_loss;
   });
 }
 

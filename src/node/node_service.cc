@@ -22,7 +22,7 @@ void NodeService::ServeRequests() {
 NodeService::NodeService(NodeComponents& components, Reconciler& reconciler)
     : components_(components), reconciler_(reconciler) {
   ServeRequests<GetShardMapRequest, GetNodeReportRequest, SyncNodeRequest, MoveLeaderRequest,
-                ConfirmDiskRequest, RecordLossRequest, CompactNodeRequest, QueryHostsRequest>();
+                ConfirmDiskRequest, CompactNodeRequest, QueryHostsRequest>();
   registrations_.push_back(ServeAuditRequests(*components.router));
   data_loss_reporter_.WatchRestore(components.restore_detector, *components.raft);
 }
@@ -62,8 +62,6 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
 Task<Result<NodeReport>> NodeService::HandleRequest(SyncNodeRequest request) {
   ShardRouter& router = *components_.router;
   if (request.map) router.UpdateShardMap(*std::move(request.map));
-  // The control leader awaits this reply before it drops the node from the map.
-  co_await data_loss_reporter_.TransferLossIfRemoving(components_.options.id);
   NodeReport report = HIVEFS_CO_TRY(co_await HandleRequest(GetNodeReportRequest{}));
   if (router.GetShardMap()->version == request.map_version) {
     reconciler_.ConfirmShardMap(report.replicas);
@@ -87,11 +85,6 @@ Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest req
   if (request.accept_data_loss)
     HIVEFS_CO_TRY(co_await data_loss_reporter_.RecordLoss(/*is_accepted=*/true));
   co_return ConfirmDiskReply{replica_count};
-}
-
-Task<Result<EmptyReply>> NodeService::HandleRequest(RecordLossRequest request) {
-  HIVEFS_CO_TRY(co_await data_loss_reporter_.RecordLoss(request.needs_recount));
-  co_return EmptyReply{};
 }
 
 Task<Result<EmptyReply>> NodeService::HandleRequest(CompactNodeRequest /*request*/) {

@@ -22,7 +22,6 @@ class NodeService {
   Task<Result<NodeReport>> HandleRequest(SyncNodeRequest request);
   Task<Result<EmptyReply>> HandleRequest(MoveLeaderRequest request);
   Task<Result<ConfirmDiskReply>> HandleRequest(ConfirmDiskRequest request);
-  Task<Result<EmptyReply>> HandleRequest(RecordLossRequest request);
   Task<Result<EmptyReply>> HandleRequest(CompactNodeRequest request);
   Task<Result<QueryHostsReply>> HandleRequest(QueryHostsRequest request);
 

@@ -5,6 +5,7 @@
 #include "control/control_shard.h"
 #include "control/node_requests.h"
 #include "metadata/metadata_shard.h"
+#include "node/data_loss_reporter.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -152,7 +153,8 @@ Task<Status> Reconciler::OpenReplica(const ShardMap& map, const ShardInfo& shard
   const auto create_state_machine = [&parts = components_, is_chunk_shard](Replica& replica) {
     if (is_chunk_shard) return parts.chunk_store->CreateShard(replica);
     if (replica.GetShardId() == kControlShard) {
-      return CreateControlShard(parts.environment, *parts.router, replica, parts.options.control);
+      return CreateControlShard(parts.environment, *parts.router, replica, parts.options.control,
+                                AuditDamage);
     }
     return CreateMetadataShard(parts.environment, *parts.router, replica,
                                parts.options.GetSpillDirectory());

@@ -2,6 +2,7 @@
 
 // Requests to the leader of the control group (kControlShard). All are idempotent.
 
+#include "base/codec.h"
 #include "protocol/shard_map.h"
 
 namespace hivefs {
@@ -61,9 +62,17 @@ struct GcProgress {
   uint64_t finished_epoch = 0;
 };
 
+// What is known of an accepted data loss, or of the restore of a shard's majority.
+enum class AcceptedLossState : uint8_t {
+  kNone,
+  kUnchecked,
+  kDamaged,  // The last audit found missing chunks or namespace errors.
+};
+
 struct ControlStatus {
   GcProgress gc;
-  std::string gc_error;  // Why the running epoch is delayed, if it is.
+  std::string gc_error;                        // Why the running epoch is delayed, if it is.
+  Extension<AcceptedLossState> accepted_loss;  // Absent for kNone.
 };
 
 struct GetControlStatusRequest {
@@ -86,12 +95,15 @@ struct StartGcRequest {
   bool is_deferred = false;  // The epoch starts only at the end of the current gc_interval.
 };
 
-// States that an operator has accepted the loss of committed entries. Raises the map's version
-// above those of the lost history, and returns after an epoch that is higher than any shard's, in
-// which every chunk shard has recounted its references.
-struct RecountReferencesRequest {
-  static constexpr Method kMethod{"control.RecountReferences"};
+// Returns once the control group has committed the fact that entries are lost. Its leader then
+// audits the pool until no file is damaged.
+struct RecordLossRequest {
+  static constexpr Method kMethod{"control.RecordLoss"};
   using Reply = EmptyReply;
+
+  // The operator has accepted the loss. The leader first raises the map's version above those of
+  // the lost history, and has every chunk shard recount its references.
+  bool is_accepted = false;
 };
 
 inline constexpr Duration kMaxGcHoldDuration = 60s;

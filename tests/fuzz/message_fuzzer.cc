@@ -58,8 +58,7 @@ constexpr auto kChecks = MakeChecks<
     RevokeCredentialsRequest, RunGcRequest, SealRequest, SettleChunksRequest, StartGcRequest,
     SyncNodeRequest, TestLockRequest, UploadRequest, metadata::VoteRequest, CompareReplicasRequest,
     RaftDigestRequest, RaftDiscardRequest, RaftHistoryRequest, RaftMarkVerifiedRequest,
-    RecountReferencesRequest, AnnounceStopRequest, InspectEntriesRequest,
-    CheckOtherJournalsRequest>();
+    AnnounceStopRequest, InspectEntriesRequest, CheckOtherJournalsRequest>();
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+import tomllib
 
 import pytest
 
@@ -215,6 +216,10 @@ def test_later_nodes_do_not_replace_the_map_after_an_accepted_restore(
     assert count_removals() == removal_count
     assert len(cluster.get_status()["nodes"]) == len(nodes)
     assert_files_exist(cluster, paths)
+    address = cluster.get_status()["nodes"][0]["address"].split(":")[0]
+    cluster.run_admin("node", "add", f"new={address}:18000")
+    config = tomllib.loads((cluster.directory / "config" / "new" / "node.toml").read_text())
+    assert config["node"]["id"] > 7
 
 
 @pytest.mark.parametrize("is_one_node_gone", [False, True])
@@ -311,3 +316,16 @@ def test_health_stays_degraded_after_the_node_that_accepted_a_loss_is_removed(st
     cluster.run_admin("node", "remove", "node-3")
     assert has_warning(cluster, "data_lost")
     wait_until(lambda: "files lack chunks" in cluster.run_admin("status", check=False).stdout, 60)
+
+
+def test_data_lost_outlasts_the_node_that_accepted_the_loss(start_cluster):
+    cluster = start_cluster(nodes=4, hosts=1, replicas=1)
+    write_file(cluster.get_mount(0) / "file", generate_bytes(4096 * KIB, "old"))
+    cluster.drain(0)
+    cluster.kill("node-3")
+    shutil.rmtree(cluster.directory / "node-3")
+    cluster.start("node-3")
+    accept_loss(cluster, "node-3")
+    wait_until(lambda: "files lack chunks" in cluster.run_admin("status", check=False).stdout, 60)
+    cluster.kill("node-3")
+    wait_until(lambda: has_warning(cluster, "data_lost"))
