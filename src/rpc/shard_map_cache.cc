@@ -10,12 +10,71 @@ namespace {
 
 constexpr Duration kMapRefreshInterval = 300ms;
 constexpr Duration kMapFetchStagger = 100ms;
+constexpr Duration kRevocationFetchTimeout = 3s;
 
 struct ShardMapVersionRequest {
   static constexpr Method kMethod{"host.ShardMapVersion"};
   using Reply = EmptyReply;
   uint64_t version = 0;
 };
+
+Task<Result<ShardMap>> FetchFirstMap(RpcEndpoint& endpoint, std::vector<std::string> addresses,
+                                     TimePoint deadline) {
+  const size_t count = addresses.size();
+  std::vector<std::string> errors(count);
+  size_t refusal_count = 0;
+  ErrorCode error_code = ErrorCode::kUnavailable;
+  const Promise<std::optional<ShardMap>> outcome;
+  const size_t rotation = GenerateRandom() % count;
+  TaskScope tasks;
+  for (size_t index = 0; index < count; ++index) {
+    errors[index] = addresses[index] + ": no response";
+    tasks.Spawn([&, index]() -> Task<> {
+      co_await SleepFor(kMapFetchStagger * ((index + rotation) % count));
+      while (true) {
+        auto map = co_await endpoint.Call(addresses[index], ShardId{}, GetShardMapRequest{});
+        if (map.ok()) co_return outcome.SetValue(*std::move(map));
+        const bool names_address =
+            map.status().message().find(addresses[index]) != std::string::npos;
+        errors[index] =
+            (names_address ? map.status() : map.status().WithContext(addresses[index])).message();
+        if (!IsRetryableCallError(map.status())) {
+          error_code = map.status().code();
+          if (++refusal_count == count) outcome.SetValue(std::nullopt);
+          co_return;
+        }
+        co_await SleepFor(2 * kMapFetchStagger);
+      }
+    });
+  }
+  auto map = (co_await AwaitUntil(deadline, outcome.GetFuture())).value_or(std::nullopt);
+  if (map) co_return *std::move(map);
+  co_return MakeError(error_code, "cannot reach the pool: {}", fmt::join(errors, "; "));
+}
+
+using RevocationTimes = std::map<std::string, Timestamp>;
+
+// Adds to `times` the revocations that a majority of `addresses` knows, or else all that answer.
+Task<> CollectRevocations(RpcEndpoint& endpoint, std::vector<std::string> addresses,
+                          RevocationTimes* times) {
+  size_t answer_count = 0;
+  size_t finished_count = 0;
+  const Promise<Unit> finished;
+  TaskScope tasks;
+  for (const std::string& address : addresses) {
+    tasks.Spawn([&]() -> Task<> {
+      const Result<ShardMap> map = co_await endpoint.Call(address, ShardId{}, GetShardMapRequest{});
+      if (map.ok()) {
+        for (const auto& [key, time] : map->revocation_times)
+          (*times)[key] = std::max((*times)[key], time);
+        ++answer_count;
+      }
+      if (++finished_count == addresses.size() || 2 * answer_count > addresses.size())
+        finished.SetValue();
+    });
+  }
+  co_await AwaitFor(kRevocationFetchTimeout, finished.GetFuture());
+}
 
 }  // namespace
 
@@ -107,36 +166,18 @@ Task<> ShardMapCache::RefreshMap() {
 
 Task<Result<ShardMap>> FetchShardMap(RpcEndpoint& endpoint, std::vector<std::string> addresses,
                                      TimePoint deadline) {
-  const size_t count = addresses.size();
-  std::vector<std::string> errors(count);
-  size_t refusal_count = 0;
-  ErrorCode error_code = ErrorCode::kUnavailable;
-  const Promise<std::optional<ShardMap>> outcome;
-  const size_t rotation = GenerateRandom() % count;
-  TaskScope tasks;
-  for (size_t index = 0; index < count; ++index) {
-    errors[index] = addresses[index] + ": no response";
-    tasks.Spawn([&, index]() -> Task<> {
-      co_await SleepFor(kMapFetchStagger * ((index + rotation) % count));
-      while (true) {
-        auto map = co_await endpoint.Call(addresses[index], ShardId{}, GetShardMapRequest{});
-        if (map.ok()) co_return outcome.SetValue(*std::move(map));
-        const bool names_address =
-            map.status().message().find(addresses[index]) != std::string::npos;
-        errors[index] =
-            (names_address ? map.status() : map.status().WithContext(addresses[index])).message();
-        if (!IsRetryableCallError(map.status())) {
-          error_code = map.status().code();
-          if (++refusal_count == count) outcome.SetValue(std::nullopt);
-          co_return;
-        }
-        co_await SleepFor(2 * kMapFetchStagger);
-      }
-    });
-  }
-  auto map = (co_await AwaitUntil(deadline, outcome.GetFuture())).value_or(std::nullopt);
-  if (map) co_return *std::move(map);
-  co_return MakeError(error_code, "cannot reach the pool: {}", fmt::join(errors, "; "));
+  ShardMap map = HIVEFS_CO_TRY(co_await FetchFirstMap(endpoint, addresses, deadline));
+  std::vector<std::string> node_addresses;
+  std::ranges::transform(map.nodes, std::back_inserter(node_addresses), &NodeInfo::address);
+  // A revoked node could list any nodes, so the configured ones are counted separately.
+  RevocationTimes times;
+  co_await CollectRevocations(endpoint, addresses, &times);
+  if (!std::ranges::is_permutation(addresses, node_addresses))
+    co_await CollectRevocations(endpoint, node_addresses, &times);
+  if (times.empty()) co_return map;
+  endpoint.SetRevocationTimes(std::move(times));
+  co_return co_await FetchFirstMap(endpoint, addresses,
+                                   std::max(deadline, GetTime() + kRevocationFetchTimeout));
 }
 
 }  // namespace hivefs

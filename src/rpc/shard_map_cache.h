@@ -44,7 +44,8 @@ class ShardMapCache {
   TaskScope tasks_;
 };
 
-// Asks all `addresses`, with staggered starts, until one answers or all have refused.
+// Asks all `addresses`, with staggered starts, until one answers or all have refused. The answer of
+// a node counts only if the other nodes know of no revocation of its credential.
 Task<Result<ShardMap>> FetchShardMap(RpcEndpoint& endpoint, std::vector<std::string> addresses,
                                      TimePoint deadline);
 
