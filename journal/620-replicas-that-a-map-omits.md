@@ -8,7 +8,7 @@
 
 **Rejected.** A lineage in the map, with which nodes would refuse the foreign one. The restored map is an ancestor of it until the control group commits, and other shards can commit first.
 
-**Failed attempts.** Asking through the router reached the node itself, as the leader of its fork. A replica that was reassigned during the question counted as handled, so compaction started without it. An emptied node that opened a moved shard under the initial map asked only the initial voters, and an accepted loss then founded an empty group; it now asks the assigned nodes too.
+**Failed attempts.** Asking through the router reached the node itself, as the leader of its fork. A replica that was reassigned during the question counted as handled, so compaction started without it. An emptied node that opened a moved shard under the initial map asked only the initial voters, and an accepted loss then founded an empty group; it now asks the assigned nodes too, and `confirm-disk` first fetches its peers' maps.
 
 **Cost.** One round trip before each deletion. A node that returns while a shard has no leader keeps its old replica until it has one. The foreign map is still adopted, so its nodes rejoin the pool, and until the operator has chosen, each shard serves whichever history leads it, with `history_forked`.
 

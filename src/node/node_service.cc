@@ -2,12 +2,27 @@
 
 #include "async/wait.h"
 #include "audit/audit_service.h"
+#include "rpc/fan_out.h"
 
 namespace hivefs {
 namespace {
 
 constexpr Duration kHostQueryTimeout = 1s;
 constexpr Duration kRepairSampleInterval = 2s;
+constexpr Duration kPeerMapTimeout = 1s;
+// Enough for the replicas to ask the nodes of a new map.
+constexpr Duration kNewMapDelay = 2s;
+
+// Under an outdated map, emptied nodes would found a group that has moved to other nodes.
+Task<> AdoptNewestPeerMap(ShardRouter& router) {
+  const auto map = router.GetShardMap();
+  std::vector<Result<ShardMap>> replies = co_await CallNodes(
+      router.GetEndpoint(), map->nodes, GetShardMapRequest{}, GetTime() + kPeerMapTimeout);
+  for (Result<ShardMap>& reply : replies) {
+    if (reply.ok()) router.UpdateShardMap(*std::move(reply));
+  }
+  if (router.GetShardMap() != map) co_await SleepFor(kNewMapDelay);
+}
 
 }  // namespace
 
@@ -80,6 +95,7 @@ Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest req
                         "the node's address leads to another node, {}",
                         components_.router->GetShardMap()->GetNodeName(components_.options.id));
   }
+  if (request.accept_data_loss) co_await AdoptNewestPeerMap(*components_.router);
   const uint64_t replica_count =
       HIVEFS_CO_TRY(co_await components_.raft->ConfirmDisk(request.accept_data_loss));
   if (request.accept_data_loss)

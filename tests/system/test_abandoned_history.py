@@ -90,10 +90,12 @@ def test_operator_can_keep_either_history(start_cluster, replica_count, keeps_pr
 
     def accept_loss():
         status = cluster.get_status()
+        if len(status["nodes"]) < 7:
+            return False
         if any(warning["code"] == "majority_lost" for warning in status["warnings"]):
             for node in discarded_nodes:
                 cluster.run_admin("node", "confirm-disk", node, "--accept-data-loss")
-        return status["health"] == "ok" and len(status["nodes"]) == 7
+        return status["health"] == "ok"
 
     wait_until(accept_loss, timeout=60, interval=1)
     assert_contents(cluster, int(keeps_present), files[keeps_present])

@@ -38,5 +38,3 @@ def test_a_killed_process_ends_although_its_change_has_entered_a_partition(start
             process.wait(3)
         finally:
             cluster.kill("host-0")
-
-
