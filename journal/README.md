@@ -386,6 +386,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [620](620-replicas-that-a-map-omits.md) A map alone decided that a replica was obsolete
 - [621](621-loss-in-the-control-group.md) Only one node knew of an accepted loss, and node ids were reused
 - [622](622-first-map-from-a-revoked-node.md) A new process took its first map from a revoked node
+- [623](623-inode-numbers-after-any-restore.md) An unrecognized or repeated restore reuses inode numbers (open)
 - [561](561-removed-node-ended-data-lost.md) Removing the node that had accepted a loss ended `data_lost`
 - [562](562-fsck-named-a-removed-link.md) `fsck` named an intact file as damaged
 - [563](563-drain-omitted-mapped-stores.md) `drain` omitted the stores to a mapping
