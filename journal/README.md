@@ -415,3 +415,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [661](661-writeback-before-a-refused-write.md) A writeback stored the bytes of a write that then failed
 - [662](662-timeouts-that-decide-a-byte.md) The three timeouts that decided a byte (partly open)
 - [646](646-restarted-call-retook-the-inode-lock.md) A restarted call took the inode lock again, and returned `ESTALE`
+- [710](710-fsck-skipped-written-files.md) `fsck` passed over the wrong links of a file that was being written
+- [711](711-repair-exposed-private-files.md) `fsck --repair` exposed private files
+- [712](712-second-silence-of-a-host.md) A host's second outage had no grace period
+- [713](713-drain-ignored-a-later-journal.md) `drain` ignored a later journal of its host
+- [714](714-mounted-host-after-a-restore.md) A host that stayed mounted during a restore read abandoned content

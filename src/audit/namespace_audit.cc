@@ -11,6 +11,7 @@ namespace hivefs::audit {
 namespace {
 
 constexpr size_t kMaxSuspectCount = 16384;
+constexpr int kMaxConfirmationCount = 10;
 
 Task<Status> CheckDirectories(ShardRouter& router, const std::vector<DirectorySummary>& summaries,
                               AuditFindings& findings) {
@@ -59,22 +60,61 @@ void CheckLinks(InodeId id, const Inode& inode, const std::vector<FoundEntry>& e
   }
 }
 
-// Every change to an inode's links changes its version.
-Task<Status> ConfirmBatch(ShardRouter& router, const std::set<InodeId>& ids,
-                          AuditFindings& findings, std::optional<Timestamp> repair_time) {
+struct LinkState {
+  Inode inode;
+  std::vector<FoundEntry> entries;
+  bool is_exact = false;  // The inode's version, which each change of its links raises, has stayed.
+};
+
+Task<Result<std::map<InodeId, LinkState>>> ReadLinkStates(ShardRouter& router,
+                                                          const std::set<InodeId>& ids) {
   const auto map = router.GetShardMap();
   const InodeMap before = HIVEFS_CO_TRY(co_await ReadInodes(router, ids));
   const auto replies = HIVEFS_CO_TRY(CollectValues(co_await CallShards(
       router, map->metadata_shards, FindEntriesRequest{{ids.begin(), ids.end()}})));
   const InodeMap after = HIVEFS_CO_TRY(co_await ReadInodes(router, ids));
-  std::map<InodeId, std::vector<FoundEntry>> entries;
+  std::map<InodeId, LinkState> states;
+  for (const auto& [id, inode] : after)
+    states[id] = {inode, {}, inode.version == before.at(id).version};
   for (const auto& reply : replies) {
-    for (const FoundEntry& entry : reply) entries[entry.inode].push_back(entry);
+    for (const FoundEntry& entry : reply) states[entry.inode].entries.push_back(entry);
   }
-  for (const auto& [id, inode] : after) {
-    if (inode.version != before.at(id).version) continue;
-    CheckLinks(id, inode, entries[id], findings);
-    if (repair_time) HIVEFS_CO_TRY(co_await RepairLinks(router, inode, entries[id], *repair_time));
+  co_return states;
+}
+
+bool HaveEqualLinks(const LinkState& left, const LinkState& right) {
+  const auto get_key = [](const FoundEntry& entry) {
+    return std::tie(entry.directory, entry.name);
+  };
+  return left.inode.attributes.link_count == right.inode.attributes.link_count &&
+         left.inode.parent == right.inode.parent && left.inode.name == right.inode.name &&
+         std::ranges::equal(left.entries, right.entries, {}, get_key, get_key);
+}
+
+// A write raises the version too. An inode that keeps changing, and shows the same mismatch in
+// every pass, is reported but not repaired.
+Task<Status> ConfirmBatch(ShardRouter& router, std::set<InodeId> ids, AuditFindings& findings,
+                          std::optional<LinkRepair>& repair) {
+  std::map<InodeId, LinkState> first_states;
+  for (int pass = 0; pass < kMaxConfirmationCount && !ids.empty(); ++pass) {
+    const auto states = HIVEFS_CO_TRY(co_await ReadLinkStates(router, ids));
+    ids.clear();
+    for (const auto& [id, state] : states) {
+      AuditFindings mismatches;
+      CheckLinks(id, state.inode, state.entries, state.is_exact ? findings : mismatches);
+      if (!mismatches.inode_problems.empty() &&
+          HaveEqualLinks(state, first_states.emplace(id, state).first->second)) {
+        ids.insert(id);
+      }
+      if (!state.is_exact || !repair) continue;
+      const Status status = co_await RepairLinks(router, state.inode, state.entries, *repair);
+      // The audit after the repair reports an inode that a host has not released.
+      if (status.code() != ErrorCode::kBusy) HIVEFS_CO_TRY(status);
+    }
+  }
+  for (const InodeId id : ids) {
+    findings.AddInodeProblem(
+        {id, "has links that do not match its entries, and keeps changing; stop its writers"});
   }
   co_return Status();
 }
@@ -111,12 +151,14 @@ Task<Status> ConfirmSuspectInodes(ShardRouter& router, AuditFindings& findings,
                                   std::optional<Timestamp> repair_time) {
   std::set suspects(findings.suspect_inodes.begin(), findings.suspect_inodes.end());
   findings.suspect_inodes.clear();
+  std::optional<LinkRepair> repair;
+  if (repair_time) repair = LinkRepair{*repair_time};
   while (!suspects.empty()) {
     std::set<InodeId> batch;
     while (!suspects.empty() && batch.size() < kMaxSuspectCount) {
       batch.insert(suspects.extract(suspects.begin()));
     }
-    HIVEFS_CO_TRY(co_await ConfirmBatch(router, batch, findings, repair_time));
+    HIVEFS_CO_TRY(co_await ConfirmBatch(router, batch, findings, repair));
   }
   co_return Status();
 }

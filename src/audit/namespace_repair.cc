@@ -23,32 +23,57 @@ EntryStep MakeRemovalStep(const FoundEntry& entry, Timestamp time) {
   return {entry.directory, entry.name, entry.inode, {}, 0, time};
 }
 
-// Gives link number `index` of `inode` an entry in the root.
-void AddRecoveredEntry(const Inode& inode, size_t index, Timestamp time, Steps& steps) {
-  std::string name = fmt::format("recovered-{}", inode.id);
+// The lost parent may have been all that kept other users from the inodes below it.
+Task<Result<InodeId>> CreatePrivateDirectory(ShardRouter& router, Timestamp time) {
+  const ShardId shard = router.GetShardMap()->GetMetadataShard(kRootInode).id;
+  const uint64_t serial =
+      HIVEFS_CO_TRY(co_await router.Call(shard, metadata::AllocateSerialsRequest{1}));
+  const InodeId id = MakeInodeId(serial, GetSlot(kRootInode));
+  const std::string name = fmt::format("recovered-{}", id);
+  Steps steps;
+  steps.emplace_back(CreateOperation{.parent = kRootInode,
+                                     .name = name,
+                                     .inode = id,
+                                     .mode = S_IFDIR | S_IRWXU,
+                                     .time = time,
+                                     .acquire = false});
+  steps.emplace_back(EntryStep{kRootInode, name, {}, id, S_IFDIR, time});
+  HIVEFS_CO_TRY(co_await SendRepairSteps(router, std::move(steps)));
+  co_return id;
+}
+
+// Gives link number `index` of `inode` an entry in the repair's directory.
+Task<Status> AddRecoveredEntry(ShardRouter& router, const Inode& inode, size_t index,
+                               LinkRepair& repair) {
+  if (!repair.directory)
+    repair.directory = HIVEFS_CO_TRY(co_await CreatePrivateDirectory(router, repair.time));
+  std::string name = fmt::format("{}", inode.id);
   if (index > 0) name += fmt::format("-{}", index);
-  steps.emplace_back(LinkStep{inode.id, 0, kRootInode, name, time});
+  Steps steps;
+  steps.emplace_back(LinkStep{inode.id, 0, repair.directory, name, repair.time});
   steps.emplace_back(
-      EntryStep{kRootInode, name, {}, inode.id, inode.attributes.mode & S_IFMT, time});
+      EntryStep{repair.directory, name, {}, inode.id, inode.attributes.mode & S_IFMT, repair.time});
+  co_return co_await SendRepairSteps(router, std::move(steps));
 }
 
 // Every name of a file stays, because none can be told to be the outdated one.
-Steps PlanFileRepair(const Inode& inode, size_t entry_count, Timestamp time) {
-  Steps steps;
+Task<Status> RepairFile(ShardRouter& router, const Inode& inode, size_t entry_count,
+                        LinkRepair& repair) {
   const size_t link_count = inode.attributes.link_count;
   for (size_t index = entry_count; index < link_count; ++index) {
-    AddRecoveredEntry(inode, index, time, steps);
+    HIVEFS_CO_TRY(co_await AddRecoveredEntry(router, inode, index, repair));
   }
-  if (entry_count > link_count) {
-    steps.emplace_back(LinkStep{
-        .inode = inode.id, .delta = static_cast<int32_t>(entry_count - link_count), .time = time});
-  }
-  return steps;
+  if (entry_count <= link_count) co_return Status();
+  const LinkStep step{.inode = inode.id,
+                      .delta = static_cast<int32_t>(entry_count - link_count),
+                      .time = repair.time};
+  co_return co_await SendRepairSteps(router, Steps(1, step));
 }
 
 // Leaves one entry, which is in the directory's parent and is reachable from the root.
 Task<Status> RepairDirectory(ShardRouter& router, const Inode& inode,
-                             const std::vector<FoundEntry>& entries, Timestamp time) {
+                             const std::vector<FoundEntry>& entries, LinkRepair& repair) {
+  const Timestamp time = repair.time;
   Steps steps;
   if (!entries.empty()) {
     const FoundEntry& kept = *std::ranges::max_element(entries, {}, [&](const FoundEntry& entry) {
@@ -64,24 +89,22 @@ Task<Status> RepairDirectory(ShardRouter& router, const Inode& inode,
     if (cyclic.empty()) co_return Status();
     steps.emplace_back(MakeRemovalStep(kept, time));
   }
-  AddRecoveredEntry(inode, 0, time, steps);
-  co_return co_await SendRepairSteps(router, std::move(steps));
+  HIVEFS_CO_TRY(co_await SendRepairSteps(router, std::move(steps)));
+  co_return co_await AddRecoveredEntry(router, inode, 0, repair);
 }
 
 }  // namespace
 
 Task<Status> RepairLinks(ShardRouter& router, const Inode& inode,
-                         const std::vector<FoundEntry>& entries, Timestamp time) {
+                         const std::vector<FoundEntry>& entries, LinkRepair& repair) {
   if (inode.id == kRootInode) co_return Status();
-  Steps steps;
   if (inode.attributes.link_count == 0) {
-    for (const FoundEntry& entry : entries) steps.emplace_back(MakeRemovalStep(entry, time));
-  } else if (inode.IsDirectory()) {
-    co_return co_await RepairDirectory(router, inode, entries, time);
-  } else {
-    steps = PlanFileRepair(inode, entries.size(), time);
+    Steps steps;
+    for (const FoundEntry& entry : entries) steps.emplace_back(MakeRemovalStep(entry, repair.time));
+    co_return co_await SendRepairSteps(router, std::move(steps));
   }
-  co_return co_await SendRepairSteps(router, std::move(steps));
+  if (inode.IsDirectory()) co_return co_await RepairDirectory(router, inode, entries, repair);
+  co_return co_await RepairFile(router, inode, entries.size(), repair);
 }
 
 }  // namespace hivefs::audit

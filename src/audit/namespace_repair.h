@@ -6,9 +6,14 @@
 
 namespace hivefs::audit {
 
+struct LinkRepair {
+  Timestamp time;
+  InodeId directory;  // Created for the first unreachable inode, with access only for root.
+};
+
 // Makes `inode`, which is a default Inode if it is absent, agree with `entries`, which are all that
 // name it. No step lowers a link count, so a repeated or interrupted repair frees nothing.
 Task<Status> RepairLinks(ShardRouter& router, const Inode& inode,
-                         const std::vector<FoundEntry>& entries, Timestamp time);
+                         const std::vector<FoundEntry>& entries, LinkRepair& repair);
 
 }  // namespace hivefs::audit

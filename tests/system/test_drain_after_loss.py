@@ -123,3 +123,16 @@ def test_a_drain_fails_once_an_earlier_mount_has_ended_with_a_backlog(
         else:
             run_hivefs("drain", mount, "--timeout", 60, "--acknowledge-loss")
         run_hivefs("drain", mount, "--timeout", 60)
+
+
+def test_a_drain_fails_while_a_later_journal_has_a_backlog(cluster, mounts):
+    disk = cluster.directory / "host-0"
+    cluster.run_cluster_command("stop", "host-0")
+    first_disk = disk.rename(f"{disk}.first")
+    cluster.start("host-0")
+    with open_while_partitioned(cluster, ["frame"]) as descriptors:
+        write_durably(descriptors["frame"], b"synced")
+    disk.rename(f"{disk}.second")
+    first_disk.rename(disk)
+    cluster.start("host-0")
+    assert "another journal" in run_hivefs("drain", mounts[0], "--timeout", 60, check=False).stderr

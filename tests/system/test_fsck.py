@@ -6,6 +6,7 @@ import pytest
 
 from harness.commands import wait_until
 from harness.files import KIB, generate_bytes, write_file
+from harness.posix import requires_root
 from harness.stores import list_stored_rows, run_ldb
 
 NODES = ["node-0", "node-1", "node-2"]
@@ -109,11 +110,12 @@ def test_reports_a_dangling_entry(cluster):
     assert not os.listdir(cluster.get_mount(0))
 
 
-def test_repair_links_an_unreachable_directory_into_the_root(cluster):
+@requires_root
+def test_repair_links_an_unreachable_directory_into_a_private_one(cluster):
     root = cluster.get_mount(0)
     (root / "unreachable").mkdir()
     write_file(root / "unreachable/file", b"content")
-    name = f"recovered-{(root / 'unreachable').stat().st_ino}"
+    name = str((root / "unreachable").stat().st_ino)
     (root / "parent").mkdir()
     (root / "unreachable").rename(root / "parent/unreachable")
     cluster.run_cluster_command("stop", "host-0")
@@ -127,8 +129,11 @@ def test_repair_links_an_unreachable_directory_into_the_root(cluster):
     assert run_failing_fsck(cluster)[0] == {"namespace_errors": 1}
     assert not os.listdir(root)
     cluster.run_admin("fsck", "--repair")
-    assert os.listdir(root) == [name]
-    assert (root / name / "file").read_bytes() == b"content"
+    [directory] = root.iterdir()
+    status = directory.stat()
+    assert directory.name == f"recovered-{status.st_ino}"
+    assert (status.st_uid, status.st_mode & 0o7777, os.listdir(directory)) == (0, 0o700, [name])
+    assert (directory / name / "file").read_bytes() == b"content"
 
 
 def test_damaged_paths_omit_a_removed_link_whose_name_is_reused(start_cluster):

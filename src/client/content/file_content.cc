@@ -55,6 +55,8 @@ FileContent::FileContent(RecordPipeline& pipeline, std::shared_ptr<FileView> vie
 
 FileContent::~FileContent() = default;
 
+void FileContent::DiscardVersion() { view_->DiscardChanges(); }
+
 void FileContent::Refresh(const Inode& inode) { view_->Refresh(inode); }
 
 void FileContent::BeginOwnership(const Inode& inode) {

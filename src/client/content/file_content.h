@@ -37,6 +37,8 @@ class FileContent {
               std::unique_ptr<FileReader> reader, WriterFactory make_writer);
   ~FileContent();
 
+  // For a file that is not owned. The next Refresh adopts any version.
+  void DiscardVersion();
   // Adopts a later content_version from the hive. Has no effect while the file is owned.
   void Refresh(const Inode& inode);
   // `inode` is the reply that granted the ownership, or the result of MakeInode.

@@ -89,6 +89,7 @@ struct HostDirectory {
 struct HostInode {
   // The newest known state; of an owned inode, with all local changes except the file map.
   Inode state;
+  TimePoint state_time;  // When the host got that version.
   LeaseCache::InterestPointer interest;
   LeaseCache::InterestPointer permission_interest;  // The narrow interest of a directory.
   std::unique_ptr<HostDirectory> directory;         // Set if it is a directory.

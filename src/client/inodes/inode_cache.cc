@@ -24,6 +24,11 @@ bool IsRewritten(const Inode& known, const Inode& newer) {
          (was_owned && known.attributes.change_time != newer.attributes.change_time);
 }
 
+bool IsEarlierState(const Inode& state, const Inode& known) {
+  return state.version < known.version || (state.content_version < known.content_version &&
+                                           known.content_version != kLostContentVersion);
+}
+
 bool OverlapsRelease(const HostInode& inode, uint64_t start_tick) {
   return inode.ownership == OwnershipState::kReleasing || start_tick < inode.release_tick;
 }
@@ -70,6 +75,12 @@ HostInodePointer InodeCache::AdoptView(LeaseCache::Read& read, InodeView view) {
   }
   if (inode->IsOwned()) return inode;
   if (OverlapsRelease(*inode, read.start_tick())) return nullptr;
+  if (read.start_time() > inode->state_time && IsEarlierState(view.inode, inode->state)) {
+    // Reads are linearizable, so the hive has returned to a backup, or has lost entries.
+    inode->state.version = 0;
+    if (inode->content) inode->content->DiscardVersion();
+    if (inode->state.IsRegularFile()) RecordContentLoss(*inode);
+  }
   if (view.inode.version < inode->state.version) return inode;
   auto interest = read.GetInterest(view.inode.cache_group, view.is_cacheable);
   if (auto narrow = read.GetInterest(GetNarrowGroup(view.inode.id), view.has_narrow_interest)) {
@@ -99,6 +110,7 @@ void InodeCache::UpdateState(HostInode& inode, Inode state) {
   if (state.IsRegularFile() && !HaveEqualBytes(inode.state, state))
     RecordContentChange(inode, state);
   inode.state = std::move(state);
+  inode.state_time = GetTime();
   if (inode.state.owner.journal) inode.interest = nullptr;
   if (inode.content) inode.content->Refresh(inode.state);
   if (inode.state.IsDirectory() && !inode.directory) {

@@ -66,6 +66,7 @@ class LeaseCache {
     // Returns nullptr unless the part of the reply that belongs to `group` may be cached.
     InterestPointer GetInterest(InodeId group, bool is_cacheable);
     uint64_t start_tick() const { return start_tick_; }
+    TimePoint start_time() const { return start_time_; }
 
    private:
     friend class LeaseCache;

@@ -105,7 +105,7 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
   if (inode->content) inode->content->EndAppend();
   inode->ownership = OwnershipState::kDraining;
   const Status drained = co_await host_.DrainInode(inode);
-  if (drained.ok() && !inode->handles.empty() && !inode->HasWritableHandle()) {
+  if (drained.ok() && !inode->handles.empty() && reason != ReleaseReason::kRemoteAppend) {
     co_await AdoptCommittedVersion(inode);
   }
   if (!inode->IsOwned()) co_return false;  // It was abandoned meanwhile.
@@ -129,7 +129,7 @@ Task<Result<bool>> OwnershipManager::Release(HostInodePointer inode, ReleaseReas
 }
 
 // A commit does not report the version. Without it, another host's change of attributes after the
-// release would pass for a rewrite, which a running program does not survive.
+// release would pass for a rewrite, which ends a running program and discards mapped stores.
 Task<> OwnershipManager::AdoptCommittedVersion(HostInodePointer inode) {
   const InspectInodesRequest request{{inode->id()}};
   const auto reply = co_await host_.router->Call(host_.GetShardOf(inode->id()), request,

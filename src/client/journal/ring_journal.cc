@@ -15,6 +15,9 @@ constexpr uint64_t kMaxGroupBytes = 2 * kMiB;
 constexpr size_t kMaxGroupRecordCount = 1024;
 // Below this size, waking a worker takes longer than the copy.
 constexpr uint64_t kMaxInlineEncodeBytes = 256 * kKiB;
+// Values of the mark `is_new`.
+constexpr uint32_t kRegisteredAndWatching = 2;
+constexpr uint32_t kOtherJournalsAcknowledged = 3;
 // The most that closing a group adds, apart from its labels.
 constexpr uint64_t kGroupEndBytes = sizeof(JournalEntryHeader) + kDiskBlockSize;
 
@@ -324,8 +327,8 @@ void RingJournal::RecordLostChanges(const std::set<InodeId>& reverted_inodes) {
 }
 
 void RingJournal::AcknowledgeLostChanges() {
+  if (HasLostChanges() || WatchesOtherJournals()) marks_.is_new = kOtherJournalsAcknowledged;
   marks_.has_lost_changes = 0;
-  marks_.is_new = 0;
   reverted_inodes_.Clear();
   sync_requested_.NotifyAll();
 }
@@ -346,9 +349,14 @@ void RingJournal::RecordRegistration() {
   sync_requested_.NotifyAll();
 }
 
+bool RingJournal::WatchesOtherJournals() const {
+  return marks_.is_new != 0 && marks_.is_new != kOtherJournalsAcknowledged;
+}
+
 void RingJournal::RecordCompleteRegistration(bool has_active_journal) {
-  constexpr uint32_t kRegisteredAndWatching = 2;
-  marks_.is_new = has_active_journal && WatchesOtherJournals() ? kRegisteredAndWatching : 0;
+  if (has_active_journal && marks_.is_new == kOtherJournalsAcknowledged) return;
+  if (!has_active_journal && marks_.is_new == 0) return;
+  marks_.is_new = has_active_journal ? kRegisteredAndWatching : 0;
   sync_requested_.NotifyAll();
 }
 

@@ -59,7 +59,7 @@ class RingJournal final : public Journal {
   Task<Status> MarkSkippedRecords() override;
   void RecordRegistration() override;
   bool IsNew() const override { return marks_.is_new == 1; }
-  bool WatchesOtherJournals() const override { return marks_.is_new != 0; }
+  bool WatchesOtherJournals() const override;
   void RecordCompleteRegistration(bool has_active_journal) override;
 
   uint64_t GetCapacityBytes() const override { return durable_.capacity; }

@@ -94,12 +94,13 @@ void JournalSupervisor::StartShards(ShardRegistrations registrations) {
       shard.StartRegistration(request);
     }
   }
-  if (journal_.WatchesOtherJournals()) scope_.Spawn(RecordCompleteRegistration());
+  scope_.Spawn(RecordCompleteRegistration());
 }
 
 // Another mount of this host that still answers can end with a backlog later.
 Task<> JournalSupervisor::RecordCompleteRegistration() {
-  bool has_active_journal = !journal_.IsNew();  // An earlier mount has seen one.
+  const bool was_watching = journal_.WatchesOtherJournals();
+  bool has_active_journal = was_watching && !journal_.IsNew();  // An earlier mount has seen one.
   for (auto& [id, shard] : pipeline_.session().shards()) {
     if (!(co_await shard.WaitUntilRegistered()).ok()) co_return;
     has_active_journal |= shard.has_active_journal();

@@ -23,6 +23,9 @@ class HostCaller {
   }
   // Whether the host has reached this leader at all.
   bool WasHeard(JournalId journal) const { return heard_times_.contains(journal); }
+  TimePoint GetLastHeardTime(JournalId journal) const {
+    return WasHeard(journal) ? heard_times_.at(journal) : TimePoint{};
+  }
 
   // Retries until `timeout`, or makes one short attempt if the host is known to be silent.
   // Returns nullopt if it is silent. `reader` is the host whose read awaits the outcome, if any.

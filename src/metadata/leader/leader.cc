@@ -66,11 +66,13 @@ Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
   const MountId mount = command.request.mount;
   if (reply.is_outdated) {
     reply.has_unreachable_changes = MayHoldChanges(context_.tables, mount.journal);
-  } else if (is_new_journal) {
+  } else {
     const OtherJournalState state = co_await CheckOtherJournals(
         context_, hosts_, command.caller.name, mount.journal, /*awaits_connection=*/false);
-    reply.has_unreachable_changes = state == OtherJournalState::kUnreachable;
-    if (state == OtherJournalState::kActive) reply.has_active_journal = true;
+    // An older journal only watches the other, whose own mount may be about to return.
+    reply.has_unreachable_changes = is_new_journal && state == OtherJournalState::kUnreachable;
+    if (state != OtherJournalState::kDrained && !reply.has_unreachable_changes)
+      reply.has_active_journal = true;
   }
   co_return reply;
 }

@@ -49,6 +49,7 @@ Task<Result<EmptyReply>> Reaper::Handle(ReapOrphansRequest /*request*/) {
 
 Task<Result<bool>> Reaper::RunPass(bool is_requested) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
+  UpdateSilences();
   bool is_complete = true;
   for (InodeId last; context_.tables.statistics().orphan_count > 0;) {
     std::vector<InodeId> orphans =
@@ -73,6 +74,19 @@ Task<Result<bool>> Reaper::RunPass(bool is_requested) {
                  context_.replica.GetShardId(), status.message());
   }
   co_return is_complete;
+}
+
+// Without orphans, no query notices that a host has returned.
+void Reaper::UpdateSilences() {
+  const std::set<JournalId> connected = context_.router.GetEndpoint().ListConnectedJournals();
+  if (context_.tables.statistics().orphan_count == 0) {
+    std::erase_if(silence_start_times_,
+                  [&](const auto& item) { return connected.contains(item.first); });
+  }
+  for (auto& [journal, start_time] : silence_start_times_) {
+    if (!connected.contains(journal))
+      start_time = std::max(start_time, hosts_.GetLastHeardTime(journal));
+  }
 }
 
 Task<Status> Reaper::SendRepairs() {

@@ -28,6 +28,7 @@ class Reaper {
   Task<HolderMap> FindHolders(const std::vector<InodeId>& orphans, bool is_first_page);
   // Returns false if a silent host's grace period postponed the removal of orphans.
   Task<Result<bool>> RunPass(bool is_requested);
+  void UpdateSilences();
   bool IsAnyHostInGracePeriod(bool is_requested) const;
   Task<Status> ReapOrphans(const std::vector<InodeId>& orphans, HolderMap holders);
   std::vector<JournalId> GetRecordedHolders(InodeId orphan);

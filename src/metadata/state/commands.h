@@ -97,7 +97,7 @@ struct ResolveRequest {
 
 // Returns the first of `count` serials, for inodes that a leader numbers before it proposes them.
 struct AllocateSerialsRequest {
-  static constexpr Method kMethod{"metadata.AllocateSerials"};
+  static constexpr Method kMethod{"metadata.AllocateSerials", kAdminRoles};
   using Reply = uint64_t;
 
   uint32_t count = 0;

@@ -57,6 +57,25 @@ TEST_F(NamespaceRepairTest, SurplusNameOfAFileBecomesAHardLink) {
   EXPECT_TRUE(Audit().findings.IsClean());
 }
 
+TEST_F(NamespaceRepairTest, SurplusNameOfAChangingFileIsReported) {
+  PlantStep(EntryStep{kRootInode, "old", {}, file_, S_IFREG});
+  const auto change_file = [&]() -> Task<> {
+    while (true) {
+      const ExecuteRequest request{
+          .mount = {JournalId{7}, 1},
+          .request_id = ++request_count_,
+          .operation = SetAttributesOperation{.inode = file_, .permissions = 0600}};
+      std::ignore = co_await router_->Call(map_.GetMetadataShard(file_).id, request);
+    }
+  };
+  const auto audit_pool = [&]() -> Task<Result<PoolAudit>> {
+    TaskScope writers;
+    for (int index = 0; index < 16; ++index) writers.Spawn(change_file);
+    co_return co_await AuditPool(*router_, false, [](auto /*step*/) {});
+  };
+  EXPECT_GT(Await(audit_pool())->findings.namespace_errors, 0U);
+}
+
 TEST_F(NamespaceRepairTest, DirectoryKeepsOneEntryAndItsParentAgrees) {
   const InodeId first = CreateDirectory(kRootInode, "first");
   const InodeId second = CreateDirectory(kRootInode, "second");

@@ -36,6 +36,19 @@ TEST_F(ReaperTest, PeriodicPassWaitsAMinuteForASilentHost) {
   EXPECT_EQ(CountOrphans(), 0);
 }
 
+TEST_F(ReaperTest, SecondSilenceHasItsOwnMinute) {
+  CloseAndDrain(CreateFile("other").file.handle);
+  reader_process_.Pause();
+  RunOnHost([&] { return host_->Unlink(kRootInode, "other"); });
+  simulator_.RunFor(90s);
+  reader_process_.Resume();
+  simulator_.RunFor(30s);
+  reader_process_.Pause();
+  RunOnHost([&] { return host_->Unlink(kRootInode, "file"); });
+  simulator_.RunFor(30s);
+  EXPECT_EQ(CountOrphans(), 1);
+}
+
 TEST_F(ReaperTest, RequestedPassWaitsForAPausedHost) {
   reader_process_.Pause();
   RunOnHost([&] { return host_->Unlink(kRootInode, "file"); });

@@ -1,0 +1,13 @@
+# A host that stayed mounted during a restore read abandoned content
+
+**Found by** an independent tester (a model). The runbook asks for a remount, but a restore of all data disks needs no command that would prompt it.
+
+**Cause.** The host ignored each reply with a lower version than its cached one, as if it had been overtaken.
+
+**Fix.** Reads are linearizable, so a lower version in the reply to a later request proves that the hive has gone back. The host then adopts it, and drops the file's map and pages. A running program gets `SIGBUS`.
+
+**Open.** Versions are log indexes, so a change in the new history can get exactly the cached one. With an equal size, the host keeps its pages. No test produces that coincidence; a fix needs an identifier of the history in each reply.
+
+**Cost.** None.
+
+**Test.** `test_a_reader_that_stays_mounted_follows_a_restore`.
