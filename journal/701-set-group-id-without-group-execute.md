@@ -7,6 +7,8 @@
 **Fix.** For such a mode, the mount reads the groups from `/proc`. A hidden caller counts as a member only by its primary group. A truncation by path decides this with the mode from
 before its wait, so a bit that is set during that wait stays.
 
+The first version ignored the groups of a caller with any capability, and so cleared the bit for such a member. A reviewing tester (a model) found that.
+
 **Cost.** Each write of a supplementary member to such a file reads `/proc`.
 
 **Test.** `test_only_a_member_keeps_set_group_id_without_group_execute`.

@@ -8,6 +8,6 @@ in `next`, `..` stays `staging` for good.
 **Fix.** A request does not say whether it is a revalidation, and allowing a second move could return `ESTALE` to the caller. So if the kernel may have another node under the name,
 the mount looks the path up itself before it answers. A revalidation blocks no other lookup, so that moves the directory.
 
-**Cost.** If the kernel has dropped the old entry but not its node, or the caller holds the directory's lock, the lookup waits 200 ms and then continues as before.
+**Cost.** If the kernel has dropped the old entry but not its node, or the caller holds the directory's lock, the lookup waits 200 ms and then continues as before. So a `mkdir` of that name keeps the bug, as a reviewing tester (a model) showed; that case is expected to fail.
 
 **Test.** `test_dot_dot_follows_a_move_to_a_cached_name`.

@@ -10,6 +10,9 @@ and its submounts would go. That is worse than this bug.
 **Fix.** Linux 6.18 has `FUSE_NOTIFY_PRUNE`, which drops the unused entries of a node and takes no directory's lock. The host sends it for each orphan that the leader asks about, and reports the nodes that remain as open.
 A late `FORGET` only keeps a file until the next pass. Older kernels refuse the notification, and keep the bug.
 
+A reviewing tester (a model) showed that an inotify watch then kept the file. The mount now gives such a node its link count of 0 and prunes it again, which ends the watch as on ext4. That needs `CAP_DAC_READ_SEARCH`; without it, the watch keeps the space.
+The test's last check had used `logical_bytes`, which omits orphans.
+
 **Cost.** The host's answer waits for a node that is in use: a second the first time, and then 100 ms.
 
 **Test.** `test_path_descriptors.py` with `host_index` 1, which is expected to fail on older kernels.

@@ -6,6 +6,8 @@
 
 **Fix.** Reads are linearizable, so a lower version in the reply to a later request proves that the hive has gone back. The host then adopts it, and drops the file's map and pages. A running program gets `SIGBUS`.
 
+A reviewing tester (a model) showed that a writer does not know the versions of its own commits. An ownership that has ended and appears again is now proof too.
+
 **Open.** Versions are log indexes, so a change in the new history can get exactly the cached one. With an equal size, the host keeps its pages. No test produces that coincidence; a fix needs an identifier of the history in each reply.
 
 **Cost.** None.

@@ -420,3 +420,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [712](712-second-silence-of-a-host.md) A host's second outage had no grace period
 - [713](713-drain-ignored-a-later-journal.md) `drain` ignored a later journal of its host
 - [714](714-mounted-host-after-a-restore.md) A host that stayed mounted during a restore read abandoned content
+- [715](715-sole-peer-of-a-congested-node.md) A congested node suspected its only peer, for ever
+- [716](716-mark-in-an-overloaded-pool.md) A node was marked as slow although all nodes stalled

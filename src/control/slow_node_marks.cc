@@ -13,6 +13,8 @@ constexpr Duration kStallWindow = 1min;
 // Rarer stalls cost less than a mark, during which new chunks have one copy fewer.
 constexpr Duration kMaxStallInterval = 10s;
 constexpr size_t kMinEventCount = 2;  // Stalls, or consecutive slow rounds.
+// While most nodes stall, each of them is the slowest in some rounds by chance.
+constexpr size_t kMinOverloadedRoundCount = 8;
 constexpr size_t kNodesPerMark = 3;
 constexpr Duration kMinMarkDuration = 30s;
 constexpr Duration kMaxMarkDuration = 8min;
@@ -53,7 +55,8 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
   bool has_new_mark = false;
   for (auto& [id, node] : nodes_) {
     const bool is_persistently_slow =
-        node.slow_round_count >= kMinEventCount &&
+        node.slow_round_count >=
+            (HaveMostStalled(node.slow_start_time) ? kMinOverloadedRoundCount : kMinEventCount) &&
         end_time - node.slow_start_time >=
             (node.slow_round_count >= min_count ? kMinSlowDuration : kMaxSlowDuration);
     const bool stalls_repeatedly = node.has_new_stall && node.stall_times.size() >= min_count &&
@@ -62,6 +65,14 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
       has_new_mark |= MarkNode(node, end_time, is_persistently_slow);
   }
   return has_new_mark;
+}
+
+bool SlowNodeMarks::HaveMostStalled(TimePoint start_time) const {
+  const size_t node_count = std::ranges::count_if(nodes_, [&](const auto& node) {
+    const auto& times = node.second.stall_times;
+    return times.size() >= kMinEventCount && times.rbegin()[kMinEventCount - 1] >= start_time;
+  });
+  return 3 * node_count > 2 * nodes_.size();
 }
 
 bool SlowNodeMarks::IsMarked(NodeId node, TimePoint time) const {

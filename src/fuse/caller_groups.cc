@@ -11,7 +11,7 @@ constexpr Duration kGroupQueryTimeout = 5s;
 
 struct CallerGroups {
   std::set<uint32_t> ids;
-  bool is_complete = false;  // Also says that the caller has no capability.
+  bool is_complete = false;
 };
 
 Task<CallerGroups> GetCallerGroups(FuseRequest& request) {
@@ -32,7 +32,7 @@ Task<Status> RenewWriteCheck(FuseRequest& request) {
   const uint32_t uid = request.GetCaller().uid;
   if (!GrantsWriteAccess(inode.attributes, GetAclValues(inode)[0], uid, groups.ids,
                          groups.is_complete)) {
-    co_return Status::FromErrno(groups.is_complete ? EACCES : ESTALE);
+    co_return Status::FromErrno(ESTALE);  // The caller may have a capability.
   }
   request.permission_check() = PermissionCheck{uid, {{inode.id, GetInodePermissions(inode)}}};
   co_return Status();

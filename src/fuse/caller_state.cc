@@ -75,10 +75,9 @@ std::optional<pid_t> ReadProcessId(pid_t thread_id) {
   return process_id;
 }
 
-std::optional<std::set<uint32_t>> ReadUnprivilegedGroups(pid_t thread_id, uint32_t uid) {
+std::optional<std::set<uint32_t>> ReadGroups(pid_t thread_id, uint32_t uid) {
   StatusFields fields = ReadStatusFields(fmt::format("/proc/{0}/task/{0}", thread_id));
-  if (!IsProcOfOwnNamespace() || !fields["Uid"].ends_with(fmt::format("\t{}", uid)) ||
-      fields["CapEff"].find_first_not_of('0') != std::string::npos) {
+  if (!IsProcOfOwnNamespace() || !fields["Uid"].ends_with(fmt::format("\t{}", uid))) {
     return std::nullopt;
   }
   std::istringstream groups(fields["Groups"]);

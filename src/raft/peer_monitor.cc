@@ -13,6 +13,8 @@ constexpr int64_t kOverdueIntervalCount = 2;
 constexpr int64_t kSilentIntervalCount = 5;
 // The limit for a peer that is known to be running, but whose heartbeats do not arrive.
 constexpr int64_t kMaxSilentIntervalCount = 12;
+// For the only live peer. No election succeeds without it, so a false suspicion only costs leaders.
+constexpr int64_t kSolePeerSilentIntervalCount = 25;
 constexpr size_t kWitnessCount = 4;
 // A round trip includes up to one interval until the peer sends its next heartbeat.
 constexpr uint64_t kShortRoundTripIntervalCount = 2;
@@ -108,7 +110,9 @@ void RaftPeerMonitor::CountSilentInterval(const ShardMap& map, const NodeInfo& n
   if (++peer.silent_interval_count < kOverdueIntervalCount || !peer.is_alive) return;
   const bool has_timed_out =
       peer.silent_interval_count >=
-      std::min(kSilentIntervalCount + peer.delayed_heartbeat_count, kMaxSilentIntervalCount);
+      (peer.is_sole_peer ? kSolePeerSilentIntervalCount
+                         : std::min(kSilentIntervalCount + peer.delayed_heartbeat_count,
+                                    kMaxSilentIntervalCount));
   lock.unlock();
   if (has_timed_out) {
     MarkSilent(node.id);
@@ -202,6 +206,9 @@ void RaftPeerMonitor::ReceiveHeartbeat(RaftNodeHeartbeatRequest request) {
     peer.map_version = request.map_version;
     peer.delayed_heartbeat_count = 0;
     peer.round_trip_interval_count = sequence_ - request.echoed_sequence;
+    peer.is_sole_peer = std::ranges::none_of(peers_, [&](const auto& other) {
+      return other.first != request.sender && other.second.is_alive;
+    });
     if (std::exchange(peer.is_alive, true) && peer.received_links == request.links) return;
     peer.received_links = std::move(request.links);
   }

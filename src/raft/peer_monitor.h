@@ -44,6 +44,7 @@ class RaftPeerMonitor {
     uint64_t round_trip_interval_count = 0;  // Huge until the peer has heard this process.
     std::optional<uint64_t> map_version;
     bool is_alive = false;
+    bool is_sole_peer = false;  // No other was alive at its last heartbeat.
     RaftLinks received_links;
     absl::btree_map<ShardId, uint64_t> announced_links;
   };

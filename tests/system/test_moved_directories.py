@@ -76,7 +76,11 @@ def test_fstat_succeeds_after_a_remote_move_and_chmod(ordinary_or_container_moun
         assert os.fstat(descriptor).st_mode & 0o777 == 0o700
 
 
-def test_dot_dot_follows_a_move_to_a_cached_name(mounts):
+@pytest.mark.parametrize(
+    "use_name",
+    [os.stat, pytest.param(os.mkdir, marks=pytest.mark.xfail(reason="it locks the directory"))],
+)
+def test_dot_dot_follows_a_move_to_a_cached_name(mounts, use_name):
     local, remote = mounts
     for name in ("live/current", "staging/next"):
         (local / name).mkdir(parents=True)
@@ -87,5 +91,6 @@ def test_dot_dot_follows_a_move_to_a_cached_name(mounts):
         time.sleep(2.5)  # The name expires, so no revocation detaches it.
         (remote / "live/current").rename(remote / "live/previous")
         (remote / "staging/next").rename(remote / "live/current")
-        (local / "live/current").stat()
+        with contextlib.suppress(FileExistsError):
+            use_name(local / "live/current")
         assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "live").stat())

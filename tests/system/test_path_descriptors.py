@@ -1,16 +1,23 @@
 """An O_PATH descriptor, which the kernel opens without a request, keeps an unlinked file."""
 
+import ctypes
 import os
 from pathlib import Path
 
 import pytest
 
 from harness.commands import wait_until
-from harness.posix import KERNEL_VERSION, open_descriptor
+from harness.posix import KERNEL_VERSION, open_descriptor, requires_root
 
+IN_MODIFY = 2
 needs_prune_notification = pytest.mark.xfail(
     KERNEL_VERSION < (6, 18), reason="the descriptor cannot be told from a cached name"
 )
+
+
+def is_collected(cluster):
+    cluster.collect_garbage()
+    return cluster.get_status()["distinct_bytes"] == 0
 
 
 @pytest.mark.parametrize("host_index", [0, pytest.param(1, marks=needs_prune_notification)])
@@ -35,9 +42,15 @@ def test_an_unlinked_file_lasts_as_long_as_its_descriptor(
             cluster.collect_garbage()
             assert path.read_bytes() == b"data"
             assert os.fstat(descriptor).st_nlink == 0
+    wait_until(lambda: is_collected(cluster))
 
-    def is_collected():
-        cluster.collect_garbage()
-        return cluster.get_status()["logical_bytes"] == 0
 
-    wait_until(is_collected)
+@requires_root
+def test_an_inotify_watch_keeps_no_removed_file(cluster, mounts):
+    (mounts[1] / "file").write_bytes(b"data")
+    libc = ctypes.CDLL(None)
+    with open(libc.inotify_init1(os.O_CLOEXEC), "rb") as events:
+        assert libc.inotify_add_watch(events.fileno(), bytes(mounts[0] / "file"), IN_MODIFY) > 0
+        (mounts[1] / "file").unlink()
+        cluster.drain(1)
+        wait_until(lambda: is_collected(cluster))

@@ -13,6 +13,8 @@ constexpr Duration kQueuedReleaseTimeout = 2s;
 constexpr Duration kOpenDelay = 200ms;
 constexpr Duration kUnreportedOutcomeRetention = 5s;
 constexpr Duration kRepeatedRecallTimeout = 500ms;
+// A delayed open can be the second of a job, whose first descriptor then stays idle.
+constexpr Duration kMinAppenderStarvation = 3s;
 
 // Overlapping opens would otherwise postpone the other host's turn for ever.
 void DelayNewAppenders(HostInode& inode) {
@@ -20,6 +22,8 @@ void DelayNewAppenders(HostInode& inode) {
     return !handle->holds_ownership || handle->only_appends || handle->uses_locks;
   };
   if (inode.has_locks || !std::ranges::all_of(inode.handles, takes_turns)) return;
+  inode.first_declined_append_time = std::min(inode.first_declined_append_time, GetTime());
+  if (GetTime() < inode.first_declined_append_time + kMinAppenderStarvation) return;
   for (const OpenFile* handle : inode.handles) {
     inode.append_yield_deadline = std::max(inode.append_yield_deadline,
                                            handle->first_append_deadline + kRepeatedRecallTimeout);

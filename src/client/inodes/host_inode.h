@@ -106,6 +106,7 @@ struct HostInode {
   TimePoint next_acquire_time;  // Until then, the host that has asked for it goes first.
   // Until then, or until the release, an appender's open waits for another host's turn.
   TimePoint append_yield_deadline;
+  TimePoint first_declined_append_time = kNoDeadline;  // In this ownership.
   TimePoint last_lookup_time;
   TimePoint last_open_time;
   TimePoint early_rename_deadline;  // Set by its creation, and cleared by a drain or rename.

@@ -25,8 +25,11 @@ bool IsRewritten(const Inode& known, const Inode& newer) {
 }
 
 bool IsEarlierState(const Inode& state, const Inode& known) {
-  return state.version < known.version || (state.content_version < known.content_version &&
-                                           known.content_version != kLostContentVersion);
+  const bool has_ended_ownership = state.owner.journal && !known.owner.journal &&
+                                   state.owner.generation <= known.owner.generation;
+  return state.version < known.version || has_ended_ownership ||
+         (state.content_version < known.content_version &&
+          known.content_version != kLostContentVersion);
 }
 
 bool OverlapsRelease(const HostInode& inode, uint64_t start_tick) {

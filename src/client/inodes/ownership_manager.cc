@@ -149,6 +149,7 @@ void OwnershipManager::EndOwnership(HostInode& inode) {
   inode.state.owner.journal = {};
   inode.last_name_sequence = {};
   inode.append_yield_deadline = {};
+  inode.first_declined_append_time = kNoDeadline;
   if (inode.content) inode.content->EndOwnership();
   if (inode.handles.empty()) inode.content = nullptr;
   if (inode.directory) inode.directory->entries = {};

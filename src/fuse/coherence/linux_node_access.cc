@@ -302,7 +302,7 @@ Future<pid_t> LinuxNodeAccess::GetProcessId(pid_t thread_id) {
 
 Future<std::optional<std::set<uint32_t>>> LinuxNodeAccess::GetGroups(pid_t thread_id,
                                                                      uint32_t uid) {
-  return threads_.Submit([thread_id, uid] { return ReadUnprivilegedGroups(thread_id, uid); });
+  return threads_.Submit([thread_id, uid] { return ReadGroups(thread_id, uid); });
 }
 
 Future<PositionUse> LinuxNodeAccess::GetPositionUse(DirectCall call) {

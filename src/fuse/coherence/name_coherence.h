@@ -214,6 +214,7 @@ class NameCoherence final : public KernelNameCache {
   // The root's initial mode in the kernel is 0. Its first lookup follows an applied GETATTR.
   bool has_root_permissions_ = false;
   bool is_timer_running_ = false;
+  bool is_refreshing_orphans_ = false;
   bool is_stopped_ = false;
   Notifier change_finished_;
   Notifier raise_finished_;

@@ -74,9 +74,18 @@ Task<> NameCoherence::PruneOrphans(std::vector<InodeId> orphans) {
   if (co_await AwaitUntil(deadline, device_.SendNotifications(std::move(notifications))) != 0)
     co_return;
   while (std::ranges::any_of(nodes, is_in_kernel) && GetTime() < deadline) co_await SleepFor(5ms);
-  for (const KernelNodeId node : nodes) {
-    if (is_in_kernel(node)) links_.RecordPrune(node);
-  }
+  std::erase_if(nodes, [&](KernelNodeId node) { return !is_in_kernel(node); });
+  for (const KernelNodeId node : nodes) links_.RecordPrune(node);
+  if (nodes.empty() || std::exchange(is_refreshing_orphans_, true)) co_return;
+  // An inotify watch also keeps a node, until an entry is pruned while its link count is 0.
+  tasks_.Spawn([this, nodes]() -> Task<> {
+    for (const KernelNodeId node : nodes) {
+      if (is_stopped_ || !links_.IsNameless(node)) continue;
+      co_await RefreshNode(node, std::nullopt, kForgetTimeout);
+      if (!is_stopped_) co_await device_.SendNotifications(std::vector(1, EncodePrune(node.value)));
+    }
+    is_refreshing_orphans_ = false;
+  });
 }
 
 Task<> NameCoherence::RemoveOwnEntries(std::vector<InodeId> orphans) {

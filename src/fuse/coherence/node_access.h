@@ -150,7 +150,7 @@ class NodeAccess {
   }
   // The result is `thread_id` itself if /proc does not show that thread.
   virtual Future<pid_t> GetProcessId(pid_t thread_id) { return MakeReadyFuture(thread_id); }
-  // See ReadUnprivilegedGroups.
+  // See ReadGroups.
   virtual Future<std::optional<std::set<uint32_t>>> GetGroups(pid_t /*thread_id*/,
                                                               uint32_t /*uid*/) {
     return MakeReadyFuture(std::optional<std::set<uint32_t>>());

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "client/inodes/inode_cache.h"
+#include "simulation/simulation_test.h"
 
 namespace hivefs {
 namespace {
@@ -28,7 +29,9 @@ TEST(DirectoryCacheTest, OnlyAContiguousPrefixProvesAbsence) {
   EXPECT_FALSE(cache.List(listing[2].cookie, 10).has_value());
 }
 
-TEST(InodeCacheTest, EvictsOnlyUnusedInodesBeyondItsCapacity) {
+using InodeCacheTest = SimulationTest;
+
+TEST_F(InodeCacheTest, EvictsOnlyUnusedInodesBeyondItsCapacity) {
   InodeCache cache(64 * kKiB);
   const HostInodePointer used = cache.FindOrInsert({1});
   for (uint64_t id = 2; id < 100'000; ++id) {

@@ -246,7 +246,7 @@ TEST_F(RecordPipelineTest, AnEvictionFreesTheNameOfAnIncompleteFrameAndExportsIt
 TEST_F(RecordPipelineTest, AnInterruptedExportStartsAgain) {
   StopWithUncommittedTree();
   EvictHost();
-  for (Duration delay = 1ms; delay < 500ms; delay += delay / 4) {
+  for (Duration delay = 1ms; delay < 500ms; delay += delay / 32) {
     RestartAfterPowerCut(0);
     simulator_.RunFor(delay);
   }
