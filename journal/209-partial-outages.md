@@ -20,7 +20,7 @@ failed, so mere overload does not end flow control. Batches with chunks of an un
 the upload window for ever; those chunks now wait outside it.
 
 Records still commit in order on each metadata shard. A chunk on an unavailable shard therefore delays the
-visibility, though not the fsync, of the host's later files on that metadata shard. Entry [685](685-early-commits.md) ended that.
+visibility, though not the fsync, of the host's later files on that metadata shard.
 
 ## A timeout does not show an outage
 

@@ -15,7 +15,7 @@ A first version failed the journal instead, as for a write error. Another tester
 remount, although the disk had recovered and all records had committed.
 
 The second answered such recalls with an error. A third tester (a model) showed that the host still confirmed new files, which other hosts then read as empty.
-A stale read is worse than a wait, so that was undone. Since [685](685-early-commits.md), later files commit ahead of the unreadable chunk.
+A stale read is worse than a wait, so that was undone.
 
 **Cost.** None. The status shows only the age of the backlog, and the log has the error.
 

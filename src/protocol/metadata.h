@@ -20,7 +20,6 @@
 // in the narrow group of one inode, which ends with the granted lease and is not renewed. It covers
 // all of a non-directory, and the permissions and extended attributes of a directory.
 
-#include <algorithm>
 #include <optional>
 
 #include "base/status.h"
@@ -65,7 +64,7 @@ enum class RegisterOutcome : uint8_t {
 struct RegisterReply {
   RegisterOutcome outcome = RegisterOutcome::kRegistered;
   uint64_t epoch = 0;  // The highest registered mount epoch.
-  Sequence watermark;  // All records up to this one are applied.
+  Sequence watermark;  // The last applied record.
   std::vector<OwnedInode> owned_inodes;
   bool has_earlier_prepares = false;
   std::vector<RetainedFile> retained_files;
@@ -77,12 +76,6 @@ struct RegisterReply {
   // or, for a new one, a journal whose mount is offline or silent.
   bool has_unreachable_changes = false;
   Extension<bool> has_active_journal;  // For a new journal: see OtherJournalState::kActive.
-  // The applied records above the watermark, ascending. See CommitRequest::early_records.
-  Extension<std::vector<Sequence>> early_sequences;  // Absent if there is none.
-
-  bool IsAppliedEarly(Sequence sequence) const {
-    return early_sequences && std::ranges::binary_search(*early_sequences, sequence);
-  }
 };
 
 // Fences earlier mounts and ends their shared locks. It precedes a mount's first change on a shard.
@@ -144,7 +137,6 @@ struct PrepareRequest {
 
 struct CommitReply {
   Sequence watermark;
-  Extension<uint64_t> early_record_count;  // The next of `early_records` was refused.
 };
 
 // Applies `records` in order, skipping those at or below the watermark, and then the releases. If a
@@ -160,9 +152,6 @@ struct CommitRequest {
   std::vector<uint64_t> released_prepare_ids;  // Each was answered.
   bool release_earlier_prepares = false;       // All of earlier mount epochs.
   std::vector<OwnedInode> released_inodes;     // Ignored unless the generation matches.
-  // Applied ahead of their predecessors, none of which may be uncommitted and change one of their
-  // inodes. The watermark passes such a record once it has reached its predecessor.
-  Extension<std::vector<Record>> early_records;
 };
 
 // The detail of a kBusy status.

@@ -68,11 +68,6 @@ void ChunkPusher::EnqueueDeferredChunks() {
   EnqueueChunks(std::exchange(deferred_chunks_, {}));
 }
 
-bool ChunkPusher::IsBlocked(const PendingChunk& chunk) const {
-  return chunk.state == PendingChunkState::kPushing &&
-         (chunk.read_error_count > 0 || monitor_.IsChunkShardUnavailable(chunk.descriptor.hash));
-}
-
 void ChunkPusher::Resume() {
   resume_time_ = TimePoint::min();
   resumed_.NotifyAll();

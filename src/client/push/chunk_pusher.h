@@ -27,8 +27,6 @@ class ChunkPusher {
   // Call when the monitor's results change. The chunks of an unavailable shard wait outside the
   // upload window, so that they do not delay those of other shards.
   void EnqueueDeferredChunks();
-  // True if the shard of `chunk` is unavailable, or if the journal fails to read it.
-  bool IsBlocked(const PendingChunk& chunk) const;
 
   // Starts no upload until `resume_time` or the next call of Resume.
   void PauseUntil(TimePoint resume_time) { resume_time_ = resume_time; }

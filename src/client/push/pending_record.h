@@ -21,7 +21,6 @@ struct PendingRecord {
   size_t payload_size = 0;
   size_t initial_chunk_count = 0;  // `chunks` is cleared if the record no longer needs them.
   TimePoint append_time;
-  bool is_refused_early = false;  // It must wait until it is the first record.
 
   Sequence GetSequence() const { return payload.record.sequence; }
   bool IsSkipRecord() const {

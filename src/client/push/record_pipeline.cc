@@ -193,9 +193,8 @@ Task<Status> RecordPipeline::WaitUntilAllCommitted() {
   std::vector<Task<Status>> waits;
   waits.reserve(session().shards().size());
   for (auto& [id, shard] : session().shards()) {
-    waits.push_back(HasUnsalvagedRecords()
-                        ? shard.WaitUntilRegistered()
-                        : shard.WaitUntilCommittedThrough(shard.GetLastSequence()));
+    waits.push_back(HasUnsalvagedRecords() ? shard.WaitUntilRegistered()
+                                           : shard.WaitUntilCommitted(shard.GetLastSequence()));
   }
   return AwaitAllOk(std::move(waits));
 }

@@ -22,7 +22,7 @@ struct RecordPipelineOptions {
   bool detects_journal_copies = false;
 };
 
-// Journals a host's changes and commits each exactly once, in append order per inode. It belongs to
+// Journals a host's changes and commits each exactly once, in append order per shard. It belongs to
 // the main loop, and outlives the tasks that it returns. No wait has a timeout, and each may be
 // cancelled. Waits for the hive end with the error of the session in which they began.
 class RecordPipeline {

@@ -25,9 +25,6 @@ void SupersedeRegistration(const RegisterReply& reply, RegisterRequest& request)
   constexpr uint64_t kEpochIncrement = 1'000'000;
   request.mount.epoch = std::max(request.mount.epoch, reply.epoch + kEpochIncrement);
   request.journal_end = std::max(request.journal_end, reply.watermark);
-  if (reply.early_sequences && !reply.early_sequences->empty()) {
-    request.journal_end = std::max(request.journal_end, reply.early_sequences->back());
-  }
   request.known_nonces.clear();
 }
 

@@ -6,6 +6,8 @@
 namespace hivefs {
 namespace {
 
+constexpr size_t kMaxCommitRecordCount = 2048;
+constexpr size_t kMaxCommitBytes = 1 * kMiB;
 // The hive's cost is mostly per request, and a batch is divided among all chunk shards.
 constexpr Duration kPrepareDelay = 60ms;
 // Each batch also delays a few fsyncs, so those of chunks that the journal holds are rarer.
@@ -74,12 +76,7 @@ void ShardPipeline::StartReplay(RegisterReply registration,
   has_active_journal_ = registration.has_active_journal.value_or(false);
   has_earlier_prepares_ = registration.has_earlier_prepares;
   last_sequence_ = std::max(last_sequence_, registration.watermark);
-  if (const auto& sequences = registration.early_sequences) {
-    early_sequences_.insert(sequences->begin(), sequences->end());
-  }
-  RemoveEarlyRecords();
   RemoveCommittedRecords(registration.watermark);
-  if (stays_owned) early_commit_time_ = kNoDeadline;
   std::vector<OwnedInode>& owned_inodes = registration.owned_inodes;
   PendingChunkList chunks;
   for (const PendingRecord& record : records_) {
@@ -100,7 +97,7 @@ void ShardPipeline::StartReplay(RegisterReply registration,
 
 Task<> ShardPipeline::FinishReplay(RegisterReply registration) {
   co_await pusher_.WaitUntilResumed();
-  if (!(co_await WaitUntilCommittedThrough(last_sequence_)).ok()) co_return;
+  if (!(co_await WaitUntilCommitted(last_sequence_)).ok()) co_return;
   if (registration.has_earlier_prepares || !registration.owned_inodes.empty()) {
     next_commit_.release_earlier_prepares = registration.has_earlier_prepares;
     if (!(co_await CommitReleases(std::move(registration.owned_inodes))).ok()) co_return;
@@ -246,27 +243,19 @@ void ShardPipeline::RemoveCommittedRecords(Sequence watermark) {
   watermark_ = std::max(watermark_, watermark);
   for (; !records_.empty() && records_.front().payload.record.sequence <= watermark_;
        records_.pop_front()) {
-    FinishRecord(records_.front());
+    PendingRecord& record = records_.front();
+    for (const InodeId inode : ListChangedInodes(record.payload)) {
+      if (GetUncommittedSequence(inode) > watermark_) continue;
+      uncommitted_sequences_.erase(inode);
+      refused_inodes_.erase(inode);
+    }
+    HIVEFS_CHECK(record.byte_count <= backlog_bytes_);
+    backlog_bytes_ -= record.byte_count;
+    if (record.on_committed) record.on_committed(record.payload.record.operation);
+    backlog_.ReleaseRecord(record);
   }
-  // A restored shard may have lost these, and then refuses the next record.
-  if (records_.empty() && !early_sequences_.empty()) {
-    watermark_ = std::max(watermark_, *early_sequences_.rbegin());
-  }
-  early_sequences_.erase(early_sequences_.begin(), early_sequences_.upper_bound(watermark_));
   backlog_.ReleaseJournalSpace();
   progress_.NotifyAll();
-}
-
-void ShardPipeline::FinishRecord(PendingRecord& record) {
-  for (const InodeId inode : ListChangedInodes(record.payload)) {
-    if (!IsCommitted(GetUncommittedSequence(inode))) continue;
-    uncommitted_sequences_.erase(inode);
-    refused_inodes_.erase(inode);
-  }
-  HIVEFS_CHECK(record.byte_count <= backlog_bytes_);
-  backlog_bytes_ -= record.byte_count;
-  if (record.on_committed) record.on_committed(record.payload.record.operation);
-  backlog_.ReleaseRecord(record);
 }
 
 bool ShardPipeline::CanCommitFirstRecord() const {
@@ -282,15 +271,11 @@ Task<> ShardPipeline::RunCommitLoop() {
   };
   while (true) {
     wakeup_ = {};
-    Status status;
-    if (const TimePoint deadline = ScheduleCommit(); deadline <= GetTime()) {
-      status = co_await (IsFirstRecordRefused() ? SkipRefusedRecords() : SendCommit());
-    } else if (const TimePoint early_time = CanCommitEarly() ? early_commit_time_ : kNoDeadline;
-               early_time <= GetTime()) {
-      status = co_await SendEarlyCommit();
-    } else {
-      co_await AwaitUntil(std::min(deadline, early_time), wakeup_.GetFuture());
+    if (const TimePoint deadline = ScheduleCommit(); deadline > GetTime()) {
+      co_await AwaitUntil(deadline, wakeup_.GetFuture());
+      continue;
     }
+    const Status status = co_await (IsFirstRecordRefused() ? SkipRefusedRecords() : SendCommit());
     if (!status.ok()) {
       failure_.SetError(status.WithContext(fmt::format("Commit on shard {}", id_)));
       co_return;
@@ -403,21 +388,12 @@ Task<Status> ShardPipeline::WaitUntilReleasedByReplay(InodeId inode) {
   return WaitUntil([this, inode] { return !IsInherited(inode); });
 }
 
-void ShardPipeline::ExpediteRecords(Sequence sequence) {
+Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence) {
   if (sequence > std::max(awaited_sequence_, watermark_)) {
     awaited_sequence_ = sequence;
     ExpediteChunks();
     wakeup_.SetValue();
   }
-}
-
-Task<Status> ShardPipeline::WaitUntilCommitted(Sequence sequence) {
-  ExpediteRecords(sequence);
-  return WaitUntil([this, sequence] { return IsCommitted(sequence); });
-}
-
-Task<Status> ShardPipeline::WaitUntilCommittedThrough(Sequence sequence) {
-  ExpediteRecords(sequence);
   return WaitUntil([this, sequence] { return watermark_ >= sequence; });
 }
 

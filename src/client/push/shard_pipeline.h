@@ -79,9 +79,7 @@ class ShardPipeline {
   }
   std::span<const std::shared_ptr<PendingChunk>> GetFirstRecordChunks() const;
   Sequence GetLastSequence() const { return last_sequence_; }
-  bool IsCommitted(Sequence sequence) const {
-    return sequence <= watermark_ || early_sequences_.contains(sequence);
-  }
+  bool IsCommitted(Sequence sequence) const { return sequence <= watermark_; }
   // The last uncommitted record that changes `inode`, or {0, 0}.
   Sequence GetUncommittedSequence(InodeId inode) const;
   // The uncommitted operations on `inode`, or nullopt if one of them changes a name.
@@ -92,10 +90,7 @@ class ShardPipeline {
   const std::vector<InodeId>& GetLockedInodes() const { return locked_inodes_; }
   Task<Status> WaitUntilReplayed();
   Task<Status> WaitUntilReleasedByReplay(InodeId inode);
-  // The first also covers the earlier records of that record's inodes, and the second all earlier
-  // records.
   Task<Status> WaitUntilCommitted(Sequence sequence);
-  Task<Status> WaitUntilCommittedThrough(Sequence sequence);
   // After a failure of the journal, waits for the records that it had synced, up to the first whose
   // chunks it cannot deliver.
   Task<> WaitUntilSyncedRecordsCommit();
@@ -106,8 +101,6 @@ class ShardPipeline {
 
  private:
   static constexpr size_t kMaxPrepareHashCount = 4096;
-  static constexpr size_t kMaxCommitRecordCount = 2048;
-  static constexpr size_t kMaxCommitBytes = 1 * kMiB;
 
   // Repeats `request` while the connection is refused, since a new credential can end that.
   template <typename Request>
@@ -127,8 +120,6 @@ class ShardPipeline {
   Task<> FinishReplay(RegisterReply registration);
   void EnqueueRecord(PendingRecord record);
   void RemoveCommittedRecords(Sequence watermark);
-  void FinishRecord(PendingRecord& record);
-  void ExpediteRecords(Sequence sequence);
   Task<Status> WaitUntil(std::function<bool()> condition);
 
   Task<> SendPrepares();
@@ -141,12 +132,6 @@ class ShardPipeline {
   // When the next Commit is due. A change of the result completes wakeup_.
   TimePoint ScheduleCommit();
   Task<Status> SendCommit();
-
-  // In shard_pipeline_early_commits.cc.
-  bool CanCommitEarly() const;
-  std::vector<PendingRecord*> SelectEarlyRecords();
-  Task<Status> SendEarlyCommit();
-  void RemoveEarlyRecords();
 
   // In shard_pipeline_refusals.cc.
   struct Refusal {
@@ -195,9 +180,7 @@ class ShardPipeline {
   absl::flat_hash_map<InodeId, Sequence> uncommitted_sequences_;
   Sequence last_sequence_;
   Sequence watermark_;
-  Sequence awaited_sequence_;           // Records up to this one are sent without delay.
-  std::set<Sequence> early_sequences_;  // The committed records above watermark_.
-  TimePoint early_commit_time_;         // Of the next attempt, or kNoDeadline in a salvage.
+  Sequence awaited_sequence_;  // Records up to this one are sent without delay.
 
   Sequence failed_sequence_;  // Of the record at which the last failed Commit stopped.
   Refusal refusal_;

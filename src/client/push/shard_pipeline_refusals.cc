@@ -94,7 +94,6 @@ Task<Status> ShardPipeline::SkipRefusedRecords() {
 // their chunks may be gone, so a lost chunk is damage only if its file is not discarded.
 Task<> ShardPipeline::MonitorDiscardedFiles() {
   for (; !records_.empty() && failure_.status().ok(); co_await SleepFor(kDiscardCheckInterval)) {
-    if (CanCommitEarly()) wakeup_.SetValue();  // Nothing else reports that a chunk is blocked.
     const PendingRecord& first = records_.front();
     // A skip record may have no subject.
     const InodeId first_file =

@@ -67,8 +67,7 @@ std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
     if (std::erase_if(gaps, [&](Sequence gap) { return gap < record.sequence; }) > 0) {
       affected.insert(owned.begin(), owned.end());
     }
-    const bool is_applied =
-        record.sequence <= registration.watermark || registration.IsAppliedEarly(record.sequence);
+    const bool is_applied = record.sequence <= registration.watermark;
     if (has_gaps || pending.IsSkipRecord()) record.predecessor = predecessor;
     predecessor = std::max(predecessor, record.sequence);
 
@@ -93,27 +92,6 @@ std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
   }
   if (!gaps.empty()) affected.insert(owned.begin(), owned.end());
   return affected;
-}
-
-void SkipEarlyRecords(std::vector<PendingRecord>& records, const RegisterReply& registration,
-                      Sequence damaged_end) {
-  if (!registration.early_sequences) return;
-  for (const Sequence sequence : *registration.early_sequences) {
-    auto next = std::ranges::lower_bound(records, sequence, {}, &PendingRecord::GetSequence);
-    if (next != records.end() && next->GetSequence() == sequence) {
-      next->payload.record.operation = {};
-      next->chunks.clear();
-    } else if (sequence <= damaged_end) {
-      Record skip{.sequence = sequence, .predecessor = registration.watermark};
-      if (next != records.begin()) {
-        skip.predecessor = std::max(skip.predecessor, std::prev(next)->GetSequence());
-      }
-      if (next != records.end()) {
-        next->payload.record.predecessor = std::max(next->payload.record.predecessor, sequence);
-      }
-      records.insert(next, PendingRecord{.payload = {std::move(skip)}});
-    }
-  }
 }
 
 void AddDivergence(PathDivergences& divergences, InodeId inode, Sequence sequence) {

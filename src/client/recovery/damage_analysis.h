@@ -26,11 +26,6 @@ std::set<InodeId> SkipDamagedRecords(std::vector<PendingRecord>& records,
                                      const std::vector<JournalDamage>& damage,
                                      EntryTargets entries = {}, bool has_skipped_records = false);
 
-// Turns the records that the hive has applied early into skip records. Adds one for each such
-// record up to `damaged_end` that is lost, because the watermark stops at each.
-void SkipEarlyRecords(std::vector<PendingRecord>& records, const RegisterReply& registration,
-                      Sequence damaged_end);
-
 // For each inode, the sequence after which its path on the host may differ from the committed one.
 using PathDivergences = std::map<InodeId, Sequence>;
 

@@ -75,15 +75,6 @@ class JournalSalvage {
     return CopyRecordsAfter(records->second, watermark);
   }
 
-  std::vector<PendingRecord> CopyUnappliedRecords(ShardId shard,
-                                                  const RegisterReply& registration) const {
-    std::vector<PendingRecord> records = CopyShardRecords(shard, registration.watermark);
-    std::erase_if(records, [&](const PendingRecord& record) {
-      return registration.IsAppliedEarly(record.GetSequence());
-    });
-    return records;
-  }
-
   // An outdated journal adopts a higher mount epoch, which fences the current copy, only if it has
   // records to replay.
   Task<Result<ShardRegistrations>> RegisterOldIdentity() {
@@ -181,9 +172,6 @@ class JournalSalvage {
     }
     SkipRecordsOfDivergedPaths(chain, GetAppliedSequence(registration), divergences_);
     // GC may have deleted the chunks of a committed record, which is no damage.
-    for (PendingRecord& record : chain) {
-      if (registration.IsAppliedEarly(record.GetSequence())) record.chunks.clear();
-    }
     HIVEFS_CO_TRY(co_await MarkLostChunks(chain, GetAppliedSequence(registration)));
     // After an eviction, the retained files are the ones that unidentified damage may affect.
     for (const RetainedFile& file : registration.retained_files) {
@@ -208,7 +196,7 @@ class JournalSalvage {
       co_await session_.RecordLostChanges(affected);
     }
     UnappliedRecords unapplied{.journal = old_id_,
-                               .records = CopyUnappliedRecords(shard, registration),
+                               .records = CopyShardRecords(shard, registration.watermark),
                                .incomplete_inodes = affected,
                                .is_outdated = is_outdated_};
     if (registration.outcome == RegisterOutcome::kEvicted) {
@@ -238,7 +226,7 @@ class JournalSalvage {
     if (status.ok() || status.code() == ErrorCode::kFenced || !is_outdated_) co_return status;
     registration = HIVEFS_CO_TRY(co_await router_.Call(shard, request_));
     UnappliedRecords refused{.journal = old_id_,
-                             .records = CopyUnappliedRecords(shard, registration),
+                             .records = CopyShardRecords(shard, registration.watermark),
                              .incomplete_inodes = affected,
                              .is_outdated = true};
     refused.follows_gap = status.code() == ErrorCode::kConflict;
@@ -302,8 +290,6 @@ class JournalSalvage {
       registration.has_earlier_prepares = false;
       on_refusal = nullptr;
     }
-    SkipEarlyRecords(chain, registration, contents_.damage.empty() ? Sequence{} : journal_end_);
-    registration.early_sequences.reset();
     PushSession push(environment_, router_, journal_, request_.mount, kMemoryBytes, on_refusal);
     push.backlog().RetainRecord({.position = 0});  // Holds the whole journal.
     ShardPipeline& shard = push.shards().at(id);

@@ -1,6 +1,5 @@
 #include "metadata/state/incomplete_entries.h"
 
-#include "metadata/state/early_records.h"
 #include "metadata/state/planner.h"
 #include "metadata/state/step_effects.h"
 
@@ -8,8 +7,8 @@ namespace hivefs::metadata {
 
 JournalId FindAwaitedJournal(Tables& tables, const StoredEntry& entry) {
   if (!entry.last_record) return {};
-  const JournalId journal = entry.last_record->journal;
-  if (IsRecordApplied(tables, tables.GetJournal(journal), *entry.last_record)) return {};
+  const auto [journal, sequence] = *entry.last_record;
+  if (tables.GetJournal(journal).watermark >= sequence) return {};
   const bool is_owned = tables.FindInode(entry.inode).value_or(Inode{}).owner.journal == journal;
   return is_owned ? journal : JournalId{};
 }
@@ -57,7 +56,7 @@ void RemoveIncompleteEntry(Tables& tables, const Inode& inode) {
 
 void TrackIncompleteEntry(Tables& tables, RecordId record, InodeId inode) {
   JournalState journal = tables.GetJournal(record.journal);
-  if (IsRecordApplied(tables, journal, record)) return;
+  if (record.sequence <= journal.watermark) return;
   journal.incomplete_files[record.sequence] = inode;
   tables.PutJournal(record.journal, std::move(journal));
 }

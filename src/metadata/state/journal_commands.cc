@@ -1,5 +1,4 @@
 #include "metadata/state/commands.h"
-#include "metadata/state/early_records.h"
 #include "metadata/state/eviction.h"
 #include "metadata/state/file_locks.h"
 #include "metadata/state/incomplete_entries.h"
@@ -115,17 +114,11 @@ Status ApplyRecord(ShardState& state, JournalId journal, const Record& record) {
 // Advances the watermark of `journal` over each applied record.
 Status ApplyRecords(ShardState& state, const CommitRequest& command, JournalState& journal) {
   Sequence& watermark = journal.watermark;
-  const JournalId id = command.mount.journal;
-  const auto apply_once = [&](const Record& record) {
-    const bool is_early = record.sequence > watermark &&
-                          IsRecordApplied(state.tables, journal, {id, record.sequence});
-    return is_early ? Status() : ApplyRecord(state, id, record);
-  };
   for (const Record& record : command.records) {
     if (record.sequence <= watermark) continue;
     const Status status =
         record.predecessor == watermark
-            ? apply_once(record)
+            ? ApplyRecord(state, command.mount.journal, record)
             : MakeError(ErrorCode::kConflict, "predecessor {}.{} is not the watermark {}.{}",
                         record.predecessor.mount_epoch, record.predecessor.counter,
                         watermark.mount_epoch, watermark.counter);
@@ -135,27 +128,8 @@ Status ApplyRecords(ShardState& state, const CommitRequest& command, JournalStat
     }
     ResolveIncompleteEntries(state.tables, record, journal);
     watermark = record.sequence;
-    PassEarlyRecords(state.tables, id, journal);
   }
   return {};
-}
-
-// Returns the number of records before the first refused one.
-Result<uint64_t> ApplyEarlyRecords(ShardState& state, JournalId id,
-                                   const std::vector<Record>& records, JournalState& journal) {
-  uint64_t count = 0;
-  Status status;
-  for (; count < records.size(); ++count) {
-    const Record& record = records[count];
-    if (IsRecordApplied(state.tables, journal, {id, record.sequence})) continue;
-    if (record.predecessor < journal.watermark || record.predecessor >= record.sequence) break;
-    status = ApplyRecord(state, id, record);
-    if (!status.ok()) break;
-    TrackEarlyRecord(state.tables, id, journal, record);
-  }
-  if (count > 0) PassEarlyRecords(state.tables, id, journal);
-  if (status.code() == ErrorCode::kUnavailable) return status;
-  return count;
 }
 
 }  // namespace
@@ -181,15 +155,11 @@ Result<RegisterReply> ApplyCommand(ShardState& state, const RegisterCommand& com
   }
   JournalState journal = tables.GetJournal(id);
   RegisterReply reply{.epoch = journal.epoch, .watermark = journal.watermark};
-  if (auto sequences = ListEarlySequences(tables, id, journal); !sequences.empty()) {
-    reply.early_sequences = std::move(sequences);
-  }
   const bool is_new_mount = epoch != journal.epoch || request.nonce != journal.nonce;
   const bool has_missed_mount = journal.epoch != 0 && !request.known_nonces.empty() &&
                                 std::ranges::count(request.known_nonces, journal.nonce) == 0;
   reply.is_outdated = is_new_mount && (has_missed_mount || epoch <= journal.epoch ||
-                                       journal.last_early_sequence.value_or(journal.watermark) >
-                                           request.journal_end);
+                                       journal.watermark > request.journal_end);
   if (is_new_mount) EndEarlierExports(state, id, epoch);
   if (journal.is_evicted) {
     if (!ContinueEviction(tables, id)) {
@@ -258,13 +228,8 @@ Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command
   JournalState journal = tables.GetJournal(id);
   const uint64_t previous_row = std::exchange(journal.outbox_row, tables.outbox().end);
   const Status status = ApplyRecords(state, command, journal);
-  Result<uint64_t> early_count = uint64_t{0};
-  if (status.ok() && command.early_records) {
-    early_count = ApplyEarlyRecords(state, id, *command.early_records, journal);
-  }
-  if (!command.records.empty() || command.early_records) tables.PutJournal(id, journal);
+  if (!command.records.empty()) tables.PutJournal(id, journal);
   HIVEFS_TRY(status);
-  HIVEFS_TRY(early_count.status());
 
   // A host releases a Prepare in the commit after the one that maps its chunks.
   tables.NetWithOutboxRow(previous_row, [&] {
@@ -284,9 +249,7 @@ Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command
       tables.PutInode(*std::move(inode));
     }
   }
-  CommitReply reply{journal.watermark};
-  if (command.early_records) reply.early_record_count = *early_count;
-  return reply;
+  return CommitReply{journal.watermark};
 }
 
 Result<bool> ApplyCommand(ShardState& state, const EvictCommand& command) {
@@ -309,7 +272,6 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ForgetJournalRequest& c
   }
   ReleasePrepares(tables, command.journal, UINT64_MAX);
   DropRetainedCopies(tables, command.journal);
-  ForgetEarlyRecords(tables, command.journal);
   if (JournalState journal = tables.GetJournal(command.journal); journal.awaits_salvage) {
     journal.awaits_salvage.reset();
     tables.PutJournal(command.journal, std::move(journal));

@@ -81,8 +81,6 @@ Result<std::string> NormalizeRow(std::string_view key, std::string_view value) {
       return ReencodeRow<InodeId>(key, 2, value);
     case kExtentTag:
       return ReencodeRow<ExtentPage>(key, 3, value);
-    case kEarlyRecordTag:
-      return ReencodeRow<Sequence>(key, 3, value);
     default:
       return std::string(value);
   }

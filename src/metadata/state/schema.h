@@ -33,7 +33,6 @@ inline constexpr char kRetainedTag = 'V';     // journal, inode -> InodeId of th
 inline constexpr char kExportTag = 'W';       // journal, the export's journal -> its MountId
 inline constexpr char kExtentTag = 'X';       // inode, segment id, end offset -> ExtentPage
 inline constexpr char kOvercountTag = 'Y';    // As kGarbageTag -> nothing; see file_map.h
-inline constexpr char kEarlyRecordTag = 'Z';  // journal, sequence -> its predecessor
 
 // The key offsets of parts of 8 bytes.
 inline constexpr size_t kFirstPartOffset = 1;
@@ -105,7 +104,6 @@ struct JournalState {
   // The journal owned an inode at its eviction, and is not forgotten. A directory leaves no
   // retained copy, but the journal may have new files in it.
   Extension<std::monostate> awaits_salvage;
-  Extension<Sequence> last_early_sequence;  // While it is above the watermark.
 };
 
 struct OwnershipGrant {
