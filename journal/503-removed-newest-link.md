@@ -10,6 +10,7 @@ the names in batches and recalls no owner. Clearing the name at the unlink would
 
 **Cost.** Until the acknowledgement, a rename of a directory takes one more request for each shard with reverted files. All such renames fail while one of these files has lost its newest link.
 
-A reverted file still gave `EIO` after another host had rewritten it, until [682](682-rewritten-reverted-file.md).
+**What remains.** A reverted file still gives `EIO` after another host has rewritten it. The hive does not store when a file was last truncated, nor the journal when it
+marked one, and a changed version alone may be an append to the reverted content. The error is the safe answer, and the acknowledgement ends it.
 
 **Test.** `test_a_rename_above_a_reverted_file_fails_after_its_newest_link_is_removed` and its case of `RevertedTreeTest`.

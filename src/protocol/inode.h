@@ -86,8 +86,6 @@ struct Inode {
   // Of a copy that an eviction retains: the generation of the broken ownership. Absent before
   // 0.3.0.
   Extension<uint64_t> evicted_generation;
-  // Set by a truncation to size 0: the content depends on no ownership of a lower generation.
-  Extension<uint64_t> first_content_generation;
   // Only of an owned file: its size with the committed parts of an unfinished append. The file map
   // includes those parts, but only the owner reads them.
   Extension<uint64_t> unfinished_size;

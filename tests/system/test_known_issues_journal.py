@@ -35,6 +35,16 @@ def test_a_disk_snapshot_from_the_latest_mount_releases_nothing(cluster, mounts)
     assert (mounts[1] / "log").read_bytes() == b"synced"
 
 
+@pytest.mark.xfail(reason="only a truncation on the same host ends the mark", strict=False)
+def test_an_append_succeeds_after_another_host_has_rewritten_a_reverted_file(cluster, mounts):
+    with open_while_partitioned(cluster, ["log"]) as descriptors:
+        write_durably(descriptors["log"], b"synced")
+    cluster.run_admin("host", "evict", "host-0")
+    cluster.start("host-0")
+    (mounts[1] / "log").write_bytes(b"rewritten")
+    open(mounts[0] / "log", "ab").close()
+
+
 @pytest.mark.xfail(reason="no request marks the end of an uncached O_SYNC call", strict=False)
 def test_an_eviction_leaves_all_or_nothing_of_a_direct_synchronous_append(cluster, mounts):
     content = bytes(2 * MIB) + generate_bytes(MIB)  # The zeros commit without an upload.

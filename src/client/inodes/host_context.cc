@@ -2,7 +2,6 @@
 
 #include <cerrno>
 
-#include "protocol/metadata_admin.h"
 #include "transfer/inode_paths.h"
 
 namespace hivefs {
@@ -33,19 +32,13 @@ Status HostContext::CheckNoLostChanges(InodeId inode) const {
   return pipeline->journal().GetRevertedInodes().Contains(inode) ? MakeLossError(inode) : Status();
 }
 
-Task<Status> HostContext::CheckNoLostChangesAfterSalvage(InodeId inode) {
+Task<Status> HostContext::CheckNoLostChangesAfterSalvage(InodeId inode) const {
   HIVEFS_CO_TRY(co_await pipeline->WaitUntilRegistered(GetShardOf(inode)));
-  if (CheckNoLostChanges(inode).ok()) co_return Status();
-  const std::set<InodeId> ids{inode};
-  HIVEFS_CO_TRY(co_await ForgetRewrittenFiles(ids));
   co_return CheckNoLostChanges(inode);
 }
 
 Task<Status> HostContext::ReportLostChanges(HostInodePointer inode) {
   const InodeId id = inode->id();
-  const RevertedInodes& reverted = pipeline->journal().GetRevertedInodes();
-  const std::set<InodeId> files = inode->directory ? reverted.listed_inodes() : std::set{id};
-  HIVEFS_CO_TRY(co_await ForgetRewrittenFiles(files));
   while (inode->directory && !inodes_with_unmarked_ancestors.empty()) {
     const std::set<InodeId> ids = inodes_with_unmarked_ancestors;
     InodeAncestors ancestors = HIVEFS_CO_TRY(co_await FindInodeAncestors(*router, ids));
@@ -57,6 +50,7 @@ Task<Status> HostContext::ReportLostChanges(HostInodePointer inode) {
   HIVEFS_CO_TRY(CheckNoLostChanges(id));
   if (!inode->directory) co_return Status();
   // Other hosts can move a reverted inode, so its ancestors are read for each rename.
+  const RevertedInodes& reverted = pipeline->journal().GetRevertedInodes();
   const InodeAncestors ancestors =
       HIVEFS_CO_TRY(co_await FindInodeAncestors(*router, reverted.listed_inodes()));
   const bool may_contain_loss =
@@ -68,28 +62,6 @@ void HostContext::ForgetLostChanges(InodeId inode) {
   pipeline->journal().EraseRevertedInode(inode);
   inodes_with_unmarked_ancestors.erase(inode);
   inodes_with_unreported_loss.erase(inode);
-}
-
-Task<Status> HostContext::ForgetRewrittenFiles(std::set<InodeId> ids) {
-  const RevertedInodes& reverted = pipeline->journal().GetRevertedInodes();
-  std::map<ShardId, std::set<InodeId>> files_by_shard;
-  for (const InodeId id : ids) {
-    if (reverted.FindGeneration(id)) files_by_shard[GetShardOf(id)].insert(id);
-  }
-  for (auto& [shard, files] : files_by_shard) {
-    while (!files.empty()) {
-      InspectInodesRequest request;
-      while (!files.empty() && request.inodes.size() < kMaxReplyEntryCount) {
-        request.inodes.push_back(files.extract(files.begin()).value());
-      }
-      const InspectInodesReply reply = HIVEFS_CO_TRY(co_await router->Call(shard, request));
-      for (const Inode& file : reply.inodes) {
-        const uint64_t lost_generation = reverted.FindGeneration(file.id).value_or(UINT64_MAX);
-        if (file.first_content_generation.value_or(0) > lost_generation) ForgetLostChanges(file.id);
-      }
-    }
-  }
-  co_return Status();
 }
 
 Task<Status> HostContext::DrainForNewName(HostInodePointer inode) {

@@ -57,12 +57,10 @@ struct HostContext {
   // Fails with EIO if changes of `inode` will never commit.
   Status CheckNoLostChanges(InodeId inode) const;
   // The same once a salvage in progress has ended, for a change that is about to be a request.
-  Task<Status> CheckNoLostChangesAfterSalvage(InodeId inode);
+  Task<Status> CheckNoLostChangesAfterSalvage(InodeId inode) const;
   // CheckNoLostChanges for a rename or a link. For a directory, it covers all inodes below it.
   Task<Status> ReportLostChanges(HostInodePointer inode);
   void ForgetLostChanges(InodeId inode);
-  // Calls ForgetLostChanges for those of `ids` that were truncated to size 0 after their loss.
-  Task<Status> ForgetRewrittenFiles(std::set<InodeId> ids);
   // DrainInode and ReportLostChanges, before a rename or a link.
   Task<Status> DrainForNewName(HostInodePointer inode);
 };

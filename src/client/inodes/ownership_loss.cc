@@ -47,10 +47,6 @@ void ApplyOwnershipLoss(HostContext& host, OwnershipManager& ownership, const Ow
       if (loses_changes) {
         spdlog::warn("inode {} has lost uncommitted changes", inode->id());
         RecordLostChanges(host, inode->id());
-        if (inode->state.IsRegularFile()) {
-          host.pipeline->journal().SetRevertedGeneration(inode->id(),
-                                                         inode->state.owner.generation);
-        }
         IsolateDiscardedVersion(host, *inode);
       } else {
         IsolateStaleMappings(host, *inode);

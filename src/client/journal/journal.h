@@ -111,7 +111,6 @@ class Journal {
   virtual void AcknowledgeLostChanges() = 0;
   // The inodes given to RecordLostChanges since the acknowledgement, stored like the flag.
   virtual const RevertedInodes& GetRevertedInodes() const = 0;
-  virtual void SetRevertedGeneration(InodeId inode, uint64_t generation) = 0;
   virtual void EraseRevertedInode(InodeId inode) = 0;
   // Whether a salvage may have committed skip records in place of some records. ResetIdentity
   // clears it.

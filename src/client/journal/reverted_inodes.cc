@@ -8,21 +8,13 @@ RevertedInodes::RevertedInodes(const StoredRevertedInodes& stored)
     : change_count_(stored.change_count),
       inodes_(stored.inodes.begin(), std::ranges::find(stored.inodes, InodeId{})),
       overflow_first_(stored.overflow_first),
-      overflow_last_(stored.overflow_last) {
-  for (size_t index = 0; index < stored.generations.size(); ++index) {
-    const uint32_t generation = stored.generations[index];
-    if (generation != 0) generations_[stored.inodes[index]] = generation;
-  }
-}
+      overflow_last_(stored.overflow_last) {}
 
 // Ids grow with time, so the range covers the newest inodes, which have the fewest between them.
 StoredRevertedInodes RevertedInodes::Encode() const {
   StoredRevertedInodes stored{change_count_, overflow_first_, overflow_last_};
   auto inode = inodes_.begin();
   for (size_t index = 0; index < stored.inodes.size() && inode != inodes_.end(); ++index) {
-    if (index < stored.generations.size() && generations_.contains(*inode)) {
-      stored.generations[index] = generations_.at(*inode);
-    }
     stored.inodes[index] = *inode++;
   }
   if (inode == inodes_.end()) return stored;
@@ -36,27 +28,13 @@ bool RevertedInodes::Contains(InodeId inode) const {
                                      !erased_overflow_inodes_.contains(inode));
 }
 
-std::optional<uint64_t> RevertedInodes::FindGeneration(InodeId inode) const {
-  const auto found = generations_.find(inode);
-  if (found == generations_.end()) return std::nullopt;
-  return found->second;
-}
-
 void RevertedInodes::Insert(const std::set<InodeId>& inodes) {
   for (const InodeId inode : inodes) {
     if (inode && inodes_.insert(inode).second) ++change_count_;
-    change_count_ += generations_.erase(inode);
   }
 }
 
-void RevertedInodes::SetGeneration(InodeId inode, uint64_t generation) {
-  if (!inodes_.contains(inode) || generation == 0 || generation > UINT32_MAX) return;
-  generations_[inode] = static_cast<uint32_t>(generation);
-  ++change_count_;
-}
-
 void RevertedInodes::Erase(InodeId inode) {
-  generations_.erase(inode);
   change_count_ += inodes_.erase(inode);
   if (Contains(inode)) erased_overflow_inodes_.insert(inode);
 }

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <array>
-#include <map>
-#include <optional>
 #include <set>
 
 #include "base/ids.h"
@@ -16,7 +14,6 @@ struct StoredRevertedInodes {
   InodeId overflow_first;
   InodeId overflow_last;
   std::array<InodeId, 320> inodes{};
-  std::array<uint32_t, 64> generations{};  // Of the first of `inodes`; 0 if unknown.
 };
 
 // The inodes that have lost changes of this host. Once it has been stored with more inodes than
@@ -32,19 +29,13 @@ class RevertedInodes {
   const std::set<InodeId>& listed_inodes() const { return inodes_; }
   bool HasOverflow() const { return static_cast<bool>(overflow_last_); }
 
-  // The ownership generation of the lost changes of `inode`, if it is known.
-  std::optional<uint64_t> FindGeneration(InodeId inode) const;
-
-  // The generations of `inodes` become unknown.
   void Insert(const std::set<InodeId>& inodes);
-  void SetGeneration(InodeId inode, uint64_t generation);
   void Erase(InodeId inode);
   void Clear();
 
  private:
   uint64_t change_count_;
   std::set<InodeId> inodes_;
-  std::map<InodeId, uint32_t> generations_;
   InodeId overflow_first_;
   InodeId overflow_last_;
   std::set<InodeId> erased_overflow_inodes_;  // Not stored.

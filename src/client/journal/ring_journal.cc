@@ -333,11 +333,6 @@ void RingJournal::AcknowledgeLostChanges() {
   sync_requested_.NotifyAll();
 }
 
-void RingJournal::SetRevertedGeneration(InodeId inode, uint64_t generation) {
-  reverted_inodes_.SetGeneration(inode, generation);
-  sync_requested_.NotifyAll();
-}
-
 void RingJournal::EraseRevertedInode(InodeId inode) {
   if (!reverted_inodes_.Contains(inode)) return;
   reverted_inodes_.Erase(inode);

@@ -53,7 +53,6 @@ class RingJournal final : public Journal {
   void RecordLostChanges(const std::set<InodeId>& reverted_inodes) override;
   void AcknowledgeLostChanges() override;
   const RevertedInodes& GetRevertedInodes() const override { return reverted_inodes_; }
-  void SetRevertedGeneration(InodeId inode, uint64_t generation) override;
   void EraseRevertedInode(InodeId inode) override;
   bool HasSkippedRecords() const override { return marks_.has_skipped_records != 0; }
   Task<Status> MarkSkippedRecords() override;

@@ -24,11 +24,8 @@ Task<Status> AttributeWriter::Apply(HostInodePointer inode, SetAttributesOperati
   };
   BusyRetry retry(host_.options.write_wait, interrupt);
   while (true) {
-    if (DependsOnEarlierChanges(operation, *inode) && !host_.CheckNoLostChanges(inode->id()).ok()) {
-      const std::set<InodeId> ids{inode->id()};
-      HIVEFS_CO_TRY(co_await host_.ForgetRewrittenFiles(ids));
+    if (DependsOnEarlierChanges(operation, *inode))
       HIVEFS_CO_TRY(host_.CheckNoLostChanges(inode->id()));
-    }
     const Result<bool> is_applied = co_await start_attempt();
     if (!is_applied.ok()) {
       HIVEFS_CO_TRY(co_await retry.WaitAfter(is_applied.status()));

@@ -70,12 +70,8 @@ Task<> ExportSession::Close() {
                       GetTime() + kUnregisterTimeout);
 }
 
-Task<> ExportSession::RecordLostChanges(std::set<InodeId> reverted_inodes,
-                                        std::map<InodeId, uint64_t> generations) {
+Task<> ExportSession::RecordLostChanges(std::set<InodeId> reverted_inodes) {
   journal_.RecordLostChanges(reverted_inodes);
-  for (const auto& [inode, generation] : generations) {
-    journal_.SetRevertedGeneration(inode, generation);
-  }
   // A failed journal keeps all its records, and must not prevent their export.
   std::ignore = co_await journal_.Checkpoint();
 }

@@ -31,8 +31,7 @@ class ExportSession {
   Timestamp GetWallTime() const { return environment_.GetWallTime(); }
 
   // Journal::RecordLostChanges, durably. It precedes whatever discards or skips the records.
-  Task<> RecordLostChanges(std::set<InodeId> reverted_inodes,
-                           std::map<InodeId, uint64_t> generations = {});
+  Task<> RecordLostChanges(std::set<InodeId> reverted_inodes);
   // Creates /lost+found/`name`, or /lost+found-`name` if that is refused, and returns its path.
   Task<Result<std::string>> CreateOutputDirectory(std::string name);
   // Returns the directory at the absolute `path`. Missing ones are created, private to root, and

@@ -63,14 +63,6 @@ std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapp
   return files;
 }
 
-std::map<InodeId, uint64_t> ListLastGenerations(const std::map<InodeId, ExportedFile>& files) {
-  std::map<InodeId, uint64_t> generations;
-  for (const auto& [inode, file] : files) {
-    if (!file.changes.empty()) generations[inode] = file.changes.back()->payload.record.generation;
-  }
-  return generations;
-}
-
 // Returns the state of `file` before its changes, and marks it incomplete if that is gone.
 Task<Result<Inode>> LoadBaseInode(ShardRouter& router, ExportedFile& file) {
   if (file.create) co_return MakeInode(*file.create, {}, {});
@@ -295,11 +287,11 @@ Task<Status> ExportFiles(ExportSession& session, std::string directory_name,
     for (const InodeId inode : ListChangedInodes(record.payload)) reverted_inodes.insert(inode);
   }
   if (reverted_inodes.empty()) co_return Status();
-  std::map<InodeId, ExportedFile> files = GroupRecordsByFile(unapplied);
-  co_await session.RecordLostChanges(std::move(reverted_inodes), ListLastGenerations(files));
+  co_await session.RecordLostChanges(std::move(reverted_inodes));
   const std::string output_directory =
       HIVEFS_CO_TRY(co_await session.CreateOutputDirectory(directory_name));
   HIVEFS_CO_TRY(co_await ExportNameChanges(session, output_directory, unapplied));
+  std::map<InodeId, ExportedFile> files = GroupRecordsByFile(unapplied);
   if (files.empty()) co_return Status();
   std::vector<InodeId> inodes;
   inodes.reserve(files.size());

@@ -81,6 +81,7 @@ Task<> NameCoherence::PruneOrphans(std::vector<InodeId> orphans) {
   tasks_.Spawn([this, nodes]() -> Task<> {
     for (const KernelNodeId node : nodes) {
       if (is_stopped_ || !links_.IsNameless(node)) continue;
+      std::ignore = co_await filesystem_.GetAttributes(nodes_.GetInode(node));
       co_await RefreshNode(node, std::nullopt, kForgetTimeout);
       if (!is_stopped_) co_await device_.SendNotifications(std::vector(1, EncodePrune(node.value)));
     }

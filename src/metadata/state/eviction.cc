@@ -52,7 +52,6 @@ void RemoveUnfinishedAppend(Tables& tables, const Inode& inode) {
       .inode = inode.id, .size = inode.attributes.size, .time = inode.attributes.change_time};
   ApplySteps(tables, inode.owner.journal, {truncation});
   Inode truncated = *tables.ShareInode(inode.id);
-  truncated.first_content_generation = inode.first_content_generation;  // This is no rewrite.
   tables.PutInode(std::move(truncated));
 }
 

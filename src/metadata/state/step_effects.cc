@@ -174,9 +174,6 @@ void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperati
   // An earlier step of the same command can invalidate the check.
   if (!ApplySetAttributes(change, inode).ok()) return;
   const uint64_t size = inode.attributes.size;
-  if (change.size == 0U && tables.has_rules(RuleVersion::k3)) {
-    inode.first_content_generation = inode.owner.generation + (inode.owner.journal ? 0 : 1);
-  }
   if (size == old_size) return;
   inode.RecordBytesChange(tables.log_index());
   if (size < old_size) TruncateExtents(tables, inode, size);
