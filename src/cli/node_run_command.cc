@@ -13,6 +13,7 @@
 #include "cli/options.h"
 #include "cli/process.h"
 #include "config/machine.h"
+#include "config/paths.h"
 #include "io/credentials.h"
 #include "io/posix_file.h"
 #include "io/tcp_socket.h"
@@ -45,6 +46,18 @@ void RestartProcess(const std::string& config_path) {
   execl(program.c_str(), program.c_str(), "node", "run", "--config", config_path.c_str(), nullptr);
 }
 
+// A manual run with the configuration of hivefs-node.service must find that unit's records.
+std::string SelectNodeStateDirectory(const std::string& config_path) {
+  constexpr const char* kUnitStateDirectory = "/var/lib/hivefs-node";
+  if (const char* directory = secure_getenv("STATE_DIRECTORY")) return directory;
+  if (std::error_code error;
+      std::filesystem::equivalent(config_path, "/etc/hivefs/node.toml", error) &&
+      (PathExists(kUnitStateDirectory) || CreateLocalDirectories(kUnitStateDirectory).ok())) {
+    return kUnitStateDirectory;
+  }
+  return std::filesystem::absolute(config_path).parent_path();
+}
+
 Result<NodeOptions> CreateNodeOptions(const Config& config) {
   if (!config.node) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -68,10 +81,7 @@ Result<NodeOptions> CreateNodeOptions(const Config& config) {
   for (const std::string& directory : node.data_directories) {
     options.mount_points[directory] = FindMountPoint(directory);
   }
-  const char* state_directory = secure_getenv("STATE_DIRECTORY");  // Set by systemd.
-  options.state_directory = state_directory != nullptr
-                                ? state_directory
-                                : std::filesystem::absolute(config.path).parent_path();
+  options.state_directory = SelectNodeStateDirectory(config.path);
   if (node.gc_interval) options.control.gc_interval = *node.gc_interval;
   if (node.dead_node_timeout) options.control.dead_node_timeout = *node.dead_node_timeout;
   if (node.planned_stop_timeout) options.control.planned_stop_timeout = *node.planned_stop_timeout;

@@ -1,0 +1,34 @@
+"""A manual `node run` shares the records of the systemd unit."""
+
+import os
+
+import pytest
+
+from harness.commands import HIVEFS, run_command
+
+SCRIPT = """
+cd "$1"
+mount -t tmpfs none /etc
+mount -t tmpfs none /var/lib
+ln -s "$PWD/config/node-0" /etc/hivefs
+rm -f config/node-0/*.{disks,generation,authority}
+mv node-0 disk
+mkdir node-0 /var/lib/hivefs-node
+mount --bind disk node-0
+STATE_DIRECTORY=/var/lib/hivefs-node "$0" node run --config config/node-0/node.toml &
+until compgen -G '/var/lib/hivefs-node/*.authority'; do kill -0 $!; sleep 0.1; done
+kill $!
+wait
+umount node-0
+timeout 10 "$0" node run --config config/node-0/node.toml
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="unshare needs root")
+def test_a_manual_run_refuses_an_unmounted_first_disk(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=0, replicas=1)
+    cluster.kill("node-0")
+    command = ["unshare", "--mount", "bash", "-ec", SCRIPT, HIVEFS, cluster.directory]
+    result = run_command(*command, check=False)
+    assert result.returncode == 1 and "not mounted" in result.stderr, result.stderr
+    assert not os.listdir(cluster.directory / "node-0")
