@@ -63,8 +63,10 @@ Result<Config> CreateAdminCredentials(const std::string& pool_directory, const S
                      "{} belongs to an existing pool; choose another directory", path);
   }
   HIVEFS_TRY(CreateLocalDirectories(directory));
-  HIVEFS_TRY(ReplaceFileContents(admin.authority_path, CreateCertificateAuthority()));
-  HIVEFS_TRY(WriteCredential(admin, Role::kAdmin, "admin", admin.credential_path));
+  const std::string authority = CreateCertificateAuthority();
+  const std::string credential = HIVEFS_TRY(IssueCredential(authority, Role::kAdmin, "admin"));
+  HIVEFS_TRY(ReplaceFileContents(admin.authority_path, authority));
+  HIVEFS_TRY(ReplaceFileContents(admin.credential_path, credential));
   return admin;
 }
 
@@ -107,7 +109,17 @@ Result<std::string> ReadAuthority(const Config& admin) {
                      "admin.toml that `hivefs init` wrote",
                      admin.path);
   }
-  return ReadFileContents(admin.authority_path);
+  std::string authority = HIVEFS_TRY(ReadFileContents(admin.authority_path));
+  const Result<CredentialInfo> current = InspectCredentialFile(admin.credential_path);
+  // `credential issue` must be able to replace a missing or expired admin credential.
+  if (!current.ok()) return authority;
+  const std::string probe = HIVEFS_TRY(IssueCredential(authority, Role::kAdmin, "admin"));
+  const CredentialInfo issued = HIVEFS_TRY(InspectCredential(probe));
+  if (issued.authority_digest == current->authority_digest) return authority;
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "authority {} belongs to another pool than {}; restore this pool's authority, "
+                   "or remove the credential if that is the wrong file",
+                   admin.authority_path, admin.credential_path);
 }
 
 Status WriteCredential(const Config& admin, Role role, const std::string& name,

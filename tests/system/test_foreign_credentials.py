@@ -96,3 +96,19 @@ def test_a_node_is_not_added_without_the_authority(cluster):
     (cluster.directory / "authority.pem").unlink()
     assert cluster.run_admin("node", "add", "n1=127.0.0.1:1", check=False).returncode == 1
     assert len(cluster.query_admin("node", "list")["nodes"]) == 1
+
+
+def test_no_command_issues_a_credential_with_a_foreign_authority(cluster, other_pool):
+    shutil.copy(other_pool / "authority.pem", cluster.directory)
+    path = cluster.get_config_path("node-0").with_suffix(".pem")
+    expected = path.read_bytes()
+    for arguments in (
+        ["credential", "renew", path],
+        ["credential", "issue", "--role=node", "--name=node-0", path],
+        ["host", "add", "h1"],
+        ["node", "add", "n1=127.0.0.1:1"],
+    ):
+        result = cluster.run_admin(*arguments, check=False)
+        assert result.returncode == 1 and "authority.pem belongs to another pool" in result.stderr
+    assert path.read_bytes() == expected
+    assert len(cluster.query_admin("node", "list")["nodes"]) == 1
