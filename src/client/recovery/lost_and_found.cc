@@ -24,7 +24,8 @@ struct ExportedFile {
   std::vector<const PendingRecord*> changes;
   bool is_incomplete = false;
   std::string path;
-  bool is_removed = false;  // Another file may have had `path` last.
+  bool is_removed = false;   // Another file may have had `path` last.
+  bool is_unlinked = false;  // The hive has removed its last name, for this host or another.
 };
 
 // An ownership ends only after its records have committed. So a restore has undone those of the
@@ -61,6 +62,15 @@ std::map<InodeId, ExportedFile> GroupRecordsByFile(const UnappliedRecords& unapp
     if (files.contains(inode)) files[inode].base_inode = copy;
   }
   return files;
+}
+
+// An unlink that is a request leaves no record, but another file with the same path reveals it.
+void MarkReplacedFiles(std::map<InodeId, ExportedFile>& files) {
+  std::map<std::string_view, size_t> path_counts;
+  for (const auto& [inode, file] : files) ++path_counts[file.path];
+  for (auto& [inode, file] : files) {
+    if (file.is_unlinked && path_counts[file.path] > 1) file.is_removed = true;
+  }
 }
 
 // Returns the state of `file` before its changes, and marks it incomplete if that is gone.
@@ -300,15 +310,19 @@ Task<Status> ExportFiles(ExportSession& session, std::string directory_name,
     if (file.base_inode && file.base_inode != inode) inodes.push_back(file.base_inode);
   }
   const auto paths = co_await FindUncommittedPaths(session.GetRouter(), unapplied.records, inodes);
-
-  // Directories come first, so that no file takes the name of one.
-  Semaphore concurrency(kConcurrentFileCount);
-  std::vector<Task<Status>> exports;
   for (auto& [inode, file] : files) {
     // A retained copy keeps the path of a file that has been removed.
     const bool has_lost_path = file.base_inode && paths.at(inode).path.starts_with("/<inode ");
     file.path = output_directory + paths.at(has_lost_path ? file.base_inode : inode).path;
     file.is_removed = paths.at(inode).is_removed;
+    file.is_unlinked = has_lost_path || paths.at(inode).is_orphan;
+  }
+  MarkReplacedFiles(files);
+
+  // Directories come first, so that no file takes the name of one.
+  Semaphore concurrency(kConcurrentFileCount);
+  std::vector<Task<Status>> exports;
+  for (auto& [inode, file] : files) {
     const bool is_directory = file.create && S_ISDIR(file.create->mode) && !file.is_removed;
     const std::string path = is_directory ? file.path : file.path.substr(0, file.path.rfind('/'));
     const InodeId directory = HIVEFS_CO_TRY(co_await session.CreateDirectories(path));

@@ -69,7 +69,8 @@ Task<std::map<InodeId, UncommittedPath>> FindUncommittedPaths(
             ? history.new_names.empty()
             : history.removed_committed_names.contains(path.substr(path.rfind('/') + 1));
     const bool has_unknown_name = !committed.is_current && !committed.is_orphan;
-    paths[inodes[index]] = {std::move(path), is_removed || has_unknown_name};
+    paths[inodes[index]] = {std::move(path), is_removed || has_unknown_name,
+                            committed.is_orphan && suffixes[index].empty()};
   }
   co_return paths;
 }

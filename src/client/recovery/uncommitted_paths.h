@@ -12,7 +12,8 @@ namespace hivefs {
 struct UncommittedPath {
   std::string path;  // Absolute.
   bool is_removed =
-      false;  // The records remove or replace this name, and leave no other known one.
+      false;               // The records remove or replace this name, and leave no other known one.
+  bool is_orphan = false;  // A committed change, by any host, has removed the last name.
 };
 
 // Returns the path that each of `inodes` would have, or would last have had, if `records` were
