@@ -151,6 +151,26 @@ bool IsFromTornTail(const JournalEntryHeader& header, const JournalSuperblock& s
          header.sequence.mount_epoch != superblock.mount_epoch;
 }
 
+// After an error, reads each block alone, so that the error names the block. It is not treated as
+// damage: EIO can be transient, and a salvage is irreversible.
+Task<Result<Buffer>> ReadScanWindow(const JournalFile& file, uint64_t position, uint64_t size) {
+  Result<Buffer> window = co_await file.ReadRing(position, size);
+  if (window.status().code() != ErrorCode::kErrno) co_return window;
+  BufferList blocks;
+  for (const uint64_t end = position + size; position < end; position += blocks.back().size()) {
+    const uint64_t length = std::min(end - position, kDiskBlockSize - (position % kDiskBlockSize));
+    const Result<Buffer> block = co_await file.ReadRing(position, length);
+    if (!block.ok()) {
+      const uint64_t offset = kJournalRingOffset + (position % file.superblock().capacity);
+      co_return block.status().WithContext(
+          fmt::format("block {} is unreadable (see \"Unreadable journal\" in the runbook)",
+                      offset / kDiskBlockSize));
+    }
+    blocks.push_back(*block);
+  }
+  co_return JoinBuffers(blocks);
+}
+
 }  // namespace
 
 Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
@@ -166,7 +186,7 @@ Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
   for (uint64_t required_size = kHeaderSize; position + required_size <= limit;) {
     if (window.size() < required_size) {
       const uint64_t size = std::min(std::max(required_size, kReadSize), limit - position);
-      window = HIVEFS_CO_TRY(co_await file.ReadRing(position, size));
+      window = HIVEFS_CO_TRY(co_await ReadScanWindow(file, position, size));
     }
     required_size = kHeaderSize;
     const auto header = FindJournalHeader(window.view(), position, superblock.salt);
