@@ -27,6 +27,7 @@ constexpr uint64_t kMinReadaheadBytes = 256 * kKiB;
 constexpr uint64_t kMaxReadaheadBytes = 48 * kMiB;
 constexpr uint64_t kRequestsPerWindow = 6;
 constexpr Duration kReadaheadIdleTimeout = 500ms;
+constexpr Duration kReadStallTimeout = 1s;
 
 std::vector<Extent> ListExtents(const std::vector<FilePart>& parts, bool includes_uncommitted) {
   std::vector<Extent> extents;
@@ -38,10 +39,20 @@ std::vector<Extent> ListExtents(const std::vector<FilePart>& parts, bool include
   return extents;
 }
 
+// A read that waits for an unreachable shard must not block the reads of other shards.
+Task<> HoldReadPermit([[maybe_unused]] Semaphore::Permit permit) {
+  co_await SleepFor(kReadStallTimeout);
+}
+
 }  // namespace
 
 Task<Result<BufferList>> FileReader::Read(uint64_t offset, size_t length) {
   if (offset >= kMaxFileSize) co_return BufferList();
+  TaskScope permit_scope;
+  if (length > kMaxSmallReadBytes) {
+    Semaphore::Permit permit = co_await registry_.read_budget.Acquire(length);
+    permit_scope.Spawn(HoldReadPermit(std::move(permit)));
+  }
   ChunkHash missing_hash;
   for (int missing_count = 0;;) {
     auto parts = HIVEFS_CO_TRY(co_await ResolveParts(offset, offset + length));

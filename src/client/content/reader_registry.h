@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "async/semaphore.h"
 #include "base/units.h"
 
 namespace hivefs {
@@ -14,6 +15,8 @@ struct ReaderRegistry {
   // The length of the last read stream that reached the end of its file, until another starts.
   uint64_t finished_stream_bytes = 0;
   uint64_t read_bytes = 0;
+  // Bounds the large reads in progress: the kernel sends all requests of an O_DIRECT call at once.
+  Semaphore read_budget{64 * kMiB};
 };
 
 }  // namespace hivefs
