@@ -324,6 +324,13 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [428](428-earlier-release-on-upgraded-disks.md) Release 0.2.0 started on upgraded disks
 - [429](429-unexplained-audit-failures.md) Audit failures whose records are gone
 - [430](430-two-races-in-ci.md) Two races that failed CI
+- [720](720-state-directory-of-a-manual-run.md) A manual `node run` missed the unit's records
+- [721](721-authority-of-another-pool.md) Another pool's authority issued credentials
+- [722](722-restore-undoes-revocations.md) A restore of the whole pool undoes revocations (open)
+- [723](723-export-of-an-unlinked-file.md) An unlinked file's export took the path of its successor
+- [724](724-unreadable-journal-block.md) One unreadable journal block failed the mount
+- [725](725-memory-of-direct-reads.md) A large direct read was buffered whole
+- [726](726-readahead-delays-release.md) Pending readahead keeps a closed file's lock and ownership (open)
 
 ## Bugs of release 0.2.0 and of its fixes: names and permissions
 
