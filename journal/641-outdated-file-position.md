@@ -16,7 +16,7 @@ After an io_uring call at the position, the next call at that same position gets
 | Refuse each repeated offset of an io_uring worker | A database or QEMU rewrites its header with an explicit offset. A read, or a write with `O_DIRECT`, may have no worker. |
 | Move the second write to the end of the first | A seek back to the same position sends no request. |
 
-**Cost.** Each request of such a descriptor needs a worker and two reads of `/proc`, and an asynchronous one a read for each of its process's descriptors. We did not measure that.
+**Cost.** Each request of such a descriptor needs a worker and two reads of `/proc`, and an asynchronous one a read for each of its process's descriptors. [740](740-misattributed-ring-entries.md) has measurements.
 A program that seeks back to the start of its only io_uring call gets `ESPIPE` too. A waiting write of a hidden write-only descriptor has the gaps of a cached write.
 
 **What remains.** A read-write descriptor of a caller that `/proc` hides: each of its requests could be a `pwrite`. `test_hidden_ring_write_at_the_position_overwrites_nothing` is expected to fail.

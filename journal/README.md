@@ -415,3 +415,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [661](661-writeback-before-a-refused-write.md) A writeback stored the bytes of a write that then failed
 - [662](662-timeouts-that-decide-a-byte.md) The three timeouts that decided a byte (partly open)
 - [646](646-restarted-call-retook-the-inode-lock.md) A restarted call took the inode lock again, and returned `ESTALE`
+- [740](740-misattributed-ring-entries.md) `PositionGuard` attributed requests to the wrong io_uring entries (partly open)

@@ -105,8 +105,8 @@ Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, F
 Task<Result<BufferList>> ReadDirectly(FuseRequest& request, FileHandleId handle, FileRange range,
                                       int open_flags) {
   FileCoherence& files = request.context().files;
-  const bool outdates_position =
-      HIVEFS_CO_TRY(co_await files.AdmitOffset(request.GetCall(handle), range, open_flags));
+  const bool outdates_position = HIVEFS_CO_TRY(
+      co_await files.AdmitOffset(request.GetCall(handle), range, open_flags, /*is_write=*/false));
   Result<BufferList> data =
       co_await request.filesystem().Read(handle, range.begin, range.end - range.begin);
   if (outdates_position && (!data.ok() || GetTotalSize(*data) == 0)) {
@@ -168,7 +168,8 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
   Result<bool> outdates_position = false;
   if (flags.is_direct && (flags.open_flags & O_APPEND) == 0) {
     const FileRange range{static_cast<uint64_t>(offset), offset + size};
-    outdates_position = co_await files.AdmitOffset(call, range, flags.open_flags);
+    outdates_position =
+        co_await files.AdmitOffset(call, range, flags.open_flags, /*is_write=*/true);
   }
   Semaphore::Permit append_lock;
   if (!flags.is_writeback) {

@@ -12,6 +12,10 @@ import pytest
 
 from harness.async_io import (
     FILE_POSITION,
+    IORING_OP_READ,
+    IORING_OP_WRITE,
+    IOSQE_FIXED_FILE,
+    open_ring,
     read_with_ring,
     requires_x86_64,
     start_ring_write,
@@ -210,6 +214,57 @@ def test_explicit_offset_can_repeat_the_position(mounts, flags):
             assert write(descriptor, b"header", 0) == 6
             assert read_with_ring(descriptor, 6, 0) == b"header"
         assert os.read(descriptor, 6) == b"header"
+
+
+@requires_root
+@pytest.mark.parametrize("variant", ["ring", "aio", "registered", "closed"])
+def test_header_write_keeps_the_position_outdated(mounts, variant):
+    (mounts[1] / "file").write_bytes(b"." * 16)
+    with contextlib.ExitStack() as stack:
+        descriptor = stack.enter_context(open_without_ownership(mounts, os.O_RDWR))
+        # Its position equals the header's offset.
+        stack.enter_context(open_descriptor(mounts[0] / "file", os.O_RDONLY))
+        os.lseek(descriptor, 8, os.SEEK_SET)
+        target, flags = (descriptor, 0) if variant in ("ring", "aio") else (0, IOSQE_FIXED_FILE)
+        with open_ring(descriptor) as run_request:
+            if variant == "closed":
+                stack.close()
+            assert run_request(IORING_OP_WRITE, target, b"AAAA", FILE_POSITION, flags) == 4
+            if variant == "aio":
+                assert write_with_aio(descriptor, b"H", 0) == 1
+            else:
+                assert run_request(IORING_OP_WRITE, target, b"H", 0, flags) == 1
+            result = run_request(IORING_OP_WRITE, target, b"BBBB", FILE_POSITION, flags)
+    expected = {4: b"H.......AAAABBBB", -errno.ESPIPE: b"H.......AAAA...."}
+    assert (mounts[0] / "file").read_bytes() == expected[result]
+
+
+@requires_root
+@pytest.mark.parametrize("earlier_target", ["other_file", "other_descriptor"])
+def test_earlier_ring_entry_does_not_refuse_an_explicit_offset(mounts, earlier_target):
+    (mounts[1] / "file").write_bytes(b"." * 16)
+    with (
+        open_without_ownership(mounts, os.O_RDWR) as descriptor,
+        open_descriptor(mounts[0] / "file", os.O_RDONLY) as reader,
+        open_descriptor(os.devnull, os.O_WRONLY) as log,
+        open_ring(log) as run_request,
+    ):
+        if earlier_target == "other_file":
+            assert run_request(IORING_OP_WRITE, 0, b"log", FILE_POSITION, IOSQE_FIXED_FILE) == 3
+        else:
+            assert run_request(IORING_OP_READ, reader, bytes(6), FILE_POSITION) == 6
+        for _ in range(3):
+            assert run_request(IORING_OP_WRITE, descriptor, b"header", 0) == 6
+
+
+@requires_root
+def test_refused_ring_write_can_be_repeated_with_an_explicit_offset(mounts):
+    (mounts[1] / "file").write_bytes(b"." * 8)
+    with open_without_ownership(mounts, os.O_RDWR) as descriptor, open_ring() as run_request:
+        for record in (b"AAAA", b"BBBB"):
+            run_request(IORING_OP_WRITE, descriptor, record, FILE_POSITION)
+        assert run_request(IORING_OP_WRITE, descriptor, b"BBBB", 4) == 4
+    assert (mounts[1] / "file").read_bytes() == b"AAAABBBB"
 
 
 @requires_root

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <map>
 #include <span>
 
 #include "fuse/caller_state.h"
@@ -18,14 +19,13 @@ namespace hivefs {
 namespace {
 
 // IORING_OP_READV_FIXED and IORING_OP_WRITEV_FIXED of Linux 6.15 are 60 and 61.
-constexpr std::array<int, 8> kTransferOpcodes{IORING_OP_READ,
-                                              IORING_OP_WRITE,
-                                              IORING_OP_READV,
-                                              IORING_OP_WRITEV,
-                                              IORING_OP_READ_FIXED,
-                                              IORING_OP_WRITE_FIXED,
-                                              60,
-                                              61};
+constexpr std::array<int, 4> kReadOpcodes{IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED,
+                                          60};
+constexpr std::array<int, 4> kWriteOpcodes{IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED,
+                                           61};
+constexpr std::array<int, 4> kVectorOpcodes{IORING_OP_READV, IORING_OP_WRITEV, 60, 61};
+
+using PositionsByDescriptor = std::map<int, uint64_t>;
 
 // Returns proc_pid_fdinfo(5), with a newline before each field.
 std::string ReadDescriptorInfo(pid_t thread_id, int descriptor) {
@@ -52,10 +52,29 @@ bool IsReadable(const char* address) {
   return write(file.get(), address, 1) == 1;
 }
 
+// The result is absent unless `entry` reads or writes a registered file or one in `descriptors`.
+std::optional<RingEntry> ParseRingEntry(const io_uring_sqe& entry,
+                                        const PositionsByDescriptor& descriptors) {
+  RingEntry result;
+  result.is_write = std::ranges::count(kWriteOpcodes, entry.opcode) > 0;
+  if (!result.is_write && std::ranges::count(kReadOpcodes, entry.opcode) == 0) return std::nullopt;
+  if ((entry.flags & IOSQE_FIXED_FILE) == 0) {
+    const auto found = descriptors.find(entry.fd);
+    if (found == descriptors.end()) return std::nullopt;
+    result.position = found->second;
+  }
+  result.offset = entry.off;
+  if (std::ranges::count(kVectorOpcodes, entry.opcode) == 0 &&
+      (entry.flags & IOSQE_BUFFER_SELECT) == 0) {
+    result.size = entry.len;
+  }
+  return result;
+}
+
 // The fdinfo of a ring has the queue's size, but needs a lock that a waiting submitter holds. A
 // mapping of more than that size fails, or has absent pages.
-void AddRingOffsets(const FileDescriptor& ring, const std::set<int>& descriptors,
-                    std::set<uint64_t>& offsets) {
+void AddRingEntries(const FileDescriptor& ring, const PositionsByDescriptor& descriptors,
+                    std::set<RingEntry>& entries) {
   constexpr size_t kMaxQueueBytes = size_t{32768} * 2 * sizeof(io_uring_sqe);
   bool is_mapped = true;
   for (size_t size = getpagesize(); is_mapped && size <= kMaxQueueBytes; size *= 2) {
@@ -64,10 +83,7 @@ void AddRingOffsets(const FileDescriptor& ring, const std::set<int>& descriptors
     is_mapped = IsReadable(static_cast<char*>(queue) + size - 1);
     const size_t entry_count = is_mapped ? size / sizeof(io_uring_sqe) : 0;
     for (const io_uring_sqe& entry : std::span(static_cast<io_uring_sqe*>(queue), entry_count)) {
-      if (std::ranges::count(kTransferOpcodes, entry.opcode) > 0 &&
-          ((entry.flags & IOSQE_FIXED_FILE) != 0 || descriptors.contains(entry.fd))) {
-        offsets.insert(entry.off);
-      }
+      if (const auto parsed = ParseRingEntry(entry, descriptors)) entries.insert(*parsed);
     }
     munmap(queue, size);
   }
@@ -77,7 +93,7 @@ void AddRingOffsets(const FileDescriptor& ring, const std::set<int>& descriptors
 
 FileOffsets ReadFileOffsets(pid_t thread_id, InodeId inode) {
   FileOffsets offsets;
-  std::set<int> descriptors;
+  PositionsByDescriptor descriptors;
   std::vector<int> ring_descriptors;
   std::error_code error;
   std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error);
@@ -88,8 +104,8 @@ FileOffsets ReadFileOffsets(pid_t thread_id, InodeId inode) {
       ring_descriptors.push_back(descriptor);
     } else if (const std::string info = ReadDescriptorInfo(thread_id, descriptor);
                ParseField(info, "ino") == inode.value) {
-      descriptors.insert(descriptor);
-      offsets.positions.insert(ParseField(info, "pos").value_or(0));
+      descriptors[descriptor] = ParseField(info, "pos").value_or(0);
+      offsets.positions.insert(descriptors[descriptor]);
     }
   }
   if (ring_descriptors.empty()) return offsets;
@@ -100,7 +116,7 @@ FileOffsets ReadFileOffsets(pid_t thread_id, InodeId inode) {
         static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));
     // The process may have reused the number.
     if (IsRing(fmt::format("/proc/thread-self/fd/{}", ring.get()))) {
-      AddRingOffsets(ring, descriptors, offsets.ring_offsets);
+      AddRingEntries(ring, descriptors, offsets.ring_entries);
     }
   }
   return offsets;

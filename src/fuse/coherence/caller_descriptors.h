@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
 #include <set>
 
 #include "protocol/inode.h"
@@ -14,12 +15,22 @@ namespace hivefs {
 // The offset -1 of preadv2, pwritev2 and io_uring.
 inline constexpr uint64_t kFilePositionOffset = UINT64_MAX;
 
+// A read or a write in a submission queue of io_uring.
+struct RingEntry {
+  bool is_write = false;
+  uint64_t offset = 0;
+  std::optional<uint64_t> size;      // Absent for a vector, or a buffer that the kernel selects.
+  std::optional<uint64_t> position;  // Of its descriptor. Absent for a registered file.
+
+  bool UsesPosition() const { return offset == kFilePositionOffset; }
+  auto operator<=>(const RingEntry&) const = default;
+};
+
 // It may include another filesystem's file with the same inode number.
 struct FileOffsets {
   std::set<uint64_t> positions;  // Of the file's descriptors.
-  // Of the reads and writes in the submission queues of io_uring that may name the file. A
-  // submitted entry stays there until the process reuses it.
-  std::set<uint64_t> ring_offsets;
+  // Those that may name the file. A submitted entry stays in its queue until the process reuses it.
+  std::set<RingEntry> ring_entries;
 };
 
 FileOffsets ReadFileOffsets(pid_t thread_id, InodeId inode);

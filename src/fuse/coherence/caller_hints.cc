@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <filesystem>
@@ -87,23 +88,52 @@ std::optional<PositionUse> ReadSynchronousPositionUse(DirectCall call) {
   return uses_position ? PositionUse::kAdvanced : PositionUse::kNone;
 }
 
+// Returns the entries that may have started `call`. Those of earlier calls can be among them.
+std::vector<RingEntry> FindMatchingEntries(const FileOffsets& offsets, DirectCall call) {
+  std::vector<RingEntry> entries;
+  for (const RingEntry& entry : offsets.ring_entries) {
+    const uint64_t offset =
+        entry.UsesPosition() ? entry.position.value_or(call.offset) : entry.offset;
+    if (entry.is_write == call.is_write && offset == call.offset) entries.push_back(entry);
+  }
+  const auto has_other_size = [&call](const RingEntry& entry) {
+    const uint64_t size = entry.size.value_or(call.size);
+    return size < call.size || (size > call.size && call.size < kMinContinuedRequestBytes);
+  };
+  // A partly unmapped buffer shortens a request, so the size only selects among several entries.
+  if (!std::ranges::all_of(entries, has_other_size)) std::erase_if(entries, has_other_size);
+  return entries;
+}
+
+uint64_t GetMaxCallSize(const std::vector<RingEntry>& entries) {
+  uint64_t size = entries.empty() ? UINT64_MAX : 0;
+  for (const RingEntry& entry : entries) size = std::max(size, entry.size.value_or(UINT64_MAX));
+  return size;
+}
+
 }  // namespace
 
-PositionUse ReadPositionUse(DirectCall call) {
-  if (const std::optional<PositionUse> use = ReadSynchronousPositionUse(call)) return *use;
-  if (!IsProcOfOwnNamespace()) return PositionUse::kNone;
+PositionHint ReadPositionUse(DirectCall call) {
+  if (const auto use = ReadSynchronousPositionUse(call)) return {*use, {call.offset}};
+  if (!IsProcOfOwnNamespace()) return {};
   const Result<std::string> name = ReadFileContents(fmt::format("/proc/{}/comm", call.thread_id));
   const bool is_ring_worker = name.ok() && name->starts_with("iou-");
   const FileOffsets offsets = ReadFileOffsets(call.thread_id, call.inode);
   // A file that is registered with a ring needs no descriptor.
-  if (!offsets.positions.empty() && !offsets.positions.contains(call.offset)) {
-    return PositionUse::kNone;
+  if (!offsets.positions.empty() && !offsets.positions.contains(call.offset)) return {};
+  const std::vector<RingEntry> entries = FindMatchingEntries(offsets, call);
+  if (entries.empty() && !is_ring_worker) return {PositionUse::kAdvanced, offsets.positions};
+  const bool may_be_explicit = !std::ranges::all_of(entries, &RingEntry::UsesPosition);
+  if (may_be_explicit && std::ranges::none_of(entries, &RingEntry::UsesPosition)) {
+    // The caller of read(2) or write(2) may not have been asleep at the first attempt.
+    return {ReadSynchronousPositionUse(call).value_or(PositionUse::kNone), offsets.positions};
   }
-  const auto ring_use =
-      offsets.positions.empty() ? PositionUse::kUnknown : PositionUse::kNotAdvanced;
-  if (offsets.ring_offsets.contains(kFilePositionOffset)) return ring_use;
-  if (offsets.ring_offsets.contains(call.offset)) return PositionUse::kNone;
-  return is_ring_worker ? ring_use : PositionUse::kAdvanced;
+  PositionHint hint{PositionUse::kNotAdvanced, offsets.positions, GetMaxCallSize(entries)};
+  if (offsets.positions.empty()) {
+    hint.use = PositionUse::kUnknown;
+    if (!may_be_explicit) hint.possible_positions = {call.offset};
+  }
+  return hint;
 }
 
 bool MayBeInRename(pid_t thread_id) {

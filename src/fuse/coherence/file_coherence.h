@@ -125,7 +125,7 @@ class FileCoherence final : public KernelFileCache {
 
   bool IsDirectHandle(const Call& call) const;
   // PositionGuard::AdmitRequest, if the handle needs it with the current `open_flags`.
-  Task<Result<bool>> AdmitOffset(Call call, FileRange range, int open_flags);
+  Task<Result<bool>> AdmitOffset(Call call, FileRange range, int open_flags, bool is_write);
   PositionGuard& positions() { return positions_; }
   // True if the kernel may have stores to a mapping that no request has shown yet.
   bool MayHaveDirtyPages(KernelNodeId id) const;

@@ -123,13 +123,15 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   co_return Status();
 }
 
-Task<Result<bool>> FileCoherence::AdmitOffset(Call call, FileRange range, int open_flags) {
+Task<Result<bool>> FileCoherence::AdmitOffset(Call call, FileRange range, int open_flags,
+                                              bool is_write) {
   if (call.thread_id == 0 || !IsDirectHandle(call) ||
       HasExactDirectPosition(kernel_minor_version_, open_flags)) {
     co_return false;
   }
-  const DirectCall direct_call{call.thread_id, table_.GetInode(call.node), range.begin};
-  co_return co_await positions_.AdmitRequest(call.handle, direct_call, range.end - range.begin);
+  const DirectCall direct_call{call.thread_id, table_.GetInode(call.node), range.begin,
+                               range.end - range.begin, is_write};
+  co_return co_await positions_.AdmitRequest(call.handle, direct_call);
 }
 
 void FileCoherence::RemoveHandle(const Call& call) {

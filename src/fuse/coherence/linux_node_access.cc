@@ -305,7 +305,7 @@ Future<std::optional<std::set<uint32_t>>> LinuxNodeAccess::GetGroups(pid_t threa
   return threads_.Submit([thread_id, uid] { return ReadUnprivilegedGroups(thread_id, uid); });
 }
 
-Future<PositionUse> LinuxNodeAccess::GetPositionUse(DirectCall call) {
+Future<PositionHint> LinuxNodeAccess::GetPositionUse(DirectCall call) {
   return threads_.Submit([call] { return ReadPositionUse(call); });
 }
 

@@ -40,7 +40,7 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;
   Future<pid_t> GetProcessId(pid_t thread_id) override;
   Future<std::optional<std::set<uint32_t>>> GetGroups(pid_t thread_id, uint32_t uid) override;
-  Future<PositionUse> GetPositionUse(DirectCall call) override;
+  Future<PositionHint> GetPositionUse(DirectCall call) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
   bool StartReadahead(KernelNodeId node, pid_t reader, FileRange range,

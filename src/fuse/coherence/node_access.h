@@ -41,11 +41,23 @@ enum class InodeLockUse : uint8_t { kUnknown, kNone, kHeld };
 // kUnknown is like kNotAdvanced, but /proc shows no position.
 enum class PositionUse : uint8_t { kNone, kAdvanced, kNotAdvanced, kUnknown };
 
+// Each request of a call with one buffer is at least this large, except for its last.
+inline constexpr uint64_t kMinContinuedRequestBytes = 64 * kKiB;
+
 // A read or a write through a direct handle.
 struct DirectCall {
   pid_t thread_id = 0;
   InodeId inode;
   uint64_t offset = 0;
+  uint64_t size = 0;  // Of the request, which may be a part of the call.
+  bool is_write = false;
+};
+
+struct PositionHint {
+  PositionUse use = PositionUse::kNone;
+  // The handle has one of these positions. If the set is empty, it may have any.
+  std::set<uint64_t> possible_positions{};
+  uint64_t max_call_size = UINT64_MAX;
 };
 
 struct ReaderState {
@@ -155,8 +167,8 @@ class NodeAccess {
                                                               uint32_t /*uid*/) {
     return MakeReadyFuture(std::optional<std::set<uint32_t>>());
   }
-  virtual Future<PositionUse> GetPositionUse(DirectCall /*call*/) {
-    return MakeReadyFuture(PositionUse::kNone);
+  virtual Future<PositionHint> GetPositionUse(DirectCall /*call*/) {
+    return MakeReadyFuture(PositionHint());
   }
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);

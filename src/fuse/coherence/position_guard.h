@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "async/semaphore.h"
 #include "client/inodes/filesystem_types.h"
@@ -16,17 +17,18 @@ class PositionGuard {
  public:
   explicit PositionGuard(NodeAccess& access) : access_(access) {}
 
-  // For a request of `size` bytes. Requests of one handle pass in order. Returns true if this one
+  // Requests of one handle pass in order. Returns true if this one
   // leaves the position outdated, in which case RevertRequest follows its failure.
-  Task<Result<bool>> AdmitRequest(FileHandleId handle, DirectCall call, uint64_t size);
+  Task<Result<bool>> AdmitRequest(FileHandleId handle, DirectCall call);
   void RevertRequest(FileHandleId handle, uint64_t offset);
   void RemoveHandle(FileHandleId handle) { handles_.erase(handle); }
 
  private:
   struct HandleState {
     Semaphore mutex{1};
-    std::optional<uint64_t> outdated_position;
-    std::optional<uint64_t> next_offset;  // Of a further request of the call at that position.
+    // A request does not name its descriptor, so several positions may be the handle's.
+    std::set<uint64_t> outdated_positions;
+    std::optional<uint64_t> next_offset;  // Of a further request of the last call at one of them.
     // The kernel sends the further requests of a refused call too. By the calling thread.
     std::map<pid_t, FileRange> refused_ranges;
   };

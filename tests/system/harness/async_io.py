@@ -10,10 +10,11 @@ import struct
 import pytest
 
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
-SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
+SYS_IO_URING_SETUP, SYS_IO_URING_ENTER, SYS_IO_URING_REGISTER = 425, 426, 427
 IORING_OP_TIMEOUT, IORING_OP_READ, IORING_OP_WRITE = 11, 22, 23
 FILE_POSITION = -1  # As the offset of an io_uring request.
-IOSQE_IO_HARDLINK = 8
+IOSQE_FIXED_FILE, IOSQE_IO_HARDLINK = 1, 8
+IORING_REGISTER_FILES = 2
 IORING_OFF_SQES = 0x10000000
 IOCB_CMD_PWRITE = 1
 
@@ -28,6 +29,50 @@ def invoke_system_call(*arguments):
     return result
 
 
+def create_ring(entry_count):
+    """Returns its descriptor and its io_uring_params."""
+    parameters = ctypes.create_string_buffer(120)
+    address = ctypes.addressof(parameters)
+    try:
+        return invoke_system_call(SYS_IO_URING_SETUP, entry_count, address), parameters
+    except OSError as error:
+        pytest.skip(f"io_uring is unavailable: {error}")
+
+
+@contextlib.contextmanager
+def open_ring(registered_descriptor=-1, entry_count=16):
+    """Yields a function that runs a request, and returns its count or negative errno.
+
+    Each of up to `entry_count` requests stays in the submission queue.
+    """
+    ring_descriptor, parameters = create_ring(entry_count)
+    _, tail_offset, *_, array_offset = struct.unpack_from("7I", parameters, 40)
+    _, completion_count_offset, *_, completions_offset = struct.unpack_from("6I", parameters, 80)
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, ring_descriptor)
+        ring = stack.enter_context(mmap.mmap(ring_descriptor, array_offset + 4 * entry_count))
+        entries = mmap.mmap(ring_descriptor, 64 * entry_count, offset=IORING_OFF_SQES)
+        stack.enter_context(entries)
+        files = ctypes.c_int(registered_descriptor)
+        arguments = (ring_descriptor, IORING_REGISTER_FILES, ctypes.addressof(files), 1)
+        invoke_system_call(SYS_IO_URING_REGISTER, *arguments)
+
+        def run_request(opcode, descriptor, data, offset, entry_flags=0):
+            buffer = ctypes.create_string_buffer(data)
+            (index,) = struct.unpack_from("I", ring, tail_offset)
+            fields = (opcode, entry_flags, descriptor, offset, ctypes.addressof(buffer), len(data))
+            struct.pack_into("BBxxiqQI", entries, 64 * index, *fields)
+            struct.pack_into("I", ring, array_offset + 4 * index, index)
+            struct.pack_into("I", ring, tail_offset, index + 1)
+            invoke_system_call(SYS_IO_URING_ENTER, ring_descriptor, 1, 0, 0, 0, 0)
+            while struct.unpack_from("I", ring, completion_count_offset)[0] <= index:
+                with contextlib.suppress(InterruptedError):
+                    invoke_system_call(SYS_IO_URING_ENTER, ring_descriptor, 0, index + 1, 1, 0, 0)
+            return struct.unpack_from("Qi", ring, completions_offset + 16 * index)[1]
+
+        yield run_request
+
+
 @contextlib.contextmanager
 def start_ring_request(opcode, descriptor, buffer, offset, flags=0, delay_seconds=0.05):
     """Yields a function that waits for the request, and returns its count or negative errno.
@@ -35,11 +80,7 @@ def start_ring_request(opcode, descriptor, buffer, offset, flags=0, delay_second
     The request is linked behind a timeout, so the kernel starts its worker thread during the system
     call that this thread is in after `delay_seconds`.
     """
-    parameters = ctypes.create_string_buffer(120)
-    try:
-        ring_descriptor = invoke_system_call(SYS_IO_URING_SETUP, 2, ctypes.addressof(parameters))
-    except OSError as error:
-        pytest.skip(f"io_uring is unavailable: {error}")
+    ring_descriptor, parameters = create_ring(2)
     _, tail_offset, *_, array_offset = struct.unpack_from("7I", parameters, 40)
     _, completion_count_offset, *_, completions_offset = struct.unpack_from("6I", parameters, 80)
     delay = ctypes.create_string_buffer(struct.pack("qq", 0, int(delay_seconds * 1e9)))
