@@ -429,3 +429,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [714](714-mounted-host-after-a-restore.md) A host that stayed mounted during a restore read abandoned content
 - [715](715-sole-peer-of-a-congested-node.md) A congested node suspected its only peer, for ever
 - [716](716-mark-in-an-overloaded-pool.md) A node was marked as slow although all nodes stalled
+- [740](740-misattributed-ring-entries.md) `PositionGuard` attributed requests to the wrong io_uring entries (partly open)
