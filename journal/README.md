@@ -430,3 +430,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [715](715-sole-peer-of-a-congested-node.md) A congested node suspected its only peer, for ever
 - [716](716-mark-in-an-overloaded-pool.md) A node was marked as slow although all nodes stalled
 - [740](740-misattributed-ring-entries.md) `PositionGuard` attributed requests to the wrong io_uring entries (partly open)
+- [645](645-growth-behind-a-cached-write.md) A waiting cached write blocks each `stat` of its file (open)
+- [741](741-reader-of-a-page-beyond-the-size.md) Growth did not wait for the reader of a page beyond the size

@@ -43,11 +43,12 @@ Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
   if (has_reader && CanKeepLastPage(*node)) {
     if (co_await RemovePagesUnderReaders(node, action)) co_return;
   }
+  // A reader may hold a page of zeros beyond the size, about which the eviction proves nothing.
+  const bool may_have_lost_page = MayLosePages(file) || node->has_surplus_pages;
   if (action.range == kWholeFile) node->has_surplus_pages = false;
   node->delays_opens = !has_reader;
   const std::optional<FileRange> page = action.padded_page;
   bool is_evicted = false;
-  const bool may_have_lost_page = MayLosePages(file);
   if (page) {
     is_evicted = co_await WaitUntilEvicted(node, *page, true, kMaxEvictionCount) == kNotUpToDate;
   }
@@ -56,7 +57,8 @@ Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
   co_await InvalidatePages(*node, ranges);
   node->delays_opens = false;
   // A READ reply may have padded the page again, before the invalidation reached it.
-  if (is_evicted && !may_have_lost_page && !MayLosePages(file) && !file.pages().padded_page()) {
+  if (is_evicted && !may_have_lost_page && !MayLosePages(file) && !node->has_surplus_pages &&
+      !file.pages().padded_page()) {
     readers_.RecordEviction(node->id);
   } else {
     readers_.RecordForcedDrop(node->id);

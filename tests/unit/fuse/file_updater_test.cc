@@ -1,0 +1,69 @@
+#include "fuse/coherence/file_updater.h"
+
+#include "unit/client/open_file_fixture.h"
+
+namespace hivefs {
+namespace {
+
+// Each eviction succeeds.
+struct EvictingNodeAccess final : NodeAccess {
+  Future<PageState> EvictPage(KernelNodeId /*node*/, FileRange /*page*/,
+                              bool /*awaits_lock*/) override {
+    return MakeReadyFuture(PageState::kNotUpToDate);
+  }
+  Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) override {
+    return MakeReadyFuture(std::optional(reader_state));
+  }
+
+  ReaderState reader_state;
+};
+
+// Sends no request, and accepts each notification.
+struct EvictingDevice final : FuseDevice {
+  CallerProbe GetCallerProbe() override {
+    return [](pid_t) { return CallerState{}; };
+  }
+  ssize_t ReadMessage(std::span<const iovec> /*segments*/) override { return -1; }
+  Future<> WaitUntilReadable() override { return MakeReadyFuture(Unit{}); }
+  ssize_t WriteMessage(std::span<const iovec> /*segments*/) override { return 0; }
+  Future<int> SendNotifications(std::vector<FuseNotification> /*notifications*/) override {
+    return MakeReadyFuture(0);
+  }
+  NodeAccess& GetNodeAccess() override { return access; }
+
+  EvictingNodeAccess access;
+};
+
+using FileUpdaterTest = OpenFileFixture<SimulationTest>;
+
+// The eviction of the last page does not prove that the reader has released the page behind it.
+TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
+  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
+    constexpr FileHandleId kHandle{1};
+    constexpr pid_t kThreadId = 7;
+    constexpr uint64_t kOldSize = 100;
+    constexpr uint64_t kNewSize = 3 * kKernelPageSize;
+    EvictingDevice device;
+    FileUpdater updater(mount.filesystem(), device);
+    const auto node = std::make_shared<FileNode>(KernelNodeId{2}, InodeId{2},
+                                                 KernelFile(KernelFile::Summary{kOldSize}));
+    node->file.SetHandle(kHandle.value, {.opener_id = kThreadId});
+    node->has_surplus_pages = true;
+    node->file.pages().BeginRead(GetPageRange(0));
+    node->file.pages().EndRead(GetPageRange(0), kOldSize);
+    updater.readers().Add(*node, kHandle, kThreadId);
+
+    node->file.RecordRemoteChange(kNewSize, /*is_rewritten=*/true);
+    updater.StartUpdate(node);
+    co_await SleepFor(1s);
+    EXPECT_EQ(node->file.kernel_size().min(), kOldSize);
+
+    device.access.reader_state.is_runnable = false;
+    co_await SleepFor(1s);
+    EXPECT_EQ(node->file.kernel_size().min(), kNewSize);
+    co_return Status();
+  });
+}
+
+}  // namespace
+}  // namespace hivefs
