@@ -15,3 +15,4 @@ Restoring the old bytes instead would undo the stores in that range, which an `m
 **What remains.** A write whose caller is killed, or gets a signal while it waits for the ownership, can leave the bytes of such a writeback.
 
 **Test.** `test_file_has_the_bytes_of_a_write_only_if_it_succeeds` replaces the expected failure, which required the write to fail. It accepts a failure without any of the bytes, or a success with all of them.
+Its first version also required `close` to succeed, and failed in 23 of 36 parallel runs: with a full pool and a full journal, `close` gives `ENOSPC`.

@@ -201,6 +201,20 @@ def test_growth_exposes_no_page_that_an_append_has_left_beyond_the_size(start_cl
             assert (mounts[0] / "log").read_bytes() == expected + b"n" * 20_000
 
 
+@contextlib.contextmanager
+def open_in_full_pool(path, flags):
+    """`close` may give ENOSPC if the journal is full too (docs/data-path.md)."""
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        try:
+            os.close(descriptor)
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+
+
 @pytest.mark.parametrize("is_written_back", [True, False])
 def test_file_has_the_bytes_of_a_write_only_if_it_succeeds(start_cluster, is_written_back):
     """The pool becomes full between the write's copy and its request."""
@@ -208,7 +222,7 @@ def test_file_has_the_bytes_of_a_write_only_if_it_succeeds(start_cluster, is_wri
     path = cluster.get_mount(0) / "file"
     content = b"o" * 2 * mmap.PAGESIZE
     path.write_bytes(content)
-    with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+    with open_in_full_pool(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
         assert mapping[:] == content
         with delay_write(cluster, descriptor, b"X", prefix="X" * mmap.PAGESIZE) as writer:
             wait_until(lambda: mapping[:1] == b"X")
@@ -219,4 +233,5 @@ def test_file_has_the_bytes_of_a_write_only_if_it_succeeds(start_cluster, is_wri
                 write_file(path.with_name("filler"), generate_blocks(512 * MIB))
     if writer.returncode == 0:
         content = (b"o" + b"X" * mmap.PAGESIZE).ljust(len(content), b"o")
-    assert path.read_bytes() == content
+    with open_in_full_pool(path, os.O_RDONLY) as descriptor:
+        assert os.read(descriptor, len(content) + 1) == content
