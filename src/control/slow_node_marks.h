@@ -45,9 +45,9 @@ class SlowNodeMarks {
   };
 
   // Returns true if the mark is new.
+  bool MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow);
   // True if over two thirds of the nodes have stalled repeatedly since `start_time`.
   bool HaveMostStalled(TimePoint start_time) const;
-  bool MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow);
   // Ends the mark of one node that had recovered by `max_recovery_time`. Returns false if none had.
   bool UnmarkRecoveredNode(TimePoint max_recovery_time, TimePoint now);
 

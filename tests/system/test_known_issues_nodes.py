@@ -47,3 +47,17 @@ def test_a_majority_that_cannot_append_elects_a_leader(start_cluster):
     leaderless_count = cluster.get_status()["leaderless_shard_count"]
     cluster.run_cluster_command("disk-fault", "node-0", "node-1")
     assert leaderless_count == 0
+
+
+@pytest.mark.xfail(reason="repeated downloads of the readahead fill the link", strict=False)
+def test_a_sequential_read_keeps_up_with_a_slow_link(start_cluster):
+    cluster = start_cluster(fault_injection=True)
+    (cluster.get_mount(1) / "image").write_bytes(os.urandom(32 << 20))
+    cluster.drain(1)
+    cluster.partition("host-0", rate="1MiB")
+    command = ["cat", cluster.get_mount(0) / "image"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as reader:
+        try:
+            assert reader.wait(40) == 0
+        finally:
+            cluster.kill("host-0")
