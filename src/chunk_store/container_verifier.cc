@@ -280,6 +280,8 @@ Task<Status> ContainerVerifier::ScanLeavingShards(Semaphore& compaction_mutex) {
   const GcProgress progress = HIVEFS_CO_TRY(
       co_await node_.router.Call(kControlShard, StartGcRequest{}, GetTime() + kLeaderTimeout));
   const uint64_t epoch = progress.started_epoch + 1;
+  for (const ShardId id : shards)
+    spdlog::info("a move waits for GC epoch {}, as shard {} may have lost entries", epoch, id);
   for (const TimePoint deadline = GetTime() + kEpochRequestInterval;;) {
     co_await SleepFor(kLeaderPollInterval);
     if (co_await HaveLeadersSwept(shards, epoch)) break;
