@@ -11,3 +11,5 @@ An independent tester (a model) also found that `node add` reissued the ids of a
 **Cost.** A new command and row in the control group.
 
 **Tests.** `test_data_lost_outlasts_the_node_that_accepted_the_loss` and `test_later_nodes_do_not_replace_the_map_after_an_accepted_restore`.
+
+**Regression,** found by a reviewer (a model). The state directory recorded the skipped ids, so after a restore to a backup from before the accepted loss, all shards waited for a node that had never existed. It now records the highest id that the map lists. Test: `test_restore_from_before_an_accepted_loss_waits_for_no_skipped_node_id`.

@@ -72,7 +72,9 @@ Task<Status> Reconciler::ApplyShardMap() {
     HIVEFS_CO_TRY(co_await components_.directories.SaveShardMap(*map));
     saved_map_version_ = map->version;
   }
-  co_await components_.restore_detector.RecordLastNodeId(map->last_node_id);
+  // Not ShardMap::last_node_id, which an accepted loss raises without adding a node.
+  const NodeId highest_node_id = std::ranges::max_element(map->nodes, {}, &NodeInfo::id)->id;
+  co_await components_.restore_detector.RecordLastNodeId(highest_node_id);
 
   // An unconfirmed map may be older than the stored replicas, so it removes none. Nor does it start
   // a sole voter, which no peer could tell that the shard has moved. Ids are never reused, so a map

@@ -329,3 +329,21 @@ def test_data_lost_outlasts_the_node_that_accepted_the_loss(start_cluster):
     wait_until(lambda: "files lack chunks" in cluster.run_admin("status", check=False).stdout, 60)
     cluster.kill("node-3")
     wait_until(lambda: has_warning(cluster, "data_lost"))
+
+
+def test_restore_from_before_an_accepted_loss_waits_for_no_skipped_node_id(start_cluster):
+    cluster = start_cluster(nodes=3, hosts=1, metadata_shards=1, chunk_shards=2)
+    nodes = FOUR_NODES[:3]
+    paths = create_files(cluster, "before-backup")
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.kill(*nodes)
+    backup = Backup(cluster, nodes)
+    cluster.start(*nodes)
+    cluster.wait_until_healthy()
+    cluster.run_admin("node", "confirm-disk", "node-0", "--accept-data-loss")
+    cluster.wait_until_healthy()
+    cluster.collect_garbage()
+    cluster.kill(*nodes)
+    backup.restore()
+    cluster.start(*nodes)
+    assert_files_exist(cluster, paths)
