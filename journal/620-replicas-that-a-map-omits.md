@@ -13,3 +13,7 @@
 **Cost.** One round trip before each deletion. A node that returns while a shard has no leader keeps its old replica until it has one. The foreign map is still adopted, so its nodes rejoin the pool, and until the operator has chosen, each shard serves whichever history leads it, with `history_forked`.
 
 **Tests.** `tests/system/test_abandoned_history.py`.
+
+**Regression,** found by a reviewer (a model). The request timed out after 1 s, so a node with a longer round trip never removed a replica, and its moves repeated. The round trip of the heartbeats is now added to it. Test: `test_node_with_a_round_trip_over_one_second_removes_a_moved_replica`.
+
+**Open.** On a busy machine, `test_operator_can_keep_either_history[3-False]` often fails. After `confirm-disk`, an emptied first node led a shard that the later nodes also had, and the new fork blocked GC and the moves.

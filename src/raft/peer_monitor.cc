@@ -19,6 +19,8 @@ constexpr size_t kWitnessCount = 4;
 // A round trip includes up to one interval until the peer sends its next heartbeat.
 constexpr uint64_t kShortRoundTripIntervalCount = 2;
 constexpr uint64_t kLongRoundTripIntervalCount = 4;
+// A higher count comes from the echo of another process's heartbeat.
+constexpr uint64_t kMaxRoundTripIntervalCount = 50;
 constexpr int64_t kCongestedIntervalCount = 5;
 
 }  // namespace
@@ -58,6 +60,18 @@ Duration RaftPeerMonitor::GetSilenceDuration(NodeId node) const {
   const auto peer = peers_.find(node);
   if (peer == peers_.end()) return {};
   return std::max<int64_t>(peer->second.silent_interval_count - 1, 0) * kHeartbeatInterval;
+}
+
+Duration RaftPeerMonitor::GetMaxRoundTripTime(const std::vector<NodeId>& nodes) const {
+  const std::scoped_lock lock(mutex_);
+  int64_t interval_count = 0;
+  for (const NodeId node : nodes) {
+    const auto peer = peers_.find(node);
+    if (peer == peers_.end() || !peer->second.is_alive) continue;
+    if (peer->second.round_trip_interval_count <= kMaxRoundTripIntervalCount)
+      interval_count = std::max<int64_t>(interval_count, peer->second.round_trip_interval_count);
+  }
+  return interval_count * kHeartbeatInterval;
 }
 
 std::vector<NodeId> RaftPeerMonitor::ListUnverifiedNodes(const ShardMap& map) const {

@@ -28,6 +28,8 @@ class RaftPeerMonitor {
   // True if heartbeats have had a long round trip to `node`, and a short one to most other peers.
   bool IsPeerCongested(NodeId node) const;
   Duration GetSilenceDuration(NodeId node) const;
+  // The longest heartbeat round trip to the live peers among `nodes`, or zero if none is known.
+  Duration GetMaxRoundTripTime(const std::vector<NodeId>& nodes) const;
   // The other nodes of `map` that have sent no heartbeat yet, and all nodes with a newer map.
   std::vector<NodeId> ListUnverifiedNodes(const ShardMap& map) const;
   // Replaces the links that this node announces for `shard`.

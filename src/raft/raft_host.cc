@@ -170,8 +170,10 @@ class RaftHostImpl final : public RaftHost {
   }
 
   Task<Status> CheckReplicaObsolete(ShardId shard, TimePoint deadline) override {
-    const RaftHistoryReply leader = HIVEFS_CO_TRY(
-        co_await FetchLeaderHistory(loops_.front()->services->router, shard, deadline));
+    ShardRouter& router = loops_.front()->services->router;
+    deadline += monitor_.GetMaxRoundTripTime(router.GetShardMap()->FindShard(shard)->nodes);
+    const RaftHistoryReply leader =
+        HIVEFS_CO_TRY(co_await FetchLeaderHistory(router, shard, deadline));
     if (leader.memberships.HasVoter(options_.node))
       co_return Status(ErrorCode::kFailedPrecondition, "this node is still a voter");
     if (!IsGroupOpen(shard)) {

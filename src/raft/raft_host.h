@@ -20,7 +20,7 @@ struct RaftHostOptions {
   bool has_held_replicas = false;
   // The disk is known to be a restored copy. If false, it may still be one.
   bool has_restored_disk = false;
-  // The node has had a shard map with this ShardMap::last_node_id, so a lower one is outdated.
+  // A shard map has listed this node, so one with a lower ShardMap::last_node_id is outdated.
   NodeId last_node_id;
   uint64_t segment_bytes = 4 * kMiB;
   // The log size at which the key-value store is flushed and the segments are recycled.
@@ -86,7 +86,7 @@ class RaftHost {
                                  StateMachineFactory factory) = 0;
   // Succeeds if a leader of `shard` confirms that this node is no voter, and that its log has every
   // entry that the stored replica has committed, or that the operator has accepted their loss. An
-  // open replica whose log has forked from the leader's stops.
+  // open replica whose log has forked from the leader's stops. A round trip is added to `deadline`.
   virtual Task<Status> CheckReplicaObsolete(ShardId shard, TimePoint deadline) = 0;
   // Stops the replica if it is open, and deletes both of its stores. Call it only after a
   // membership without this node is final (RaftReplicaStatus).

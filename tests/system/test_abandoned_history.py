@@ -146,3 +146,12 @@ def test_map_of_a_later_node_ends_no_revocation(start_cluster):
     cluster.start("node-3")
     wait_until(lambda: list_forked_nodes(cluster), timeout=60)
     wait_until(lambda: run_hivefs("node", "list", "--config", config, check=False).returncode, 30)
+
+
+def test_node_with_a_round_trip_over_one_second_removes_a_moved_replica(start_cluster):
+    cluster = start_cluster(
+        nodes=6, hosts=0, metadata_shards=2, chunk_shards=8, fault_injection=True
+    )
+    cluster.partition("node-2", delay_ms=600)
+    cluster.up(nodes=8)
+    wait_until(lambda: "removed the replica" in cluster.read_log("node-2"), timeout=90)
