@@ -59,7 +59,11 @@ void WorkloadContext::AcknowledgeLoss(const SimulatedHost& host, SimulatedMount&
 Task<Status> WorkloadContext::DrainHost(const SimulatedHost& host, SimulatedMount& mount) {
   uint64_t cause_count = CountLossCauses(host);
   Status status = co_await mount.filesystem().Drain();
-  if (status.ToErrno() == EIO && mount.filesystem().GetHostStatus().has_unreported_loss) {
+  // A swapped disk can take a later journal of the host away.
+  const bool reports_other_journal = GetJournalLossCount(host) > 0 &&
+                                     status.message().find("another journal") != std::string::npos;
+  if (status.ToErrno() == EIO &&
+      (mount.filesystem().GetHostStatus().has_unreported_loss || reports_other_journal)) {
     AcknowledgeLoss(host, mount);
     cause_count = CountLossCauses(host);
     status = co_await mount.filesystem().Drain();
