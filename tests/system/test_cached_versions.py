@@ -2,6 +2,7 @@
 
 import fcntl
 import mmap
+import time
 
 from harness.backups import Backup
 from harness.files import write_file
@@ -39,5 +40,5 @@ def test_a_reader_that_stays_mounted_follows_a_restore(start_cluster):
     cluster.kill("host-0", "node-0")
     backup.restore()
     cluster.start("node-0")
-    (cluster.get_mount(1) / "absent").exists()  # It waits for the new leader.
+    time.sleep(1.5)  # The lease of the cached version expires.
     assert read_path.read_bytes() == b"restored"

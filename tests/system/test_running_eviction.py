@@ -112,9 +112,8 @@ def test_a_new_reader_gets_the_committed_version(cluster, mounts, open_descripto
     reader = open_descriptor(mounts[0] / "file", os.O_RDONLY)
     assert os.pread(reader, 10 * PAGE, 0) == expected
     assert os.fstat(reader).st_size == len(expected)
-    if not new_size:
-        assert_io_error(open, mounts[0] / "file", "ab")
-        run_hivefs("drain", mounts[0], "--acknowledge-loss")
+    assert_io_error(open, mounts[0] / "file", "ab")
+    run_hivefs("drain", mounts[0], "--acknowledge-loss")
     with open(mounts[0] / "file", "ab") as file:
         file.write(b"appended")
     assert (mounts[1] / "file").read_bytes() == expected + b"appended"

@@ -53,7 +53,7 @@ Task<> Leader::StartTerm() {
     log_index = co_await context_.Propose(command);
   }
   co_await SleepUntil(start_time);
-  leases_.EnableGrants(*log_index);
+  leases_.EnableGrants(*log_index, context_.environment.GetWallTime().nanoseconds);
   is_started_ = true;
   started_.NotifyAll();
 }

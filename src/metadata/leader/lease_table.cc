@@ -61,8 +61,9 @@ LeaseTable::LeaseTable(RpcEndpoint& endpoint, ShardId shard)
       shard_(shard),
       earlier_leases_expiry_(GetTime() + kLeaderStartDelay + kLeaderLeaseDuration) {}
 
-void LeaseTable::EnableGrants(uint64_t log_index) {
-  last_generation_ = log_index << kGenerationCounterBits;
+void LeaseTable::EnableGrants(uint64_t log_index, uint32_t nonce) {
+  last_generation_ =
+      (log_index << kGenerationCounterBits) + (nonce % (1U << (kGenerationCounterBits - 1)));
 }
 
 LeaseGrant LeaseTable::GrantLease(JournalId journal) {

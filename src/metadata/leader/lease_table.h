@@ -38,7 +38,8 @@ class LeaseTable {
   LeaseTable(RpcEndpoint& endpoint, ShardId shard);
 
   // `log_index` is of an entry of this leader, so generations exceed those of earlier leaders.
-  void EnableGrants(uint64_t log_index);
+  // After a restore, an index can repeat, and only `nonce` keeps a host's generation from doing so.
+  void EnableGrants(uint64_t log_index, uint32_t nonce = 0);
   // Call after a read barrier.
   LeaseGrant GrantLease(JournalId journal);
   // Returns whether the host, which was just granted a lease, may cache `group_id`.
