@@ -77,14 +77,7 @@ def test_map_of_a_later_node_removes_no_current_replica(start_cluster, replica_c
     assert "two histories" in cluster.run_admin("fsck", check=False).stderr
 
 
-@pytest.mark.parametrize(
-    "replica_count, keeps_present",
-    [
-        (1, True),
-        (3, True),
-        pytest.param(3, False, marks=pytest.mark.xfail(reason="emptied nodes found a shard anew")),
-    ],
-)
+@pytest.mark.parametrize("replica_count, keeps_present", [(1, True), (3, True), (3, False)])
 def test_operator_can_keep_either_history(start_cluster, replica_count, keeps_present):
     cluster, *files = create_two_histories(start_cluster, replica_count)
     cluster.start(*LATER_NODES)
