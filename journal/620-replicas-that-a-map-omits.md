@@ -16,4 +16,4 @@
 
 **Regression,** found by a reviewer (a model). The request timed out after 1 s, so a node with a longer round trip never removed a replica, and its moves repeated. The round trip of the heartbeats is now added to it. Test: `test_node_with_a_round_trip_over_one_second_removes_a_moved_replica`.
 
-**Open.** On a busy machine, `test_operator_can_keep_either_history[3-False]` often fails. After `confirm-disk`, an emptied first node led a shard that the later nodes also had, and the new fork blocked GC and the moves.
+**A further case,** found by `test_operator_can_keep_either_history[3-False]` on a busy machine. `confirm-disk` let two emptied initial voters of a moved shard elect a second leader, and that fork blocked GC. It now skips a replica that has no entries and that the map omits, unless its group has lost its majority.

@@ -135,7 +135,12 @@ bool RaftCore::IsRecoveringFromRestore() const {
 }
 
 bool RaftCore::CanConfirmDisk() const {
-  return (IsAwaitingPeers() && membership().HasVoter(self_)) || HasLostMajority() || has_forked_;
+  if (HasLostMajority() || has_forked_) return true;
+  if (!IsAwaitingPeers() || !membership().HasVoter(self_)) return false;
+  // Emptied initial voters of a shard that has moved would elect a second leader with no entries.
+  const std::vector<NodeId> assigned_nodes = context_.GetPlacement().assigned_nodes;
+  return log_.GetLastPosition() != kRaftBootstrapPosition || assigned_nodes.empty() ||
+         ContainsNode(assigned_nodes, self_);
 }
 
 bool RaftCore::WouldConfirmationLoseData() const {
