@@ -433,3 +433,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [645](645-growth-behind-a-cached-write.md) A waiting cached write blocks each `stat` of its file (open)
 - [741](741-reader-of-a-page-beyond-the-size.md) Growth did not wait for the reader of a page beyond the size
 - [717](717-sequential-read-on-a-slow-link.md) A sequential read nearly stops on a slow link (open)
+- [718](718-surplus-copies-after-settling.md) `gc --wait` could leave surplus copies

@@ -133,7 +133,11 @@ class ChunkStoreImpl final : public ChunkStore {
 
   Task<Result<SettleChunksReply>> Settle(bool scrubs) {
     if (scrubs) node_.containers.CloseFiles();
+    const uint64_t adopted_count = verifier_.GetAdoptedCount();
     Status status = co_await RepairAndCompact(scrubs);
+    // A copy that was adopted after the repairs can be surplus.
+    if (status.ok() && verifier_.GetAdoptedCount() != adopted_count)
+      status = co_await RepairAndCompact(/*scrubs=*/false);
     // Compaction may have made space for further repairs, which may free further containers.
     for (bool has_progressed = true; has_progressed && status.code() == ErrorCode::kNoSpace;) {
       const uint64_t repaired_bytes = node_.GetCounters().repaired_bytes;

@@ -342,6 +342,7 @@ Task<Status> ContainerVerifier::AdoptRecords(ContainerId container, Evidence evi
       status = count->status();
     }
   }
+  adopted_count_ += adopted_count;
   if (adopted_count > 0) {
     spdlog::info("adopted {} chunks from container {}", adopted_count,
                  GetContainerFileName(container));

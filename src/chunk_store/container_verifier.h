@@ -41,6 +41,7 @@ class ContainerVerifier {
   Task<Status> VerifyContainer(ContainerId container, Evidence evidence);
   // Brings the LossScanResult of each leaving replica up to date.
   Task<Status> ScanLeavingShards(Semaphore& compaction_mutex);
+  uint64_t GetAdoptedCount() const { return adopted_count_; }
 
  private:
   Task<Evidence> GetEvidence();
@@ -57,6 +58,7 @@ class ContainerVerifier {
   uint64_t required_epoch_ = UINT64_MAX;
   TimePoint next_request_time_;
   TimePoint next_rescan_time_;
+  uint64_t adopted_count_ = 0;
   bool is_placement_confirmed_ = false;
 };
 
