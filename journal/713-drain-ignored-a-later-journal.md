@@ -8,7 +8,7 @@
 
 The first version forgot an acknowledgement at the next mount, which a unit test and 5 of 250 seeds rejected. The journal now keeps it until a registration finds no such journal. A third journal that appears before then is still missed.
 
-In seed 1422 a swapped disk took a later journal away, and the simulator repeated the drain, which now rightly fails, for ever. It now acknowledges that error too, on a host that has had a journal fault.
+In seed 1422 a swapped disk took a later journal away, and the simulator repeated the drain, which now rightly fails, for ever. It now acknowledges that error too, on a host that has had a journal fault. A reviewing tester (a model) judged that weaker: it should require a new cause since the last successful drain.
 
 **Cost.** Each registration lists the shard's journals.
 
