@@ -64,12 +64,11 @@ model-check: configure
 fuzz: build-tests
 	scripts/fuzz
 
-# Short allocation traces save time, and change only the reports of what ASan detects.
 address-sanitizer-test: configure
 	@scripts/install-packages scripts/test-packages.txt
 	cmake -G Ninja -S . -B build-address -DHIVEFS_SANITIZE=address,undefined $(SANITIZER_OPTIONS)
 	ninja -C build-address -j$(JOBS) hivefs simulator unit_tests
-	ASAN_OPTIONS=malloc_context_size=2 scripts/run-unit-tests build-address/unit_tests
+	scripts/run-unit-tests build-address/unit_tests
 	build-address/simulator --count=$$(($(SEED_COUNT) / 10)) --jobs=$(JOBS)
 	HIVEFS_PROGRAM=build-address/hivefs $(PYTEST) -m sanitized
 
