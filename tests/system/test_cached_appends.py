@@ -24,12 +24,16 @@ pytestmark = pytest.mark.kernel
 APPEND_FLAGS = os.O_RDWR | os.O_APPEND
 # Pairs of a file's size and an append's length.
 SIZES = [(size, length) for size in (0, 100, 4096) for length in (50, 4096, 10_000)]
+CONTENT_AFTER_WRITE = (b"o" + b"X" * mmap.PAGESIZE).ljust(2 * mmap.PAGESIZE, b"o")
 APPENDER = """
 import mmap, os, sys
 buffer = mmap.mmap(os.open(sys.argv[2], os.O_RDONLY), 0, prot=mmap.PROT_READ)
 print(flush=True)
 input()
-os.writev(int(sys.argv[1]), [sys.argv[3].encode(), buffer])
+try:
+    os.writev(int(sys.argv[1]), [sys.argv[3].encode(), buffer])
+except OSError as error:
+    sys.exit(error.errno)
 """
 
 
@@ -215,6 +219,13 @@ def open_in_full_pool(path, flags):
                 raise
 
 
+def write_back_first_page(cluster, descriptor, mapping):
+    """Returns once the file has the bytes that a delayed write has copied into that page."""
+    mapping[:1] = b"o"
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # Starts the writeback.
+    wait_until(lambda: (cluster.get_mount(1) / "file").read_bytes().startswith(b"oX"))
+
+
 @pytest.mark.parametrize("is_written_back", [True, False])
 def test_file_has_the_bytes_of_a_write_only_if_it_succeeds(start_cluster, is_written_back):
     """The pool becomes full between the write's copy and its request."""
@@ -227,11 +238,11 @@ def test_file_has_the_bytes_of_a_write_only_if_it_succeeds(start_cluster, is_wri
         with delay_write(cluster, descriptor, b"X", prefix="X" * mmap.PAGESIZE) as writer:
             wait_until(lambda: mapping[:1] == b"X")
             if is_written_back:
-                mapping[:1] = b"o"
-                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # Starts the writeback.
+                write_back_first_page(cluster, descriptor, mapping)
             with expect_errno(errno.ENOSPC):
                 write_file(path.with_name("filler"), generate_blocks(512 * MIB))
-    if writer.returncode == 0:
-        content = (b"o" + b"X" * mmap.PAGESIZE).ljust(len(content), b"o")
+    assert writer.returncode == (0 if is_written_back else errno.ENOSPC)
+    if is_written_back:
+        content = CONTENT_AFTER_WRITE
     with open_in_full_pool(path, os.O_RDONLY) as descriptor:
         assert os.read(descriptor, len(content) + 1) == content

@@ -1,12 +1,16 @@
-"""Drops of pages that a direct read has pinned (docs/semantics.md, "Known gaps")."""
+"""Open gaps of shared mappings (docs/semantics.md, "Known gaps")."""
 
 import fcntl
 import os
+import signal
+import time
 
 import pytest
 
+from harness.commands import wait_until
 from harness.files import write_file
 from harness.posix import open_descriptor, requires_root
+from test_failed_writes import read_status, start_writer
 from test_mapped_stores import PAGE_SIZE, map_file
 from test_pinned_pages import read_into_mapping
 
@@ -27,3 +31,25 @@ def test_change_of_another_page_keeps_a_direct_read_into_a_mapping(start_cluster
             with open_descriptor(cluster.get_mount(1) / "file", os.O_WRONLY) as remote:
                 os.pwrite(remote, b"remote", PAGE_SIZE)
             path.read_bytes()
+
+
+@pytest.mark.xfail(reason="a writeback does not tell a store from a withdrawn write", strict=False)
+def test_write_that_is_killed_before_its_request_leaves_only_a_prefix(cluster, mounts):
+    write_file(mounts[0] / "file", b"." * 2 * PAGE_SIZE)
+    mount_pid = cluster.list_targets()["host-0"]["pid"]
+    with map_file(mounts[0] / "file") as (descriptor, mapping), start_writer(descriptor) as writer:
+        assert b"X" not in mapping[:]
+        # After this write, the kernel sends no other request before it copies the next one.
+        writer.stdin.write(b".\n")
+        writer.stdout.readline()
+        mapping[-1:] = b"."
+        os.kill(mount_pid, signal.SIGSTOP)
+        try:
+            wait_until(lambda: "(stopped)" in read_status(mount_pid))
+            writer.stdin.write(b"X" * (PAGE_SIZE + 1) + b"\n")
+            wait_until(lambda: mapping[PAGE_SIZE] == ord("X"))
+            writer.kill()
+            time.sleep(0.2)
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+    assert b"X" not in (mounts[1] / "file").read_bytes().lstrip(b"X")

@@ -117,7 +117,8 @@ struct WriteFlags {
   int open_flags = 0;         // The current flags of the descriptor: O_APPEND, O_SYNC, O_DSYNC.
   bool is_writeback = false;  // A mapped page; open_flags is ignored.
   bool is_direct = false;     // The kernel has not copied the bytes into its pages.
-  bool ignores_full_pool = false;
+  // Neither a full pool nor a full journal refuses or delays the write.
+  bool ignores_capacity = false;
   // Called under the ownership, just before the change. It overrides O_APPEND, or refuses the
   // write.
   std::function<Task<Result<bool>>()> is_append;

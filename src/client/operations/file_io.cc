@@ -30,7 +30,7 @@ void ChangeAttributes(HostInode& inode, SetAttributesOperation operation) {
 
 }  // namespace
 
-Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
+Task<Status> FileIo::PrepareChange(OpenFilePointer file, std::optional<uint64_t> byte_count,
                                    InterruptFlag interrupt, ChangePreparation prepare,
                                    Duration queue_time) {
   if (!file->is_writable) co_return Status::FromErrno(EBADF);
@@ -45,15 +45,17 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, uint64_t byte_count,
   file->holds_ownership = true;
   const OwnershipPin pin(*inode);
   if (prepare) HIVEFS_CO_TRY(co_await prepare());
-  co_return co_await content->WaitForCapacity(byte_count);
+  if (!byte_count) co_return file->CheckNotStale();
+  co_return co_await content->WaitForCapacity(*byte_count);
 }
 
 Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags) {
   const uint64_t length = data.size();
   if (length == 0) co_return Status();
   file->only_appends &= (flags.open_flags & O_APPEND) != 0;
-  HIVEFS_CO_TRY(co_await PrepareChange(file, flags.ignores_full_pool ? 0 : length, flags.interrupt,
-                                       flags.prepare, flags.queue_time));
+  const auto byte_count = flags.ignores_capacity ? std::nullopt : std::optional(length);
+  HIVEFS_CO_TRY(
+      co_await PrepareChange(file, byte_count, flags.interrupt, flags.prepare, flags.queue_time));
   HostInode& inode = *file->inode;
   const int open_flags = flags.is_writeback ? 0 : flags.open_flags;
   bool is_append = (open_flags & O_APPEND) != 0;

@@ -19,9 +19,11 @@ class FileIo {
   Task<Status> Sync(HostInodePointer inode);
 
  private:
-  // Until the caller next suspends, the file accepts a change of `byte_count` bytes.
-  Task<Status> PrepareChange(OpenFilePointer file, uint64_t byte_count, InterruptFlag interrupt,
-                             ChangePreparation prepare, Duration queue_time = {});
+  // Until the caller next suspends, the file accepts a change of `byte_count` bytes. Without
+  // `byte_count`, the capacity of the journal and the pool is not checked.
+  Task<Status> PrepareChange(OpenFilePointer file, std::optional<uint64_t> byte_count,
+                             InterruptFlag interrupt, ChangePreparation prepare,
+                             Duration queue_time = {});
 
   HostContext& host_;
   OwnershipManager& ownership_;

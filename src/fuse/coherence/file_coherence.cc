@@ -79,14 +79,15 @@ bool FileCoherence::RetireMappedNode(InodeId inode) {
   return true;
 }
 
-// A large write call holds the inode lock from its first request to its last.
+// A write call holds the inode lock from its first copy, which a writeback may store, to its last
+// request.
 Task<bool> FileCoherence::FinishWrites(InodeId inode) {
   const FileNodePointer node = nodes_.Find(table_.GetCurrentNode(inode));
   if (!node) co_return true;
   // The holder of the inode lock may be waiting for the end of this release.
   if (!co_await AwaitFor(kWritebackTimeout, updater_.WriteBackPages(node))) co_return false;
   if (!node->file.kernel_size().HasUnconfirmedReply() && !node->file.HasLockedRequest() &&
-      node->cached_write_count == 0) {
+      node->cached_write_count == 0 && node->written_back_range.IsEmpty()) {
     co_return true;
   }
   const InodeLockDemand demand(updater_, node);
@@ -121,6 +122,7 @@ void FileCoherence::RecordRequest(const Call& call, uint32_t opcode) {
     ++node->write_request_count;
     backlog_time_ = std::min(backlog_time_, GetTime());
   }
+  if (opcode == FUSE_FSYNC || HoldsInodeLock(opcode)) node->written_back_range = {};
   if (opcode == FUSE_RELEASE) {
     node->barrier_handles.erase(call.handle.value);
     node->partial_page_copiers.erase(call.handle);

@@ -230,11 +230,10 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
   if (write.CanBeHidden() && write.MayHaveSuccessor()) {
     flags.find_append_call = [&] { return FindAppendCall(write, handle); };
   }
-  const Status status = co_await filesystem_.Write(handle, write.range.begin, data, flags);
-  // A writeback may have stored some of the bytes already, so the call must not fail.
-  flags.ignores_full_pool = status.ToErrno() == ENOSPC && write.cached_write &&
-                            write.node->written_back_range.Overlaps(write.range);
-  if (!flags.ignores_full_pool) co_return status;
+  // A writeback may have stored some of the bytes already. So the call must neither fail nor start
+  // a wait, which a signal could end. FinishWrites keeps the ownership for it.
+  flags.ignores_capacity =
+      write.cached_write && write.node->written_back_range.Overlaps(write.range);
   co_return co_await filesystem_.Write(handle, write.range.begin, std::move(data), flags);
 }
 
@@ -243,26 +242,26 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
 Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data,
                                            WriteFlags flags) {
   FileNode& node = *write.node;
-  const auto other = node.cached_write;
-  const bool may_contain_other = other && other->range.Overlaps(write.range);
-  const auto next = node.GetNextCachedWrite();
+  const std::array<std::shared_ptr<const CachedWrite>, 2> cached_writes{node.cached_write,
+                                                                        node.GetNextCachedWrite()};
+  const auto may_contain = [&](const std::shared_ptr<const CachedWrite>& cached) {
+    return cached && cached->range.Overlaps(write.range);
+  };
   Status result;
   for (std::vector<FileRange> parts{write.range}; !parts.empty();) {
     const FileRange part = parts.back();
     parts.pop_back();
     bool is_split = false;
     flags.is_append = [&]() -> Task<Result<bool>> {
-      while (may_contain_other && !other->is_applied.has_value()) {
-        co_await node.changed.Wait();
+      for (const auto& cached : cached_writes) {
+        while (may_contain(cached) && !cached->is_applied.has_value()) co_await node.changed.Wait();
       }
       if (node.file.MayWriteBackOldBytes()) {
         co_return Status::FromErrno(ESTALE, "another host has changed the mapped file");
       }
       std::vector<FileRange> valid = node.file.pages().ExcludeMissedWrites(part);
-      for (const CachedWrite* cached : std::array<const CachedWrite*, 2>{other.get(), next.get()}) {
-        if (cached == nullptr || cached->is_applied.value_or(true) ||
-            !cached->range.Overlaps(write.range))
-          continue;
+      for (const auto& cached : cached_writes) {
+        if (!may_contain(cached) || cached->is_applied.value_or(true)) continue;
         valid = ExcludeRange(valid, cached->range);
         result = Status::FromErrno(ESTALE, "a failed write may have overwritten mapped stores");
       }

@@ -40,8 +40,8 @@ struct FileNode {
   // The write whose request arrives next, which may have copied its bytes already. Its range is
   // empty until then.
   std::shared_ptr<CachedWrite> next_cached_write;
-  FileRange written_back_range;  // Covers the writebacks that the host has applied since the last
-                                 // cached write.
+  // Covers the applied writebacks that may have had bytes of the current or next cached write.
+  FileRange written_back_range;
   // No page has bytes of a write that the kernel withdrew in this many first gaps of request ids.
   uint64_t checked_gap_count = 0;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.
