@@ -436,3 +436,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [718](718-surplus-copies-after-settling.md) `gc --wait` could leave surplus copies
 - [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones (open)
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
+- [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened

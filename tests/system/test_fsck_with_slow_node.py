@@ -32,4 +32,4 @@ def test_gc_ends_beside_a_link_of_200_milliseconds(start_cluster):
     cluster.partition("node-2", delay_ms=200)
     write_file(cluster.get_mount(0) / "file", os.urandom(24 * MIB))
     cluster.drain(0)
-    cluster.run_admin("gc", "--wait", timeout=50)
+    cluster.run_admin("gc", "--wait", timeout=20)

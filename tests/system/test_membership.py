@@ -226,8 +226,10 @@ def test_a_blocked_move_lets_its_restarted_node_reclaim_space(start_cluster):
     cluster.start("node-0")
     (cluster.get_mount(0) / "garbage").unlink()
     cluster.drain(0)
-    result = cluster.run_admin("gc", "--wait", check=False)
-    assert "could not be repaired" in result.stdout + result.stderr
+    result = cluster.run_admin("gc", "--wait", "--timeout=15s", check=False)
+    problems = result.stderr.splitlines()[1:]
+    assert result.returncode == 1
+    assert problems and all("could not be repaired" in problem for problem in problems)
     containers = (cluster.directory / "node-0").rglob("*.chunks")
     assert sum(path.stat().st_size for path in containers) < 12 * MIB
 

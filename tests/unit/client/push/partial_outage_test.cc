@@ -55,8 +55,9 @@ TEST_P(PartialOutageTest, DelaysWritersOnlyUntilItIsDetected) {
   }
   EXPECT_OK(Await(AwaitAllOk(std::move(writers))));
   EXPECT_LT(max_latency_ / 1ms, 2000);
-  EXPECT_GE(GetHostStatus(0).backlog_record_count, loses_majority ? 1U : 0U);
   EXPECT_EQ(GetHostStatus(0).backlog_age_ms > 5000, loses_majority);
+  simulator_.RunFor(5s);
+  EXPECT_EQ(GetHostStatus(0).backlog_record_count > 0, loses_majority);
   for (SimulatedNode& node : cluster_.nodes()) node.Start();
   DrainHost(0);
 }
