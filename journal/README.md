@@ -437,3 +437,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones (open)
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
 - [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened
+- [820](820-registration-pinged-a-crashed-mount.md) A salvage waited for a reply from the crashed mount

@@ -9,15 +9,23 @@ bool MayHoldChanges(Tables& tables, JournalId id) {
   return tables.GetJournal(id).awaits_salvage || !tables.ListInodes(MakeKey(kOwnerTag, id)).empty();
 }
 
+// The journals of `host_name`, except for `ignored`, that may hold uncommitted changes.
+std::vector<JournalId> ListUndrainedJournals(Tables& tables, const std::string& host_name,
+                                             JournalId ignored) {
+  std::vector<JournalId> ids;
+  for (const auto& [id, journal] : tables.ListHostJournals()) {
+    if (journal.host_name == host_name && id != ignored && MayHoldChanges(tables, id))
+      ids.push_back(id);
+  }
+  return ids;
+}
+
 Task<OtherJournalState> CheckOtherJournals(const ShardContext& context, HostCaller& hosts,
                                            std::string host_name, JournalId ignored,
                                            bool awaits_connection) {
   const std::set<JournalId> connected = context.router.GetEndpoint().ListConnectedJournals();
-  const auto journals = context.tables.ListHostJournals();
   OtherJournalState state = OtherJournalState::kDrained;
-  for (const auto& [id, journal] : journals) {
-    if (journal.host_name != host_name || id == ignored || !MayHoldChanges(context.tables, id))
-      continue;
+  for (const JournalId id : ListUndrainedJournals(context.tables, host_name, ignored)) {
     if (!awaits_connection && !connected.contains(id)) co_return OtherJournalState::kUnreachable;
     if (!co_await hosts.Call(id, PingHostRequest{}, kOwnerSilenceTimeout))
       co_return OtherJournalState::kUnreachable;
@@ -66,13 +74,14 @@ Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
   const MountId mount = command.request.mount;
   if (reply.is_outdated) {
     reply.has_unreachable_changes = MayHoldChanges(context_.tables, mount.journal);
-  } else {
+  } else if (is_new_journal) {
     const OtherJournalState state = co_await CheckOtherJournals(
         context_, hosts_, command.caller.name, mount.journal, /*awaits_connection=*/false);
+    reply.has_unreachable_changes = state == OtherJournalState::kUnreachable;
+    if (state == OtherJournalState::kActive) reply.has_active_journal = true;
+  } else if (!ListUndrainedJournals(context_.tables, command.caller.name, mount.journal).empty()) {
     // An older journal only watches the other, whose own mount may be about to return.
-    reply.has_unreachable_changes = is_new_journal && state == OtherJournalState::kUnreachable;
-    if (state != OtherJournalState::kDrained && !reply.has_unreachable_changes)
-      reply.has_active_journal = true;
+    reply.has_active_journal = true;
   }
   co_return reply;
 }

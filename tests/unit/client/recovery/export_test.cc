@@ -71,12 +71,19 @@ TEST_F(ExportTest, AnOlderImageOfAnEvictedJournalKeepsTheRetainedVersions) {
   EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file", "base synced"}}));
 }
 
-// The parts share the crash times, because each crash slows the later ones of its pool.
-constexpr int kCrashPartCount = 16;
-class SalvageCrashTest : public ExportTest, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Parts, SalvageCrashTest, testing::Range(0, kCrashPartCount));
+// After a power cut, the nodes still have the connections of the evicted journal.
+TEST_F(ExportTest, ASalvageAwaitsNoReplyFromTheCrashedMount) {
+  StopWithSyncedAppend();
+  EvictHost();
+  cluster_.hosts()[0].Start();
+  simulator_.RunFor(kOwnerSilenceTimeout / 4);
+  StopHost();
+  for (const HostSummary& host : TakeValue(Await(ListHosts(cluster_.router(), 0, kNoDeadline))))
+    ASSERT_EQ(host.retained_file_count, 0U);
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file", "base synced"}}));
+}
 
-TEST_P(SalvageCrashTest, ACrashAtAnyTimeOfASalvageLosesNoExportAndRetainsNothing) {
+TEST_F(ExportTest, ACrashAtAnyTimeOfASalvageLosesNoExportAndRetainsNothing) {
   const auto count_retained_files = [&] {
     uint64_t file_count = 0;
     for (const HostSummary& host : TakeValue(Await(ListHosts(cluster_.router(), 0, kNoDeadline))))
@@ -93,7 +100,7 @@ TEST_P(SalvageCrashTest, ACrashAtAnyTimeOfASalvageLosesNoExportAndRetainsNothing
   CommitFile(1, directory_path + "/owned", "base");
   std::vector<std::string> paths;
   for (bool was_interrupted = true; was_interrupted;) {
-    const Duration crash_delay = ((std::ssize(paths) * kCrashPartCount) + GetParam()) * 500us;
+    const Duration crash_delay = std::ssize(paths) * 500us;
     const std::string& path = paths.emplace_back(fmt::format("/file-{}", paths.size()));
     CommitFile(1, path, "base");
     WriteDurably(OpenPath(0, directory_path + "/owned"), 0, "next");
