@@ -434,7 +434,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [741](741-reader-of-a-page-beyond-the-size.md) Growth did not wait for the reader of a page beyond the size
 - [717](717-sequential-read-on-a-slow-link.md) A sequential read nearly stops on a slow link (open)
 - [718](718-surplus-copies-after-settling.md) `gc --wait` could leave surplus copies
-- [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones (open)
+- [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
 - [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened
 - [820](820-registration-pinged-a-crashed-mount.md) A salvage waited for a reply from the crashed mount

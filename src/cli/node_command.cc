@@ -82,6 +82,12 @@ Task<Status> ConfirmDisk(ShardRouter& router, const NodeArguments& arguments) {
       router.GetEndpoint(), node, ConfirmDiskRequest{arguments.accept_data_loss, node.id},
       GetTime() + kCommandTimeout));
   fmt::print("{} replicas on {} have stopped waiting.\n", reply.replica_count, node.name);
+  if (reply.silent_successors) {
+    fmt::print(
+        "Others still wait for {}, which may have newer replicas. Start these nodes, with empty "
+        "disks if theirs are lost, and repeat the command.\n",
+        fmt::join(*reply.silent_successors, ", "));
+  }
   co_return Status();
 }
 

@@ -85,6 +85,8 @@ struct MoveLeaderRequest {
 
 struct ConfirmDiskReply {
   uint64_t replica_count = 0;  // Those that were waiting.
+  // The names of the nodes for which skipped replicas still wait.
+  Extension<std::vector<std::string>> silent_successors;
 };
 
 // See RaftHost::ConfirmDisk.

@@ -95,12 +95,20 @@ Task<Result<ConfirmDiskReply>> NodeService::HandleRequest(ConfirmDiskRequest req
                         "the node's address leads to another node, {}",
                         components_.router->GetShardMap()->GetNodeName(components_.options.id));
   }
-  if (request.accept_data_loss) co_await AdoptNewestPeerMap(*components_.router);
-  const uint64_t replica_count =
+  if (request.accept_data_loss) {
+    co_await SleepUntil(start_time_ + kNewMapDelay);  // Running peers have made contact by then.
+    co_await AdoptNewestPeerMap(*components_.router);
+  }
+  ConfirmDiskReply reply;
+  reply.replica_count =
       HIVEFS_CO_TRY(co_await components_.raft->ConfirmDisk(request.accept_data_loss));
-  if (request.accept_data_loss)
-    HIVEFS_CO_TRY(co_await data_loss_reporter_.RecordLoss(/*is_accepted=*/true));
-  co_return ConfirmDiskReply{replica_count};
+  if (!request.accept_data_loss) co_return reply;
+  HIVEFS_CO_TRY(co_await data_loss_reporter_.RecordLoss(/*is_accepted=*/true));
+  const std::set<NodeId> successors = co_await components_.raft->ListSilentSuccessors();
+  if (!successors.empty()) reply.silent_successors.emplace();
+  for (const NodeId node : successors)
+    reply.silent_successors->push_back(components_.router->GetShardMap()->GetNodeName(node));
+  co_return reply;
 }
 
 Task<Result<EmptyReply>> NodeService::HandleRequest(CompactNodeRequest /*request*/) {

@@ -111,6 +111,8 @@ class RaftCore {
   bool CanConfirmDisk() const;
   // True if ConfirmDisk would give up entries that may have committed.
   bool WouldConfirmationLoseData() const;
+  // See RaftRecovery::ListSilentSuccessors. Empty unless ConfirmDisk would end a recovery.
+  std::vector<NodeId> ListSilentSuccessors() const;
   bool IsAwaitingPeers() const { return is_recovering_ || IsBehindVoteFloor(); }
 
   // The index that all members, or on the leader optionally only the responsive ones, have reached.

@@ -149,6 +149,13 @@ bool RaftCore::WouldConfirmationLoseData() const {
           (disk_condition() != RaftDiskCondition::kIntact || IsRecoveringFromRestore()));
 }
 
+std::vector<NodeId> RaftCore::ListSilentSuccessors() const {
+  if (!recovery_ || has_forked_ || !CanConfirmDisk()) return {};
+  RaftRecovery recovery = *recovery_;
+  recovery.SetPlacement(context_.GetPlacement());  // It may have changed since the last tick.
+  return recovery.ListSilentSuccessors(memberships_);
+}
+
 bool RaftCore::ConfirmDisk() {
   if (!CanConfirmDisk()) return false;
   if (has_forked_) {

@@ -271,9 +271,20 @@ class RaftHostImpl final : public RaftHost {
                           "or accept the data loss",
                           lost_count, options_.node);
     }
-    const std::vector<bool> was_waiting = co_await CallAllGroups(
-        [](RaftGroup& group) { return group.GetMutableCore().ConfirmDisk(); });
+    const std::vector<bool> was_waiting =
+        co_await CallAllGroups([accept_data_loss](RaftGroup& group) {
+          RaftCore& core = group.GetMutableCore();
+          return (!accept_data_loss || core.ListSilentSuccessors().empty()) && core.ConfirmDisk();
+        });
     co_return std::ranges::count(was_waiting, true);
+  }
+
+  Task<std::set<NodeId>> ListSilentSuccessors() override {
+    const std::vector<std::vector<NodeId>> successors = co_await CallAllGroups(
+        [](RaftGroup& group) { return group.GetMutableCore().ListSilentSuccessors(); });
+    std::set<NodeId> nodes;
+    for (const auto& group_nodes : successors) nodes.insert(group_nodes.begin(), group_nodes.end());
+    co_return nodes;
   }
 
   Task<Status> CompactLog() override {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -108,8 +109,10 @@ class RaftHost {
   // The operator asserts that this node's disk is no restored copy, so the open replicas stop
   // waiting for other voters. Returns how many were waiting. If one is known to have started from
   // an empty or damaged disk, or has forked and would be discarded, fails with kFailedPrecondition
-  // unless `accept_data_loss` is set.
+  // unless `accept_data_loss` is set. With that, it skips each replica that has a silent successor.
   virtual Task<Result<uint64_t>> ConfirmDisk(bool accept_data_loss) = 0;
+  // RaftRecovery::ListSilentSuccessors, over all open replicas.
+  virtual Task<std::set<NodeId>> ListSilentSuccessors() = 0;
 
   // Flushes the key-value store and shrinks the log to its minimum size.
   virtual Task<Status> CompactLog() = 0;

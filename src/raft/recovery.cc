@@ -51,10 +51,8 @@ std::set<NodeId> RaftRecovery::GetRequiredNodes(const RaftMemberships& local) co
 std::set<NodeId> RaftRecovery::GetRequestTargets(const RaftMemberships& local) const {
   std::set<NodeId> nodes = GetRequiredNodes(local);
   nodes.insert(contacts_.begin(), contacts_.end());
-  // An emptied node may have opened the replica under the initial map, although the shard has
-  // moved.
-  if (!local.latest.HasVoter(self_) || local.latest.position == kRaftBootstrapPosition)
-    nodes.insert(placement_.assigned_nodes.begin(), placement_.assigned_nodes.end());
+  // The log of an emptied or restored node may precede a move of the shard.
+  nodes.insert(placement_.assigned_nodes.begin(), placement_.assigned_nodes.end());
   nodes.erase(self_);
   return nodes;
 }
@@ -140,6 +138,21 @@ bool RaftRecovery::MustFoundGroup(const RaftMemberships& local, RaftPosition las
     return node == self_ || (HasResponse(node) &&
                              std::pair(responses_.at(node).last, self_) < std::pair(last, node));
   });
+}
+
+std::vector<NodeId> RaftRecovery::ListSilentSuccessors(const RaftMemberships& local) const {
+  const auto has_responded = [this](NodeId node) { return node == self_ || HasResponse(node); };
+  std::vector<NodeId> nodes = placement_.unlisted_nodes;
+  for (const NodeId node : placement_.assigned_nodes) {
+    if (has_responded(node) || local.committed.HasVoter(node)) continue;
+    const auto is_in_minority = [&](const RaftMembership* membership) {
+      return membership->HasVoter(node) &&
+             2 * std::ranges::count_if(membership->voters, has_responded) >
+                 std::ssize(membership->voters);
+    };
+    if (std::ranges::none_of(GetCurrentMemberships(local), is_in_minority)) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 RaftVoteFloor RaftRecovery::GetVoteFloor() const {

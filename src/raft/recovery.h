@@ -20,6 +20,8 @@ struct RaftPlacement {
   std::vector<NodeId> assigned_nodes;
   // The nodes that have, or may have, a newer shard map.
   std::vector<NodeId> unverified_nodes;
+  // The nodes that have announced a newer shard map, and that the present one does not list.
+  std::vector<NodeId> unlisted_nodes;
 };
 
 // The restart rule (docs/consensus.md): collects the responses that tell a started replica what it
@@ -54,6 +56,9 @@ class RaftRecovery {
   bool HasRestoredMajority(const RaftMemberships& local) const;
   // True if no assigned node has a log in which it votes, and this one has the most recent log.
   bool MustFoundGroup(const RaftMemberships& local, RaftPosition last) const;
+  // The silent nodes to which the group may have moved since `local`. Its voters would then be a
+  // quorum without the current ones.
+  std::vector<NodeId> ListSilentSuccessors(const RaftMemberships& local) const;
 
   uint64_t highest_term() const { return highest_term_; }
   // The greatest one. The replica's vote makes no majority for a candidate that is behind it.

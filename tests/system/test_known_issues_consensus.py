@@ -1,6 +1,5 @@
 """Open bugs of restored nodes."""
 
-import re
 import time
 
 import pytest
@@ -37,41 +36,3 @@ def test_restore_of_all_machines_reuses_no_inode_number(start_cluster):
         if index == 0:
             backup.restore()
     assert numbers[0] != numbers[1]
-
-
-def list_replica_nodes(cluster, shard):
-    pattern = rf".*(?:(?:leads|replica of) shard {shard}\b|shard {shard} on node)"
-    events = {node: re.findall(pattern, log) for node, log in cluster.read_logs().items()}
-    return {node for node, lines in events.items() if lines and "removed" not in lines[-1]}
-
-
-@pytest.mark.xfail(reason="the accepted loss lets an obsolete replica lead", strict=False)
-@pytest.mark.large
-def test_accepted_loss_keeps_a_shard_that_has_left_the_restored_node(start_cluster):
-    cluster = start_cluster(
-        nodes=1, replicas=1, metadata_shards=12, chunk_shards=4, dead_node_timeout="3s"
-    )
-    cluster.run_cluster_command("stop", "node-0")
-    backup = Backup(cluster, ["node-0"])
-    cluster.up(nodes=13)
-    cluster.collect_garbage()
-    names = [f"directory-{index}/file" for index in range(120)]
-    for name in names:
-        (cluster.get_mount(0) / name).parent.mkdir()
-        (cluster.get_mount(0) / name).touch()
-    cluster.run_cluster_command("stop", "host-*")
-    control_nodes = list_replica_nodes(cluster, 1)
-    stopped_nodes = min(
-        (list_replica_nodes(cluster, shard) for shard in range(2, 14)),
-        key=lambda nodes: ("node-0" in nodes, len(nodes & control_nodes)),
-    )
-    cluster.kill("node-0", *stopped_nodes)
-    backup.restore()
-    cluster.start("node-0")
-    time.sleep(6)
-    cluster.run_admin("node", "confirm-disk", "node-0", "--accept-data-loss")
-    time.sleep(6)
-    cluster.start(*stopped_nodes)
-    time.sleep(5)
-    cluster.start("host-1")
-    assert [name for name in names if not (cluster.get_mount(1) / name).exists()] == []
