@@ -22,6 +22,4 @@ With several replicas, a dead leaving node is still replaced without a scan.
 
 **Tests.** `test_a_removal_right_after_an_accepted_store_loss_keeps_the_intact_chunks` and `LostIndexTest`.
 
-**Regression (open),** found by a reviewer (a model). The restore of a majority also counts as a loss, and a GC epoch needs every shard. So in such a pool,
-chunk moves wait while any shard is unavailable. The leaving node now logs the wait. No fix was attempted: a term does not show whether an accepted loss
-preceded the restore, so skipping the scan could drop chunks again. Expected failure: `test_a_restored_pool_removes_a_node_while_another_shard_is_unavailable`.
+**Regression.** In a restored pool, moves waited while any shard was unavailable ([760](760-epoch-after-a-loss.md)).

@@ -10,6 +10,7 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kEpochAfterLossTimeout = 3s;
 // A disk that fails this many checks in a row gets no more writes until the node restarts.
 constexpr int kMaxFailedCheckCount = 5;
 
@@ -75,6 +76,9 @@ class ChunkStoreImpl final : public ChunkStore {
     registry_.ForgetUnopenedShards();
     scope_.Spawn(verifier_.FetchRequiredEpoch());
     scope_.Spawn(RunLossScans());
+    scope_.Spawn([this]() -> Task<> {
+      for (;; co_await SleepFor(kMaintenanceInterval)) co_await verifier_.RecordEpochAfterLosses();
+    });
     handlers_.push_back(node_.router.GetEndpoint().Serve<SettleChunksRequest>(
         ShardId{}, [this](const Identity& /*caller*/, SettleChunksRequest request) {
           return Settle(request.scrubs);
@@ -163,6 +167,7 @@ class ChunkStoreImpl final : public ChunkStore {
     const std::vector<std::optional<Status>> outcomes = co_await registry_.RunOnAllShards(
         [scrubs](ChunkShard& shard) { return shard.Settle(scrubs); });
     co_await compactor_.RunPass(/*is_urgent=*/true, /*verifies_all=*/scrubs);
+    co_await AwaitFor(kEpochAfterLossTimeout, verifier_.RecordEpochAfterLosses());
     Status status;
     for (const std::optional<Status>& outcome : outcomes) {
       if (outcome && !outcome->ok() && status.code() != ErrorCode::kNoSpace) status = *outcome;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chunk_store/chunk_shard.h"
+#include "chunk_store/stored_rows.h"
 #include "protocol/control.h"
 #include "raft/types.h"
 
@@ -20,6 +21,13 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kLeaderPollInterval = 200ms;
 constexpr Duration kStatusRetryInterval = 1s;
 constexpr Duration kEpochRequestInterval = 30s;
+constexpr std::string_view kEpochAfterLossKey = "g";
+
+// A GC epoch that started after the loss, and that the leader has swept.
+struct EpochAfterLoss {
+  uint64_t data_loss_count = 0;
+  uint64_t epoch = 0;
+};
 
 std::vector<ChunkHash> GetRecordHashes(const Records& records) {
   std::vector<ChunkHash> hashes(records.size());
@@ -271,20 +279,30 @@ Task<std::map<ShardId, uint64_t>> ContainerVerifier::FetchUnscannedLossCounts() 
   co_return loss_counts;
 }
 
-Task<Status> ContainerVerifier::ScanLeavingShards(Semaphore& compaction_mutex) {
-  const std::map<ShardId, uint64_t> loss_counts = co_await FetchUnscannedLossCounts();
-  if (loss_counts.empty()) co_return Status();
-  std::set<ShardId> shards;
-  for (const auto& [id, count] : loss_counts) shards.insert(id);
-  // An epoch that starts after the loss restores the reference counts.
+Task<uint64_t> ContainerVerifier::FindEpochAfterLoss(ShardId id, uint64_t loss_count) {
+  const std::optional<EpochAfterLoss> record =
+      co_await registry_.RunOnShard(id, [](ChunkShard& shard) -> Task<EpochAfterLoss> {
+        ShardStore& store = shard.GetContext().replica.GetLocalStore();
+        co_return FindStoredValue<EpochAfterLoss>(store, kEpochAfterLossKey)
+            .value_or(EpochAfterLoss{});
+      });
+  co_return record.has_value() && record->data_loss_count == loss_count ? record->epoch : 0;
+}
+
+Task<Result<uint64_t>> ContainerVerifier::AwaitFreshEpoch(std::set<ShardId> shards) {
+  uint64_t swept_epoch = 0;  // The control group may have lost its own count.
+  for (const ShardId id : shards) {
+    const auto leader = HIVEFS_CO_TRY(co_await FetchLeaderStatistics(node_.router, id));
+    swept_epoch = std::max(swept_epoch, leader.swept_epoch);
+  }
   const GcProgress progress = HIVEFS_CO_TRY(
       co_await node_.router.Call(kControlShard, StartGcRequest{}, GetTime() + kLeaderTimeout));
-  const uint64_t epoch = progress.started_epoch + 1;
+  const uint64_t epoch = std::max(progress.started_epoch, swept_epoch) + 1;
   for (const ShardId id : shards)
-    spdlog::info("a move waits for GC epoch {}, as shard {} may have lost entries", epoch, id);
+    spdlog::info("moves of shard {} wait for GC epoch {}, as it may have lost entries", id, epoch);
   for (const TimePoint deadline = GetTime() + kEpochRequestInterval;;) {
     co_await SleepFor(kLeaderPollInterval);
-    if (co_await HaveLeadersSwept(shards, epoch)) break;
+    if (co_await HaveLeadersSwept(shards, epoch)) co_return epoch;
     if (GetTime() < deadline) continue;
     // A new control leader has forgotten the request.
     const auto status =
@@ -292,6 +310,53 @@ Task<Status> ContainerVerifier::ScanLeavingShards(Semaphore& compaction_mutex) {
     if (status.gc.started_epoch < epoch)
       co_return MakeError(ErrorCode::kTimeout, "GC epoch {} has not started", epoch);
   }
+}
+
+Task<Result<uint64_t>> ContainerVerifier::AwaitEpochAfterLosses(
+    std::map<ShardId, uint64_t> loss_counts) {
+  uint64_t recorded_epoch = 0;
+  std::set<ShardId> unrecorded_shards;
+  for (const auto& [id, count] : loss_counts) {
+    const uint64_t epoch = co_await FindEpochAfterLoss(id, count);
+    if (epoch == 0) unrecorded_shards.insert(id);
+    recorded_epoch = std::max(recorded_epoch, epoch);
+  }
+  if (unrecorded_shards.empty()) co_return recorded_epoch;
+  const uint64_t epoch = HIVEFS_CO_TRY(co_await AwaitFreshEpoch(unrecorded_shards));
+  for (const ShardId id : unrecorded_shards) {
+    const EpochAfterLoss record{loss_counts.at(id), epoch};
+    co_await registry_.RunOnShard(id, [record](ChunkShard& shard) -> Task<Unit> {
+      shard.GetContext().replica.GetLocalStore().Put(kEpochAfterLossKey, EncodeToString(record));
+      co_return Unit{};
+    });
+  }
+  co_await registry_.RunOnAllShards([](ChunkShard& shard) -> Task<Unit> {
+    co_await shard.GetContext().replica.FlushStores();
+    co_return Unit{};
+  });
+  co_return epoch;
+}
+
+Task<> ContainerVerifier::RecordEpochAfterLosses() {
+  const auto replicas = co_await registry_.RunOnAllShards(
+      [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
+  std::map<ShardId, uint64_t> loss_counts;
+  for (const std::optional<ChunkShardStatistics>& replica : replicas) {
+    if (!replica || replica->data_loss_count == 0) continue;
+    if (co_await FindEpochAfterLoss(replica->shard, replica->data_loss_count) != 0) continue;
+    const auto leader = co_await FetchLeaderStatistics(node_.router, replica->shard);
+    if (!leader.ok()) co_return;  // An epoch needs every shard.
+    loss_counts[replica->shard] = leader->data_loss_count;
+  }
+  std::ignore = co_await AwaitEpochAfterLosses(std::move(loss_counts));
+}
+
+Task<Status> ContainerVerifier::ScanLeavingShards(Semaphore& compaction_mutex) {
+  const std::map<ShardId, uint64_t> loss_counts = co_await FetchUnscannedLossCounts();
+  if (loss_counts.empty()) co_return Status();
+  std::set<ShardId> shards;
+  for (const auto& [id, count] : loss_counts) shards.insert(id);
+  const uint64_t epoch = HIVEFS_CO_TRY(co_await AwaitEpochAfterLosses(loss_counts));
   const Semaphore::Permit lock = co_await compaction_mutex.Acquire();
   bool has_unreadable_containers = !node_.containers.ListFailedDirectories().empty();
   for (const ContainerSummary& container : node_.containers.ListContainers()) {

@@ -39,6 +39,8 @@ class ContainerVerifier {
   // Adopts the needed records, unless that was done with the same evidence. Success with kGarbage
   // makes the container verified. It must not be compacted during the call.
   Task<Status> VerifyContainer(ContainerId container, Evidence evidence);
+  // Lets later scans proceed without a GC epoch, which needs every shard.
+  Task<> RecordEpochAfterLosses();
   // Brings the LossScanResult of each leaving replica up to date.
   Task<Status> ScanLeavingShards(Semaphore& compaction_mutex);
   uint64_t GetAdoptedCount() const { return adopted_count_; }
@@ -48,6 +50,11 @@ class ContainerVerifier {
   Task<bool> HaveLeadersSwept(std::set<ShardId> shards, uint64_t epoch);
   // Returns the leader's data_loss_count for each leaving replica that needs a scan.
   Task<std::map<ShardId, uint64_t>> FetchUnscannedLossCounts();
+  // Returns 0 if the replica has recorded none.
+  Task<uint64_t> FindEpochAfterLoss(ShardId id, uint64_t loss_count);
+  Task<Result<uint64_t>> AwaitFreshEpoch(std::set<ShardId> shards);
+  // Returns an epoch that started after these losses, and so has restored the reference counts.
+  Task<Result<uint64_t>> AwaitEpochAfterLosses(std::map<ShardId, uint64_t> loss_counts);
   // An empty `shards` selects all.
   Task<Status> AdoptRecords(ContainerId container, Evidence evidence, uint64_t required_epoch,
                             std::set<ShardId> shards = {});

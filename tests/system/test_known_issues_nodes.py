@@ -10,8 +10,6 @@ import pytest
 
 from harness.posix import open_descriptor
 
-from harness.backups import Backup
-
 
 @pytest.mark.xfail(reason="a third of the nodes have a repeated mark", strict=False)
 def test_a_slow_node_is_marked_right_after_another_has_recovered_twice(start_cluster):
@@ -67,21 +65,6 @@ def test_a_sequential_read_keeps_up_with_a_slow_link(start_cluster):
             assert reader.wait(40) == 0
         finally:
             cluster.kill("host-0")
-
-
-@pytest.mark.xfail(reason="after a restore, each chunk move needs a GC epoch", strict=False)
-def test_a_restored_pool_removes_a_node_while_another_shard_is_unavailable(start_cluster):
-    cluster = start_cluster(nodes=6, hosts=0, replicas=1, metadata_shards=1, dead_node_timeout="3s")
-    cluster.kill("node-*")
-    backup = Backup(cluster, [f"node-{index}" for index in range(6)])
-    cluster.start("node-*")
-    cluster.collect_garbage()
-    cluster.kill("node-*")
-    backup.restore()
-    cluster.start("node-*")
-    cluster.collect_garbage()
-    cluster.kill("node-5")
-    cluster.run_admin("node", "remove", "node-1", "--timeout=15s")
 
 
 @pytest.mark.xfail(reason="stalled reads leave the budget at 64 MiB a second", strict=False)
