@@ -1,12 +1,10 @@
-# An unrecognized or repeated restore reuses inode numbers (open)
+# An unrecognized or repeated restore reuses inode numbers
 
 **Found by** the developers (models), as the open cases of [348](348-inode-numbers-after-a-restore.md). The next serial is a function of the restored state alone.
 
 **Failed attempt.** Each term started one serial per elapsed microsecond above the previous one. That ended the reuse after a restore of all machines, and after a second restore of one backup. But every election then changed a row, so an intact replica that had only seen a lost election was rebuilt from a damaged one (`test_election_that_the_damaged_replica_missed_discards_no_intact_one`). It also gave every pool numbers beyond 32 bits.
 
-**Left to try.** Log the time only before a term's first command that may allocate.
-
-**Test.** `test_restore_of_all_machines_reuses_no_inode_number`, which is expected to fail.
+**Fixed** by [761](761-counters-follow-the-clock.md).
 
 ## Two leads that we only read
 

@@ -10,7 +10,7 @@ A reviewing tester (a model) showed that a writer does not know the versions of 
 
 The test still failed in 3 of 14 runs. A lease's generation came from the log index of its leader's first entry, which both histories shared, so the host renewed its lease and sent no read. Generations now start at an offset that differs between leaders.
 
-**Open.** Versions are log indexes, so a change in the new history can get exactly the cached one. With an equal size, the host keeps its pages. No test produces that coincidence; a fix needs an identifier of the history in each reply.
+A change in the new history could still get exactly the cached version ([761](761-counters-follow-the-clock.md)).
 
 **Cost.** None.
 

@@ -12,6 +12,8 @@ constexpr Duration kMinAuditInterval = 5s;
 constexpr int kAuditIntervalFactor = 10;
 // Nodes of the abandoned history may still run, and would act as the new nodes with their ids.
 constexpr uint32_t kMaxLostNodeIdCount = 4096;
+// Ids skip to the seconds since then if they can, so that two restores of one backup differ.
+constexpr int64_t kNodeIdOriginSeconds = 1'767'225'600;  // 2026.
 
 }  // namespace
 
@@ -73,10 +75,11 @@ Task<Status> LossDriver::SupersedeAbandonedMaps() {
     HIVEFS_CO_TRY(co_await gc_driver_.AwaitShardLeaders());
     is_new_map = co_await FetchNewerMap();
   }
-  const uint64_t microseconds =
-      std::max<int64_t>(environment_.GetWallTime().seconds, 0) * 1'000'000;
-  const auto skip_node_ids = [](ShardMap& map) {
-    map.last_node_id.value += kMaxLostNodeIdCount;
+  const int64_t seconds = std::max<int64_t>(environment_.GetWallTime().seconds, 0);
+  const uint64_t microseconds = seconds * 1'000'000;
+  const auto skip_node_ids = [clock_id = seconds - kNodeIdOriginSeconds](ShardMap& map) {
+    uint32_t& id = map.last_node_id.value;
+    id = clock_id > id && clock_id <= INT32_MAX ? clock_id : id + kMaxLostNodeIdCount;
     return Status();
   };
   co_return co_await state_.ModifyShardMap(skip_node_ids, microseconds);

@@ -27,7 +27,10 @@ class MetadataShard final : public StateMachine {
     return result;
   }
 
-  void StartLeading() override { leader_ = std::make_unique<Leader>(context_); }
+  void StartLeading() override {
+    context_.has_advanced_counters = false;
+    leader_ = std::make_unique<Leader>(context_);
+  }
 
   void StopLeading() override {
     // Cancels the running handlers, which use the leader.

@@ -57,9 +57,9 @@ struct Inode {
   InodeId id;
   Attributes attributes;
   Ownership owner;
-  // The log index of the last change. It orders replies about this inode.
+  // The log index of the last change, plus the shard's offset. It orders replies about this inode.
   uint64_t version = 0;
-  // The log index of the last change to the size or the file map.
+  // The version of the last change to the size or the file map.
   uint64_t content_version = 0;
   // The newest link: exact for a directory, and otherwise a hint for reporting paths.
   InodeId parent;
@@ -90,7 +90,7 @@ struct Inode {
   // includes those parts, but only the owner reads them.
   Extension<uint64_t> unfinished_size;
 
-  // The log index of the last change that may have changed the size or the bytes.
+  // The version of the last change that may have changed the size or the bytes.
   uint64_t GetBytesVersion() const { return bytes_version.value_or(content_version); }
   void RecordBytesChange(uint64_t log_index) {
     content_version = log_index;

@@ -42,3 +42,43 @@ def test_a_reader_that_stays_mounted_follows_a_restore(start_cluster):
     cluster.start("node-0")
     time.sleep(1.5)  # The lease of the cached version expires.
     assert read_path.read_bytes() == b"restored"
+
+
+def test_a_change_after_a_restore_does_not_get_the_cached_version(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=3, metadata_shards=1, chunk_shards=1)
+    read_path = cluster.get_mount(2) / "file"
+    write_file(cluster.get_mount(0) / "file", b"restored")
+    cluster.run_cluster_command("stop", "host-0", "host-1")
+    cluster.collect_garbage()
+    cluster.kill("node-0")
+    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
+    # Both histories have the same sequence of log entries.
+    for index in range(2):
+        cluster.start("node-0", f"host-{index}")
+        content = f"history-{index}".encode()
+        write_file(cluster.get_mount(index) / "file", content)
+        cluster.drain(index)
+        cluster.run_cluster_command("stop", f"host-{index}")
+        assert read_path.read_bytes() == content
+        if index == 0:
+            cluster.kill("node-0")
+            backup.restore()
+
+
+def test_a_writer_follows_a_restore_although_another_host_changes_the_mode(start_cluster):
+    cluster = start_cluster(nodes=1, metadata_shards=1, chunk_shards=1)
+    local, remote = (cluster.get_mount(index) / "file" for index in range(2))
+    write_file(remote, b"r" * 8192)
+    cluster.run_cluster_command("stop", "host-1")
+    cluster.kill("node-0")
+    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
+    cluster.start("node-0")
+    assert local.read_bytes() == b"r" * 8192
+    overwrite_start(local)
+    cluster.drain(0)
+    cluster.kill("node-0")
+    backup.restore()
+    cluster.start("node-0", "host-1")
+    for mode in range(0o600, 0o620):
+        remote.chmod(mode)
+    assert local.read_bytes() == b"r" * 8192

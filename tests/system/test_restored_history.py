@@ -347,3 +347,61 @@ def test_restore_from_before_an_accepted_loss_waits_for_no_skipped_node_id(start
     backup.restore()
     cluster.start(*nodes)
     assert_files_exist(cluster, paths)
+
+
+def test_restore_of_all_machines_reuses_no_inode_number(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=2, metadata_shards=1, chunk_shards=1)
+    cluster.run_cluster_command("stop", "host-*")
+    cluster.kill("node-0")
+    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
+    numbers = []
+    for index in range(2):
+        cluster.start("node-0", f"host-{index}")
+        (cluster.get_mount(index) / "file").touch()
+        numbers.append((cluster.get_mount(index) / "file").stat().st_ino)
+        cluster.kill("node-0", f"host-{index}")
+        if index == 0:
+            backup.restore()
+    assert numbers[0] != numbers[1]
+
+
+def test_second_restore_of_one_backup_reuses_no_inode_number_or_node_id(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=2, metadata_shards=1, chunk_shards=1)
+    cluster.down()
+    backups = [Backup(cluster, ["node-0"], suffix=f"copy-{index}") for index in range(2)]
+    cluster.start("node-0")
+    cluster.collect_garbage()
+    numbers, node_ids = set(), set()
+    for index, backup in enumerate(backups):
+        cluster.kill("*")
+        backup.restore()
+        cluster.start("node-0")
+
+        def confirm_disk():
+            cluster.run_admin("node", "confirm-disk", "node-0", "--accept-data-loss")
+            return cluster.get_status()["leaderless_shard_count"] == 0
+
+        wait_until(confirm_disk, interval=1)
+        cluster.wait_until_healthy()
+        cluster.start(f"host-{index}")
+        (cluster.get_mount(index) / "file").touch()
+        numbers.add((cluster.get_mount(index) / "file").stat().st_ino)
+        address = cluster.get_status()["nodes"][0]["address"].split(":")[0]
+        cluster.run_admin("node", "add", f"new-{index}={address}:18000")
+        config = cluster.directory / "config" / f"new-{index}" / "node.toml"
+        node_ids.add(tomllib.loads(config.read_text())["node"]["id"])
+    assert (len(numbers), len(node_ids)) == (2, 2)
+
+
+def test_a_restored_pool_removes_a_node_while_another_shard_is_unavailable(start_cluster):
+    cluster = start_cluster(nodes=6, hosts=0, replicas=1, metadata_shards=1, dead_node_timeout="3s")
+    cluster.kill("node-*")
+    backup = Backup(cluster, [f"node-{index}" for index in range(6)])
+    cluster.start("node-*")
+    cluster.collect_garbage()
+    cluster.kill("node-*")
+    backup.restore()
+    cluster.start("node-*")
+    cluster.collect_garbage()
+    cluster.kill("node-5")
+    cluster.run_admin("node", "remove", "node-1", "--timeout=15s")

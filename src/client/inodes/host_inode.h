@@ -90,6 +90,8 @@ struct HostInode {
   // The newest known state; of an owned inode, with all local changes except the file map.
   Inode state;
   TimePoint state_time;  // When the host got that version.
+  // The host has closed and released the file, and `state` may lack the version of its own commits.
+  bool has_unversioned_changes = false;
   LeaseCache::InterestPointer interest;
   LeaseCache::InterestPointer permission_interest;  // The narrow interest of a directory.
   std::unique_ptr<HostDirectory> directory;         // Set if it is a directory.

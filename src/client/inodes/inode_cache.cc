@@ -8,10 +8,11 @@ constexpr uint64_t kXattrOverheadBytes = 128;
 // Bounds the work of one eviction pass while most inodes are in use.
 constexpr int kMaxSkippedInodeCount = 8;
 
-// This host's own commits change the version, but not the known bytes.
-bool HaveEqualBytes(const Inode& known, const Inode& newer) {
+// This host's own commits change the version, but not the known bytes. A restore can undo them.
+bool HaveEqualBytes(const HostInode& inode, const Inode& newer) {
+  const Inode& known = inode.state;
   if (!known.IsRegularFile() || known.attributes.size != newer.attributes.size) return false;
-  return known.GetBytesVersion() == newer.GetBytesVersion() ||
+  return (known.GetBytesVersion() == newer.GetBytesVersion() && !inode.has_unversioned_changes) ||
          (!known.owner.journal && known.owner.generation == newer.owner.generation &&
           known.attributes.change_time == newer.attributes.change_time);
 }
@@ -24,12 +25,15 @@ bool IsRewritten(const Inode& known, const Inode& newer) {
          (was_owned && known.attributes.change_time != newer.attributes.change_time);
 }
 
+bool HasEarlierContent(const Inode& state, const Inode& known) {
+  return state.content_version < known.content_version &&
+         known.content_version != kLostContentVersion;
+}
+
 bool IsEarlierState(const Inode& state, const Inode& known) {
   const bool has_ended_ownership = state.owner.journal && !known.owner.journal &&
                                    state.owner.generation <= known.owner.generation;
-  return state.version < known.version || has_ended_ownership ||
-         (state.content_version < known.content_version &&
-          known.content_version != kLostContentVersion);
+  return state.version < known.version || has_ended_ownership || HasEarlierContent(state, known);
 }
 
 bool OverlapsRelease(const HostInode& inode, uint64_t start_tick) {
@@ -110,8 +114,12 @@ HostInodePointer InodeCache::AdoptOwnChange(const Inode& state, uint64_t start_t
 
 void InodeCache::UpdateState(HostInode& inode, Inode state) {
   if (state.version < inode.state.version) return;
-  if (state.IsRegularFile() && !HaveEqualBytes(inode.state, state))
-    RecordContentChange(inode, state);
+  if (state.IsRegularFile() && !HaveEqualBytes(inode, state)) RecordContentChange(inode, state);
+  // After a restore, the reply to this host's own request can have a later version of older
+  // content.
+  if (inode.content && !inode.IsOwned() && HasEarlierContent(state, inode.state))
+    inode.content->DiscardVersion();
+  inode.has_unversioned_changes = false;
   inode.state = std::move(state);
   inode.state_time = GetTime();
   if (inode.state.owner.journal) inode.interest = nullptr;

@@ -150,6 +150,7 @@ void OwnershipManager::EndOwnership(HostInode& inode) {
   inode.last_name_sequence = {};
   inode.append_yield_deadline = {};
   inode.first_declined_append_time = kNoDeadline;
+  inode.has_unversioned_changes = inode.handles.empty();
   if (inode.content) inode.content->EndOwnership();
   if (inode.handles.empty()) inode.content = nullptr;
   if (inode.directory) inode.directory->entries = {};

@@ -46,7 +46,7 @@ Task<Result<RechunkFilesReply>> Rechunker::Handle(RechunkFilesRequest request) {
 
 Task<> Rechunker::RunPeriodically(char tag, Duration interval) {
   while (true) {
-    const uint64_t idle_version = context_.tables.log_index();
+    const uint64_t idle_version = context_.tables.GetVersion();
     co_await SleepFor(interval);
     if (const Status status = co_await RechunkFiles(tag, idle_version); !status.ok()) {
       spdlog::debug("shard {}: re-chunking failed: {}", mount_.journal, status.message());
@@ -62,7 +62,7 @@ InodeId Rechunker::FindNextFile(char tag, InodeId after) {
 Rechunker::Checkpoint Rechunker::MakeCheckpoint() {
   // With no unsealed delta, the open epoch may never run.
   const MetadataStatistics& statistics = context_.tables.statistics();
-  return {context_.tables.log_index(),
+  return {context_.tables.GetVersion(),
           statistics.sealed_epoch + (statistics.unsealed_delta_count == 0 ? 0 : 1)};
 }
 
@@ -73,7 +73,7 @@ Task<Status> Rechunker::UpdateCountedVersion() {
   const Checkpoint latest = MakeCheckpoint();
   if (latest.epoch <= std::max(checkpoint_.epoch, control.gc.finished_epoch)) checkpoint_ = latest;
   if (checkpoint_.epoch <= control.gc.finished_epoch) {
-    counted_version_ = std::exchange(checkpoint_, latest).log_index;
+    counted_version_ = std::exchange(checkpoint_, latest).version;
   }
   co_return Status();
 }

@@ -39,9 +39,9 @@ class Rechunker {
     uint64_t GetEnd() const { return offset + GetTotalSize(bytes); }
   };
 
-  // Once `epoch` has finished, the index's counts include all changes up to `log_index`.
+  // Once `epoch` has finished, the index's counts include all changes up to `version`.
   struct Checkpoint {
-    uint64_t log_index = 0;
+    uint64_t version = 0;
     uint64_t epoch = 0;
   };
   using FileRange = std::pair<uint64_t, uint64_t>;
@@ -89,7 +89,7 @@ class Rechunker {
   MountId mount_;
   uint64_t last_prepare_id_ = 0;
   size_t request_count_ = 0;      // While it is 0, the work is rate-limited.
-  uint64_t counted_version_ = 0;  // The index's counts include all changes up to this log index.
+  uint64_t counted_version_ = 0;  // The index's counts include all changes up to this version.
   Checkpoint checkpoint_;         // The next value of counted_version_.
   Semaphore mutex_{1};
   TaskScope scope_;

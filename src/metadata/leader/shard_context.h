@@ -20,6 +20,7 @@ struct ShardContext {
   Tables& tables;
   IntentTable& intents;
   std::string spill_directory;
+  mutable bool has_advanced_counters = false;  // In the current term.
 
   ShardId GetShardOf(InodeId inode) const {
     return router.GetShardMap()->GetMetadataShard(inode).id;
@@ -33,6 +34,14 @@ struct ShardContext {
     if (replica.GetLastIndex() >= replica.GetAppliedIndex() + kBusyEntryCount) {
       const TimePoint now = GetTime();
       co_await SleepUntil(now + kBusyBatchInterval - (now.time_since_epoch() % kBusyBatchInterval));
+    }
+    if (!has_advanced_counters && !std::is_same_v<CommandType, StartTermCommand>) {
+      // Awaiting an appended entry would let later commands overtake this one.
+      const uint64_t last_index = replica.GetLastIndex();
+      const Future<Result<std::any>> advanced = replica.Propose(
+          EncodeToBuffer(Command(AdvanceCountersCommand{environment.GetWallTime()})), {});
+      if (replica.GetLastIndex() == last_index) co_return (co_await advanced).status();
+      has_advanced_counters = true;
     }
     Result<std::any> applied =
         co_await replica.Propose(EncodeToBuffer(Command(std::move(command))), {});

@@ -123,6 +123,11 @@ struct StartTermCommand {
   uint64_t data_loss_count = 0;  // See Replica::GetDataLossCount.
 };
 
+// Precedes a leader's other commands, except StartTermCommand: an election alone changes no row.
+struct AdvanceCountersCommand {
+  Timestamp time;  // See Tables::AdvanceCounters.
+};
+
 // Records which hosts have each orphan open, and removes the unowned ones that none has.
 struct ReapCommand {
   std::vector<std::pair<InodeId, std::vector<JournalId>>> orphans;
@@ -151,6 +156,7 @@ struct MarkSharingCommand {
 bool HasGarbage(Tables& tables);
 
 Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const AdvanceCountersCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const RemoveGarbageCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const SealRequest& command);
@@ -205,6 +211,6 @@ using Command =
                  ExecuteCommand, BeginCommand, DecideCommand, EndCommand, VoteRequest,
                  ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
                  RemoveGarbageCommand, SealRequest, RechunkCommand, SetPresenceCommand,
-                 RepairRequest, EndRepairCommand, MarkSharingCommand>;
+                 RepairRequest, EndRepairCommand, MarkSharingCommand, AdvanceCountersCommand>;
 
 }  // namespace hivefs::metadata

@@ -19,7 +19,7 @@ Inode FindOrMakeCopy(Tables& tables, const Inode& inode) {
   Inode copy{.id = MakeInodeId(tables.AllocateSerials(1), GetSlot(inode.id)),
              .attributes = inode.attributes,
              .owner = {inode.owner.journal, 0},
-             .content_version = tables.log_index(),
+             .content_version = tables.GetVersion(),
              .parent = inode.parent,
              .name = inode.name,
              .cache_group = inode.cache_group,
@@ -34,7 +34,7 @@ Inode FindOrMakeCopy(Tables& tables, const Inode& inode) {
 
 // Returns true if the copy is complete.
 bool ExtendCopy(Tables& tables, Inode inode, size_t& cost) {
-  inode.ExposeUnfinishedAppend(tables.log_index());  // The export completes it.
+  inode.ExposeUnfinishedAppend(tables.GetVersion());  // The export completes it.
   Inode copy = FindOrMakeCopy(tables, inode);
   uint64_t& offset = copy.attributes.size;
   while (offset < inode.attributes.size && cost < kMaxCommandCost) {

@@ -37,6 +37,11 @@ Result<uint64_t> ApplyCommand(ShardState& state, const StartTermCommand& command
   return state.tables.log_index();
 }
 
+Result<EmptyReply> ApplyCommand(ShardState& state, const AdvanceCountersCommand& command) {
+  state.tables.AdvanceCounters(command.time);
+  return EmptyReply{};
+}
+
 Result<EmptyReply> ApplyCommand(ShardState& state, const ReapCommand& command) {
   for (const InodeId id : command.discarded_orphans) {
     std::optional<Inode> inode = FindFinalOrphan(state, id);
@@ -94,7 +99,7 @@ Result<uint64_t> ApplyCommand(ShardState& state, const RechunkCommand& command) 
     ReplaceExtents(state.tables, *inode, *command.range);
     if (command.keeps_bytes_version.value_or(false))
       inode->bytes_version = inode->GetBytesVersion();
-    inode->content_version = state.tables.log_index();
+    inode->content_version = state.tables.GetVersion();
   } else if (!inode->rechunk_ranges.empty()) {
     inode->rechunk_ranges.erase(inode->rechunk_ranges.begin());
   }

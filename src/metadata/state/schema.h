@@ -62,6 +62,7 @@ struct ShardSummary {
   OutboxBounds outbox;
   RuleVersion rule_version = RuleVersion::k1;
   uint64_t data_loss_count = 0;
+  Extension<uint64_t> version_offset;  // An inode's version is a log index plus this.
 };
 
 struct StoredEntry {

@@ -169,13 +169,13 @@ void AddRechunkRange(Inode& inode, uint64_t begin, uint64_t end) {
 }
 
 void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperation& change) {
-  if (change.size) inode.ExposeUnfinishedAppend(tables.log_index());
+  if (change.size) inode.ExposeUnfinishedAppend(tables.GetVersion());
   const uint64_t old_size = inode.attributes.size;
   // An earlier step of the same command can invalidate the check.
   if (!ApplySetAttributes(change, inode).ok()) return;
   const uint64_t size = inode.attributes.size;
   if (size == old_size) return;
-  inode.RecordBytesChange(tables.log_index());
+  inode.RecordBytesChange(tables.GetVersion());
   if (size < old_size) TruncateExtents(tables, inode, size);
   if (inode.attributes.mapped_bytes == 0) {
     inode.rechunk_ranges.clear();
@@ -187,7 +187,7 @@ void ApplyAttributeStep(Tables& tables, Inode& inode, const SetAttributesOperati
 void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
   if (inode.is_discarded) return;
   const uint64_t old_visible_size = inode.attributes.size;
-  inode.ExposeUnfinishedAppend(tables.log_index());
+  inode.ExposeUnfinishedAppend(tables.GetVersion());
   const uint64_t old_size = inode.attributes.size;
   // The end of the file forced the last boundary.
   if (write.needs_rechunk && write.min_size > old_size && inode.attributes.mapped_bytes > 0) {
@@ -203,7 +203,7 @@ void ApplyWriteStep(Tables& tables, Inode& inode, const WriteOperation& write) {
   if (visible_size < inode.attributes.size) {
     inode.unfinished_size = std::exchange(inode.attributes.size, visible_size);
   }
-  inode.RecordBytesChange(tables.log_index());
+  inode.RecordBytesChange(tables.GetVersion());
 }
 
 void ApplyVisibleChange(Tables& tables, JournalId journal, const Step& step) {
@@ -240,7 +240,7 @@ uint64_t ApplySteps(Tables& tables, JournalId journal, const Steps& steps) {
       ApplyVisibleChange(tables, journal, step);
     } else if (const auto* create = std::get_if<CreateOperation>(&step)) {
       Inode inode = MakeInode(*create, create->inode, journal);
-      inode.content_version = tables.log_index();
+      inode.content_version = tables.GetVersion();
       if (tables.has_rules(RuleVersion::k2)) inode.sole_writer = journal;
       tables.PutInode(std::move(inode));
     } else if (const auto* change = std::get_if<SetLockOperation>(&step)) {

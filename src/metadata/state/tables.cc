@@ -13,6 +13,8 @@ constexpr size_t kMaxCachedInodeCount = 2048;
 constexpr size_t kMaxCachedXattrBytes = 512;
 constexpr size_t kMaxCachedJournalCount = 4096;
 constexpr uint64_t kMaxLostSerialCount = uint64_t{1} << 36;
+constexpr int64_t kCounterOriginSeconds = 1'577'836'800;  // 2020.
+constexpr int64_t kMaxCounterSeconds = 3'786'912'000;     // 2090. Inode numbers stay below 2^63.
 
 // An Inode with id 0 stands for an absent one.
 bool IsOrphan(const Inode& inode) { return inode.id && inode.attributes.link_count == 0; }
@@ -137,7 +139,7 @@ std::optional<Inode> Tables::FindInode(InodeId id) {
 }
 
 void Tables::PutInode(Inode inode) {
-  inode.version = log_index_;
+  inode.version = GetVersion();
   if (!inode.owner.journal) inode.ExposeUnfinishedAppend(log_index_);
   UpdateIndexes(inode.id, *ShareInode(inode.id), inode);
   ++group_versions_[GetVersionIndex(inode.cache_group)];
@@ -239,6 +241,15 @@ void Tables::SkipLostSerials(uint64_t data_loss_count) {
   if (data_loss_count <= summary_.data_loss_count) return;
   summary_.next_serial += (data_loss_count - summary_.data_loss_count) * kMaxLostSerialCount;
   summary_.data_loss_count = data_loss_count;
+}
+
+void Tables::AdvanceCounters(Timestamp time) {
+  if (time.seconds < kCounterOriginSeconds || time.seconds > kMaxCounterSeconds) return;
+  const uint64_t microseconds =
+      ((time.seconds - kCounterOriginSeconds) * 1'000'000) + (time.nanoseconds / 1000);
+  summary_.next_serial = std::max(summary_.next_serial,
+                                  microseconds + (summary_.data_loss_count * kMaxLostSerialCount));
+  if (microseconds > GetVersion()) summary_.version_offset = microseconds - log_index_;
 }
 
 }  // namespace hivefs::metadata

@@ -22,6 +22,8 @@ class Tables {
   void BeginCommand(uint64_t log_index) { log_index_ = log_index; }
   void EndCommand();
   uint64_t log_index() const { return log_index_; }
+  // The version of an inode that the current or last command changes.
+  uint64_t GetVersion() const { return log_index_ + summary_.version_offset.value_or(0); }
   bool has_rules(RuleVersion version) const { return summary_.rule_version >= version; }
   void set_rule_version(RuleVersion version) { summary_.rule_version = version; }
   // Changes with each inode of the cache group, and so with a directory's entries.
@@ -97,6 +99,9 @@ class Tables {
   uint64_t AllocateSerials(uint32_t count);
   // Hosts and the entries of other shards may still use serials that lost log entries allocated.
   void SkipLostSerials(uint64_t data_loss_count);
+  // Raises the next serial and the version to `time` in microseconds. Both grow more slowly than
+  // that, so they then exceed those of any history that a restore has abandoned.
+  void AdvanceCounters(Timestamp time);
   uint64_t data_loss_count() const { return summary_.data_loss_count; }
   bool IsSerialAllocated(InodeId id) const { return id < MakeInodeId(summary_.next_serial, 0); }
   void AddReference(const ChunkHash& hash, int64_t delta) {
