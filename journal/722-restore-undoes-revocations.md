@@ -1,10 +1,13 @@
-# A restore of the whole pool undoes revocations (open)
+# A restore of the whole pool undoes revocations (open for whole machines)
 
 **Found by** an independent tester (a model). After all nodes returned to a backup from before `host forget`, the revoked credential mounted.
 
 **Cause.** Revocations are part of the shard map, which the restore replaces.
 
-**No fix.** After a restore of whole machines, the nodes hold the same bytes as if the command had never run, so none is possible.
-If only data disks are restored, the state directories could keep the revocations. That has not been attempted. The runbook has the step.
+**Fix.** Each node keeps all revocations that it has seen in its state directory. It enforces them from its start, and asks the control group to commit those that the map lacks.
 
-**Test.** `test_a_restore_of_all_disks_keeps_revocations`, an expected failure.
+**What cannot be fixed.** A restore that includes the state directories ([763](763-indistinguishable-restores.md)).
+
+**Cost.** One synced file for each revocation. A node that was removed after the backup needs a renewed credential to return with it.
+
+**Tests.** `tests/system/test_restored_revocations.py`.

@@ -45,6 +45,7 @@ class HiveNode final : public Node {
     const std::optional<ShardMap> saved_map =
         HIVEFS_CO_TRY(co_await components_.directories.LoadShardMap());
     co_await components_.restore_detector.CompareGenerations();
+    co_await components_.revocations.LoadRevocations();
     HIVEFS_CO_TRY(StartNetwork(saved_map));
     HIVEFS_CO_TRY(co_await OpenStorage());
     reconciler_ = std::make_unique<Reconciler>(components_, saved_map ? saved_map->version : 0);
@@ -52,6 +53,7 @@ class HiveNode final : public Node {
       co_await components_.raft->Stop();
       co_return started;
     }
+    tasks_.Spawn(components_.revocations.RepeatMissingRevocations(*components_.router));
     tasks_.Spawn(ScrubReplicas(*components_.router, components_.options));
     service_ = std::make_unique<NodeService>(components_, *reconciler_);
     co_return Status();
@@ -78,6 +80,7 @@ class HiveNode final : public Node {
     const NodeOptions& options = components_.options;
     components_.endpoint = RpcEndpoint::Create(
         components_.environment, std::max(options.memory_bytes / 4, kMaxRpcPayloadSize));
+    components_.endpoint->SetPermanentRevocationTimes(components_.revocations.revocation_times());
     components_.router = ShardRouter::Create(*components_.endpoint, options.seed_map);
     if (saved_map) components_.router->UpdateShardMap(*saved_map);
     return components_.endpoint->Listen(options.listen_address.empty()

@@ -11,6 +11,7 @@ constexpr std::string_view kStampMagic = "HIVENODE";
 constexpr std::string_view kDiskRecordMagic = "HIVEDISK";
 constexpr std::string_view kDiskGenerationMagic = "HIVEGENR";
 constexpr std::string_view kAuthorityMagic = "HIVEAUTH";
+constexpr std::string_view kRevocationMagic = "HIVEREVO";
 constexpr std::string_view kShardMapMagic = "HIVESMAP";
 // Covers everything in a data directory, the values of the key-value store and the Raft commands
 // included. Those are decoded without a version check of their own.
@@ -74,6 +75,15 @@ std::string EncodeAuthorityFile(const std::string& digest) {
 
 Result<std::string> DecodeAuthorityFile(std::string_view content) {
   return Decode<std::string>(HIVEFS_TRY(RemoveHeader(kAuthorityMagic, content)));
+}
+
+std::string EncodeRevocationFile(const std::map<std::string, Timestamp>& times) {
+  return AddHeader(kRevocationMagic, EncodeToString(times));
+}
+
+Result<std::map<std::string, Timestamp>> DecodeRevocationFile(std::string_view content) {
+  return Decode<std::map<std::string, Timestamp>>(
+      HIVEFS_TRY(RemoveHeader(kRevocationMagic, content)));
 }
 
 std::string EncodeShardMapFile(const ShardMap& map) {

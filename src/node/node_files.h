@@ -37,6 +37,8 @@ std::string EncodeDiskGenerationFile(const DiskGeneration& generation);
 Result<DiskGeneration> DecodeDiskGenerationFile(std::string_view content);
 std::string EncodeAuthorityFile(const std::string& digest);
 Result<std::string> DecodeAuthorityFile(std::string_view content);
+std::string EncodeRevocationFile(const std::map<std::string, Timestamp>& times);
+Result<std::map<std::string, Timestamp>> DecodeRevocationFile(std::string_view content);
 std::string EncodeShardMapFile(const ShardMap& map);
 Result<ShardMap> DecodeShardMapFile(std::string_view content);
 

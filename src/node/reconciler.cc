@@ -72,6 +72,7 @@ Task<Status> Reconciler::ApplyShardMap() {
     HIVEFS_CO_TRY(co_await components_.directories.SaveShardMap(*map));
     saved_map_version_ = map->version;
   }
+  if (map != applied_map_) co_await components_.revocations.SaveRevocations(map);
   // Not ShardMap::last_node_id, which an accepted loss raises without adding a node.
   const NodeId highest_node_id = std::ranges::max_element(map->nodes, {}, &NodeInfo::id)->id;
   co_await components_.restore_detector.RecordLastNodeId(highest_node_id);

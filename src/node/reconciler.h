@@ -8,6 +8,7 @@
 #include "node/data_directories.h"
 #include "node/node.h"
 #include "node/restore_detector.h"
+#include "node/revocation_record.h"
 #include "raft/raft_host.h"
 
 namespace hivefs {
@@ -18,6 +19,7 @@ struct NodeComponents {
   NodeOptions options;
   DataDirectories directories;
   RestoreDetector restore_detector{environment.GetDisk(), options};
+  RevocationRecord revocations{environment.GetDisk(), options};
   std::unique_ptr<RpcEndpoint> endpoint;
   std::unique_ptr<ShardRouter> router;
   std::unique_ptr<KeyValueStore> store;

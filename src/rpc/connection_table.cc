@@ -82,6 +82,12 @@ void RpcConnectionTable::SetRevocationTimes(std::map<std::string, Timestamp> rev
   }
 }
 
+void RpcConnectionTable::SetPermanentRevocationTimes(
+    std::map<std::string, Timestamp> revocation_times) {
+  const std::lock_guard lock(mutex_);
+  permanent_revocation_times_ = std::move(revocation_times);
+}
+
 void RpcConnectionTable::SetNodeAddresses(std::vector<std::string> addresses) {
   const std::lock_guard lock(mutex_);
   node_addresses_ = std::move(addresses);
@@ -255,8 +261,11 @@ Status RpcConnectionTable::CheckRevocation(const RpcConnection& connection) cons
 }
 
 Status RpcConnectionTable::CheckRevocation(const Identity& peer) const {
-  const auto entry = revocation_times_.find(peer.GetRevocationKey());
-  if (entry == revocation_times_.end() || entry->second <= peer.issue_time) return {};
+  const auto is_revoked = [&, key = peer.GetRevocationKey()](const auto& times) {
+    const auto entry = times.find(key);
+    return entry != times.end() && entry->second > peer.issue_time;
+  };
+  if (!is_revoked(revocation_times_) && !is_revoked(permanent_revocation_times_)) return {};
   return MakeError(ErrorCode::kPermissionDenied,
                    "the credential of {} {} is revoked: replace it with `hivefs credential renew`",
                    GetRoleName(peer.role), peer.name);

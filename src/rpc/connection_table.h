@@ -37,6 +37,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   void MarkAsServer();
   void AnnounceJournal(JournalId journal);
   void PublishToHosts(const OutgoingRpcFrame& request);
+  void SetPermanentRevocationTimes(std::map<std::string, Timestamp> revocation_times);
   void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times);
   void SetNodeAddresses(std::vector<std::string> addresses);
   std::vector<std::string> ListNodeAddresses();
@@ -102,6 +103,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   // A host that reconnects or uses a relay has several; calls use the newest responsive one.
   absl::flat_hash_map<JournalId, std::map<uint64_t, ConnectionPointer>> journal_connections_;
   std::map<std::string, Timestamp> revocation_times_;
+  std::map<std::string, Timestamp> permanent_revocation_times_;
 };
 
 }  // namespace hivefs

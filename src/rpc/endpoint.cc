@@ -49,6 +49,9 @@ class StreamRpcEndpoint final : public RpcEndpoint {
     connections_->PublishToHosts(MakeRequestFrame(ShardId{}, method, std::move(request)));
   }
 
+  void SetPermanentRevocationTimes(std::map<std::string, Timestamp> revocation_times) override {
+    connections_->SetPermanentRevocationTimes(std::move(revocation_times));
+  }
   void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) override {
     connections_->SetRevocationTimes(std::move(revocation_times));
   }

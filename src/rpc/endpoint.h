@@ -69,6 +69,8 @@ class RpcEndpoint {
   // Replaces the revocation list, and closes the connections that it covers. A credential is
   // refused if its key is listed with a time after its issue time.
   virtual void SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) = 0;
+  // Sets a second list, which SetRevocationTimes does not replace. Call before any connection.
+  virtual void SetPermanentRevocationTimes(std::map<std::string, Timestamp> revocation_times) = 0;
   // The pool's nodes. Connections are relayed only through these, and only to these.
   virtual void SetNodeAddresses(std::vector<std::string> addresses) = 0;
   // The credential names of the processes whose connections this node relays.

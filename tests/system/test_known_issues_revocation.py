@@ -1,15 +1,17 @@
 """Open bugs of revocations."""
 
+import shutil
+
 import pytest
 
 from harness.backups import Backup
 
 
-@pytest.mark.xfail(reason="revocations are stored only on the data disks", strict=False)
-def test_a_restore_of_all_disks_keeps_revocations(start_cluster):
+@pytest.mark.xfail(reason="no node has a trace of the revocation", strict=False)
+def test_a_restore_of_all_machines_keeps_revocations(start_cluster):
     cluster = start_cluster(nodes=1, hosts=1, replicas=1)
     cluster.down()
-    backup = Backup(cluster, ["node-0"])
+    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
     cluster.start("node-0")
     cluster.run_admin("host", "forget", "host-0")
     cluster.down()
@@ -17,3 +19,16 @@ def test_a_restore_of_all_disks_keeps_revocations(start_cluster):
     cluster.start("node-0")
     with pytest.raises(AssertionError, match="revoked"):
         cluster.start("host-0")
+
+
+@pytest.mark.xfail(reason="the process has no source for the revocation", strict=False)
+def test_a_new_process_that_reaches_only_a_revoked_node_takes_no_map(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=0, metadata_shards=1, chunk_shards=1)
+    credential = cluster.get_config_path("node-0").with_suffix(".pem")
+    renewed = shutil.copy(credential, tmp_path / "renewed.pem")
+    cluster.run_admin("credential", "renew", renewed)
+    cluster.kill("node-0")
+    cluster.run_admin("credential", "revoke-older", renewed)
+    cluster.kill("node-*")
+    cluster.start("node-0")
+    assert "node-1" not in cluster.run_admin("node", "list", check=False).stdout
