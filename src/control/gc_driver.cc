@@ -162,9 +162,12 @@ uint64_t GcDriver::RequestEpoch() {
 
 Task<Status> GcDriver::RunFreshEpoch() {
   const uint64_t epoch = RequestEpoch();
+  // The operator may have accepted the loss since these refusals.
+  uint64_t earlier_refusal_count = refusal_count_;
   while (state_.gc_progress().finished_epoch < epoch) {
     co_await state_changed_.Wait();
-    if (refusal_count_ >= kMaxRefusalCount) {
+    earlier_refusal_count = std::min(earlier_refusal_count, refusal_count_);
+    if (refusal_count_ >= earlier_refusal_count + kMaxRefusalCount) {
       co_return MakeError(ErrorCode::kFailedPrecondition, "GC cannot proceed: {}", last_error_);
     }
   }
@@ -211,8 +214,9 @@ Task<Status> GcDriver::RunEpoch() {
     // A chunk shard recounts when it is asked to skip an epoch.
     proposed_epoch_ = std::max(proposed_epoch_, epochs.GetMaxEpoch() + 2);
     HIVEFS_CO_TRY(co_await CommitEpochStart());
-  } else {
-    HIVEFS_CO_TRY(CheckShardEpochs(epochs, proposed_epoch_));
+  } else if (const Status status = CheckShardEpochs(epochs, proposed_epoch_); !status.ok()) {
+    if (!state_.loss_progress().needs_recount) co_return status;
+    co_return Status(ErrorCode::kUnavailable, "the recount after an accepted loss has not started");
   }
   const uint64_t epoch = proposed_epoch_;
   const auto map = router_.GetShardMap();

@@ -82,7 +82,7 @@ class DataLossTest : public SeededSimulationTest {
   }
 
   // Restores all disks of `shard` to their state of `epoch_count` epochs ago.
-  void CheckRecoveryFromLostEpochs(const ShardInfo& shard, int epoch_count) {
+  void LoseEpochs(const ShardInfo& shard, int epoch_count) {
     WriteFile("/old", old_content_);
     RunEpoch();
     const DiskImages backups = CopyDisks(shard.nodes);
@@ -90,7 +90,10 @@ class DataLossTest : public SeededSimulationTest {
     RestoreFirstDisks(backups);
     WriteFile("/new", new_content_);
     EXPECT_THAT(CollectGarbage().message(), testing::HasSubstr("--accept-data-loss"));
+  }
 
+  void CheckRecoveryFromLostEpochs(const ShardInfo& shard, int epoch_count) {
+    LoseEpochs(shard, epoch_count);
     AcceptDataLoss(shard.nodes.front());
     GetNode(shard.nodes.front()).process().CutPower();
     GetNode(shard.nodes.front()).Start();
@@ -118,6 +121,15 @@ TEST_P(DataLossTest, GcResumesAfterAMetadataShardHasLostEpochs) {
 TEST_P(DataLossTest, GcResumesAfterTheControlGroupHasLostEpochs) {
   StartCluster({.node_count = 6, .metadata_shard_count = 3, .chunk_shard_count = 4});
   CheckRecoveryFromLostEpochs(map_.control_shard, 1 + static_cast<int>(GetParam()));
+}
+
+TEST_P(DataLossTest, AuditRightAfterAnAcceptedLossWaitsForTheRecount) {
+  StartCluster({.node_count = 6, .metadata_shard_count = 1, .chunk_shard_count = 4});
+  const ShardInfo& shard = map_.metadata_shards.front();
+  LoseEpochs(shard, 2);
+  GetNode(shard.nodes.back()).process().Pause();  // It delays the recount.
+  AcceptDataLoss(shard.nodes.front());
+  ASSERT_OK(Await(AuditPool(cluster_->router(), false, [](const auto&) {})));
 }
 
 TEST_P(DataLossTest, RestoredFirstDiskDoesNotCostTheSoleCopiesOnTheSecond) {
