@@ -326,7 +326,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [430](430-two-races-in-ci.md) Two races that failed CI
 - [720](720-state-directory-of-a-manual-run.md) A manual `node run` missed the unit's records
 - [721](721-authority-of-another-pool.md) Another pool's authority issued credentials
-- [722](722-restore-undoes-revocations.md) A restore of the whole pool undoes revocations (open)
+- [722](722-restore-undoes-revocations.md) A restore of the whole pool undoes revocations (open for whole machines)
 - [723](723-export-of-an-unlinked-file.md) An unlinked file's export took the path of its successor
 - [724](724-unreadable-journal-block.md) One unreadable journal block failed the mount
 - [725](725-memory-of-direct-reads.md) A large direct read was buffered whole
@@ -393,7 +393,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [620](620-replicas-that-a-map-omits.md) A map alone decided that a replica was obsolete
 - [621](621-loss-in-the-control-group.md) Only one node knew of an accepted loss, and node ids were reused
 - [622](622-first-map-from-a-revoked-node.md) A new process took its first map from a revoked node
-- [623](623-inode-numbers-after-any-restore.md) An unrecognized or repeated restore reuses inode numbers (open)
+- [623](623-inode-numbers-after-any-restore.md) An unrecognized or repeated restore reuses inode numbers
 - [561](561-removed-node-ended-data-lost.md) Removing the node that had accepted a loss ended `data_lost`
 - [562](562-fsck-named-a-removed-link.md) `fsck` named an intact file as damaged
 - [563](563-drain-omitted-mapped-stores.md) `drain` omitted the stores to a mapping
@@ -438,3 +438,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
 - [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened
 - [820](820-registration-pinged-a-crashed-mount.md) A salvage waited for a reply from the crashed mount
+- [760](760-epoch-after-a-loss.md) Moves in a restored pool needed every shard
+- [761](761-counters-follow-the-clock.md) A restore repeated inode numbers, versions and node ids
+- [762](762-fsck-before-the-recount.md) `fsck` asked again for a loss to be accepted
+- [763](763-indistinguishable-restores.md) Three cases that no process can recognize (open)
+- [764](764-restored-ownership.md) A mounted host does not release an ownership that a restore has brought back (open)

@@ -1,5 +1,6 @@
 """Open bugs of restored nodes."""
 
+import subprocess
 import time
 
 import pytest
@@ -21,18 +22,17 @@ def test_first_machine_from_before_the_growth_waits_for_the_other_nodes(start_cl
     assert cluster.get_status()["health"] != "ok"
 
 
-@pytest.mark.xfail(reason="no node knows that later numbers were allocated", strict=False)
-def test_restore_of_all_machines_reuses_no_inode_number(start_cluster):
-    cluster = start_cluster(nodes=1, hosts=2, metadata_shards=1, chunk_shards=1)
-    cluster.run_cluster_command("stop", "host-*")
-    cluster.kill("node-0")
-    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
-    numbers = []
-    for index in range(2):
-        cluster.start("node-0", f"host-{index}")
-        (cluster.get_mount(index) / "file").touch()
-        numbers.append((cluster.get_mount(index) / "file").stat().st_ino)
-        cluster.kill("node-0", f"host-{index}")
-        if index == 0:
-            backup.restore()
-    assert numbers[0] != numbers[1]
+@pytest.mark.xfail(reason="the host has released it in the abandoned history", strict=False)
+def test_a_mounted_host_releases_an_ownership_of_the_backup(start_cluster):
+    cluster = start_cluster(nodes=1, metadata_shards=1, chunk_shards=1)
+    local, remote = (cluster.get_mount(index) / "file" for index in range(2))
+    with open(local, "wb"):
+        cluster.drain(0)
+        cluster.kill("node-0")
+        backup = Backup(cluster, ["node-0"], is_whole_machine=True)
+        cluster.start("node-0")
+    remote.write_bytes(b"abandoned")
+    cluster.kill("node-0", "host-1")
+    backup.restore()
+    cluster.start("node-0", "host-1")
+    subprocess.run(["timeout", "-sKILL", "4", "truncate", "-s1", remote], check=True)
