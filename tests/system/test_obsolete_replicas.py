@@ -99,3 +99,12 @@ def test_obsolete_replica_continues_once_its_successors_start_empty(start_cluste
         return cluster.get_status()["leaderless_shard_count"] == 0
 
     wait_until(confirm_disks, interval=1)
+
+
+def test_accepted_loss_keeps_the_sole_voter_of_a_moved_chunk_shard(start_cluster):
+    cluster = start_cluster(nodes=5, replicas=1, metadata_shards=1, chunk_shards=30)
+    accept_loss_after_growth(cluster, ["node-0"], 6, ["node-5"])
+    cluster.start("node-5")
+    wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 0)
+    cluster.collect_garbage()
+    assert "rebuilding" not in cluster.read_log("node-5")

@@ -129,7 +129,9 @@ TEST_P(DataLossTest, AuditRightAfterAnAcceptedLossWaitsForTheRecount) {
   LoseEpochs(shard, 2);
   GetNode(shard.nodes.back()).process().Pause();  // It delays the recount.
   AcceptDataLoss(shard.nodes.front());
-  ASSERT_OK(Await(AuditPool(cluster_->router(), false, [](const auto&) {})));
+  // An audit begins with this request.
+  const HoldGcRequest hold{.holder_id = 1, .duration_ms = 1000};
+  ASSERT_OK(Await(cluster_->router().Call(kControlShard, hold)));
 }
 
 TEST_P(DataLossTest, RestoredFirstDiskDoesNotCostTheSoleCopiesOnTheSecond) {
