@@ -330,7 +330,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [723](723-export-of-an-unlinked-file.md) An unlinked file's export took the path of its successor
 - [724](724-unreadable-journal-block.md) One unreadable journal block failed the mount
 - [725](725-memory-of-direct-reads.md) A large direct read was buffered whole
-- [726](726-readahead-delays-release.md) Pending readahead keeps a closed file's lock and ownership (open)
+- [726](726-readahead-delays-release.md) Pending readahead keeps a closed file's lock and ownership
 
 ## Bugs of release 0.2.0 and of its fixes: names and permissions
 
@@ -432,9 +432,10 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [740](740-misattributed-ring-entries.md) `PositionGuard` attributed requests to the wrong io_uring entries (partly open)
 - [645](645-growth-behind-a-cached-write.md) A waiting cached write blocks each `stat` of its file (open)
 - [741](741-reader-of-a-page-beyond-the-size.md) Growth did not wait for the reader of a page beyond the size
-- [717](717-sequential-read-on-a-slow-link.md) A sequential read nearly stops on a slow link (open)
+- [717](717-sequential-read-on-a-slow-link.md) A sequential read nearly stops on a slow link
 - [718](718-surplus-copies-after-settling.md) `gc --wait` could leave surplus copies
 - [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
 - [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened
 - [820](820-registration-pinged-a-crashed-mount.md) A salvage waited for a reply from the crashed mount
+- [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files

@@ -1,6 +1,7 @@
 // Requests on open regular files.
 
 #include <sys/file.h>
+#include <unistd.h>
 
 #include "async/wait.h"
 #include "fuse/caller_groups.h"
@@ -118,6 +119,8 @@ Task<Result<BufferList>> ReadDirectly(FuseRequest& request, FileHandleId handle,
 Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, FuseFile file) {
   const FileHandleId handle{file.info.fh & ~kBorrowedHandleBit};
   const bool fills_pages = !request.extras().is_direct_read;
+  // FUSE has no large folios, so the kernel's synchronous read requests one page.
+  request.extras().is_readahead = fills_pages && size > static_cast<size_t>(getpagesize());
   if (handle == file.GetHandle() && fills_pages) {
     request.context().page_prefetcher.RecordRead(handle,
                                                  {request.node(), request.thread_id(), offset, size,

@@ -8,6 +8,8 @@
 namespace hivefs {
 namespace {
 
+// On a fast link, the readahead of posix_fadvise completes although its descriptor is closed.
+constexpr Duration kClosedReadaheadTimeout = 500ms;
 // The kernel sends one interrupt for the first signal, and none for a later SIGKILL.
 constexpr Duration kCallerCheckInterval = 200ms;
 constexpr Duration kScanDelay = 100ms;
@@ -71,6 +73,7 @@ Task<> FuseDispatcher::RunHandler(std::unique_ptr<FuseRequest> request, Task<Sta
   const size_t write_size = request->extras().is_spilled ? 0 : request->extras().write_data.size();
   context_.write_intake.BeginWrite(write_size);
   if (request->extras().opcode == FUSE_WRITE || NeedsCallerCheck(*request)) StartRequestScan();
+  if (request->extras().opcode == FUSE_FLUSH) StartReadaheadTimeouts(*request);
   // The exit of a dying writer also sends writebacks, which have the stores of other processes.
   const bool is_refused =
       request->extras().is_direct_write && dying_writers_.contains(request->thread_id());
@@ -102,6 +105,25 @@ std::vector<FuseRequest*> FuseDispatcher::ListWritesBeforeFlush(uint64_t flush_n
     }
   }
   return writes;
+}
+
+// The kernel sends RELEASE, which ends a flock and the ownership, only after the file's readahead.
+void FuseDispatcher::StartReadaheadTimeouts(const FuseRequest& flush) {
+  for (auto& [request_number, running] : running_) {
+    if (running.request->extras().is_readahead && running.request->HasSameHandles(flush) &&
+        !std::exchange(running.has_timeout, true)) {
+      tasks_.Spawn(ExpireReadahead(request_number));
+    }
+  }
+}
+
+// If the close was not the last one, the kernel requests each page again for its reader.
+Task<> FuseDispatcher::ExpireReadahead(uint64_t request_number) {
+  co_await SleepFor(kClosedReadaheadTimeout);
+  if (FuseRequest* request = FindUnansweredRequest(request_number)) {
+    request->ReplyErrno(EINTR);
+    request->StopUsingHandles();
+  }
 }
 
 FuseRequest* FuseDispatcher::FindUnansweredRequest(uint64_t request_number) const {

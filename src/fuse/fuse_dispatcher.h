@@ -38,11 +38,14 @@ class FuseDispatcher {
   struct RunningRequest {
     FuseRequest* request = nullptr;
     bool is_watched = false;
+    bool has_timeout = false;
   };
 
   Task<> RunHandler(std::unique_ptr<FuseRequest> request, Task<Status> handler);
   // The reply to a FLUSH waits until this is empty. It is empty for any other request.
   std::vector<FuseRequest*> ListWritesBeforeFlush(uint64_t flush_number) const;
+  void StartReadaheadTimeouts(const FuseRequest& flush);
+  Task<> ExpireReadahead(uint64_t request_number);
   // Returns nullptr if the request has been answered.
   FuseRequest* FindUnansweredRequest(uint64_t request_number) const;
   void StartRequestScan();

@@ -61,7 +61,7 @@ FuseRequest::FuseRequest(FuseContext& context, fuse_req_t request, KernelNodeId 
 FuseRequest::~FuseRequest() {
   // BeginReply reads the clock of the event loop, which may have stopped.
   if (!IsAnswered()) fuse_reply_err(request_, ENOTCONN);
-  for (const FileHandleId handle : handles_) context_.handle_users.RemoveUser(handle);
+  StopUsingHandles();
 }
 
 Caller FuseRequest::GetCaller() {
@@ -72,6 +72,11 @@ Caller FuseRequest::GetCaller() {
 const InterruptFlag& FuseRequest::GetInterrupt() {
   if (!caller_.interrupt) caller_.interrupt = std::make_shared<InterruptState>();
   return caller_.interrupt;
+}
+
+void FuseRequest::StopUsingHandles() {
+  for (const FileHandleId handle : handles_) context_.handle_users.RemoveUser(handle);
+  handles_.clear();
 }
 
 void FuseRequest::UseHandle(FileHandleId handle) {

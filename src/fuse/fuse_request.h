@@ -41,6 +41,7 @@ struct FuseRequestExtras {
   bool reads_root_attributes = false;
   bool is_direct_read = false;  // Only such a read has a lock owner.
   bool is_direct_write = false;
+  bool is_readahead = false;       // No caller gets its error.
   bool is_dropping_pages = false;  // They may have bytes of the caller's withdrawn write.
   uint64_t lock_owner = 0;         // Identifies the descriptor table of a direct write or a FLUSH.
   pid_t writer_id = 0;             // If set, the write is refused after the exit of this process.
@@ -78,6 +79,8 @@ class FuseRequest {
 
   // Counts the request in `handle_users` until it is destroyed.
   void UseHandle(FileHandleId handle);
+  void StopUsingHandles();
+  bool HasSameHandles(const FuseRequest& other) const { return handles_ == other.handles_; }
 
   // Calls the libfuse function `reply`. Returns true if the kernel accepted the reply.
   template <typename Function, typename... Arguments>

@@ -190,7 +190,9 @@ Task<Status> RpcConnection::RunReader(Task<StreamResult> open_stream) {
         is_exempt ? Status() : memory_account_->CheckCapacity(header.payload_size);
     if (capacity.ok()) {
       const RpcMemoryCharge charge(memory_account_, header.payload_size);
+      is_reading_large_reply_ = header.type == RpcFrameType::kReply && !is_exempt;
       IncomingRpcFrame frame = HIVEFS_CO_TRY(co_await reader.ReadPayload(header));
+      is_reading_large_reply_ = false;
       HIVEFS_CO_TRY(HandleFrame(std::move(frame)));
     } else {
       HIVEFS_CO_TRY(co_await reader.DiscardPayload(header));
@@ -308,8 +310,9 @@ void RpcConnection::HandleReceivedBytes() {
   failure_detector_.RecordReceivedBytes();
   if (is_unresponsive_ && is_unresponsive_.exchange(false)) send_queue_.ResumeRequests();
   if (!is_established_) return;
-  // On a slow link the peer's ping waits behind its data, so the data itself is acknowledged.
   const TimePoint now = GetTime();
+  if (is_reading_large_reply_) reply_progress_time_ = now;
+  // On a slow link the peer's ping waits behind its data, so the data itself is acknowledged.
   if (!unacknowledged_time_ || now - *unacknowledged_time_ > kMaxTransferGap) {
     unacknowledged_time_ = now;
   }

@@ -65,6 +65,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
 
   bool IsEstablished() const { return is_established_; }
   bool IsUnresponsive() const { return is_unresponsive_; }
+  TimePoint GetReplyProgressTime() const { return reply_progress_time_; }
   uint64_t id() const { return id_; }
   RpcSendQueue& send_queue() { return send_queue_; }
   // Valid from RpcConnectionObserver::AdmitPeer on.
@@ -103,6 +104,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   std::shared_ptr<RpcMemoryAccount> memory_account_;
   std::atomic<bool> is_established_ = false;
   std::atomic<bool> is_unresponsive_ = false;
+  std::atomic<TimePoint> reply_progress_time_ = TimePoint::min();
   Identity peer_;
   std::optional<Identity> relay_;
 
@@ -114,6 +116,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   bool is_outgoing_ = false;
   bool requests_relay_ = false;
   bool is_writing_ = false;
+  bool is_reading_large_reply_ = false;
   bool is_closed_ = false;
   // When the first bytes since the last write arrived.
   std::optional<TimePoint> unacknowledged_time_;

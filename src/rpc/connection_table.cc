@@ -111,6 +111,21 @@ bool RpcConnectionTable::HasJournalTimedOut(JournalId journal) {
   return timed_out_journals_.contains(journal);
 }
 
+TimePoint RpcConnectionTable::GetReplyProgressTime(const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  TimePoint latest_time = TimePoint::min();
+  for (const auto& [channel, by_address] : outgoing_) {
+    const auto found = by_address.find(address);
+    if (found == by_address.end()) continue;
+    latest_time = std::max(latest_time, found->second->GetReplyProgressTime());
+  }
+  if (const auto relay = relays_.find(address); relay != relays_.end()) {
+    for (const auto& [channel, connection] : relay->second.connections)
+      latest_time = std::max(latest_time, connection->GetReplyProgressTime());
+  }
+  return latest_time;
+}
+
 bool RpcConnectionTable::IsNodeAddress(const std::string& address) {
   const std::lock_guard lock(mutex_);
   return std::ranges::count(node_addresses_, address) > 0;

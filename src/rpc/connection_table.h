@@ -43,6 +43,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   std::vector<std::string> ListRelayedPeers();
   std::set<JournalId> ListConnectedJournals();
   bool HasJournalTimedOut(JournalId journal);
+  TimePoint GetReplyProgressTime(const std::string& address);
   bool IsNodeAddress(const std::string& address);
   // These return whether the current route to `address` has changed. SetRelay replaces no relay.
   bool SetRelay(const std::string& address, const std::string& relay_address);

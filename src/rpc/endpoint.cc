@@ -65,6 +65,9 @@ class StreamRpcEndpoint final : public RpcEndpoint {
   bool HasJournalTimedOut(JournalId journal) override {
     return connections_->HasJournalTimedOut(journal);
   }
+  TimePoint GetReplyProgressTime(const std::string& address) override {
+    return connections_->GetReplyProgressTime(address);
+  }
 
   Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                BufferList request) override {

@@ -77,6 +77,8 @@ class RpcEndpoint {
   virtual std::set<JournalId> ListConnectedJournals() = 0;
   // True if the journal's last connection ended after a silence, so that its mount may still run.
   virtual bool HasJournalTimedOut(JournalId journal) = 0;
+  // When bytes of a large reply last arrived from the node at `address`.
+  virtual TimePoint GetReplyProgressTime(const std::string& address) = 0;
 
   virtual Task<Result<Buffer>> CallRaw(Destination destination, ShardId shard, Method method,
                                        BufferList request) = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 
 #include "async/notifier.h"
 #include "async/wait.h"
@@ -15,6 +16,12 @@ namespace {
 
 constexpr size_t kMaxReadGroupChunkCount = 32;
 constexpr Duration kMinHedgeDelay = 100ms;
+// A link works if bytes of a reply arrive within this time.
+constexpr Duration kReplyProgressTimeout = 750ms;
+constexpr Duration kMaxReorderingTime = 5s;
+constexpr Duration kDeadlineExtension = 5s;
+// While more chunks are requested, their replies would delay the control connection's other calls.
+constexpr size_t kMaxControlChunkCount = 8;
 constexpr Duration kDemotionDuration = 3s;
 constexpr Duration kLookupTimeout = 1s;
 // Enough for three rounds that each wait for a silent node.
@@ -55,22 +62,64 @@ class ChunkFetcher::GroupRead {
     }
   }
 
+  bool HasQueuedReply() const {
+    return std::ranges::any_of(start_times_,
+                               [this](const auto& entry) { return IsReplyQueued(entry.first); });
+  }
+
  private:
+  // True if `node` is sending replies, and has answered no much later request. Its reply then waits
+  // for the link, and not for a disk.
+  bool IsReplyQueued(NodeId node) const {
+    const auto start_time = start_times_.find(node);
+    const std::shared_ptr<const ShardMap> map = fetcher_.router_.GetShardMap();
+    const NodeInfo* info = map->FindNode(node);
+    if (start_time == start_times_.end() || info == nullptr) return false;
+    const TimePoint progress_time =
+        fetcher_.router_.GetEndpoint().GetReplyProgressTime(info->address);
+    return GetTime() < progress_time + kReplyProgressTimeout &&
+           fetcher_.answered_start_times_[node] < start_time->second + kMaxReorderingTime;
+  }
+
+  // Ends when the next replica should be asked too. The mean latency grows while replies queue.
+  Task<> WaitForHedge(NodeId node, std::optional<Semaphore::Permit>& permit) {
+    const TimePoint start_time = GetTime();
+    const auto get_hedge_time = [&] {
+      return start_time + std::max(kMinHedgeDelay, 4 * fetcher_.mean_latency_);
+    };
+    while (true) {
+      while (GetTime() < get_hedge_time()) {
+        co_await SleepUntil(std::min(get_hedge_time(), GetTime() + kReplyProgressTimeout));
+      }
+      fetcher_.DemoteNode(node);
+      const bool may_be_queued =
+          GetTime() < start_time + kReplyProgressTimeout || IsReplyQueued(node);
+      if (permit || !may_be_queued) co_return;
+      permit = co_await AwaitFor(kMinHedgeDelay, fetcher_.hedge_budget_.Acquire(pending_.size()));
+      if (GetTime() < get_hedge_time()) permit.reset();
+    }
+  }
+
   // Returns true if every replica has answered or is lost, and none knows of a newer shard map.
   Task<bool> AskReplicas() {
     const uint64_t map_version = fetcher_.router_.GetShardMap()->version;
     const std::vector<NodeInfo> nodes = fetcher_.RankReplicas(shard_);
     answer_count_ = 0;
+    std::optional<Semaphore::Permit> hedge_permit;
     TaskScope requests;
     for (const NodeInfo& node : nodes) {
       requests.Spawn(AskReplica(node));
-      const TimePoint hedge_time =
-          &node == &nodes.back() ? kNoDeadline
-                                 : GetTime() + std::max(kMinHedgeDelay, 4 * fetcher_.mean_latency_);
-      while (!pending_.empty() && requests.size() > 0) {
-        if (co_await AwaitUntil(hedge_time, request_ended_.Wait())) continue;
-        fetcher_.DemoteNode(node.id);
-        break;
+      TaskScope hedge_timer;
+      bool is_hedge_due = false;
+      if (&node != &nodes.back()) {
+        hedge_timer.Spawn([&]() -> Task<> {
+          co_await WaitForHedge(node.id, hedge_permit);
+          is_hedge_due = true;
+          request_ended_.NotifyAll();
+        });
+      }
+      while (!pending_.empty() && requests.size() > 0 && !is_hedge_due) {
+        co_await request_ended_.Wait();
       }
       if (pending_.empty()) break;
     }
@@ -92,14 +141,29 @@ class ChunkFetcher::GroupRead {
     request_ended_.NotifyAll();
   }
 
+  Task<Result<ReadChunksReply>> CallNode(const NodeInfo& node, const ReadChunksRequest& request) {
+    const TimePoint start_time = start_times_[node.id] = GetTime();
+    fetcher_.requested_chunk_count_ += request.hashes.size();
+    const absl::Cleanup end_request = [&] {
+      start_times_.erase(node.id);
+      fetcher_.requested_chunk_count_ -= request.hashes.size();
+    };
+    Method method = ReadChunksRequest::kMethod;
+    if (fetcher_.requested_chunk_count_ > kMaxControlChunkCount) method.min_bulk_bytes = 0;
+    const Buffer bytes = HIVEFS_CO_TRY(co_await fetcher_.router_.GetEndpoint().CallRaw(
+        node.address, shard_, method, EncodeToBuffers(request)));
+    ReadChunksReply reply = HIVEFS_CO_TRY(DecodeMessage<ReadChunksReply>(bytes));
+    HIVEFS_CO_TRY(CheckAnsweringNode(node, reply.node));
+    fetcher_.mean_latency_ += (GetTime() - start_time - fetcher_.mean_latency_) / 8;
+    TimePoint& answered_start_time = fetcher_.answered_start_times_[node.id];
+    answered_start_time = std::max(answered_start_time, start_time);
+    co_return reply;
+  }
+
   Task<Status> ReadFromNode(const NodeInfo& node) {
     ReadChunksRequest request{.hashes = GetPendingHashes()};
     while (!request.hashes.empty()) {
-      const TimePoint start_time = GetTime();
-      ReadChunksReply reply = HIVEFS_CO_TRY(
-          co_await fetcher_.router_.GetEndpoint().Call(node.address, shard_, request));
-      HIVEFS_CO_TRY(CheckAnsweringNode(node, reply.node));
-      fetcher_.mean_latency_ += (GetTime() - start_time - fetcher_.mean_latency_) / 8;
+      ReadChunksReply reply = HIVEFS_CO_TRY(co_await CallNode(node, request));
       newest_map_version_ = std::max(newest_map_version_, reply.map_version);
       has_io_errors_ |= reply.has_io_errors && !node.accepts_data_loss;
       const auto count = std::ssize(reply.chunks);
@@ -174,6 +238,7 @@ class ChunkFetcher::GroupRead {
   const ShardId shard_;
   std::vector<GroupedChunk> pending_;
   std::vector<Result<FetchedChunk>>& results_;
+  std::map<NodeId, TimePoint> start_times_;  // Of the unanswered requests.
   size_t answer_count_ = 0;
   uint64_t newest_map_version_ = 0;
   bool has_io_errors_ = false;
@@ -250,13 +315,25 @@ Task<std::vector<Result<ChunkFetcher::FetchedChunk>>> ChunkFetcher::FetchChunks(
       hashes.size(), Status(ErrorCode::kTimeout, "no replica with the chunk is reachable"));
 
   std::deque<GroupRead> reads;
-  std::vector<Task<>> tasks;
+  Notifier read_ended;
+  TaskScope tasks;
   for (ChunkShardGroup& group :
        GroupChunksByShard(*router_.GetShardMap(), chunks, kMaxReadGroupChunkCount)) {
     GroupRead& read = reads.emplace_back(*this, std::move(group), results);
-    tasks.push_back(retries ? read.RunWithRetries() : read.RunOnce());
+    tasks.Spawn([&read, &read_ended, retries]() -> Task<> {
+      Task<> task = retries ? read.RunWithRetries() : read.RunOnce();
+      co_await task;
+      read_ended.NotifyAll();
+    });
   }
-  co_await AwaitUntil(deadline, AwaitAll(std::move(tasks)));
+  const auto wait_for_reads = [&]() -> Task<> {
+    while (tasks.size() > 0) co_await read_ended.Wait();
+  };
+  while (!co_await AwaitUntil(deadline, wait_for_reads())) {
+    if (std::ranges::none_of(reads, &GroupRead::HasQueuedReply)) break;
+    deadline = GetTime() + kDeadlineExtension;
+  }
+  tasks.CancelAll();
   co_return results;
 }
 

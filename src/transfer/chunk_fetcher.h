@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "async/semaphore.h"
 #include "io/environment.h"
 #include "protocol/chunk.h"
 #include "rpc/shard_router.h"
@@ -17,7 +18,8 @@ namespace hivefs {
 //   kNotFound     The leader confirms that it is not in the index: fetch the file map again.
 //   kCorruption   It is indexed, and every replica answered without an intact copy, or is on a lost
 //                 node (NodeInfo::is_lost): EIO.
-//   kTimeout      Neither a copy nor one of those answers was reachable until `deadline`.
+//   kTimeout      Neither a copy nor one of those answers was reachable until `deadline`. The
+//                 deadline is extended while a reply is queued on a working link.
 class ChunkFetcher {
  public:
   // `local_node` is never asked; a node sets it to repair its own replicas.
@@ -56,6 +58,11 @@ class ChunkFetcher {
   Duration mean_latency_ = 5ms;
   // A node that was slow or failed is asked last until this time.
   std::map<NodeId, TimePoint> demotion_deadlines_;
+  // For each node, the start time of the newest request that it has answered.
+  std::map<NodeId, TimePoint> answered_start_times_;
+  size_t requested_chunk_count_ = 0;
+  // In chunks. It limits the duplicates of queued replies, which may share their bottleneck.
+  Semaphore hedge_budget_{8};
 };
 
 }  // namespace hivefs

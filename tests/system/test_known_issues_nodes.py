@@ -1,14 +1,10 @@
 """Open cases in which a slow or unavailable node delays commits."""
 
-import mmap
 import os
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-
-from harness.posix import open_descriptor
 
 from harness.backups import Backup
 
@@ -55,20 +51,6 @@ def test_a_majority_that_cannot_append_elects_a_leader(start_cluster):
     assert leaderless_count == 0
 
 
-@pytest.mark.xfail(reason="repeated downloads of the readahead fill the link", strict=False)
-def test_a_sequential_read_keeps_up_with_a_slow_link(start_cluster):
-    cluster = start_cluster(fault_injection=True)
-    (cluster.get_mount(1) / "image").write_bytes(os.urandom(32 << 20))
-    cluster.drain(1)
-    cluster.partition("host-0", rate="1MiB")
-    command = ["cat", cluster.get_mount(0) / "image"]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as reader:
-        try:
-            assert reader.wait(40) == 0
-        finally:
-            cluster.kill("host-0")
-
-
 @pytest.mark.xfail(reason="after a restore, each chunk move needs a GC epoch", strict=False)
 def test_a_restored_pool_removes_a_node_while_another_shard_is_unavailable(start_cluster):
     cluster = start_cluster(nodes=6, hosts=0, replicas=1, metadata_shards=1, dead_node_timeout="3s")
@@ -82,26 +64,3 @@ def test_a_restored_pool_removes_a_node_while_another_shard_is_unavailable(start
     cluster.collect_garbage()
     cluster.kill("node-5")
     cluster.run_admin("node", "remove", "node-1", "--timeout=15s")
-
-
-@pytest.mark.xfail(reason="stalled reads leave the budget at 64 MiB a second", strict=False)
-def test_a_stalled_direct_read_delays_no_local_read(start_cluster):
-    cluster = start_cluster(nodes=1)
-    block = os.urandom(4 << 20)
-    (cluster.get_mount(1) / "image").write_bytes(block * 96)
-    cluster.drain(1)
-    with (
-        open_descriptor(cluster.get_mount(0) / "local", os.O_RDWR | os.O_CREAT) as local,
-        open_descriptor(cluster.get_mount(0) / "image", os.O_RDONLY | os.O_DIRECT) as image,
-        ThreadPoolExecutor(2) as pool,
-    ):
-        os.preadv(image, [mmap.mmap(-1, 4096)], 0)
-        cluster.pause("node-0")
-        try:
-            os.write(local, block[::-1])
-            os.posix_fadvise(local, 0, 0, os.POSIX_FADV_DONTNEED)
-            pool.submit(os.preadv, image, [mmap.mmap(-1, 96 * len(block))], 0)
-            time.sleep(1)
-            pool.submit(os.pread, local, len(block), 0).result(3)
-        finally:
-            cluster.resume("node-0")

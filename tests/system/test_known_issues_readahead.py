@@ -1,27 +1,31 @@
 """Open bugs of readahead."""
 
+import ctypes
+import fcntl
+import mmap
 import os
 import subprocess
-import time
 
 import pytest
 
 from harness.files import MIB
+from harness.posix import open_descriptor
 
 
-@pytest.mark.xfail(reason="the kernel sends RELEASE only after pending readahead", strict=False)
-def test_readahead_does_not_keep_the_ownership_of_a_closed_file(start_cluster):
-    cluster = start_cluster(fault_injection=True)
-    remote_path = cluster.get_mount(1) / "image"
-    remote_path.write_bytes(os.urandom(16 * MIB))
+@pytest.mark.xfail(reason="munmap sends no FLUSH, and RELEASE follows the readahead", strict=False)
+def test_readahead_does_not_keep_the_flock_of_an_unmapped_file(start_cluster):
+    cluster = start_cluster(nodes=1, fault_injection=True)
+    size = 2 * MIB
+    (cluster.get_mount(1) / "image").write_bytes(os.urandom(size))
     cluster.drain(1)
-    cluster.partition("host-0", rate="1MiB")
-    script = 'dd bs=128K count=32 of=/dev/null <>"$0"'
-    with subprocess.Popen(["sh", "-c", script, cluster.get_mount(0) / "image"]) as reader:
-        try:
-            reader.wait(30)
-            start_time = time.monotonic()
-            os.link(remote_path, f"{remote_path}.link")
-            assert time.monotonic() - start_time < 2
-        finally:
-            cluster.kill("host-0")
+    cluster.partition("host-0", rate="256KiB")
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+    with open_descriptor(cluster.get_mount(0) / "image", os.O_RDONLY) as image:
+        fcntl.flock(image, fcntl.LOCK_SH)
+        address = libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_SHARED, image, ctypes.c_long(0))
+    libc.madvise(address, size, mmap.MADV_WILLNEED)
+    libc.munmap(address, size)
+    locker = subprocess.run(["flock", "-w3", cluster.get_mount(1) / "image", "true"], check=False)
+    cluster.heal("host-0")
+    assert locker.returncode == 0

@@ -36,6 +36,11 @@ void HostChunkCache::PrefetchChunks(std::span<const Extent> extents) {
   if (in_flight_bytes_ < capacity_bytes_ / 2) RequestChunks(extents);
 }
 
+bool HostChunkCache::HasChunk(const ChunkHash& hash) const {
+  const auto found = entries_.find(hash);
+  return found != entries_.end() && found->second->bytes;
+}
+
 Task<> HostChunkCache::DownloadChunks(EntryList entries) {
   std::vector<ChunkHash> hashes;
   hashes.reserve(entries.size());

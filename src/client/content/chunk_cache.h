@@ -31,6 +31,7 @@ class HostChunkCache {
   // The same for chunks that nobody awaits yet. Has no effect while many bytes are in flight.
   void PrefetchChunks(std::span<const Extent> extents);
 
+  bool HasChunk(const ChunkHash& hash) const;
   uint64_t GetCapacityBytes() const { return capacity_bytes_; }
   uint64_t GetDownloadedBytes() const { return downloaded_bytes_; }
 

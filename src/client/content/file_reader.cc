@@ -50,7 +50,10 @@ Task<Result<BufferList>> FileReader::Read(uint64_t offset, size_t length) {
   if (offset >= kMaxFileSize) co_return BufferList();
   TaskScope permit_scope;
   if (length > kMaxSmallReadBytes) {
-    Semaphore::Permit permit = co_await registry_.read_budget.Acquire(length);
+    const bool needs_download =
+        NeedsDownload(HIVEFS_CO_TRY(co_await ResolveParts(offset, offset + length)));
+    Semaphore& budget = needs_download ? registry_.read_budget : registry_.local_read_budget;
+    Semaphore::Permit permit = co_await budget.Acquire(length);
     permit_scope.Spawn(HoldReadPermit(std::move(permit)));
   }
   ChunkHash missing_hash;
@@ -106,6 +109,13 @@ Task<Result<std::vector<FilePart>>> FileReader::ResolveParts(uint64_t begin, uin
     HIVEFS_CO_TRY(co_await FetchPage(parts.back().begin,
                                      is_small ? kSmallPageExtentCount : kPageExtentCount));
   }
+}
+
+bool FileReader::NeedsDownload(const std::vector<FilePart>& parts) const {
+  return std::ranges::any_of(parts, [this](const FilePart& part) {
+    if (part.pending && (!part.pending->data.empty() || part.pending->location)) return false;
+    return part.kind == Kind::kChunk && !chunk_cache_.HasChunk(part.extent.hash);
+  });
 }
 
 Task<Status> FileReader::FetchPage(uint64_t offset, uint32_t extent_count) {

@@ -34,6 +34,7 @@ class FileReader {
     uint64_t readahead_end = 0;   // Chunks before this offset were requested.
   };
 
+  bool NeedsDownload(const std::vector<FilePart>& parts) const;
   Task<Status> FetchPage(uint64_t offset, uint32_t extent_count);
   // After kNotFound, `missing_hash` is the chunk that the hive lacks.
   Task<Result<BufferList>> ReadParts(std::vector<FilePart> parts, ChunkHash& missing_hash);

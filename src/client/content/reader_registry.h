@@ -17,6 +17,8 @@ struct ReaderRegistry {
   uint64_t read_bytes = 0;
   // Bounds the large reads in progress: the kernel sends all requests of an O_DIRECT call at once.
   Semaphore read_budget{64 * kMiB};
+  // The same for reads that need no download, and so must not wait for the hive.
+  Semaphore local_read_budget{64 * kMiB};
 };
 
 }  // namespace hivefs

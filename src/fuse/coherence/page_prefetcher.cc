@@ -56,8 +56,9 @@ bool PagePrefetcher::ContinueStream(Reader& reader, const Read& read) {
 
   uint64_t begin = std::max(step + kSegmentBytes, std::exchange(reader.prefetch_end, end));
   for (; begin < end; begin += kJobBytes) {
-    // The reader's own request for a step's first page reports its progress.
-    const uint64_t skipped_bytes = begin % kSegmentBytes == 0 ? getpagesize() : 0;
+    // The reader's own request for a step's first pages reports its progress. A close could not end
+    // the request for a single page, which may be no readahead.
+    const uint64_t skipped_bytes = begin % kSegmentBytes == 0 ? 2 * getpagesize() : 0;
     access_.StartReadahead(read.node, read.thread_id, {begin + skipped_bytes, begin + kJobBytes},
                            reader.max_read_bytes);
   }
