@@ -94,6 +94,8 @@ Task<Result<uint64_t>> FileReader::Seek(uint64_t offset, int whence) {
 
 Task<Result<std::vector<FilePart>>> FileReader::ResolveParts(uint64_t begin, uint64_t end,
                                                              size_t max_count) {
+  // Concurrent calls that each need several pages would otherwise evict each other's first.
+  const auto retention = view_.RetainRange(begin, max_count == SIZE_MAX ? end : begin);
   for (bool has_fetched = false;; has_fetched = true) {
     std::vector<FilePart> parts;
     view_.VisitParts(begin, std::min(end, view_.GetSize()), [&](FilePart part) {

@@ -255,8 +255,13 @@ void FileView::AssignCommitted(uint64_t begin, uint64_t end, const std::vector<E
 void FileView::TrimCommittedMap(uint64_t offset) {
   if (budget_.count <= budget_.max_count || committed_.size() < kMinTrimmedExtentCount) return;
   exceeds_map_budget_ = true;
-  committed_.EraseRange(0, offset - std::min(offset, kRetainedMapBytes));
-  committed_.EraseRange(offset, size_);
+  const auto retention = RetainRange(offset - std::min(offset, kRetainedMapBytes), offset);
+  uint64_t retained_end = 0;
+  for (const auto [begin, end] : retained_ranges_) {
+    if (retained_end < begin) committed_.EraseRange(retained_end, begin);
+    retained_end = std::max(retained_end, end);
+  }
+  if (retained_end < size_) committed_.EraseRange(retained_end, size_);
 }
 
 void FileView::UpdateBudget() {

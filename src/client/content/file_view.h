@@ -1,8 +1,10 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
 
 #include <list>
+#include <map>
 
 #include "async/notifier.h"
 #include "client/content/range_map.h"
@@ -73,6 +75,11 @@ class FileView {
   // Removes the overlay. The next inode or page from the hive then replaces the size and the map.
   void DiscardChanges();
 
+  // Exempts the cached extents of [begin, end) from trimming until the result is destroyed.
+  [[nodiscard]] auto RetainRange(uint64_t begin, uint64_t end) {
+    return absl::Cleanup(
+        [this, range = retained_ranges_.emplace(begin, end)] { retained_ranges_.erase(range); });
+  }
   PageFetchHandle StartFetch(uint64_t offset);
   // Returns a fetch that probably covers `offset`, or nullptr.
   PageFetch* FindFetch(uint64_t offset);
@@ -110,7 +117,8 @@ class FileView {
   std::vector<std::pair<uint64_t, uint64_t>> ListChangedRanges(uint64_t serial, uint64_t begin,
                                                                uint64_t end) const;
   void AssignCommitted(uint64_t begin, uint64_t end, const std::vector<Extent>& extents);
-  // If the budget is exceeded, drops the cached extents that are not just before `offset`.
+  // If the budget is exceeded, drops the cached extents that are neither retained nor just before
+  // `offset`.
   void TrimCommittedMap(uint64_t offset);
   void UpdateBudget();
 
@@ -133,6 +141,7 @@ class FileView {
   RangeMap<Change> tail_;
   uint64_t tail_end_ = 0;
   std::list<PageFetch> fetches_;
+  std::multimap<uint64_t, uint64_t> retained_ranges_;
 };
 
 }  // namespace hivefs
