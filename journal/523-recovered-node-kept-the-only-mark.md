@@ -11,7 +11,7 @@
 | With the earlier stalls of the recovered node, most nodes seemed to stall, and the mark took 6 s. | Those stalls do not count in the median. |
 
 **What remains.** A node with a lengthened mark keeps it, because it may be slow only under load, and two such nodes would exchange
-a mark every few seconds. `test_known_issues_nodes.py` shows it.
+a mark every few seconds. [842](842-slow-node-after-a-lengthened-mark.md) narrowed that.
 
 **Cost.** A node can lose its first mark after 2 s.
 

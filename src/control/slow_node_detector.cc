@@ -99,7 +99,8 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
     const bool is_suspect =
         IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod) : is_outlier;
     const bool renews_mark = is_suspect && IsSlow(node) && latency >= min_renewal_latency;
-    if (renews_mark || (is_outlier && latency >= kMinSlowLatency)) {
+    verdicts[node].fails_routine_probe = is_outlier && latency >= kMinSlowLatency;
+    if (renews_mark || verdicts[node].fails_routine_probe) {
       verdicts[node].is_slow = true;
     } else if (is_suspect && GetTime() >= next_confirmation_times_[node]) {
       suspects.insert(node);

@@ -61,8 +61,10 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
             (node.slow_round_count >= min_count ? kMinSlowDuration : kMaxSlowDuration);
     const bool stalls_repeatedly = node.has_new_stall && node.stall_times.size() >= min_count &&
                                    end_time - node.stall_times.rbegin()[1] <= kMaxStallInterval;
-    if (is_persistently_slow || stalls_repeatedly)
-      has_new_mark |= MarkNode(node, end_time, is_persistently_slow);
+    if (is_persistently_slow || stalls_repeatedly) {
+      has_new_mark |=
+          MarkNode(node, end_time, is_persistently_slow, verdicts.at(id).fails_routine_probe);
+    }
   }
   return has_new_mark;
 }
@@ -85,13 +87,18 @@ bool SlowNodeMarks::HasRecovered(NodeId node) const {
   return history != nodes_.end() && history->second.recovery_time != TimePoint::max();
 }
 
-bool SlowNodeMarks::MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow) {
+bool SlowNodeMarks::MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow,
+                             bool fails_routine_probe) {
   const bool is_new = now >= node.mark_end_time;
   if (is_new) {
     const size_t marked_count = std::ranges::count_if(
         nodes_, [&](const auto& other) { return IsMarked(other.first, now); });
+    // A node with a longer mark may be slow only under load, and two such nodes would keep
+    // exchanging it.
+    const Duration max_mark_duration = fails_routine_probe ? kMaxMarkDuration : kMinMarkDuration;
     if (marked_count >= nodes_.size() / kNodesPerMark &&
-        !(is_persistently_slow && UnmarkRecoveredNode(now - kMinSlowDuration, now))) {
+        !(is_persistently_slow &&
+          UnmarkRecoveredNode(now - kMinSlowDuration, max_mark_duration, now))) {
       return false;
     }
     node.mark_duration = is_persistently_slow && now < node.mark_end_time + kRecurrenceWindow
@@ -102,10 +109,10 @@ bool SlowNodeMarks::MarkNode(NodeHistory& node, TimePoint now, bool is_persisten
   return is_new;
 }
 
-bool SlowNodeMarks::UnmarkRecoveredNode(TimePoint max_recovery_time, TimePoint now) {
+bool SlowNodeMarks::UnmarkRecoveredNode(TimePoint max_recovery_time, Duration max_mark_duration,
+                                        TimePoint now) {
   for (auto& [id, node] : nodes_) {
-    // A node with a longer mark is slow only under load. Two such nodes would keep exchanging it.
-    if (IsMarked(id, now) && node.mark_duration == kMinMarkDuration &&
+    if (IsMarked(id, now) && node.mark_duration <= max_mark_duration &&
         node.recovery_time <= max_recovery_time) {
       node.mark_end_time = now;
       return true;

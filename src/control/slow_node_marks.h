@@ -15,7 +15,8 @@ inline constexpr int kSlowNodeFactor = 4;
 struct ProbeVerdict {
   bool is_slow = false;  // Compared with the other nodes.
   bool has_stalled = false;
-  bool has_usual_latency = false;  // It has answered the routine probe, and was no outlier.
+  bool has_usual_latency = false;    // It has answered the routine probe, and was no outlier.
+  bool fails_routine_probe = false;  // It is so slow that no larger probe was needed.
 };
 
 // Decides from the rounds of probes which nodes are marked as slow (docs/control-plane.md).
@@ -45,11 +46,12 @@ class SlowNodeMarks {
   };
 
   // Returns true if the mark is new.
-  bool MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow);
+  bool MarkNode(NodeHistory& node, TimePoint now, bool is_persistently_slow,
+                bool fails_routine_probe);
   // True if over two thirds of the nodes have stalled repeatedly since `start_time`.
   bool HaveMostStalled(TimePoint start_time) const;
   // Ends the mark of one node that had recovered by `max_recovery_time`. Returns false if none had.
-  bool UnmarkRecoveredNode(TimePoint max_recovery_time, TimePoint now);
+  bool UnmarkRecoveredNode(TimePoint max_recovery_time, Duration max_mark_duration, TimePoint now);
 
   std::map<NodeId, NodeHistory> nodes_;
 };
