@@ -11,8 +11,7 @@ A leader that was marked as slow gave up its leadership although that entry was 
 **Fix.** The control leader moves no leadership of a shard without a writable majority. The reports can arrive seconds apart, so a
 leader also completes no transfer while an attachment of its own is failing and entries are uncommitted.
 
-**What remains.** That upload still blocks the shard's later entries, including those of GC. If the leader fails meanwhile, the shard has
-none until appends work: `test_a_majority_that_cannot_append_elects_a_leader`. Withdrawing an entry would need another protocol, and was not tried.
+That upload still blocked GC and elections, until [841](841-upload-that-no-majority-can-store.md).
 
 **Cost.** A slow node keeps leading such a shard.
 

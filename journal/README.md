@@ -439,3 +439,6 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened
 - [820](820-registration-pinged-a-crashed-mount.md) A salvage waited for a reply from the crashed mount
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files
+- [840](840-concurrent-reads-of-a-fragmented-file.md) Concurrent reads of a fragmented file never ended
+- [841](841-upload-that-no-majority-can-store.md) An upload that no majority could store blocked GC and elections
+- [842](842-slow-node-after-a-lengthened-mark.md) A recovered node kept a lengthened mark that a slow one needed

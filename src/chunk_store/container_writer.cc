@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "async/wait.h"
 #include "io/block_alignment.h"
 
 namespace hivefs {
@@ -11,6 +12,7 @@ constexpr uint64_t kTargetGroupBytes = 8 * kMiB;
 // A smaller backlog waits for the first stream, and so shares its next sync.
 constexpr uint64_t kMinConcurrentGroupBytes = 4 * kMiB;
 constexpr Duration kPauseAfterFailure = 150ms;
+constexpr Duration kTestAppendInterval = 1s;
 
 }  // namespace
 
@@ -168,9 +170,24 @@ Task<Result<AppendedRecords>> ContainerWriterSet::AppendRecords(
     // A node that reports no space receives no uploads. A disk without free inodes reports space.
     table_.RecordAppend(!result.ok() &&
                         (!IsDiskFull(result.status()) || table_.GetSpace().uploadable_bytes > 0));
+    if (!result.ok() && !records.empty() && !is_testing_appends_.exchange(true)) {
+      std::ignore = scope_.Submit([this, record = records.front()] { return TestAppends(record); });
+    }
     co_return result;
   }
   co_return MakeError(ErrorCode::kUnavailable, "all {} data disks have failed", writers_.size());
+}
+
+// An unwritable node may get no other appends. Each copy of `record` is garbage, like that of a
+// cancelled repair.
+Task<> ContainerWriterSet::TestAppends(ContainerRecord record) {
+  record.log_index = 0;
+  while (true) {
+    co_await SleepFor(kTestAppendInterval);
+    if (table_.ListUnwritableDirectories().empty()) break;
+    std::ignore = co_await AppendRecords(std::vector(1, record));
+  }
+  is_testing_appends_ = false;
 }
 
 void ContainerWriterSet::SealContainer(ContainerId container) {

@@ -91,8 +91,12 @@ class ContainerWriterSet {
   uint64_t GetGroupCount() const;
 
  private:
+  Task<> TestAppends(ContainerRecord record);
+
   ContainerTable& table_;
   std::deque<ContainerWriter> writers_;
+  std::atomic<bool> is_testing_appends_ = false;
+  TaskScope scope_;
 };
 
 }  // namespace hivefs

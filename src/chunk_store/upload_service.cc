@@ -1,5 +1,6 @@
 #include "chunk_store/upload_service.h"
 
+#include "async/wait.h"
 #include "base/checksum.h"
 #include "transfer/chunk_verification.h"
 
@@ -14,6 +15,17 @@ constexpr uint64_t kArrivedClaimId = 2;
 constexpr uint64_t kReplayCreditFactor = 2;
 // A host that wrote while it had the hive to itself cannot drain its backlog with an equal share.
 constexpr Duration kOverdueAge = 2s;
+constexpr Duration kUnwritablePollInterval = 100ms;
+
+// True if an upload would block the log, and with it GC. The map marks unwritable nodes as slow.
+bool LacksWritableMajority(ChunkShardContext& shard) {
+  if (shard.node.containers.ListUnwritableDirectories().empty()) return false;
+  const std::shared_ptr<const ShardMap> map = shard.node.router.GetShardMap();
+  const std::vector<NodeId>& voters = shard.GetShardInfo().nodes;
+  const size_t slow_count = std::ranges::count_if(
+      voters, [&](NodeId voter) { return map->HasNodeFlag(voter, &NodeInfo::is_slow); });
+  return 2 * slow_count >= voters.size();
+}
 
 bool NeedsUpload(OfferAnswer answer) {
   return answer != OfferAnswer::kStored && answer != OfferAnswer::kInFlight;
@@ -328,6 +340,9 @@ Task<> ChunkUploadService::RunProposal(std::shared_ptr<Proposal> proposal) {
   co_await YieldToLoop();
   const Semaphore::Permit slot = co_await proposal_slots_.Acquire();
   if (open_proposal_ == proposal) open_proposal_.reset();
+  while (shard_.replica.CheckLeader().ok() && LacksWritableMajority(shard_)) {
+    co_await SleepFor(kUnwritablePollInterval);
+  }
   co_await pacer_.AdmitEntry(proposal->byte_count, proposal->attachment.size());
   proposal->outcome =
       co_await shard_.ProposeCommand(proposal->command, std::move(proposal->attachment));

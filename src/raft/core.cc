@@ -109,7 +109,7 @@ bool RaftCore::IsQuiescent() const {
   if (recovery_) return false;
   if (!IsLeader()) {
     return role_ == RaftRole::kFollower && leader_ && GetLink(leader_) == RaftPeerLink::kLinked &&
-           !context_.IsPeerCongested(leader_);
+           HasHealthyLeader();
   }
   return step_down_time_ == kNoDeadline && !transfer_target_ && durable_index_ >= commit_index_ &&
          GetConfirmedRound() >= requested_read_round_ &&
@@ -203,6 +203,35 @@ void RaftCore::CompleteWrite(uint64_t serial) {
   } else if (role_ == RaftRole::kCandidate) {
     CountVotes();
   }
+}
+
+bool RaftCore::DiscardEntries(uint64_t first_index) {
+  // Entries that reach the vote floor have already changed the disk condition.
+  if (first_index <=
+          std::max({commit_index_, durable_index_, memberships_.committed.position.index}) ||
+      is_recovering_ || log_.GetPosition(first_index - 1) < vote_floor_.position) {
+    return false;
+  }
+  if (IsLeader()) {
+    // Only a quorum that lacks the entry can elect a leader that replaces it.
+    const auto lacks_entry = [&](NodeId node, const Progress& progress) {
+      return static_cast<uint64_t>(IsResponsive(node, progress) &&
+                                   progress.match_index < first_index);
+    };
+    if (GetQuorumValue(1, lacks_entry) == 0) return false;
+  }
+  if (role_ != RaftRole::kFollower) BecomeFollower(term());
+  discarded_position_ = log_.GetPosition(first_index);
+  discard_term_ = term();
+  discard_time_ = context_.GetTime();
+  RemoveLogSuffix(first_index);
+  held_messages_.clear();  // They may report the entries.
+  return true;
+}
+
+bool RaftCore::HasDiscardedEntry() const {
+  return commit_index_ < discarded_position_.index &&
+         log_.GetPosition(durable_index_) < discarded_position_;
 }
 
 void RaftCore::AppendEntry(RaftEntry entry) {

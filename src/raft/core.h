@@ -73,6 +73,11 @@ class RaftCore {
   RaftOutput TakeOutput();
   // All writes up to `serial` are durable, with their attachments.
   void CompleteWrite(uint64_t serial);
+  // Forgets the entries from `first_index` on, whose attachment cannot be stored, as a crash would.
+  // If it returns true, the caller removes them from their writes, none of which may have started.
+  bool DiscardEntries(uint64_t first_index);
+  // True until the last discarded entry is durable here, committed or replaced.
+  bool HasDiscardedEntry() const;
 
   // kNotLeader, or kUnavailable during a leadership transfer.
   Status CheckProposalsAllowed() const;
@@ -328,6 +333,9 @@ class RaftCore {
   uint64_t durable_commit_index_ = written_commit_index_;
   std::deque<PendingWrite> pending_writes_;
   std::deque<HeldMessage> held_messages_;
+  RaftPosition discarded_position_;
+  uint64_t discard_term_ = 0;
+  TimePoint discard_time_;
 
   // Following and campaigning.
   TimePoint leader_contact_time_;

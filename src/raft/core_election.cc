@@ -23,9 +23,11 @@ bool RaftCore::HasResponsiveLeader() const {
 }
 
 // A request to transfer would reach a congested leader late, so its followers replace it. They
-// follow it during their pre-votes, because they may have no majority without it.
+// follow it during their pre-votes, because they may have no majority without it. They also replace
+// one whose entry they cannot store, and which therefore commits nothing.
 bool RaftCore::HasHealthyLeader() const {
-  return HasResponsiveLeader() && (IsLeader() || !context_.IsPeerCongested(leader_));
+  return HasResponsiveLeader() &&
+         (IsLeader() || (!context_.IsPeerCongested(leader_) && !HasDiscardedEntry()));
 }
 
 void RaftCore::ForgetLeader() {

@@ -11,6 +11,8 @@ namespace {
 
 // No later index can overflow.
 constexpr uint64_t kMaxSnapshotIndex = INT64_MAX;
+// Discarded entries would block the votes of this replica again, so it first allows an election.
+constexpr Duration kPauseAfterDiscard = 3s;
 
 bool IsWellFormed(const RaftAppendRequest& request, uint64_t leader_term) {
   RaftPosition position = request.previous;
@@ -49,6 +51,7 @@ void RaftCore::HandleMessage(const RaftMessageHeader& header, RaftAppendRequest 
   }
   leader_round_ = header.round;
   if (has_stopped_appending_) return;
+  if (term() == discard_term_ && context_.GetTime() < discard_time_ + kPauseAfterDiscard) return;
   leader_replicated_index_ = request.replicated_index;
   // The leader has every committed entry, so those match without a comparison.
   if (request.previous.index > commit_index_ && !log_.Contains(request.previous)) {

@@ -63,4 +63,9 @@ Result<RaftDurableState> RaftDurableState::DecodeCheckpoint(std::string_view byt
   return state;
 }
 
+void TruncateRaftWrite(RaftWrite& write, uint64_t first_index) {
+  write.first_index = std::min(write.first_index, first_index);
+  write.entries.resize(std::min<uint64_t>(write.entries.size(), first_index - write.first_index));
+}
+
 }  // namespace hivefs

@@ -36,4 +36,7 @@ struct RaftLogRecord {
   RaftWrite write;
 };
 
+// Makes the log end before `first_index` at the latest. See RaftCore::DiscardEntries.
+void TruncateRaftWrite(RaftWrite& write, uint64_t first_index);
+
 }  // namespace hivefs

@@ -8,6 +8,8 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kAttachmentRetryInterval = 200ms;
+// An entry that no majority can store blocks all later ones, but its leader still serves reads.
+constexpr Duration kAttachmentRetryTimeout = 15s;
 // Lets a slightly lagging follower catch up from a restarted leader without a snapshot.
 constexpr uint64_t kCheckpointEntryBytes = 64 * kKiB;
 
@@ -48,6 +50,9 @@ Task<> RaftGroupWriter::PersistAttachment(StateMachine& state_machine, uint64_t 
   const absl::Cleanup release_bytes = [&] {
     services_.counters.unpersisted_attachment_bytes -= size;
   };
+  // A snapshot may supersede the write.
+  const auto is_queued = [&] { return !queue_.empty() && serial >= queue_.front().write.serial; };
+  const TimePoint deadline = GetTime() + kAttachmentRetryTimeout;
   bool has_failed = false;
   while (true) {
     const Status status =
@@ -64,10 +69,16 @@ Task<> RaftGroupWriter::PersistAttachment(StateMachine& state_machine, uint64_t 
       ++services_.counters.omitted_attachment_count;
       break;
     }
+    const bool blocks_election =
+        !core_.leader() || entry.term < core_.term() || core_.HasDiscardedEntry();
+    if ((blocks_election || GetTime() >= deadline) && is_queued() && core_.DiscardEntries(index)) {
+      for (QueuedWrite& queued : queue_) TruncateRaftWrite(queued.write, index);
+      on_durable_();
+      break;
+    }
   }
   if (has_failed) --failed_attachment_count_;
-  // A snapshot may have superseded the write.
-  if (queue_.empty() || serial < queue_.front().write.serial) co_return;
+  if (!is_queued()) co_return;
   --queue_[serial - queue_.front().write.serial].pending_attachment_count;
   AppendReadyWrites();
 }

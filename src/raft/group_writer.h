@@ -12,7 +12,7 @@ namespace hivefs {
 // attachments are durable, so that a recovered entry never lacks them.
 class RaftGroupWriter {
  public:
-  // `on_durable` runs after each RaftCore::CompleteWrite.
+  // `on_durable` runs after each RaftCore::CompleteWrite and DiscardEntries.
   RaftGroupWriter(const RaftServices& services, ShardId shard, RaftCore& core,
                   RaftReplicaStores& stores, RaftDurableState state,
                   std::function<void()> on_durable);

@@ -222,7 +222,20 @@ TEST_P(FailedAppendTest, NodeThatCannotAppendIsReportedAndDelaysNoUpload) {
 // The parameters are the errno of each append, and for each voter of the chunk shard whether its
 // appends fail ('x'). The first voter leads.
 class UnwritableMajorityTest : public ChunkPoolTest,
-                               public testing::WithParamInterface<std::tuple<int, std::string>> {};
+                               public testing::WithParamInterface<std::tuple<int, std::string>> {
+ protected:
+  void FailAppends() {
+    const auto& [error, voters] = GetParam();
+    for (size_t index = 0; index < voters.size(); ++index) {
+      if (voters[index] != 'x') continue;
+      nodes_[map_.chunk_shards.front().nodes.at(index).value - 1]->disk().options().inject_error =
+          [error](SimulatedFileOperation operation, const std::string& path) {
+            const bool is_write = operation == SimulatedFileOperation::kWrite;
+            return is_write && path.ends_with(".chunks") ? error : 0;
+          };
+    }
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(Errors, UnwritableMajorityTest,
                          testing::Combine(testing::Values(EIO, ENOSPC),
@@ -230,19 +243,12 @@ INSTANTIATE_TEST_SUITE_P(Errors, UnwritableMajorityTest,
                                                           "-xxx-")));
 
 TEST_P(UnwritableMajorityTest, ShardKeepsItsLeaderAndConfirmsDuplicates) {
-  const auto& [error, voters] = GetParam();
+  const std::string& voters = std::get<std::string>(GetParam());
   StartPool({.node_count = static_cast<uint32_t>(voters.size())});
   TestChunks chunks = MakeChunks(5);
   ReferenceAndStore(chunks);
   simulator_.RunFor(5s);
-  for (size_t index = 0; index < voters.size(); ++index) {
-    if (voters[index] != 'x') continue;
-    nodes_[map_.chunk_shards.front().nodes.at(index).value - 1]->disk().options().inject_error =
-        [error](SimulatedFileOperation operation, const std::string& path) {
-          const bool is_write = operation == SimulatedFileOperation::kWrite;
-          return is_write && path.ends_with(".chunks") ? error : 0;
-        };
-  }
+  FailAppends();
   const TestChunks new_chunks = MakeChunks(1);
   UploadRequest upload;
   upload.chunks = new_chunks;
@@ -254,6 +260,35 @@ TEST_P(UnwritableMajorityTest, ShardKeepsItsLeaderAndConfirmsDuplicates) {
   for (SimulatedProcess* node : nodes_) node->disk().options().inject_error = nullptr;
   ReferenceAndStore(new_chunks);
   chunks.push_back(new_chunks.front());
+  ExpectExactReplicas(chunks);
+}
+
+TEST_P(UnwritableMajorityTest, APendingUploadBlocksNoGarbageCollection) {
+  const std::string& voters = std::get<std::string>(GetParam());
+  StartPool({.node_count = static_cast<uint32_t>(voters.size())});
+  const TestChunks garbage = MakeChunks(5);
+  ReleaseReferences(ReferenceAndStore(garbage));
+  simulator_.RunFor(5s);
+  FailAppends();
+  const TestChunks chunks = MakeChunks(3);
+  ReferenceChunks(chunks);
+  std::optional<Status> upload_status;
+  TaskScope tasks;
+  tasks.Spawn(
+      [&]() -> Task<> { upload_status = co_await uploader_->StoreChunks(MakeBatch(chunks)); });
+  simulator_.RunFor(1s);
+  for (int count = 0; count < 3; ++count) {
+    SealEpoch();
+    ASSERT_OK(Await(AwaitFor(30s, CollectSealedEpoch())).value_or(Status(ErrorCode::kTimeout, "")));
+  }
+  EXPECT_EQ(LookUpEntry(garbage[0]).size, 0);
+  simulator_.RunFor(30s);
+  EXPECT_EQ(LookUpEntry(chunks[0]).size, 0);
+  EXPECT_FALSE(upload_status);
+
+  for (SimulatedProcess* node : nodes_) node->disk().options().inject_error = nullptr;
+  ASSERT_TRUE(simulator_.RunUntil([&] { return upload_status.has_value(); }, 10s));
+  EXPECT_OK(*upload_status);
   ExpectExactReplicas(chunks);
 }
 

@@ -277,6 +277,22 @@ bool RaftCoreCluster::SyncNextWrite(uint32_t node) {
   return true;
 }
 
+bool RaftCoreCluster::DiscardNextAttachment(uint32_t node) {
+  Node& owner = *nodes_.at(node);
+  for (const RaftWrite& write : owner.unsynced_writes) {
+    for (size_t offset = 0; offset < write.entries.size(); ++offset) {
+      const RaftEntry& entry = write.entries[offset];
+      const uint64_t index = write.first_index + offset;
+      if (entry.attachment.empty() || !owner.core->log().Contains({entry.term, index})) continue;
+      if (!owner.core->DiscardEntries(index)) return false;
+      for (RaftWrite& unsynced : owner.unsynced_writes) TruncateRaftWrite(unsynced, index);
+      ProcessOutput(node);
+      return true;
+    }
+  }
+  return false;
+}
+
 bool RaftCoreCluster::DeliverNextSnapshot(uint32_t node) {
   Node& sender = *nodes_.at(node);
   if (sender.snapshot_transfers.empty()) return false;

@@ -67,6 +67,8 @@ class RaftCoreCluster {
   void DeliverMessage(RaftMessage message);
   void DeliverQueuedMessages();
   bool SyncNextWrite(uint32_t node);
+  // As if the first unsynced attachment had failed for too long.
+  bool DiscardNextAttachment(uint32_t node);
   bool DeliverNextSnapshot(uint32_t node);
   void TrimLog(uint32_t node);
   void RunTick();

@@ -28,6 +28,10 @@ class RandomSchedule {
   RaftCoreCluster& cluster() { return cluster_; }
   uint64_t restore_count() const { return restore_count_; }
 
+  bool DiscardRandomAttachment() {
+    return cluster_.DiscardNextAttachment(1 + cluster_.DrawBelow(node_count_));
+  }
+
   void RunStep() {
     const auto node = static_cast<uint32_t>(1 + cluster_.DrawBelow(node_count_));
     const uint64_t choice = cluster_.DrawBelow(100);
@@ -285,6 +289,21 @@ void RunSchedules(GroupSize size) {
 }
 
 TEST(RaftCoreRandomTest, StaysSafeAndConverges) { RunSchedules(GroupSize::kAny); }
+
+TEST(RaftCoreRandomTest, StaysSafeWhileReplicasDiscardEntries) {
+  uint64_t discard_count = 0;
+  for (const uint64_t seed : ListRaftTestSeeds(100)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomSchedule schedule(seed, seed % 5 == 0 ? GroupSize::kLarge : GroupSize::kAny);
+    for (int step = 0; step < 10000 && !HasFailure(); ++step) {
+      schedule.RunStep();
+      if (step % 8 == 0 && schedule.DiscardRandomAttachment()) ++discard_count;
+    }
+    ASSERT_FALSE(HasFailure());
+    ASSERT_TRUE(schedule.HealAndConverge()) << schedule.DescribeNodes();
+  }
+  EXPECT_GT(discard_count, 0U);
+}
 
 TEST(RaftCoreRandomTest, LargeGroupsStaySafeAndCommitWithoutOneNode) {
   RunSchedules(GroupSize::kLarge);

@@ -74,6 +74,23 @@ class HostFaultSchedule {
     simulator_.RunFor(random_.GenerateDuration(0s, random_.PickValue<Duration>({50ms, 2s})));
   }
 
+  void FailAttachments(uint64_t node_mask) {
+    for (uint32_t node = 1; node <= kNodeCount; ++node, node_mask /= 2) {
+      cluster_.GetProcess(node).disk().options().inject_error =
+          [node_mask](SimulatedFileOperation operation, const std::string& path) {
+            const bool fails = node_mask % 2 == 1 && operation == SimulatedFileOperation::kSync &&
+                               path.starts_with(CounterService::kAttachmentDirectory);
+            return fails ? ENOSPC : 0;
+          };
+    }
+  }
+
+  void FailRandomAttachments() {
+    const uint64_t bits = random_.Generate();
+    FailAttachments(bits | (bits >> kNodeCount));
+    simulator_.RunFor(random_.GenerateDuration(2s, 5s));
+  }
+
   // Every shard must confirm further increments.
   bool RepairAndAwaitProgress() {
     RepairFaults();
@@ -168,6 +185,19 @@ void RunSchedules(uint64_t seed_count) {
 }
 
 TEST(RaftHostRandomTest, KeepsConfirmedWritesUnderFaults) { RunSchedules<4>(30); }
+
+TEST(RaftHostRandomTest, KeepsConfirmedWritesWhileAttachmentsFail) {
+  for (const uint64_t seed : ListRaftTestSeeds(5)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    HostFaultSchedule<4> schedule(seed);
+    for (int fault = 0; fault < 60 && !HasFailure(); ++fault) {
+      if (fault % 6 == 3) schedule.FailRandomAttachments();
+      schedule.InjectFault();
+      if (fault % 6 == 5) schedule.FailAttachments(0);
+    }
+    ASSERT_TRUE(schedule.RepairAndAwaitProgress());
+  }
+}
 
 TEST(RaftHostRandomTest, FiveVotersKeepConfirmedWritesUnderFaults) { RunSchedules<6>(15); }
 
