@@ -47,8 +47,8 @@ def test_a_restarted_majority_that_cannot_append_elects_a_leader(start_cluster):
     cluster.run_cluster_command("disk-fault", "node-0", "node-1", write_error=1, path=".chunks")
     (cluster.get_mount(0) / "file").write_bytes(os.urandom(1 << 20))
     time.sleep(2)
-    cluster.kill("node-0")
-    cluster.start("node-0")
+    cluster.kill("node-0", "node-1")
+    cluster.start("node-0", "node-1")
     time.sleep(5)
     leaderless_count = cluster.get_status()["leaderless_shard_count"]
     cluster.run_cluster_command("disk-fault", "node-0", "node-1")
