@@ -442,3 +442,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [840](840-concurrent-reads-of-a-fragmented-file.md) Concurrent reads of a fragmented file never ended
 - [841](841-upload-that-no-majority-can-store.md) An upload that no majority could store blocked GC and elections
 - [842](842-slow-node-after-a-lengthened-mark.md) A recovered node kept a lengthened mark that a slow one needed
+- [843](843-epoch-sorted-at-each-election.md) A large GC epoch was sorted again after each election

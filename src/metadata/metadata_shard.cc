@@ -24,10 +24,11 @@ class MetadataShard final : public StateMachine {
     std::any result = std::visit(
         [&](const auto& decoded) { return std::any(ApplyCommand(state_, decoded)); }, *command);
     state_.tables.EndCommand();
+    sealed_run_.DiscardOutdatedRun();
     return result;
   }
 
-  void StartLeading() override { leader_ = std::make_unique<Leader>(context_); }
+  void StartLeading() override { leader_ = std::make_unique<Leader>(context_, sealed_run_); }
 
   void StopLeading() override {
     // Cancels the running handlers, which use the leader.
@@ -41,6 +42,7 @@ class MetadataShard final : public StateMachine {
   }
 
   void ReloadState() override {
+    sealed_run_.DiscardRun();
     state_.tables.Reload();
     state_.intents.Reload();
   }
@@ -74,6 +76,7 @@ class MetadataShard final : public StateMachine {
 
   ShardState state_;
   const ShardContext context_;
+  SealedRun sealed_run_{context_};
   std::unique_ptr<Leader> leader_;
   std::vector<std::unique_ptr<HandlerRegistration>> registrations_;
 };

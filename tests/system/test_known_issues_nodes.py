@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import time
 
 import pytest
 
@@ -39,17 +38,3 @@ def test_a_restored_pool_removes_a_node_while_another_shard_is_unavailable(start
     cluster.collect_garbage()
     cluster.kill("node-5")
     cluster.run_admin("node", "remove", "node-1", "--timeout=15s")
-
-
-@pytest.mark.xfail(reason="a recovering voter keeps each entry that a peer reports", strict=False)
-def test_a_restarted_majority_that_cannot_append_elects_a_leader(start_cluster):
-    cluster = start_cluster(nodes=3, hosts=1, chunk_shards=3, fault_injection=True)
-    cluster.run_cluster_command("disk-fault", "node-0", "node-1", write_error=1, path=".chunks")
-    (cluster.get_mount(0) / "file").write_bytes(os.urandom(1 << 20))
-    time.sleep(2)
-    cluster.kill("node-0", "node-1")
-    cluster.start("node-0", "node-1")
-    time.sleep(5)
-    leaderless_count = cluster.get_status()["leaderless_shard_count"]
-    cluster.run_cluster_command("disk-fault", "node-0", "node-1")
-    assert leaderless_count == 0

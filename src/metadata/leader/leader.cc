@@ -36,7 +36,7 @@ Task<OtherJournalState> CheckOtherJournals(const ShardContext& context, HostCall
 
 }  // namespace
 
-Leader::Leader(const ShardContext& context)
+Leader::Leader(const ShardContext& context, SealedRun& sealed_run)
     : context_(context),
       leases_(context.router.GetEndpoint(), context.replica.GetShardId()),
       hosts_(context),
@@ -44,7 +44,7 @@ Leader::Leader(const ShardContext& context)
       executor_(context, leases_, hosts_),
       reaper_(context, hosts_),
       presence_(context, hosts_),
-      sealed_run_(context),
+      sealed_run_(sealed_run),
       rechunker_(context, hosts_),
       audit_source_(context) {
   scope_.Spawn(StartTerm());

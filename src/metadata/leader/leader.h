@@ -15,7 +15,7 @@ namespace hivefs::metadata {
 // Everything that exists only while a replica leads. Destroying it cancels its work.
 class Leader {
  public:
-  explicit Leader(const ShardContext& context);
+  Leader(const ShardContext& context, SealedRun& sealed_run);
 
   template <typename Request>
   Task<Result<typename Request::Reply>> Handle(const Identity& caller, Request request) {
@@ -76,7 +76,7 @@ class Leader {
   Executor executor_;
   Reaper reaper_;
   PresenceMonitor presence_;
-  SealedRun sealed_run_;
+  SealedRun& sealed_run_;
   Rechunker rechunker_;
   AuditSource audit_source_;
   TaskScope scope_;

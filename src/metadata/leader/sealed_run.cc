@@ -13,18 +13,37 @@ Task<Result<PullDeltasReply>> SealedRun::Handle(PullDeltasRequest request) {
   if (!CheckSealedEpoch(context_.tables, request.epoch).ok()) {
     HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
   }
-  {
-    const Semaphore::Permit permit = co_await mutex_.Acquire();
+  while (true) {
     HIVEFS_CO_TRY(CheckSealedEpoch(context_.tables, request.epoch));
-    if (!sorter_ || built_epoch_ != request.epoch) HIVEFS_CO_TRY(co_await BuildRun(request.epoch));
+    DiscardOutdatedRun();
+    if (sorter_) co_return co_await ReadPageOrDiscard(sorter_, request);
+    const Future<> build_ended = build_ended_.Wait();
+    if (build_.size() == 0) {
+      build_.Spawn([this]() -> Task<> {
+        build_status_ = co_await BuildRun();
+        build_ended_.NotifyAll();
+      });
+    }
+    co_await build_ended;
+    HIVEFS_CO_TRY(Status(build_status_));
   }
-  co_return co_await ReadPageOrDiscard(sorter_, request);
 }
 
-Task<Status> SealedRun::BuildRun(uint64_t epoch) {
+void SealedRun::DiscardRun() {
+  build_.CancelAll();
+  sorter_.reset();
+  build_status_ = {};
+  build_ended_.NotifyAll();
+}
+
+void SealedRun::DiscardOutdatedRun() {
+  const uint64_t epoch = context_.tables.statistics().sealed_epoch;
+  if (std::exchange(built_epoch_, epoch) != epoch) DiscardRun();
+}
+
+Task<Status> SealedRun::BuildRun() {
   const OutboxBounds bounds = context_.tables.outbox();
   const auto outbox = context_.tables.OpenOutbox(bounds.sealed_begin, bounds.unsealed_begin);
-  sorter_.reset();
   const auto sorter = std::make_shared<DeltaSorter>(context_.environment, context_.spill_directory);
   for (; outbox->IsValid(); outbox->Next()) {
     HIVEFS_CO_TRY(
@@ -32,7 +51,6 @@ Task<Status> SealedRun::BuildRun(uint64_t epoch) {
   }
   HIVEFS_CO_TRY(co_await sorter->FinishSorting());
   sorter_ = sorter;
-  built_epoch_ = epoch;
   co_return Status();
 }
 

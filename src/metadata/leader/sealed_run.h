@@ -1,6 +1,6 @@
 #pragma once
 
-#include "async/semaphore.h"
+#include "async/notifier.h"
 #include "metadata/leader/delta_sorter.h"
 #include "metadata/leader/shard_context.h"
 
@@ -10,20 +10,26 @@ namespace hivefs::metadata {
 Status CheckSealedEpoch(Tables& tables, uint64_t epoch);
 
 // Serves the sealed outbox, sorted and netted. The run is a function of replicated state, so a
-// leader builds it when it is first pulled.
+// leader builds it when it is first pulled. The work outlasts the leadership, so that frequent
+// elections cannot prevent an epoch.
 class SealedRun {
  public:
   explicit SealedRun(const ShardContext& context) : context_(context) {}
 
   Task<Result<PullDeltasReply>> Handle(PullDeltasRequest request);
+  void DiscardRun();
+  // Frees the run of an epoch that is no longer the sealed one.
+  void DiscardOutdatedRun();
 
  private:
-  Task<Status> BuildRun(uint64_t epoch);
+  Task<Status> BuildRun();
 
   const ShardContext& context_;
   std::shared_ptr<const DeltaSorter> sorter_;
-  uint64_t built_epoch_ = 0;
-  Semaphore mutex_{1};
+  uint64_t built_epoch_ = 0;  // Of `sorter_`, or of the running build.
+  Status build_status_;
+  Notifier build_ended_;
+  TaskScope build_;
 };
 
 }  // namespace hivefs::metadata

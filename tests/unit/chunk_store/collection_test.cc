@@ -201,5 +201,39 @@ TEST_F(ChunkPoolTest, EpochReadsOnlyThePagesOfItsGarbage) {
   EXPECT_LE(nodes_[0]->disk().counts().blocking_read_count - read_count, 5 * 3);
 }
 
+TEST_F(ChunkPoolTest, TheSortOfALargeEpochOutlastsLeaderChanges) {
+  StartPool();
+  // Both metadata shards exceed the 2^18 deltas that are sorted in memory.
+  for (int count = 0; count < 132; ++count) {
+    TestChunks chunks(kMaxRequestChunkCount);
+    for (EncodedChunk& chunk : chunks)
+      chunk.descriptor.hash = ComputeChunkHash(random_.GenerateBytes(8));
+    ReferenceChunks(chunks);
+  }
+  SealEpoch();
+  std::set<std::string> spill_paths;
+  for (SimulatedProcess* node : nodes_) {
+    node->disk().options().inject_error = [&](SimulatedFileOperation, const std::string& path) {
+      if (path.ends_with(".spill")) spill_paths.insert(path);
+      return 0;
+    };
+  }
+  const ShardId shard = map_.metadata_shards[0].id;
+  const auto pull_from_each_node = [&] {
+    for (const NodeInfo& node : map_.nodes) {
+      const PullDeltasRequest request{.epoch = epoch_, .prefix_end = 1};
+      while (!Await(endpoint_->Call(node.address, shard, request)).ok()) {
+        for (size_t index = 0; index < nodes_.size(); ++index)
+          std::ignore = CallNode(index, {}, MoveLeaderRequest{shard, node.id});
+      }
+    }
+    return spill_paths.size();
+  };
+  const size_t spill_count = pull_from_each_node();
+  EXPECT_GE(spill_count, nodes_.size());
+  EXPECT_EQ(pull_from_each_node(), spill_count);
+  for (SimulatedProcess* node : nodes_) node->disk().options().inject_error = nullptr;
+}
+
 }  // namespace
 }  // namespace hivefs

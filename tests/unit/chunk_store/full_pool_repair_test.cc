@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
 #include "control/placement.h"
@@ -290,6 +291,26 @@ TEST_P(UnwritableMajorityTest, APendingUploadBlocksNoGarbageCollection) {
   ASSERT_TRUE(simulator_.RunUntil([&] { return upload_status.has_value(); }, 10s));
   EXPECT_OK(*upload_status);
   ExpectExactReplicas(chunks);
+}
+
+// A known issue: a recovering voter keeps each entry that a peer reports.
+TEST_F(ChunkPoolTest, ARestartedUnwritableMajorityIsExpectedToBlockGarbageCollection) {
+  StartPool();
+  MoveLeader(2);
+  for (const size_t index : {0, 1}) {
+    nodes_[index]->disk().options().inject_error = [](SimulatedFileOperation operation,
+                                                      const std::string& path) {
+      return operation == SimulatedFileOperation::kWrite && path.ends_with(".chunks") ? EIO : 0;
+    };
+  }
+  ASSERT_FALSE(Await(router_->Call(GetShard(), UploadRequest{MakeChunks(1)}, GetTime() + 2s)).ok());
+  for (const size_t index : {0, 1}) {
+    nodes_[index]->Kill();
+    StartNode(index);
+  }
+  SealEpoch();
+  const bool has_collected = Await(AwaitFor(30s, CollectSealedEpoch())).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_collected), "has_collected");
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/chunk_store/chunk_pool_fixture.h"
 
 namespace hivefs {
@@ -53,6 +55,19 @@ TEST_F(ReplicationPacerTest, UploadsSlowForAFollowerThatStallsRepeatedly) {
   }
   EXPECT_LT(stalled_rate, kLinkRate / 2);
   EXPECT_GT(stalled_rate, kLinkRate / 16);
+}
+
+// A known issue: a follower that stalls for over 3 s, or is marked as slow, slows no upload.
+TEST_F(ReplicationPacerTest, AFollowerWithLongStallsIsExpectedToFallBehind) {
+  for (int count = 0; count < 5; ++count) {
+    nodes_[kFollower]->Pause();
+    simulator_.RunFor(4s);
+    nodes_[kFollower]->Resume();
+    simulator_.RunFor(1s);
+  }
+  const uint64_t missing_bytes =
+      uploader_->GetStatistics().uploaded_bytes - GetNodeStatistics(kFollower).stored_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(missing_bytes, 5 * kLinkRate), "missing_bytes");
 }
 
 TEST_F(ReplicationPacerTest, APausedFollowerDoesNotStallUploads) {

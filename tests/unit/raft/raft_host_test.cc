@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "raft/store_keys.h"
 #include "simulation/simulation_test.h"
@@ -300,6 +301,21 @@ TEST_F(RaftHostTest, EntryCommitsOnlyWithMajorityOfAttachments) {
   EXPECT_FALSE(WaitForIncrements(20));
   GetDisk(2).options().inject_error = nullptr;
   EXPECT_TRUE(WaitForIncrements(20));
+}
+
+// A known issue: the log outgrows `catch_up_entry_bytes` during each snapshot.
+TEST_F(RaftHostTest, SnapshotsAreExpectedToRepeatUnderLoad) {
+  RaftTestClusterOptions options;
+  options.host.max_group_entry_bytes = options.host.catch_up_entry_bytes = 4 * kKiB;
+  options.host.snapshot_page_bytes = 1;
+  StartCluster(options);
+  GetProcess(3).Kill();
+  ASSERT_TRUE(WaitForIncrements(300));
+  simulator_.fabric().latency() = {.minimum = 5ms, .maximum = 5ms};
+  cluster_->StartNode(3);
+  simulator_.RunFor(30s);
+  const uint64_t snapshot_count = GetStatistics(3).installed_snapshot_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(snapshot_count, 5), "snapshot_count");
 }
 
 TEST_F(RaftHostTest, RemovedReplicaRejoins) {
