@@ -83,6 +83,9 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
     verdicts[node.id] = {};
     nodes.insert(node.id);
   }
+  // With two probers, a high latency may be that of the other one.
+  const bool has_independent_probers =
+      std::ranges::count_if(nodes, [this](NodeId node) { return CanSendProbes(node); }) > 2;
   const NodeDurations latencies = co_await ProbeNodes(map, nodes, kRoutineProbeBytes);
   if (latencies.empty()) co_return verdicts;
   const Duration median_latency = FindMedian(latencies).second;
@@ -93,8 +96,9 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
       std::max(kMinSlowLatency / kMarkedNodeFactor, kMarkedNodeFactor * median_latency);
   std::set<NodeId> suspects;
   for (const auto& [node, latency] : latencies) {
-    verdicts[node].has_stalled = latency >= kMinStallDuration;
     const bool is_outlier = latency >= min_outlier_latency;
+    verdicts[node].has_stalled =
+        latency >= kMinStallDuration && (is_outlier || has_independent_probers);
     verdicts[node].has_usual_latency = !is_outlier;
     const bool is_suspect =
         IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod) : is_outlier;
@@ -144,6 +148,11 @@ Task<std::set<NodeId>> SlowNodeDetector::ConfirmSuspects(const ShardMap& map,
   co_return slow_nodes;
 }
 
+// Without a recovered node, the only prober of a healthy one could be the next slow one.
+bool SlowNodeDetector::CanSendProbes(NodeId node) const {
+  return !silent_nodes_.contains(node) && (!IsSlow(node) || marks_.HasRecovered(node));
+}
+
 // The lowest of several latencies excludes a slow prober, and a queue in one connection.
 Task<SlowNodeDetector::NodeDurations> SlowNodeDetector::ProbeNodes(const ShardMap& map,
                                                                    const std::set<NodeId>& targets,
@@ -157,9 +166,7 @@ Task<SlowNodeDetector::NodeDurations> SlowNodeDetector::ProbeNodes(const ShardMa
     for (size_t offset = 1, count = 0; offset < map.nodes.size() && count < kProberCount;
          ++offset) {
       const NodeId prober = map.nodes[(index + offset) % map.nodes.size()].id;
-      // Without a recovered node, the only prober of a healthy one could be the next slow one.
-      if (silent_nodes_.contains(prober) || (IsSlow(prober) && !marks_.HasRecovered(prober)))
-        continue;
+      if (!CanSendProbes(prober)) continue;
       targets_by_prober[prober].push_back(target);
       ++count;
     }

@@ -26,6 +26,7 @@ class SlowNodeDetector {
   // Compares `suspects` with `reference` by larger probes, and returns the slow ones.
   Task<std::set<NodeId>> ConfirmSuspects(const ShardMap& map, std::set<NodeId> suspects,
                                          NodeId reference);
+  bool CanSendProbes(NodeId node) const;
   // Returns the lowest latency that a peer has measured for each of `targets` that is up.
   Task<NodeDurations> ProbeNodes(const ShardMap& map, const std::set<NodeId>& targets,
                                  uint32_t byte_count);

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "chunking/hash.h"
 #include "control/node_requests.h"
+#include "protocol/references.h"
 #include "unit/chunk_store/chunk_pool_fixture.h"
 
 namespace hivefs {

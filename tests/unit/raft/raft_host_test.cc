@@ -306,12 +306,13 @@ TEST_F(RaftHostTest, EntryCommitsOnlyWithMajorityOfAttachments) {
 // A known issue: the log outgrows `catch_up_entry_bytes` during each snapshot.
 TEST_F(RaftHostTest, SnapshotsAreExpectedToRepeatUnderLoad) {
   RaftTestClusterOptions options;
-  options.host.max_group_entry_bytes = options.host.catch_up_entry_bytes = 4 * kKiB;
+  options.host.retained_entry_bytes = 2 * kKiB;
+  options.host.max_group_entry_bytes = options.host.catch_up_entry_bytes = 2 * kKiB;
   options.host.snapshot_page_bytes = 1;
   StartCluster(options);
   GetProcess(3).Kill();
   ASSERT_TRUE(WaitForIncrements(300));
-  simulator_.fabric().latency() = {.minimum = 5ms, .maximum = 5ms};
+  simulator_.fabric().latency() = {.minimum = 20ms, .maximum = 20ms};
   cluster_->StartNode(3);
   simulator_.RunFor(30s);
   const uint64_t snapshot_count = GetStatistics(3).installed_snapshot_count;
