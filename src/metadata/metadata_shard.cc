@@ -28,7 +28,10 @@ class MetadataShard final : public StateMachine {
     return result;
   }
 
-  void StartLeading() override { leader_ = std::make_unique<Leader>(context_, sealed_run_); }
+  void StartLeading() override {
+    context_.has_advanced_counters = false;
+    leader_ = std::make_unique<Leader>(context_, sealed_run_);
+  }
 
   void StopLeading() override {
     // Cancels the running handlers, which use the leader.
