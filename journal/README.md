@@ -436,6 +436,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [718](718-surplus-copies-after-settling.md) `gc --wait` could leave surplus copies
 - [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
+- [800](800-synchronous-direct-io.md) io_uring writes at the position still overwrote each other (partly open)
 - [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened
 - [820](820-registration-pinged-a-crashed-mount.md) A salvage waited for a reply from the crashed mount
 - [760](760-epoch-after-a-loss.md) Moves in a restored pool needed every shard

@@ -17,6 +17,7 @@
 #include "fuse/exit_watchdog.h"
 #include "fuse/fuse_mount.h"
 #include "fuse/mount_control.h"
+#include "fuse/position_probe.h"
 #include "io/credentials.h"
 #include "io/posix_file.h"
 
@@ -246,6 +247,7 @@ Status RunMount(MountArguments& arguments) {
     HIVEFS_TRY(
         Daemonize(arguments.log_path.empty() ? options.journal_path + ".log" : arguments.log_path));
   }
+  arguments.fuse.has_synchronous_direct_io = ProbeDirectPosition();
   const ExitWatchdog watchdog;
   return RunInEnvironment(config, [&](LinuxEnvironment& environment) {
     return ServeMount(environment, arguments, config, options, watchdog);

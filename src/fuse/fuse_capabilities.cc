@@ -13,8 +13,7 @@ namespace hivefs {
 namespace {
 
 // Absent on purpose: the writeback cache ignores sizes that other hosts set, and automatic data
-// invalidation misses changes that keep the size and the modify time. Without FUSE_CAP_ASYNC_DIO,
-// io_uring would continue a short transfer of a direct handle at its first offset.
+// invalidation misses changes that keep the size and the modify time.
 constexpr unsigned kCapabilities =
     FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
     FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK | FUSE_CAP_READDIRPLUS |
@@ -57,9 +56,11 @@ Status CheckKernelFeatures(std::span<const char> message) {
 }
 
 void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection) {
-  static_cast<FuseDispatcher*>(user_data)->context().files.SetKernelMinorVersion(
-      connection->proto_minor);
+  FileCoherence& files = static_cast<FuseDispatcher*>(user_data)->context().files;
+  files.SetKernelMinorVersion(connection->proto_minor);
   connection->want = connection->capable & kCapabilities;
+  // On other kernels, io_uring would continue a short direct transfer at its first offset.
+  if (files.HasSynchronousDirectIo()) connection->want &= ~FUSE_CAP_ASYNC_DIO;
   connection->max_write = kMaxFuseWriteBytes;
   // Readahead and RELEASE share these slots with writebacks, which can wait for another host.
   connection->max_background = UINT16_MAX;

@@ -46,6 +46,9 @@ Task<Status> FuseMount::Mount(const ExitWatchdog& watchdog) {
   libfuse_session_ = session_.CreateLibfuseSession(options);
   if (libfuse_session_ == nullptr)
     co_return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", options);
+  if (!options_.has_synchronous_direct_io) {
+    spdlog::info("direct I/O is asynchronous, so io_uring may not advance file positions");
+  }
   HIVEFS_CO_TRY(CreateKernelMount());
   own_device_ = FindDevice(options_.mount_point);
   if (own_device_) watchdog.SetConnection(*own_device_);

@@ -33,7 +33,9 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
       files_(filesystem, device),
       dispatcher_({environment, device, filesystem, names_, create_retries_, write_intake_,
                    page_prefetcher_, files_},
-                  [this] { device_.RecordReply(); }) {}
+                  [this] { device_.RecordReply(); }) {
+  files_.SetSynchronousDirectIo(options_.has_synchronous_direct_io);
+}
 
 fuse_session* FuseSession::CreateLibfuseSession(const std::string& mount_options) {
   fuse_lowlevel_ops operations{.init = NegotiateFuseCapabilities};

@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from harness.async_io import call_without_io_uring
 from harness.cluster import Cluster, detach_mounts, remove_directory
 
 LOG_TAIL_LINE_COUNT = 25
@@ -85,6 +86,13 @@ def cluster(start_cluster):
 @pytest.fixture
 def mounts(cluster):
     """The two mount points of `cluster`."""
+    return cluster.get_mount(0), cluster.get_mount(1)
+
+
+@pytest.fixture
+def asynchronous_mounts(start_cluster):
+    """Like `mounts`, but they use FUSE_ASYNC_DIO on any kernel."""
+    cluster = call_without_io_uring(start_cluster)
     return cluster.get_mount(0), cluster.get_mount(1)
 
 

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import errno
 import os
+import select
 import subprocess
 import threading
 import time
@@ -15,6 +16,8 @@ from harness.async_io import (
     IORING_OP_READ,
     IORING_OP_WRITE,
     IOSQE_FIXED_FILE,
+    call_without_io_uring,
+    mount_hidden,
     open_ring,
     read_with_ring,
     requires_x86_64,
@@ -24,9 +27,39 @@ from harness.async_io import (
 )
 from harness.commands import wait_until
 from harness.files import MIB
-from harness.posix import open_descriptor, open_yielding_descriptor, requires_root
+from harness.posix import (
+    KERNEL_VERSION,
+    expect_errno,
+    open_descriptor,
+    open_yielding_descriptor,
+    requires_root,
+)
 
 pytestmark = [pytest.mark.kernel, requires_x86_64]
+requires_unadvanced_positions = pytest.mark.skipif(
+    KERNEL_VERSION < (6, 12), reason="without O_DIRECT, io_uring advances each position"
+)
+
+
+@pytest.fixture(params=["probed"] + ["asynchronous"] * (KERNEL_VERSION >= (6, 12)))
+def direct_io_mode(request):
+    """The probe of an older kernel selects FUSE_ASYNC_DIO anyway."""
+    return request.param
+
+
+@pytest.fixture
+def start_cluster(start_cluster, direct_io_mode):
+    if direct_io_mode == "probed":
+        return start_cluster
+    return lambda **options: call_without_io_uring(start_cluster, **options)
+
+
+@pytest.fixture
+def hidden_mounts(cluster, mounts, direct_io_mode):
+    """Like `mounts`, but the first has its own PID namespace."""
+    is_probed = direct_io_mode == "probed"
+    with mount_hidden(cluster, is_probed) as mount:
+        yield mount, mounts[1]
 
 
 def block_in_write_call(seconds):
@@ -166,6 +199,14 @@ def open_without_ownership(mounts, flags):
         yield descriptor
 
 
+def advances_position(mounts, flags=os.O_RDWR):
+    """Returns whether the kernel advances a direct descriptor's position after a ring's write."""
+    (mounts[1] / "file").write_bytes(b"..")
+    with open_without_ownership(mounts, flags) as descriptor:
+        assert write_with_ring(descriptor, b".", FILE_POSITION) == 1
+        return os.lseek(descriptor, 0, os.SEEK_CUR) == 1
+
+
 def write_at_position(descriptor, data, uses_ring):
     """Returns the write's count or negative errno."""
     if uses_ring:
@@ -180,6 +221,7 @@ def write_at_position(descriptor, data, uses_ring):
 @pytest.mark.parametrize("size", [6, 2 * MIB + 6])
 @pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR | os.O_DIRECT], ids=["plain", "direct"])
 def test_write_at_a_position_that_a_ring_has_not_advanced_overwrites_nothing(mounts, flags, size):
+    expected_result = size if advances_position(mounts, flags) else -errno.ESPIPE
     # Some kernels do advance the position for a write that extends the file.
     (mounts[1] / "file").write_bytes(b"." * 4 * size)
     expected = b"a" * size
@@ -187,7 +229,7 @@ def test_write_at_a_position_that_a_ring_has_not_advanced_overwrites_nothing(mou
         assert write_with_ring(descriptor, expected, FILE_POSITION) == size
         for uses_ring in (True, True, False):
             result = write_at_position(descriptor, b"b" * size, uses_ring)
-            assert result in (size, -errno.ESPIPE)
+            assert result == expected_result
             expected += b"b" * max(result, 0)
         os.lseek(descriptor, 0, os.SEEK_END)
         assert write_with_ring(descriptor, b"end", FILE_POSITION) == 3
@@ -197,13 +239,15 @@ def test_write_at_a_position_that_a_ring_has_not_advanced_overwrites_nothing(mou
 
 @requires_root
 def test_ring_read_at_the_position_repeats_no_bytes(mounts):
+    is_advanced = advances_position(mounts)
     (mounts[1] / "file").write_bytes(b"first,second")
     with open_without_ownership(mounts, os.O_RDWR) as descriptor:
         assert read_with_ring(descriptor, 6, FILE_POSITION) == b"first,"
-        try:
+        if is_advanced:
             assert read_with_ring(descriptor, 6, FILE_POSITION) == b"second"
-        except OSError as error:
-            assert error.errno == errno.ESPIPE
+        else:
+            with expect_errno(errno.ESPIPE):
+                read_with_ring(descriptor, 6, FILE_POSITION)
 
 
 @requires_root
@@ -219,6 +263,7 @@ def test_explicit_offset_can_repeat_the_position(mounts, flags):
 @requires_root
 @pytest.mark.parametrize("variant", ["ring", "aio", "registered", "closed"])
 def test_header_write_keeps_the_position_outdated(mounts, variant):
+    expected_result = 4 if advances_position(mounts) else -errno.ESPIPE
     (mounts[1] / "file").write_bytes(b"." * 16)
     with contextlib.ExitStack() as stack:
         descriptor = stack.enter_context(open_without_ownership(mounts, os.O_RDWR))
@@ -236,6 +281,7 @@ def test_header_write_keeps_the_position_outdated(mounts, variant):
                 assert run_request(IORING_OP_WRITE, target, b"H", 0, flags) == 1
             result = run_request(IORING_OP_WRITE, target, b"BBBB", FILE_POSITION, flags)
     expected = {4: b"H.......AAAABBBB", -errno.ESPIPE: b"H.......AAAA...."}
+    assert result == expected_result
     assert (mounts[0] / "file").read_bytes() == expected[result]
 
 
@@ -268,15 +314,54 @@ def test_refused_ring_write_can_be_repeated_with_an_explicit_offset(mounts):
 
 
 @requires_root
-def test_hidden_write_only_descriptor_advances_its_position(cluster, mounts):
+def test_hidden_write_only_descriptor_advances_its_position(hidden_mounts, mounts):
     (mounts[1] / "file").write_bytes(bytes(12))
-    with (
-        cluster.mount_in_pid_namespace() as mount,
-        open_without_ownership([mount, mounts[1]], os.O_WRONLY) as descriptor,
-    ):
+    with open_without_ownership(hidden_mounts, os.O_WRONLY) as descriptor:
         for record in (b"first,", b"second"):
             assert write_with_ring(descriptor, record, FILE_POSITION) == 6
         assert (mounts[1] / "file").read_bytes() == b"first,second"
+
+
+@requires_root
+@requires_unadvanced_positions
+@pytest.mark.parametrize("size", [6, 2 * MIB + 6])
+def test_hidden_ring_write_at_the_position_overwrites_nothing(hidden_mounts, size):
+    is_advanced = advances_position(hidden_mounts)
+    (path := hidden_mounts[1] / "file").write_bytes(b"." * 3 * size)
+    with open_without_ownership(hidden_mounts, os.O_RDWR) as descriptor:
+        assert write_with_ring(descriptor, b"a" * size, FILE_POSITION) == size
+        result = write_with_ring(descriptor, b"b" * 2 * size, FILE_POSITION)
+    assert result == (2 * size if is_advanced else -errno.ESPIPE)
+    assert (path.read_bytes() == b"a" * size + (b"b" if is_advanced else b".") * 2 * size) is True
+
+
+@requires_root
+@requires_unadvanced_positions
+def test_hidden_caller_can_repeat_an_offset_after_polling(hidden_mounts):
+    with open_without_ownership(hidden_mounts, os.O_RDWR) as descriptor, select.epoll() as epoll:
+        for poller in (select.poll(), epoll):
+            poller.register(descriptor, select.POLLOUT)
+            assert poller.poll(0) == [(descriptor, select.POLLOUT)]
+        for sets in (([descriptor], [], []), ([], [descriptor], [])):
+            assert select.select(*sets, 0) == sets
+        for write in 2 * [os.pwrite, write_with_aio]:
+            assert write(descriptor, b"header", 0) == 6
+
+
+@requires_root
+@requires_unadvanced_positions
+def test_registered_file_beside_another_descriptor_overwrites_nothing(mounts):
+    is_advanced = advances_position(mounts)
+    (mounts[1] / "file").write_bytes(b"." * 16)
+    with contextlib.ExitStack() as stack:
+        with open_without_ownership(mounts, os.O_RDWR) as descriptor:
+            os.lseek(descriptor, 4, os.SEEK_SET)
+            run_request = stack.enter_context(open_ring(descriptor))
+        reader = stack.enter_context(open_descriptor(mounts[0] / "file", os.O_RDONLY))
+        assert run_request(IORING_OP_WRITE, 0, b"first,", FILE_POSITION, IOSQE_FIXED_FILE) == 6
+        result = run_request(IORING_OP_WRITE, 0, b"second", FILE_POSITION, IOSQE_FIXED_FILE)
+        expected = (6, b"first,second") if is_advanced else (-errno.ESPIPE, b"first,......")
+        assert (result, os.pread(reader, 12, 4)) == expected
 
 
 def test_killed_direct_writer_ends_while_its_host_is_cut_off(start_cluster):

@@ -11,7 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.async_io import invoke_system_call, requires_x86_64, write_with_aio, write_with_ring
+from harness.async_io import (
+    invoke_system_call,
+    mount_hidden,
+    requires_x86_64,
+    write_with_aio,
+    write_with_ring,
+)
 from harness.commands import run_command, wait_until
 from harness.posix import open_descriptor, requires_root
 
@@ -310,7 +316,11 @@ def test_killed_direct_reader_ends_while_its_host_is_cut_off(start_cluster, star
 
 @requires_x86_64
 @pytest.mark.parametrize("is_reaped", [True, False])
-def test_ring_write_of_an_ended_job_overwrites_no_later_write(mounts, start_job, is_reaped):
+@pytest.mark.parametrize("fixture_name", ["mounts", "asynchronous_mounts"])
+def test_ring_write_of_an_ended_job_overwrites_no_later_write(
+    request, fixture_name, start_job, is_reaped
+):
+    mounts = request.getfixturevalue(fixture_name)
     setup = f"""
 import sys; sys.path = {sys.path!r}
 from harness.async_io import write_with_ring
@@ -347,7 +357,11 @@ def has_exited(job):
 
 @requires_x86_64
 @pytest.mark.parametrize("is_reaped", [True, False])
-def test_ring_write_does_not_apply_just_after_an_exit(mounts, start_job, is_reaped):
+@pytest.mark.parametrize("fixture_name", ["mounts", "asynchronous_mounts"])
+def test_ring_write_does_not_apply_just_after_an_exit(
+    request, fixture_name, start_job, is_reaped
+):
+    mounts = request.getfixturevalue(fixture_name)
     with open(mounts[1] / "file", "wb", buffering=0) as owner:
         owner.write(b"first")
         job = start_exiting_ring_writer(start_job, mounts[0])
@@ -362,7 +376,7 @@ def test_ring_write_does_not_apply_just_after_an_exit(mounts, start_job, is_reap
 @requires_root
 @requires_x86_64
 def test_exit_of_a_hidden_job_awaits_its_ring_write(cluster, mounts, start_job):
-    with cluster.mount_in_pid_namespace() as mount:
+    with mount_hidden(cluster, is_probed=False) as mount:
         with open(mounts[1] / "file", "wb", buffering=0) as owner:
             owner.write(b"first")
             job = start_exiting_ring_writer(start_job, mount)
@@ -374,7 +388,9 @@ def test_exit_of_a_hidden_job_awaits_its_ring_write(cluster, mounts, start_job):
 
 
 @requires_x86_64
-def test_aio_write_outlasts_its_thread(mounts):
+def test_aio_write_outlasts_its_thread(asynchronous_mounts):
+    mounts = asynchronous_mounts
+
     def submit_from_thread(*arguments):
         with ThreadPoolExecutor(1) as pool:
             pool.submit(invoke_system_call, *arguments).result()

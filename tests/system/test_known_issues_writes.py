@@ -1,26 +1,15 @@
 """Open gaps of cached writes (docs/semantics.md, "Known gaps")."""
 
-import contextlib
 import ctypes
 import errno
 import mmap
 import os
 import time
-import timeit
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.async_io import (
-    FILE_POSITION,
-    IORING_OP_WRITE,
-    IOSQE_FIXED_FILE,
-    open_ring,
-    requires_x86_64,
-    write_with_ring,
-)
 from harness.posix import open_descriptor, open_yielding_descriptor, requires_root
-from test_asynchronous_writes import open_without_ownership
 from test_kernel_size import RWF_NOAPPEND, hold_lock, open_on_each_host
 
 
@@ -54,67 +43,6 @@ def test_hidden_write_can_override_the_append_flag_at_an_outdated_size(cluster, 
         os.write(remote, b"body")
         os.pwritev(local, [b"BODY"], 8, RWF_NOAPPEND)
     assert (mounts[1] / "log").read_bytes() == b"header, BODY"
-
-
-@requires_root
-@requires_x86_64
-@pytest.mark.xfail(reason="io_uring does not advance the position of a direct handle", strict=False)
-def test_hidden_ring_write_at_the_position_overwrites_nothing(cluster, mounts):
-    (mounts[1] / "file").write_bytes(bytes(12))
-    with (
-        cluster.mount_in_pid_namespace() as mount,
-        open_without_ownership([mount, mounts[1]], os.O_RDWR) as descriptor,
-    ):
-        for record in (b"first,", b"second"):
-            write_with_ring(descriptor, record, FILE_POSITION)
-        assert (mounts[1] / "file").read_bytes().startswith(b"first,")
-
-
-@requires_root
-@requires_x86_64
-@pytest.mark.xfail(reason="/proc does not show the position of a registered file", strict=False)
-def test_registered_file_beside_another_descriptor_overwrites_nothing(mounts):
-    (mounts[1] / "file").write_bytes(bytes(16))
-    with contextlib.ExitStack() as stack:
-        with open_without_ownership(mounts, os.O_RDWR) as descriptor:
-            os.lseek(descriptor, 4, os.SEEK_SET)
-            run_request = stack.enter_context(open_ring(descriptor))
-        reader = stack.enter_context(open_descriptor(mounts[0] / "file", os.O_RDONLY))
-        for record in (b"first,", b"second"):
-            run_request(IORING_OP_WRITE, 0, record, FILE_POSITION, IOSQE_FIXED_FILE)
-        assert os.pread(reader, 6, 4) == b"first,"
-
-
-@requires_root
-@requires_x86_64
-@pytest.mark.xfail(reason="a request does not identify its io_uring entry", strict=False)
-def test_explicit_offset_works_beside_a_registered_write_of_equal_size(mounts):
-    (mounts[1] / "file").write_bytes(bytes(16))
-    with (
-        open_without_ownership(mounts, os.O_RDWR) as descriptor,
-        open_descriptor(os.devnull, os.O_WRONLY) as log,
-        open_ring(log) as run_request,
-    ):
-        run_request(IORING_OP_WRITE, 0, b"record", FILE_POSITION, IOSQE_FIXED_FILE)
-        for _ in range(2):
-            assert run_request(IORING_OP_WRITE, descriptor, b"header", 0) == 6
-
-
-@requires_root
-@requires_x86_64
-@pytest.mark.xfail(reason="PositionGuard reads each descriptor of the caller", strict=False)
-def test_unrelated_descriptors_do_not_slow_ring_writes(mounts):
-    def measure_write_seconds():
-        with open_ring() as run_request:
-            timer = timeit.Timer(lambda: run_request(IORING_OP_WRITE, descriptor, b"record", 8))
-            return min(timer.repeat(repeat=8, number=1))
-
-    with contextlib.ExitStack() as stack:
-        descriptor = stack.enter_context(open_without_ownership(mounts, os.O_RDWR))
-        baseline_seconds = measure_write_seconds()
-        for _ in range(500):
-            stack.enter_context(open_descriptor(os.devnull, os.O_RDONLY))
-        assert measure_write_seconds() < 3 * baseline_seconds
 
 
 @pytest.mark.xfail(reason="growth needs the inode lock, which a cached write keeps", strict=False)

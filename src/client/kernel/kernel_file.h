@@ -150,6 +150,7 @@ class KernelFile {
   void ConfirmReplies();
   // The same for a WRITE request whose caller holds that lock, unless it may continue the last one.
   void ConfirmRepliesBeforeWrite(FileRange range);
+  bool IsLastWriteEnd(uint64_t offset) const { return offset != 0 && offset == last_write_end_; }
   // These enclose a request, other than a cached write, whose caller holds the inode lock.
   void BeginLockedRequest() { ++locked_request_count_; }
   void EndLockedRequest();

@@ -119,20 +119,23 @@ PositionHint ReadPositionUse(DirectCall call) {
   const Result<std::string> name = ReadFileContents(fmt::format("/proc/{}/comm", call.thread_id));
   const bool is_ring_worker = name.ok() && name->starts_with("iou-");
   const FileOffsets offsets = ReadFileOffsets(call.thread_id, call.inode);
-  // A file that is registered with a ring needs no descriptor.
-  if (!offsets.positions.empty() && !offsets.positions.contains(call.offset)) return {};
   const std::vector<RingEntry> entries = FindMatchingEntries(offsets, call);
-  if (entries.empty() && !is_ring_worker) return {PositionUse::kAdvanced, offsets.positions};
+  // A file that is registered with a ring needs no descriptor, so all may be of other handles.
+  const bool may_lack_descriptor =
+      call.has_other_handle && std::ranges::any_of(entries, [](const RingEntry& entry) {
+        return entry.UsesPosition() && !entry.position;
+      });
+  const auto positions = may_lack_descriptor ? std::set<uint64_t>() : offsets.positions;
+  if (!positions.empty() && !positions.contains(call.offset)) return {};
+  if (entries.empty() && !is_ring_worker) return {PositionUse::kAdvanced, positions};
   const bool may_be_explicit = !std::ranges::all_of(entries, &RingEntry::UsesPosition);
   if (may_be_explicit && std::ranges::none_of(entries, &RingEntry::UsesPosition)) {
     // The caller of read(2) or write(2) may not have been asleep at the first attempt.
-    return {ReadSynchronousPositionUse(call).value_or(PositionUse::kNone), offsets.positions};
+    return {ReadSynchronousPositionUse(call).value_or(PositionUse::kNone), positions};
   }
-  PositionHint hint{PositionUse::kNotAdvanced, offsets.positions, GetMaxCallSize(entries)};
-  if (offsets.positions.empty()) {
-    hint.use = PositionUse::kUnknown;
-    if (!may_be_explicit) hint.possible_positions = {call.offset};
-  }
+  PositionHint hint{PositionUse::kNotAdvanced, positions, GetMaxCallSize(entries)};
+  if (!offsets.positions.contains(call.offset)) hint.use = PositionUse::kUnknown;
+  if (offsets.positions.empty() && !may_be_explicit) hint.possible_positions = {call.offset};
   return hint;
 }
 

@@ -40,6 +40,9 @@ class FileCoherence final : public KernelFileCache {
   void Stop();
   // Of the FUSE protocol.
   void SetKernelMinorVersion(uint32_t version) { kernel_minor_version_ = version; }
+  // Without FUSE_ASYNC_DIO, the caller of each direct request awaits its reply. Precedes INIT.
+  void SetSynchronousDirectIo(bool is_enabled) { has_synchronous_direct_io_ = is_enabled; }
+  bool HasSynchronousDirectIo() const { return has_synchronous_direct_io_; }
 
   bool RecordRemoteChange(InodeId inode, uint64_t size, bool is_rewritten) override;
   bool RetireMappedNode(InodeId inode) override;
@@ -126,6 +129,8 @@ class FileCoherence final : public KernelFileCache {
   bool IsDirectHandle(const Call& call) const;
   // PositionGuard::AdmitRequest, if the handle needs it with the current `open_flags`.
   Task<Result<bool>> AdmitOffset(Call call, FileRange range, int open_flags, bool is_write);
+  // io_uring polls a file before it reads or writes. Returns false if the mount needs no POLL.
+  bool RecordPoll(const Call& call, uint32_t events);
   PositionGuard& positions() { return positions_; }
   // True if the kernel may have stores to a mapping that no request has shown yet.
   bool MayHaveDirtyPages(KernelNodeId id) const;
@@ -191,6 +196,7 @@ class FileCoherence final : public KernelFileCache {
   uint64_t barrier_count_ = 0;
   TimePoint backlog_time_ = kNoDeadline;  // Of the first WRITE since the kernel's queue was empty.
   uint32_t kernel_minor_version_ = 0;
+  bool has_synchronous_direct_io_ = false;
   Call last_restarted_call_;
   FileUpdater updater_{filesystem_, device_};
   TaskScope tasks_;

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <poll.h>
 
 #include "async/wait.h"
 #include "fuse/coherence/file_coherence.h"
@@ -125,13 +126,34 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
 
 Task<Result<bool>> FileCoherence::AdmitOffset(Call call, FileRange range, int open_flags,
                                               bool is_write) {
-  if (call.thread_id == 0 || !IsDirectHandle(call) ||
+  if (has_synchronous_direct_io_ || !IsDirectHandle(call) ||
       HasExactDirectPosition(kernel_minor_version_, open_flags)) {
     co_return false;
   }
-  const DirectCall direct_call{call.thread_id, table_.GetInode(call.node), range.begin,
-                               range.end - range.begin, is_write};
+  const FileNodePointer node = nodes_.Find(call.node);
+  const DirectCall direct_call{call.thread_id,
+                               table_.GetInode(call.node),
+                               range.begin,
+                               range.end - range.begin,
+                               is_write,
+                               (open_flags & O_DIRECT) != 0,
+                               node->file.handles().size() > 1};
   co_return co_await positions_.AdmitRequest(call.handle, direct_call);
+}
+
+bool FileCoherence::RecordPoll(const Call& call, uint32_t events) {
+  NodeAccess& access = device_.GetNodeAccess();
+  if (has_synchronous_direct_io_ || HasExactDirectPosition(kernel_minor_version_, 0) ||
+      access.IsInInitialPidNamespace()) {
+    return false;
+  }
+  // poll and epoll always add POLLHUP. select adds that to POLLIN, and POLLWRBAND to POLLOUT.
+  const bool is_ring_poll =
+      (events & (POLLIN | POLLOUT)) != 0 && (events & (POLLHUP | POLLWRBAND)) == 0;
+  if (is_ring_poll && IsDirectHandle(call) && !access.IsVisible(call.thread_id)) {
+    positions_.RecordHiddenRing(call.handle);
+  }
+  return true;
 }
 
 void FileCoherence::RemoveHandle(const Call& call) {

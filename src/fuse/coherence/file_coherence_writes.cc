@@ -16,8 +16,8 @@ using Handle = KernelFile::Handle;
 
 }  // namespace
 
-// A direct request may be asynchronous. The kernel then sends all requests of its call at once, and
-// keeps the inode lock until their replies only if the call extends the file.
+// With FUSE_ASYNC_DIO, the kernel may send all direct requests of a call at once. It then keeps the
+// inode lock until their replies only if the call extends the file.
 struct FileCoherence::WriteCall {
   enum class Path : uint8_t {
     kCached,     // The kernel has copied the bytes into its pages.
@@ -32,6 +32,7 @@ struct FileCoherence::WriteCall {
   Path path = SelectPath(flags);
   bool is_append = false;
   bool may_be_misplaced = false;
+  bool may_be_repeated = false;               // After a refusal, by the kernel, as a cached write.
   bool holds_lock = false;                    // The caller is known to hold the inode lock.
   std::shared_ptr<CachedWrite> cached_write;  // Set for kCached.
 
@@ -56,12 +57,16 @@ struct FileCoherence::WriteCall {
            (path == Path::kCached || !HasOpenFlag(O_DSYNC));
   }
 
-  void RecordArrival(FileHandleId handle) {
+  void RecordArrival(FileHandleId handle, bool has_synchronous_direct_io) {
     KernelFile& file = node->file;
     if (HasOpenFlag(O_APPEND)) file.RecordAppendMode(handle.value);
     node->failed_direct_writer = {};
-    holds_lock =
-        path == Path::kCached || HasOpenFlag(O_APPEND) || range.end > file.kernel_size().max();
+    // The kernel completes a partial O_DIRECT write through its pages.
+    may_be_repeated = has_synchronous_direct_io && path == Path::kDirect &&
+                      !file.handles().at(handle.value).is_direct &&
+                      file.IsLastWriteEnd(range.begin);
+    holds_lock = has_synchronous_direct_io || path == Path::kCached || HasOpenFlag(O_APPEND) ||
+                 range.end > file.kernel_size().max();
     file.ConfirmRepliesBeforeWrite(range);
   }
 
@@ -141,7 +146,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   KernelFile& file = node->file;
   const bool has_direct_handle = file.handles().at(call.handle.value).is_direct;
   WriteCall write{node, call.thread_id, {offset, offset + data.size()}, flags};
-  if (write.path != kWriteback) write.RecordArrival(call.handle);
+  if (write.path != kWriteback) write.RecordArrival(call.handle, has_synchronous_direct_io_);
   std::optional<LockedRequest> locked_request;
   if (write.path == kDirect) {
     // Since Linux 6.6, the kernel has dropped the pages of an uncached write.
@@ -375,11 +380,13 @@ Task<> FileCoherence::FinishRefusedWrite(WriteCall& write) {
   if (write.may_be_misplaced && (write.holds_lock || file.HasLockFailed())) {
     if (write.path == kDirect) co_await updater_.Update(node);
     co_await CorrectSize(node, write.flags.interrupt);
+    if (write.may_be_repeated) file.AddOutdatedSizes({write.range.begin, write.range.begin + 1});
   }
   // The next request of an append that may have an outdated offset arrives despite the error.
   const Result<FileState> state = filesystem_.GetFileState(node->inode);
-  if (write.path == kDirect && (write.may_be_misplaced || file.IsOutdatedSize(write.range.begin) ||
-                                !state.ok() || !state->is_owned)) {
+  if (write.path == kDirect && !has_synchronous_direct_io_ &&
+      (write.may_be_misplaced || file.IsOutdatedSize(write.range.begin) || !state.ok() ||
+       !state->is_owned)) {
     file.AddOutdatedSizes({write.range.end, write.range.end + 1});
   }
   updater_.StartUpdate(node);

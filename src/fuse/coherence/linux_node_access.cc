@@ -91,6 +91,9 @@ void LinuxNodeAccess::Attach(std::string mount_point, int descriptor) {
   mount_point_ = std::move(mount_point);
   descriptor_ = descriptor;
   has_own_proc_ = IsProcOfOwnNamespace();
+  constexpr ino_t kInitialPidNamespaceInode = 0xEFFFFFFC;  // PROC_PID_INIT_INO.
+  const FileDescriptor pid_namespace(open("/proc/self/ns/pid", O_RDONLY | O_CLOEXEC));
+  is_in_initial_pid_namespace_ = ReadStatus(pid_namespace).stx_ino == kInitialPidNamespaceInode;
   device_number_ = ReadDeviceNumber(FileDescriptor(open(mount_point_.c_str(), O_PATH | O_CLOEXEC)));
   threads_.Attach(descriptor);
   readahead_threads_.Attach(descriptor);

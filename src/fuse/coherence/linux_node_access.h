@@ -23,6 +23,7 @@ class LinuxNodeAccess final : public NodeAccess {
   bool HasExited(pid_t thread_id) const override;
   bool HasProcessExited(pid_t process_id) const override;
   bool IsVisible(pid_t thread_id) const override;
+  bool IsInInitialPidNamespace() const override { return is_in_initial_pid_namespace_; }
   Future<PathTarget> RefreshPath(const NodePath& path) override;
   Future<> LockPath(const NodePath& path) override;
   Future<InodeId> GetParent(KernelNodeId directory) override;
@@ -59,6 +60,7 @@ class LinuxNodeAccess final : public NodeAccess {
   std::string mount_point_;
   int descriptor_ = -1;
   dev_t device_number_ = 0;
+  bool is_in_initial_pid_namespace_ = false;
   bool has_own_proc_ = false;
   IsolatedThreadPool threads_{"fuse-access", 16};
   IsolatedThreadPool readahead_threads_{"fuse-readahead", 2};

@@ -51,6 +51,8 @@ struct DirectCall {
   uint64_t offset = 0;
   uint64_t size = 0;  // Of the request, which may be a part of the call.
   bool is_write = false;
+  bool has_direct_flag = false;   // O_DIRECT.
+  bool has_other_handle = false;  // Of the same file.
 };
 
 struct PositionHint {
@@ -112,6 +114,7 @@ class NodeAccess {
   virtual bool HasProcessExited(pid_t process_id) const { return HasExited(process_id); }
   // True if GetReaderState has a result for the thread.
   virtual bool IsVisible(pid_t thread_id) const { return thread_id != 0; }
+  virtual bool IsInInitialPidNamespace() const { return true; }
   // These two follow no symlink. RefreshPath ends with a GETATTR,
   // and returns the size, mode, owners and link count that the kernel then has. LockPath is like
   // LockNode, and accepts only the handle of a directory.

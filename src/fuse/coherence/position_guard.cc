@@ -3,6 +3,12 @@
 namespace hivefs {
 namespace {
 
+constexpr size_t kMaxOutdatedPositionCount = 65536;
+
+Status MakePositionError() {
+  return Status::FromErrno(ESPIPE, "io_uring may not have advanced the file position");
+}
+
 bool IsRingUse(PositionUse use) {
   return use == PositionUse::kNotAdvanced || use == PositionUse::kUnknown;
 }
@@ -15,10 +21,34 @@ void RemoveFormerPositions(std::set<uint64_t>& positions, const PositionHint& hi
 
 }  // namespace
 
+std::shared_ptr<PositionGuard::HandleState> PositionGuard::FindOrAddState(FileHandleId handle) {
+  std::shared_ptr<HandleState>& state = handles_[handle];
+  if (!state) state = std::make_shared<HandleState>();
+  return state;
+}
+
+// The inode lock keeps the requests of one write call consecutive.
+Result<bool> PositionGuard::AdmitHiddenRequest(HandleState& state, const DirectCall& call) {
+  bool is_refused =
+      call.offset < state.min_valid_offset || state.outdated_positions.contains(call.offset);
+  if (call.is_write) {
+    const auto refused = state.refused_ranges.extract(call.thread_id);
+    is_refused |= refused && refused.mapped().end == call.offset;
+    if (is_refused) state.refused_ranges[call.thread_id] = {call.offset, call.offset + call.size};
+  }
+  if (is_refused) return MakePositionError();
+  std::set<uint64_t>& positions = state.outdated_positions;
+  positions.insert(call.offset);
+  if (positions.size() > kMaxOutdatedPositionCount) {
+    state.min_valid_offset = positions.extract(positions.begin()).value() + 1;
+  }
+  return true;
+}
+
 Task<Result<bool>> PositionGuard::AdmitRequest(FileHandleId handle, DirectCall call) {
-  std::shared_ptr<HandleState>& slot = handles_[handle];
-  if (!slot) slot = std::make_shared<HandleState>();
-  const std::shared_ptr<HandleState> state = slot;
+  const std::shared_ptr<HandleState> state = FindOrAddState(handle);
+  if (state->has_hidden_ring && !call.has_direct_flag) co_return AdmitHiddenRequest(*state, call);
+  if (call.thread_id == 0) co_return false;
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
   const uint64_t end = call.offset + call.size;
   const auto refused = state->refused_ranges.extract(call.thread_id);
@@ -35,7 +65,7 @@ Task<Result<bool>> PositionGuard::AdmitRequest(FileHandleId handle, DirectCall c
   if (hint.use == PositionUse::kNone) co_return false;
   if (state->outdated_positions.contains(call.offset)) {
     state->refused_ranges[call.thread_id] = {call.offset, end};
-    co_return Status::FromErrno(ESPIPE, "io_uring may not have advanced the file position");
+    co_return MakePositionError();
   }
   if (hint.use == PositionUse::kAdvanced) {
     RemoveFormerPositions(state->outdated_positions, hint);

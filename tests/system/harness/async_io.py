@@ -2,10 +2,13 @@
 
 import contextlib
 import ctypes
+import errno
+import functools
 import mmap
 import os
 import platform
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -17,6 +20,7 @@ IOSQE_FIXED_FILE, IOSQE_IO_HARDLINK = 1, 8
 IORING_REGISTER_FILES = 2
 IORING_OFF_SQES = 0x10000000
 IOCB_CMD_PWRITE = 1
+PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 22, 2
 
 requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="needs x86-64")
 libc = ctypes.CDLL(None, use_errno=True)
@@ -27,6 +31,34 @@ def invoke_system_call(*arguments):
     if result < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return result
+
+
+def call_without_io_uring(function, *arguments, **options):
+    """A mount that `function` starts cannot probe the kernel, and so uses FUSE_ASYNC_DIO."""
+
+    def install_seccomp_filter():
+        instructions = [
+            (0x20, 0, 0, 0),  # Loads the system call number.
+            (0x15, 0, 1, SYS_IO_URING_SETUP),  # Skips one instruction unless it is equal.
+            (0x06, 0, 0, 0x00050000 | errno.EPERM),  # SECCOMP_RET_ERRNO.
+            (0x06, 0, 0, 0x7FFF0000),  # SECCOMP_RET_ALLOW.
+        ]
+        code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions))
+        program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+        if libc.prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program) != 0:
+            pytest.skip("a seccomp filter needs root")
+
+    with ThreadPoolExecutor(1) as executor:  # The filter applies to one thread and its children.
+        executor.submit(install_seccomp_filter).result()
+        return executor.submit(function, *arguments, **options).result()
+
+
+@contextlib.contextmanager
+def mount_hidden(cluster, is_probed):
+    """Like Cluster.mount_in_pid_namespace. Unless `is_probed`, the mount uses FUSE_ASYNC_DIO."""
+    with contextlib.ExitStack() as stack:
+        start = functools.partial(stack.enter_context, cluster.mount_in_pid_namespace())
+        yield start() if is_probed else call_without_io_uring(start)
 
 
 def create_ring(entry_count):

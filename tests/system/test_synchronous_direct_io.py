@@ -1,0 +1,113 @@
+"""A mount omits FUSE_ASYNC_DIO if the kernel then advances the positions of io_uring."""
+
+import contextlib
+import os
+import sys
+import time
+import timeit
+
+import pytest
+
+from harness.async_io import (
+    FILE_POSITION,
+    IORING_OP_WRITE,
+    IOSQE_FIXED_FILE,
+    call_without_io_uring,
+    mount_hidden,
+    open_ring,
+    requires_x86_64,
+    write_with_ring,
+)
+from harness.posix import open_descriptor, requires_root
+from test_asynchronous_writes import advances_position, open_without_ownership
+from test_killed_callers import EXPIRY_SECONDS, Job
+
+pytestmark = [requires_root, requires_x86_64]
+
+
+def advances_position_of_extension(mounts):
+    """An extending write is synchronous, so this does not depend on the mount's probe."""
+    with open_without_ownership(mounts, os.O_RDWR | os.O_DIRECT) as descriptor:
+        assert write_with_ring(descriptor, b".", FILE_POSITION) == 1
+        return os.lseek(descriptor, 0, os.SEEK_CUR) == 1
+
+
+@pytest.fixture(params=[True, False], ids=["probed", "asynchronous"])
+def is_probed(request, cluster, mounts):
+    """Its tests are known issues of a mount with FUSE_ASYNC_DIO."""
+    if not (request.param and advances_position_of_extension(mounts)):
+        request.applymarker(pytest.mark.xfail(reason="direct I/O is asynchronous", strict=False))
+    if not request.param:
+        cluster.run_cluster_command("stop", "host-0")
+        call_without_io_uring(cluster.start, "host-0")
+    return request.param
+
+
+@pytest.mark.kernel
+def test_probe_matches_the_kernel(mounts):
+    expected = advances_position_of_extension(mounts)
+    assert advances_position(mounts, os.O_RDWR | os.O_DIRECT) == expected
+
+
+def test_explicit_offset_works_beside_a_registered_write_of_equal_size(mounts, is_probed):
+    (mounts[1] / "file").write_bytes(bytes(16))
+    with (
+        open_without_ownership(mounts, os.O_RDWR) as descriptor,
+        open_descriptor(os.devnull, os.O_WRONLY) as log,
+        open_ring(log) as run_request,
+    ):
+        run_request(IORING_OP_WRITE, 0, b"record", FILE_POSITION, IOSQE_FIXED_FILE)
+        for _ in range(2):
+            assert run_request(IORING_OP_WRITE, descriptor, b"header", 0) == 6
+
+
+def test_unrelated_descriptors_do_not_slow_ring_writes(mounts, is_probed):
+    def measure_write_seconds():
+        with open_ring() as run_request:
+            timer = timeit.Timer(lambda: run_request(IORING_OP_WRITE, descriptor, b"record", 8))
+            return min(timer.repeat(repeat=8, number=1))
+
+    baseline_seconds, loaded_seconds = [], []
+    with open_without_ownership(mounts, os.O_RDWR) as descriptor:
+        for _ in range(10):
+            baseline_seconds.append(measure_write_seconds())
+            with contextlib.ExitStack() as stack:
+                for _ in range(500):
+                    stack.enter_context(open_descriptor(os.devnull, os.O_RDONLY))
+                loaded_seconds.append(measure_write_seconds())
+    assert min(loaded_seconds) < 3 * min(baseline_seconds)
+
+
+@pytest.fixture
+def hidden_mount(cluster, is_probed):
+    with mount_hidden(cluster, is_probed) as mount:
+        yield mount
+
+
+def test_hidden_ring_write_with_the_direct_flag_overwrites_nothing(mounts, hidden_mount):
+    (mounts[1] / "file").write_bytes(bytes(12))
+    with open_without_ownership([hidden_mount, mounts[1]], os.O_RDWR | os.O_DIRECT) as descriptor:
+        for record in (b"first,", b"second"):
+            assert write_with_ring(descriptor, record, FILE_POSITION) == 6
+    assert (mounts[1] / "file").read_bytes() == b"first,second"
+
+
+def test_hidden_write_to_a_registered_file_does_not_outlast_its_process(mounts, hidden_mount):
+    setup = f"""
+import sys, threading; sys.path = {sys.path!r}
+from harness.async_io import *
+file = os.open('file', os.O_RDWR | os.O_DIRECT)
+ring = open_ring(file)
+run_request = ring.__enter__()
+os.close(file)"""
+    call = """threading.Timer(0.5, os._exit, [0]).start()
+run_request(IORING_OP_WRITE, 0, b'ended', 0, IOSQE_FIXED_FILE)"""
+    with contextlib.ExitStack() as stack:
+        with open(mounts[1] / "file", "wb", buffering=0) as owner:
+            owner.write(b"first")
+            job = stack.enter_context(Job(hidden_mount, setup, call))
+            job.start_call()
+            assert job.wait(timeout=20) == 0
+            os.pwrite(owner.fileno(), b"later", 0)
+        time.sleep(EXPIRY_SECONDS)
+    assert (mounts[1] / "file").read_bytes() == b"later"
