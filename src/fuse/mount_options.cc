@@ -28,6 +28,13 @@ constexpr auto kMountFlags = std::to_array<MountFlag>({
 
 }  // namespace
 
+unsigned GetMountAttribute(std::string_view flag_name) {
+  for (const MountFlag& flag : kMountFlags) {
+    if (flag_name == flag.set_name) return flag.mount_attribute;
+  }
+  return 0;
+}
+
 bool KernelMountOptions::SetFlag(std::string_view name) {
   if (name == "allow_other") return allows_other_users_ = true;
   for (const MountFlag& flag : kMountFlags) {

@@ -10,6 +10,9 @@
 
 namespace hivefs {
 
+// Returns the MOUNT_ATTR_ bit of a flag such as "ro", or 0.
+unsigned GetMountAttribute(std::string_view flag_name);
+
 // The mount options that the kernel implements.
 class KernelMountOptions {
  public:

@@ -1,18 +1,16 @@
 #include "fuse/mount_point.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <filesystem>
-#include <fstream>
-#include <map>
 
 #include "fuse/mount_control.h"
+#include "fuse/mount_copies.h"
 #include "fuse/orphaned_connection.h"
 
 namespace hivefs {
@@ -34,28 +32,9 @@ Status ProbeMountPoint(const std::string& path) {
   return AbortOrphanedConnection(path) ? QueryMountStatus(path).status() : status;
 }
 
-struct MountEntry {
-  std::string parent_id;
-  std::string path;
-  bool is_hivefs = false;
-};
-
-// Returns the mounts of this process by their ids.
-std::map<std::string, MountEntry> ReadMountTable() {
-  std::map<std::string, MountEntry> mounts;
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line; std::getline(table, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    MountEntry& entry = mounts[fields.at(0)] = {fields.at(1)};
-    absl::CUnescape(fields.at(4), &entry.path);
-    entry.is_hivefs = line.find(" - fuse.hivefs ") != std::string::npos;
-  }
-  return mounts;
-}
-
 // True if the mount `mount_id` is on top of a hivefs mount with the same mount point.
 bool CoversHivefsMount(uint64_t mount_id) {
-  auto mounts = ReadMountTable();
+  auto mounts = ReadMountTable("/proc/self");
   const MountEntry& upper = mounts[std::to_string(mount_id)];
   const MountEntry& lower = mounts[upper.parent_id];
   return lower.is_hivefs && lower.path == upper.path;
@@ -112,8 +91,18 @@ Result<bool> ReplaceDeadMount(const FileDescriptor& root, const std::string& pat
     return move_mount(root.get(), "", AT_FDCWD, path.c_str(),
                       flags | MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS) == 0;
   };
-  if (attach(kMoveMountBeneath)) {
-    if (umount2(path.c_str(), MNT_DETACH) == 0) return true;
+  const auto copies = FindRestrictedCopies(HIVEFS_TRY(GetCachedAttributes(path)).stx_mnt_id);
+  if (!copies.ok())
+    spdlog::warn("other mount namespaces keep the dead mount: {}", copies.status().message());
+  if (copies.ok() && attach(kMoveMountBeneath)) {
+    if (umount2(path.c_str(), MNT_DETACH) == 0) {
+      Status result;
+      for (const RestrictedCopy& copy : *copies) {
+        if (const Status status = RestoreRestrictions(copy, root); !status.ok()) result = status;
+      }
+      HIVEFS_TRY(result.WithContext("cannot restore the mount's flags in another namespace"));
+      return true;
+    }
   } else if (mount(nullptr, path.c_str(), nullptr, MS_PRIVATE, nullptr) == 0 && attach(0)) {
     return false;
   }

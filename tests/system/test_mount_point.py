@@ -150,3 +150,41 @@ def test_a_mount_point_may_end_in_a_dot(cluster, mounts):
         wait_until(lambda: count_mounts(mounts[0]), 60)
         run_command("touch", mounts[0] / "file", timeout=30)
         assert os.listdir(mounts[1]) == ["file"]
+
+
+@pytest.mark.parametrize(
+    ("flag", "prefix"),
+    [
+        ("ro", ()),
+        ("rw", ()),
+        pytest.param(
+            "ro",
+            ("unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=unchanged"),
+            marks=pytest.mark.xfail(reason="the mount's /proc does not show the copy"),
+        ),
+    ],
+)
+def test_a_copy_in_another_namespace_keeps_its_flags_after_a_crash(cluster, flag, prefix):
+    cluster.run_cluster_command("stop", "host-0")
+    parent = cluster.directory / "parent"
+    parent.mkdir()
+    run_command("mount", "--make-shared", "-t", "tmpfs", "tmpfs", parent)
+    (path := parent / "mount").mkdir()
+    script = f'mount -i -o remount,bind,{flag} "$0"; echo; read line; touch "$0/file"'
+    command = ["unshare", "--mount", "--propagation=slave", "sh", "-ec", script, path]
+    with contextlib.ExitStack() as stack:
+        stack.callback(run_command, "umount", "--lazy", parent)
+        with cluster.run_mount_process("host-0", path):
+            wait_until(lambda: is_serving(path), 60)
+            pipe = subprocess.PIPE
+            shell = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
+            stack.enter_context(shell)
+            shell.stdout.readline()
+        with cluster.run_mount_process("host-0", path, prefix=prefix):
+            wait_until(lambda: is_serving(path), 60)
+            _, message = shell.communicate("\n", 30)
+            if KEEPS_DEAD_MOUNT or flag == "ro":
+                assert os.listdir(path) == []
+                assert os.strerror(errno.ENOTCONN if KEEPS_DEAD_MOUNT else errno.EROFS) in message
+            else:
+                assert os.listdir(path) == ["file"]

@@ -70,9 +70,10 @@ class Cluster:
         return self.mount_with_prefix(*command_prefix, "unshare", "--pid", "--kill-child")
 
     @contextlib.contextmanager
-    def run_mount_process(self, target, path, *flags):
+    def run_mount_process(self, target, path, *flags, prefix=()):
         config = self.get_config_path(target)
-        process = subprocess.Popen([HIVEFS, "mount", path, "-f", "--config", config, *flags])
+        command = [*prefix, HIVEFS, "mount", path, "-f", "--config", config, *flags]
+        process = subprocess.Popen(command)
         try:
             yield process
         finally:
