@@ -46,7 +46,8 @@ def test_an_unlinked_file_lasts_as_long_as_its_descriptor(
 
 
 @requires_root
-def test_an_inotify_watch_keeps_no_removed_file(cluster, mounts):
+def test_an_inotify_watch_keeps_no_removed_file(cluster, ordinary_or_container_mounts):
+    mounts = ordinary_or_container_mounts
     (mounts[1] / "file").write_bytes(b"data")
     libc = ctypes.CDLL(None)
     with open(libc.inotify_init1(os.O_CLOEXEC), "rb") as events:

@@ -82,7 +82,7 @@ Task<> NameCoherence::PruneOrphans(std::vector<InodeId> orphans) {
     for (const KernelNodeId node : nodes) {
       if (is_stopped_ || !links_.IsNameless(node)) continue;
       std::ignore = co_await filesystem_.GetAttributes(nodes_.GetInode(node));
-      co_await RefreshNode(node, std::nullopt, kForgetTimeout);
+      co_await RefreshNode(node, FindPath(node), kForgetTimeout);
       if (!is_stopped_) co_await device_.SendNotifications(std::vector(1, EncodePrune(node.value)));
     }
     is_refreshing_orphans_ = false;
