@@ -437,6 +437,9 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
 - [800](800-synchronous-direct-io.md) io_uring writes at the position still overwrote each other (partly open)
+- [801](801-moves-before-a-repeated-call.md) `..` stayed old after a remote move and a local `rename` or `mkdir` (partly open)
+- [802](802-flags-in-other-namespaces.md) A read-only copy in another mount namespace became writable after a crash (partly open)
+- [803](803-watch-on-an-unprivileged-mount.md) An inotify watch kept a removed file on an unprivileged mount
 - [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened
 - [820](820-registration-pinged-a-crashed-mount.md) A salvage waited for a reply from the crashed mount
 - [760](760-epoch-after-a-loss.md) Moves in a restored pool needed every shard

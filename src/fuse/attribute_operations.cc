@@ -39,6 +39,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   NameCoherence& names = request.context().names;
   FileCoherence& files = request.context().files;
   const KernelNodeId node = request.node();
+  co_await names.RepeatFailedMove(request.thread_id(), std::nullopt);
   HIVEFS_CO_TRY(co_await names.WaitForOwnLookups(node));
   const std::optional<uint64_t> initial_size = files.GetKnownSize(node);
   request.context().create_retries.RecordPermissionCheck(request.thread_id(), request.inode());

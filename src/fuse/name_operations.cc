@@ -63,6 +63,8 @@ Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
   FuseContext& context = request.context();
   co_await context.files.WaitForGrowthAfterRestart(request.thread_id());
+  const NameCoherence::EntryKey key{request.node(), name};
+  co_await context.names.RepeatFailedMove(request.thread_id(), key);
   co_await context.names.ResolveLastMove(request.thread_id());
   EntryReply entry = HIVEFS_CO_TRY(co_await context.create_retries.Lookup(
       request.thread_id(), request.inode(), std::move(name)));

@@ -1,6 +1,5 @@
 """Open defects of locks and names. Each test states the correct behaviour."""
 
-import contextlib
 import ctypes
 import errno
 import fcntl
@@ -13,7 +12,6 @@ from pathlib import Path
 
 import pytest
 
-from harness.commands import run_command, wait_until
 from harness.posix import (
     USER_ID,
     expect_errno,
@@ -22,7 +20,6 @@ from harness.posix import (
     requires_root,
 )
 from test_delayed_callers import SPINNER, delay_request, start_real_time_process
-from test_mount_point import is_serving
 
 MODE_CALLER = """
 import os
@@ -91,18 +88,6 @@ def test_getcwd_follows_a_remote_move(mounts, monkeypatch):
         assert Path.cwd() == mounts[0] / "new"
 
 
-@pytest.mark.xfail(reason="the kernel cannot move an entry during a rename", strict=False)
-def test_dot_dot_follows_a_remote_and_a_local_move(mounts, monkeypatch):
-    local, remote = mounts
-    for name in ("first/directory", "second", "third"):
-        (local / name).mkdir(parents=True)
-    with monkeypatch.context() as context:
-        context.chdir(local / "first/directory")
-        (remote / "first/directory").rename(remote / "second/directory")
-        (local / "second/directory").rename(local / "third/directory")
-        assert os.path.samefile("..", local / "third")
-
-
 @pytest.mark.xfail(reason="a timeout starts when its caller resumes", strict=False)
 @pytest.mark.large
 def test_a_stopped_mount_leaves_no_outdated_mode(cluster, mounts):
@@ -127,26 +112,3 @@ def test_a_stopped_mount_leaves_no_outdated_mode(cluster, mounts):
         finally:
             os.kill(mount_pid, signal.SIGCONT)
         assert caller.stdout.read() == b"0o700\n"
-
-
-@pytest.mark.xfail(reason="a new mount propagates with its own flags", strict=False)
-@requires_root
-def test_a_read_only_copy_in_another_namespace_stays_unwritable_after_a_crash(cluster):
-    cluster.run_cluster_command("stop", "host-0")
-    parent = cluster.directory / "parent"
-    parent.mkdir()
-    run_command("mount", "--make-shared", "-t", "tmpfs", "tmpfs", parent)
-    (path := parent / "mount").mkdir()
-    script = 'mount -i -o remount,bind,ro "$0"; echo; read line; touch "$0/file"'
-    command = ["unshare", "--mount", "--propagation=slave", "sh", "-ec", script, path]
-    with contextlib.ExitStack() as stack:
-        stack.callback(run_command, "umount", "--lazy", parent)
-        with cluster.run_mount_process("host-0", path):
-            wait_until(lambda: is_serving(path), 60)
-            pipe = subprocess.PIPE
-            shell = stack.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe))
-            shell.stdout.readline()
-        with cluster.run_mount_process("host-0", path):
-            wait_until(lambda: is_serving(path), 60)
-            shell.communicate(b"\n", 30)
-            assert os.listdir(path) == []

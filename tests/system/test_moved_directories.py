@@ -76,12 +76,34 @@ def test_fstat_succeeds_after_a_remote_move_and_chmod(ordinary_or_container_moun
         assert os.fstat(descriptor).st_mode & 0o777 == 0o700
 
 
-@pytest.mark.parametrize(
-    "use_name",
-    [os.stat, pytest.param(os.mkdir, marks=pytest.mark.xfail(reason="it locks the directory"))],
-)
-def test_dot_dot_follows_a_move_to_a_cached_name(mounts, use_name):
-    local, remote = mounts
+@pytest.mark.parametrize(("is_relative", "move_count"), [(False, 1), (True, 1), (False, 3)])
+def test_dot_dot_follows_a_remote_and_a_local_move(
+    request, mounts, ordinary_or_container_mounts, monkeypatch, is_relative, move_count
+):
+    local, remote = ordinary_or_container_mounts
+    if local != mounts[0] and move_count > 1:
+        request.applymarker(pytest.mark.xfail(reason="a hidden caller may be repeating its call"))
+    for name in ("first/directory", "second", "third"):
+        (local / name).mkdir(parents=True)
+    with (
+        monkeypatch.context() as context,
+        open_descriptor(local / "second", os.O_PATH) as source,
+        open_descriptor(local / "third", os.O_PATH) as target,
+    ):
+        context.chdir(local / "first/directory")
+        for parent in ("first", "third", "third")[:move_count]:
+            (remote / parent / "directory").rename(remote / "second/directory")
+            if is_relative:
+                os.rename("directory", "directory", src_dir_fd=source, dst_dir_fd=target)
+            else:
+                (local / "second/directory").rename(local / "third/directory")
+            assert os.path.samefile("..", local / "third")
+            assert Path.cwd() == local / "third/directory"
+
+
+@pytest.mark.parametrize("use_name", [os.stat, os.mkdir])
+def test_dot_dot_follows_a_move_to_a_cached_name(ordinary_or_container_mounts, use_name):
+    local, remote = ordinary_or_container_mounts
     for name in ("live/current", "staging/next"):
         (local / name).mkdir(parents=True)
     with (

@@ -36,18 +36,47 @@ KernelNodeId DirectoryNodes::AddLookup(pid_t thread, InodeId directory, const En
 bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& target,
                              TimePoint now) {
   RemoveExpiredMoves(now);
-  // A repeated call can find another directory under the same name.
-  if (const auto last = moves_.find(thread); last != moves_.end()) {
-    last->second.node = {};
-    return false;
+  const auto last = moves_.find(thread);
+  const bool is_same_call = last != moves_.end() && !last->second.has_call_ended;
+  if (is_same_call) {
+    // The revalidation of another entry moves nothing, and the lookup follows it directly.
+    Move& move = last->second;
+    move.node = {};
+    if (move.replied_node != node || move.target != target || move.request_count != 1 ||
+        move.follows_revalidation) {
+      return false;
+    }
   }
   // The kernel would fail with ELOOP, after which it does not repeat the call.
   if (MayBeAncestor(node, target.parent)) return false;
-  moves_[thread] = {.node = node, .target = target, .time = now, .unresolved_node = node};
+  moves_[thread] = {.node = node,
+                    .target = target,
+                    .time = now,
+                    .unresolved_node = node,
+                    .replied_node = node,
+                    .follows_revalidation = is_same_call};
   Location& location = locations_.at(node);
   const bool is_first = !std::exchange(location.may_have_moved, true);
-  location.sole_mover = is_first ? std::optional(thread) : std::nullopt;
+  if (!is_same_call || is_first)
+    location.sole_mover = is_first ? std::optional(thread) : std::nullopt;
   return true;
+}
+
+bool DirectoryNodes::IsMoveTarget(KernelNodeId directory, TimePoint now) const {
+  return std::ranges::any_of(moves_, [&](const auto& item) {
+    const Move& move = item.second;
+    return move.target.parent == directory && move.request_count == 0 &&
+           now <= move.time + kMoveLifetime;
+  });
+}
+
+KernelNodeId DirectoryNodes::FindFailedMove(pid_t thread, const EntryKey& key) const {
+  const auto move = moves_.find(thread);
+  if (move == moves_.end() || move->second.request_count != 1 || move->second.target == key)
+    return {};
+  const auto location = locations_.find(move->second.replied_node);
+  return location != locations_.end() && location->second.may_have_moved ? location->first
+                                                                         : KernelNodeId{};
 }
 
 KernelNodeId DirectoryNodes::FindUnconfirmedMove(pid_t thread) const {
@@ -112,6 +141,7 @@ std::optional<std::string> DirectoryNodes::FindPath(KernelNodeId node) const {
 void DirectoryNodes::RecordRequest(pid_t thread, KernelNodeId node) {
   const auto move = moves_.find(thread);
   if (!node || move == moves_.end()) return;
+  ++move->second.request_count;
   if (move->second.node != node) {
     // A later request could reach the node at any other location.
     move->second.node = {};

@@ -13,8 +13,9 @@ namespace hivefs {
 //
 // The kernel keeps one entry for each directory node, and moves it when a lookup finds the node
 // under another parent. During a rename between two directories that move fails with ESTALE, and
-// the kernel repeats the call once. The repeated call gets a new node, which needs no move. The old
-// node is retired: it serves the processes that hold it, and nothing about it is cached.
+// the kernel repeats the call once. Unless the mount has moved the entry in between, the repeated
+// call gets a new node, which needs no move. The old node is retired: it serves the processes that
+// hold it, and nothing about it is cached.
 class DirectoryNodes {
  public:
   using EntryKey = KernelGrants::EntryKey;
@@ -45,6 +46,12 @@ class DirectoryNodes {
   KernelNodeId FindUnconfirmedMove(pid_t thread) const;
   // The kernel has that node in the directory `parent`.
   void ResolveMove(pid_t thread, InodeId parent);
+  // True if the attributes of `directory` must not be cached. After a failed move into it, the
+  // repeated call then sends a request before it takes any lock.
+  bool IsMoveTarget(KernelNodeId directory, TimePoint now) const;
+  // Returns the node whose move may have failed just before the current request of `thread`, or 0.
+  // `key` is that request's entry, if it is a LOOKUP.
+  KernelNodeId FindFailedMove(pid_t thread, const EntryKey& key) const;
 
   // Returns 0 unless `key` is the entry of a directory.
   KernelNodeId FindNode(const EntryKey& key) const;
@@ -66,6 +73,9 @@ class DirectoryNodes {
     TimePoint time;
     bool has_call_ended = false;
     KernelNodeId unresolved_node;
+    KernelNodeId replied_node;
+    uint64_t request_count = 0;  // Of the thread, since that reply.
+    bool follows_revalidation = false;
   };
 
   void RemoveExpiredMoves(TimePoint now);

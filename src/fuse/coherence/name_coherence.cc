@@ -123,6 +123,8 @@ KernelNodeId NameCoherence::AddLookup(const Request& request, const EntryReply& 
   }
   const KernelNodeId node =
       directories_.AddLookup(request.thread, inode, {request.node, entry.name}, GetTime());
+  if (directories_.IsMoveTarget(request.node, GetTime()))
+    grants_.RevokeAttributes(request.node, GetTime());
   if (nodes_.IsRetired(old_node)) grants_.RevokeNode(old_node, GetTime());
   RunActions();
   return node;
@@ -176,6 +178,7 @@ NameCoherence::Grant NameCoherence::GrantEntry(const Request& request, KernelNod
   if (node && is_revocable && !target.is_discarded && !discards_reply &&
       links_.GetRemovalState(node) == KernelLinks::RemovalState::kNone && !nodes_.IsRetired(node) &&
       (node != kRootNode || has_root_permissions_) &&
+      !(S_ISDIR(target.attributes.mode) && directories_.IsMoveTarget(node, now)) &&
       permissions_.AreInstalled(node, target.attributes)) {
     grant.attribute_timeout = grants_.GrantAttributes(request.thread, node, key.parent,
                                                       target.cache_group, target.valid_until, now);

@@ -91,8 +91,8 @@ class NameCoherence final : public KernelNameCache {
   // True if the kernel may not have the directory `node` where the host last saw it.
   bool MayBeMisplaced(KernelNodeId node) const;
   // Makes the kernel move its entry, which ".." and getcwd use. The wait for its locks is bounded.
-  // `thread` awaits it, or is 0.
-  Task<> FollowMove(KernelNodeId node, pid_t thread);
+  // `thread` awaits it, or is 0. It is absent if the waiting thread holds no lock.
+  Task<> FollowMove(KernelNodeId node, std::optional<pid_t> thread);
   // Precedes a reply that gives `key` to `inode`. The kernel then detaches any other directory from
   // it, whose getcwd fails until its move is followed.
   void FollowReplacedDirectory(const EntryKey& key, InodeId inode);
@@ -101,6 +101,9 @@ class NameCoherence final : public KernelNameCache {
   Task<> FollowMoveToCachedName(pid_t thread, EntryKey key, InodeId inode);
   // Precedes a LOOKUP, which must not pass as the repetition of a call whose move has succeeded.
   Task<> ResolveLastMove(pid_t thread);
+  // Precedes a GETATTR, or the LOOKUP of `key`. If that starts the repetition of a call whose move
+  // has failed, the mount moves the entry before the caller takes its locks again.
+  Task<> RepeatFailedMove(pid_t thread, std::optional<EntryKey> key);
 
   // Precedes a GETATTR, so that the kernel has the mount's entries in `directory` before a walk.
   Task<Status> WaitForOwnLookups(KernelNodeId directory);

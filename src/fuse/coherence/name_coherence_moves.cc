@@ -23,7 +23,7 @@ bool NameCoherence::MayBeMisplaced(KernelNodeId node) const {
   return location && directories_.MayBeMisplaced(node, location->parent, location->name);
 }
 
-Task<> NameCoherence::FollowMove(KernelNodeId node, pid_t thread) {
+Task<> NameCoherence::FollowMove(KernelNodeId node, std::optional<pid_t> thread) {
   const InodeId inode = nodes_.GetInode(node);
   while (true) {
     const Result<std::string> path = co_await filesystem_.GetDirectoryPath(inode);
@@ -38,9 +38,11 @@ Task<> NameCoherence::FollowMove(KernelNodeId node, pid_t thread) {
                         device_.GetNodeAccess().RefreshPath({*path}));
     if (!MayBeMisplaced(node) || GetTime() >= deadline) co_return;
     // A rename checks permissions under the lock that makes each further attempt fail.
-    const auto may_be_renaming =
-        co_await AwaitUntil(deadline, device_.GetNodeAccess().MayBeRenaming(thread));
-    if (may_be_renaming.value_or(true)) co_return;
+    if (thread) {
+      const auto may_be_renaming =
+          co_await AwaitUntil(deadline, device_.GetNodeAccess().MayBeRenaming(*thread));
+      if (may_be_renaming.value_or(true)) co_return;
+    }
     co_await SleepFor(kMoveRetryDelay);
   }
 }
@@ -65,6 +67,13 @@ Task<> NameCoherence::FollowMoveToCachedName(pid_t thread, EntryKey key, InodeId
   const std::optional<NodeAccess::NodePath> path = FindEntryPath(key);
   if (!path || std::ranges::none_of(links_.ListNodes(key, thread), is_other_inode)) co_return;
   co_await AwaitFor(kRevalidationTimeout, device_.GetNodeAccess().RefreshPath({path->text}));
+}
+
+Task<> NameCoherence::RepeatFailedMove(pid_t thread, std::optional<EntryKey> key) {
+  const KernelNodeId node = directories_.FindFailedMove(thread, key.value_or(EntryKey{}));
+  if (!node || device_.GetNodeAccess().IsOwnThread(thread)) co_return;
+  co_await ResolveLastMove(thread);
+  if (MayBeMisplaced(node)) co_await FollowMove(node, std::nullopt);
 }
 
 Task<> NameCoherence::ResolveLastMove(pid_t thread) {

@@ -1,0 +1,19 @@
+# `..` stayed old after a remote move and a local `rename` or `mkdir` (partly open)
+
+**Found by** a developer and a reviewing tester (models); see [467](467-what-fuse-leaves-open-for-names.md) and [702](702-move-to-a-cached-name.md). Neither case needs a race.
+
+**Cause.** The mount retired the directory's node at a thread's second lookup of it. In a `rename`, that is the repeated call, whose move would fail again. In a `mkdir` of a cached name,
+it is the first real lookup, after a revalidation. A thread's move also counted for 10 s after its call had ended, and so retired the next moved directory.
+
+**Fix.** A reply that tries a move revokes the new parent's attributes, which stay uncached until that thread's next request. A repeated call walks its path again and checks that parent's permissions,
+so it now sends a request before it takes any lock.
+
+- That request waits while the mount moves the entry. The repeated `rename` then needs no move.
+- Two lookups of one name with no request in between are therefore a revalidation and its lookup, so the second may move the entry too.
+
+**Cost.** One more `GETATTR` for each move, which waits up to half a second if other renames keep the kernel's mutex busy.
+
+**What remains.** The kernel repeats a call once, so a lookup that may belong to a repetition still retires the node: the second moved directory of one `rename`, a call that was restarted for another reason,
+and any hidden caller within 10 s of another such move. The last case is expected to fail.
+
+**Tests.** `test_dot_dot_follows_a_remote_and_a_local_move`, and `test_dot_dot_follows_a_move_to_a_cached_name` with `mkdir`, fail without the fix.
