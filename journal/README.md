@@ -440,6 +440,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [801](801-moves-before-a-repeated-call.md) `..` stayed old after a remote move and a local `rename` or `mkdir` (partly open)
 - [802](802-flags-in-other-namespaces.md) A read-only copy in another mount namespace became writable after a crash (partly open)
 - [803](803-watch-on-an-unprivileged-mount.md) An inotify watch kept a removed file on an unprivileged mount
+- [804](804-noappend-and-interrupted-copies.md) `RWF_NOAPPEND` of a hidden caller, and the count of an interrupted copy (open)
 - [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened
 - [820](820-registration-pinged-a-crashed-mount.md) A salvage waited for a reply from the crashed mount
 - [760](760-epoch-after-a-loss.md) Moves in a restored pool needed every shard
