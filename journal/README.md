@@ -330,7 +330,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [723](723-export-of-an-unlinked-file.md) An unlinked file's export took the path of its successor
 - [724](724-unreadable-journal-block.md) One unreadable journal block failed the mount
 - [725](725-memory-of-direct-reads.md) A large direct read was buffered whole
-- [726](726-readahead-delays-release.md) Pending readahead keeps a closed file's lock and ownership (open)
+- [726](726-readahead-delays-release.md) Pending readahead keeps a closed file's lock and ownership
 
 ## Bugs of release 0.2.0 and of its fixes: names and permissions
 
@@ -432,13 +432,23 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [740](740-misattributed-ring-entries.md) `PositionGuard` attributed requests to the wrong io_uring entries (partly open)
 - [645](645-growth-behind-a-cached-write.md) A waiting cached write blocks each `stat` of its file (open)
 - [741](741-reader-of-a-page-beyond-the-size.md) Growth did not wait for the reader of a page beyond the size
-- [717](717-sequential-read-on-a-slow-link.md) A sequential read nearly stops on a slow link (open)
+- [717](717-sequential-read-on-a-slow-link.md) A sequential read nearly stops on a slow link
 - [718](718-surplus-copies-after-settling.md) `gc --wait` could leave surplus copies
 - [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
 - [780](780-signal-after-a-writeback.md) A write failed after a writeback had stored some of its bytes (partly open)
+- [800](800-synchronous-direct-io.md) io_uring writes at the position still overwrote each other (partly open)
+- [801](801-moves-before-a-repeated-call.md) `..` stayed old after a remote move and a local `rename` or `mkdir` (partly open)
+- [802](802-flags-in-other-namespaces.md) A read-only copy in another mount namespace became writable after a crash (partly open)
+- [803](803-watch-on-an-unprivileged-mount.md) An inotify watch kept a removed file on an unprivileged mount
+- [804](804-noappend-and-interrupted-copies.md) `RWF_NOAPPEND` of a hidden caller, and the count of an interrupted copy (open)
 - [860](860-limits-of-four-fault-tests.md) Four fault tests had been loosened
 - [820](820-registration-pinged-a-crashed-mount.md) A salvage waited for a reply from the crashed mount
+- [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files
+- [840](840-concurrent-reads-of-a-fragmented-file.md) Concurrent reads of a fragmented file never ended
+- [841](841-upload-that-no-majority-can-store.md) An upload that no majority could store blocked GC and elections
+- [842](842-slow-node-after-a-lengthened-mark.md) A recovered node kept a lengthened mark that a slow one needed
+- [843](843-epoch-sorted-at-each-election.md) A large GC epoch was sorted again after each election
 - [760](760-epoch-after-a-loss.md) Moves in a restored pool needed every shard
 - [761](761-counters-follow-the-clock.md) A restore repeated inode numbers, versions and node ids
 - [762](762-fsck-before-the-recount.md) `fsck` asked again for a loss to be accepted

@@ -1,6 +1,8 @@
 // Requests on open regular files.
 
+#include <poll.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include "async/wait.h"
 #include "fuse/caller_groups.h"
@@ -118,6 +120,8 @@ Task<Result<BufferList>> ReadDirectly(FuseRequest& request, FileHandleId handle,
 Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, FuseFile file) {
   const FileHandleId handle{file.info.fh & ~kBorrowedHandleBit};
   const bool fills_pages = !request.extras().is_direct_read;
+  // FUSE has no large folios, so the kernel's synchronous read requests one page.
+  request.extras().is_readahead = fills_pages && size > static_cast<size_t>(getpagesize());
   if (handle == file.GetHandle() && fills_pages) {
     request.context().page_prefetcher.RecordRead(handle,
                                                  {request.node(), request.thread_id(), offset, size,
@@ -194,6 +198,16 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
     files.positions().RevertRequest(call.handle, offset);
   }
   co_return status;
+}
+
+// After ENOSYS, the kernel sends no further POLL.
+Task<Status> HandlePoll(FuseRequest& request, FuseFile file) {
+  if (!request.context().files.RecordPoll(request.GetCall(file.GetHandle()),
+                                          file.info.poll_events)) {
+    co_return Status::FromErrno(ENOSYS);
+  }
+  request.SendReply(fuse_reply_poll, unsigned{POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM});
+  co_return Status();
 }
 
 // A killed process closes its descriptors before it ends. /proc only saves a live one the drop.
@@ -353,6 +367,11 @@ void AddFileOperations(fuse_lowlevel_ops& operations) {
   operations.create = DispatchRequest<kEntryChange<HandleCreate>>;
   operations.read = DispatchRequest<HandleRead>;
   operations.write = DispatchRequest<HandleWrite>;
+  operations.poll = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info,
+                       fuse_pollhandle* poll_handle) {
+    fuse_pollhandle_destroy(poll_handle);
+    DispatchRequest<HandlePoll>(request, inode, info);
+  };
   operations.flush = DispatchRequest<HandleFlush>;
   operations.release = DispatchRequest<HandleRelease>;
   operations.fsync = DispatchRequest<HandleSync>;
