@@ -437,3 +437,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [750](750-obsolete-replica-after-an-accepted-loss.md) An accepted loss lets an obsolete replica replace the current ones (open)
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
 - [780](780-signal-after-a-writeback.md) A write failed after a writeback had stored some of its bytes (partly open)
+- [781](781-repeated-eintr-of-a-direct-write.md) A repeated direct write kept getting `EINTR`

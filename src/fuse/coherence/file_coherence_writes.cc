@@ -14,6 +14,14 @@ constexpr Duration kThrottledWriteDelay = 150ms;
 
 using Handle = KernelFile::Handle;
 
+// `offset` stays an outdated size until a thread of the mount has had the inode lock. A caller that
+// repeats its write at once would keep failing while that thread has not even requested the lock.
+Task<> DelayRepeatedRefusal(FileNodePointer node, uint64_t offset) {
+  const std::pair refusal{offset, node->lock_request_time};
+  if (std::exchange(node->last_refusal, refusal) == refusal)
+    co_await SleepFor(kSizeCorrectionTimeout);
+}
+
 }  // namespace
 
 // A direct request may be asynchronous. The kernel then sends all requests of its call at once, and
@@ -191,6 +199,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (!status.ok() && write.path == kDirect && write.range.end > file.kernel_size().min()) {
     node->failed_direct_writer = call.handle;
   }
+  if (write.may_be_misplaced && !write.holds_lock) co_await DelayRepeatedRefusal(node, offset);
   if (!status.ok() && flags.is_writeback) {
     writeback_errors_.RecordError(*node, status);
     co_return Status();

@@ -1,5 +1,6 @@
 #include "fuse/coherence/file_updater.h"
 
+#include "fuse/coherence/file_coherence.h"
 #include "unit/client/open_file_fixture.h"
 
 namespace hivefs {
@@ -14,8 +15,10 @@ struct EvictingNodeAccess final : NodeAccess {
   Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) override {
     return MakeReadyFuture(std::optional(reader_state));
   }
+  Future<> LockNode(KernelNodeId /*node*/) override { return lock_result.GetFuture(); }
 
   ReaderState reader_state;
+  Promise<> lock_result;
 };
 
 // Sends no request, and accepts each notification.
@@ -61,6 +64,36 @@ TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
     device.access.reader_state.is_runnable = false;
     co_await SleepFor(1s);
     EXPECT_EQ(node->file.kernel_size().min(), kNewSize);
+    co_return Status();
+  });
+}
+
+// The thread that would take the inode lock, and so clear the outdated size, never runs.
+TEST_F(FileUpdaterTest, RepeatedRefusalOfAnOutdatedSizeIsDelayed) {
+  CommitFile(0, "/file", "old");
+  const TestFile file = OpenPath(0, "/file", O_WRONLY);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    AttributeReply target = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
+    const KernelNodeId node = mount.filesystem().GetNodeTable().AddLookup(target.inode);
+    EvictingDevice device;
+    FileCoherence files(mount.filesystem(), device);
+    files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
+    OpenReply reply{.handle = file.handle, .direct_io = true};
+    HIVEFS_CO_TRY(co_await files.AddHandle(node, reply, O_WRONLY, /*thread_id=*/0));
+    const Buffer data = Buffer::CopyFrom("new");
+    HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, 3, data, {}));
+    files.RecordRemoteChange(target.inode, 6, /*is_rewritten=*/false);
+    co_await SleepFor(1ms);
+
+    std::function<void()> on_error_reply;
+    const FileCoherence::Call call{node, file.handle, 0, &on_error_reply};
+    const WriteFlags flags{.is_direct = true};
+    for (const bool is_repeated : {false, true}) {
+      const TimePoint start_time = GetTime();
+      const Status status = co_await files.Write(call, 3, data, flags);
+      EXPECT_EQ(status.ToErrno(), EINTR);
+      EXPECT_EQ(GetTime() - start_time >= 100ms, is_repeated);
+    }
     co_return Status();
   });
 }
