@@ -438,3 +438,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [751](751-stalled-reads-hold-the-budget.md) A stalled `O_DIRECT` read delays reads of local files (open)
 - [780](780-signal-after-a-writeback.md) A write failed after a writeback had stored some of its bytes (partly open)
 - [781](781-repeated-eintr-of-a-direct-write.md) A repeated direct write kept getting `EINTR`
+- [782](782-timeout-for-an-unknown-page.md) A write waited only 100 ms for a drop on a mount that cannot reach its nodes

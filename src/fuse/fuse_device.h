@@ -29,6 +29,9 @@ class FuseDevice {
   // Sends `notifications` in order, from another thread, and returns the errno of the last, or 0.
   // Calls are not ordered, and one that waits for a kernel lock does not block the others.
   virtual Future<int> SendNotifications(std::vector<FuseNotification> notifications) = 0;
+  // False if the thread of each earlier SendNotifications call has finished, or sleeps in the
+  // kernel.
+  virtual Future<bool> HasRunnableNotification() { return MakeReadyFuture(false); }
   virtual NodeAccess& GetNodeAccess() {
     static NodeAccess unreachable;
     return unreachable;

@@ -46,16 +46,24 @@ ssize_t LinuxFuseDevice::WriteMessage(std::span<const iovec> segments) {
 }
 
 Future<int> LinuxFuseDevice::SendNotifications(std::vector<FuseNotification> notifications) {
-  return notifier_threads_.Submit(
-      [descriptor = clone_.get(), notifications = std::move(notifications)]() mutable {
-        int error_number = 0;
-        for (auto& [bytes, unreadable_byte_count] : notifications) {
-          const std::array<iovec, 2> segments{
-              {{bytes.data(), bytes.size()}, {nullptr, unreadable_byte_count}}};
-          error_number = writev(descriptor, segments.data(), segments.size()) < 0 ? errno : 0;
-        }
-        return error_number;
-      });
+  return notifier_threads_.Submit([this, job = notifier_jobs_.AddJob(), descriptor = clone_.get(),
+                                   notifications = std::move(notifications)]() mutable {
+    notifier_jobs_.StartJob(job);
+    int error_number = 0;
+    for (auto& [bytes, unreadable_byte_count] : notifications) {
+      const std::array<iovec, 2> segments{
+          {{bytes.data(), bytes.size()}, {nullptr, unreadable_byte_count}}};
+      error_number = writev(descriptor, segments.data(), segments.size()) < 0 ? errno : 0;
+    }
+    notifier_jobs_.RemoveJob(job);
+    return error_number;
+  });
+}
+
+Future<bool> LinuxFuseDevice::HasRunnableNotification() {
+  return notifier_threads_.Submit([this, last_job = notifier_jobs_.GetLastJob()] {
+    return notifier_jobs_.HasRunnableJob(last_job);
+  });
 }
 
 void LinuxFuseDevice::RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) {

@@ -5,6 +5,7 @@
 #include "fuse/coherence/linux_node_access.h"
 #include "fuse/fuse_device.h"
 #include "fuse/isolated_thread_pool.h"
+#include "fuse/job_monitor.h"
 #include "fuse/polling_policy.h"
 #include "fuse/reply_relay.h"
 #include "io/descriptor_watcher.h"
@@ -28,6 +29,7 @@ class LinuxFuseDevice final : public FuseDevice {
   Future<> WaitUntilReadable() override { return watcher_->WaitUntilReadable(); }
   ssize_t WriteMessage(std::span<const iovec> segments) override;
   Future<int> SendNotifications(std::vector<FuseNotification> notifications) override;
+  Future<bool> HasRunnableNotification() override;
   NodeAccess& GetNodeAccess() override { return node_access_; }
   void RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) override;
   void RecordReply() override;
@@ -40,6 +42,7 @@ class LinuxFuseDevice final : public FuseDevice {
   PollingPolicy polling_;
   ReplyRelay relay_;
   LinuxNodeAccess node_access_;
+  JobMonitor notifier_jobs_;
   IsolatedThreadPool notifier_threads_{"fuse-notifier", 16};
 };
 

@@ -10,6 +10,7 @@ import pytest
 
 from harness.commands import run_command
 from harness.posix import open_descriptor
+from test_kernel_size import open_on_each_host
 
 pytestmark = pytest.mark.kernel
 
@@ -219,3 +220,12 @@ def test_unlinks_succeed_after_links_on_both_hosts(ordinary_or_container_mounts)
     for name in "acdb":
         (local / name / "file").unlink()
     assert not list(remote.glob("*/file"))
+
+
+def test_appenders_take_turns_on_a_mount_that_reaches_no_node(unreachable_mounts):
+    """Each local append locks its last page, which blocks the drop that it waits for."""
+    with open_on_each_host(unreachable_mounts, os.O_RDWR | os.O_APPEND) as (local, remote):
+        for _ in range(3):
+            os.write(remote, b"remote ")
+            os.write(local, b"local ")
+        assert (unreachable_mounts[0] / "log").read_bytes() == b"remote local " * 3

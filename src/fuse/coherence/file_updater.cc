@@ -10,7 +10,7 @@ namespace {
 // After this time, a notification or a lookup is probably waiting for a page lock.
 constexpr Duration kBlockedCallDelay = 1ms;
 constexpr int kMaxLockedPageProbeCount = 16;
-constexpr Duration kUnknownPageTimeout = 100ms;
+constexpr Duration kNotificationCheckInterval = 100ms;
 // A call of NodeAccess may need the root's lock, whose holder may be waiting for its result.
 constexpr Duration kRootLockTimeout = 250ms;
 // The same for a page that a write may have locked, where no invalidation can replace the result.
@@ -172,10 +172,21 @@ Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
     const NodeAccess::PageState state =
         co_await WaitUntilEvicted(node, last_page, false, kMaxLockedPageProbeCount);
     if (state == NodeAccess::PageState::kUpToDate) co_return;
-    if (state == NodeAccess::PageState::kUnknown) co_await SleepFor(kUnknownPageTimeout);
+    if (state == NodeAccess::PageState::kUnknown) co_await WaitUntilDropsAreBlocked(node);
     if (pages.MayBeLockedByWrite()) finished.SetValue();
   });
   co_await finished.GetFuture();
+}
+
+// A drop sleeps only for a page's lock or its writeback. Another notification can hold that lock.
+Task<> FileUpdater::WaitUntilDropsAreBlocked(FileNodePointer node) {
+  while (true) {
+    co_await SleepFor(kNotificationCheckInterval);
+    const uint64_t write_request_count = node->write_request_count;
+    if (is_stopped_ || node->writeback_count > 0) continue;
+    if (co_await device_.HasRunnableNotification()) continue;
+    if (write_request_count == node->write_request_count) co_return;
+  }
 }
 
 Task<> FileUpdater::WriteBackPages(FileNodePointer node) {

@@ -66,6 +66,7 @@ class FileUpdater {
   Task<Result<std::shared_ptr<PageFill>>> StartFill(FileNodePointer node, FileRange page);
   Task<NodeAccess::PageState> WaitUntilEvicted(FileNodePointer node, FileRange page,
                                                bool awaits_lock, int max_attempt_count);
+  Task<> WaitUntilDropsAreBlocked(FileNodePointer node);
   Task<> RaiseSize(FileNodePointer node, Action action);
   Task<std::optional<uint64_t>> ReadSize(FileNodePointer node);
   Task<std::optional<uint64_t>> ProbeSize(FileNodePointer node, Action action);

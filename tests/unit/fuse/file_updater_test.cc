@@ -22,7 +22,7 @@ struct EvictingNodeAccess final : NodeAccess {
 };
 
 // Sends no request, and accepts each notification.
-struct EvictingDevice final : FuseDevice {
+struct EvictingDevice : FuseDevice {
   CallerProbe GetCallerProbe() override {
     return [](pid_t) { return CallerState{}; };
   }
@@ -35,6 +35,19 @@ struct EvictingDevice final : FuseDevice {
   NodeAccess& GetNodeAccess() override { return access; }
 
   EvictingNodeAccess access;
+};
+
+// Reaches no node, and completes no notification.
+struct UnreachableDevice final : EvictingDevice {
+  Future<int> SendNotifications(std::vector<FuseNotification> /*notifications*/) override {
+    return results.emplace_back().GetFuture();
+  }
+  Future<bool> HasRunnableNotification() override { return MakeReadyFuture(is_runnable); }
+  NodeAccess& GetNodeAccess() override { return unreachable_access; }
+
+  NodeAccess unreachable_access;
+  std::vector<Promise<int>> results;
+  bool is_runnable = true;
 };
 
 using FileUpdaterTest = OpenFileFixture<SimulationTest>;
@@ -64,6 +77,26 @@ TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
     device.access.reader_state.is_runnable = false;
     co_await SleepFor(1s);
     EXPECT_EQ(node->file.kernel_size().min(), kNewSize);
+    co_return Status();
+  });
+}
+
+TEST_F(FileUpdaterTest, WriteWaitsForADescheduledDropIfItsPageCannotBeProbed) {
+  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
+    constexpr FileRange kRange{0, 10};
+    UnreachableDevice device;
+    FileUpdater updater(mount.filesystem(), device);
+    const auto node = std::make_shared<FileNode>(KernelNodeId{2}, InodeId{2},
+                                                 KernelFile(KernelFile::Summary{100}));
+    node->file.pages().BeginCachedWrite(kRange);
+    TaskScope writes;
+    writes.Spawn(updater.DropWrittenPages(node, kRange));
+    co_await SleepFor(10s);
+    EXPECT_EQ(writes.size(), 1);
+
+    device.is_runnable = false;
+    co_await SleepFor(1s);
+    EXPECT_EQ(writes.size(), 0);
     co_return Status();
   });
 }
