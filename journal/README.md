@@ -454,3 +454,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [762](762-fsck-before-the-recount.md) `fsck` asked again for a loss to be accepted
 - [763](763-indistinguishable-restores.md) Three cases that no process can recognize (open)
 - [764](764-restored-ownership.md) A mounted host does not release an ownership that a restore has brought back (open)
+- [781](781-repeated-eintr-of-a-direct-write.md) A repeated direct write kept getting `EINTR`
+- [782](782-timeout-for-an-unknown-page.md) A write waited only 100 ms for a drop on a mount that cannot reach its nodes

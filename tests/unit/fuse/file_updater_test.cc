@@ -1,5 +1,6 @@
 #include "fuse/coherence/file_updater.h"
 
+#include "fuse/coherence/file_coherence.h"
 #include "unit/client/open_file_fixture.h"
 
 namespace hivefs {
@@ -14,12 +15,14 @@ struct EvictingNodeAccess final : NodeAccess {
   Future<std::optional<ReaderState>> GetReaderState(pid_t /*thread_id*/) override {
     return MakeReadyFuture(std::optional(reader_state));
   }
+  Future<> LockNode(KernelNodeId /*node*/) override { return lock_result.GetFuture(); }
 
   ReaderState reader_state;
+  Promise<> lock_result;
 };
 
 // Sends no request, and accepts each notification.
-struct EvictingDevice final : FuseDevice {
+struct EvictingDevice : FuseDevice {
   CallerProbe GetCallerProbe() override {
     return [](pid_t) { return CallerState{}; };
   }
@@ -32,6 +35,19 @@ struct EvictingDevice final : FuseDevice {
   NodeAccess& GetNodeAccess() override { return access; }
 
   EvictingNodeAccess access;
+};
+
+// Reaches no node, and completes no notification.
+struct UnreachableDevice final : EvictingDevice {
+  Future<int> SendNotifications(std::vector<FuseNotification> /*notifications*/) override {
+    return results.emplace_back().GetFuture();
+  }
+  Future<bool> HasRunnableNotification() override { return MakeReadyFuture(is_runnable); }
+  NodeAccess& GetNodeAccess() override { return unreachable_access; }
+
+  NodeAccess unreachable_access;
+  std::vector<Promise<int>> results;
+  bool is_runnable = true;
 };
 
 using FileUpdaterTest = OpenFileFixture<SimulationTest>;
@@ -61,6 +77,56 @@ TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
     device.access.reader_state.is_runnable = false;
     co_await SleepFor(1s);
     EXPECT_EQ(node->file.kernel_size().min(), kNewSize);
+    co_return Status();
+  });
+}
+
+TEST_F(FileUpdaterTest, WriteWaitsForADescheduledDropIfItsPageCannotBeProbed) {
+  RunOnHost(0, [](SimulatedMount& mount) -> Task<Status> {
+    constexpr FileRange kRange{0, 10};
+    UnreachableDevice device;
+    FileUpdater updater(mount.filesystem(), device);
+    const auto node = std::make_shared<FileNode>(KernelNodeId{2}, InodeId{2},
+                                                 KernelFile(KernelFile::Summary{100}));
+    node->file.pages().BeginCachedWrite(kRange);
+    TaskScope writes;
+    writes.Spawn(updater.DropWrittenPages(node, kRange));
+    co_await SleepFor(10s);
+    EXPECT_EQ(writes.size(), 1);
+
+    device.is_runnable = false;
+    co_await SleepFor(1s);
+    EXPECT_EQ(writes.size(), 0);
+    co_return Status();
+  });
+}
+
+// The thread that would take the inode lock, and so clear the outdated size, never runs.
+TEST_F(FileUpdaterTest, RepeatedRefusalOfAnOutdatedSizeIsDelayed) {
+  CommitFile(0, "/file", "old");
+  const TestFile file = OpenPath(0, "/file", O_WRONLY);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    AttributeReply target = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
+    const KernelNodeId node = mount.filesystem().GetNodeTable().AddLookup(target.inode);
+    EvictingDevice device;
+    FileCoherence files(mount.filesystem(), device);
+    files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
+    OpenReply reply{.handle = file.handle, .direct_io = true};
+    HIVEFS_CO_TRY(co_await files.AddHandle(node, reply, O_WRONLY, /*thread_id=*/0));
+    const Buffer data = Buffer::CopyFrom("new");
+    HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, 3, data, {}));
+    files.RecordRemoteChange(target.inode, 6, /*is_rewritten=*/false);
+    co_await SleepFor(1ms);
+
+    std::function<void()> on_error_reply;
+    const FileCoherence::Call call{node, file.handle, 0, &on_error_reply};
+    const WriteFlags flags{.is_direct = true};
+    for (const bool is_repeated : {false, true}) {
+      const TimePoint start_time = GetTime();
+      const Status status = co_await files.Write(call, 3, data, flags);
+      EXPECT_EQ(status.ToErrno(), EINTR);
+      EXPECT_EQ(GetTime() - start_time >= 100ms, is_repeated);
+    }
     co_return Status();
   });
 }
