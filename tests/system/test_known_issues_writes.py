@@ -117,12 +117,17 @@ def test_unrelated_descriptors_do_not_slow_ring_writes(mounts):
         assert measure_write_seconds() < 3 * baseline_seconds
 
 
-@pytest.mark.xfail(reason="growth needs the inode lock, which a cached write keeps", strict=False)
-def test_waiting_cached_write_delays_no_stat(start_cluster):
+@pytest.mark.xfail(reason="a cached write keeps the inode lock and its page's lock", strict=False)
+@pytest.mark.parametrize(
+    "flags, get_size",
+    [(os.O_APPEND, os.path.getsize), (0, lambda path: len(path.read_bytes()))],
+    ids=["stat_beside_append", "read_of_written_page"],
+)
+def test_waiting_cached_write_delays_no_call(start_cluster, flags, get_size):
     cluster = start_cluster(write_wait="3s")
     mounts = [cluster.get_mount(index) for index in range(2)]
     with (
-        open_on_each_host(mounts, os.O_RDWR) as (local, remote),
+        open_on_each_host(mounts, os.O_RDWR | flags) as (local, remote),
         hold_lock(remote),
         ThreadPoolExecutor() as executor,
     ):
@@ -130,7 +135,7 @@ def test_waiting_cached_write_delays_no_stat(start_cluster):
         executor.submit(os.pwrite, local, b"x", 0)
         time.sleep(0.3)
         os.write(remote, b"new")
-        assert executor.submit(os.stat, mounts[0] / "log").result(timeout=1.5).st_size == 7
+        assert executor.submit(get_size, mounts[0] / "log").result(timeout=1.5) == 7
 
 
 @pytest.mark.xfail(reason="the kernel accepts no lower size during a cached append", strict=False)

@@ -85,6 +85,9 @@ class KernelFile {
   // cached writer, a higher size needs one of them too.
   void ChangeBlockedHolderCount(int delta) { blocked_holder_count_ += delta; }
   bool HasBlockedHolder() const { return blocked_holder_count_ > 0; }
+  // Set while the caller of an unanswered cached write holds that lock, if no page has its bytes,
+  // and no further request of its call can follow at an outdated size. The size may then rise.
+  void SetWaitingWrite(bool is_waiting) { has_waiting_write_ = is_waiting; }
   bool AwaitsLockToGrow() const;
   bool HoldsLock() const { return lock_ == LockState::kHeld; }
   bool HasLockFailed() const { return lock_ == LockState::kFailed; }
@@ -172,6 +175,11 @@ class KernelFile {
   void ClearOutdatedSizesIfCurrent() {
     if (GetKnownSize() == size_) outdated_sizes_.clear();
   }
+  // The same, but it keeps the sizes that the kernel may still have.
+  void ResetOutdatedSizes() {
+    outdated_sizes_.clear();
+    RecordPossibleAppendOffsets();
+  }
   // If false, the bytes beyond an outdated size `offset` are at most those of writes that have
   // overlapped an open with O_TRUNC on this host.
   bool MayHaveRemoteBytesFrom(uint64_t offset) const {
@@ -205,6 +213,7 @@ class KernelFile {
   bool NeedsLockToResize() const;
   bool MayResize() const;
   bool MayExposeAppend() const;
+  bool MayRaiseSize() const;
 
   uint64_t size_;  // The true one.
   KernelSize kernel_size_;
@@ -237,6 +246,7 @@ class KernelFile {
 
   LockState lock_ = LockState::kFree;
   int blocked_holder_count_ = 0;
+  bool has_waiting_write_ = false;
   int lock_demand_ = 0;
   uint32_t locked_request_count_ = 0;
 };

@@ -88,7 +88,7 @@ KernelFile::Action KernelFile::StartProbe(Kind kind) {
 std::optional<KernelFile::Action> KernelFile::TakeRaisingAction() {
   RestartLowering();
   if (applied_ticket_ == dropped_ticket_ || kernel_size_.min() >= unpadded_size_ || is_storing_ ||
-      lowering_lookup_count_ > 0 || !MayResize() || MayExposeAppend()) {
+      lowering_lookup_count_ > 0 || !MayRaiseSize()) {
     return std::nullopt;
   }
   HIVEFS_CHECK(unpadded_size_ <= size_, "cannot raise the size {} to {}", size_, unpadded_size_);
@@ -238,6 +238,10 @@ bool KernelFile::NeedsLockToResize() const {
 bool KernelFile::MayExposeAppend() const {
   return lock_ == LockState::kTimedOut && !HasBlockedHolder() && !HasLockedRequest() &&
          HasHandle(&Handle::WritesPages);
+}
+
+bool KernelFile::MayRaiseSize() const {
+  return (has_waiting_write_ && !MayBeTruncatedByOpen()) || (MayResize() && !MayExposeAppend());
 }
 
 bool KernelFile::AwaitsLockToGrow() const {

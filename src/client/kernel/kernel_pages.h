@@ -79,6 +79,15 @@ class KernelPages {
   // up to date. A READ of the page during the write proves that it has not.
   void BeginCachedWrite(FileRange range);
   bool MayBeLockedByWrite() const { return !partly_written_page_.IsEmpty(); }
+  // Set while that write is unanswered, once its page is known not to be up to date.
+  void SetWrittenPageInvalid(bool is_invalid) { is_written_page_invalid_ = is_invalid; }
+  // Returns that page, unless a READ may have filled it. It needs no drop, and would block one.
+  std::optional<FileRange> GetInvalidLockedPage() const {
+    if (!is_written_page_invalid_ || !MayBeLockedByWrite() || IsBeingRead(partly_written_page_)) {
+      return std::nullopt;
+    }
+    return partly_written_page_;
+  }
 
   // The caller drops the pages of `range`, which may lack a write of it. A mapping may have dirtied
   // them, so a writeback must omit `range` until a READ or a cached write has refilled it. Both
@@ -95,6 +104,7 @@ class KernelPages {
   std::vector<FileRange> missed_writes_;
   FileRange partly_written_page_;
   uint32_t drop_count_ = 0;
+  bool is_written_page_invalid_ = false;
   bool is_removing_padding_ = false;
   bool was_dropped_ = false;  // Both since ResetWriteRace.
   bool was_read_ = false;

@@ -162,6 +162,7 @@ class FileCoherence final : public KernelFileCache {
   Task<> CorrectSize(FileNodePointer node, InterruptFlag interrupt);
   Task<Status> SyncWrite(FileNodePointer node, FileHandleId handle);
   Task<> HideWaitingWrite(WriteCall& write, bool is_owned);
+  Task<> UnblockUpdates(WriteCall& write);
   Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Status> ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Result<bool>> IsAppend(WriteCall& write);

@@ -42,6 +42,9 @@ struct FileCoherence::WriteCall {
   bool may_be_misplaced = false;
   bool holds_lock = false;                    // The caller is known to hold the inode lock.
   std::shared_ptr<CachedWrite> cached_write;  // Set for kCached.
+  bool has_permitted_growth = false;
+  bool has_explicit_offset = false;         // It is no size that the kernel had before that growth.
+  std::optional<TaskScope> ownership_wait;  // Runs UnblockUpdates.
 
   static Path SelectPath(const WriteFlags& flags) {
     if (flags.is_writeback) return Path::kWriteback;
@@ -160,6 +163,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   const auto watch = call.WatchCancellation([&] {
     is_answered = true;
     locked_request.reset();
+    write.ownership_wait.reset();
   });
   std::optional<TaskScope> lock_probe;
   if (write.path == kDirect && !write.holds_lock && file.HasHandle(&Handle::WritesPages)) {
@@ -182,6 +186,8 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
     write.cached_write = node->BeginCachedWrite(write.range);
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
     scope.emplace().Spawn(HideWaitingWrite(write, is_owned));
+    if (!is_owned && CheckCancelled(flags.interrupt).ok())
+      write.ownership_wait.emplace().Spawn(UnblockUpdates(write));
   } else if (has_direct_handle && file.HasHandle(&Handle::WritesPages)) {
     // Not every kernel writes back a mapped page first. Its later writeback would undo this write.
     co_await updater_.DropPages(node, write.range);
@@ -190,6 +196,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   const bool is_synchronous = !flags.is_writeback && (flags.open_flags & O_DSYNC) != 0;
   Status status = co_await ApplyWrite(write, call.handle, std::move(data), flags);
   pending_write.reset();
+  write.ownership_wait.reset();
   if (write.cached_write) {
     write.cached_write->is_applied = status.ok();
     node->changed.NotifyAll();
@@ -207,6 +214,7 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   if (status.ok() && is_synchronous) status = co_await SyncWrite(node, call.handle);
   lock_probe.reset();
   if (locked_request) co_await FileUpdater::WaitForSizeStore(node);
+  while (write.has_permitted_growth && IsRaisingSize(call.node)) co_await node->changed.Wait();
   co_return status;
 }
 
@@ -225,6 +233,33 @@ Task<> FileCoherence::HideWaitingWrite(WriteCall& write, bool is_owned) {
   const Future<> drop = updater_.StartDrop(write.node, {write.range});
   co_await drop;
   write.ForgetCachedWrite();
+}
+
+// The caller keeps the inode lock, and perhaps that of its last page, while it awaits the
+// ownership. This lets the kernel follow the owner's changes meanwhile, until it is cancelled.
+Task<> FileCoherence::UnblockUpdates(WriteCall& write) {
+  const FileNodePointer node = write.node;
+  KernelFile& file = node->file;
+  co_await SleepFor(FileUpdater::kInodeLockTimeout);
+  const absl::Cleanup end_wait = [&file] {
+    file.pages().SetWrittenPageInvalid(false);
+    file.SetWaitingWrite(false);
+  };
+  if (node->cached_write == write.cached_write) {
+    co_await updater_.DropWrittenPages(node, write.range);
+    file.pages().SetWrittenPageInvalid(true);
+  }
+  // An append would copy the rest of its call below the new size. IsAppend refuses RWF_APPEND.
+  if (!write.HasOpenFlag(O_APPEND)) {
+    const uint64_t offset = write.range.begin;
+    write.has_explicit_offset = !file.IsOutdatedSize(offset) &&
+                                !file.kernel_size().Contains(offset) &&
+                                !file.MayBeTruncatedByOpen();
+    write.has_permitted_growth = true;
+    file.SetWaitingWrite(true);
+    updater_.RunActions(node);
+  }
+  while (true) co_await node->changed.Wait();
 }
 
 Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data,
@@ -293,7 +328,16 @@ Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle
 // nor RWF_NOAPPEND. The hint about them can refuse any write, but admits none that could replace
 // bytes of another host.
 Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
-  const KernelFile& file = write.node->file;
+  KernelFile& file = write.node->file;
+  write.ownership_wait.reset();
+  while (write.has_permitted_growth && IsRaisingSize(write.node->id)) {
+    co_await write.node->changed.Wait();
+  }
+  if (write.has_explicit_offset) {
+    HIVEFS_CO_TRY(CheckCancelled(write.flags.interrupt));  // Otherwise, it has the inode lock.
+    if (!file.MayBeTruncatedByOpen()) file.ResetOutdatedSizes();
+    co_return false;
+  }
   const uint64_t offset = write.range.begin;
   const bool has_append_mode = write.HasOpenFlag(O_APPEND);
   if (offset == file.size()) co_return write.is_append = has_append_mode;

@@ -24,7 +24,10 @@ class FileUpdater {
   void Stop();
   PaddedPageReaders& readers() { return readers_; }
   // Precedes a higher size, and follows the drop of the padded page.
-  Task<> WaitForReaders(FileNode& node) { return readers_.Wait(node); }
+  Task<> WaitForReaders(FileNode& node) {
+    if (node.blocked_invalidation_count > 0) readers_.RecordForcedDrop(node.id);
+    return readers_.Wait(node);
+  }
 
   void StartUpdate(const FileNodePointer& node);
   // Waits until the kernel has all earlier changes. Returns false if it keeps too high a size. This
@@ -58,6 +61,8 @@ class FileUpdater {
 
   Task<> RunAction(FileNodePointer node, Action action);
   Future<int> InvalidatePages(const FileNode& node, const std::vector<FileRange>& ranges);
+  // Omits the result of KernelPages::GetInvalidLockedPage.
+  Task<> InvalidateValidPages(FileNodePointer node, FileRange range);
   Task<> RemovePages(FileNodePointer node, Action action);
   // These return false if the last page has to be invalidated after all.
   Task<bool> RemovePagesUnderReaders(FileNodePointer node, Action action);

@@ -11,6 +11,7 @@ namespace {
 // A page that is mapped or in a pipe is never evicted.
 constexpr int kMaxEvictionCount = 8;
 constexpr Duration kFillRetryInterval = 10ms;
+constexpr Duration kLockedPageCheckInterval = 50ms;
 
 using Handle = KernelFile::Handle;
 using enum NodeAccess::PageState;
@@ -49,12 +50,11 @@ Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
   node->delays_opens = !has_reader;
   const std::optional<FileRange> page = action.padded_page;
   bool is_evicted = false;
-  if (page) {
+  if (page && page != file.pages().GetInvalidLockedPage()) {
     is_evicted = co_await WaitUntilEvicted(node, *page, true, kMaxEvictionCount) == kNotUpToDate;
   }
   // After a failed write, a page that is still mapped is not up to date, and so appears evicted.
-  const std::vector<FileRange> ranges{action.range};
-  co_await InvalidatePages(*node, ranges);
+  co_await InvalidateValidPages(node, action.range);
   node->delays_opens = false;
   // A READ reply may have padded the page again, before the invalidation reached it.
   if (is_evicted && !may_have_lost_page && !MayLosePages(file) && !node->has_surplus_pages &&
@@ -63,6 +63,28 @@ Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
   } else {
     readers_.RecordForcedDrop(node->id);
   }
+}
+
+Task<> FileUpdater::InvalidateValidPages(FileNodePointer node, FileRange range) {
+  const KernelPages& pages = node->file.pages();
+  std::vector<FileRange> ranges{range};
+  std::optional<FileRange> locked_page = pages.GetInvalidLockedPage();
+  if (!locked_page) {
+    const Future<int> invalidation = InvalidatePages(*node, ranges);
+    for (; !locked_page; locked_page = pages.GetInvalidLockedPage()) {
+      if (co_await AwaitFor(kLockedPageCheckInterval, invalidation)) co_return;
+    }
+    tasks_.Spawn([this, node, invalidation]() -> Task<> {
+      ++node->blocked_invalidation_count;
+      node->file.pages().BeginDrop();
+      co_await invalidation;
+      node->file.pages().EndDrop();
+      --node->blocked_invalidation_count;
+      readers_.RecordForcedDrop(node->id);
+    });
+  }
+  ranges = ExcludeRange(ranges, *locked_page);
+  co_await InvalidatePages(*node, ranges);
 }
 
 Task<bool> FileUpdater::RemovePagesUnderReaders(FileNodePointer node, Action action) {

@@ -7,8 +7,16 @@
 namespace hivefs {
 
 // kKernel uses the model of the kernel, and so does kKernelVisible, whose callers all have thread
-// ids. The last two void promises that the general workloads check, so each has its own workload.
-enum class SeedKind : uint8_t { kGeneral, kKernel, kKernelVisible, kJournalFaults, kFullPool };
+// ids. kKernelDirect models only the versions on which the other callers get direct I/O.
+// The last two void promises that the general workloads check, so each has its own workload.
+enum class SeedKind : uint8_t {
+  kGeneral,
+  kKernel,
+  kKernelVisible,
+  kKernelDirect,
+  kJournalFaults,
+  kFullPool
+};
 
 struct SeedOutcome {
   std::string violation;  // Empty if every checker passed.

@@ -8,6 +8,7 @@ namespace hivefs {
 // through it. With `is_fault_free`, no thread is starved, and no call may take as long as a lease.
 std::vector<std::unique_ptr<Workload>> CreateKernelWorkloads(WorkloadContext& context,
                                                              bool is_fault_free,
-                                                             bool has_hidden_callers);
+                                                             bool has_hidden_callers,
+                                                             bool has_new_kernels);
 
 }  // namespace hivefs

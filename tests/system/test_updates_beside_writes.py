@@ -1,0 +1,51 @@
+"""A host follows another host's changes while a cached write waits for the ownership."""
+
+import mmap
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.posix import open_descriptor
+from test_kernel_size import hold_lock, open_on_each_host
+
+pytestmark = pytest.mark.kernel
+
+
+def test_waiting_cached_write_delays_no_stat(mounts):
+    with open_on_each_host(mounts, os.O_RDWR) as (local, remote), ThreadPoolExecutor() as executor:
+        with hold_lock(remote):
+            os.write(remote, b"old ")
+            write = executor.submit(os.pwrite, local, b"x", 0)
+            time.sleep(0.3)
+            for size in (7, 10):
+                os.write(remote, b"new")
+                assert (mounts[0] / "log").stat().st_size == size
+            assert not write.done()
+        assert write.result() == 1
+        assert os.pread(local, 100, 0) == b"xld newnew"
+
+
+@pytest.mark.parametrize("is_cached", [False, True], ids=["locked_page", "cached_page"])
+@pytest.mark.parametrize("call_flags", [0, os.RWF_APPEND], ids=["overwrite", "append_flag"])
+def test_waiting_cached_write_delays_no_read_of_other_pages(mounts, is_cached, call_flags):
+    content = bytearray(b"o" * 100)
+    with open_on_each_host(mounts, os.O_RDWR) as (local, remote), ThreadPoolExecutor() as executor:
+        with hold_lock(remote):
+            os.write(remote, content)
+            assert os.fstat(local).st_size == len(content)
+            if is_cached:
+                assert os.pread(local, len(content), 0) == content
+            write = executor.submit(os.pwritev, local, [b"LOCAL"], 1, call_flags)
+            time.sleep(0.3)
+            for size in (9000, 9000, 20_000):
+                content = bytearray(os.urandom(size))
+                os.pwrite(remote, content, 0)
+                with open_descriptor(mounts[0] / "log", os.O_RDONLY) as reader:
+                    assert os.pread(reader, size, mmap.PAGESIZE) == content[mmap.PAGESIZE :]
+            assert not write.done()
+        assert write.result() == 5
+        offset = len(content) if call_flags else 1
+        content[offset : offset + 5] = b"LOCAL"
+        assert os.pread(local, 30_000, 0) == (mounts[1] / "log").read_bytes() == content
