@@ -456,3 +456,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [764](764-restored-ownership.md) A mounted host does not release an ownership that a restore has brought back (open)
 - [781](781-repeated-eintr-of-a-direct-write.md) A repeated direct write kept getting `EINTR`
 - [782](782-timeout-for-an-unknown-page.md) A write waited only 100 ms for a drop on a mount that cannot reach its nodes
+- [783](783-updates-beside-a-waiting-write.md) A waiting cached write blocked each `stat` of its file (partly open)
