@@ -38,6 +38,7 @@ simulation-test: build-tests
 	build/simulator --count=$(SEED_COUNT) --jobs=$(JOBS) --counters
 	build/simulator --count=40 --jobs=$(JOBS) --check-determinism
 	build/simulator --kind=kernel-visible --count=400 --jobs=$(JOBS)
+	build/simulator --kind=kernel-direct --seed=1001 --count=200 --jobs=$(JOBS)
 
 system-test: build-tests
 	$(PYTEST)

@@ -11,8 +11,10 @@ import sys
 
 import pytest
 
+from harness.async_io import mount_hidden
 from harness.commands import HIVEFS, run_command, wait_until
 from harness.posix import HIDDEN_CALLERS_ARE_DIRECT, expect_errno, open_descriptor, requires_root
+from test_synchronous_direct_io import advances_position_of_extension
 
 CALLER_SOURCE = """
 import concurrent.futures, fcntl, os, pathlib, sys
@@ -89,17 +91,17 @@ def test_container_reads_current_bytes(cluster, mounts, container):
 
 
 @requires_root
-@pytest.mark.kernel
-@pytest.mark.xfail(
-    not HIDDEN_CALLERS_ARE_DIRECT,
-    reason="io_uring would not advance the position of a direct handle",
-    strict=False,
+@pytest.mark.parametrize(
+    "is_probed", [pytest.param(True, marks=pytest.mark.kernel), False], ids=["probed", "unprobed"]
 )
-def test_hidden_caller_takes_no_page_for_its_reads(cluster, mounts):
+def test_hidden_caller_takes_no_page_for_its_reads(request, cluster, mounts, is_probed):
     """The mount could not wait for such a caller before it raises the size over that page."""
+    if not (HIDDEN_CALLERS_ARE_DIRECT or (is_probed and advances_position_of_extension(mounts))):
+        reason = "io_uring would not advance the position of a direct handle"
+        request.applymarker(pytest.mark.xfail(reason=reason, strict=False))
     (mounts[1] / "file").write_bytes(b"content")
     with (
-        cluster.mount_in_pid_namespace() as mount,
+        mount_hidden(cluster, is_probed) as mount,
         open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
     ):
         assert os.pread(descriptor, 100, 0) == b"content"

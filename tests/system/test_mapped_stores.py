@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from harness.async_io import mount_hidden
 from harness.commands import run_command
 from harness.files import MIB, generate_bytes, write_file
 from harness.posix import HIDDEN_CALLERS_ARE_DIRECT, open_descriptor
@@ -68,11 +69,16 @@ def count_lost_stores(mapping, offset, duration=1.5):
     return lost_count
 
 
-@pytest.fixture
-def mappable_mounts(ordinary_or_container_mounts, mounts):
-    if HIDDEN_CALLERS_ARE_DIRECT and ordinary_or_container_mounts != mounts:
+@pytest.fixture(params=["ordinary", "container"])
+def mappable_mounts(request, cluster, mounts):
+    """Like `ordinary_or_container_mounts`, but the container has asynchronous direct I/O."""
+    if request.param == "ordinary":
+        yield mounts
+        return
+    if HIDDEN_CALLERS_ARE_DIRECT:
         pytest.skip("a caller outside the mount's PID namespace has no shared mappings")
-    return ordinary_or_container_mounts
+    with mount_hidden(cluster, False, "setpriv", "--bounding-set", "-dac_read_search") as mount:
+        yield mount, mounts[1]
 
 
 def test_seeks_find_mapped_stores_and_the_remaining_holes(mappable_mounts):

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.async_io import mount_hidden
 from harness.commands import HIVEFS, wait_until
 from harness.files import MIB, generate_bytes, write_file
 from harness.posix import HIDDEN_CALLERS_ARE_DIRECT, open_descriptor, requires_root
@@ -92,7 +93,7 @@ def test_killed_process_with_a_writable_descriptor_drops_no_page(cluster):
 
 @pytest.mark.skipif(HIDDEN_CALLERS_ARE_DIRECT, reason="a hidden caller has no shared mappings")
 def test_close_by_a_hidden_caller_drops_no_page(cluster):
-    with cluster.mount_in_pid_namespace() as mount:
+    with mount_hidden(cluster, is_probed=False) as mount:
         write_file(mount / "file", b"." * PAGE_SIZE)
         with map_file(mount / "file") as (descriptor, mapping), read_into_mapping(cluster, mapping):
             os.close(os.dup(descriptor))

@@ -104,9 +104,12 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
                 .truncation_token = file.handles().at(reply.handle.value).truncation_token,
                 .appends = (flags & O_APPEND) != 0};
   const bool is_opener_visible = device_.GetNodeAccess().IsVisible(thread_id);
+  // A visible sole writer stays cached with synchronous direct I/O, and so drops no padded page.
+  const bool has_exact_position = HasExactDirectPosition(kernel_minor_version_, flags) ||
+                                  (has_synchronous_direct_io_ && !is_opener_visible);
   reply.direct_io = handle.is_direct =
-      !is_updated || ChooseDirectMode(file, handle, is_opener_visible, is_owned,
-                                      HasExactDirectPosition(kernel_minor_version_, flags));
+      !is_updated ||
+      ChooseDirectMode(file, handle, is_opener_visible, is_owned, has_exact_position);
   if (is_writable) node->RevokeFill(/*shrinks=*/false);
   file.SetHandle(reply.handle.value, handle);
   if (handle.ReadsPages()) {

@@ -54,10 +54,11 @@ def call_without_io_uring(function, *arguments, **options):
 
 
 @contextlib.contextmanager
-def mount_hidden(cluster, is_probed):
+def mount_hidden(cluster, is_probed, *command_prefix):
     """Like Cluster.mount_in_pid_namespace. Unless `is_probed`, the mount uses FUSE_ASYNC_DIO."""
     with contextlib.ExitStack() as stack:
-        start = functools.partial(stack.enter_context, cluster.mount_in_pid_namespace())
+        context = cluster.mount_in_pid_namespace(*command_prefix)
+        start = functools.partial(stack.enter_context, context)
         yield start() if is_probed else call_without_io_uring(start)
 
 

@@ -9,6 +9,6 @@ namespace hivefs {
 std::vector<std::unique_ptr<Workload>> CreateKernelWorkloads(WorkloadContext& context,
                                                              bool is_fault_free,
                                                              bool has_hidden_callers,
-                                                             bool has_new_kernels);
+                                                             bool caches_hidden_reads);
 
 }  // namespace hivefs
