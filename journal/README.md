@@ -457,3 +457,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [781](781-repeated-eintr-of-a-direct-write.md) A repeated direct write kept getting `EINTR`
 - [782](782-timeout-for-an-unknown-page.md) A write waited only 100 ms for a drop on a mount that cannot reach its nodes
 - [783](783-updates-beside-a-waiting-write.md) A waiting cached write blocked each `stat` of its file (partly open)
+- [784](784-direct-io-for-hidden-callers.md) A timeout still decided the bytes of a hidden reader (partly open)
+- [785](785-pinned-pages-on-ext4.md) The lost direct read into a mapping cannot be reported (open)
