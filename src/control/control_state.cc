@@ -102,7 +102,7 @@ Task<Status> ControlState::ModifyShardMap(std::function<Status(ShardMap&)> modif
     map.revocation_times = ListMissingRevocations(*current_map);
   HIVEFS_CO_TRY(modify(map));
   if (map == map_without_revocations_ && map.version >= min_version) co_return Status();
-  map.version = std::max(map.version + 1, min_version);
+  map.version = std::max({map.version + 1, map_version_ + 1, min_version});
   HIVEFS_CO_TRY(MergeRevocations(*current_map, map));
   HIVEFS_CO_TRY(ValidateNextShardMap(*current_map, map));
   co_return co_await CommitCommand(replica_, std::move(map));

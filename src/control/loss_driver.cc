@@ -1,5 +1,6 @@
 #include "control/loss_driver.h"
 
+#include "protocol/shard_map_validation.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -73,28 +74,16 @@ Task<> LossDriver::ResolveLosses() {
 Task<Status> LossDriver::SupersedeAbandonedMaps() {
   for (bool is_new_map = true; is_new_map;) {
     HIVEFS_CO_TRY(co_await gc_driver_.AwaitShardLeaders());
-    is_new_map = co_await FetchNewerMap();
+    is_new_map = co_await FetchNewestShardMap(router_, kMapFetchTimeout);
   }
   const int64_t seconds = std::max<int64_t>(environment_.GetWallTime().seconds, 0);
-  const uint64_t microseconds = seconds * 1'000'000;
+  const uint64_t microseconds = seconds * kMapVersionsPerSecond;
   const auto skip_node_ids = [clock_id = seconds - kNodeIdOriginSeconds](ShardMap& map) {
     uint32_t& id = map.last_node_id.value;
     id = clock_id > id && clock_id <= INT32_MAX ? clock_id : id + kMaxLostNodeIdCount;
     return Status();
   };
   co_return co_await state_.ModifyShardMap(skip_node_ids, microseconds);
-}
-
-// Returns whether the router has adopted the map of another node.
-Task<bool> LossDriver::FetchNewerMap() {
-  const auto map = router_.GetShardMap();
-  std::vector<Result<ShardMap>> replies = co_await CallNodes(
-      router_.GetEndpoint(), map->nodes, GetShardMapRequest{}, GetTime() + kMapFetchTimeout);
-  const uint64_t previous_version = router_.GetShardMap()->version;
-  for (Result<ShardMap>& reply : replies) {
-    if (reply.ok()) router_.UpdateShardMap(*std::move(reply));
-  }
-  co_return router_.GetShardMap()->version != previous_version;
 }
 
 }  // namespace hivefs

@@ -18,7 +18,6 @@ class LossDriver {
  private:
   Task<> ResolveLosses();
   Task<Status> SupersedeAbandonedMaps();
-  Task<bool> FetchNewerMap();
 
   Environment& environment_;
   ShardRouter& router_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/shard_map_validation.h"
 #include "protocol/voter_roles.h"
 #include "rpc/fan_out.h"
 
@@ -206,8 +207,14 @@ Task<Status> PlacementDriver::AdoptNewestMap() {
     const auto map = router_.GetShardMap();
     const NodeInfo* node = map->FindNode(id);
     if (node == nullptr || report.map_version <= map->version) continue;
-    router_.UpdateShardMap(HIVEFS_CO_TRY(co_await CallNode(
-        router_.GetEndpoint(), *node, GetShardMapRequest{}, GetTime() + kPollTimeout)));
+    ShardMap node_map = HIVEFS_CO_TRY(co_await CallNode(
+        router_.GetEndpoint(), *node, GetShardMapRequest{}, GetTime() + kPollTimeout));
+    if (IsForkedShardMap(*map, node_map)) {
+      const auto keep_map = [](ShardMap& /*map*/) { return Status(); };
+      HIVEFS_CO_TRY(
+          co_await state_.ModifyShardMap(keep_map, GetSupersedingVersion(*map, node_map)));
+    }
+    router_.UpdateShardMap(std::move(node_map));
   }
   co_return Status();
 }

@@ -16,11 +16,7 @@ constexpr Duration kNewMapDelay = 2s;
 // Under an outdated map, emptied nodes would found a group that has moved to other nodes.
 Task<> AdoptNewestPeerMap(ShardRouter& router) {
   const auto map = router.GetShardMap();
-  std::vector<Result<ShardMap>> replies = co_await CallNodes(
-      router.GetEndpoint(), map->nodes, GetShardMapRequest{}, GetTime() + kPeerMapTimeout);
-  for (Result<ShardMap>& reply : replies) {
-    if (reply.ok()) router.UpdateShardMap(*std::move(reply));
-  }
+  co_await FetchNewestShardMap(router, kPeerMapTimeout);
   if (router.GetShardMap() != map) co_await SleepFor(kNewMapDelay);
 }
 

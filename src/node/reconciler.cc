@@ -6,6 +6,7 @@
 #include "control/node_requests.h"
 #include "metadata/metadata_shard.h"
 #include "node/data_loss_reporter.h"
+#include "protocol/shard_map_validation.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs {
@@ -58,6 +59,17 @@ Task<> Reconciler::ExchangeShardMapWithPeer() {
   Result<ShardMap> map = co_await CallNode(*components_.endpoint, peer, GetShardMapRequest{},
                                            GetTime() + kPeerFetchInterval);
   if (!map.ok()) co_return;
+  if (IsForkedShardMap(*known_map, *map) &&
+      !co_await FetchNewestShardMap(*components_.router, kPeerFetchInterval)) {
+    // This history's control group may have no majority. Once the peer has adopted the map, the
+    // replicas compare their histories.
+    spdlog::warn("{} has the shard map of a history that lacks later nodes", peer.name);
+    ShardMap raised_map = *known_map;
+    raised_map.version = GetSupersedingVersion(*known_map, *map);
+    if (components_.router->GetShardMap() == known_map)
+      components_.router->UpdateShardMap(std::move(raised_map));
+    co_return;
+  }
   if (map->version < known_map->version)
     components_.endpoint->Send(peer.address, ShardId{}, SyncNodeRequest{.map = *known_map});
   components_.router->UpdateShardMap(*std::move(map));

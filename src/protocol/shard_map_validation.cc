@@ -29,4 +29,16 @@ Status ValidateNextShardMap(const ShardMap& current, const ShardMap& next) {
   return {};
 }
 
+bool IsForkedShardMap(const ShardMap& current, const ShardMap& other) {
+  return other.version >= current.version && other.last_node_id < current.last_node_id &&
+         other.version / kMapVersionsPerSecond == current.version / kMapVersionsPerSecond;
+}
+
+uint64_t GetSupersedingVersion(const ShardMap& current, const ShardMap& forked) {
+  // With whole steps, nodes that raise different maps get different versions.
+  constexpr uint64_t kVersionStep = 1000;
+  return current.version +
+         ((((forked.version - current.version) / kVersionStep) + 1) * kVersionStep);
+}
+
 }  // namespace hivefs

@@ -61,4 +61,16 @@ auto CallNodes(RpcEndpoint& endpoint, const std::vector<NodeInfo>& nodes, const 
   return AwaitAll(std::move(calls));
 }
 
+// Asks all nodes, and returns whether `router` has adopted the map of one.
+inline Task<bool> FetchNewestShardMap(ShardRouter& router, Duration timeout) {
+  const auto map = router.GetShardMap();
+  std::vector<Result<ShardMap>> replies = co_await CallNodes(
+      router.GetEndpoint(), map->nodes, GetShardMapRequest{}, GetTime() + timeout);
+  const uint64_t previous_version = router.GetShardMap()->version;
+  for (Result<ShardMap>& reply : replies) {
+    if (reply.ok()) router.UpdateShardMap(*std::move(reply));
+  }
+  co_return router.GetShardMap()->version != previous_version;
+}
+
 }  // namespace hivefs

@@ -103,7 +103,7 @@ std::shared_ptr<const ShardMap> ShardMapCache::GetMap() const {
 
 void ShardMapCache::UpdateMap(ShardMap map) {
   const std::lock_guard lock(mutex_);
-  if (map.version <= map_->version) return;
+  if (map.version <= map_->version || IsForkedShardMap(*map_, map)) return;
   if (const Status status = ValidateNextShardMap(*map_, map); !status.ok()) {
     spdlog::error("ignoring a shard map: {}", status.message());
     return;

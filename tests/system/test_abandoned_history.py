@@ -77,9 +77,52 @@ def test_map_of_a_later_node_removes_no_current_replica(start_cluster, replica_c
     assert "two histories" in cluster.run_admin("fsck", check=False).stderr
 
 
+def raise_map_version(cluster):
+    """Each revocation commits a map."""
+    credential = cluster.directory / "unused.pem"
+    shutil.copy(cluster.get_config_path("host-1").with_suffix(".pem"), credential)
+    for _ in range(40):
+        cluster.run_admin("credential", "renew", credential)
+        cluster.run_admin("credential", "revoke-older", credential)
+
+
+def test_later_history_can_be_kept_although_the_restored_map_is_newer(start_cluster):
+    cluster, *files = create_two_histories(start_cluster, replica_count=3)
+    raise_map_version(cluster)
+    keep_one_history(cluster, files, keeps_present=False)
+
+
+def test_newer_map_of_a_restored_machine_does_not_replace_a_running_pool(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, metadata_shards=2, fault_injection=True)
+    cluster.kill("node-0")
+    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
+    cluster.up(nodes=3)
+    cluster.collect_garbage()
+    cluster.kill("node-0")
+    backup.restore()
+    for peer in ("node-1", "node-2", "host-0"):
+        cluster.partition("node-0", peer=peer)
+
+    def start_restored_node():
+        election_count = count_log_lines(cluster, ["node-0"], "leads shard 2 ")
+        cluster.start("node-0")
+        wait_until(lambda: count_log_lines(cluster, ["node-0"], "leads shard 2 ") > election_count)
+
+    for _ in range(6):  # Each planned stop commits two maps.
+        start_restored_node()
+        cluster.run_cluster_command("stop", "node-0")
+    start_restored_node()
+    cluster.heal("*")
+    wait_until(lambda: list_forked_nodes(cluster) == ["node-0"])
+
+
 @pytest.mark.parametrize("replica_count, keeps_present", [(1, True), (3, True), (3, False)])
 def test_operator_can_keep_either_history(start_cluster, replica_count, keeps_present):
     cluster, *files = create_two_histories(start_cluster, replica_count)
+    keep_one_history(cluster, files, keeps_present)
+
+
+def keep_one_history(cluster, files, keeps_present):
     cluster.start(*LATER_NODES)
     wait_until(lambda: list_forked_nodes(cluster), timeout=60)
     cluster.kill("node-*")
