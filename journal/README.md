@@ -453,3 +453,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [762](762-fsck-before-the-recount.md) `fsck` asked again for a loss to be accepted
 - [763](763-indistinguishable-restores.md) Three cases that no process can recognize (open)
 - [764](764-restored-ownership.md) A mounted host does not release an ownership that a restore has brought back (open)
+- [765](765-newer-map-of-a-fork.md) The newer map of a fork hid the later nodes
+- [766](766-fsck-after-a-lost-directory-rename.md) `fsck` named intact files after a lost rename of a directory

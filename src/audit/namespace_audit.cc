@@ -47,11 +47,12 @@ void CheckLinks(InodeId id, const Inode& inode, const std::vector<FoundEntry>& e
     if (link_count == 0) {
       findings.AddInodeProblem(
           {entry.directory, fmt::format("has the dangling entry {} to inode {}", entry.name, id)});
-    } else if (MakeLinkKey(id, entry.type, entry.directory) !=
-               MakeLinkKey(id, inode.attributes.mode, inode.parent)) {
+    } else if (MakeLinkKey(id, entry.type, entry.directory, entry.name) !=
+               MakeLinkKey(id, inode.attributes.mode, inode.parent, inode.name)) {
       findings.AddInodeProblem(
           {entry.directory,
-           fmt::format("has the entry {}, whose inode has another type or parent", entry.name)});
+           fmt::format("has the entry {}, whose inode has another type or parent, or another name",
+                       entry.name)});
     }
   }
   if (link_count > 0 && entries.size() != GetExpectedEntryCount(inode)) {

@@ -51,7 +51,8 @@ Task<JsonValue> MakeReport(ShardRouter& router, const PoolAudit& audit,
     for (const FoundEntry& entry : entries) inodes.push_back(entry.directory);
   }
   const auto inode_paths = co_await FindInodePaths(
-      router, inodes, GetTime() + kCommandTimeout + kPathTimeout * inodes.size());
+      router, inodes, GetTime() + kCommandTimeout + kPathTimeout * inodes.size(),
+      /*checks_directories=*/true);
   std::map<InodeId, std::string> paths;
   for (const auto& [inode, path] : inode_paths) paths[inode] = path.Format(inode);
   const auto list_paths = [&](const std::vector<InodeId>& files) {

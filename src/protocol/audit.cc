@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/key.h"
 #include "protocol/shard_map.h"
 
 namespace hivefs {
 
-ChunkHash MakeLinkKey(InodeId inode, uint32_t type, InodeId parent) {
+ChunkHash MakeLinkKey(InodeId inode, uint32_t type, InodeId parent, std::string_view name) {
   const auto prefix = static_cast<uint16_t>(GetSlot(inode) * (kHashPrefixCount / kInodeSlotCount));
   ChunkHash key;
-  std::ranges::copy(MakeKey(prefix, inode, type & S_IFMT, S_ISDIR(type) ? parent : InodeId{}),
+  std::ranges::copy(MakeKey(prefix, inode, type & S_IFMT, S_ISDIR(type) ? parent : InodeId{},
+                            ComputeCrc32c(S_ISDIR(type) ? name : "")),
                     key.bytes.begin());
   return key;
 }

@@ -24,9 +24,9 @@ enum class RecountKind : uint8_t {
   kLinks,
 };
 
-// A sort key in the shape of a hash, whose prefix is 16 times the inode's slot. `parent` is
-// ignored unless the inode is a directory.
-ChunkHash MakeLinkKey(InodeId inode, uint32_t type, InodeId parent);
+// A sort key in the shape of a hash, whose prefix is 16 times the inode's slot. `parent` and `name`
+// are ignored unless the inode is a directory.
+ChunkHash MakeLinkKey(InodeId inode, uint32_t type, InodeId parent, std::string_view name);
 InodeId GetLinkKeyInode(const ChunkHash& key);
 
 // To a metadata leader, which scans its state at the audit's first request.

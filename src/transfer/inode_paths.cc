@@ -58,11 +58,11 @@ Task<ParentLinks> FetchParentLinks(ShardRouter& router, std::vector<InodeId> ino
 
 // Returns the linked files of `links` whose recorded names are not confirmed to lead to them. Sets
 // the error of each link that could not be checked.
-Task<std::set<InodeId>> FindStaleLinks(ShardRouter& router, ParentLinks& links,
-                                       TimePoint deadline) {
+Task<std::set<InodeId>> FindStaleLinks(ShardRouter& router, ParentLinks& links, TimePoint deadline,
+                                       bool checks_directories = false) {
   std::map<ShardId, std::vector<InodeId>> files;
   for (const auto& [inode, link] : links) {
-    if (link.is_directory || link.name_count == 0) continue;
+    if ((link.is_directory && !checks_directories) || link.name_count == 0) continue;
     files[router.GetShardMap()->GetMetadataShard(link.parent).id].push_back(inode);
   }
   std::set<InodeId> stale_files;
@@ -128,6 +128,15 @@ std::string JoinPath(const ParentLinks& links, InodeId inode) {
   return fmt::format("<inode {}>{}", inode, path);
 }
 
+// A restore can undo a directory's rename on only one of the two shards.
+bool HasStaleLink(const ParentLinks& links, const std::set<InodeId>& stale_inodes, InodeId inode) {
+  for (size_t depth = 0; depth < links.size() && links.contains(inode); ++depth) {
+    if (stale_inodes.contains(inode)) return true;
+    inode = links.at(inode).parent;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string InodePath::Format(InodeId inode) const {
@@ -135,9 +144,10 @@ std::string InodePath::Format(InodeId inode) const {
 }
 
 Task<std::map<InodeId, InodePath>> FindInodePaths(ShardRouter& router, std::vector<InodeId> inodes,
-                                                  TimePoint deadline) {
+                                                  TimePoint deadline, bool checks_directories) {
   ParentLinks links = co_await FetchParentLinks(router, inodes, deadline);
-  std::set<InodeId> stale_files = co_await FindStaleLinks(router, links, deadline);
+  std::set<InodeId> stale_files =
+      co_await FindStaleLinks(router, links, deadline, checks_directories);
   // The search is optional, so it leaves the caller half of the remaining time.
   const TimePoint now = GetTime();
   co_await FindOtherLinks(router, links, stale_files,
@@ -145,7 +155,8 @@ Task<std::map<InodeId, InodePath>> FindInodePaths(ShardRouter& router, std::vect
   std::map<InodeId, InodePath> paths;
   for (const InodeId inode : inodes) {
     const bool is_orphan = links[inode].parent && links[inode].name_count == 0;
-    paths[inode] = {JoinPath(links, inode), !is_orphan && !stale_files.contains(inode), is_orphan};
+    paths[inode] = {JoinPath(links, inode), !is_orphan && !HasStaleLink(links, stale_files, inode),
+                    is_orphan};
   }
   co_return paths;
 }

@@ -22,9 +22,10 @@ struct InodePath {
 };
 
 // Returns the last committed path of each of `inodes`, without disturbing their owners. An ancestor
-// that cannot be read appears as "<inode N>".
+// that cannot be read appears as "<inode N>". `checks_directories` also verifies their entries.
 Task<std::map<InodeId, InodePath>> FindInodePaths(ShardRouter& router, std::vector<InodeId> inodes,
-                                                  TimePoint deadline);
+                                                  TimePoint deadline,
+                                                  bool checks_directories = false);
 
 struct InodeAncestors {
   std::set<InodeId> directories;

@@ -36,3 +36,21 @@ def test_a_mounted_host_releases_an_ownership_of_the_backup(start_cluster):
     backup.restore()
     cluster.start("node-0", "host-1")
     subprocess.run(["timeout", "-sKILL", "4", "truncate", "-s1", remote], check=True)
+
+
+@pytest.mark.xfail(reason="node ids skip only after an accepted loss", strict=False)
+def test_restore_of_all_machines_repeats_no_node_id(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=0, metadata_shards=1, chunk_shards=1)
+    address = cluster.get_status()["nodes"][0]["address"].split(":")[0]
+    cluster.kill("node-0")
+    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
+
+    def add_node(name):
+        cluster.start("node-0")
+        cluster.run_admin("node", "add", f"{name}={address}:18000")
+        return cluster.get_status()["nodes"][1]["id"]
+
+    abandoned_id = add_node("abandoned")
+    cluster.kill("node-0")
+    backup.restore()
+    assert add_node("present") != abandoned_id

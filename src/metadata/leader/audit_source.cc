@@ -62,14 +62,14 @@ void SubtractUnsealedDeltas(const KeyValueIterator& row, Deltas& deltas) {
 
 void CountEntry(const KeyValueIterator& row, Deltas& deltas) {
   const StoredEntry entry = *Decode<StoredEntry>(row.value());
-  deltas.push_back({MakeLinkKey(entry.inode, entry.type, GetKeyInode(row)), 1});
+  deltas.push_back({MakeLinkKey(entry.inode, entry.type, GetKeyInode(row), entry.name), 1});
 }
 
 void SubtractLinks(const KeyValueIterator& row, Deltas& deltas) {
   const Inode inode = *Decode<Inode>(row.value());
   if (inode.id == kRootInode) return;
   const int64_t link_count = inode.attributes.link_count;
-  deltas.push_back({MakeLinkKey(inode.id, inode.attributes.mode, inode.parent),
+  deltas.push_back({MakeLinkKey(inode.id, inode.attributes.mode, inode.parent, inode.name),
                     -(inode.IsDirectory() ? std::min<int64_t>(link_count, 1) : link_count)});
 }
 

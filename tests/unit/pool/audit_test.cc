@@ -203,8 +203,10 @@ TEST_F(AuditTest, ReportsAWrongLinkCount) {
 TEST_F(AuditTest, ReportsAnUnreachableCycle) {
   const InodeId id = MakeInodeId(999'999, 0);
   PlantValue(map_.GetMetadataShard(id).id, MakeKey(metadata::kInodeTag, id),
-             EncodeToString(
-                 Inode{.id = id, .attributes = {.mode = S_IFDIR, .link_count = 3}, .parent = id}));
+             EncodeToString(Inode{.id = id,
+                                  .attributes = {.mode = S_IFDIR, .link_count = 3},
+                                  .parent = id,
+                                  .name = "self"}));
   PlantEntry(id, {"self", id, S_IFDIR});
   EXPECT_EQ(CountProblems(), (Counts{0, 0, 0, 0, 0, 1}));
 }
