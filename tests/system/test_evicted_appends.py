@@ -1,16 +1,21 @@
 """An append that the kernel divides into requests is whole or absent for other hosts."""
 
+import mmap
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.commands import wait_until
 from harness.files import MIB, generate_bytes
+from harness.posix import open_descriptor
 
 pytestmark = pytest.mark.skipif(
     not os.path.exists("/proc/thread-self/io"), reason="needs the kernel's I/O accounting"
 )
+
+UNCACHED_SYNC_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC
 
 
 @pytest.fixture
@@ -78,3 +83,50 @@ def test_an_append_that_ends_at_the_request_limit_is_visible_at_once(mounts):
         for size in 10 * [MIB, 96, 4000]:
             assert file.write(generate_bytes(size)) == size
             assert (mounts[1] / "log").stat().st_size == file.tell()
+
+
+def evict_killed_host(cluster):
+    cluster.kill("host-0")
+    cluster.heal("host-0")
+    cluster.run_admin("host", "evict", "host-0", "--force")
+
+
+@pytest.mark.parametrize("direct_flag", [0, os.O_DIRECT], ids=["O_SYNC", "O_DIRECT"])
+def test_an_eviction_leaves_no_part_of_an_uncached_synchronous_append(cluster, mounts, direct_flag):
+    content = bytes(2 * MIB) + generate_bytes(MIB // 2)  # The zeros commit without an upload.
+    with open_descriptor(mounts[0] / "log", UNCACHED_SYNC_FLAGS | direct_flag) as log:
+        cluster.drain(0)
+        cluster.partition("host-0", rate="10KiB")
+        assert os.write(log, content) == len(content)
+    time.sleep(1)
+    evict_killed_host(cluster)
+    assert (mounts[1] / "log").stat().st_size == 0
+    cluster.start("host-0")
+    wait_until(lambda: list(mounts[1].glob("lost+found/*/log")), 30)
+    assert next(mounts[1].glob("lost+found/*/log")).read_bytes() == content
+
+
+def test_a_synchronous_append_of_full_requests_commits_before_later_changes(cluster, mounts):
+    with (
+        open_descriptor(mounts[0] / "log", UNCACHED_SYNC_FLAGS) as log,
+        open_descriptor(mounts[0] / "table", UNCACHED_SYNC_FLAGS) as table,
+    ):
+        cluster.drain(0)
+        cluster.partition("host-0", rate="10KiB")
+        uncommitted = generate_bytes(MIB // 4)
+        assert os.write(log, mmap.mmap(-1, 2 * MIB)) == 2 * MIB
+        os.ftruncate(table, 1)
+        os.write(table, uncommitted)
+    time.sleep(1)
+    evict_killed_host(cluster)
+    assert [(mounts[1] / name).stat().st_size for name in ("log", "table")] == [2 * MIB, 1]
+
+
+def test_a_synchronous_append_can_exceed_the_journal(mounts):
+    content = generate_bytes(40 * MIB)
+    with open_descriptor(mounts[0] / "log", UNCACHED_SYNC_FLAGS) as log:
+        with ThreadPoolExecutor(1) as pool:
+            write = pool.submit(os.write, log, content)
+            while not write.done():
+                assert (mounts[1] / "log").stat().st_size in (0, len(content))
+        assert (mounts[1] / "log").read_bytes() == content

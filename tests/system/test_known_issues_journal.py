@@ -1,12 +1,11 @@
 """Open bugs of host recovery (README.md, "Known issues")."""
 
 import os
-import time
 
 import pytest
 
 from harness.commands import run_hivefs
-from harness.files import MIB, generate_bytes, overwrite_blocks
+from harness.files import overwrite_blocks
 from harness.offline_writes import open_while_partitioned, write_durably
 
 
@@ -43,18 +42,3 @@ def test_an_append_succeeds_after_another_host_has_rewritten_a_reverted_file(clu
     cluster.start("host-0")
     (mounts[1] / "log").write_bytes(b"rewritten")
     open(mounts[0] / "log", "ab").close()
-
-
-@pytest.mark.xfail(reason="no request marks the end of an uncached O_SYNC call", strict=False)
-def test_an_eviction_leaves_all_or_nothing_of_a_direct_synchronous_append(cluster, mounts):
-    content = bytes(2 * MIB) + generate_bytes(MIB)  # The zeros commit without an upload.
-    flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT | os.O_SYNC
-    with open(os.open(mounts[0] / "log", flags), "ab", buffering=0) as file:
-        cluster.partition("host-0", rate="10KiB")
-        write_durably(file.fileno(), content)
-    time.sleep(1)
-    cluster.kill("host-0")
-    cluster.heal("host-0")
-    cluster.run_admin("host", "evict", "host-0", "--force")
-    cluster.start("host-0")
-    assert (mounts[1] / "log").stat().st_size in (0, len(content))

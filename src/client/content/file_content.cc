@@ -119,8 +119,9 @@ void FileContent::Write(uint64_t offset, Buffer data, Timestamp time) {
   if (!data.empty() && !is_abandoned_) GetWriter().Write(offset, std::move(data), time);
 }
 
-void FileContent::SetAppendCall(std::optional<AppendCall> call) {
-  if (!is_abandoned_) GetWriter().SetAppendCall(std::move(call));
+void FileContent::WriteForCall(uint64_t offset, Buffer data, Timestamp time,
+                               std::optional<AppendCall> call) {
+  if (!is_abandoned_) GetWriter().WriteForCall(offset, std::move(data), time, std::move(call));
 }
 
 void FileContent::EndAppend() {

@@ -73,7 +73,8 @@ class FileContent {
   // Changes need the ownership and valid arguments. They are visible at once, and become records in
   // call order within a second. `time` is the new modify and change time.
   void Write(uint64_t offset, Buffer data, Timestamp time);
-  void SetAppendCall(std::optional<AppendCall> call);  // See FileWriter for these two.
+  // See FileWriter for these two.
+  void WriteForCall(uint64_t offset, Buffer data, Timestamp time, std::optional<AppendCall> call);
   void EndAppend();
   void PunchHole(uint64_t offset, uint64_t length, Timestamp time);
   // Any attribute change of the owned file, so that it is ordered with the writes. It truncates or

@@ -56,6 +56,35 @@ void FileWriter::Write(uint64_t offset, Buffer data, Timestamp time) {
   if (open_batch_cost_ >= GetMinBatchBytes() && sealed_.empty()) SealBatch(StreamCut::kNone);
 }
 
+void FileWriter::WriteForCall(uint64_t offset, Buffer data, Timestamp time,
+                              std::optional<AppendCall> call) {
+  std::shared_ptr<TentativeExposure> previous_exposure = std::exchange(exposure_, nullptr);
+  const bool continues_call = call == append_call_;
+  if (call && !call->may_continue) call.reset();
+  const bool may_confirm_call = call && call->is_confirmed_by_reply;
+  SetAppendCall(std::move(call));
+  Write(offset, std::move(data), time);
+  if (may_confirm_call) {
+    exposure_ = std::make_shared<TentativeExposure>();
+    EnqueueExposure();
+  }
+  if (previous_exposure && continues_call) {
+    scope_.Spawn(SupersedeWhenDurable(std::move(previous_exposure)));
+  } else if (previous_exposure) {
+    previous_exposure->Resolve(/*superseded=*/false);
+  }
+}
+
+// After an error, the call returns a short count, which confirms the bytes of `exposure`.
+Task<> FileWriter::SupersedeWhenDurable(std::shared_ptr<TentativeExposure> exposure) {
+  const absl::Cleanup expose = [&] { exposure->Resolve(/*superseded=*/false); };
+  const Promise<Status> flush;
+  StartFlush(flush);
+  Status status = co_await flush.GetFuture();
+  if (status.ok()) status = co_await journal_.SyncThrough(shard_.GetLastSequence());
+  exposure->Resolve(status.ok());
+}
+
 void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {
   const auto* change = std::get_if<SetAttributesOperation>(&operation);
   if (change == nullptr || change->size) EndAppend();  // The caller holds the inode lock.
@@ -87,13 +116,25 @@ void FileWriter::SetAppendCall(std::optional<AppendCall> call) {
   if (!std::exchange(is_monitoring_appends_, true)) scope_.Spawn(MonitorAppendCalls());
 }
 
+void FileWriter::EnqueueExposure() {
+  SealBatch(StreamCut::kForced);
+  cut_serial_ = StartChange(kChangeBacklogBytes);
+  EnqueueSealed(StagedRecord{
+      .operation = WriteOperation{.inode = view_->GetInode(), .min_size = view_->GetSize()},
+      .serial = cut_serial_,
+      .backlog_bytes = kChangeBacklogBytes,
+      .exposure = exposure_});
+}
+
 void FileWriter::EndAppend() {
   if (append_call_) {
     SetAppendCall(std::nullopt);
-    SealBatch(StreamCut::kForced);
-    cut_serial_ = StartChange(kChangeBacklogBytes);
-    const WriteOperation exposure{.inode = view_->GetInode(), .min_size = view_->GetSize()};
-    EnqueueSealed(StagedRecord{exposure, {}, cut_serial_, kChangeBacklogBytes});
+    if (exposure_) {
+      std::exchange(exposure_, nullptr)->Resolve(/*superseded=*/false);
+      CompleteFlushes();
+    } else {
+      EnqueueExposure();
+    }
   }
   for (const auto& [id, flush] : std::exchange(deferred_flushes_, {})) StartFlush(flush);
 }
@@ -142,6 +183,7 @@ void FileWriter::StartFlush(const Promise<Status>& flush) {
 
 void FileWriter::DiscardChanges(const Status& error) {
   scope_.CancelAll();
+  if (exposure_) exposure_->Resolve(/*superseded=*/false);
   journal_error_ = error;
   for (const auto& [id, flush] : std::exchange(deferred_flushes_, {})) flush.SetValue(error);
   CompleteFlushes();
@@ -283,7 +325,8 @@ Task<Status> FileWriter::JournalRecord(StagedRecord& record) {
       {.payload = {{.operation = std::move(record.operation), .generation = generation_}},
        .chunks = std::move(record.chunks),
        .byte_count = record.backlog_bytes,
-       .on_committed = on_committed});
+       .on_committed = on_committed,
+       .exposure = std::move(record.exposure)});
   co_return Status();
 }
 

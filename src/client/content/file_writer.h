@@ -26,12 +26,12 @@ class FileWriter {
   ~FileWriter();
 
   void Write(uint64_t offset, Buffer data, Timestamp time);
+  // Write, for a request of a system call. `call` is set if that may have several requests. The
+  // hive hides its bytes until its last request, another call's write, its return, or EndAppend.
+  void WriteForCall(uint64_t offset, Buffer data, Timestamp time, std::optional<AppendCall> call);
   // Queues a change that needs no chunking. `chunks` are stored, and there is one for each extent.
   void ApplyChange(Operation operation, PendingChunkList chunks = {});
   void FinishStream();
-  // Precedes each Write of a system call. `call` is set if more of its requests may follow. The
-  // hive hides its bytes until another call writes, until it has returned, or until EndAppend.
-  void SetAppendCall(std::optional<AppendCall> call);
   void EndAppend();
 
   bool IsDirty() const { return journaled_serial_ < last_serial_ || append_call_.has_value(); }
@@ -42,6 +42,9 @@ class FileWriter {
 
  private:
   void StartFlush(const Promise<Status>& flush);
+  void SetAppendCall(std::optional<AppendCall> call);
+  void EnqueueExposure();
+  Task<> SupersedeWhenDurable(std::shared_ptr<TentativeExposure> exposure);
   Task<> EndAppendIfReturned();
   Task<> MonitorAppendCalls();
   uint64_t StartChange(uint64_t backlog_bytes);
@@ -74,7 +77,8 @@ class FileWriter {
   uint64_t journaled_serial_ = 0;
 
   std::optional<AppendCall> append_call_;
-  Extension<uint64_t> append_offset_;  // Where that call has started.
+  Extension<uint64_t> append_offset_;            // Where that call has started.
+  std::shared_ptr<TentativeExposure> exposure_;  // Of the record after that call's latest request.
   // Flushes that await the answer whether that call has returned, by id.
   std::map<uint64_t, Promise<Status>> deferred_flushes_;
   uint64_t last_flush_id_ = 0;

@@ -2,6 +2,7 @@
 
 #include "chunking/chunker.h"
 #include "client/push/pending_chunk.h"
+#include "client/push/tentative_exposure.h"
 #include "protocol/operations.h"
 
 namespace hivefs {
@@ -42,6 +43,7 @@ struct StagedRecord {
   uint64_t backlog_bytes = 0;
   bool is_partial = false;  // The next record has the rest of the changes.
   TimePoint stage_time;
+  std::shared_ptr<TentativeExposure> exposure;
 };
 
 struct ChunkedBatch {

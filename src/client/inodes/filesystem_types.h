@@ -123,7 +123,7 @@ struct WriteFlags {
   std::function<Task<Result<bool>>()> is_append;
   // May refuse the write. Nothing suspends between this call and the change.
   std::function<Status()> check_caller;
-  // Precedes `is_append`. Returns the appending system call if more of its requests may follow.
+  // Precedes `is_append`. Returns the appending system call if it may have several requests.
   std::function<Task<std::optional<AppendCall>>()> find_append_call;
   Duration queue_time{};  // Counts towards FilesystemOptions::write_wait.
   InterruptFlag interrupt;

@@ -74,8 +74,11 @@ Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, W
   HIVEFS_CO_TRY(CheckRange(offset, length));
   HIVEFS_CO_TRY(BeginCommit(flags.interrupt));
   const Timestamp now = host_.GetWallTime();
-  if (!flags.is_writeback) inode.content->SetAppendCall(std::move(append_call));
-  inode.content->Write(offset, std::move(data), now);
+  if (flags.is_writeback) {
+    inode.content->Write(offset, std::move(data), now);
+  } else {
+    inode.content->WriteForCall(offset, std::move(data), now, std::move(append_call));
+  }
   RecordContentChange(inode, now);
   if ((open_flags & O_DSYNC) != 0) co_return co_await Sync(file->inode);
   co_return Status();

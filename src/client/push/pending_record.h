@@ -7,6 +7,7 @@
 
 #include "client/push/pending_chunk.h"
 #include "client/push/record_payload.h"
+#include "client/push/tentative_exposure.h"
 #include "protocol/shard_map.h"
 
 namespace hivefs {
@@ -21,11 +22,13 @@ struct PendingRecord {
   size_t payload_size = 0;
   size_t initial_chunk_count = 0;  // `chunks` is cleared if the record no longer needs them.
   TimePoint append_time;
+  std::shared_ptr<TentativeExposure> exposure;
 
   Sequence GetSequence() const { return payload.record.sequence; }
   bool IsSkipRecord() const {
     return std::holds_alternative<std::monostate>(payload.record.operation);
   }
+  bool HasUnresolvedExposure() const { return exposure && !exposure->is_superseded.has_value(); }
   // True if one of `inodes` is its subject, its target or a directory whose entries it changes.
   bool ChangesAnyInode(const std::set<InodeId>& inodes) const;
   // Stops the push of its chunks, and lets their Prepares end.

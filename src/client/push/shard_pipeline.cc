@@ -19,6 +19,8 @@ constexpr Duration kCommitDelay = 5ms;
 constexpr Duration kMaxCommitDelay = 50ms;
 constexpr Duration kPrepareReleaseDelay = 200ms;
 constexpr Duration kChunkStateCheckInterval = 250ms;
+// An append's next request can need capacity that only the commit of later records frees.
+constexpr Duration kExposureTimeout = 5s;
 
 }  // namespace
 
@@ -292,6 +294,13 @@ TimePoint ShardPipeline::ScheduleCommit() {
     if (!std::exchange(is_monitoring_, true)) scope_.Spawn(MonitorDiscardedFiles());
     return release_deadline_;
   }
+  if (record.HasUnresolvedExposure()) {
+    TentativeExposure& exposure = *record.exposure;
+    exposure.resolved = wakeup_;
+    exposure.deadline = std::min(exposure.deadline, GetTime() + kExposureTimeout);
+    if (GetTime() < exposure.deadline) return std::min(release_deadline_, exposure.deadline);
+    exposure.Resolve(/*superseded=*/false);
+  }
   if (record.payload.record.sequence <= awaited_sequence_) return GetTime();
   const TimePoint start_time = (record.chunks.empty() ? records_.back() : record).append_time;
   return std::min(
@@ -306,10 +315,14 @@ Task<Status> ShardPipeline::SendCommit() {
   size_t byte_count = 0;
   for (const PendingRecord& record : records_) {
     if (request.records.size() == kMaxCommitRecordCount || byte_count >= kMaxCommitBytes ||
-        FindUnstoredChunk(record.chunks) != nullptr) {
+        FindUnstoredChunk(record.chunks) != nullptr || record.HasUnresolvedExposure()) {
       break;
     }
     request.records.push_back(record.payload.record);
+    auto* write = std::get_if<WriteOperation>(&request.records.back().operation);
+    if (write != nullptr && record.exposure && record.exposure->is_superseded.value_or(false)) {
+      write->max_visible_size = 0;
+    }
     byte_count += record.payload_size;
   }
   if (!request.records.empty()) {

@@ -51,11 +51,7 @@ struct FileCoherence::WriteCall {
   }
 
   // O_DIRECT requests are concurrent, and only those with O_APPEND can wait and keep their order.
-  // No FSYNC need end an uncached call with O_DSYNC before it returns.
-  bool CanBeHidden() const {
-    return (!HasOpenFlag(O_DIRECT) || HasOpenFlag(O_APPEND)) &&
-           (path == Path::kCached || !HasOpenFlag(O_DSYNC));
-  }
+  bool CanBeHidden() const { return !HasOpenFlag(O_DIRECT) || HasOpenFlag(O_APPEND); }
 
   void RecordArrival(FileHandleId handle, bool has_synchronous_direct_io) {
     KernelFile& file = node->file;
@@ -232,7 +228,8 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
     if (co_await RepeatsCopy(write.node, handle, write.range.begin, data)) co_return Status();
   }
   flags.is_append = [&] { return IsAppend(write); };
-  if (write.CanBeHidden() && write.MayHaveSuccessor()) {
+  if (write.CanBeHidden() &&
+      (write.MayHaveSuccessor() || write.node->synchronous_appender == write.thread_id)) {
     flags.find_append_call = [&] { return FindAppendCall(write, handle); };
   }
   const Status status = co_await filesystem_.Write(handle, write.range.begin, data, flags);
@@ -314,12 +311,21 @@ Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
 Task<std::optional<AppendCall>> FileCoherence::FindAppendCall(WriteCall& write,
                                                               FileHandleId handle) {
   FileNode& node = *write.node;
+  node.synchronous_appender.reset();
   const bool has_append_mode = write.HasOpenFlag(O_APPEND);
   if (!has_append_mode && (write.range.begin != node.file.size() || node.plain_writer == handle)) {
     co_return std::nullopt;
   }
   auto call = co_await device_.GetNodeAccess().FindAppendCall(write.thread_id, has_append_mode);
-  if (!call && !has_append_mode) node.plain_writer = handle;
+  if (!call) {
+    if (!has_append_mode && write.MayHaveSuccessor()) node.plain_writer = handle;
+    co_return call;
+  }
+  call->may_continue = write.MayHaveSuccessor();
+  call->is_confirmed_by_reply =
+      write.path == WriteCall::Path::kDirect && write.HasOpenFlag(O_DSYNC);
+  if (call->may_continue && call->is_confirmed_by_reply)
+    node.synchronous_appender = write.thread_id;
   co_return call;
 }
 

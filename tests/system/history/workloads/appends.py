@@ -25,8 +25,8 @@ class Appender(Workload):
         flags = os.O_WRONLY | os.O_CREAT | open_flag | sync_flag | self.pick_direct_flag()
         session = next(self.unique_names)
         mode = {"has_append_mode": open_flag == os.O_APPEND, "open_time": time.time()}
-        # See "Durability" in docs/semantics.md. The mount decides whether a descriptor is cached.
-        is_divisible = bool(sync_flag or (flags & os.O_DIRECT and write_flag))
+        # See "Durability" in docs/semantics.md.
+        is_divisible = bool(flags & os.O_DIRECT and write_flag)
         with contextlib.ExitStack() as stack:
             opened_file = self.open_file(path, flags, unconfirmed_ids, details=mode)
             descriptor = stack.enter_context(opened_file)
