@@ -13,6 +13,10 @@ constexpr Duration kVisibilityDelay = 10s;
 constexpr size_t kMaxChunksPerWrite = 6;
 constexpr size_t kSharedContentVariantCount = 4;
 
+bool NamesOtherJournal(const Status& status) {
+  return status.message().find("another journal") != std::string::npos;
+}
+
 }  // namespace
 
 WorkloadContext::WorkloadContext(Simulator& simulator, SimulatedCluster& cluster,
@@ -58,17 +62,25 @@ void WorkloadContext::AcknowledgeLoss(const SimulatedHost& host, SimulatedMount&
 
 Task<Status> WorkloadContext::DrainHost(const SimulatedHost& host, SimulatedMount& mount) {
   uint64_t cause_count = CountLossCauses(host);
-  Status status = co_await mount.filesystem().Drain();
-  // A swapped disk can take a later journal of the host away.
-  const bool reports_other_journal = GetJournalLossCount(host) > 0 &&
-                                     status.message().find("another journal") != std::string::npos;
+  Status status = co_await DrainAndCheckCause(host, mount, drained_cause_counts_[host.name()]);
   if (status.ToErrno() == EIO &&
-      (mount.filesystem().GetHostStatus().has_unreported_loss || reports_other_journal)) {
+      (mount.filesystem().GetHostStatus().has_unreported_loss || NamesOtherJournal(status))) {
     AcknowledgeLoss(host, mount);
     cause_count = CountLossCauses(host);
-    status = co_await mount.filesystem().Drain();
+    status = co_await DrainAndCheckCause(host, mount, cause_count);
   }
   if (status.ok()) drained_cause_counts_[host.name()] = cause_count;
+  co_return status;
+}
+
+// A swapped disk can take a later journal of the host away.
+Task<Status> WorkloadContext::DrainAndCheckCause(const SimulatedHost& host, SimulatedMount& mount,
+                                                 uint64_t old_cause_count) {
+  const Status status = co_await mount.filesystem().Drain();
+  if (NamesOtherJournal(status) && !mount.filesystem().GetHostStatus().has_unreported_loss &&
+      (GetJournalLossCount(host) == 0 || CountLossCauses(host) == old_cause_count)) {
+    ReportViolation("drain", host.name() + " reports another journal without a new cause");
+  }
   co_return status;
 }
 

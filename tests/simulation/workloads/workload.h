@@ -92,6 +92,10 @@ class WorkloadContext {
     Duration reconnect_time{};
   };
 
+  // Reports a violation if the drain fails only for another journal of `host`, although
+  // CountLossCauses still equals `old_cause_count` or the host has had no journal fault.
+  Task<Status> DrainAndCheckCause(const SimulatedHost& host, SimulatedMount& mount,
+                                  uint64_t old_cause_count);
   uint64_t CountLossCauses(const SimulatedHost& host);
 
   Simulator& simulator_;
