@@ -1,6 +1,7 @@
 """What a host has committed stays readable after that host has failed."""
 
 import errno
+import fcntl
 import os
 
 from harness.files import KIB, MIB
@@ -30,3 +31,18 @@ def test_a_full_journal_disk_does_not_pass_for_a_full_pool(start_cluster):
     with expect_errno(errno.EIO), file:
         file.write(b" and not synced")
     assert (cluster.get_mount(1) / "file").read_bytes() == b"committed"
+
+
+def test_a_host_with_a_failed_journal_takes_no_exclusive_lock(start_cluster):
+    cluster = start_cluster(nodes=1, fault_injection=True)
+    first, second = cluster.get_mount(0), cluster.get_mount(1)
+    (second / "lock").touch()
+    cluster.run_cluster_command("disk-fault", "host-0", write_error=1)
+    with expect_errno(errno.EIO):
+        (first / "unrelated").write_bytes(b"x")
+    with open(first / "lock", "rb") as failed_file, open(second / "lock", "rb") as healthy_file:
+        with expect_errno(errno.EIO):
+            fcntl.flock(failed_file, fcntl.LOCK_EX)
+        fcntl.flock(failed_file, fcntl.LOCK_SH)
+        fcntl.flock(failed_file, fcntl.LOCK_UN)
+        fcntl.flock(healthy_file, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -138,6 +138,10 @@ Task<Result<bool>> LockManager::TryLock(OpenFilePointer file, SetLockOperation o
     status = co_await RefreshFile(file, /*needs_owner=*/!weaker_parts.empty(), wait, interrupt);
   }
   if (status.ok()) status = file->CheckNotStale();
+  // A failed mount cannot commit its writes, and so could not release the lock.
+  if (status.ok() && lock.type == LockType::kExclusive && !weaker_parts.empty()) {
+    status = host_.pipeline->GetPermanentFailure();
+  }
   if (status.ok() && is_downgrade) {
     status = co_await SendLocks(inode->id(), {lock}, /*wait=*/false, interrupt);
   }

@@ -49,6 +49,11 @@ bool RecordPipeline::HasUnsalvagedRecords() const {
 
 const Status& RecordPipeline::GetFailure() const { return session().failure().GetCurrentError(); }
 
+Status RecordPipeline::GetPermanentFailure() const {
+  const Status& error = session().failure().status();
+  return error.code() == ErrorCode::kFenced ? Status() : error;
+}
+
 Status RecordPipeline::CheckReply(MountId mount, const Status& status) const {
   if (mount != mount_) {
     return MakeError(ErrorCode::kFenced, "journal {:016x} was salvaged", mount.journal);

@@ -48,6 +48,7 @@ class RecordPipeline {
   // The error of the current session. kFenced starts a salvage, and a refused connection ends with
   // its cause. Others are permanent.
   const Status& GetFailure() const;
+  Status GetPermanentFailure() const;
   // Returns `status`, the reply to a request of `mount`, or kFenced if that mount has ended. A
   // reply of kFenced ends it.
   Status CheckReply(MountId mount, const Status& status) const;
