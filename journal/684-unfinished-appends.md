@@ -28,4 +28,4 @@ If no record follows the committed parts, an eviction drops them with no export;
 
 The audit accepts a cut by an eviction only for synchronous appends, and for `RWF_APPEND` with `O_DIRECT`. The simulator's kernel model has no count of calls, and so hides no append.
 
-**Tests.** `test_evicted_appends.py`. `test_an_eviction_leaves_all_or_nothing_of_a_direct_synchronous_append` is expected to fail.
+**Tests.** `test_evicted_appends.py`. Entry [822](822-synchronous-appends.md) adds uncached synchronous appends.

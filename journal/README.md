@@ -455,3 +455,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [764](764-restored-ownership.md) A mounted host does not release an ownership that a restore has brought back (open)
 - [765](765-newer-map-of-a-fork.md) The newer map of a fork hid the later nodes
 - [766](766-fsck-after-a-lost-directory-rename.md) `fsck` named intact files after a lost rename of a directory
+- [821](821-drain-checker-of-the-simulator.md) The simulator accepted any report of another journal
+- [822](822-synchronous-appends.md) An eviction left the first part of an uncached `O_SYNC` append
+- [823](823-acknowledgement-covered-later-journals.md) An acknowledgement hid the backlog of a later journal
+- [824](824-locks-of-a-failed-journal.md) A host with a failed journal took locks that it never released

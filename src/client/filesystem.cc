@@ -79,7 +79,7 @@ Task<Status> Filesystem::Drain() {
                               "Each drain fails until `hivefs drain --acknowledge-loss`");
 }
 
-void Filesystem::AcknowledgeLoss() { host_->context.pipeline->journal().AcknowledgeLostChanges(); }
+void Filesystem::AcknowledgeLoss() { host_->supervisor.AcknowledgeLoss(); }
 
 Task<Status> Filesystem::Shutdown() {
   for (const FileHandleId handle : host_->handles.ListHandles()) host_->handles.Close(handle);

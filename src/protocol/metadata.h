@@ -41,6 +41,8 @@ struct MountId {
   JournalId journal;
   uint64_t epoch = 0;
 
+  // Journal ids are random, so the sum identifies the mount.
+  uint64_t GetKey() const { return journal.value + epoch; }
   auto operator<=>(const MountId&) const = default;
 };
 
@@ -75,7 +77,8 @@ struct RegisterReply {
   // Another journal of this host may have uncommitted changes: the current copy of an outdated one,
   // or, for a new one, a journal whose mount is offline or silent.
   bool has_unreachable_changes = false;
-  Extension<bool> has_active_journal;  // For a new journal: see OtherJournalState::kActive.
+  // Another journal of this host has not departed, so a drain must send ListOtherMounts.
+  Extension<bool> has_active_journal;
 };
 
 // Fences earlier mounts and ends their shared locks. It precedes a mount's first change on a shard.
@@ -97,18 +100,19 @@ struct RegisterRequest {
   Extension<bool> is_new_journal;  // See RegisterReply::has_unreachable_changes. Not logged.
 };
 
-enum class OtherJournalState : uint8_t {
-  kDrained,      // None may have uncommitted changes.
-  kActive,       // Some may, and their mounts answer.
-  kUnreachable,  // One may, and its mount is offline or silent.
+// Describes the latest mounts of the journals that may have uncommitted changes.
+struct ListOtherMountsReply {
+  bool has_active_mount = false;           // One of them answers.
+  std::vector<uint64_t> unreachable_keys;  // MountId::GetKey of those that are offline or silent.
 };
 
 // Asks for the state of the calling host's journals other than that of `mount`.
-struct CheckOtherJournalsRequest {
-  static constexpr Method kMethod{"metadata.CheckOtherJournals", kAllRoles};
-  using Reply = OtherJournalState;
+struct ListOtherMountsRequest {
+  static constexpr Method kMethod{"metadata.ListOtherMounts", kAllRoles};
+  using Reply = ListOtherMountsReply;
 
   MountId mount;
+  std::vector<uint64_t> ignored_keys;
 };
 
 // Follows a clean unmount. The shard stops listing and querying the journal until its next

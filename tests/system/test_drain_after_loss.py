@@ -125,14 +125,35 @@ def test_a_drain_fails_once_an_earlier_mount_has_ended_with_a_backlog(
         run_hivefs("drain", mount, "--timeout", 60)
 
 
-def test_a_drain_fails_while_a_later_journal_has_a_backlog(cluster, mounts):
+def assert_later_journal_is_reported(cluster, name):
+    """Host 0 syncs the file `name` to a new journal, crashes, and returns to its first journal."""
     disk = cluster.directory / "host-0"
     cluster.run_cluster_command("stop", "host-0")
     first_disk = disk.rename(f"{disk}.first")
     cluster.start("host-0")
-    with open_while_partitioned(cluster, ["frame"]) as descriptors:
-        write_durably(descriptors["frame"], b"synced")
-    disk.rename(f"{disk}.second")
+    run_hivefs("drain", cluster.get_mount(0), "--timeout", 60, "--acknowledge-loss")
+    with open_while_partitioned(cluster, [name]) as descriptors:
+        write_durably(descriptors[name], b"synced")
+    disk.rename(f"{disk}.{name}")
     first_disk.rename(disk)
     cluster.start("host-0")
-    assert "another journal" in run_hivefs("drain", mounts[0], "--timeout", 60, check=False).stderr
+    result = run_hivefs("drain", cluster.get_mount(0), "--timeout", 60, check=False)
+    assert "another journal" in result.stderr
+
+
+def test_a_drain_fails_while_a_later_journal_has_a_backlog(cluster):
+    assert_later_journal_is_reported(cluster, "frame")
+
+
+def test_an_acknowledgement_covers_no_later_journal(cluster, mounts):
+    with open_while_partitioned(cluster, ["exported"]) as descriptors:
+        write_durably(descriptors["exported"], b"synced")
+    cluster.run_admin("host", "evict", "host-0")
+    cluster.start("host-0")
+    run_hivefs("drain", mounts[0], "--timeout", 60, "--acknowledge-loss")
+    assert_later_journal_is_reported(cluster, "second")
+    run_hivefs("drain", mounts[0], "--timeout", 60, "--acknowledge-loss")
+    cluster.cut_power("host-0")
+    cluster.start("host-0")
+    cluster.drain(0)
+    assert_later_journal_is_reported(cluster, "third")

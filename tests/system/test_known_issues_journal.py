@@ -1,11 +1,12 @@
 """Open bugs of host recovery (README.md, "Known issues")."""
 
 import os
+import time
 
 import pytest
 
 from harness.commands import run_hivefs
-from harness.files import overwrite_blocks
+from harness.files import MIB, generate_bytes, overwrite_blocks
 from harness.offline_writes import open_while_partitioned, write_durably
 
 
@@ -42,3 +43,21 @@ def test_an_append_succeeds_after_another_host_has_rewritten_a_reverted_file(clu
     cluster.start("host-0")
     (mounts[1] / "log").write_bytes(b"rewritten")
     open(mounts[0] / "log", "ab").close()
+
+
+@pytest.mark.xfail(reason="the hive can hide only bytes beyond the file's size", strict=False)
+def test_an_eviction_leaves_all_or_nothing_of_an_overwrite(cluster, mounts):
+    old_content = generate_bytes(3 * MIB, seed=1)
+    content = bytes(2 * MIB) + generate_bytes(MIB)  # The zeros commit without an upload.
+    (mounts[0] / "image").write_bytes(old_content)
+    with open(mounts[0] / "image", "r+b", buffering=0) as file:
+        cluster.drain(0)
+        cluster.partition("host-0", rate="10KiB")
+        write_durably(file.fileno(), content)
+    time.sleep(1)
+    cluster.kill("host-0")
+    cluster.heal("host-0")
+    cluster.run_admin("host", "evict", "host-0", "--force")
+    cluster.start("host-0")
+    is_whole = (mounts[1] / "image").read_bytes() in (old_content, content)
+    assert is_whole

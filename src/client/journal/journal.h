@@ -120,10 +120,14 @@ class Journal {
   virtual void RecordRegistration() = 0;
   // True from the creation of the file until all shards have answered one mount's registration.
   virtual bool IsNew() const = 0;
-  // The same, and then until no other mount of the host owns an inode. AcknowledgeLostChanges ends
-  // both.
+  // The same, and then until no other mount of the host, except for acknowledged ones, owns an
+  // inode.
   virtual bool WatchesOtherJournals() const = 0;
   virtual void RecordCompleteRegistration(bool has_active_journal) = 0;
+  // The MountId::GetKey values of the host's other mounts whose loss an operator has acknowledged.
+  // The latest 32 are kept, and stored like HasLostChanges.
+  virtual std::vector<uint64_t> ListAcknowledgedMounts() const = 0;
+  virtual void AcknowledgeMount(uint64_t key) = 0;
 
   virtual uint64_t GetCapacityBytes() const = 0;
   virtual uint64_t GetUsedBytes() const = 0;

@@ -51,6 +51,7 @@ struct JournalSuperblock {
   JournalMarks marks;
   JournalOrigin origin;  // At the last mount.
   StoredRevertedInodes reverted_inodes;
+  std::array<uint64_t, 32> acknowledged_mounts{};  // Newest first. Unused ones are 0.
 };
 
 // Returns a whole slot.

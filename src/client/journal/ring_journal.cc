@@ -15,9 +15,8 @@ constexpr uint64_t kMaxGroupBytes = 2 * kMiB;
 constexpr size_t kMaxGroupRecordCount = 1024;
 // Below this size, waking a worker takes longer than the copy.
 constexpr uint64_t kMaxInlineEncodeBytes = 256 * kKiB;
-// Values of the mark `is_new`.
+// A value of the mark `is_new`.
 constexpr uint32_t kRegisteredAndWatching = 2;
-constexpr uint32_t kOtherJournalsAcknowledged = 3;
 // The most that closing a group adds, apart from its labels.
 constexpr uint64_t kGroupEndBytes = sizeof(JournalEntryHeader) + kDiskBlockSize;
 
@@ -297,6 +296,7 @@ Task<> RingJournal::RunTimerLoop() {
 
 bool RingJournal::IsSuperblockDue() const {
   return requested_generation_ > durable_.generation || marks_ != durable_.marks ||
+         acknowledged_mounts_ != durable_.acknowledged_mounts ||
          reverted_inodes_.change_count() != durable_.reverted_inodes.change_count ||
          durable_.synced_position < std::min(requested_sync_position_, synced_.position) ||
          head_.position + kJournalWriteLimitStep / 2 > durable_.write_limit ||
@@ -316,6 +316,7 @@ JournalSuperblock RingJournal::BuildSuperblock() {
   superblock.synced_sequence = synced_.sequence;
   superblock.write_limit = head_.position + kJournalWriteLimitStep;
   superblock.marks = marks_;
+  superblock.acknowledged_mounts = acknowledged_mounts_;
   superblock.reverted_inodes = reverted_inodes_.Encode();
   return superblock;
 }
@@ -327,7 +328,7 @@ void RingJournal::RecordLostChanges(const std::set<InodeId>& reverted_inodes) {
 }
 
 void RingJournal::AcknowledgeLostChanges() {
-  if (HasLostChanges() || WatchesOtherJournals()) marks_.is_new = kOtherJournalsAcknowledged;
+  if (IsNew()) marks_.is_new = kRegisteredAndWatching;
   marks_.has_lost_changes = 0;
   reverted_inodes_.Clear();
   sync_requested_.NotifyAll();
@@ -344,12 +345,18 @@ void RingJournal::RecordRegistration() {
   sync_requested_.NotifyAll();
 }
 
-bool RingJournal::WatchesOtherJournals() const {
-  return marks_.is_new != 0 && marks_.is_new != kOtherJournalsAcknowledged;
+std::vector<uint64_t> RingJournal::ListAcknowledgedMounts() const {
+  return {acknowledged_mounts_.begin(), std::ranges::find(acknowledged_mounts_, 0)};
+}
+
+void RingJournal::AcknowledgeMount(uint64_t key) {
+  if (std::ranges::count(acknowledged_mounts_, key) > 0) return;
+  std::shift_right(acknowledged_mounts_.begin(), acknowledged_mounts_.end(), 1);
+  acknowledged_mounts_.front() = key;
+  sync_requested_.NotifyAll();
 }
 
 void RingJournal::RecordCompleteRegistration(bool has_active_journal) {
-  if (has_active_journal && marks_.is_new == kOtherJournalsAcknowledged) return;
   if (!has_active_journal && marks_.is_new == 0) return;
   marks_.is_new = has_active_journal ? kRegisteredAndWatching : 0;
   sync_requested_.NotifyAll();

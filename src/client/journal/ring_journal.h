@@ -58,8 +58,10 @@ class RingJournal final : public Journal {
   Task<Status> MarkSkippedRecords() override;
   void RecordRegistration() override;
   bool IsNew() const override { return marks_.is_new == 1; }
-  bool WatchesOtherJournals() const override;
+  bool WatchesOtherJournals() const override { return marks_.is_new != 0; }
   void RecordCompleteRegistration(bool has_active_journal) override;
+  std::vector<uint64_t> ListAcknowledgedMounts() const override;
+  void AcknowledgeMount(uint64_t key) override;
 
   uint64_t GetCapacityBytes() const override { return durable_.capacity; }
   uint64_t GetUsedBytes() const override { return head_.position - tail_position_; }
@@ -104,6 +106,7 @@ class RingJournal final : public Journal {
   JournalSuperblock durable_;  // The last synced superblock.
   Status error_;
   JournalMarks marks_ = durable_.marks;
+  decltype(durable_.acknowledged_mounts) acknowledged_mounts_ = durable_.acknowledged_mounts;
   RevertedInodes reverted_inodes_{durable_.reverted_inodes};
 
   // head_ >= closed_position_ >= written_ >= synced_.

@@ -112,17 +112,48 @@ Task<> JournalSupervisor::RecordCompleteRegistration() {
   }
 }
 
-Task<Result<bool>> JournalSupervisor::HasUnreachableChanges() {
-  if (!journal_.WatchesOtherJournals()) co_return false;
+Task<Result<ListOtherMountsReply>> JournalSupervisor::ListOtherMounts() {
   const auto map = router_.GetShardMap();
-  const CheckOtherJournalsRequest request{pipeline_.GetMountId()};
-  const std::vector<OtherJournalState> states =
+  const ListOtherMountsRequest request{pipeline_.GetMountId(), journal_.ListAcknowledgedMounts()};
+  const std::vector<ListOtherMountsReply> replies =
       HIVEFS_CO_TRY(CollectValues(co_await CallShards(router_, map->metadata_shards, request)));
-  const OtherJournalState state = std::ranges::max(states);
-  if (state == OtherJournalState::kDrained) {
+  ListOtherMountsReply others;
+  for (const ListOtherMountsReply& reply : replies) {
+    others.has_active_mount |= reply.has_active_mount;
+    std::ranges::copy(reply.unreachable_keys, std::back_inserter(others.unreachable_keys));
+  }
+  co_return others;
+}
+
+Task<Result<bool>> JournalSupervisor::HasUnreachableChanges() {
+  if (is_acknowledging_) co_await acknowledgement_ended_.Wait();
+  if (!journal_.WatchesOtherJournals()) co_return false;
+  const ListOtherMountsReply others = HIVEFS_CO_TRY(co_await ListOtherMounts());
+  if (!others.has_active_mount && others.unreachable_keys.empty()) {
     journal_.RecordCompleteRegistration(/*has_active_journal=*/false);
   }
-  co_return state == OtherJournalState::kUnreachable;
+  co_return !others.unreachable_keys.empty();
+}
+
+void JournalSupervisor::AcknowledgeLoss() {
+  const bool may_have_error = journal_.HasLostChanges() || journal_.WatchesOtherJournals();
+  journal_.AcknowledgeLostChanges();
+  if (!may_have_error || std::exchange(is_acknowledging_, true)) return;
+  scope_.Spawn([this]() -> Task<> {
+    // After an error, the next drain still reports those mounts.
+    std::ignore = co_await AcknowledgeUnreachableMounts();
+    is_acknowledging_ = false;
+    acknowledgement_ended_.NotifyAll();
+  });
+}
+
+Task<Status> JournalSupervisor::AcknowledgeUnreachableMounts() {
+  for (auto& [id, shard] : pipeline_.session().shards()) {
+    HIVEFS_CO_TRY(co_await shard.WaitUntilRegistered());
+  }
+  const ListOtherMountsReply others = HIVEFS_CO_TRY(co_await ListOtherMounts());
+  for (const uint64_t key : others.unreachable_keys) journal_.AcknowledgeMount(key);
+  co_return co_await journal_.Checkpoint();
 }
 
 Task<> JournalSupervisor::ReportReplay(size_t record_count, TimePoint start_time) {

@@ -40,12 +40,16 @@ class JournalSupervisor {
   // Whether changes from before this journal's creation may be in another journal of the host whose
   // mount does not answer. It asks the shards only while Journal::WatchesOtherJournals.
   Task<Result<bool>> HasUnreachableChanges();
+  // Ends Journal::HasLostChanges, and the errors for the other mounts that are unreachable now.
+  void AcknowledgeLoss();
 
  private:
   RegisterRequest MakeRegisterRequest() const;
   void CreateSession(uint64_t salvaged_record_count);
   void StartShards(ShardRegistrations registrations);
   Task<> RecordCompleteRegistration();
+  Task<Result<ListOtherMountsReply>> ListOtherMounts();
+  Task<Status> AcknowledgeUnreachableMounts();
   Task<> ReportReplay(size_t record_count, TimePoint start_time);
   Task<> HandleRefusal(RefusedRecords refused);
   Task<> SalvageWhenFenced();
@@ -60,6 +64,8 @@ class JournalSupervisor {
   const std::function<void(const OwnershipLoss&)> on_loss_;
   std::vector<uint64_t> mount_nonces_;
   Notifier salvage_ended_;
+  bool is_acknowledging_ = false;
+  Notifier acknowledgement_ended_;
   TaskScope scope_;
 };
 

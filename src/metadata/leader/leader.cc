@@ -1,5 +1,7 @@
 #include "metadata/leader/leader.h"
 
+#include "async/wait.h"
+
 namespace hivefs::metadata {
 namespace {
 
@@ -9,29 +11,41 @@ bool MayHoldChanges(Tables& tables, JournalId id) {
   return tables.GetJournal(id).awaits_salvage || !tables.ListInodes(MakeKey(kOwnerTag, id)).empty();
 }
 
-// The journals of `host_name`, except for `ignored`, that may hold uncommitted changes.
-std::vector<JournalId> ListUndrainedJournals(Tables& tables, const std::string& host_name,
-                                             JournalId ignored) {
-  std::vector<JournalId> ids;
-  for (const auto& [id, journal] : tables.ListHostJournals()) {
-    if (journal.host_name == host_name && id != ignored && MayHoldChanges(tables, id))
-      ids.push_back(id);
-  }
-  return ids;
+// A request of a crashed mount can still be pending, and give its journal an ownership.
+bool HasOtherJournal(Tables& tables, const std::string& host_name, JournalId own_id) {
+  return std::ranges::any_of(tables.ListHostJournals(), [&](const auto& entry) {
+    const auto& [id, journal] = entry;
+    const bool may_acquire = journal.presence == JournalPresence::kPresent && !journal.is_evicted;
+    return journal.host_name == host_name && id != own_id &&
+           (may_acquire || MayHoldChanges(tables, id));
+  });
 }
 
-Task<OtherJournalState> CheckOtherJournals(const ShardContext& context, HostCaller& hosts,
-                                           std::string host_name, JournalId ignored,
-                                           bool awaits_connection) {
+Task<ListOtherMountsReply> CheckOtherJournals(const ShardContext& context, HostCaller& hosts,
+                                              std::string host_name, ListOtherMountsRequest request,
+                                              bool awaits_connection) {
   const std::set<JournalId> connected = context.router.GetEndpoint().ListConnectedJournals();
-  OtherJournalState state = OtherJournalState::kDrained;
-  for (const JournalId id : ListUndrainedJournals(context.tables, host_name, ignored)) {
-    if (!awaits_connection && !connected.contains(id)) co_return OtherJournalState::kUnreachable;
-    if (!co_await hosts.Call(id, PingHostRequest{}, kOwnerSilenceTimeout))
-      co_return OtherJournalState::kUnreachable;
-    state = OtherJournalState::kActive;
+  ListOtherMountsReply reply;
+  const auto ping_mount = [&](MountId mount) -> Task<> {
+    bool has_replied = awaits_connection || connected.contains(mount.journal);
+    if (has_replied) {
+      has_replied =
+          (co_await hosts.Call(mount.journal, PingHostRequest{}, kOwnerSilenceTimeout)).has_value();
+    }
+    reply.has_active_mount |= has_replied;
+    if (!has_replied) reply.unreachable_keys.push_back(mount.GetKey());
+  };
+  std::vector<Task<>> pings;
+  for (const auto& [id, journal] : context.tables.ListHostJournals()) {
+    const MountId mount{id, journal.epoch};
+    if (journal.host_name == host_name && id != request.mount.journal &&
+        std::ranges::count(request.ignored_keys, mount.GetKey()) == 0 &&
+        MayHoldChanges(context.tables, id)) {
+      pings.push_back(ping_mount(mount));
+    }
   }
-  co_return state;
+  co_await AwaitAll(std::move(pings));
+  co_return reply;
 }
 
 }  // namespace
@@ -74,23 +88,24 @@ Task<Result<RegisterReply>> Leader::RegisterMount(RegisterCommand command) {
   const MountId mount = command.request.mount;
   if (reply.is_outdated) {
     reply.has_unreachable_changes = MayHoldChanges(context_.tables, mount.journal);
-  } else if (is_new_journal) {
-    const OtherJournalState state = co_await CheckOtherJournals(
-        context_, hosts_, command.caller.name, mount.journal, /*awaits_connection=*/false);
-    reply.has_unreachable_changes = state == OtherJournalState::kUnreachable;
-    if (state == OtherJournalState::kActive) reply.has_active_journal = true;
-  } else if (!ListUndrainedJournals(context_.tables, command.caller.name, mount.journal).empty()) {
-    // An older journal only watches the other, whose own mount may be about to return.
+  } else if (HasOtherJournal(context_.tables, command.caller.name, mount.journal)) {
     reply.has_active_journal = true;
+    // An older journal only watches the other, whose own mount may be about to return.
+    if (is_new_journal) {
+      const ListOtherMountsRequest request{mount};
+      const ListOtherMountsReply others = co_await CheckOtherJournals(
+          context_, hosts_, command.caller.name, request, /*awaits_connection=*/false);
+      reply.has_unreachable_changes = !others.unreachable_keys.empty();
+    }
   }
   co_return reply;
 }
 
 // After this node's restart, a live mount needs time to connect again.
-Task<Result<OtherJournalState>> Leader::RecheckOtherJournals(std::string host_name,
-                                                             JournalId ignored) {
+Task<Result<ListOtherMountsReply>> Leader::RecheckOtherJournals(std::string host_name,
+                                                                ListOtherMountsRequest request) {
   HIVEFS_CO_TRY(co_await context_.replica.AwaitReadBarrier());
-  co_return co_await CheckOtherJournals(context_, hosts_, std::move(host_name), ignored,
+  co_return co_await CheckOtherJournals(context_, hosts_, std::move(host_name), std::move(request),
                                         /*awaits_connection=*/true);
 }
 

@@ -41,8 +41,8 @@ class Leader {
       co_return co_await audit_source_.Handle(std::move(request));
     } else if constexpr (std::is_same_v<Request, RegisterRequest>) {
       co_return co_await RegisterMount({request, caller});
-    } else if constexpr (std::is_same_v<Request, CheckOtherJournalsRequest>) {
-      co_return co_await RecheckOtherJournals(caller.name, request.mount.journal);
+    } else if constexpr (std::is_same_v<Request, ListOtherMountsRequest>) {
+      co_return co_await RecheckOtherJournals(caller.name, request);
     } else if constexpr (std::is_same_v<Request, EvictJournalRequest>) {
       co_return co_await EvictJournal(request.journal);
     } else {
@@ -61,7 +61,8 @@ class Leader {
 
   Task<> StartTerm();
   Task<Result<RegisterReply>> RegisterMount(RegisterCommand command);
-  Task<Result<OtherJournalState>> RecheckOtherJournals(std::string host_name, JournalId ignored);
+  Task<Result<ListOtherMountsReply>> RecheckOtherJournals(std::string host_name,
+                                                          ListOtherMountsRequest request);
   Task<Result<EmptyReply>> EvictJournal(JournalId journal);
   // A host acts only under the journal ids that it registered.
   Status AdmitCaller(const Identity& caller, JournalId journal);
