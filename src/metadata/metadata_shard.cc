@@ -11,9 +11,9 @@ class MetadataShard final : public StateMachine {
  public:
   MetadataShard(Environment& environment, ShardRouter& router, Replica& replica,
                 std::string spill_directory)
-      : state_(replica.GetStore()), context_{environment,    router,
-                                             replica,        state_.tables,
-                                             state_.intents, std::move(spill_directory)} {
+      : state_(replica.GetStore()),
+        context_{environment,   router,         replica,
+                 state_.tables, state_.intents, std::move(spill_directory)} {
     ServeRequests();
   }
 

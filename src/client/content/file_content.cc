@@ -108,8 +108,9 @@ Task<Result<uint64_t>> FileContent::Seek(uint64_t offset, int whence) {
 
 Task<Status> FileContent::WaitForCapacity(uint64_t byte_count) {
   const Semaphore::Permit permit = co_await admission_mutex_.Acquire();
-  HIVEFS_CO_TRY(
-      co_await pipeline_.session().WaitForWriteCapacity(GetShard(), view_->backlog_bytes));
+  const auto blocks_commits = [this] { return writer_ && writer_->BlocksCommits(); };
+  HIVEFS_CO_TRY(co_await pipeline_.session().WaitForWriteCapacity(GetShard(), view_->backlog_bytes,
+                                                                  blocks_commits));
   HIVEFS_CO_TRY(CheckNotAbandoned());
   if (byte_count == 0 || !pipeline_.IsPoolFull()) co_return Status();
   co_return Status::FromErrno(ENOSPC, "the pool is full");

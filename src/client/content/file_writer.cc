@@ -80,9 +80,15 @@ Task<> FileWriter::SupersedeWhenDurable(std::shared_ptr<TentativeExposure> expos
   const absl::Cleanup expose = [&] { exposure->Resolve(/*superseded=*/false); };
   const Promise<Status> flush;
   StartFlush(flush);
-  Status status = co_await flush.GetFuture();
-  if (status.ok()) status = co_await journal_.SyncThrough(shard_.GetLastSequence());
-  exposure->Resolve(status.ok());
+  std::optional<Status> status;
+  while (!(status = co_await AwaitFor(kTimerInterval, flush.GetFuture()))) {
+    // The records that wait behind `exposure` may hold all journal space.
+    if (is_awaiting_space_ && exposure->BlocksCommits() &&
+        !session_.throttle().IsProgressing(GetTime()))
+      co_return;
+  }
+  if (status->ok())
+    exposure->Resolve((co_await journal_.SyncThrough(shard_.GetLastSequence())).ok());
 }
 
 void FileWriter::ApplyChange(Operation operation, PendingChunkList chunks) {

@@ -33,6 +33,8 @@ class FileWriter {
   void ApplyChange(Operation operation, PendingChunkList chunks = {});
   void FinishStream();
   void EndAppend();
+  // True while the shard's commits wait for this file's next write, or for its call to return.
+  bool BlocksCommits() const { return exposure_ && exposure_->BlocksCommits(); }
 
   bool IsDirty() const { return journaled_serial_ < last_serial_ || append_call_.has_value(); }
   // Starts to journal all earlier changes. Fails with ENOSPC while a full pool prevents that.

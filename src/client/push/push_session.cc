@@ -76,9 +76,11 @@ bool PushSession::AdmitsWrite(const ShardPipeline& shard, uint64_t file_backlog_
 }
 
 Task<Status> PushSession::WaitForWriteCapacity(const ShardPipeline& shard,
-                                               const uint64_t& file_backlog_bytes) {
+                                               const uint64_t& file_backlog_bytes,
+                                               std::function<bool()> is_exempt) {
   // A full pool does not drain, and must not delay the changes that free space.
   while (failure_.status().ok() && !IsPoolFull() && !AdmitsWrite(shard, file_backlog_bytes)) {
+    if (is_exempt && is_exempt()) break;
     LimitPrepareDelays();
     if (!std::exchange(is_monitoring_, true)) scope_.Spawn(MonitorProgress());
     co_await backlog_.capacity_changed().Wait();

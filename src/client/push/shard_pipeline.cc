@@ -19,7 +19,7 @@ constexpr Duration kCommitDelay = 5ms;
 constexpr Duration kMaxCommitDelay = 50ms;
 constexpr Duration kPrepareReleaseDelay = 200ms;
 constexpr Duration kChunkStateCheckInterval = 250ms;
-// An append's next request can need capacity that only the commit of later records frees.
+// A call can stall between its requests, as in a page fault that awaits the shard's later records.
 constexpr Duration kExposureTimeout = 5s;
 
 }  // namespace

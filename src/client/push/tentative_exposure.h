@@ -13,6 +13,7 @@ struct TentativeExposure {
   Promise<> resolved;
   TimePoint deadline = kNoDeadline;  // Set once all earlier records have committed.
 
+  bool BlocksCommits() const { return !is_superseded.has_value() && deadline != kNoDeadline; }
   // The first value wins.
   void Resolve(bool superseded) {
     if (!is_superseded.has_value()) is_superseded = superseded;
