@@ -459,3 +459,9 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [783](783-updates-beside-a-waiting-write.md) A waiting cached write blocked each `stat` of its file (partly open)
 - [784](784-direct-io-for-hidden-callers.md) A timeout still decided the bytes of a hidden reader (partly open)
 - [785](785-pinned-pages-on-ext4.md) The lost direct read into a mapping cannot be reported (open)
+- [765](765-newer-map-of-a-fork.md) The newer map of a fork hid the later nodes
+- [766](766-fsck-after-a-lost-directory-rename.md) `fsck` named intact files after a lost rename of a directory
+- [821](821-drain-checker-of-the-simulator.md) The simulator accepted any report of another journal
+- [822](822-synchronous-appends.md) An eviction left the first part of an uncached `O_SYNC` append
+- [823](823-acknowledgement-covered-later-journals.md) An acknowledgement hid the backlog of a later journal
+- [824](824-locks-of-a-failed-journal.md) A host with a failed journal took locks that it never released

@@ -54,7 +54,7 @@ class MetadataShard final : public StateMachine {
   void ServeRequests() {
     Serve<RegisterRequest, PrepareRequest, CommitRequest, ExecuteRequest, RenewLeaseRequest,
           GetInodeRequest, LookupRequest, ReadDirectoryRequest, GetExtentsRequest, TestLockRequest,
-          UnregisterRequest, CheckOtherJournalsRequest>();
+          UnregisterRequest, ListOtherMountsRequest>();
     Serve<VoteRequest, ResolveRequest, AllocateSerialsRequest, ResolveEntryRequest,
           GetParentRequest, RepairRequest>();
     Serve<ReapOrphansRequest, SealRequest, PullDeltasRequest, RechunkFilesRequest>();

@@ -45,11 +45,13 @@ def test_an_append_succeeds_after_another_host_has_rewritten_a_reverted_file(clu
     open(mounts[0] / "log", "ab").close()
 
 
-@pytest.mark.xfail(reason="no request marks the end of an uncached O_SYNC call", strict=False)
-def test_an_eviction_leaves_all_or_nothing_of_a_direct_synchronous_append(cluster, mounts):
+@pytest.mark.xfail(reason="the hive can hide only bytes beyond the file's size", strict=False)
+def test_an_eviction_leaves_all_or_nothing_of_an_overwrite(cluster, mounts):
+    old_content = generate_bytes(3 * MIB, seed=1)
     content = bytes(2 * MIB) + generate_bytes(MIB)  # The zeros commit without an upload.
-    flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT | os.O_SYNC
-    with open(os.open(mounts[0] / "log", flags), "ab", buffering=0) as file:
+    (mounts[0] / "image").write_bytes(old_content)
+    with open(mounts[0] / "image", "r+b", buffering=0) as file:
+        cluster.drain(0)
         cluster.partition("host-0", rate="10KiB")
         write_durably(file.fileno(), content)
     time.sleep(1)
@@ -57,4 +59,5 @@ def test_an_eviction_leaves_all_or_nothing_of_a_direct_synchronous_append(cluste
     cluster.heal("host-0")
     cluster.run_admin("host", "evict", "host-0", "--force")
     cluster.start("host-0")
-    assert (mounts[1] / "log").stat().st_size in (0, len(content))
+    is_whole = (mounts[1] / "image").read_bytes() in (old_content, content)
+    assert is_whole

@@ -53,6 +53,8 @@ struct FileNode {
   FileHandleId failed_direct_writer;
   // The offset and the `lock_request_time` of the last direct write that may have been misplaced.
   std::optional<std::pair<uint64_t, TimePoint>> last_refusal;
+  // The thread whose uncached O_DSYNC append may have another request.
+  std::optional<pid_t> synchronous_appender;
   FileHandleId plain_writer;  // It has extended the file with no flag for appending.
   // The handles of NodeAccess::WriteBackRange, until their RELEASE requests.
   std::set<uint64_t> barrier_handles;
