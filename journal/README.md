@@ -455,3 +455,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [764](764-restored-ownership.md) A mounted host does not release an ownership that a restore has brought back (open)
 - [765](765-newer-map-of-a-fork.md) The newer map of a fork hid the later nodes
 - [766](766-fsck-after-a-lost-directory-rename.md) `fsck` named intact files after a lost rename of a directory
+- [844](844-metadata-filled-the-first-disks.md) Metadata filled the first disks, and the pool stopped

@@ -31,7 +31,8 @@ class ChunkStoreImpl final : public ChunkStore {
  public:
   ChunkStoreImpl(Environment& environment, KeyValueStore& store, ShardRouter& router,
                  ChunkStoreOptions options)
-      : node_(environment, router, std::move(options)),
+      : store_(store),
+        node_(environment, router, std::move(options)),
         compactor_(node_, store, registry_, verifier_) {}
 
   Task<Status> Start(KeyValueStore& store) {
@@ -104,14 +105,14 @@ class ChunkStoreImpl final : public ChunkStore {
   Task<ChunkNodeStatistics> GetStatistics() override {
     const auto shards = co_await registry_.RunOnAllShards(
         [](ChunkShard& shard) -> Task<ChunkShardStatistics> { co_return shard.GetStatistics(); });
-    const ChunkSpace space = node_.containers.GetSpace();
+    const ChunkSpace space = MeasureSpace();
     ChunkNodeStatistics statistics{
         .capacity_bytes = space.capacity_bytes,
         .available_bytes = space.available_bytes,
         .container_bytes = node_.containers.GetTotalBytes(),
         .failed_directories = node_.containers.ListFailedDirectories(),
         .counters = node_.GetCounters(),
-        .is_first_disk_full = node_.containers.IsFirstDiskFull(),
+        .is_first_disk_full = space.first_disk_level == FirstDiskLevel::kFull,
         .unwritable_directories = node_.containers.ListUnwritableDirectories()};
     for (const std::optional<ChunkShardStatistics>& shard : shards) {
       if (!shard) continue;
@@ -127,7 +128,7 @@ class ChunkStoreImpl final : public ChunkStore {
     handlers_.push_back(endpoint.Serve<GetChunkSpaceRequest>(
         ShardId{},
         [this](const Identity& /*caller*/, GetChunkSpaceRequest) -> Task<Result<ChunkSpace>> {
-          co_return node_.containers.GetSpace();
+          co_return MeasureSpace();
         }));
     handlers_.push_back(endpoint.Serve<GetChunkNodeStatisticsRequest>(
         ShardId{},
@@ -185,6 +186,11 @@ class ChunkStoreImpl final : public ChunkStore {
     }
   }
 
+  ChunkSpace MeasureSpace() {
+    node_.containers.SetStoreWorkspace(store_.GetWorkspaceBytes());
+    return node_.containers.GetSpace();
+  }
+
   Task<> MonitorDisk(size_t disk_index) {
     ContainerTable& containers = node_.containers;
     Status error;
@@ -213,6 +219,7 @@ class ChunkStoreImpl final : public ChunkStore {
         node_.containers.GetDirectory(disk_index), error.message());
   }
 
+  KeyValueStore& store_;
   ChunkNodeContext node_;
   ChunkShardRegistry registry_;
   ContainerVerifier verifier_{node_, registry_};

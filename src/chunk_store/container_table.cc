@@ -24,6 +24,13 @@ uint64_t GetReservedBytes(const DiskSpace& space) {
   return std::min(space.total_bytes / 8, 256 * kMiB);
 }
 
+FirstDiskLevel GetFirstDiskLevel(const std::optional<DiskSpace>& space, uint64_t workspace_bytes) {
+  if (!space || space->available_bytes >= (GetReservedBytes(*space) * 3 / 4) + workspace_bytes)
+    return FirstDiskLevel::kAvailable;
+  return space->available_bytes < GetReservedBytes(*space) / 4 ? FirstDiskLevel::kFull
+                                                               : FirstDiskLevel::kReserveOnly;
+}
+
 struct MergedRange {
   ContainerId container;
   uint32_t begin = 0;
@@ -80,6 +87,11 @@ void ContainerTable::SetDiskSpace(size_t disk_index, std::optional<DiskSpace> sp
   disk_spaces_[disk_index] = space;
 }
 
+void ContainerTable::SetStoreWorkspace(uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  store_workspace_bytes_ = byte_count;
+}
+
 std::vector<size_t> ContainerTable::RankDisks(uint64_t random_value) const {
   const std::lock_guard lock(mutex_);
   std::vector<size_t> indexes;
@@ -88,7 +100,11 @@ std::vector<size_t> ContainerTable::RankDisks(uint64_t random_value) const {
   for (size_t index = 0; index < disk_spaces_.size(); ++index) {
     const std::optional<DiskSpace>& space = disk_spaces_[index];
     if (!space) continue;
-    weight_sum += space->available_bytes + 1;
+    // The first disk fills last, so that metadata can grow while other disks have space.
+    const uint64_t reserved_bytes = index == 0
+                                        ? (2 * GetReservedBytes(*space)) + store_workspace_bytes_
+                                        : GetReservedBytes(*space);
+    weight_sum += SubtractOrZero(space->available_bytes, reserved_bytes) + 1;
     indexes.push_back(index);
     weight_sums.push_back(weight_sum);
   }
@@ -107,12 +123,6 @@ std::vector<std::string> ContainerTable::ListFailedDirectories() const {
   return failed;
 }
 
-bool ContainerTable::IsFirstDiskFull() const {
-  const std::lock_guard lock(mutex_);
-  const std::optional<DiskSpace>& space = disk_spaces_.front();
-  return space && space->available_bytes < GetReservedBytes(*space) / 4;
-}
-
 ChunkSpace ContainerTable::GetSpace() const {
   const std::lock_guard lock(mutex_);
   const uint64_t used_bytes = SumWorkingDiskBytes();
@@ -125,9 +135,13 @@ ChunkSpace ContainerTable::GetSpace() const {
   const uint64_t journal_reserve =
       std::clamp(capacity / 32, std::min(capacity / 8, 512 * kMiB), 128 * kGiB);
   const uint64_t uploadable_bytes = SubtractOrZero(capacity, used_bytes + compaction_reserve);
+  const FirstDiskLevel level = GetFirstDiskLevel(disk_spaces_.front(), store_workspace_bytes_);
   return {.capacity_bytes = capacity,
-          .available_bytes = SubtractOrZero(uploadable_bytes, journal_reserve),
-          .uploadable_bytes = uploadable_bytes};
+          .available_bytes = level == FirstDiskLevel::kReserveOnly
+                                 ? 0
+                                 : SubtractOrZero(uploadable_bytes, journal_reserve),
+          .uploadable_bytes = uploadable_bytes,
+          .first_disk_level = level};
 }
 
 uint64_t ContainerTable::GetTotalBytes() const {

@@ -36,10 +36,11 @@ class ContainerTable {
   const std::string& GetDirectory(size_t disk_index) const { return directories_[disk_index]; }
   // nullopt marks the disk as failed.
   void SetDiskSpace(size_t disk_index, std::optional<DiskSpace> space);
+  // See KeyValueStore::GetWorkspaceBytes.
+  void SetStoreWorkspace(uint64_t byte_count);
   // The working disks. `random_value` selects the first, in proportion to free space.
   std::vector<size_t> RankDisks(uint64_t random_value) const;
   std::vector<std::string> ListFailedDirectories() const;
-  bool IsFirstDiskFull() const;
   ChunkSpace GetSpace() const;
   // The sizes of the containers on the working disks.
   uint64_t GetTotalBytes() const;
@@ -106,6 +107,7 @@ class ContainerTable {
   std::vector<uint64_t> disk_bytes_;    // The sizes of each disk's containers.
   // The first and the last of the appends that have failed in a row.
   std::optional<std::pair<TimePoint, TimePoint>> append_failure_times_;
+  uint64_t store_workspace_bytes_ = 0;
 };
 
 }  // namespace hivefs

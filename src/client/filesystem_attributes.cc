@@ -80,6 +80,7 @@ Task<Result<std::vector<std::string>>> Filesystem::ListXattrs(InodeId inode) {
 Task<Status> Filesystem::ChangeXattr(Caller caller, InodeId inode, XattrChange change,
                                      AttributeDerivation derivation) {
   HostComponents& host = BeginOperation();
+  if (change.value) HIVEFS_CO_TRY(co_await host.context.pipeline->CheckMetadataSpace(inode));
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host.reader.GetInode(inode));
   if (change.name.starts_with("user.")) derivation.write_check = caller.permission_check;
   SetAttributesOperation operation{.inode = inode, .derivation = derivation};

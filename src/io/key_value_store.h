@@ -45,6 +45,8 @@ class KeyValueStore {
   virtual Future<Status> Flush() = 0;
   // Returns the disk space of deleted keys, unless they are a small part of a large store.
   virtual Future<Status> Compact() = 0;
+  // Estimates the free disk space that flushes and compactions need.
+  virtual uint64_t GetWorkspaceBytes() { return 0; }
 };
 
 struct KeyValueOptions {

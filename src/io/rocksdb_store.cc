@@ -132,6 +132,16 @@ class RocksDbStore final : public KeyValueStore {
         [this] { return ConvertStatus(database_->Flush({}), database_->GetName()); });
   }
 
+  uint64_t GetWorkspaceBytes() override {
+    // A large store is compacted in parts.
+    constexpr uint64_t kMaxCompactionBytes = 2 * kGiB;
+    uint64_t file_bytes = 0;
+    uint64_t memtable_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &file_bytes);
+    database_->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+    return memtable_bytes + std::min(file_bytes + memtable_bytes, kMaxCompactionBytes);
+  }
+
   Future<Status> Compact() override {
     return compaction_thread_.Submit([this] {
       if (!IsFullCompactionWorthwhile(*database_)) return Status();

@@ -111,10 +111,14 @@ struct SettleChunksRequest {
   bool scrubs = false;  // First verifies every held chunk.
 };
 
+// The first disk of a node has its log and its key-value store.
+enum class FirstDiskLevel : uint8_t { kAvailable, kReserveOnly, kFull };
+
 struct ChunkSpace {
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;   // Until writers get ENOSPC.
   uint64_t uploadable_bytes = 0;  // The same plus the reserve for journaled data.
+  FirstDiskLevel first_disk_level = FirstDiskLevel::kAvailable;
 };
 
 // To a node (ShardId 0).

@@ -73,6 +73,15 @@ Status ValidateWrite(const WriteOperation& write) {
   return {};
 }
 
+bool AddsMetadata(const Operation& operation) {
+  if (const auto* change = std::get_if<SetAttributesOperation>(&operation)) {
+    return std::ranges::any_of(change->xattrs,
+                               [](const XattrChange& xattr) { return xattr.value.has_value(); });
+  }
+  return std::holds_alternative<CreateOperation>(operation) ||
+         std::holds_alternative<LinkOperation>(operation);
+}
+
 Status ValidateOperation(const Operation& operation) {
   return std::visit(
       Overloaded{[](const CreateOperation& create) {

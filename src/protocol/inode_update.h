@@ -13,6 +13,8 @@ size_t CountXattrBytes(const std::map<std::string, std::string>& xattrs);
 
 // Checks names, sizes and extents against their limits, with the usual errno.
 Status ValidateOperation(const Operation& operation);
+// True for a new inode, link or extended attribute.
+bool AddsMetadata(const Operation& operation);
 Status ValidateWrite(const WriteOperation& write);
 
 // Returns the new inode `id`. `journal` owns it if operation.acquire is set.

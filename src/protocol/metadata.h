@@ -137,6 +137,7 @@ struct PrepareRequest {
 
 struct CommitReply {
   Sequence watermark;
+  bool is_metadata_full = false;  // The host should refuse what AddsMetadata selects.
 };
 
 // Applies `records` in order, skipping those at or below the watermark, and then the releases. If a

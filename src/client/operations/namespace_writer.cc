@@ -377,6 +377,9 @@ Task<Result<bool>> NamespaceWriter::TryAppendRecord(Operation operation, Partici
     inode->last_change_time = start_time;
     if (const auto content = inode->content) HIVEFS_CO_TRY(co_await content->Flush());
   }
+  if (AddsMetadata(operation)) {
+    HIVEFS_CO_TRY(co_await host_.pipeline->CheckMetadataSpace(participants.front()->id()));
+  }
   JournalReservation reservation = HIVEFS_CO_TRY(co_await host_.pipeline->Reserve(operation));
   if (!CanJournal(participants)) co_return false;
   if (conditions.permission_check) {

@@ -76,6 +76,10 @@ void RecordPipeline::FillStatus(HostStatus& status) const {
 
 bool RecordPipeline::IsPoolFull() const { return session().IsPoolFull(); }
 
+Task<Status> RecordPipeline::CheckMetadataSpace(InodeId inode) {
+  return session().GetShard(inode).CheckMetadataSpace();
+}
+
 bool RecordPipeline::IsStalledByFullPool() const {
   if (!IsPoolFull()) return false;
   HostStatus status;

@@ -56,6 +56,8 @@ class RecordPipeline {
   void FillStatus(HostStatus& status) const;
   // While true, removals must be requests, because records may wait behind uploads.
   bool IsPoolFull() const;
+  // Precedes the record of an operation that AddsMetadata selects.
+  Task<Status> CheckMetadataSpace(InodeId inode);
   // The pool is full, and a record has been waiting for several seconds.
   bool IsStalledByFullPool() const;
   // Cancels `wait`, and fails with ENOSPC, once it has lasted a second and the host is stalled.

@@ -328,6 +328,7 @@ Task<Status> ShardPipeline::SendCommit() {
   }
   HIVEFS_CO_TRY(reply.status());
   ++finished_commit_count_;
+  is_metadata_full_ = reply->is_metadata_full;
   RemoveCommittedRecords(reply->watermark);
   if (error.ok() || records_.empty()) co_return Status();
   // A record is given up only if it fails again, as the first of its request.
@@ -407,6 +408,15 @@ Task<> ShardPipeline::WaitUntilSyncedRecordsCommit() {
          std::ranges::none_of(GetFirstRecordChunks(), is_undeliverable)) {
     co_await AwaitFor(kChunkStateCheckInterval, progress_.Wait());
   }
+}
+
+Task<Status> ShardPipeline::CheckMetadataSpace() {
+  if (!is_metadata_full_) co_return Status();
+  const uint64_t commit_count = started_commit_count_ + 1;
+  release_deadline_ = GetTime();
+  wakeup_.SetValue();
+  HIVEFS_CO_TRY(co_await WaitUntil([&] { return finished_commit_count_ >= commit_count; }));
+  co_return is_metadata_full_ ? Status::FromErrno(ENOSPC) : Status();
 }
 
 Task<Status> ShardPipeline::CommitReleases(std::vector<OwnedInode> inodes) {

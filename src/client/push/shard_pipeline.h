@@ -96,6 +96,8 @@ class ShardPipeline {
   Task<> WaitUntilSyncedRecordsCommit();
   // Waits until the release of `inodes`, and of the Prepares that no chunk needs, has committed.
   Task<Status> CommitReleases(std::vector<OwnedInode> inodes);
+  // Fails with ENOSPC if the last Commit and a new one both report no space for metadata.
+  Task<Status> CheckMetadataSpace();
 
   void NotifyWaiters() { progress_.NotifyAll(); }
 
@@ -158,6 +160,7 @@ class ShardPipeline {
   std::vector<InodeId> locked_inodes_;  // From the registration.
   bool is_registered_ = false;
   bool is_replayed_ = false;
+  bool is_metadata_full_ = false;
   bool is_committing_ = false;  // RunCommitLoop is running.
   bool has_earlier_prepares_ = false;
   bool has_active_journal_ = false;

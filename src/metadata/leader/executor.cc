@@ -167,7 +167,13 @@ Task<Status> Executor::TryOperation(const RequestKey& key, const ExecuteRequest&
   if (lock != nullptr && lock->wait) co_await AwaitLock(key.mount.journal, *lock);
 
   Plan plan = HIVEFS_CO_TRY(co_await MakePlan(key.mount.journal, operation));
-  if (const auto* create = std::get_if<CreateOperation>(&operation)) {
+  const auto* create = std::get_if<CreateOperation>(&operation);
+  // Only the export of journaled data creates inodes without a umask, and it may use the reserve.
+  const bool is_export = create != nullptr && !create->umask;
+  if (AddsMetadata(operation) && !is_export && space_.IsExhausted()) {
+    co_return Status::FromErrno(ENOSPC, "the first disk of a node has no space for metadata");
+  }
+  if (create != nullptr) {
     HIVEFS_CO_TRY(AddInheritedPermissions(*context_.tables.ShareInode(create->parent), plan));
   }
   if (request.permission_check) AddPermissionCheck(*request.permission_check, plan);

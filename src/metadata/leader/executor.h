@@ -6,6 +6,7 @@
 #include "metadata/leader/coordinator.h"
 #include "metadata/leader/host_caller.h"
 #include "metadata/leader/lease_table.h"
+#include "metadata/leader/metadata_space.h"
 #include "metadata/leader/shard_context.h"
 
 namespace hivefs::metadata {
@@ -14,8 +15,8 @@ namespace hivefs::metadata {
 // inodes, revokes leases, and commits the steps alone or in a transaction.
 class Executor {
  public:
-  Executor(const ShardContext& context, LeaseTable& leases, HostCaller& hosts)
-      : context_(context), leases_(leases), hosts_(hosts), coordinator_(context) {}
+  Executor(const ShardContext& context, LeaseTable& leases, HostCaller& hosts, MetadataSpace& space)
+      : context_(context), leases_(leases), hosts_(hosts), space_(space), coordinator_(context) {}
 
   Task<Result<ExecuteReply>> Handle(ExecuteRequest request);
   Task<Result<EmptyReply>> Handle(VoteRequest request);
@@ -47,6 +48,7 @@ class Executor {
   const ShardContext& context_;
   LeaseTable& leases_;
   HostCaller& hosts_;
+  MetadataSpace& space_;
   Coordinator coordinator_;
   std::map<ShardId, SerialRange> serial_ranges_;
   // Journal, mount epoch and request id.

@@ -41,7 +41,7 @@ Leader::Leader(const ShardContext& context, SealedRun& sealed_run)
       leases_(context.router.GetEndpoint(), context.replica.GetShardId()),
       hosts_(context),
       reads_(context, leases_, hosts_),
-      executor_(context, leases_, hosts_),
+      executor_(context, leases_, hosts_, space_),
       reaper_(context, hosts_),
       presence_(context, hosts_),
       sealed_run_(sealed_run),

@@ -45,6 +45,10 @@ class Leader {
       co_return co_await RecheckOtherJournals(caller.name, request.mount.journal);
     } else if constexpr (std::is_same_v<Request, EvictJournalRequest>) {
       co_return co_await EvictJournal(request.journal);
+    } else if constexpr (std::is_same_v<Request, CommitRequest>) {
+      CommitReply reply = HIVEFS_CO_TRY(co_await context_.Propose(std::move(request)));
+      reply.is_metadata_full = space_.IsExhausted();
+      co_return reply;
     } else {
       co_return co_await context_.Propose(std::move(request));
     }
@@ -73,6 +77,7 @@ class Leader {
   LeaseTable leases_;
   HostCaller hosts_;
   ReadService reads_;
+  MetadataSpace space_{context_};
   Executor executor_;
   Reaper reaper_;
   PresenceMonitor presence_;
