@@ -60,3 +60,12 @@ def test_containers_leave_the_reserve_of_the_first_disk(start_cluster):
         (cluster.get_mount(0) / str(index)).write_bytes(os.urandom(MIB))
         cluster.drain(0)
     assert not list(disk.rglob("*.chunks"))
+
+
+@pytest.mark.xfail(reason="RocksDB writes files when it opens", strict=False)
+def test_a_node_starts_on_a_full_first_disk(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=0, replicas=1, disks=2)
+    disk = mount_small_disks(cluster, 2 * RESERVED_BYTES)
+    cluster.kill("node-0")
+    fill_disk(disk, 0)
+    cluster.start("node-0")
