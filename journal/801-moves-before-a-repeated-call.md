@@ -10,10 +10,13 @@ so it now sends a request before it takes any lock.
 
 - That request waits while the mount moves the entry. The repeated `rename` then needs no move.
 - Two lookups of one name with no request in between are therefore a revalidation and its lookup, so the second may move the entry too.
+- Hidden callers share the thread id 0. Once their directory has moved, only the lookup directly after that of its name counts as the same call. If another hidden caller's request
+  separates the two, a `rename` of two moved directories returns `ESTALE` and changes nothing.
 
 **Cost.** One more `GETATTR` for each move, which waits up to half a second if other renames keep the kernel's mutex busy.
 
 **What remains.** The kernel repeats a call once, so a lookup that may belong to a repetition still retires the node: the second moved directory of one `rename`, a call that was restarted for another reason,
-and any hidden caller within 10 s of another such move. The last case is expected to fail.
+and a hidden caller beside another one, or within 10 s of such a caller's restart. The first case is expected to fail.
+With four threads that each moved directories remotely and then locally, `..` was right in 518 of 518 rounds (before: 0 of 582). For hidden threads, it was right in only 3 of 456.
 
 **Tests.** `test_dot_dot_follows_a_remote_and_a_local_move`, and `test_dot_dot_follows_a_move_to_a_cached_name` with `mkdir`, fail without the fix.

@@ -1,6 +1,7 @@
 """A process follows its working directory when another host moves that."""
 
 import contextlib
+import ctypes
 import os
 import time
 from pathlib import Path
@@ -9,6 +10,8 @@ import pytest
 
 from harness.commands import wait_until
 from harness.posix import open_descriptor
+
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
 
 
 def create_tree(mount):
@@ -78,11 +81,9 @@ def test_fstat_succeeds_after_a_remote_move_and_chmod(ordinary_or_container_moun
 
 @pytest.mark.parametrize(("is_relative", "move_count"), [(False, 1), (True, 1), (False, 3)])
 def test_dot_dot_follows_a_remote_and_a_local_move(
-    request, mounts, ordinary_or_container_mounts, monkeypatch, is_relative, move_count
+    ordinary_or_container_mounts, monkeypatch, is_relative, move_count
 ):
     local, remote = ordinary_or_container_mounts
-    if local != mounts[0] and move_count > 1:
-        request.applymarker(pytest.mark.xfail(reason="a hidden caller may be repeating its call"))
     for name in ("first/directory", "second", "third"):
         (local / name).mkdir(parents=True)
     with (
@@ -116,3 +117,17 @@ def test_dot_dot_follows_a_move_to_a_cached_name(ordinary_or_container_mounts, u
         with contextlib.suppress(FileExistsError):
             use_name(local / "live/current")
         assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "live").stat())
+
+
+@pytest.mark.xfail(reason="the kernel repeats a rename only once", raises=AssertionError)
+def test_dot_dot_follows_an_exchange_of_two_moved_directories(ordinary_or_container_mounts):
+    local, remote = ordinary_or_container_mounts
+    for name in ("old/a", "old/b", "first", "second"):
+        (local / name).mkdir(parents=True)
+    with open_descriptor(local / "old/b", os.O_PATH) as descriptor:
+        (remote / "old/a").rename(remote / "first/a")
+        (remote / "old/b").rename(remote / "second/b")
+        paths = (AT_FDCWD, bytes(local / "first/a"), AT_FDCWD, bytes(local / "second/b"))
+        if ctypes.CDLL(None, use_errno=True).renameat2(*paths, RENAME_EXCHANGE) != 0:
+            raise OSError(ctypes.get_errno(), "renameat2")
+        assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "first").stat())

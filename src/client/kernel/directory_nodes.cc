@@ -29,15 +29,27 @@ KernelNodeId DirectoryNodes::AddLookup(pid_t thread, InodeId directory, const En
     if (needs_move) nodes_.Retire(directory);
     node = nodes_.AddLookup(directory);
   }
+  if (const auto move = moves_.find(thread); move != moves_.end() && move->second.target == key) {
+    move->second.target_request_count = move->second.request_count;
+  }
   SetLocation(node, key);
   return node;
+}
+
+// Nothing shows the end of a call without a thread id. But once its directory has moved, only a
+// rename needs another move, in the lookup that directly follows that of its source.
+bool DirectoryNodes::MayContinueCall(pid_t thread, const Move& move) const {
+  if (thread != 0 || !move.replied_node) return !move.has_call_ended;
+  const auto location = locations_.find(move.replied_node);
+  return (location != locations_.end() && location->second.may_have_moved) ||
+         move.request_count <= move.target_request_count + 1;
 }
 
 bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& target,
                              TimePoint now) {
   RemoveExpiredMoves(now);
   const auto last = moves_.find(thread);
-  const bool is_same_call = last != moves_.end() && !last->second.has_call_ended;
+  const bool is_same_call = last != moves_.end() && MayContinueCall(thread, last->second);
   if (is_same_call) {
     // The revalidation of another entry moves nothing, and the lookup follows it directly.
     Move& move = last->second;
