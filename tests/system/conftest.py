@@ -1,6 +1,7 @@
 """Fixtures of the system tests. Each test's processes, mounts and files end with the test."""
 
 import fcntl
+import functools
 import threading
 import time
 
@@ -8,6 +9,7 @@ import pytest
 
 from harness.async_io import call_without_io_uring
 from harness.cluster import Cluster, detach_mounts, remove_directory
+from harness.posix import KERNEL_VERSION
 
 LOG_TAIL_LINE_COUNT = 25
 
@@ -40,6 +42,12 @@ def tmp_path(tmp_path, pytestconfig):
         remove_directory(tmp_path)
 
 
+@pytest.fixture(params=["probed"] + ["asynchronous"] * (KERNEL_VERSION >= (6, 12)))
+def direct_io_mode(request):
+    """Repeats a test with FUSE_ASYNC_DIO, which the probe of an older kernel selects anyway."""
+    return request.param
+
+
 @pytest.fixture
 def start_cluster(request, tmp_path):
     """Returns a function that starts a Cluster, with the flags of `cluster up` as arguments.
@@ -66,7 +74,11 @@ def start_cluster(request, tmp_path):
     deadline = time.monotonic() + timeout
     watchdog = threading.Timer(timeout + 1, abort_clusters)
     watchdog.start()
-    yield start
+    is_asynchronous = (
+        "direct_io_mode" in request.fixturenames
+        and request.getfixturevalue("direct_io_mode") == "asynchronous"
+    )
+    yield functools.partial(call_without_io_uring, start) if is_asynchronous else start
     watchdog.cancel()
     has_timed_out = time.monotonic() > deadline
     abort_clusters()
@@ -86,13 +98,6 @@ def cluster(start_cluster):
 @pytest.fixture
 def mounts(cluster):
     """The two mount points of `cluster`."""
-    return cluster.get_mount(0), cluster.get_mount(1)
-
-
-@pytest.fixture
-def asynchronous_mounts(start_cluster):
-    """Like `mounts`, but they use FUSE_ASYNC_DIO on any kernel."""
-    cluster = call_without_io_uring(start_cluster)
     return cluster.get_mount(0), cluster.get_mount(1)
 
 

@@ -16,7 +16,6 @@ from harness.async_io import (
     IORING_OP_READ,
     IORING_OP_WRITE,
     IOSQE_FIXED_FILE,
-    call_without_io_uring,
     mount_hidden,
     open_ring,
     read_with_ring,
@@ -35,23 +34,10 @@ from harness.posix import (
     requires_root,
 )
 
-pytestmark = [pytest.mark.kernel, requires_x86_64]
+pytestmark = [pytest.mark.kernel, requires_x86_64, pytest.mark.usefixtures("direct_io_mode")]
 requires_unadvanced_positions = pytest.mark.skipif(
     KERNEL_VERSION < (6, 12), reason="without O_DIRECT, io_uring advances each position"
 )
-
-
-@pytest.fixture(params=["probed"] + ["asynchronous"] * (KERNEL_VERSION >= (6, 12)))
-def direct_io_mode(request):
-    """The probe of an older kernel selects FUSE_ASYNC_DIO anyway."""
-    return request.param
-
-
-@pytest.fixture
-def start_cluster(start_cluster, direct_io_mode):
-    if direct_io_mode == "probed":
-        return start_cluster
-    return lambda **options: call_without_io_uring(start_cluster, **options)
 
 
 @pytest.fixture

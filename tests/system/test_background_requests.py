@@ -34,6 +34,7 @@ def create_files(mount):
 
 
 @requires_x86_64
+@pytest.mark.usefixtures("direct_io_mode")
 def test_waiting_aio_writes_delay_no_other_file(mounts, executor):
     create_files(mounts[1])
     offsets = range(0, WRITE_COUNT * PAGE_SIZE, PAGE_SIZE)
@@ -59,6 +60,7 @@ def test_waiting_writebacks_delay_no_other_file(mounts, executor):
     assert (mounts[1] / "image").read_bytes().count(b"x") == WRITE_COUNT
 
 
+@pytest.mark.usefixtures("direct_io_mode")
 def test_closed_file_is_released_beside_many_direct_writes(start_cluster):
     cluster = start_cluster(nodes=1, hosts=2, fault_injection=True, journal_size="8MiB")
     image, path = cluster.get_mount(0) / "image", cluster.get_mount(0) / "file"

@@ -254,6 +254,7 @@ def test_cancelled_open_leaves_no_outdated_page(cluster, mounts, start_job):
             assert reader.read(3) == b"new"
 
 
+@pytest.mark.usefixtures("direct_io_mode")
 def test_killed_direct_write_leaves_a_prefix(start_cluster, tmp_path):
     cluster = start_cluster(hosts=1, fault_injection=True, journal_size="8MiB")
     path, source = cluster.get_mount(0) / "image", tmp_path / "source"
@@ -272,6 +273,7 @@ def test_killed_direct_write_leaves_a_prefix(start_cluster, tmp_path):
     assert is_prefix
 
 
+@pytest.mark.usefixtures("direct_io_mode")
 def test_killed_direct_writer_loses_no_mapped_store_of_another_process(start_cluster, start_job):
     """The writer's exit closes the mapped file, and so sends its writeback."""
     cluster = start_cluster(hosts=2, fault_injection=True, journal_size="8MiB")
@@ -296,6 +298,7 @@ def test_killed_direct_writer_loses_no_mapped_store_of_another_process(start_clu
     assert (cluster.get_mount(1) / "mapped").read_bytes() == b"new"
 
 
+@pytest.mark.usefixtures("direct_io_mode")
 def test_killed_direct_reader_ends_while_its_host_is_cut_off(start_cluster, start_job):
     cluster = start_cluster(hosts=2, fault_injection=True)
     (cluster.get_mount(1) / "image").write_bytes(content := os.urandom(4 << 20))
@@ -316,11 +319,8 @@ def test_killed_direct_reader_ends_while_its_host_is_cut_off(start_cluster, star
 
 @requires_x86_64
 @pytest.mark.parametrize("is_reaped", [True, False])
-@pytest.mark.parametrize("fixture_name", ["mounts", "asynchronous_mounts"])
-def test_ring_write_of_an_ended_job_overwrites_no_later_write(
-    request, fixture_name, start_job, is_reaped
-):
-    mounts = request.getfixturevalue(fixture_name)
+@pytest.mark.usefixtures("direct_io_mode")
+def test_ring_write_of_an_ended_job_overwrites_no_later_write(mounts, start_job, is_reaped):
     setup = f"""
 import sys; sys.path = {sys.path!r}
 from harness.async_io import write_with_ring
@@ -357,11 +357,8 @@ def has_exited(job):
 
 @requires_x86_64
 @pytest.mark.parametrize("is_reaped", [True, False])
-@pytest.mark.parametrize("fixture_name", ["mounts", "asynchronous_mounts"])
-def test_ring_write_does_not_apply_just_after_an_exit(
-    request, fixture_name, start_job, is_reaped
-):
-    mounts = request.getfixturevalue(fixture_name)
+@pytest.mark.usefixtures("direct_io_mode")
+def test_ring_write_does_not_apply_just_after_an_exit(mounts, start_job, is_reaped):
     with open(mounts[1] / "file", "wb", buffering=0) as owner:
         owner.write(b"first")
         job = start_exiting_ring_writer(start_job, mounts[0])
@@ -388,9 +385,8 @@ def test_exit_of_a_hidden_job_awaits_its_ring_write(cluster, mounts, start_job):
 
 
 @requires_x86_64
-def test_aio_write_outlasts_its_thread(asynchronous_mounts):
-    mounts = asynchronous_mounts
-
+@pytest.mark.parametrize("direct_io_mode", ["asynchronous"])
+def test_aio_write_outlasts_its_thread(mounts, direct_io_mode):
     def submit_from_thread(*arguments):
         with ThreadPoolExecutor(1) as pool:
             pool.submit(invoke_system_call, *arguments).result()

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.async_io import call_without_io_uring
 from harness.commands import run_command
 from harness.files import MIB
 from harness.posix import open_descriptor
@@ -20,7 +21,7 @@ def start_cluster_with_small_mount(start_cluster):
     config_path = cluster.get_config_path("host-1")
     config = re.sub(r"(?m)^memory.*\n", "", config_path.read_text())
     config_path.write_text(config.replace("[mount]", '[mount]\nmemory = "64MiB"'))
-    cluster.start("host-1")
+    call_without_io_uring(cluster.start, "host-1")  # One call then has many requests in flight.
     return cluster
 
 

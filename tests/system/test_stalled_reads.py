@@ -26,6 +26,7 @@ def test_a_sequential_read_keeps_up_with_a_slow_link(start_cluster):
             cluster.kill("host-0")
 
 
+@pytest.mark.usefixtures("direct_io_mode")
 def test_a_stalled_direct_read_delays_no_local_read(start_cluster):
     cluster = start_cluster(nodes=1)
     block = os.urandom(4 << 20)

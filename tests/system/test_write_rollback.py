@@ -23,6 +23,7 @@ def write_unless_busy(descriptor, data, offset):
         assert error.errno == errno.EBUSY
 
 
+@pytest.mark.usefixtures("direct_io_mode")
 def test_failed_direct_write_keeps_the_appends_of_another_host(start_cluster):
     cluster = start_cluster(write_wait="1s")
     path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
@@ -40,6 +41,7 @@ def test_failed_direct_write_keeps_the_appends_of_another_host(start_cluster):
 
 
 @pytest.mark.parametrize("content", [b"new", b"new content", b"n"])
+@pytest.mark.usefixtures("direct_io_mode")
 def test_ftruncate_to_an_outdated_size_takes_effect(ordinary_or_container_mounts, content):
     path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
     with open_yielding_descriptor(path, os.O_DIRECT) as descriptor:
@@ -50,6 +52,7 @@ def test_ftruncate_to_an_outdated_size_takes_effect(ordinary_or_container_mounts
 
 
 @pytest.mark.parametrize("flags", [os.O_DIRECT, 0])
+@pytest.mark.usefixtures("direct_io_mode")
 def test_ftruncate_to_an_outdated_size_needs_one_repetition(ordinary_or_container_mounts, flags):
     path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
     libc = ctypes.CDLL(None, use_errno=True)
@@ -63,6 +66,7 @@ def test_ftruncate_to_an_outdated_size_needs_one_repetition(ordinary_or_containe
     assert remote_path.read_bytes() == b"new"
 
 
+@pytest.mark.usefixtures("direct_io_mode")
 def test_ftruncate_to_any_other_size_needs_no_repetition(ordinary_or_container_mounts):
     path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
     with open_yielding_descriptor(path, os.O_DIRECT) as descriptor:
@@ -73,6 +77,7 @@ def test_ftruncate_to_any_other_size_needs_no_repetition(ordinary_or_container_m
 
 
 @pytest.mark.parametrize("open_flags", [os.O_DIRECT, 0], ids=["open", "fcntl"])
+@pytest.mark.usefixtures("direct_io_mode")
 def test_direct_write_from_an_invalid_address_keeps_the_data_of_another_host(
     ordinary_or_container_mounts, open_flags
 ):
@@ -90,6 +95,7 @@ def test_direct_write_from_an_invalid_address_keeps_the_data_of_another_host(
     assert remote_path.read_bytes() == b"remote"
 
 
+@pytest.mark.usefixtures("direct_io_mode")
 def test_ftruncate_after_a_failed_direct_overwrite_takes_effect(start_cluster):
     cluster = start_cluster(write_wait="1s")
     path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
