@@ -459,3 +459,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [822](822-synchronous-appends.md) An eviction left the first part of an uncached `O_SYNC` append
 - [823](823-acknowledgement-covered-later-journals.md) An acknowledgement hid the backlog of a later journal
 - [824](824-locks-of-a-failed-journal.md) A host with a failed journal took locks that it never released
+- [880](880-exceptions-that-were-no-known-issues.md) Broken promises were described as the design (open)

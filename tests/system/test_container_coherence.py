@@ -120,3 +120,16 @@ def test_hidden_caller_can_read_map_privately_and_execute(cluster, mounts):
         with mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
             assert mapping[:] == b"content"
         run_command(mount / "true")
+
+
+@requires_root
+@pytest.mark.kernel
+@pytest.mark.xfail(HIDDEN_CALLERS_ARE_DIRECT, reason="its handle is direct", strict=False)
+def test_hidden_caller_can_map_a_file_shared(cluster, mounts):
+    (mounts[1] / "file").write_bytes(b"content")
+    with (
+        cluster.mount_in_pid_namespace() as mount,
+        open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
+        mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ) as mapping,
+    ):
+        assert mapping[:] == b"content"

@@ -79,6 +79,14 @@ def test_a_write_at_the_previous_size_gets_no_eintr(mounts):
         assert ctypes.CDLL(None).write(descriptor, b"local", 5) == 5
 
 
+@pytest.mark.xfail(reason="the request looks like the rollback of a failed write", strict=False)
+def test_an_ftruncate_to_the_previous_size_gets_no_eintr(mounts):
+    with open_yielding_descriptor(mounts[0] / "file", os.O_DIRECT) as descriptor:
+        os.write(descriptor, b"old")
+        (mounts[1] / "file").write_bytes(b"new content")
+        assert ctypes.CDLL(None).ftruncate(descriptor, ctypes.c_long(3)) == 0
+
+
 @pytest.mark.xfail(reason="getcwd sends no request", strict=False)
 def test_getcwd_follows_a_remote_move(mounts, monkeypatch):
     (mounts[0] / "old").mkdir()

@@ -233,8 +233,9 @@ def test_truncating_open_waits_for_all_requests_of_a_write(start_cluster):
         wait_until(lambda: os.fstat(descriptor).st_blocks > 0)  # The size rises with the return.
         truncation = pool.submit(path.write_bytes, b"")
         time.sleep(2)
+        is_write_pending = not write.done()
         cluster.heal("host-0")
-        assert write.result() == len(content)
+        assert is_write_pending and write.result() == len(content)
         truncation.result()
     assert [path.stat().st_size, remote_path.stat().st_size] == [0, 0]
 

@@ -133,16 +133,16 @@ def send_unverified_snapshot(cluster):
     wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 0)
 
 
-def copy_replica_without_comparison(cluster):
+def copy_replica_without_comparison(cluster, ignored_codes=()):
     send_unverified_snapshot(cluster)
     cluster.down()
     cluster.up()
-    cluster.wait_until_healthy(ignored_codes=["data_lost"])  # A caller has deleted an entry.
+    cluster.wait_until_healthy(ignored_codes=ignored_codes)
 
 
 def test_damaged_replica_and_its_copy_do_not_outvote_the_intact_one(cluster):
     delete_entry(cluster, "node-0")
-    copy_replica_without_comparison(cluster)
+    copy_replica_without_comparison(cluster, ignored_codes=["data_lost"])
     report = cluster.query_admin("fsck", "--deep", check=False)
     assert report["differing_replicas"] == 3
     cluster.down()

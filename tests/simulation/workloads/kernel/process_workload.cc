@@ -13,13 +13,14 @@ constexpr Duration kMaxFaultFreeLatency = 800ms;  // A lease lasts 1 s, and is r
 Task<Status> RepeatCallAtOldSize(WorkloadContext& context, Job job, bool has_file_lock,
                                  std::function<Task<Status>()> call) {
   // Each attempt awaits the new size for 100 ms, and a preemption can delay that for 2.5 s.
-  constexpr int kMaxAttemptCount = 32;
+  // A visible caller may be refused only twice (docs/semantics.md).
+  const int max_attempt_count = job.process.HasVisibleId() ? 3 : 32;
   for (int attempt = 1;; ++attempt) {
     const Status status = co_await call();
     const bool is_write = IsErrorOfRequest(status, FUSE_WRITE);
     const bool may_be_refused = (is_write || IsErrorOfRequest(status, FUSE_SETATTR)) &&
                                 (!has_file_lock || !job.process.HasVisibleId());
-    if (status.ToErrno() != EINTR || !may_be_refused || attempt == kMaxAttemptCount) {
+    if (status.ToErrno() != EINTR || !may_be_refused || attempt == max_attempt_count) {
       co_return status;
     }
     context.CountEvent(is_write ? "error.possible_append" : "error.possible_rollback");

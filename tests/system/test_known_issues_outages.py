@@ -1,0 +1,100 @@
+"""Open bugs of a host whose hive is unreachable, full or restored."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from harness.backups import Backup
+from harness.files import MIB, generate_bytes, write_file
+from harness.offline_writes import open_while_partitioned, write_durably
+from test_chunk_storage import flip_bit, locate_replicas
+
+SINGLE_NODE = {"nodes": 1, "metadata_shards": 1, "chunk_shards": 1, "fault_injection": True}
+
+
+@contextlib.contextmanager
+def fill_journal(start_cluster):
+    """Yields a descriptor on a partitioned host, and a process whose write to it awaits space."""
+    cluster = start_cluster(**SINGLE_NODE, hosts=1, journal_size="2MiB")
+    mount_pid = cluster.list_targets()["host-0"]["pid"]
+    with contextlib.ExitStack() as stack, open_while_partitioned(cluster, ["file"]) as descriptors:
+        command = ["dd", "if=/dev/urandom", "bs=64K", "count=4K", "status=none"]
+        writer = stack.enter_context(subprocess.Popen(command, stdout=descriptors["file"]))
+        try:
+            time.sleep(2)
+            yield descriptors["file"], writer
+        finally:
+            os.kill(mount_pid, signal.SIGKILL)  # A subprocess would block in closing the file.
+
+
+@pytest.mark.xfail(reason="a write reserves no space in the journal", strict=False)
+def test_fsync_of_accepted_writes_does_not_wait_for_the_hive(start_cluster):
+    with ThreadPoolExecutor(1) as pool, fill_journal(start_cluster) as (descriptor, _):
+        pool.submit(os.fsync, descriptor).result(2)
+
+
+@pytest.mark.xfail(reason="a call that waits for journal space may take 2 s", strict=False)
+def test_a_killed_process_that_waits_for_journal_space_ends_in_half_a_second(start_cluster):
+    with fill_journal(start_cluster) as (_, writer):
+        writer.kill()
+        writer.wait(0.5)
+
+
+@pytest.mark.xfail(reason="the wait for the first figures has a timeout", strict=False)
+def test_the_first_statfs_waits_for_the_hive(start_cluster):
+    cluster = start_cluster(**SINGLE_NODE, hosts=1)
+    cluster.pause("node-0")
+    with ThreadPoolExecutor(1) as pool:
+        call = pool.submit(os.statvfs, cluster.get_mount(0))
+        wait([call], timeout=15)
+        cluster.resume("node-0")
+        assert call.result().f_bavail > 0
+
+
+@pytest.mark.xfail(reason="a node is lost after ten times dead_node_timeout", strict=False)
+def test_a_read_waits_for_the_node_with_the_only_intact_copy(start_cluster):
+    cluster = start_cluster(metadata_shards=1, chunk_shards=1, dead_node_timeout="1s")
+    content = generate_bytes(MIB)
+    write_file(cluster.get_mount(0) / "file", content)
+    cluster.drain(0)
+    for replica in locate_replicas(cluster, "file"):
+        if "/node-2/" not in replica["path"]:
+            flip_bit(replica)
+    cluster.kill("node-2")
+    with ThreadPoolExecutor(1) as pool:
+        read = pool.submit((cluster.get_mount(1) / "file").read_bytes)
+        wait([read], timeout=20)
+        cluster.start("node-2")
+        assert read.result() == content
+
+
+@pytest.mark.xfail(reason="a journal admits more than the pool's reserve", strict=False)
+def test_a_full_pool_gives_a_reader_no_enospc(start_cluster):
+    cluster = start_cluster(**SINGLE_NODE, node_capacity="16MiB")
+    with open_while_partitioned(cluster, ["file"]) as descriptors:
+        write_durably(descriptors["file"], generate_bytes(24 * MIB))
+    cluster.start("host-0")
+    command = ["timeout", "-sKILL", "15", "head", "-c1", cluster.get_mount(1) / "file"]
+    result = subprocess.run(command, capture_output=True, check=False)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(reason="the restored hive does not know the ownership", strict=False)
+def test_a_restored_hive_accepts_a_confirmed_record(start_cluster):
+    cluster = start_cluster(**SINGLE_NODE)
+    write_file(cluster.get_mount(1) / "file", b"old")
+    cluster.run_cluster_command("stop", "host-1")
+    cluster.kill("node-0")
+    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
+    cluster.start("node-0")
+    with open_while_partitioned(cluster, ["file"]) as descriptors:
+        write_durably(descriptors["file"], b"new")
+    cluster.kill("node-0")
+    backup.restore()
+    cluster.start("node-0", "host-0")
+    assert (cluster.get_mount(0) / "file").read_bytes() == b"new"

@@ -1,0 +1,25 @@
+"""Open bugs of pools with one replica or few racks."""
+
+import pytest
+
+from harness.commands import wait_until
+
+
+@pytest.mark.xfail(reason="rack_shared needs a better placement to exist", strict=False)
+def test_health_is_not_ok_while_a_shard_depends_on_one_rack(start_cluster):
+    assert start_cluster(hosts=0, racks=2).get_status()["health"] != "ok"
+
+
+@pytest.mark.xfail(reason="a chunk shard with one replica has one voter", strict=False)
+def test_five_nodes_with_one_replica_restart_without_one(start_cluster):
+    cluster = start_cluster(nodes=5, hosts=0, replicas=1, metadata_shards=1, chunk_shards=5)
+    cluster.kill("node-*")
+    cluster.start(*(f"node-{index}" for index in range(4)))
+    wait_until(lambda: cluster.get_status()["leaderless_shard_count"] == 0, timeout=5)
+
+
+@pytest.mark.xfail(reason="a shard without its only voter changes no membership", strict=False)
+def test_a_dead_node_with_the_only_replicas_can_be_removed(start_cluster):
+    cluster = start_cluster(nodes=4, hosts=0, replicas=1, metadata_shards=1, chunk_shards=4)
+    cluster.kill("node-3")
+    cluster.run_admin("node", "remove", "node-3", "--accept-data-loss", "--timeout=5s")
