@@ -187,14 +187,12 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
     write.cached_write = node->BeginCachedWrite(write.range);
     const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
     scope.emplace().Spawn(HideWaitingWrite(write, is_owned));
-    if (!is_owned && CheckCancelled(flags.interrupt).ok())
-      write.ownership_wait.emplace().Spawn(UnblockUpdates(write));
+    if (!is_owned) write.ownership_wait.emplace().Spawn(UnblockUpdates(write));
   } else if (has_direct_handle && file.HasHandle(&Handle::WritesPages)) {
     // Not every kernel writes back a mapped page first. Its later writeback would undo this write.
     co_await updater_.DropPages(node, write.range);
   }
 
-  const bool is_synchronous = !flags.is_writeback && (flags.open_flags & O_DSYNC) != 0;
   Status status = co_await ApplyWrite(write, call.handle, std::move(data), flags);
   pending_write.reset();
   write.ownership_wait.reset();
@@ -204,14 +202,14 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
   }
   co_await (status.ok() ? FinishWrite(write) : FinishRefusedWrite(write));
   write.ForgetCachedWrite();
-  if (!status.ok() && write.path == kDirect && write.range.end > file.kernel_size().min()) {
+  if (!status.ok() && write.path == kDirect && write.range.end > file.kernel_size().min())
     node->failed_direct_writer = call.handle;
-  }
   if (write.may_be_misplaced && !write.holds_lock) co_await DelayRepeatedRefusal(node, offset);
   if (!status.ok() && flags.is_writeback) {
     writeback_errors_.RecordError(*node, status);
     co_return Status();
   }
+  const bool is_synchronous = !flags.is_writeback && (flags.open_flags & O_DSYNC) != 0;
   if (status.ok() && is_synchronous) status = co_await SyncWrite(node, call.handle);
   lock_probe.reset();
   if (locked_request) co_await FileUpdater::WaitForSizeStore(node);
@@ -239,6 +237,7 @@ Task<> FileCoherence::HideWaitingWrite(WriteCall& write, bool is_owned) {
 // The caller keeps the inode lock, and perhaps that of its last page, while it awaits the
 // ownership. This lets the kernel follow the owner's changes meanwhile, until it is cancelled.
 Task<> FileCoherence::UnblockUpdates(WriteCall& write) {
+  if (!CheckCancelled(write.flags.interrupt).ok()) co_return;
   const FileNodePointer node = write.node;
   KernelFile& file = node->file;
   co_await SleepFor(FileUpdater::kInodeLockTimeout);
