@@ -10,9 +10,8 @@ import pytest
 from harness.posix import open_descriptor
 from test_kernel_size import hold_lock, open_on_each_host
 
-pytestmark = pytest.mark.kernel
 
-
+@pytest.mark.kernel
 def test_waiting_cached_write_delays_no_stat(mounts):
     with open_on_each_host(mounts, os.O_RDWR) as (local, remote), ThreadPoolExecutor() as executor:
         with hold_lock(remote):
