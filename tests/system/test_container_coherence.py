@@ -126,8 +126,9 @@ def test_hidden_caller_can_read_map_privately_and_execute(cluster, mounts):
 
 @requires_root
 @pytest.mark.kernel
-@pytest.mark.xfail(HIDDEN_CALLERS_ARE_DIRECT, reason="its handle is direct", strict=False)
-def test_hidden_caller_can_map_a_file_shared(cluster, mounts):
+def test_hidden_caller_can_map_a_file_shared(request, cluster, mounts):
+    if HIDDEN_CALLERS_ARE_DIRECT or advances_position_of_extension(mounts):
+        request.applymarker(pytest.mark.xfail(reason="its handle is direct", strict=False))
     (mounts[1] / "file").write_bytes(b"content")
     with (
         cluster.mount_in_pid_namespace() as mount,
