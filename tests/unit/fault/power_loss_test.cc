@@ -239,5 +239,26 @@ TEST_F(PowerLossTest, KeyValueStoreTellsATornManifestTailFromDamage) {
   });
 }
 
+TEST_F(PowerLossTest, KeyValueStoreTakesNoManifestDamageForATornTail) {
+  RunOnLinux({}, [this](Environment& environment) -> Task<> {
+    const auto open_store = [&] { return environment.OpenKeyValueStore(GetPath("data"), {}); };
+    TakeValue(open_store())->Write({.values = {{"key", "value"}}});
+    std::string name = ReadFile("CURRENT");
+    name.pop_back();
+    const std::string content = ReadFile(name);
+    const auto manifest = TakeValue(BlockingDisk().OpenFile(GetPath("data/" + name), {}));
+    for (size_t offset = 0; offset <= content.find_last_not_of('\0') && !HasFailure(); ++offset) {
+      for (const Buffer& damage : {FillBuffer(1, static_cast<char>(content[offset] ^ 0x40)),
+                                   FillBuffer(content.size() - offset, 0)}) {
+        TakeValue(manifest->Write(offset, {damage}));
+        EXPECT_EQ(open_store().status().code(), ErrorCode::kCorruption) << offset;
+        TakeValue(manifest->Write(0, {Buffer::FromString(content)}));
+      }
+    }
+    EXPECT_EQ(TakeValue(open_store())->Get("key"), "value");
+    co_return;
+  });
+}
+
 }  // namespace
 }  // namespace hivefs
