@@ -112,9 +112,9 @@ std::set<JournalId> RpcConnectionTable::ListConnectedJournals() {
   return journals;
 }
 
-bool RpcConnectionTable::HasJournalTimedOut(JournalId journal) {
+bool RpcConnectionTable::HasJournalClosed(JournalId journal) {
   const std::lock_guard lock(mutex_);
-  return timed_out_journals_.contains(journal);
+  return closed_journals_.contains(journal);
 }
 
 TimePoint RpcConnectionTable::GetReplyProgressTime(const std::string& address) {
@@ -218,7 +218,7 @@ Status RpcConnectionTable::RegisterJournal(RpcConnection& connection, JournalId 
   }
   connections.emplace(connection.id(), connection.shared_from_this());
   announced_journals_[connection.id()] = journal;
-  timed_out_journals_.erase(journal);
+  closed_journals_.erase(journal);
   if (published_request_) connection.send_queue().PushOneWayRequest(*published_request_);
   return {};
 }
@@ -293,7 +293,7 @@ void RpcConnectionTable::UnregisterJournal(const RpcConnection& connection) {
   connections.erase(connection.id());
   if (!connections.empty()) return;
   journal_connections_.erase(announcement.mapped());
-  if (connection.IsUnresponsive()) timed_out_journals_.insert(announcement.mapped());
+  if (!connection.IsUnresponsive()) closed_journals_.insert(announcement.mapped());
 }
 
 }  // namespace hivefs

@@ -43,7 +43,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   std::vector<std::string> ListNodeAddresses();
   std::vector<std::string> ListRelayedPeers();
   std::set<JournalId> ListConnectedJournals();
-  bool HasJournalTimedOut(JournalId journal);
+  bool HasJournalClosed(JournalId journal);
   TimePoint GetReplyProgressTime(const std::string& address);
   bool IsNodeAddress(const std::string& address);
   // These return whether the current route to `address` has changed. SetRelay replaces no relay.
@@ -100,7 +100,7 @@ class RpcConnectionTable final : public RpcConnectionObserver,
   std::map<uint64_t, ConnectionPointer> incoming_handshakes_;
   std::map<uint64_t, ConnectionPointer> admitted_;
   std::map<uint64_t, JournalId> announced_journals_;
-  std::set<JournalId> timed_out_journals_;
+  std::set<JournalId> closed_journals_;
   // A host that reconnects or uses a relay has several; calls use the newest responsive one.
   absl::flat_hash_map<JournalId, std::map<uint64_t, ConnectionPointer>> journal_connections_;
   std::map<std::string, Timestamp> revocation_times_;

@@ -65,8 +65,8 @@ class StreamRpcEndpoint final : public RpcEndpoint {
   std::set<JournalId> ListConnectedJournals() override {
     return connections_->ListConnectedJournals();
   }
-  bool HasJournalTimedOut(JournalId journal) override {
-    return connections_->HasJournalTimedOut(journal);
+  bool HasJournalClosed(JournalId journal) override {
+    return connections_->HasJournalClosed(journal);
   }
   TimePoint GetReplyProgressTime(const std::string& address) override {
     return connections_->GetReplyProgressTime(address);

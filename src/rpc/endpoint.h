@@ -77,8 +77,8 @@ class RpcEndpoint {
   virtual std::vector<std::string> ListRelayedPeers() = 0;
   // The journals that hosts have announced on open connections.
   virtual std::set<JournalId> ListConnectedJournals() = 0;
-  // True if the journal's last connection ended after a silence, so that its mount may still run.
-  virtual bool HasJournalTimedOut(JournalId journal) = 0;
+  // True if this process saw the journal's last connection end, and no silence preceded that.
+  virtual bool HasJournalClosed(JournalId journal) = 0;
   // When bytes of a large reply last arrived from the node at `address`.
   virtual TimePoint GetReplyProgressTime(const std::string& address) = 0;
 

@@ -58,6 +58,7 @@ Task<Result<bool>> Reaper::RunPass(bool is_requested) {
     const bool is_first_page = !std::exchange(last, orphans.back());
     const bool is_last_page = orphans.size() < kMaxQueryInodeCount;
     HolderMap holders = co_await FindHolders(orphans, is_first_page);
+    UpdateSilences();  // A query can close the connection of a host that has just returned.
     if (IsAnyHostInGracePeriod(is_requested)) {
       is_complete = false;
       std::erase_if(orphans, [&](InodeId id) { return !holders.contains(id); });
@@ -112,7 +113,7 @@ bool Reaper::IsAnyHostInGracePeriod(bool is_requested) const {
     const auto& [journal, silence_start_time] = silence;
     if (connected.contains(journal)) return now < silence_start_time + kSilentHolderTimeout;
     // A request skips the wait only for a mount that has closed its connection.
-    const bool is_awaited = may_postpone || (is_requested && endpoint.HasJournalTimedOut(journal));
+    const bool is_awaited = may_postpone || (is_requested && !endpoint.HasJournalClosed(journal));
     return (is_awaited && now < silence_start_time + kSilenceGracePeriod) ||
            (!hosts_.WasHeard(journal) && now < start_time_ + kReconnectGracePeriod);
   });

@@ -49,6 +49,28 @@ TEST_F(ReaperTest, SecondSilenceHasItsOwnMinute) {
   EXPECT_EQ(CountOrphans(), 1);
 }
 
+TEST_F(ReaperTest, SecondSilenceHasItsOwnMinuteWithoutAPassInBetween) {
+  for (Duration outage = 80s; outage < 85s; outage += 500ms) {
+    CloseAndDrain(CreateFile("other").file.handle);
+    const CreateReply created = CreateFile("second");
+    CloseAndDrain(created.file.handle);
+    reader_process_.Pause();
+    RunOnHost([&] { return host_->Unlink(kRootInode, "other"); });
+    simulator_.RunFor(outage);
+    ASSERT_EQ(CountOrphans(), 0);
+    reader_process_.Resume();
+    const OpenReply file = TakeValue(Await(reader_process_.Submit(
+        [&] { return reader_->Open({}, created.entry.target.inode, O_RDONLY); })));
+    reader_process_.Pause();
+    RunOnHost([&] { return host_->Unlink(kRootInode, "second"); });
+    simulator_.RunFor(30s);
+    ASSERT_EQ(CountOrphans(), 1);
+    reader_process_.Resume();
+    Await(reader_process_.Submit([&] { return reader_->Release(file.handle); }));
+    simulator_.RunFor(30s);
+  }
+}
+
 TEST_F(ReaperTest, RequestedPassWaitsForAPausedHost) {
   reader_process_.Pause();
   RunOnHost([&] { return host_->Unlink(kRootInode, "file"); });
@@ -57,6 +79,16 @@ TEST_F(ReaperTest, RequestedPassWaitsForAPausedHost) {
             ErrorCode::kTimeout);
   reader_process_.Resume();
   ASSERT_OK(Await(router_->Call(shard, ReapOrphansRequest{}, GetTime() + 10s)));
+  EXPECT_EQ(CountOrphans(), 1);
+}
+
+TEST_F(ReaperTest, RequestedPassOfARestartedNodeWaitsForAPausedHost) {
+  reader_process_.Pause();
+  RestartAllNodesAfterPowerCut();
+  RunOnHost([&] { return host_->Unlink(kRootInode, "file"); });
+  const ShardId shard = map_.GetMetadataShard(kRootInode).id;
+  EXPECT_EQ(Await(router_->Call(shard, ReapOrphansRequest{}, GetTime() + 45s)).status().code(),
+            ErrorCode::kTimeout);
   EXPECT_EQ(CountOrphans(), 1);
 }
 
