@@ -186,6 +186,10 @@ std::optional<ChunkCopy> ChunkPoolTest::LocateCopy(size_t index, const EncodedCh
 
 void ChunkPoolTest::DamageCopy(size_t index, const EncodedChunk& chunk) {
   simulator_.RunFor(100ms);  // A follower applies an entry after the leader has replied.
+  FlipBitOfCopy(index, chunk);
+}
+
+void ChunkPoolTest::FlipBitOfCopy(size_t index, const EncodedChunk& chunk) {
   const ChunkCopy copy = LocateCopy(index, chunk).value_or(ChunkCopy());
   ASSERT_GT(copy.stored_size, 0);
   nodes_[index]->disk().FlipBit(copy.path, copy.offset + random_.GenerateBelow(copy.stored_size));

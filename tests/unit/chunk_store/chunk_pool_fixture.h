@@ -61,6 +61,8 @@ class ChunkPoolTest : public SimulationTest {
   void SettleNodes(bool scrubs = false);
   std::optional<ChunkCopy> LocateCopy(size_t index, const EncodedChunk& chunk);
   void DamageCopy(size_t index, const EncodedChunk& chunk);
+  // Like DamageCopy, but no time passes in which the scrub could repair another copy.
+  void FlipBitOfCopy(size_t index, const EncodedChunk& chunk);
   // Settles the nodes. Then the holders, and only they, must have one intact copy of each of
   // `chunks`, and no other chunk.
   void ExpectExactReplicas(const TestChunks& chunks);

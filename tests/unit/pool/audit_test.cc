@@ -155,7 +155,7 @@ TEST_F(AuditTest, NamesEveryDamagedFile) {
   }
   CollectGarbage();
   for (const EncodedChunk& chunk : chunks) {
-    for (size_t index = 0; index < nodes_.size(); ++index) DamageCopy(index, chunk);
+    for (size_t index = 0; index < nodes_.size(); ++index) FlipBitOfCopy(index, chunk);
   }
   audit_ = *Await(AuditPool(*router_, true, [](auto /*step*/) {}, {}, /*page_count=*/300));
   EXPECT_EQ(audit_.findings.missing_chunks, chunks.size());
