@@ -36,7 +36,7 @@ bool HasUnreportedLoss(const HostSummary& host) {
 }
 
 bool IsOfflineWriter(const HostSummary& host) {
-  return !host.is_evicted && !host.status && host.MayHoldUncommittedData();
+  return !host.is_evicted && !host.IsConnected() && host.MayHoldUncommittedData();
 }
 
 bool IsEvictedWriter(const HostSummary& host) {

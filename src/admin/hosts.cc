@@ -13,17 +13,19 @@ namespace {
 // A mount normally has a connection to every node, so a few relays reach all connected hosts.
 constexpr size_t kFirstRelayCount = 3;
 
-// Asks the `hosts` that have no status yet.
+// Asks the `hosts` that no node has reached yet.
 Task<> QueryHostsThroughNodes(ShardRouter& router, std::vector<NodeInfo> relays,
                               std::map<JournalId, HostSummary>& hosts, TimePoint deadline) {
   QueryHostsRequest request;
   for (const auto& [journal, host] : hosts) {
-    if (!host.status) request.journals.push_back(journal);
+    if (!host.IsConnected()) request.journals.push_back(journal);
   }
   if (request.journals.empty()) co_return;
   for (const auto& reply : co_await CallNodes(router.GetEndpoint(), relays, request, deadline)) {
     if (!reply.ok()) continue;
     for (const auto& [journal, status] : reply->statuses) hosts[journal].status = status;
+    for (const JournalId journal : reply->late_journals.value_or(std::vector<JournalId>()))
+      hosts[journal].has_late_status = true;
   }
 }
 
@@ -48,7 +50,7 @@ void MarkRunningExports(const std::vector<ListJournalsReply>& replies,
   for (const ListJournalsReply& reply : replies) {
     std::set<std::pair<JournalId, uint64_t>> connected_mounts;
     for (const JournalSummary& summary : reply.journals) {
-      if (!hosts[summary.mount.journal].status) continue;
+      if (!hosts[summary.mount.journal].IsConnected()) continue;
       connected_mounts.emplace(summary.mount.journal, summary.mount.epoch);
       connected_mounts.emplace(summary.exported_journal, summary.mount.epoch);
     }
@@ -66,7 +68,7 @@ void MarkRunningExports(const std::vector<ListJournalsReply>& replies,
 
 std::string_view HostSummary::GetStateName() const {
   if (is_evicted) return "evicted";
-  return status ? "connected" : "offline";
+  return IsConnected() ? "connected" : "offline";
 }
 
 bool HostSummary::MayHoldUncommittedData() const {
@@ -108,7 +110,8 @@ Task<Result<std::vector<HostSummary>>> ListHosts(ShardRouter& router, uint32_t m
   std::vector<HostSummary> summaries;
   for (auto& [journal, host] : hosts) {
     // A forgotten journal stays fenced, and holds nothing.
-    if (!host.is_active_on_a_shard && !host.status && !host.MayHoldUncommittedData()) continue;
+    if (!host.is_active_on_a_shard && !host.IsConnected() && !host.MayHoldUncommittedData())
+      continue;
     for (const InodeId inode : inodes_by_owner[journal])
       host.owned_paths.push_back(paths.at(inode).Format(inode));
     std::ranges::sort(host.owned_paths);

@@ -15,6 +15,7 @@ struct HostSummary {
   JournalId journal;
   bool is_evicted = false;
   std::optional<HostStatus> status;  // Present if the mount answers.
+  bool has_late_status = false;      // Its connection works, but an answer took too long.
   uint64_t prepare_count = 0;
   uint64_t retained_file_count = 0;
   uint64_t owned_inode_count = 0;
@@ -22,6 +23,7 @@ struct HostSummary {
   bool awaits_salvage = false;
   bool is_active_on_a_shard = false;  // Together with `is_evicted`: the eviction is incomplete.
 
+  bool IsConnected() const { return status || has_late_status; }
   // "connected", "offline" or "evicted".
   std::string_view GetStateName() const;
   // An offline host can have written only to inodes that it owns, or owned at its eviction.

@@ -108,7 +108,9 @@ void AddChunkMetrics(const NodeReport& report, MetricWriter& writer) {
   writer.AddMetric("available_bytes", chunks.available_bytes, "Space until writers get ENOSPC.");
   writer.AddMetric("stored_bytes", chunks.stored_bytes, "Live chunks, after compression.");
   writer.AddMetric("container_bytes", chunks.container_bytes, "Container files, with garbage.");
-  writer.AddMetric("failed_disks", chunks.failed_directories.size(), "Unusable data directories.");
+  writer.AddMetric("failed_disks",
+                   chunks.failed_directories.size() + chunks.unwritable_directories.size(),
+                   "Unusable or unwritable data directories.");
   writer.AddMetric("repair_queue_chunks",
                    report.SumChunkShards(&ChunkShardStatistics::repair_count),
                    "Chunks that await repair.");
@@ -167,7 +169,7 @@ std::string FormatPoolMetrics(const PoolStatus& status) {
   }
   if (status.hosts) {
     const auto count = std::ranges::count_if(*status.hosts, [](const HostSummary& host) {
-      return !host.status && host.MayHoldUncommittedData();
+      return !host.IsConnected() && host.MayHoldUncommittedData();
     });
     writer.AddMetric("offline_writers", count, "Offline hosts that may hold uncommitted data.");
   }

@@ -70,7 +70,8 @@ Task<Status> EvictHost(ShardRouter& router, const HostArguments& arguments) {
   if (hosts.empty()) co_return MakeUnknownHostError(arguments);
   // A host that returned with a blank journal keeps working while its earlier journal is evicted.
   if (!arguments.force) {
-    std::erase_if(hosts, [](const HostSummary& host) { return host.status && !host.is_evicted; });
+    std::erase_if(hosts,
+                  [](const HostSummary& host) { return host.IsConnected() && !host.is_evicted; });
   }
   if (hosts.empty()) {
     co_return MakeError(ErrorCode::kFailedPrecondition,

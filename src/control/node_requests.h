@@ -105,7 +105,9 @@ struct CompactNodeRequest {
 };
 
 struct QueryHostsReply {
-  std::map<JournalId, HostStatus> statuses;  // Of the mounts that answered within a second.
+  std::map<JournalId, HostStatus> statuses;
+  // The mounts that have not answered in time, although their connection works.
+  Extension<std::vector<JournalId>> late_journals;
 };
 
 // Relays GetHostStatusRequest, because only nodes can call hosts.

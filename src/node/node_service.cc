@@ -7,7 +7,8 @@
 namespace hivefs {
 namespace {
 
-constexpr Duration kHostQueryTimeout = 1s;
+// The call of a silent host fails sooner.
+constexpr Duration kHostQueryTimeout = 3s;
 constexpr Duration kRepairSampleInterval = 2s;
 constexpr Duration kPeerMapTimeout = 1s;
 // Enough for the replicas to ask the nodes of a new map.
@@ -122,9 +123,11 @@ Task<Result<QueryHostsReply>> NodeService::HandleRequest(QueryHostsRequest reque
   }
   const auto outcomes = co_await AwaitAll(std::move(calls));
   QueryHostsReply reply;
+  std::vector<JournalId>& late_journals = reply.late_journals.emplace();
   for (size_t index = 0; index < outcomes.size(); ++index) {
     const std::optional<Result<HostStatus>>& outcome = outcomes[index];
     if (outcome && outcome->ok()) reply.statuses[request.journals[index]] = **outcome;
+    if (!outcome) late_journals.push_back(request.journals[index]);
   }
   co_return reply;
 }

@@ -148,3 +148,13 @@ def test_command_fails_if_its_output_cannot_be_written(cluster):
     command = [HIVEFS, "credential", "show", cluster.admin_config.with_suffix(".pem")]
     with open("/dev/full", "wb") as output:
         assert subprocess.run(command, stdout=output, timeout=30).returncode == 1
+
+
+def test_a_host_with_a_long_round_trip_is_not_evicted_or_forgotten(start_cluster):
+    cluster = start_cluster(fault_injection=True, hosts=1)
+    cluster.partition("host-0", delay_ms=600)
+    (cluster.get_mount(0) / "directory").mkdir()
+    for command, reason in (("evict", "is connected"), ("forget", "--accept-data-loss")):
+        result = cluster.run_admin("host", command, "host-0", check=False)
+        assert result.returncode == 1 and reason in result.stderr
+    assert find_host(cluster, "host-0")["state"] == "connected"

@@ -149,3 +149,12 @@ def test_web_page_shows_savings_load_and_failures(cluster, mounts, browser):
     cluster.kill("node-2")
     wait_until(lambda: get_text("health") == "degraded" and "node-2" in get_text("warnings"))
     assert browser.get_log("browser") == []
+
+
+def test_the_failed_disks_metric_counts_an_unwritable_disk(start_cluster):
+    cluster = start_cluster(fault_injection=True, http=True, hosts=1)
+    cluster.run_cluster_command("disk-fault", "node-1", write_error=1, path=".chunks")
+    write_file(cluster.get_mount(0) / "file", generate_bytes(4 * MIB))
+    url = f"http://{cluster.list_targets()['node-1']['http_address']}/metrics"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    wait_until(lambda: b"hivefs_node_failed_disks 1" in opener.open(url, timeout=30).read())
