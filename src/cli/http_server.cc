@@ -2,6 +2,7 @@
 
 #include <httplib.h>
 
+#include <condition_variable>
 #include <future>
 #include <thread>
 
@@ -16,10 +17,34 @@ namespace hivefs {
 namespace {
 
 constexpr size_t kHttpThreadCount = 2;
+constexpr size_t kMaxHttpConnectionCount = 64;
 constexpr Duration kReportTimeout = 5s;
 constexpr const char* kMetricsType = "text/plain; version=0.0.4";
 
 using BodyProducer = std::function<Task<Result<std::string>>()>;
+
+// Blocks the accept loop at the limit, so that idle clients cannot exhaust the descriptors.
+class BoundedHttpQueue final : public httplib::ThreadPool {
+ public:
+  BoundedHttpQueue() : ThreadPool(kHttpThreadCount) {}
+
+  void enqueue(std::function<void()> serve_connection) override {
+    std::unique_lock lock(count_mutex_);
+    connection_closed_.wait(lock, [this] { return connection_count_ < kMaxHttpConnectionCount; });
+    ++connection_count_;
+    ThreadPool::enqueue([this, serve_connection = std::move(serve_connection)] {
+      serve_connection();
+      const std::lock_guard count_lock(count_mutex_);
+      --connection_count_;
+      connection_closed_.notify_one();
+    });
+  }
+
+ private:
+  std::mutex count_mutex_;
+  std::condition_variable connection_closed_;
+  size_t connection_count_ = 0;
+};
 
 class ThreadedHttpServer final : public HttpServer {
  public:
@@ -59,7 +84,7 @@ class ThreadedHttpServer final : public HttpServer {
     const size_t port_offset = address.rfind(':');
     std::string host = address.substr(0, port_offset);
     if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
-    server_.new_task_queue = [] { return new httplib::ThreadPool(kHttpThreadCount); };
+    server_.new_task_queue = [] { return new BoundedHttpQueue; };
     server_.set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_payload_max_length(0);
     // The library's default, SO_REUSEPORT, would let two processes share the address unnoticed.
     server_.set_socket_options([](int socket) {

@@ -1,9 +1,11 @@
 """Clients that never finish a handshake neither stop a node nor fill its log."""
 
 import contextlib
+import os
 import resource
 import socket
 import ssl
+import time
 import tomllib
 
 from harness.files import MIB, generate_bytes, hash_file, write_file
@@ -38,3 +40,19 @@ def test_node_serves_hosts_during_a_flood_and_closes_it(start_cluster):
                 while connection.recv(4096):
                     pass
     assert 0 < cluster.read_log("node-0").count("TLS handshake failed") < CONNECTION_COUNT / 20
+
+
+def test_idle_http_connections_take_few_descriptors(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=0, http=True)
+    node = cluster.list_targets()["node-0"]
+    address = tuple(node["http_address"].split(":"))
+    descriptor_count = len(os.listdir(f"/proc/{node['pid']}/fd"))
+    with contextlib.ExitStack() as stack:
+        for _ in range(300):
+            with contextlib.suppress(TimeoutError):
+                stack.enter_context(socket.create_connection(address, timeout=0.005))
+                time.sleep(0.002)
+        assert len(os.listdir(f"/proc/{node['pid']}/fd")) < descriptor_count + 100
+    with socket.create_connection(address, timeout=30) as connection:
+        connection.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
+        assert connection.recv(12) == b"HTTP/1.1 200"
