@@ -461,3 +461,12 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [823](823-acknowledgement-covered-later-journals.md) An acknowledgement hid the backlog of a later journal
 - [824](824-locks-of-a-failed-journal.md) A host with a failed journal took locks that it never released
 - [880](880-exceptions-that-were-no-known-issues.md) Broken promises were described as the design (open)
+- [861](861-manifest-damage-as-a-torn-tail.md) Damage to the MANIFEST passed for a torn tail
+- [862](862-records-of-an-upgraded-manual-run.md) An upgraded manual `node run` ignored its records
+- [863](863-two-short-grace-periods.md) Two grace periods for open, unlinked files were short
+- [864](864-detached-first-disk.md) A node wrote below its detached first disk
+- [865](865-slow-host-was-offline.md) A host with a long round trip was listed as offline
+- [866](866-unlimited-http-connections.md) Idle HTTP connections exhausted a node's descriptors
+- [867](867-failed-disks-metric.md) The metric of failed disks omitted unwritable ones
+- [868](868-damaged-stamp-of-a-second-disk.md) A damaged stamp on a second disk prevented a node's start
+- [869](869-scrub-repaired-planted-damage.md) The scrub repaired a test's planted damage

@@ -18,6 +18,7 @@
 #include "io/posix_file.h"
 #include "io/tcp_socket.h"
 #include "node/authority_record.h"
+#include "node/data_directories.h"
 #include "node/node.h"
 #include "node/node_files.h"
 
@@ -46,16 +47,22 @@ void RestartProcess(const std::string& config_path) {
   execl(program.c_str(), program.c_str(), "node", "run", "--config", config_path.c_str(), nullptr);
 }
 
-// A manual run with the configuration of hivefs-node.service must find that unit's records.
-std::string SelectNodeStateDirectory(const std::string& config_path) {
+// A manual run with the configuration of hivefs-node.service must find that unit's records. If the
+// unit has none, those that a manual run of 0.2.0 left beside the configuration still apply.
+std::string SelectNodeStateDirectory(const std::string& config_path, const NodeOptions& options) {
   constexpr const char* kUnitStateDirectory = "/var/lib/hivefs-node";
   if (const char* directory = secure_getenv("STATE_DIRECTORY")) return directory;
+  std::string config_directory = std::filesystem::absolute(config_path).parent_path();
+  if (const std::string name = GetDiskRecordName(options);
+      PathExists(config_directory + name) && !PathExists(kUnitStateDirectory + name)) {
+    return config_directory;
+  }
   if (std::error_code error;
       std::filesystem::equivalent(config_path, "/etc/hivefs/node.toml", error) &&
       (PathExists(kUnitStateDirectory) || CreateLocalDirectories(kUnitStateDirectory).ok())) {
     return kUnitStateDirectory;
   }
-  return std::filesystem::absolute(config_path).parent_path();
+  return config_directory;
 }
 
 Result<NodeOptions> CreateNodeOptions(const Config& config) {
@@ -81,7 +88,7 @@ Result<NodeOptions> CreateNodeOptions(const Config& config) {
   for (const std::string& directory : node.data_directories) {
     options.mount_points[directory] = FindMountPoint(directory);
   }
-  options.state_directory = SelectNodeStateDirectory(config.path);
+  options.state_directory = SelectNodeStateDirectory(config.path, options);
   if (node.gc_interval) options.control.gc_interval = *node.gc_interval;
   if (node.dead_node_timeout) options.control.dead_node_timeout = *node.dead_node_timeout;
   if (node.planned_stop_timeout) options.control.planned_stop_timeout = *node.planned_stop_timeout;

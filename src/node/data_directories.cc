@@ -39,6 +39,23 @@ Status CheckStamp(std::string_view content, const DirectoryStamp& expected) {
 
 }  // namespace
 
+// Nodes of several pools may share a state directory.
+std::string GetDiskRecordName(const NodeOptions& options) {
+  return fmt::format("/{:016x}-{}.disks", options.seed_map.pool.value, options.id);
+}
+
+bool IsFirstDiskDetached(Disk& disk, const NodeOptions& options) {
+  const std::string path = options.data_directories.front() + kStampName;
+  return disk.OpenFileBlocking(path, {.read_only = true}).status().ToErrno() == ENOENT;
+}
+
+Task<Status> ReplaceFileOnFirstDisk(Disk& disk, const NodeOptions& options, std::string name,
+                                    std::string content) {
+  const std::string& directory = options.data_directories.front();
+  HIVEFS_CO_TRY(co_await disk.OpenFile(directory + kStampName, {.read_only = true}));
+  co_return co_await ReplaceWholeFile(disk, directory, std::move(name), std::move(content));
+}
+
 Task<Result<DataDirectories>> DataDirectories::Open(Disk& disk, const NodeOptions& options) {
   const size_t directory_count = options.data_directories.size();
   HIVEFS_CHECK(directory_count > 0);
@@ -130,22 +147,19 @@ Task<Status> DataDirectories::CheckUnstampedDirectory(std::string path) const {
 }
 
 Status DataDirectories::TolerateDiskFailure(size_t index, Status status) {
-  if (index == 0 || status.code() != ErrorCode::kErrno) return status;
+  if (index == 0) return status;
+  if (status.code() == ErrorCode::kCorruption) status = Status::FromErrno(EIO, status.message());
+  if (status.code() != ErrorCode::kErrno) return status;
   errors_[index] = std::move(status);
   return {};
 }
 
-// Nodes of several pools may share a state directory.
 std::vector<std::string> DataDirectories::ListUsablePaths() const {
   std::vector<std::string> paths;
   for (size_t index = 0; index < options_.data_directories.size(); ++index) {
     if (!errors_.contains(index)) paths.push_back(GetPath(index));
   }
   return paths;
-}
-
-std::string DataDirectories::GetRecordName() const {
-  return fmt::format("/{:016x}-{}.disks", options_.seed_map.pool.value, options_.id);
 }
 
 std::vector<std::string> DataDirectories::ListRecordDirectories() const {
@@ -156,7 +170,7 @@ std::vector<std::string> DataDirectories::ListRecordDirectories() const {
 
 Task<> DataDirectories::LoadDiskRecords() {
   for (const std::string& directory : ListRecordDirectories()) {
-    const auto content = co_await ReadWholeFile(*disk_, directory + GetRecordName());
+    const auto content = co_await ReadWholeFile(*disk_, directory + GetDiskRecordName(options_));
     if (!content.ok()) continue;
     const std::optional<Buffer>& bytes = *content;
     if (!bytes) continue;
@@ -172,7 +186,7 @@ Task<Status> DataDirectories::SaveDiskRecord() {
     if (std::ranges::count(directories, path) > 0) record_.mount_points[path] = mount_point;
   }
   for (const std::string& directory : directories) {
-    const Status status = co_await ReplaceWholeFile(*disk_, directory, GetRecordName(),
+    const Status status = co_await ReplaceWholeFile(*disk_, directory, GetDiskRecordName(options_),
                                                     EncodeDiskRecordFile(record_));
     if (directory == GetPath(0)) HIVEFS_CO_TRY(status);
     if (!status.ok()) spdlog::warn("cannot record this node's disks: {}", status.message());
@@ -193,7 +207,8 @@ Task<Result<std::optional<ShardMap>>> DataDirectories::LoadShardMap() const {
 }
 
 Task<Status> DataDirectories::SaveShardMap(ShardMap map) const {
-  co_return co_await ReplaceWholeFile(*disk_, GetPath(0), kShardMapName, EncodeShardMapFile(map));
+  co_return co_await ReplaceFileOnFirstDisk(*disk_, options_, kShardMapName,
+                                            EncodeShardMapFile(map));
 }
 
 }  // namespace hivefs

@@ -11,6 +11,15 @@
 
 namespace hivefs {
 
+// Starts with a slash.
+std::string GetDiskRecordName(const NodeOptions& options);
+
+// For a running node, whose first directory has been stamped.
+bool IsFirstDiskDetached(Disk& disk, const NodeOptions& options);
+// Like ReplaceWholeFile, but fails rather than write below the mount point of a detached disk.
+Task<Status> ReplaceFileOnFirstDisk(Disk& disk, const NodeOptions& options, std::string name,
+                                    std::string content);
+
 // Holds a node's data directories locked, and stores its DiskRecord and its copy of the shard map.
 class DataDirectories {
  public:
@@ -40,7 +49,6 @@ class DataDirectories {
   DirectoryStamp GetStamp(uint32_t index) const {
     return {options_.seed_map.pool, options_.id, index};
   }
-  std::string GetRecordName() const;
   std::vector<std::string> ListRecordDirectories() const;
   Task<> LoadDiskRecords();
   // Returns whether the directory has a stamp.

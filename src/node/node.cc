@@ -142,7 +142,7 @@ class HiveNode final : public Node {
 }  // namespace
 
 bool PrepareStoreRebuild(Disk& disk, const NodeOptions& options, const Status& error) {
-  return error.code() == ErrorCode::kCorruption &&
+  return error.code() == ErrorCode::kCorruption && !IsFirstDiskDetached(disk, options) &&
          MarkStoreDamaged(disk, options.data_directories.front()).ok();
 }
 

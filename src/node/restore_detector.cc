@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
+#include "node/data_directories.h"
 #include "node/whole_file.h"
 
 namespace hivefs {
@@ -67,8 +68,8 @@ Task<> RestoreDetector::SaveGeneration() {
   } else {
     generation_.last_node_id = map_last_node_id_;
     const DiskGeneration next{generation_.number + 1, generation_.last_node_id};
-    status = co_await ReplaceWholeFile(disk_, options_.data_directories.front(), GetFileName(),
-                                       EncodeDiskGenerationFile(next));
+    status = co_await ReplaceFileOnFirstDisk(disk_, options_, GetFileName(),
+                                             EncodeDiskGenerationFile(next));
     if (status.ok()) generation_ = next;
   }
   const Status recorded = co_await ReplaceWholeFile(disk_, options_.state_directory, GetFileName(),

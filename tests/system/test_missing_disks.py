@@ -174,3 +174,25 @@ def test_a_running_node_writes_nothing_below_a_detached_disk(start_cluster, tmp_
     mount_point.mkdir()
     time.sleep(3)
     assert not list(mount_point.iterdir())
+
+
+def test_a_running_node_writes_nothing_below_its_detached_first_disk(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=1)
+    mount_point = cluster.directory / "node-1"
+    mount_point.rename(tmp_path / "detached")
+    mount_point.mkdir()
+    (cluster.get_mount(0) / "directory").mkdir()
+    time.sleep(3)
+    cluster.run_admin("host", "forget", "other-host", "--force")  # Changes the shard map.
+    time.sleep(1)
+    assert not list(mount_point.iterdir())
+
+
+def test_a_node_starts_without_a_second_disk_whose_stamp_is_damaged(start_cluster):
+    cluster = start_cluster(hosts=0, disks=2)
+    cluster.kill("node-1")
+    stamp = cluster.directory / "node-1" / "disk-1" / "node.stamp"
+    stamp.write_bytes(b"damaged")
+    cluster.start("node-1")
+    wait_until(lambda: has_warning(cluster, "disk_failed"))
+    assert stamp.read_bytes() == b"damaged"
