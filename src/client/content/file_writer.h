@@ -65,6 +65,7 @@ class FileWriter {
 
   Journal& journal_;
   PushSession& session_;
+  const std::shared_ptr<PushSession> session_owner_ = session_.shared_from_this();
   WriterRegistry& registry_;
   const std::shared_ptr<FileView> view_;
   ShardPipeline& shard_;

@@ -10,7 +10,7 @@ inline constexpr Duration kFullPoolStallTimeout = 5s;
 
 // The push path of one MountId: a pipeline for each metadata shard, and the admission of changes to
 // them. After its first error it accepts no change, and all waits for the hive end.
-class PushSession {
+class PushSession : public std::enable_shared_from_this<PushSession> {
  public:
   // Without `on_refusal`, a record that cannot commit is an error of the session.
   PushSession(Environment& environment, ShardRouter& router, Journal& journal, MountId mount,

@@ -29,10 +29,15 @@ RecordPipeline::RecordPipeline(std::unique_ptr<Journal> journal) : journal_(std:
 
 RecordPipeline::~RecordPipeline() = default;
 
-void RecordPipeline::ReplaceSession(std::unique_ptr<PushSession> session,
+void RecordPipeline::ReplaceSession(std::shared_ptr<PushSession> session,
                                     uint64_t salvaged_record_count) {
   HIVEFS_CHECK(sessions_.empty() || !GetFailure().ok());
   if (!HasUnsalvagedRecords()) salvage_start_time_ = GetTime();
+  if (!sessions_.empty()) {
+    std::erase_if(sessions_, [latest = sessions_.back()](const auto& old) {
+      return old != latest && old.use_count() == 1;
+    });
+  }
   mount_ = sessions_.emplace_back(std::move(session))->mount();
   salvaged_record_count_ = salvaged_record_count;
 }
@@ -126,7 +131,8 @@ Task<Status> RecordPipeline::WaitUntilReleasedByReplay(InodeId inode) {
 }
 
 Task<Result<std::vector<Operation>>> RecordPipeline::ReplayOrListChanges(InodeId inode) {
-  ShardPipeline& shard = session().GetShard(inode);
+  const std::shared_ptr<PushSession> first_session = sessions_.back();
+  ShardPipeline& shard = first_session->GetShard(inode);
   if (shard.IsInherited(inode)) HIVEFS_CO_TRY(co_await shard.WaitUntilRegistered());
   for (Status status; shard.IsInherited(inode) && HasUncommittedRecords(inode);) {
     if (IsPoolFull()) {
@@ -167,17 +173,17 @@ Sequence RecordPipeline::Append(JournalReservation reservation, Operation operat
   return shard.AppendRecord(reservation, std::move(record));
 }
 
-Task<Status> RecordPipeline::CheckSync(PushSession& session, Task<Status> sync) {
-  if (const Status status = co_await sync; !status.ok()) session.failure().SetError(status);
-  co_return session.failure().GetCurrentError();
+Task<Status> RecordPipeline::CheckSync(std::shared_ptr<PushSession> session, Task<Status> sync) {
+  if (const Status status = co_await sync; !status.ok()) session->failure().SetError(status);
+  co_return session->failure().GetCurrentError();
 }
 
 Task<Status> RecordPipeline::WaitUntilDurable(Sequence sequence) {
-  return CheckSync(session(), journal_->SyncThrough(sequence));
+  return CheckSync(sessions_.back(), journal_->SyncThrough(sequence));
 }
 
 Task<Status> RecordPipeline::WaitUntilAllDurable() {
-  return CheckSync(session(), journal_->Sync());
+  return CheckSync(sessions_.back(), journal_->Sync());
 }
 
 bool RecordPipeline::HasUncommittedRecords(InodeId inode) const {

@@ -35,11 +35,12 @@ class RecordPipeline {
   ~RecordPipeline();
 
   Journal& journal() { return *journal_; }
-  // The current session. A replaced one stays valid, and keeps its error.
+  // The current session. A replaced one keeps its error, which ends its waits. It stays valid until
+  // its successor is replaced too; a user that may last longer must share its ownership.
   PushSession& session() const { return *sessions_.back(); }
   // The current session, if any, is stopped. The journal holds `salvaged_record_count` records of
   // earlier journal ids, until `session` registers.
-  void ReplaceSession(std::unique_ptr<PushSession> session, uint64_t salvaged_record_count);
+  void ReplaceSession(std::shared_ptr<PushSession> session, uint64_t salvaged_record_count);
   // Requires that the session has not started to register.
   void SetMountId(MountId mount);
 
@@ -110,10 +111,10 @@ class RecordPipeline {
  private:
   bool HasUnsalvagedRecords() const;
   // Awaits a journal sync. It also fails if `session` can no longer commit the synced records.
-  static Task<Status> CheckSync(PushSession& session, Task<Status> sync);
+  static Task<Status> CheckSync(std::shared_ptr<PushSession> session, Task<Status> sync);
 
   const std::unique_ptr<Journal> journal_;
-  std::vector<std::unique_ptr<PushSession>> sessions_;
+  std::vector<std::shared_ptr<PushSession>> sessions_;
   MountId mount_;
   uint64_t salvaged_record_count_ = 0;
   TimePoint salvage_start_time_;

@@ -78,7 +78,7 @@ RegisterRequest JournalSupervisor::MakeRegisterRequest() const {
 
 void JournalSupervisor::CreateSession(uint64_t salvaged_record_count) {
   pipeline_.ReplaceSession(
-      std::make_unique<PushSession>(
+      std::make_shared<PushSession>(
           environment_, router_, journal_, MountId{journal_.GetId(), journal_.GetMountEpoch()},
           memory_bytes_, std::bind_front(&JournalSupervisor::HandleRefusal, this)),
       salvaged_record_count);
@@ -157,12 +157,12 @@ Task<Status> JournalSupervisor::AcknowledgeUnreachableMounts() {
 }
 
 Task<> JournalSupervisor::ReportReplay(size_t record_count, TimePoint start_time) {
-  PushSession& session = pipeline_.session();
-  session.pusher().uploader().SetReplaying(true);
-  co_await session.pusher().WaitUntilResumed();
-  if (!session.failure().status().ok()) co_return;
+  const std::shared_ptr<PushSession> session = pipeline_.session().shared_from_this();
+  session->pusher().uploader().SetReplaying(true);
+  co_await session->pusher().WaitUntilResumed();
+  if (!session->failure().status().ok()) co_return;
   if (!(co_await pipeline_.WaitUntilAllCommitted()).ok()) co_return;
-  session.pusher().uploader().SetReplaying(false);
+  session->pusher().uploader().SetReplaying(false);
   spdlog::info("replayed {} records in {} ms", record_count, (GetTime() - start_time) / 1ms);
 }
 
