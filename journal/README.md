@@ -476,3 +476,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [867](867-failed-disks-metric.md) The metric of failed disks omitted unwritable ones
 - [868](868-damaged-stamp-of-a-second-disk.md) A damaged stamp on a second disk prevented a node's start
 - [869](869-scrub-repaired-planted-damage.md) The scrub repaired a test's planted damage
+- [825](825-retained-copies-in-a-full-pool.md) Retained copies held the space that their export needed
+- [826](826-sessions-of-evictions.md) Each eviction leaked a session

@@ -60,7 +60,8 @@ class MetadataShard final : public StateMachine {
     Serve<ReapOrphansRequest, SealRequest, PullDeltasRequest, RechunkFilesRequest>();
     Serve<PullRecountRequest, FindChunkUsersRequest, FindEntriesRequest, ListDirectoriesRequest>();
     Serve<GetMetadataStatisticsRequest, ListJournalsRequest, EvictJournalRequest,
-          ForgetJournalRequest, InspectInodesRequest, InspectEntriesRequest, FindNamesRequest>();
+          ForgetJournalRequest, DropRetainedFilesRequest, InspectInodesRequest,
+          InspectEntriesRequest, FindNamesRequest>();
   }
 
   template <typename... Requests>

@@ -69,6 +69,16 @@ struct ForgetJournalRequest {
   JournalId journal;
 };
 
+// Drops the retained copies of `inodes`, which the export of the evicted `journal` does not need.
+struct DropRetainedFilesRequest {
+  static constexpr Method kMethod{"metadata.DropRetainedFiles", kWriterRoles};
+  static constexpr size_t kMaxInodeCount = 2048;
+  using Reply = EmptyReply;
+
+  JournalId journal;
+  std::vector<InodeId> inodes;
+};
+
 struct InspectInodesReply {
   std::vector<Inode> inodes;  // Those that exist.
 };

@@ -58,7 +58,7 @@ constexpr auto kChecks = MakeChecks<
     RevokeCredentialsRequest, RunGcRequest, SealRequest, SettleChunksRequest, StartGcRequest,
     SyncNodeRequest, TestLockRequest, UploadRequest, metadata::VoteRequest, CompareReplicasRequest,
     RaftDigestRequest, RaftDiscardRequest, RaftHistoryRequest, RaftMarkVerifiedRequest,
-    AnnounceStopRequest, InspectEntriesRequest, ListOtherMountsRequest>();
+    AnnounceStopRequest, InspectEntriesRequest, ListOtherMountsRequest, DropRetainedFilesRequest>();
 
 }  // namespace
 

@@ -38,3 +38,18 @@ def test_a_killed_process_ends_although_its_change_has_entered_a_partition(start
             process.wait(3)
         finally:
             cluster.kill("host-0")
+
+
+@pytest.mark.xfail(reason="other hosts read only committed changes", strict=False)
+def test_a_file_with_uncommitted_changes_is_readable_in_an_exhausted_pool(start_cluster):
+    cluster = start_cluster(
+        nodes=1, node_capacity="64MiB", journal_size="128MiB", fault_injection=True
+    )
+    content = os.urandom(80 * MIB)
+    with open_while_partitioned(cluster, ["file"]) as descriptors:
+        write_durably(descriptors["file"], content)
+    cluster.start("host-0")
+    command = ["timeout", "-sKILL", "20", "tail", "-c16", cluster.get_mount(1) / "file"]
+    result = subprocess.run(command, capture_output=True, check=False)
+    cluster.kill("host-0")
+    assert (result.stderr, result.stdout) == (b"", content[-16:])

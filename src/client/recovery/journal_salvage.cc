@@ -38,6 +38,7 @@ class JournalSalvage {
     // With this id, the pool's status shows the host's backlog during the salvage.
     HIVEFS_CO_TRY(co_await RegisterWithShards(
         router_, {.mount = successor_, .nonce = request_.nonce, .exported_journal = old_id_}));
+    HIVEFS_CO_TRY(co_await DropUnchangedCopies(registrations));
     const Status status = co_await SalvageShards(registrations);
     co_await session_.Close();
     HIVEFS_CO_TRY(status);
@@ -55,6 +56,28 @@ class JournalSalvage {
   }
 
  private:
+  // The copies of files that no record changes may hold the space that the export needs. Only a
+  // current and intact journal knows which those are.
+  Task<Status> DropUnchangedCopies(const ShardRegistrations& registrations) {
+    if (is_outdated_ || !contents_.damage.empty()) co_return Status();
+    for (const auto& [shard, registration] : registrations) {
+      std::set<InodeId> inodes;
+      for (const RetainedFile& file : registration.retained_files) inodes.insert(file.inode);
+      for (const PendingRecord& record : CopyShardRecords(shard, registration.watermark)) {
+        for (const InodeId inode : ListChangedInodes(record.payload)) inodes.erase(inode);
+      }
+      while (!inodes.empty()) {
+        DropRetainedFilesRequest request{old_id_};
+        while (!inodes.empty() &&
+               request.inodes.size() < DropRetainedFilesRequest::kMaxInodeCount) {
+          request.inodes.push_back(inodes.extract(inodes.begin()).value());
+        }
+        HIVEFS_CO_TRY(co_await router_.Call(shard, request));
+      }
+    }
+    co_return Status();
+  }
+
   Task<Status> SalvageShards(const ShardRegistrations& registrations) {
     HIVEFS_CO_TRY(co_await session_.Register());
     if (!contents_.damage.empty()) {

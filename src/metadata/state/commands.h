@@ -46,6 +46,7 @@ Result<PrepareReply> ApplyCommand(ShardState& state, const PrepareRequest& comma
 Result<CommitReply> ApplyCommand(ShardState& state, const CommitRequest& command);
 Result<bool> ApplyCommand(ShardState& state, const EvictCommand& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const ForgetJournalRequest& command);
+Result<EmptyReply> ApplyCommand(ShardState& state, const DropRetainedFilesRequest& command);
 
 // Requests and transactions (transaction_commands.cc).
 
@@ -206,11 +207,11 @@ void QueueRepairs(Tables& tables, const Steps& steps);
 Result<EmptyReply> ApplyCommand(ShardState& state, const RepairRequest& command);
 Result<EmptyReply> ApplyCommand(ShardState& state, const EndRepairCommand& command);
 
-using Command =
-    std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand, ForgetJournalRequest,
-                 ExecuteCommand, BeginCommand, DecideCommand, EndCommand, VoteRequest,
-                 ResolveRequest, AllocateSerialsRequest, StartTermCommand, ReapCommand,
-                 RemoveGarbageCommand, SealRequest, RechunkCommand, SetPresenceCommand,
-                 RepairRequest, EndRepairCommand, MarkSharingCommand, AdvanceCountersCommand>;
+using Command = std::variant<RegisterCommand, PrepareRequest, CommitRequest, EvictCommand,
+                             ForgetJournalRequest, ExecuteCommand, BeginCommand, DecideCommand,
+                             EndCommand, VoteRequest, ResolveRequest, AllocateSerialsRequest,
+                             StartTermCommand, ReapCommand, RemoveGarbageCommand, SealRequest,
+                             RechunkCommand, SetPresenceCommand, RepairRequest, EndRepairCommand,
+                             MarkSharingCommand, AdvanceCountersCommand, DropRetainedFilesRequest>;
 
 }  // namespace hivefs::metadata

@@ -101,6 +101,14 @@ bool ContinueEviction(Tables& tables, JournalId journal) {
   return true;
 }
 
+void DropRetainedCopy(Tables& tables, JournalId journal, InodeId inode) {
+  const std::string key = MakeKey(kRetainedTag, journal, inode);
+  if (const std::optional<InodeId> copy = tables.Find<InodeId>(key)) {
+    ReleaseInode(tables, journal, *copy);
+    tables.Delete(key);
+  }
+}
+
 void DropRetainedCopies(Tables& tables, JournalId journal) {
   for (const InodeId id : tables.ListInodes(MakeKey(kOwnerTag, journal))) {
     ReleaseInode(tables, journal, id);

@@ -279,4 +279,13 @@ Result<EmptyReply> ApplyCommand(ShardState& state, const ForgetJournalRequest& c
   return EmptyReply{};
 }
 
+Result<EmptyReply> ApplyCommand(ShardState& state, const DropRetainedFilesRequest& command) {
+  if (command.inodes.size() > DropRetainedFilesRequest::kMaxInodeCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} inodes exceed the limit of {}",
+                     command.inodes.size(), DropRetainedFilesRequest::kMaxInodeCount);
+  }
+  for (const InodeId inode : command.inodes) DropRetainedCopy(state.tables, command.journal, inode);
+  return EmptyReply{};
+}
+
 }  // namespace hivefs::metadata

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "admin/hosts.h"
 #include "unit/chunking/test_bytes.h"
 #include "unit/client/open_file_fixture.h"
 
@@ -251,6 +252,36 @@ TEST_F(FullPoolTest, SyncFailsWhileTheJournalCannotDrainAndSucceedsAfterADeletio
   simulator_.RunFor(30s);
   SyncFile(file);
   EXPECT_TRUE(ReadPath(1, "/new") == content);
+}
+
+TEST_F(FullPoolTest, AnExportGetsTheSpaceOfARetainedFileWithoutRecords) {
+  CommitFile(1, "/image", DrawBytes(generator_, 16 * kMiB));
+  CommitFile(1, "/log", "old");
+  OpenPath(0, "/image");
+  const TestFile log = OpenPath(0, "/log");
+  simulator_.fabric().Isolate(GetProcess(0).name());
+  const std::string content = DrawBytes(generator_, kMiB);
+  WriteRange(log, 3, content);
+  SyncFile(log);
+  GetProcess(0).CutPower();
+  simulator_.fabric().HealAll();
+  for (const HostSummary& host : TakeValue(Await(ListHosts(cluster_.router(), 0, kNoDeadline)))) {
+    if (host.name != GetProcess(0).name()) continue;
+    ASSERT_OK(Await(EvictJournalOnAllShards(cluster_.router(), host.journal, kNoDeadline)));
+  }
+  RunOnHost(1, [](auto& mount) { return mount.Remove("/image"); });
+  WriteRange(OpenPath(1, "/filler"), 0, DrawBytes(generator_, 20 * kMiB));
+  simulator_.RunFor(10s);
+  cluster_.hosts()[0].Start();
+  simulator_.RunFor(90s);
+  CollectGarbage();
+  simulator_.RunFor(30s);
+  const InodeId directory =
+      RunOnHost(1, [](auto& mount) { return mount.ResolvePath("/lost+found"); }).inode;
+  const auto names = RunOnHost(1, [&](auto& mount) { return mount.ListDirectory(directory); });
+  ASSERT_EQ(names.size(), 1U);
+  ASSERT_EQ(GetHostStatus(0).backlog_record_count, 0U);
+  EXPECT_TRUE(ReadPath(1, "/lost+found/" + *names.begin() + "/log") == "old" + content);
 }
 
 }  // namespace
