@@ -1,10 +1,28 @@
 """Open bugs of copy_file_range."""
 
+import os
+
 import pytest
 
+from harness.files import MIB, generate_bytes, write_file
+from harness.posix import open_descriptor
 from harness.signalled_copies import count_misreported_copies
 
 
 @pytest.mark.xfail(reason="a signal can end the kernel's repetition of a small copy", strict=False)
 def test_an_interrupted_small_copy_reports_what_it_has_copied(mounts):
     assert count_misreported_copies(mounts[0], 500_000) == 0
+
+
+@pytest.mark.xfail(reason="the kernel would discard adjacent mapped stores", strict=False)
+def test_a_large_unaligned_copy_to_a_readable_descriptor_transfers_no_chunks(cluster, mounts):
+    size = 8 * MIB + 1
+    write_file(mounts[1] / "source", generate_bytes(size))
+    cluster.drain(1)
+    with (
+        open_descriptor(mounts[0] / "source", os.O_RDONLY) as source,
+        open_descriptor(mounts[0] / "copy", os.O_RDWR | os.O_CREAT) as destination,
+    ):
+        os.write(destination, b"header")
+        assert os.copy_file_range(source, destination, size) == size
+    assert cluster.query_admin("host", "list")["hosts"][0]["downloaded_bytes"] < MIB
