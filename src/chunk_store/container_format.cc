@@ -15,6 +15,7 @@ namespace {
 constexpr uint32_t kGroupMagic = 0x47435648;  // "HVCG"
 constexpr uint32_t kContainerFormatVersion = 1;
 constexpr size_t kResynchronizationWindowSize = kMiB;
+constexpr int kMaxReadAttemptCount = 3;
 constexpr std::array<char, kDiskBlockSize> kPadding{};
 // A message is stored as it is if at most this fraction of it is not chunk bytes.
 constexpr size_t kChunkBytesPerGapByte = 64;
@@ -144,15 +145,16 @@ Result<GroupHeader> DecodeGroupHeader(GroupPosition position, std::string_view b
   return header;
 }
 
-// `window` holds the file's bytes from `position` on, as far as they have been read.
+// `window` holds the file's bytes from `position` on, as far as they have been read. If it is
+// empty, it receives `window_size` bytes.
 Task<Result<DecodedRecordGroup>> ReadRecordGroup(File& file, GroupPosition position,
-                                                 Buffer window) {
+                                                 Buffer& window, size_t window_size) {
+  if (window.empty()) window = HIVEFS_CO_TRY(co_await file.Read(position.offset, window_size));
   const GroupHeader header = HIVEFS_CO_TRY(DecodeGroupHeader(position, window.view()));
   const size_t headers_size = GetHeadersSize(header.record_count);
-  if (window.size() < headers_size) {
-    window = HIVEFS_CO_TRY(co_await file.Read(position.offset, headers_size));
-  }
-  co_return DecodeRecordGroup(position, window.view());
+  if (window.size() >= headers_size) co_return DecodeRecordGroup(position, window.view());
+  const Buffer headers = HIVEFS_CO_TRY(co_await file.Read(position.offset, headers_size));
+  co_return DecodeRecordGroup(position, headers.view());
 }
 
 }  // namespace
@@ -255,24 +257,40 @@ bool MatchesRecordHeader(std::string_view header, const ChunkHash& hash,
          record.stored_size == location.stored_size && record.checksum == location.checksum;
 }
 
-Task<Result<ContainerContents>> ScanContainer(std::shared_ptr<File> file, ContainerId container) {
+bool IsMediumError(const Status& status) {
+  // Direct I/O passes on the block layer's ENODATA.
+  return status.code() == ErrorCode::kErrno &&
+         (status.ToErrno() == EIO || status.ToErrno() == ENODATA);
+}
+
+Task<Result<ContainerContents>> ScanContainer(std::shared_ptr<File> file, ContainerId container,
+                                              size_t max_unreadable_count) {
   ContainerContents contents;
   contents.size = HIVEFS_CO_TRY(co_await file->GetSize());
   Buffer window;
   size_t window_size = kDiskBlockSize;
+  size_t max_window_size = kResynchronizationWindowSize;
+  int failure_count = 0;  // At `offset`.
   for (uint64_t offset = 0; offset < std::min<uint64_t>(contents.size, UINT32_MAX);) {
-    if (window.empty()) window = HIVEFS_CO_TRY(co_await file->Read(offset, window_size));
     const Result<DecodedRecordGroup> group = co_await ReadRecordGroup(
-        *file, {.container = container, .offset = static_cast<uint32_t>(offset)}, window);
+        *file, {.container = container, .offset = static_cast<uint32_t>(offset)}, window, window_size);
     if (group.ok()) {
       contents.records.insert(contents.records.end(), group->records.begin(), group->records.end());
       contents.synced_size = static_cast<uint32_t>(offset);
+    } else if (max_unreadable_count > 0 && IsMediumError(group.status())) {
+      max_window_size = window_size = kDiskBlockSize;
+      if (++failure_count < kMaxReadAttemptCount) continue;
+      if (++contents.unreadable_block_count > max_unreadable_count ||
+          contents.unreadable_block_count * kDiskBlockSize >= contents.size) {
+        co_return group.status();
+      }
     } else if (group.status().code() != ErrorCode::kCorruption) {
       co_return group.status();
     }
     // After damage, any later block may start a group.
     const size_t distance = group.ok() ? group->end_offset - offset : kDiskBlockSize;
-    window_size = group.ok() ? kDiskBlockSize : kResynchronizationWindowSize;
+    window_size = group.ok() ? kDiskBlockSize : max_window_size;
+    failure_count = 0;
     window = window.Slice(std::min(distance, window.size()));
     offset += distance;
   }

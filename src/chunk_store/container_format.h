@@ -67,6 +67,7 @@ struct ContainerContents {
   std::vector<ScannedRecord> records;  // In file order.
   uint64_t size = 0;
   uint32_t synced_size = 0;  // The bytes of records past this offset may be torn.
+  size_t unreadable_block_count = 0;
 };
 
 std::string GetContainerFileName(ContainerId container);
@@ -82,7 +83,12 @@ Result<DecodedRecordGroup> DecodeRecordGroup(GroupPosition position, std::string
 bool MatchesRecordHeader(std::string_view header, const ChunkHash& hash,
                          const ChunkLocation& location);
 
-// Reads the headers of all groups, and skips those that are torn or damaged.
-Task<Result<ContainerContents>> ScanContainer(std::shared_ptr<File> file, ContainerId container);
+// True for the errors of a read that covers a bad sector.
+bool IsMediumError(const Status& status);
+
+// Reads the headers of all groups, and skips those that are torn or damaged. It also skips up to
+// `max_unreadable_count` blocks with repeated medium errors, unless no block is readable.
+Task<Result<ContainerContents>> ScanContainer(std::shared_ptr<File> file, ContainerId container,
+                                              size_t max_unreadable_count = 0);
 
 }  // namespace hivefs

@@ -9,6 +9,8 @@ namespace hivefs {
 namespace {
 
 constexpr uint64_t kConcurrentRecoveryCount = 16;
+// With more in one container, the disk has failed.
+constexpr size_t kMaxUnreadableBlockCount = 8;
 
 Task<Result<uint64_t>> GetFileSize(Disk& disk, std::string path) {
   const std::shared_ptr<File> file =
@@ -41,8 +43,12 @@ Task<Status> RecoverContainer(ContainerTable& table, ContainerId id, ContainerPi
     table.GrowContainer(id, size, false);
     co_return Status();
   }
-  const Result<ContainerContents> contents = co_await ScanContainer(file, id);
+  const Result<ContainerContents> contents = co_await ScanContainer(file, id, kMaxUnreadableBlockCount);
   if (!contents.ok()) co_return contents.status().WithContext(table.GetPath(id));
+  if (contents->unreadable_block_count > 0) {
+    spdlog::warn("skipped {} unreadable blocks of container {}", contents->unreadable_block_count,
+                 table.GetPath(id));
+  }
   table.GrowContainer(id, contents->size, false);
   std::vector<ChunkLocation> unsynced_locations;
   for (const ScannedRecord& record : contents->records) {
@@ -53,14 +59,16 @@ Task<Status> RecoverContainer(ContainerTable& table, ContainerId id, ContainerPi
   const std::vector<Result<Buffer>> reads = co_await table.ReadCopies(unsynced_locations);
   for (auto read = reads.begin(); const ScannedRecord& record : contents->records) {
     if (record.log_index == 0) continue;
+    StagedCopy copy{.hash = record.hash, .location = record.location, .pin = pin};
     if (record.location.offset >= contents->synced_size) {
       const Result<Buffer>& bytes = *read++;
       if (bytes.status().code() == ErrorCode::kCorruption) continue;  // Torn.
-      if (!bytes.ok()) co_return bytes.status();
+      copy.is_unreadable = IsMediumError(bytes.status());
+      if (!bytes.ok() && !copy.is_unreadable) co_return bytes.status();
     }
     registry.GetContainerState(record.shard)
         ->staged[record.log_index]
-        .push_back({.hash = record.hash, .location = record.location, .pin = pin});
+        .push_back(std::move(copy));
   }
   co_return Status();
 }

@@ -23,6 +23,8 @@ struct SimulatedDiskOptions {
   // Called as each file operation completes. Returns the errno to fail it with, or 0. A failed
   // write stores a prefix of its bytes.
   std::function<int(SimulatedFileOperation operation, const std::string& path)> inject_error;
+  // Called as each read completes. If true, the read fails with EIO.
+  std::function<bool(const std::string& path, uint64_t offset, size_t length)> is_unreadable;
   // Called as a scan of a key-value store starts. If true, it ends after one row, with no error.
   std::function<bool(std::string_view begin)> is_scan_short;
 };

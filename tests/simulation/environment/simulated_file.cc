@@ -19,6 +19,8 @@ class SimulatedDisk::FileHandle final : public File {
   Future<Result<Buffer>> Read(uint64_t offset, size_t length) override {
     return disk_.StartOperation(disk_.options_.access_latency, [=, *this]() -> Result<Buffer> {
       HIVEFS_TRY(InjectError(SimulatedFileOperation::kRead));
+      if (disk_.options_.is_unreadable && disk_.options_.is_unreadable(path_, offset, length))
+        return Status::FromErrno(EIO, path_);
       Buffer bytes = image_->Read(offset, length);
       disk_.counts_.read_bytes += bytes.size();
       return bytes;

@@ -91,6 +91,22 @@ TEST_F(ContainerTest, ScanSkipsADamagedGroupAndHeadersInsideChunks) {
   EXPECT_EQ(contents.records[1].location, last);
 }
 
+TEST_F(ContainerTest, ScanSkipsOnlyALimitedNumberOfPersistentlyUnreadableBlocks) {
+  const ContainerId id = AppendBytes(random_.GenerateBytes(3 * kDiskBlockSize)).container;
+  const ChunkLocation last = AppendBytes("last");
+  const auto file = TakeValue(Await(table_.OpenContainer(id)));
+  auto& is_unreadable = environment_.disk().options().is_unreadable;
+  is_unreadable = [](const std::string&, uint64_t offset, size_t length) {
+    return offset == 0 || (offset <= 2 * kDiskBlockSize && 2 * kDiskBlockSize < offset + length);
+  };
+  EXPECT_EQ(TakeValue(Await(ScanContainer(file, id, 2))).records.at(0).location, last);
+  EXPECT_FALSE(Await(ScanContainer(file, id, 1)).ok());
+  is_unreadable = [read_count = 0](const auto&...) mutable { return ++read_count % 3 != 0; };
+  EXPECT_EQ(TakeValue(Await(ScanContainer(file, id, 8))).records.size(), 2);
+  is_unreadable = [](const auto&...) { return true; };
+  EXPECT_FALSE(Await(ScanContainer(file, id, 8)).ok());
+}
+
 TEST_F(ContainerTest, RecoveryStagesNoTornRecord) {
   const ChunkLocation synced = AppendBytes("synced");
   const ChunkLocation torn = AppendBytes(random_.GenerateBytes(3 * kDiskBlockSize));
