@@ -479,3 +479,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [825](825-retained-copies-in-a-full-pool.md) Retained copies held the space that their export needed
 - [826](826-sessions-of-evictions.md) Each eviction leaked a session
 - [890](890-unreadable-sector-in-an-open-container.md) One unreadable sector prevented a node's start
+- [891](891-slow-node-among-stalls.md) A commit took 11 s if a node became slow while all nodes stalled

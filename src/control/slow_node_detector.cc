@@ -104,6 +104,8 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
         IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod) : is_outlier;
     const bool renews_mark = is_suspect && IsSlow(node) && latency >= min_renewal_latency;
     verdicts[node].fails_routine_probe = is_outlier && latency >= kMinSlowLatency;
+    verdicts[node].exceeds_own_stall =
+        is_outlier && latency >= std::max(kMinStallDuration, timer_stalls_[node] * 3 / 2);
     if (renews_mark || verdicts[node].fails_routine_probe) {
       verdicts[node].is_slow = true;
     } else if (is_suspect && GetTime() >= next_confirmation_times_[node]) {

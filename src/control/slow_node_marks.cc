@@ -13,7 +13,8 @@ constexpr Duration kStallWindow = 1min;
 // Rarer stalls cost less than a mark, during which new chunks have one copy fewer.
 constexpr Duration kMaxStallInterval = 10s;
 constexpr size_t kMinEventCount = 2;  // Stalls, or consecutive slow rounds.
-// While most nodes stall, each of them is the slowest in some rounds by chance.
+// While most nodes stall, each of them is the slowest in some rounds by chance. A round that the
+// node's own stall does not explain counts twice.
 constexpr size_t kMinOverloadedRoundCount = 8;
 constexpr size_t kNodesPerMark = 3;
 constexpr Duration kMinMarkDuration = 30s;
@@ -36,7 +37,11 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
   std::vector<size_t> stall_counts;
   for (const auto& [id, verdict] : verdicts) {
     NodeHistory& node = nodes_[id];
-    if (node.slow_round_count == 0) node.slow_start_time = start_time;
+    if (node.slow_round_count == 0) {
+      node.slow_start_time = start_time;
+      node.unexplained_round_count = 0;
+    }
+    if (verdict.exceeds_own_stall) ++node.unexplained_round_count;
     node.slow_round_count = verdict.is_slow ? node.slow_round_count + 1 : 0;
     const bool is_healthy = verdict.has_usual_latency && !verdict.is_slow && !verdict.has_stalled;
     node.recovery_time = is_healthy ? std::min(node.recovery_time, start_time) : TimePoint::max();
@@ -55,8 +60,9 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
   bool has_new_mark = false;
   for (auto& [id, node] : nodes_) {
     const bool is_persistently_slow =
-        node.slow_round_count >=
-            (HaveMostStalled(node.slow_start_time) ? kMinOverloadedRoundCount : kMinEventCount) &&
+        node.slow_round_count >= kMinEventCount &&
+        (node.slow_round_count + node.unexplained_round_count >= kMinOverloadedRoundCount ||
+         !HaveMostStalled(node.slow_start_time)) &&
         end_time - node.slow_start_time >=
             (node.slow_round_count >= min_count ? kMinSlowDuration : kMaxSlowDuration);
     const bool stalls_repeatedly = node.has_new_stall && node.stall_times.size() >= min_count &&

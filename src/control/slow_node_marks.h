@@ -17,6 +17,7 @@ struct ProbeVerdict {
   bool has_stalled = false;
   bool has_usual_latency = false;    // It has answered the routine probe, and was no outlier.
   bool fails_routine_probe = false;  // It is so slow that no larger probe was needed.
+  bool exceeds_own_stall = false;    // That probe took much longer than the node has stalled.
 };
 
 // Decides from the rounds of probes which nodes are marked as slow (docs/control-plane.md).
@@ -36,6 +37,7 @@ class SlowNodeMarks {
  private:
   struct NodeHistory {
     size_t slow_round_count = 0;  // Consecutive rounds, since `slow_start_time`.
+    size_t unexplained_round_count = 0;  // Those of them with `exceeds_own_stall`.
     TimePoint slow_start_time;
     // Since then, it has had the usual latency in each round, and was never slow or stalled.
     TimePoint recovery_time = TimePoint::max();
