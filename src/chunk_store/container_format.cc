@@ -147,8 +147,8 @@ Result<GroupHeader> DecodeGroupHeader(GroupPosition position, std::string_view b
 
 // `window` holds the file's bytes from `position` on, as far as they have been read. If it is
 // empty, it receives `window_size` bytes.
-Task<Result<DecodedRecordGroup>> ReadRecordGroup(File& file, GroupPosition position,
-                                                 Buffer& window, size_t window_size) {
+Task<Result<DecodedRecordGroup>> ReadRecordGroup(File& file, GroupPosition position, Buffer& window,
+                                                 size_t window_size) {
   if (window.empty()) window = HIVEFS_CO_TRY(co_await file.Read(position.offset, window_size));
   const GroupHeader header = HIVEFS_CO_TRY(DecodeGroupHeader(position, window.view()));
   const size_t headers_size = GetHeadersSize(header.record_count);
@@ -273,14 +273,16 @@ Task<Result<ContainerContents>> ScanContainer(std::shared_ptr<File> file, Contai
   int failure_count = 0;  // At `offset`.
   for (uint64_t offset = 0; offset < std::min<uint64_t>(contents.size, UINT32_MAX);) {
     const Result<DecodedRecordGroup> group = co_await ReadRecordGroup(
-        *file, {.container = container, .offset = static_cast<uint32_t>(offset)}, window, window_size);
+        *file, {.container = container, .offset = static_cast<uint32_t>(offset)}, window,
+        window_size);
     if (group.ok()) {
       contents.records.insert(contents.records.end(), group->records.begin(), group->records.end());
       contents.synced_size = static_cast<uint32_t>(offset);
     } else if (max_unreadable_count > 0 && IsMediumError(group.status())) {
       max_window_size = window_size = kDiskBlockSize;
       if (++failure_count < kMaxReadAttemptCount) continue;
-      if (++contents.unreadable_block_count > max_unreadable_count ||
+      ++contents.unreadable_block_count;
+      if (contents.unreadable_block_count > max_unreadable_count ||
           contents.unreadable_block_count * kDiskBlockSize >= contents.size) {
         co_return group.status();
       }

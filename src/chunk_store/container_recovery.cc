@@ -43,7 +43,8 @@ Task<Status> RecoverContainer(ContainerTable& table, ContainerId id, ContainerPi
     table.GrowContainer(id, size, false);
     co_return Status();
   }
-  const Result<ContainerContents> contents = co_await ScanContainer(file, id, kMaxUnreadableBlockCount);
+  const Result<ContainerContents> contents =
+      co_await ScanContainer(file, id, kMaxUnreadableBlockCount);
   if (!contents.ok()) co_return contents.status().WithContext(table.GetPath(id));
   if (contents->unreadable_block_count > 0) {
     spdlog::warn("skipped {} unreadable blocks of container {}", contents->unreadable_block_count,
@@ -66,9 +67,7 @@ Task<Status> RecoverContainer(ContainerTable& table, ContainerId id, ContainerPi
       copy.is_unreadable = IsMediumError(bytes.status());
       if (!bytes.ok() && !copy.is_unreadable) co_return bytes.status();
     }
-    registry.GetContainerState(record.shard)
-        ->staged[record.log_index]
-        .push_back(std::move(copy));
+    registry.GetContainerState(record.shard)->staged[record.log_index].push_back(std::move(copy));
   }
   co_return Status();
 }

@@ -36,7 +36,7 @@ class SlowNodeMarks {
 
  private:
   struct NodeHistory {
-    size_t slow_round_count = 0;  // Consecutive rounds, since `slow_start_time`.
+    size_t slow_round_count = 0;         // Consecutive rounds, since `slow_start_time`.
     size_t unexplained_round_count = 0;  // Those of them with `exceeds_own_stall`.
     TimePoint slow_start_time;
     // Since then, it has had the usual latency in each round, and was never slow or stalled.

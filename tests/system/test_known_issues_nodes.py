@@ -2,8 +2,10 @@
 
 import os
 import subprocess
+import time
 
 import pytest
+from harness.threads import repeat_in_threads
 
 
 @pytest.mark.xfail(reason="a host's records commit in order on each metadata shard", strict=False)
@@ -21,3 +23,20 @@ def test_a_chunk_on_an_unavailable_shard_delays_no_later_file(start_cluster):
     size = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     cluster.start("node-2")
     assert size == "1\n"
+
+
+@pytest.mark.xfail(reason="the stalls explain the node's slow probes for 8 rounds", strict=False)
+def test_a_slow_node_among_long_stalls_delays_no_commit(start_cluster):
+    cluster = start_cluster(nodes=5, hosts=1, fault_injection=True)
+
+    def stall_nodes():
+        cluster.pause("node-*")
+        time.sleep(0.9)
+        cluster.resume("node-*")
+        time.sleep(0.4)
+
+    with repeat_in_threads(stall_nodes, 1):
+        time.sleep(4)
+        cluster.partition("node-2", rate="300KiB")
+        (cluster.get_mount(0) / "file").write_bytes(os.urandom(3 << 20))
+        cluster.drain(0, timeout=10)

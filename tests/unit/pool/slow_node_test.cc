@@ -167,43 +167,28 @@ TEST_F(SlowNodeTest, AHungDiskBesideASlowNodeIsExpectedToDelayCommits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lag_ms_, 10'000), "max_lag_ms_");
 }
 
-class StallingPoolTest : public SlowNodeTest {
- protected:
-  // All nodes stall together, and then one gets a slow link. Returns the age that the next write
-  // reaches before it commits.
-  uint64_t MeasureCommitMilliseconds(Duration stall_duration) {
-    SimulatedNode& slow_node = FindNode(/*is_control_leader=*/false);
-    is_stopped_ = true;
-    tasks_.Spawn([this, stall_duration]() -> Task<> {
-      for (;; co_await SleepFor(800ms)) {
-        for (SimulatedNode& node : cluster_.nodes()) node.process().Pause();
-        co_await SleepFor(stall_duration);
-        for (SimulatedNode& node : cluster_.nodes()) node.process().Resume();
-      }
-    });
-    const auto file = OpenPath(0, "/measured");
-    simulator_.RunFor(20s);
-    SlowDownNode(slow_node, Slowness::kVerySlowLink);
-    EXPECT_OK(Await(cluster_.hosts()[0].RunApplication([&](SimulatedMount& mount) -> Task<Status> {
-      for (uint64_t offset = 0; offset < 3 * kMiB; offset += kMiB) {
-        HIVEFS_CO_TRY(co_await mount.filesystem().Write(
-            file.handle, offset, Buffer::FromString(DrawBytes(generator_, kMiB))));
-      }
-      co_return Status();
-    })));
-    MeasureWriteRate(12s);
-    return max_lag_ms_;
-  }
-};
-
-TEST_F(StallingPoolTest, ASlowNodeIsBypassedInTime) {
-  EXPECT_LT(MeasureCommitMilliseconds(450ms), 10'000);
-}
-
-// A known issue: such a stall explains even a probe that times out, so the mark needs eight rounds.
-TEST_F(StallingPoolTest, ASlowNodeAmongLongStallsIsExpectedToDelayCommits) {
-  const uint64_t commit_ms = MeasureCommitMilliseconds(900ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(commit_ms, 10'000), "commit_ms");
+TEST_F(SlowNodeTest, ASlowNodeIsBypassedInTimeWhileAllNodesStall) {
+  SimulatedNode& slow_node = FindNode(/*is_control_leader=*/false);
+  is_stopped_ = true;
+  tasks_.Spawn([this]() -> Task<> {
+    for (;; co_await SleepFor(800ms)) {
+      for (SimulatedNode& node : cluster_.nodes()) node.process().Pause();
+      co_await SleepFor(450ms);
+      for (SimulatedNode& node : cluster_.nodes()) node.process().Resume();
+    }
+  });
+  const auto file = OpenPath(0, "/measured");
+  simulator_.RunFor(20s);
+  SlowDownNode(slow_node, Slowness::kVerySlowLink);
+  EXPECT_OK(Await(cluster_.hosts()[0].RunApplication([&](SimulatedMount& mount) -> Task<Status> {
+    for (uint64_t offset = 0; offset < 3 * kMiB; offset += kMiB) {
+      HIVEFS_CO_TRY(co_await mount.filesystem().Write(
+          file.handle, offset, Buffer::FromString(DrawBytes(generator_, kMiB))));
+    }
+    co_return Status();
+  })));
+  MeasureWriteRate(12s);
+  EXPECT_LT(max_lag_ms_, 10'000);
 }
 
 class OverloadedPoolTest : public SlowNodeTest, public testing::WithParamInterface<Slowness> {};
