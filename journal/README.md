@@ -480,3 +480,6 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [826](826-sessions-of-evictions.md) Each eviction leaked a session
 - [890](890-unreadable-sector-in-an-open-container.md) One unreadable sector prevented a node's start
 - [891](891-slow-node-among-stalls.md) A commit took 11 s if a node became slow while all nodes stalled
+- [930](930-outdated-metadata-refusal.md) An outdated refusal of metadata blocked a disconnected host
+- [931](931-clones-filled-the-first-disk.md) Clones filled the first disk
+- [932](932-appended-disk-leaves-the-pool-full.md) An appended disk can leave the pool full (open)

@@ -366,7 +366,8 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
     warnings.push_back(
         {"pool_full", PoolHealth::kDegraded,
          "writers get ENOSPC because no space is left on " + SummarizeNodes(status.map, full_nodes),
-         action});
+         action + " If a node's first disk is nearly full, another disk does not help: free space "
+                  "on the first one, or enlarge it."});
   } else if (!nearly_full_nodes.empty()) {
     warnings.push_back({"low_space", PoolHealth::kOk,
                         fmt::format("less than {}% of the space is left on {}", kLowSpacePercent,

@@ -1,7 +1,9 @@
 """The first disk of a node keeps space for its log and its key-value store."""
 
+import contextlib
 import os
 import shutil
+import threading
 
 import pytest
 
@@ -29,6 +31,11 @@ def fill_disk(disk, free_bytes):
     run_command("fallocate", "-l", str(shutil.disk_usage(disk).free - free_bytes), disk / "filler")
 
 
+def wait_until_xattrs_are_refused(descriptor):
+    with pytest.raises(OSError, match="No space"):
+        wait_until(lambda: os.setxattr(descriptor, "user.name", b"value"))
+
+
 def test_the_reserve_admits_removals_but_no_new_metadata(start_cluster):
     cluster = start_cluster(nodes=1, replicas=1, metadata_shards=1, disks=2)
     disk = mount_small_disks(cluster, 8 * RESERVED_BYTES)
@@ -50,6 +57,60 @@ def test_the_reserve_admits_removals_but_no_new_metadata(start_cluster):
     (disk / "filler").unlink()
     for path in paths:
         wait_until(lambda path=path: run_command("mkdir", path, check=False).returncode == 0)
+
+
+def test_the_reserve_admits_no_clones(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, replicas=1, metadata_shards=1, disks=2)
+    disk = mount_small_disks(cluster, 8 * RESERVED_BYTES)
+    mount = cluster.get_mount(0)
+    (mount / "source").write_bytes(os.urandom(4 * MIB))
+    cluster.drain(0)
+    with open(mount / "source", "rb") as source, open(mount / "clone", "wb") as clone:
+        fill_disk(disk, RESERVED_BYTES * 5 // 8)
+        wait_until_xattrs_are_refused(clone.fileno())
+        with pytest.raises(OSError, match="No space"):
+            os.copy_file_range(source.fileno(), clone.fileno(), 4 * MIB)
+
+
+def test_an_outdated_refusal_does_not_block_a_disconnected_host(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, metadata_shards=1, disks=2, fault_injection=True)
+    disk = mount_small_disks(cluster, 8 * RESERVED_BYTES)
+    with open(cluster.get_mount(0) / "file", "wb") as file:
+        fill_disk(disk, RESERVED_BYTES * 5 // 8)
+        wait_until_xattrs_are_refused(file.fileno())
+        cluster.partition("host-0")
+        (disk / "filler").unlink()
+        is_set = threading.Event()
+
+        def try_set_xattr():
+            with contextlib.suppress(OSError):
+                os.setxattr(file.fileno(), "user.name", b"new")
+                is_set.set()
+            return is_set.is_set()
+
+        threading.Thread(target=wait_until, args=(try_set_xattr,), daemon=True).start()
+        try:
+            assert is_set.wait(20)
+        finally:
+            cluster.heal("host-0")
+
+
+@pytest.mark.xfail(reason="no container moves off a nearly full first disk", strict=False)
+def test_an_appended_disk_frees_the_reserve_of_the_first_disk(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, replicas=1, metadata_shards=1, disks=2)
+    disk = mount_small_disks(cluster, 8 * RESERVED_BYTES, 4 * RESERVED_BYTES)
+    fill_disk(disk.with_name("disk-1"), MIB)
+    (cluster.get_mount(0) / "file").write_bytes(os.urandom(RESERVED_BYTES))
+    cluster.drain(0)
+    fill_disk(disk, RESERVED_BYTES * 5 // 8)
+    wait_until(lambda: cluster.get_status()["available_bytes"] == 0)
+    cluster.run_cluster_command("stop", "node-0")
+    disk.with_name("disk-2").mkdir()
+    config = cluster.get_config_path("node-0")
+    config.write_text(config.read_text().replace('disk-1"', 'disk-1", "../../node-0/disk-2"'))
+    cluster.start("node-0")
+    wait_until(lambda: cluster.get_status()["capacity_bytes"] > 12 * RESERVED_BYTES)
+    wait_until(lambda: cluster.get_status()["available_bytes"] > 0, timeout=5)
 
 
 def test_containers_leave_the_reserve_of_the_first_disk(start_cluster):

@@ -145,6 +145,7 @@ Task<Result<uint64_t>> FileContent::CloneFrom(FileContent& source, CloneRange ra
                                               InterruptFlag interrupt, bool may_drain) {
   const uint64_t begin = std::min(range.source_offset, kMaxFileSize);
   const uint64_t end = begin + std::min(range.length, kMaxFileSize);
+  HIVEFS_CO_TRY(co_await pipeline_.CheckMetadataSpace(view_->GetInode()));
   HIVEFS_CO_TRY(co_await WaitForCapacity(0));
   const uint64_t generation = view_->GetOwnedGeneration();
   for (int attempt_count = 0; attempt_count < kMaxCloneAttemptCount;) {

@@ -6,6 +6,9 @@
 namespace hivefs {
 namespace {
 
+// A disconnected host must not block the writes of an open file behind CheckMetadataSpace.
+constexpr Duration kSpaceCheckTimeout = 1s;
+constexpr Duration kMaxSpaceReportAge = 5s;
 constexpr size_t kMaxCommitRecordCount = 2048;
 constexpr size_t kMaxCommitBytes = 1 * kMiB;
 // The hive's cost is mostly per request, and a batch is divided among all chunk shards.
@@ -342,6 +345,7 @@ Task<Status> ShardPipeline::SendCommit() {
   HIVEFS_CO_TRY(reply.status());
   ++finished_commit_count_;
   is_metadata_full_ = reply->is_metadata_full;
+  space_report_time_ = GetTime();
   RemoveCommittedRecords(reply->watermark);
   if (error.ok() || records_.empty()) co_return Status();
   // A record is given up only if it fails again, as the first of its request.
@@ -428,7 +432,10 @@ Task<Status> ShardPipeline::CheckMetadataSpace() {
   const uint64_t commit_count = started_commit_count_ + 1;
   release_deadline_ = GetTime();
   wakeup_.SetValue();
-  HIVEFS_CO_TRY(co_await WaitUntil([&] { return finished_commit_count_ >= commit_count; }));
+  const std::optional<Status> status = co_await AwaitFor(
+      kSpaceCheckTimeout, WaitUntil([&] { return finished_commit_count_ >= commit_count; }));
+  HIVEFS_CO_TRY(status.value_or(Status()));
+  if (GetTime() > space_report_time_ + kMaxSpaceReportAge) is_metadata_full_ = false;
   co_return is_metadata_full_ ? Status::FromErrno(ENOSPC) : Status();
 }
 

@@ -158,6 +158,7 @@ class ShardPipeline {
   const RefusalHandler on_refusal_;
 
   std::vector<InodeId> locked_inodes_;  // From the registration.
+  TimePoint space_report_time_;         // Of `is_metadata_full_`.
   bool is_registered_ = false;
   bool is_replayed_ = false;
   bool is_metadata_full_ = false;
