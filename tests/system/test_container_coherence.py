@@ -125,14 +125,21 @@ def test_hidden_caller_can_read_map_privately_and_execute(cluster, mounts):
 
 
 @requires_root
-@pytest.mark.kernel
-def test_hidden_caller_can_map_a_file_shared(request, cluster, mounts):
-    if HIDDEN_CALLERS_ARE_DIRECT or advances_position_of_extension(mounts):
-        request.applymarker(pytest.mark.xfail(reason="its handle is direct", strict=False))
+@pytest.mark.parametrize(
+    "is_probed", [pytest.param(True, marks=pytest.mark.kernel), False], ids=["probed", "unprobed"]
+)
+def test_hidden_caller_can_map_a_file_shared(cluster, mounts, is_probed):
+    is_direct = HIDDEN_CALLERS_ARE_DIRECT or (is_probed and advances_position_of_extension(mounts))
     (mounts[1] / "file").write_bytes(b"content")
     with (
-        cluster.mount_in_pid_namespace() as mount,
+        mount_hidden(cluster, is_probed) as mount,
         open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
-        mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ) as mapping,
     ):
-        assert mapping[:] == b"content"
+        try:
+            mapping = mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ)
+        except OSError as error:
+            if is_direct and error.errno == errno.ENODEV:
+                pytest.xfail("a shared mapping of a direct handle gets ENODEV")
+            raise
+        with mapping:
+            assert mapping[:] == b"content"
