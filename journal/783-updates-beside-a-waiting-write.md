@@ -10,7 +10,11 @@
 
 **Cost.** Each growth that ends in the locked page leaves a thread blocked until the write ends.
 
-**What remains.** The limits of 645: a read of the locked page, growth beside an append, and a lower size. A dirty page of the write also blocks updates, because its writeback awaits the write's outcome.
+**A regression.** That count had no limit: a reviewing tester (a model) saw 1,186 threads after 15 s of one-byte appends with a `stat` after each.
+`FileUpdater` now counts the blocked size stores of the mount. From 32 on, a waiting write permits no growth, so callers wait for it as they did before.
+`test_growth_beside_a_waiting_write_has_a_thread_limit` covers the limit and its release.
+
+**What remains.** The limits of 645: a read of the locked page, growth beside an append or beyond that count, and a lower size. A dirty page of the write also blocks updates, because its writeback awaits the write's outcome.
 `test_waiting_cached_write_delays_no_call` is expected to fail.
 
-**Tests.** All five cases of `test_updates_beside_writes.py` fail without the fix.
+**Tests.** The `test_waiting_cached_write_*` cases of `test_updates_beside_writes.py` fail without the fix.

@@ -3,7 +3,7 @@
 import mmap
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -11,8 +11,46 @@ from harness.posix import open_descriptor
 from test_kernel_size import hold_lock, open_on_each_host
 
 
+def test_waiting_cached_write_delays_no_stat(start_cluster):
+    cluster = start_cluster(write_wait="3s")
+    mounts = [cluster.get_mount(index) for index in range(2)]
+    with (
+        open_on_each_host(mounts, os.O_RDWR) as (local, remote),
+        hold_lock(remote),
+        ThreadPoolExecutor() as executor,
+    ):
+        os.write(remote, b"old ")
+        executor.submit(os.pwrite, local, b"x", 0)
+        time.sleep(0.3)
+        os.write(remote, b"new")
+        assert executor.submit(os.stat, mounts[0] / "log").result(timeout=1.5).st_size == 7
+
+
+def test_growth_beside_a_waiting_write_has_a_thread_limit(cluster, mounts):
+    task_directory = f"/proc/{cluster.list_targets()['host-0']['pid']}/task"
+    max_thread_count = len(os.listdir(task_directory)) + 64
+    size = 0
+    with open_on_each_host(mounts, os.O_RDWR) as (local, remote), ThreadPoolExecutor() as executor:
+        for _ in range(2):  # The second iteration needs the threads that the first has released.
+            with hold_lock(remote):
+                size += os.write(remote, b"nnnn")
+                initial_size = size
+                write = executor.submit(os.pwrite, local, b"x", 1)
+                time.sleep(0.3)
+                while size < initial_size + 200:
+                    size += os.write(remote, b"n")
+                    stat = executor.submit(os.stat, mounts[0] / "log")
+                    if size > initial_size + 16 and wait([stat], timeout=1).not_done:
+                        break
+                    assert stat.result(timeout=10).st_size == size
+                assert len(os.listdir(task_directory)) <= max_thread_count
+            assert write.result() == 1
+            assert stat.result().st_size == size
+            assert os.pread(local, 1000, 0) == b"nx".ljust(size, b"n")
+
+
 @pytest.mark.kernel
-def test_waiting_cached_write_delays_no_stat(mounts):
+def test_waiting_cached_write_succeeds_after_repeated_growth(mounts):
     with open_on_each_host(mounts, os.O_RDWR) as (local, remote), ThreadPoolExecutor() as executor:
         with hold_lock(remote):
             os.write(remote, b"old ")

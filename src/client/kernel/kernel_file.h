@@ -88,6 +88,8 @@ class KernelFile {
   // Set while the caller of an unanswered cached write holds that lock, if no page has its bytes,
   // and no further request of its call can follow at an outdated size. The size may then rise.
   void SetWaitingWrite(bool is_waiting) { has_waiting_write_ = is_waiting; }
+  // While set, SetWaitingWrite has no effect, because each size store may block one more thread.
+  void SetStoreLimitReached(bool is_reached) { is_store_limit_reached_ = is_reached; }
   bool AwaitsLockToGrow() const;
   bool HoldsLock() const { return lock_ == LockState::kHeld; }
   bool HasLockFailed() const { return lock_ == LockState::kFailed; }
@@ -248,6 +250,7 @@ class KernelFile {
   LockState lock_ = LockState::kFree;
   int blocked_holder_count_ = 0;
   bool has_waiting_write_ = false;
+  bool is_store_limit_reached_ = false;
   int lock_demand_ = 0;
   uint32_t locked_request_count_ = 0;
 };

@@ -241,7 +241,8 @@ bool KernelFile::MayExposeAppend() const {
 }
 
 bool KernelFile::MayRaiseSize() const {
-  return (has_waiting_write_ && !MayBeTruncatedByOpen()) || (MayResize() && !MayExposeAppend());
+  if (has_waiting_write_ && !is_store_limit_reached_ && !MayBeTruncatedByOpen()) return true;
+  return MayResize() && !MayExposeAppend();
 }
 
 bool KernelFile::AwaitsLockToGrow() const {

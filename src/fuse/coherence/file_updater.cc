@@ -10,6 +10,8 @@ namespace {
 // After this time, a notification or a lookup is probably waiting for a page lock.
 constexpr Duration kBlockedCallDelay = 1ms;
 constexpr int kMaxLockedPageProbeCount = 16;
+// From this count on, growth beside a waiting write needs the inode lock.
+constexpr int kMaxBlockedStoreCount = 32;
 constexpr Duration kNotificationCheckInterval = 100ms;
 // A call of NodeAccess may need the root's lock, whose holder may be waiting for its result.
 constexpr Duration kRootLockTimeout = 250ms;
@@ -24,6 +26,7 @@ Task<> SleepBeforeAttempt(uint32_t attempt_count) {
 
 void FileUpdater::RunActions(const FileNodePointer& node) {
   if (is_stopped_) return;
+  node->file.SetStoreLimitReached(blocked_store_count_ >= kMaxBlockedStoreCount);
   while (const auto action = node->file.TakeAction()) tasks_.Spawn(RunAction(node, *action));
   node->changed.NotifyAll();
 }
@@ -228,7 +231,14 @@ Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
                                    node->file.pages().IsBeingRead(GetPageRange(action.size - 1));
     if (!may_await_request) continue;
     const std::optional<uint64_t> size = co_await ReadSize(node);
-    if (size >= action.size) break;
+    if (size >= action.size) {
+      ++blocked_store_count_;
+      tasks_.Spawn([this, store]() -> Task<> {
+        co_await store;
+        --blocked_store_count_;
+      });
+      break;
+    }
     node->is_size_store_unobservable = !size;
     node->changed.NotifyAll();
   }
