@@ -365,3 +365,26 @@ def test_refused_writeback_leaves_no_bytes_in_the_page_cache(start_cluster):
         with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
             mapping.flush()
         assert (mount / "file").read_bytes() == mapping[:] == b"content"
+
+
+@pytest.mark.parametrize("truncates_to_zero_first", [False, True])
+def test_truncation_during_a_truncating_open_leaves_no_old_bytes(mounts, truncates_to_zero_first):
+    """The opener sets the kernel's size to 0, and drops the pages only after unmapping them."""
+    path = mounts[0] / "file"
+    size = 4 * MIB
+    for _ in range(3):
+        path.write_bytes(b"x" * size)
+        with contextlib.ExitStack() as stack:
+            descriptor = stack.enter_context(open_descriptor(path, os.O_RDWR))
+            flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
+            for _ in range(800):
+                stack.enter_context(mmap.mmap(descriptor, size, flags, mmap.PROT_READ))
+            executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor(1))
+            opening = executor.submit(lambda: os.close(os.open(path, os.O_WRONLY | os.O_TRUNC)))
+            while os.pread(descriptor, 1, 0) and not opening.done():
+                pass
+            if truncates_to_zero_first:
+                os.ftruncate(descriptor, 0)
+            os.ftruncate(descriptor, size)
+            assert b"x" not in os.pread(descriptor, 16, size - MIB)
+            opening.result()

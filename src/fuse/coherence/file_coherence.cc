@@ -249,6 +249,10 @@ Task<> FileCoherence::AssignSize(Call call, AttributeReply& reply, bool is_trunc
   KernelFile& file = node->file;
   file.ConfirmReplies();
   const LockedRequest locked_request(file);
+  // Another thread has lowered the size, but may not have dropped the pages. A reply with the
+  // kernel's size drops none either, and they must be gone before the size rises.
+  if (is_truncation && file.MayBeTruncatingPages())
+    file.pages().MarkOutdated({size, kWholeFile.end});
   if (is_truncation && CanKeepMappedPages(file, size) && !IsRetired(*node)) {
     // The kernel drops all pages, also pinned ones, unless it already has the size of the reply.
     file.RecordChange({}, size);
