@@ -483,3 +483,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [930](930-outdated-metadata-refusal.md) An outdated refusal of metadata blocked a disconnected host
 - [931](931-clones-filled-the-first-disk.md) Clones filled the first disk
 - [932](932-appended-disk-leaves-the-pool-full.md) An appended disk can leave the pool full (open)
+- [900](900-truncation-beside-a-truncating-open.md) A truncation beside an `O_TRUNC` open left the old bytes readable
+- [901](901-estale-during-an-outage.md) A path walk got `ESTALE` because a `rename` waited for the hive

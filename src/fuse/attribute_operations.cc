@@ -45,8 +45,8 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   request.context().create_retries.RecordPermissionCheck(request.thread_id(), request.inode());
   co_await names.ConfirmMarkedChange(node);
   HIVEFS_CO_TRY(co_await names.RemoveOutdatedNames(request.GetHeader()));
-  AttributeReply reply =
-      HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
+  AttributeReply reply = HIVEFS_CO_TRY(
+      co_await names.TrackHiveCall(request.filesystem().GetAttributes(request.inode())));
   // A walk checks a directory's permissions before it follows "..".
   if (S_ISDIR(reply.attributes.mode) && names.MayBeMisplaced(node)) {
     co_await names.FollowMove(node, request.thread_id());
@@ -272,7 +272,7 @@ Task<Status> HandleGetSpace(FuseRequest& request) {
   constexpr uint64_t kBlockSize = 4096;
   constexpr uint64_t kFreeInodeCount = uint64_t{1} << 32;  // There is no fixed inode table.
   const FilesystemSpace space = HIVEFS_CO_TRY(co_await request.filesystem().GetSpace());
-  struct statvfs reply{};
+  struct statvfs reply {};
   reply.f_bsize = reply.f_frsize = kBlockSize;
   reply.f_blocks = space.total_bytes / kBlockSize;
   reply.f_bfree = reply.f_bavail = space.available_bytes / kBlockSize;

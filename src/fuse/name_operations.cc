@@ -66,8 +66,8 @@ Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   const NameCoherence::EntryKey key{request.node(), name};
   co_await context.names.RepeatFailedMove(request.thread_id(), key);
   co_await context.names.ResolveLastMove(request.thread_id());
-  EntryReply entry = HIVEFS_CO_TRY(co_await context.create_retries.Lookup(
-      request.thread_id(), request.inode(), std::move(name)));
+  EntryReply entry = HIVEFS_CO_TRY(co_await context.names.TrackHiveCall(
+      context.create_retries.Lookup(request.thread_id(), request.inode(), std::move(name))));
   if (S_ISDIR(entry.target.attributes.mode)) {
     co_await context.names.FollowMoveToCachedName(request.thread_id(), {request.node(), entry.name},
                                                   entry.target.inode);

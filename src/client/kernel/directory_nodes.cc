@@ -176,6 +176,11 @@ bool DirectoryNodes::MayBeRepeatingCall(pid_t thread, TimePoint now) const {
          now <= move->second.time + kMoveLifetime;
 }
 
+void DirectoryNodes::RecordCallDelay(pid_t thread, Duration delay) {
+  const auto move = moves_.find(thread);
+  if (thread != 0 && move != moves_.end()) move->second.time += delay;
+}
+
 void DirectoryNodes::RecordCallEnd(pid_t thread) {
   const auto move = moves_.find(thread);
   if (thread != 0 && move != moves_.end()) move->second.has_call_ended = true;

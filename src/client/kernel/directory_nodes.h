@@ -32,6 +32,8 @@ class DirectoryNodes {
   void RecordRefusal(pid_t thread, TimePoint now);
   // True if the thread's call may have got ESTALE, from the mount or from a move.
   bool MayBeRepeatingCall(pid_t thread, TimePoint now) const;
+  // A request of `thread` has waited for `delay`, so its call may last that much longer.
+  void RecordCallDelay(pid_t thread, Duration delay);
   void RecordCallEnd(pid_t thread);
   void RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange);
   void RemoveNode(KernelNodeId node);

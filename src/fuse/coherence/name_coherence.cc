@@ -212,7 +212,7 @@ Task<Status> NameCoherence::ChangeEntries(pid_t thread, std::vector<KernelNodeId
     grants_.RecordChange(node, GetTime());
   }
   RunActions();
-  const Status status = co_await change;
+  const Status status = co_await TrackHiveCall(std::move(change));
   for (const auto position : positions) {
     SetUnlocked(position->second, thread, true);
     changing_directories_.erase(position);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <set>
 
@@ -87,6 +88,14 @@ class NameCoherence final : public KernelNameCache {
 
   // Precedes the reply to a GETATTR, after which its caller may use any cached name of the node.
   Task<Status> RemoveOutdatedNames(Request request);
+  // Runs `call` for a request whose caller may hold the lock of another directory, as a rename
+  // does. While the hive delays it, a wait for such a lock is no sign of a deadlock.
+  template <typename T>
+  Task<T> TrackHiveCall(Task<T> call) {
+    const auto position = hive_call_start_times_.insert(hive_call_start_times_.end(), GetTime());
+    const absl::Cleanup end_call = [&] { hive_call_start_times_.erase(position); };
+    co_return co_await call;
+  }
 
   // True if the kernel may not have the directory `node` where the host last saw it.
   bool MayBeMisplaced(KernelNodeId node) const;
@@ -207,6 +216,7 @@ class NameCoherence final : public KernelNameCache {
   std::map<KernelNodeId, NotificationQueue> queues_;
   std::multimap<InodeId, KernelNodeId> changing_directories_;
   std::multimap<KernelNodeId, pid_t> waiting_threads_;  // Those in WaitUntilUnusable.
+  std::list<TimePoint> hive_call_start_times_;          // Ascending; see TrackHiveCall.
   std::multiset<KernelNodeId> open_directories_;
   std::map<EntryKey, CachingName> caching_names_;  // Those in CacheName.
   std::multiset<KernelNodeId> raising_nodes_;      // Those in RaiseLinkCount.

@@ -22,6 +22,8 @@ constexpr Duration kUnlikelyHolderDelay = 3s;
 constexpr Duration kMaxKernelTimeout = kLeaseDuration + 30ms;
 // The query of a caller in execve can wait for the reply to that caller.
 constexpr Duration kCallKindTimeout = 100ms;
+// Shorter calls do not restart kKernelWaitTimeout, which would never end on a busy mount.
+constexpr Duration kStalledHiveCallAge = 1s;
 
 }  // namespace
 
@@ -58,8 +60,8 @@ Task<Result<NameCoherence::NameVersions>> NameCoherence::FindOutdatedNames(Kerne
   std::vector<std::string> texts;
   texts.reserve(names.size());
   for (const KernelGrants::NameVersion& name : names) texts.push_back(name.key.name);
-  const std::vector<ResolvedName> current = HIVEFS_CO_TRY(
-      co_await filesystem_.ResolveNames(nodes_.GetInode(directory), std::move(texts)));
+  const std::vector<ResolvedName> current = HIVEFS_CO_TRY(co_await TrackHiveCall(
+      filesystem_.ResolveNames(nodes_.GetInode(directory), std::move(texts))));
   NameVersions outdated;
   for (size_t index = 0; index < names.size(); ++index) {
     if (current[index].inode == names[index].inode) {
@@ -81,6 +83,7 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
   const TimePoint start_time = GetTime();
   const bool is_first_attempt = !directories_.MayBeRepeatingCall(request.thread, start_time);
   TimePoint refusal_time = kNoDeadline;
+  TimePoint deadline = start_time + kKernelWaitTimeout;
   std::optional<CallKind> call_kind;
   // The recipient of a locked reply may be the holder itself. Callers without a thread id would
   // then be refused again and again.
@@ -110,6 +113,10 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
       continue;
     }
     if (call_kind == CallKind::kDescriptorChange) co_return Status();
+    if (!hive_call_start_times_.empty() &&
+        now >= hive_call_start_times_.front() + kStalledHiveCallAge) {
+      deadline = now + kKernelWaitTimeout;
+    }
     // A second ESTALE reaches the application, which is risked only if no timeout ends the wait.
     TimePoint& last_refusal_time = queues_.at(request.node).last_refusal_time;
     const bool may_refuse =
@@ -118,7 +125,7 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
             : now >= std::max(start_time, last_refusal_time) + GetSecondRefusalDelay(request) &&
                   std::ranges::any_of(names, is_endless);
     if ((may_hold_lock && may_refuse && IsRepeatable(request, *call_kind)) ||
-        now >= std::max(refusal_time, start_time + kKernelWaitTimeout)) {
+        now >= std::max(refusal_time, deadline)) {
       if (!is_first_attempt) last_refusal_time = now;
       if (is_first_attempt && request.thread == 0) ++queues_.at(request.node).unlocked_caller_count;
       // The kernel releases the lock, and repeats the call from its path walk.
@@ -126,6 +133,7 @@ Task<Status> NameCoherence::WaitUntilUnusable(Request request, NameVersions name
       co_return RefuseRequest(request, "the caller's lock blocks the expiry of an outdated name");
     }
     co_await WaitForNotification(request.node, now + kNotificationTimeout);
+    directories_.RecordCallDelay(request.thread, GetTime() - now);
   }
   co_await WaitWhileNotificationsAdvance(request.node);
   co_return Status();

@@ -53,6 +53,13 @@ TEST_F(DirectoryNodesTest, RefusedCallTriesNoMove) {
   EXPECT_NE(AddLookup(10, kNewParent), node);
 }
 
+TEST_F(DirectoryNodesTest, DelayExtendsARefusedCall) {
+  directories_.RecordRefusal(kThread, {});
+  directories_.RecordCallDelay(kThread, 11s);
+  EXPECT_TRUE(directories_.MayBeRepeatingCall(kThread, TimePoint{} + 21s));
+  EXPECT_FALSE(directories_.MayBeRepeatingCall(kThread, TimePoint{} + 22s));
+}
+
 TEST_F(DirectoryNodesTest, CallWithAnUnconfirmedMoveTriesNoOther) {
   const KernelNodeId first = AddLookup(10, kOldParent);
   const KernelNodeId second = AddLookup(11, kOldParent);
