@@ -272,7 +272,7 @@ Task<Status> HandleGetSpace(FuseRequest& request) {
   constexpr uint64_t kBlockSize = 4096;
   constexpr uint64_t kFreeInodeCount = uint64_t{1} << 32;  // There is no fixed inode table.
   const FilesystemSpace space = HIVEFS_CO_TRY(co_await request.filesystem().GetSpace());
-  struct statvfs reply {};
+  struct statvfs reply{};
   reply.f_bsize = reply.f_frsize = kBlockSize;
   reply.f_blocks = space.total_bytes / kBlockSize;
   reply.f_bfree = reply.f_bavail = space.available_bytes / kBlockSize;
