@@ -13,5 +13,8 @@
 **What remains.** The kernel withdraws the unread request of a killed caller. Its exit writes the dirty pages back, so the file gets the write's bytes in those pages alone, where ext4 would keep a prefix.
 The mount sees only a gap in the request ids, without a file or a range. Refusing each writeback after such a gap would discard the stores of unrelated programs.
 
-**Tests.** Both of `test_written_back_writes.py` fail without the fix. `test_write_that_is_killed_before_its_request_leaves_only_a_prefix` is expected to fail.
+**Tests.** The first two of `test_written_back_writes.py` fail without the fix. `test_write_that_is_killed_before_its_request_leaves_only_a_prefix` is expected to fail.
 The test of 661 now requires success after a writeback, and `ENOSPC` without one.
+
+**Regression,** found by a reviewing tester (a model). The skipped wait also reported a failed journal or an abandoned file, so one such write for each file succeeded although it could never become durable.
+`FileContent::CheckWritable` keeps both checks. Test: `test_write_after_a_writeback_fails_if_the_journal_has_failed`.

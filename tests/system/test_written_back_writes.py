@@ -1,6 +1,7 @@
 """A cached write completes if the writeback of a mapping has stored some of its bytes."""
 
 import contextlib
+import errno
 import mmap
 import os
 import signal
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.commands import wait_until
 from harness.files import MIB
-from harness.posix import open_descriptor, open_yielding_descriptor
+from harness.posix import expect_errno, open_descriptor, open_yielding_descriptor
 from test_cached_appends import CONTENT_AFTER_WRITE, delay_write, write_back_first_page
 from test_pinned_pages import hold_lease
 
@@ -69,3 +70,23 @@ def test_host_keeps_the_file_for_a_write_that_a_writeback_has_partly_stored(star
             write_back_first_page(cluster, descriptor, mapping)
             stack.enter_context(open_descriptor(remote_path, os.O_RDWR))
     assert (writer.returncode, remote_path.read_bytes()) == (0, CONTENT_AFTER_WRITE)
+
+
+def test_write_after_a_writeback_fails_if_the_journal_has_failed(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, fault_injection=True)
+    path = cluster.get_mount(0) / "file"
+    path.write_bytes(b"o" * mmap.PAGESIZE)
+    descriptor = os.open(path, os.O_RDWR)
+    try:
+        with mmap.mmap(descriptor, 0) as mapping:
+            mapping[:1] = b"m"
+        time.sleep(1)  # An fsync would end the write's exemption from the capacity check.
+        cluster.run_cluster_command("disk-fault", "host-0", write_error=1)
+        with expect_errno(errno.EIO), open(path.with_name("other"), "wb", buffering=0) as other:
+            other.write(b"x")
+            os.fsync(other.fileno())
+        with expect_errno(errno.EIO):
+            os.pwrite(descriptor, b"new", 0)
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)

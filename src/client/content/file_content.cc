@@ -116,6 +116,11 @@ Task<Status> FileContent::WaitForCapacity(uint64_t byte_count) {
   co_return Status::FromErrno(ENOSPC, "the pool is full");
 }
 
+Status FileContent::CheckWritable() const {
+  HIVEFS_TRY(pipeline_.session().failure().status());
+  return CheckNotAbandoned();
+}
+
 void FileContent::Write(uint64_t offset, Buffer data, Timestamp time) {
   if (!data.empty() && !is_abandoned_) GetWriter().Write(offset, std::move(data), time);
 }

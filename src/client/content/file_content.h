@@ -69,6 +69,8 @@ class FileContent {
   // pipeline's failure, or with ENOSPC if `byte_count` is not 0 and the pool is full.
   // Concurrent calls return in order, because they may be the parts of one write call.
   Task<Status> WaitForCapacity(uint64_t byte_count);
+  // Replaces WaitForCapacity for a change that ignores the capacity of the journal and the pool.
+  Status CheckWritable() const;
 
   // Changes need the ownership and valid arguments. They are visible at once, and become records in
   // call order within a second. `time` is the new modify and change time.

@@ -45,8 +45,9 @@ Task<Status> FileIo::PrepareChange(OpenFilePointer file, std::optional<uint64_t>
   file->holds_ownership = true;
   const OwnershipPin pin(*inode);
   if (prepare) HIVEFS_CO_TRY(co_await prepare());
-  if (!byte_count) co_return file->CheckNotStale();
-  co_return co_await content->WaitForCapacity(*byte_count);
+  if (byte_count) co_return co_await content->WaitForCapacity(*byte_count);
+  HIVEFS_CO_TRY(file->CheckNotStale());
+  co_return content->CheckWritable();
 }
 
 Task<Status> FileIo::Write(OpenFilePointer file, uint64_t offset, Buffer data, WriteFlags flags) {
