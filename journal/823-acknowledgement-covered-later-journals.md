@@ -10,3 +10,6 @@
 has room for 32 mounts. An older one, or one that only the former flag covers, needs another acknowledgement.
 
 **Test.** `test_an_acknowledgement_covers_no_later_journal`.
+
+**Regression,** found by a reviewing tester (a model). With 33 lost journals, each acknowledgement displaced a listed mount, so every drain failed. An acknowledgement now ends the watch if no other mount is active.
+While one is active, the limit of 32 still applies. Test: `test_an_acknowledgement_covers_more_lost_journals_than_the_superblock_lists`.

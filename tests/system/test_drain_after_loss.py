@@ -1,7 +1,9 @@
 """`drain` does not succeed for changes that will never commit."""
 
+import contextlib
 import ctypes
 import os
+import shutil
 
 import pytest
 
@@ -157,3 +159,26 @@ def test_an_acknowledgement_covers_no_later_journal(cluster, mounts):
     cluster.start("host-0")
     cluster.drain(0)
     assert_later_journal_is_reported(cluster, "third")
+
+
+def test_an_acknowledgement_covers_more_lost_journals_than_the_superblock_lists(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, journal_size="8MiB")
+    paths = [cluster.get_mount(0) / str(index) for index in range(33)]
+    for path in paths:
+        path.touch()
+    cluster.drain(0)
+    cluster.run_cluster_command("stop", "host-0")
+    cluster.start("host-0")
+    for path in paths:
+        descriptor = os.open(path, os.O_RDWR)
+        try:
+            write_durably(descriptor, b"synced")
+            cluster.kill("host-0")
+        finally:
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
+        shutil.rmtree(cluster.directory / "host-0")
+        cluster.start("host-0")
+    assert run_hivefs("drain", cluster.get_mount(0), "--timeout", 30, check=False).returncode == 1
+    run_hivefs("drain", cluster.get_mount(0), "--timeout", 30, "--acknowledge-loss")
+    cluster.drain(0)

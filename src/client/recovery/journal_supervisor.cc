@@ -153,6 +153,8 @@ Task<Status> JournalSupervisor::AcknowledgeUnreachableMounts() {
   }
   const ListOtherMountsReply others = HIVEFS_CO_TRY(co_await ListOtherMounts());
   for (const uint64_t key : others.unreachable_keys) journal_.AcknowledgeMount(key);
+  // The journal may not have room for all of `unreachable_keys`, so the watch ends here.
+  if (!others.has_active_mount) journal_.RecordCompleteRegistration(/*has_active_journal=*/false);
   co_return co_await journal_.Checkpoint();
 }
 
