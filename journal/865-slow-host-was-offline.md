@@ -9,3 +9,6 @@
 **Cost.** `status` and `host list` can take 3 s. `QueryHostsReply` has an extension.
 
 **Test.** `test_a_host_with_a_long_round_trip_is_not_evicted_or_forgotten`.
+
+**Regression,** found by a reviewing tester (a model). A writer whose status was late matched no warning, and was missing from `hivefs_pool_offline_writers`. `host_offline` and that metric include it again.
+Test: `test_status_warns_of_a_writer_whose_status_is_late`.

@@ -35,8 +35,9 @@ bool HasUnreportedLoss(const HostSummary& host) {
   return host.status && host.status->has_unreported_loss;
 }
 
+// Includes a host with `has_late_status`, whose backlog and errors no other warning can report.
 bool IsOfflineWriter(const HostSummary& host) {
-  return !host.is_evicted && !host.IsConnected() && host.MayHoldUncommittedData();
+  return !host.is_evicted && !host.status && host.MayHoldUncommittedData();
 }
 
 bool IsEvictedWriter(const HostSummary& host) {
@@ -73,7 +74,7 @@ void CheckHosts(const std::vector<HostSummary>& hosts, std::vector<PoolWarning>&
   if (const auto offline = SelectHosts(hosts, IsOfflineWriter)) {
     warnings.push_back(
         {"host_offline", PoolHealth::kOk,
-         "offline hosts may hold uncommitted writes, and keep their files locked: " +
+         "very slow or offline hosts may hold uncommitted writes, and keep their files locked: " +
              offline->names,
          fmt::format("Mount them again with the same journals. `hivefs host list` shows the files; "
                      "`hivefs host evict {}` unlocks those of that host.",

@@ -169,7 +169,7 @@ std::string FormatPoolMetrics(const PoolStatus& status) {
   }
   if (status.hosts) {
     const auto count = std::ranges::count_if(*status.hosts, [](const HostSummary& host) {
-      return !host.IsConnected() && host.MayHoldUncommittedData();
+      return !host.status && host.MayHoldUncommittedData();
     });
     writer.AddMetric("offline_writers", count, "Offline hosts that may hold uncommitted data.");
   }

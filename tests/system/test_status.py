@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -182,3 +183,14 @@ def test_node_list_shows_each_version(start_cluster):
     table = start_cluster(hosts=0).run_admin("node", "list").stdout
     header, *rows = map(str.split, table.splitlines())
     assert [row[header.index("VERSION")] for row in rows] == [version] * 3
+
+
+def test_status_warns_of_a_writer_whose_status_is_late(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, fault_injection=True)
+    with open_descriptor(cluster.get_mount(0) / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        cluster.drain(0)
+        cluster.partition("host-0", delay_ms=1700, rate="20KiB")
+        write_durably(descriptor, generate_bytes(4 * MIB))  # The upload takes 200 s.
+        time.sleep(15)  # Until the failure detector has adapted, the host is listed as offline.
+        assert any("host-0" in warning["message"] for warning in cluster.get_status()["warnings"])
+        cluster.heal("host-0")
