@@ -485,3 +485,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [932](932-appended-disk-leaves-the-pool-full.md) An appended disk can leave the pool full (open)
 - [900](900-truncation-beside-a-truncating-open.md) A truncation beside an `O_TRUNC` open left the old bytes readable
 - [901](901-estale-during-an-outage.md) A path walk got `ESTALE` because a `rename` waited for the hive
+- [910](910-revocation-with-a-detached-disk.md) A revocation during a detachment of the first disk lapsed at the next start

@@ -80,11 +80,12 @@ Task<Status> Reconciler::ApplyShardMap() {
   const uint64_t confirmed_version = confirmed_map_version_;
   const NodeId node = components_.options.id;
   RaftHost& raft = *components_.raft;
+  // This precedes SaveShardMap, which fails while the first disk is detached.
+  if (map != applied_map_) co_await components_.revocations.SaveRevocations(map);
   if (map->version > saved_map_version_) {
     HIVEFS_CO_TRY(co_await components_.directories.SaveShardMap(*map));
     saved_map_version_ = map->version;
   }
-  if (map != applied_map_) co_await components_.revocations.SaveRevocations(map);
   // Not ShardMap::last_node_id, which an accepted loss raises without adding a node.
   const NodeId highest_node_id = std::ranges::max_element(map->nodes, {}, &NodeInfo::id)->id;
   co_await components_.restore_detector.RecordLastNodeId(highest_node_id);

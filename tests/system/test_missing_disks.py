@@ -196,3 +196,20 @@ def test_a_node_starts_without_a_second_disk_whose_stamp_is_damaged(start_cluste
     cluster.start("node-1")
     wait_until(lambda: has_warning(cluster, "disk_failed"))
     assert stamp.read_bytes() == b"damaged"
+
+
+def test_a_revocation_survives_a_detached_first_disk(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, hosts=1)
+    mount_point = cluster.directory / "node-0"
+    cluster.run_cluster_command("stop", "host-0")
+    time.sleep(2)
+    mount_point.rename(tmp_path / "detached")
+    mount_point.mkdir()
+    cluster.run_admin("host", "forget", "host-0")
+    time.sleep(2)  # The reconciler saves the revocation in the background.
+    cluster.kill("node-0")
+    mount_point.rename(tmp_path / "below")
+    (tmp_path / "detached").rename(mount_point)
+    cluster.start("node-0")
+    result = run_hivefs("status", "--config", cluster.get_config_path("host-0"), check=False)
+    assert "revoked" in result.stderr
