@@ -17,3 +17,7 @@ before it answers `INIT`, for which each walk into the new mount waits. If it ca
 **What remains.** A namespace with no process in the mount's `/proc`; that case is expected to fail. After an unmount, no copy is left whose flags a new mount could take, as with any filesystem.
 
 **Test.** `test_a_copy_in_another_namespace_keeps_its_flags_after_a_crash`.
+
+**Regression (partly open),** found by a reviewing tester (a model). One read-only bind mount inside the dead mount, which no lookup can reach, kept the new mount from all other namespaces. Nothing replaces such a copy,
+so it is now skipped. A restricted copy whose parent directory another mount covers still stops all propagation, because it would be replaced and could not be restricted again.
+Test: `test_new_mount_reaches_an_unrelated_namespace`, whose case `covered` is expected to fail.

@@ -79,10 +79,14 @@ Result<std::vector<RestrictedCopy>> FindRestrictedCopies(uint64_t mount_id) {
   for (const fs::path& process : fs::directory_iterator("/proc", error)) {
     const fs::path name = fs::read_symlink(process / "ns/mnt", error);
     if (!error && !views.emplace(name, fs::read_symlink(process / "root", error)).second) continue;
-    for (const auto& [id, entry] : ReadMountTable(process)) {
+    const auto mounts = ReadMountTable(process);
+    for (const auto& [id, entry] : mounts) {
       const uint64_t restrictions = entry.restrictions & ~original.restrictions;
       if (entry.device != original.device || restrictions == 0 || known_mounts.contains(id))
         continue;
+      // Nothing propagates to a mount point inside the dead mount, and no lookup can reach it.
+      const auto parent = mounts.find(entry.parent_id);
+      if (parent != mounts.end() && parent->second.device == original.device) continue;
       Result<FileDescriptor> mount_namespace = OpenDescriptor(process / "ns/mnt", O_RDONLY);
       Result<FileDescriptor> root = OpenDescriptor(process / "root", O_PATH);
       if (root.status().ToErrno() == ENOENT) {
