@@ -20,3 +20,8 @@ and a hidden caller beside another one, or within 10 s of such a caller's restar
 With four threads that each moved directories remotely and then locally, `..` was right in 518 of 518 rounds (before: 0 of 582). For hidden threads, it was right in only 3 of 456.
 
 **Tests.** `test_dot_dot_follows_a_remote_and_a_local_move`, and `test_dot_dot_follows_a_move_to_a_cached_name` with `mkdir`, fail without the fix.
+
+**Regression (partly open),** found by a reviewing tester (a model). While another thread renames between directories, the kernel's move fails, and a `mkdir` of the moved directory gets `ESTALE` instead of `EEXIST`.
+For a second after such a rename, the lookup after a revalidation now retires the node again, so `..` then stays old. That fixes a cached name. For an uncached name, a long-lived thread got `ESTALE` in 19 of 20 calls
+(before this file's fix: 1, and 20 with a new thread for each call). Under random load, 31 of 2117 calls still get it (before: 2 of 3162). Retiring the node according to the caller's system call in `/proc` is untried.
+Test: `test_mkdir_of_a_moved_directory_returns_eexist`, whose case `uncached` is expected to fail.

@@ -7,6 +7,8 @@ namespace {
 
 // The kernel repeats a call at once, but its lookups may wait for the hive.
 constexpr Duration kMoveLifetime = 10s;
+// For this long after a rename, the next one is assumed to hold the kernel's rename mutex.
+constexpr Duration kRenameActivityWindow = 1s;
 
 }  // namespace
 
@@ -58,6 +60,8 @@ bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& ta
         move.follows_revalidation) {
       return false;
     }
+    // A concurrent rename fails the move with ESTALE, and the kernel does not repeat a mkdir.
+    if (last_rename_time_ && now < *last_rename_time_ + kRenameActivityWindow) return false;
   }
   // The kernel would fail with ELOOP, after which it does not repeat the call.
   if (MayBeAncestor(node, target.parent)) return false;

@@ -36,6 +36,7 @@ class DirectoryNodes {
   void RecordCallDelay(pid_t thread, Duration delay);
   void RecordCallEnd(pid_t thread);
   void RecordRename(const EntryKey& source, const EntryKey& target, bool is_exchange);
+  void RecordCrossDirectoryRename(TimePoint now) { last_rename_time_ = now; }
   void RemoveNode(KernelNodeId node);
 
   // True if the kernel may have `node` elsewhere than under `name` in the directory `parent`.
@@ -91,6 +92,7 @@ class DirectoryNodes {
   absl::flat_hash_map<KernelNodeId, Location> locations_;
   std::map<EntryKey, KernelNodeId> entries_;
   std::map<pid_t, Move> moves_;  // The last of each thread, which tries no other meanwhile.
+  std::optional<TimePoint> last_rename_time_;  // Of a local rename between two directories.
 };
 
 }  // namespace hivefs

@@ -237,6 +237,7 @@ void NameCoherence::RecordRename(const EntryKey& source, const EntryKey& target,
   }
   links_.MoveEntry(source, target, is_exchange);
   directories_.RecordRename(source, target, is_exchange);
+  if (source.parent != target.parent) directories_.RecordCrossDirectoryRename(GetTime());
   grants_.MoveName(source, target, is_exchange, GetTime());
   RunActions();
 }
