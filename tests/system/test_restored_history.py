@@ -363,6 +363,7 @@ def test_restore_of_all_machines_reuses_no_inode_number(start_cluster):
         if index == 0:
             backup.restore()
     assert numbers[0] != numbers[1]
+    assert max(numbers) < 2**53
 
 
 def test_second_restore_of_one_backup_reuses_no_inode_number_or_node_id(start_cluster):

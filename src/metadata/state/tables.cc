@@ -13,8 +13,9 @@ constexpr size_t kMaxCachedInodeCount = 2048;
 constexpr size_t kMaxCachedXattrBytes = 512;
 constexpr size_t kMaxCachedJournalCount = 4096;
 constexpr uint64_t kMaxLostSerialCount = uint64_t{1} << 36;
-constexpr int64_t kCounterOriginSeconds = 1'577'836'800;  // 2020.
-constexpr int64_t kMaxCounterSeconds = 3'786'912'000;     // 2090. Inode numbers stay below 2^63.
+constexpr int64_t kCounterOriginSeconds = 1'767'225'600;  // 2026.
+// 2060. With up to 16 losses, inode numbers stay below 2^53, and so are exact as doubles.
+constexpr int64_t kMaxCounterSeconds = 2'840'140'800;
 
 // An Inode with id 0 stands for an absent one.
 bool IsOrphan(const Inode& inode) { return inode.id && inode.attributes.link_count == 0; }
@@ -247,8 +248,9 @@ void Tables::AdvanceCounters(Timestamp time) {
   if (time.seconds < kCounterOriginSeconds || time.seconds > kMaxCounterSeconds) return;
   const uint64_t microseconds =
       ((time.seconds - kCounterOriginSeconds) * 1'000'000) + (time.nanoseconds / 1000);
-  summary_.next_serial = std::max(summary_.next_serial,
-                                  microseconds + (summary_.data_loss_count * kMaxLostSerialCount));
+  summary_.next_serial =
+      std::max(summary_.next_serial,
+               (microseconds / 1000) + (summary_.data_loss_count * kMaxLostSerialCount));
   if (microseconds > GetVersion()) summary_.version_offset = microseconds - log_index_;
 }
 

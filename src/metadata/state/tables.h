@@ -99,8 +99,9 @@ class Tables {
   uint64_t AllocateSerials(uint32_t count);
   // Hosts and the entries of other shards may still use serials that lost log entries allocated.
   void SkipLostSerials(uint64_t data_loss_count);
-  // Raises the next serial and the version to `time` in microseconds. Both grow more slowly than
-  // that, so they then exceed those of any history that a restore has abandoned.
+  // Raises the next serial to `time` in milliseconds, and the version to it in microseconds. If
+  // they have grown more slowly, they then exceed those of any history that a restore has
+  // abandoned.
   void AdvanceCounters(Timestamp time);
   uint64_t data_loss_count() const { return summary_.data_loss_count; }
   bool IsSerialAllocated(InodeId id) const { return id < MakeInodeId(summary_.next_serial, 0); }
