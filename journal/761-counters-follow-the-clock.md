@@ -14,6 +14,6 @@ A change after a restore now always has the higher version, which exposed two ga
 
 **Cost.** New inode numbers have 47 to 53 bits. A 32-bit program without large-file support gets `EOVERFLOW`, which used to begin after a million serials of a shard. Each stored number or version grows by up to 7 bytes. There is one more entry in each term. A host reads a file again if another changes its attributes right after its own ownership.
 
-**Limits.** The leader's clock must not have been ahead of the present time. Serials must not be ahead of the clock at the restore, as they are after a stretch with over 1,000 a second on one shard; a recognized restore also skips 2^36. A restore of machines to a backup from before a counted loss passes the abandoned serials two years later, and a term that starts within one of their ranges would reuse them. Node ids still repeat if no loss is accepted.
+**Limits.** The result is exact only if the abandoned counters are behind the clock at the restore. Each mount reserves 65 s of serials on a shard, a counted loss skips two years, and a clock can be wrong. Serials that are ahead still take their low 24 bits from the clock, so they repeat only if a new range happens to meet a used one. Node ids still repeat if no loss is accepted.
 
 **Tests.** `test_restore_of_all_machines_reuses_no_inode_number`, `test_second_restore_of_one_backup_reuses_no_inode_number_or_node_id`, and the last two of `test_cached_versions.py`.

@@ -349,8 +349,12 @@ def test_restore_from_before_an_accepted_loss_waits_for_no_skipped_node_id(start
     assert_files_exist(cluster, paths)
 
 
-def test_restore_of_all_machines_reuses_no_inode_number(start_cluster):
+@pytest.mark.parametrize("has_granted_serials", [False, True])
+def test_restore_of_all_machines_reuses_no_inode_number(start_cluster, has_granted_serials):
     cluster = start_cluster(nodes=1, hosts=2, metadata_shards=1, chunk_shards=1)
+    if has_granted_serials:
+        (cluster.get_mount(0) / "directory").mkdir()
+        (cluster.get_mount(0) / "directory/file").touch()
     cluster.run_cluster_command("stop", "host-*")
     cluster.kill("node-0")
     backup = Backup(cluster, ["node-0"], is_whole_machine=True)

@@ -13,6 +13,7 @@ constexpr size_t kMaxCachedInodeCount = 2048;
 constexpr size_t kMaxCachedXattrBytes = 512;
 constexpr size_t kMaxCachedJournalCount = 4096;
 constexpr uint64_t kMaxLostSerialCount = uint64_t{1} << 36;
+constexpr uint64_t kSerialClockPeriod = uint64_t{1} << 24;
 constexpr int64_t kCounterOriginSeconds = 1'767'225'600;  // 2026.
 // 2060. With up to 16 losses, inode numbers stay below 2^53, and so are exact as doubles.
 constexpr int64_t kMaxCounterSeconds = 2'840'140'800;
@@ -248,9 +249,11 @@ void Tables::AdvanceCounters(Timestamp time) {
   if (time.seconds < kCounterOriginSeconds || time.seconds > kMaxCounterSeconds) return;
   const uint64_t microseconds =
       ((time.seconds - kCounterOriginSeconds) * 1'000'000) + (time.nanoseconds / 1000);
-  summary_.next_serial =
-      std::max(summary_.next_serial,
-               (microseconds / 1000) + (summary_.data_loss_count * kMaxLostSerialCount));
+  const uint64_t clock_serial =
+      (microseconds / 1000) + (summary_.data_loss_count * kMaxLostSerialCount);
+  // Grants can put the serials ahead of the clock. Their low bits then still follow it.
+  uint64_t& serial = summary_.next_serial;
+  serial = std::max(clock_serial, serial + ((clock_serial - serial) % kSerialClockPeriod));
   if (microseconds > GetVersion()) summary_.version_offset = microseconds - log_index_;
 }
 
