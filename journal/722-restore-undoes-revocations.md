@@ -8,6 +8,6 @@
 
 **What cannot be fixed.** A restore that includes the state directories ([763](763-indistinguishable-restores.md)).
 
-**Cost.** One synced file for each revocation. A node that was removed after the backup needs a renewed credential to return with it.
+**Cost.** One synced file for each revocation.
 
 **Tests.** `tests/system/test_restored_revocations.py`.

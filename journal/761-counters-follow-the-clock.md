@@ -8,7 +8,8 @@
 
 A change after a restore now always has the higher version, which exposed two gaps of the host. It did not know the version of its own last write to a closed file, so the restored content passed for that write; it now trusts only the change time then. And it drops a file's map when any reply has an older content version, not only a read's.
 
-**Failed attempt.** Serials in microseconds gave numbers of 60 bits. A reviewer (a model) pointed out that Node.js, jq and awk round those, so that two files can pass for one.
+**Failed attempt.** Serials in microseconds gave numbers of 60 bits. A reviewer (a model) pointed out that Node.js, jq and awk round those, so that two files can pass for one: npm's `tar` archived the wrong content.
+The same reviewer found that the release of an unfinished append still used the log index as its version, which stalled a read for 2 s.
 
 **Rejected.** Counting from the pool's creation gives smaller numbers, but an emptied shard would lose that time, and a backup of an earlier release has none.
 

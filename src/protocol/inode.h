@@ -92,15 +92,15 @@ struct Inode {
 
   // The version of the last change that may have changed the size or the bytes.
   uint64_t GetBytesVersion() const { return bytes_version.value_or(content_version); }
-  void RecordBytesChange(uint64_t log_index) {
-    content_version = log_index;
+  void RecordBytesChange(uint64_t version) {
+    content_version = version;
     bytes_version.reset();
   }
-  void ExposeUnfinishedAppend(uint64_t log_index) {
+  void ExposeUnfinishedAppend(uint64_t version) {
     if (!unfinished_size) return;
     attributes.size = *unfinished_size;
     unfinished_size.reset();
-    RecordBytesChange(log_index);
+    RecordBytesChange(version);
   }
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   bool IsRegularFile() const { return S_ISREG(attributes.mode); }

@@ -142,7 +142,7 @@ std::optional<Inode> Tables::FindInode(InodeId id) {
 
 void Tables::PutInode(Inode inode) {
   inode.version = GetVersion();
-  if (!inode.owner.journal) inode.ExposeUnfinishedAppend(log_index_);
+  if (!inode.owner.journal) inode.ExposeUnfinishedAppend(GetVersion());
   UpdateIndexes(inode.id, *ShareInode(inode.id), inode);
   ++group_versions_[GetVersionIndex(inode.cache_group)];
   Put(MakeKey(kInodeTag, inode.id), inode);
