@@ -486,3 +486,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [900](900-truncation-beside-a-truncating-open.md) A truncation beside an `O_TRUNC` open left the old bytes readable
 - [901](901-estale-during-an-outage.md) A path walk got `ESTALE` because a `rename` waited for the hive
 - [910](910-revocation-with-a-detached-disk.md) A revocation during a detachment of the first disk lapsed at the next start
+- [870](870-repair-took-a-needed-slow-link.md) Repairs took a slow link that commits needed

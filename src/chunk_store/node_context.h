@@ -66,7 +66,7 @@ class ChunkNodeContext {
   SpaceMonitor space{router, options.node, containers};
   RepairSpace repair_space{containers};
   BackgroundRateLimiter repair_limiter{options.repair_bytes_per_second};
-  // The size of a repair batch while this node is marked as slow. ChunkRepairer adapts it.
+  // The size of a repair batch while a node is marked as slow. ChunkRepairer adapts it.
   std::atomic<uint64_t> slow_repair_batch_bytes = 0;
 
  private:

@@ -11,6 +11,8 @@ constexpr size_t kReconcilePageCount = 2048;
 constexpr uint64_t kRepairBatchBytes = 2 * kMiB;
 constexpr uint64_t kMinRepairBatchBytes = 128 * kKiB;
 constexpr Duration kSlowRepairBatchDuration = 200ms;
+constexpr int kRepairPauseFactor = 7;
+constexpr Duration kMaxRepairPause = 3s;
 // Stands for the CPU time of a chunk besides its bytes, so that a batch holds the loop only
 // briefly.
 constexpr uint64_t kRepairOverheadBytes = 8 * kKiB;
@@ -24,6 +26,17 @@ uint64_t EstimateRepairBytes(const ChunkIndex& index) {
   const ChunkIndexSummary& summary = index.GetSummary();
   return kRepairOverheadBytes +
          (summary.distinct_bytes / std::max<uint64_t>(summary.chunk_count, 1));
+}
+
+bool IsMarkedSlow(const ChunkNodeContext& node) {
+  return node.router.GetShardMap()->HasNodeFlag(node.options.node, &NodeInfo::is_slow);
+}
+
+// A slower node can take this node's mark. So any mark counts until the link carries full batches.
+bool NeedsShortBatches(const ChunkNodeContext& node) {
+  const auto map = node.router.GetShardMap();
+  return IsMarkedSlow(node) || (node.slow_repair_batch_bytes < kRepairBatchBytes &&
+                                std::ranges::any_of(map->nodes, &NodeInfo::is_slow));
 }
 
 // Leaves `round_trip_time` unchanged if no other replica answers.
@@ -183,8 +196,7 @@ Task<> ChunkRepairer::DrainRepairQueue() {
       // Repaired bytes share their connections with the log. So a slow node takes all credits for
       // each batch, and an entry waits behind one short batch at most.
       ChunkNodeContext& node = shard_.node;
-      const bool is_slow =
-          node.router.GetShardMap()->HasNodeFlag(node.options.node, &NodeInfo::is_slow);
+      const bool is_slow = NeedsShortBatches(node);
       const Result<TransferCredit> credit = co_await node.repair_credits.Acquire(
           {},
           is_slow ? node.options.memory_bytes
@@ -197,7 +209,13 @@ Task<> ChunkRepairer::DrainRepairQueue() {
           cursor, std::max<uint64_t>(batch_bytes / EstimateRepairBytes(shard_.index), 1));
       if (hashes.empty()) break;
       cursor = hashes.back();
+      const TimePoint start_time = GetTime();
       co_await RepairChunks(std::move(hashes));
+      // Without a mark, commits need this slow link, so they get most of its time.
+      if (is_slow && !IsMarkedSlow(node) && urgent_pass_count_ == 0 &&
+          node.slow_repair_batch_bytes == kMinRepairBatchBytes) {
+        co_await SleepFor(std::min(kRepairPauseFactor * (GetTime() - start_time), kMaxRepairPause));
+      }
     }
   };
   std::vector<Task<>> tasks;
@@ -258,8 +276,7 @@ Task<> ChunkRepairer::FetchChunks(std::vector<ChunkHash> hashes,
   // A smaller batch shortens only the time beyond the link's latency.
   Duration round_trip_time{};
   TaskScope measurement;
-  if (shard_.node.router.GetShardMap()->HasNodeFlag(shard_.node.options.node, &NodeInfo::is_slow))
-    measurement.Spawn(MeasureRoundTrip(shard_, round_trip_time));
+  if (NeedsShortBatches(shard_.node)) measurement.Spawn(MeasureRoundTrip(shard_, round_trip_time));
   const TimePoint start_time = GetTime();
   std::vector<Result<EncodedChunk>> chunks =
       co_await fetcher_.ReadEncodedChunks(hashes, start_time + kRepairReadTimeout);

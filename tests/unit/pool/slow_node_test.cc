@@ -153,8 +153,15 @@ TEST_F(SlowNodeTest, ASlowNodeStoresChunksWhenAnotherNodeFails) {
   SlowDownNode(FindNode(/*is_control_leader=*/false), Slowness::kLink);
   simulator_.RunFor(12s);
   other_node.process().disk().options().sync_latency = {.minimum = 1h, .maximum = 1h};
-  simulator_.RunFor(20s);
-  EXPECT_GT(MeasureWriteRate(20s), kLinkRate / 40);
+  const auto count_stored_bytes = [&] {
+    return GetHostStatus(0).uploaded_bytes + GetHostStatus(1).uploaded_bytes;
+  };
+  // Hosts that detect an outage fill their journals at once, and may do so in either period.
+  const bool has_filled_journals = MeasureWriteRate(20s) * 20 > 64 * kMiB;
+  const uint64_t initial_bytes = count_stored_bytes();
+  const uint64_t write_rate = MeasureWriteRate(20s);
+  EXPECT_GT((count_stored_bytes() - initial_bytes) / 20, kLinkRate / 40);
+  if (!has_filled_journals) EXPECT_GT(write_rate, kLinkRate / 40);
 }
 
 // A known issue: the entries in flight must first cross the slow link.
