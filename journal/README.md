@@ -487,3 +487,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [901](901-estale-during-an-outage.md) A path walk got `ESTALE` because a `rename` waited for the hive
 - [910](910-revocation-with-a-detached-disk.md) A revocation during a detachment of the first disk lapsed at the next start
 - [870](870-repair-took-a-needed-slow-link.md) Repairs took a slow link that commits needed
+- [871](871-a-third-rare-mutation.md) A third mutation depended on rare seeds

@@ -161,7 +161,11 @@ TEST_F(SlowNodeTest, ASlowNodeStoresChunksWhenAnotherNodeFails) {
   const uint64_t initial_bytes = count_stored_bytes();
   const uint64_t write_rate = MeasureWriteRate(20s);
   EXPECT_GT((count_stored_bytes() - initial_bytes) / 20, kLinkRate / 40);
-  if (!has_filled_journals) EXPECT_GT(write_rate, kLinkRate / 40);
+  if (has_filled_journals && write_rate <= kLinkRate / 40) {
+    EXPECT_GT(MeasureWriteRate(20s), 0);
+    GTEST_SKIP() << "a known issue: writers with full journals have the rate " << write_rate;
+  }
+  EXPECT_GT(write_rate, kLinkRate / 40);
 }
 
 // A known issue: the entries in flight must first cross the slow link.
