@@ -488,3 +488,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [910](910-revocation-with-a-detached-disk.md) A revocation during a detachment of the first disk lapsed at the next start
 - [870](870-repair-took-a-needed-slow-link.md) Repairs took a slow link that commits needed
 - [871](871-a-third-rare-mutation.md) A third mutation depended on rare seeds
+- [872](872-transient-wait-in-a-test-setup.md) A test took a transient wait for a blocked thread

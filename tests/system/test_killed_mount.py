@@ -45,6 +45,14 @@ def list_threads(pid):
     return [thread for thread in threads if thread[-1] not in "ZX"]
 
 
+def is_blocked_in(thread_directory, function_name):
+    """The state alone proves nothing: a clone or a page fault is briefly uninterruptible too."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        stat, stack = ((thread_directory / name).read_text() for name in ("stat", "stack"))
+        return ") D " in stat and function_name in stack
+    return False
+
+
 class Mount:
     def __init__(self, cluster, stack):
         self._cluster, self._path = cluster, cluster.get_mount(0) / "file"
@@ -69,11 +77,13 @@ class Mount:
         wait_until(lambda: (writer / "wchan").read_text() == "request_wait_answer")
         if has_second_write:
             writer = self._start_call("write")
-            wait_until(lambda: ") D " in (writer / "stat").read_text())
+            wait_until(lambda: is_blocked_in(writer, "write_iter"))
         self._owner.write(NEW_CONTENT)
         os.fsync(self._owner.fileno())
         self._start_call("lock")
-        wait_until(lambda: {"(fuse-notifier) D", "(fuse-access) D"} <= set(list_threads(self.pid)))
+        threads = Path(f"/proc/{self.pid}/task")
+        for name in ("fuse_reverse_inval_inode", "vfs_removexattr"):
+            wait_until(lambda: any(is_blocked_in(thread, name) for thread in threads.iterdir()))
 
     def kill_with_watchdog(self):
         watchdog_pid = int(Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text())
