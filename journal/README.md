@@ -489,3 +489,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [870](870-repair-took-a-needed-slow-link.md) Repairs took a slow link that commits needed
 - [871](871-a-third-rare-mutation.md) A third mutation depended on rare seeds
 - [872](872-transient-wait-in-a-test-setup.md) A test took a transient wait for a blocked thread
+- [873](873-unexplained-eintr-in-a-seed.md) A write got `EINTR` in one kernel seed (open)
