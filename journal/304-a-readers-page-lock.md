@@ -1,6 +1,6 @@
 # A reader's page lock was taken for the write's
 
-[245](245-reporting-failed-writebacks.md) left this case open, from an argument. A cached write copies into its last page, which is dropped
+[245](245-writeback-errors.md) left this case open, from an argument. A cached write copies into its last page, which is dropped
 and read again before the write's request arrives. If that reader is descheduled before it unlocks the page, the mount takes the lock
 for the write's own, and answers without waiting for the drop. The writer can then read its old bytes.
 
