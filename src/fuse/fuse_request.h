@@ -68,7 +68,10 @@ class FuseRequest {
   Caller GetCaller();
   // Unset for root, and unless the request changes names.
   std::optional<PermissionCheck>& permission_check() { return caller_.permission_check; }
-  NameCoherence::Request GetHeader() const { return {extras_.opcode, thread_id_, node_}; }
+  NameCoherence::Request GetHeader() const {
+    return {extras_.opcode, thread_id_, node_, lookup_purpose_};
+  }
+  void SetLookupPurpose(LookupPurpose purpose) { lookup_purpose_ = purpose; }
   FileCoherence::Call GetCall(FileHandleId handle = {}) {
     return {node_, handle, thread_id_, &on_error_reply_};
   }
@@ -107,6 +110,7 @@ class FuseRequest {
   FuseRequestExtras extras_;
   Caller caller_;
   pid_t thread_id_;
+  LookupPurpose lookup_purpose_ = LookupPurpose::kUnknown;
   std::function<void()> on_error_reply_;
   const TimePoint arrival_time_ = GetTime();
   absl::InlinedVector<FileHandleId, 2> handles_;

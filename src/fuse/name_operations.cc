@@ -69,8 +69,11 @@ Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   EntryReply entry = HIVEFS_CO_TRY(co_await context.names.TrackHiveCall(
       context.create_retries.Lookup(request.thread_id(), request.inode(), std::move(name))));
   if (S_ISDIR(entry.target.attributes.mode)) {
-    co_await context.names.FollowMoveToCachedName(request.thread_id(), {request.node(), entry.name},
-                                                  entry.target.inode);
+    const LookupPurpose purpose =
+        co_await context.names.GetLookupPurpose(request.thread_id(), key, entry.target.inode);
+    request.SetLookupPurpose(purpose);
+    if (purpose != LookupPurpose::kCreation)
+      co_await context.names.FollowMoveToCachedName(request.thread_id(), key, entry.target.inode);
   }
   const KernelNodeId node = context.filesystem.GetNodeTable().GetCurrentNode(entry.target.inode);
   // No GETATTR precedes the check of a sticky directory, which root always passes.

@@ -1,6 +1,7 @@
-"""mkdir of a remotely moved directory returns EEXIST, also beside unrelated local renames."""
+"""Creating the name of a remotely moved directory returns EEXIST, also beside local renames."""
 
 import collections
+import contextlib
 import errno
 import os
 import threading
@@ -8,37 +9,78 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-FAILED_MOVE = pytest.mark.xfail(reason="the kernel's move needs the rename mutex", strict=False)
+from harness.posix import open_descriptor, requires_root
+
+ROUND_COUNT = 20
 
 
-@pytest.mark.parametrize("target_state", ["cached", pytest.param("uncached", marks=FAILED_MOVE)])
-def test_mkdir_of_a_moved_directory_returns_eexist(mounts, target_state):
-    local, remote = mounts
-    for name in ["source", "target", "a", "b"]:
-        (local / name).mkdir()
-    (local / "a/file").touch()
+@contextlib.contextmanager
+def rename_continuously(mount):
+    for name in ["a", "b"]:
+        (mount / name).mkdir()
+    (mount / "a/file").touch()
     is_finished = threading.Event()
 
     def rename_file():
         while not is_finished.is_set():
-            os.rename(local / "a/file", local / "b/file")
-            os.rename(local / "b/file", local / "a/file")
+            os.rename(mount / "a/file", mount / "b/file")
+            os.rename(mount / "b/file", mount / "a/file")
 
-    error_counts = collections.Counter()
     with ThreadPoolExecutor(1) as executor:
         renames = executor.submit(rename_file)
         try:
-            for index in range(20):
-                (local / f"source/{index}").mkdir()
-                descriptor = os.open(local / f"source/{index}", os.O_RDONLY)
-                if target_state == "cached":
-                    (local / f"target/{index}").mkdir()
-                os.rename(remote / f"source/{index}", remote / f"target/{index}")
-                with pytest.raises(OSError) as error, ThreadPoolExecutor(1) as new_thread:
-                    new_thread.submit(os.mkdir, local / f"target/{index}").result()
-                error_counts[errno.errorcode[error.value.errno]] += 1
-                os.close(descriptor)
+            yield
         finally:
             is_finished.set()
         renames.result()
-    assert dict(error_counts) == {"EEXIST": 20}
+
+
+def count_creation_errors(local, remote, is_cached):
+    for name in ["source", "target"]:
+        (local / name).mkdir()
+    (local / "file").touch()
+    calls = [
+        os.mkdir,
+        lambda path: os.mkdir(f"{path}//"),
+        os.mkfifo,
+        lambda path: os.symlink("text", path),
+        lambda path: os.link(local / "file", path),
+    ]
+    error_counts = collections.Counter()
+    with rename_continuously(local):
+        for index in range(ROUND_COUNT):
+            (local / f"source/{index}").mkdir()
+            with open_descriptor(local / f"source/{index}", os.O_RDONLY):
+                if is_cached:
+                    (local / f"target/{index}").mkdir()
+                os.rename(remote / f"source/{index}", remote / f"target/{index}")
+                with pytest.raises(OSError) as error, ThreadPoolExecutor(1) as executor:
+                    executor.submit(calls[index % len(calls)], local / f"target/{index}").result()
+                error_counts[errno.errorcode[error.value.errno]] += 1
+    return dict(error_counts)
+
+
+@pytest.mark.parametrize("is_cached", [True, False])
+def test_mkdir_of_a_moved_directory_returns_eexist(mounts, is_cached):
+    assert count_creation_errors(*mounts, is_cached) == {"EEXIST": ROUND_COUNT}
+
+
+@requires_root
+@pytest.mark.xfail(reason="/proc does not show the call", raises=AssertionError, strict=False)
+def test_hidden_mkdir_of_a_moved_directory_returns_eexist(cluster, mounts):
+    with cluster.mount_in_pid_namespace() as local:
+        assert count_creation_errors(local, mounts[1], False) == {"EEXIST": ROUND_COUNT}
+
+
+@pytest.mark.parametrize("use_name", [os.stat, os.mkdir])
+def test_dot_dot_follows_a_move_to_a_cached_name_after_a_local_rename(mounts, use_name):
+    local, remote = mounts
+    for name in ["source/directory", "target/directory"]:
+        (local / name).mkdir(parents=True)
+    (local / "file").touch()
+    with open_descriptor(local / "source/directory", os.O_RDONLY) as descriptor:
+        os.rename(local / "file", local / "source/file")
+        os.rename(remote / "source/directory", remote / "target/directory")
+        with contextlib.suppress(FileExistsError):
+            use_name(local / "target/directory")
+        assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "target").stat())

@@ -15,17 +15,22 @@ constexpr Duration kRenameActivityWindow = 1s;
 bool DirectoryNodes::NeedsMove(InodeId directory, KernelNodeId parent) const {
   const auto location = locations_.find(nodes_.GetCurrentNode(directory));
   return location != locations_.end() &&
-         (location->second.may_have_moved || location->second.key.parent != parent);
+         (location->second.MayHaveMoved() || location->second.key.parent != parent);
 }
 
 KernelNodeId DirectoryNodes::AddLookup(pid_t thread, InodeId directory, const EntryKey& key,
-                                       TimePoint now) {
+                                       TimePoint now, LookupPurpose purpose) {
   KernelNodeId node = FindNode(key);
   if (node && nodes_.GetInode(node) != directory) node = {};
   const bool needs_move = NeedsMove(directory, key.parent);
+  const KernelNodeId current_node = nodes_.GetCurrentNode(directory);
   if (nodes_.IsRetired(key.parent) && (node ? nodes_.IsRetired(node) : needs_move)) {
     node = nodes_.AddRetiredLookup(directory, node);
-  } else if (needs_move && TryMove(thread, nodes_.GetCurrentNode(directory), key, now)) {
+  } else if (needs_move && purpose == LookupPurpose::kCreation &&
+             !locations_.at(current_node).move_targets.contains(key)) {
+    // A temporary node needs no move. It would detach the current one if that were at `key`.
+    return nodes_.AddRetiredLookup(directory, {});
+  } else if (needs_move && TryMove(thread, current_node, key, now, purpose)) {
     return nodes_.AddLookup(directory);
   } else {
     if (needs_move) nodes_.Retire(directory);
@@ -43,12 +48,12 @@ KernelNodeId DirectoryNodes::AddLookup(pid_t thread, InodeId directory, const En
 bool DirectoryNodes::MayContinueCall(pid_t thread, const Move& move) const {
   if (thread != 0 || !move.replied_node) return !move.has_call_ended;
   const auto location = locations_.find(move.replied_node);
-  return (location != locations_.end() && location->second.may_have_moved) ||
+  return (location != locations_.end() && location->second.MayHaveMoved()) ||
          move.request_count <= move.target_request_count + 1;
 }
 
-bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& target,
-                             TimePoint now) {
+bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& target, TimePoint now,
+                             LookupPurpose purpose) {
   RemoveExpiredMoves(now);
   const auto last = moves_.find(thread);
   const bool is_same_call = last != moves_.end() && MayContinueCall(thread, last->second);
@@ -61,7 +66,10 @@ bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& ta
       return false;
     }
     // A concurrent rename fails the move with ESTALE, and the kernel does not repeat a mkdir.
-    if (last_rename_time_ && now < *last_rename_time_ + kRenameActivityWindow) return false;
+    if (purpose != LookupPurpose::kOther && last_rename_time_ &&
+        now < *last_rename_time_ + kRenameActivityWindow) {
+      return false;
+    }
   }
   // The kernel would fail with ELOOP, after which it does not repeat the call.
   if (MayBeAncestor(node, target.parent)) return false;
@@ -72,7 +80,8 @@ bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& ta
                     .replied_node = node,
                     .follows_revalidation = is_same_call};
   Location& location = locations_.at(node);
-  const bool is_first = !std::exchange(location.may_have_moved, true);
+  const bool is_first = !location.MayHaveMoved();
+  location.move_targets.insert(target);
   if (!is_same_call || is_first)
     location.sole_mover = is_first ? std::optional(thread) : std::nullopt;
   return true;
@@ -91,7 +100,7 @@ KernelNodeId DirectoryNodes::FindFailedMove(pid_t thread, const EntryKey& key) c
   if (move == moves_.end() || move->second.request_count != 1 || move->second.target == key)
     return {};
   const auto location = locations_.find(move->second.replied_node);
-  return location != locations_.end() && location->second.may_have_moved ? location->first
+  return location != locations_.end() && location->second.MayHaveMoved() ? location->first
                                                                          : KernelNodeId{};
 }
 
@@ -122,7 +131,7 @@ bool DirectoryNodes::MayBeMisplaced(KernelNodeId node, InodeId parent,
   const auto found = locations_.find(node);
   if (found == locations_.end() || nodes_.IsRetired(node)) return false;
   const Location& location = found->second;
-  return location.may_have_moved || nodes_.GetInode(location.key.parent) != parent ||
+  return location.MayHaveMoved() || nodes_.GetInode(location.key.parent) != parent ||
          location.key.name != name;
 }
 
@@ -135,7 +144,7 @@ bool DirectoryNodes::MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) con
   for (size_t depth = 0; depth <= locations_.size() && node != ancestor; ++depth) {
     const auto location = locations_.find(node);
     if (location == locations_.end()) return false;
-    if (location->second.may_have_moved) break;
+    if (location->second.MayHaveMoved()) break;
     node = location->second.key.parent;
   }
   return true;

@@ -4,10 +4,15 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "client/kernel/kernel_grants.h"
 
 namespace hivefs {
+
+// kCreation is the lookup of the name that mkdir, mknod, symlink or link is about to create. If it
+// finds an entry, the call fails with EEXIST. If it fails, the kernel does not repeat the call.
+enum class LookupPurpose : uint8_t { kUnknown, kCreation, kOther };
 
 // Chooses the node of each directory in a reply (docs/kernel.md). It does no I/O.
 //
@@ -25,7 +30,8 @@ class DirectoryNodes {
   // True if the kernel may have the current node of `directory` under a parent other than `parent`.
   bool NeedsMove(InodeId directory, KernelNodeId parent) const;
   // Like NodeTable::AddLookup, for a reply that gives `thread` the entry `key`.
-  KernelNodeId AddLookup(pid_t thread, InodeId directory, const EntryKey& key, TimePoint now);
+  KernelNodeId AddLookup(pid_t thread, InodeId directory, const EntryKey& key, TimePoint now,
+                         LookupPurpose purpose = LookupPurpose::kUnknown);
   // A thread's move has succeeded if its next request is on the moved node.
   void RecordRequest(pid_t thread, KernelNodeId node);
   // The thread's call gets ESTALE, so its only repetition must not try a move.
@@ -66,9 +72,11 @@ class DirectoryNodes {
  private:
   struct Location {
     EntryKey key;
-    bool may_have_moved = false;
     std::optional<pid_t> sole_mover;
     TimePoint misplacement_time = kNoDeadline;
+    std::set<EntryKey> move_targets;  // Of the unconfirmed moves.
+
+    bool MayHaveMoved() const { return !move_targets.empty(); }
   };
   struct Move {
     KernelNodeId node;  // 0 once no request can confirm a move.
@@ -86,7 +94,8 @@ class DirectoryNodes {
   void SetLocation(KernelNodeId node, const EntryKey& key);
   bool MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) const;
   bool MayContinueCall(pid_t thread, const Move& move) const;
-  bool TryMove(pid_t thread, KernelNodeId node, const EntryKey& target, TimePoint now);
+  bool TryMove(pid_t thread, KernelNodeId node, const EntryKey& target, TimePoint now,
+               LookupPurpose purpose);
 
   NodeTable& nodes_;
   absl::flat_hash_map<KernelNodeId, Location> locations_;

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <csignal>
 #include <filesystem>
 #include <optional>
@@ -111,7 +112,54 @@ uint64_t GetMaxCallSize(const std::vector<RingEntry>& entries) {
   return size;
 }
 
+// Returns the address of the path that `call` creates, if it is a mkdir, mknod, symlink or link.
+std::optional<uint64_t> FindCreatedPath(const SystemCall& call) {
+  switch (call.number) {
+#ifdef SYS_mkdir
+    case SYS_mkdir:
+    case SYS_mknod:
+      return call.arguments[0];
+    case SYS_symlink:
+    case SYS_link:
+#endif
+    case SYS_mkdirat:
+    case SYS_mknodat:
+      return call.arguments[1];
+    case SYS_symlinkat:
+      return call.arguments[2];
+    case SYS_linkat:
+      return call.arguments[3];
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
+
+LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return LookupPurpose::kUnknown;
+  const std::optional<uint64_t> address = FindCreatedPath(*call);
+  if (!address) return LookupPurpose::kOther;
+  const Result<FileDescriptor> memory =
+      OpenDescriptor(fmt::format("/proc/{}/mem", thread_id), O_RDONLY);
+  if (!memory.ok()) return LookupPurpose::kUnknown;
+  // A read beyond the path's last page could fault in a mapping of this mount.
+  std::string path;
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  while (path.find('\0') == std::string::npos) {
+    const uint64_t offset = *address + path.size();
+    std::string part(page_size - offset % page_size, '\0');
+    if (path.size() >= PATH_MAX ||
+        pread(memory->get(), part.data(), part.size(), static_cast<off_t>(offset)) <= 0) {
+      return LookupPurpose::kUnknown;
+    }
+    path += part;
+  }
+  path.resize(path.find('\0'));
+  while (path.ends_with('/')) path.pop_back();
+  return ("/" + path).ends_with("/" + name) ? LookupPurpose::kCreation : LookupPurpose::kOther;
+}
 
 PositionHint ReadPositionUse(DirectCall call) {
   if (const auto use = ReadSynchronousPositionUse(call)) return {*use, {call.offset}};

@@ -121,8 +121,8 @@ KernelNodeId NameCoherence::AddLookup(const Request& request, const EntryReply& 
   if (!MayListEntry(request.node, entry) && device_.GetNodeAccess().IsOwnThread(request.thread)) {
     directories_.ForgetMove(request.thread);
   }
-  const KernelNodeId node =
-      directories_.AddLookup(request.thread, inode, {request.node, entry.name}, GetTime());
+  const KernelNodeId node = directories_.AddLookup(
+      request.thread, inode, {request.node, entry.name}, GetTime(), request.purpose);
   if (directories_.IsMoveTarget(request.node, GetTime()))
     grants_.RevokeAttributes(request.node, GetTime());
   if (nodes_.IsRetired(old_node)) grants_.RevokeNode(old_node, GetTime());

@@ -29,6 +29,7 @@ class NameCoherence final : public KernelNameCache {
     uint32_t opcode = 0;
     pid_t thread = 0;
     KernelNodeId node;
+    LookupPurpose purpose = LookupPurpose::kUnknown;
   };
   struct Grant {
     uint32_t link_count = 0;
@@ -104,6 +105,9 @@ class NameCoherence final : public KernelNameCache {
   // Makes the kernel move its entry, which ".." and getcwd use. The wait for its locks is bounded.
   // `thread` awaits it, or is 0. It is absent if the waiting thread holds no lock.
   Task<> FollowMove(KernelNodeId node, std::optional<pid_t> thread);
+  // For a LOOKUP of `key` that has found the directory `inode`. It is kUnknown unless that needs a
+  // move.
+  Task<LookupPurpose> GetLookupPurpose(pid_t thread, EntryKey key, InodeId inode);
   // Precedes a reply that gives `key` to `inode`. The kernel then detaches any other directory from
   // it, whose getcwd fails until its move is followed.
   void FollowReplacedDirectory(const EntryKey& key, InodeId inode);

@@ -47,6 +47,15 @@ Task<> NameCoherence::FollowMove(KernelNodeId node, std::optional<pid_t> thread)
   }
 }
 
+Task<LookupPurpose> NameCoherence::GetLookupPurpose(pid_t thread, EntryKey key, InodeId inode) {
+  NodeAccess& access = device_.GetNodeAccess();
+  if (thread == 0 || !directories_.NeedsMove(inode, key.parent) || is_stopped_)
+    co_return LookupPurpose::kUnknown;
+  if (access.IsOwnThread(thread)) co_return LookupPurpose::kOther;
+  const auto purpose = co_await AwaitFor(kMoveTimeout, access.GetLookupPurpose(thread, key.name));
+  co_return purpose.value_or(LookupPurpose::kUnknown);
+}
+
 void NameCoherence::FollowReplacedDirectory(const EntryKey& key, InodeId inode) {
   const KernelNodeId node = directories_.FindNode(key);
   if (!node || nodes_.GetInode(node) == inode || !detached_directories_.insert(node).second) return;

@@ -12,6 +12,7 @@
 #include "async/future.h"
 #include "base/units.h"
 #include "client/content/append_call.h"
+#include "client/kernel/directory_nodes.h"
 #include "client/kernel/kernel_pages.h"
 #include "client/kernel/node_table.h"
 #include "fuse/coherence/revocable_buffer.h"
@@ -175,6 +176,9 @@ class NodeAccess {
   }
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
+  }
+  virtual Future<LookupPurpose> GetLookupPurpose(pid_t /*thread_id*/, const std::string& /*name*/) {
+    return MakeReadyFuture(LookupPurpose::kUnknown);
   }
   virtual Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) {
     return MakeReadyFuture(thread_id != 0 ? InodeLockUse::kNone : InodeLockUse::kUnknown);

@@ -168,6 +168,8 @@ struct Kernel {
   std::multiset<pid_t> page_reader_ids;  // Of the threads in a cached read or a page fault.
   std::set<pid_t> ftruncate_ids;         // Of the visible threads in that call.
   std::set<pid_t> page_waiter_ids;       // Of the threads that wait to read a locked page.
+  // Of the threads in mkdir, symlink or link.
+  std::map<pid_t, std::string> created_names;
 
   ThreadScheduler scheduler;
   std::map<uint64_t, Inode*> inodes;  // By node id.

@@ -88,6 +88,8 @@ Task<FileResult> OpenDentry(const Process& process, std::shared_ptr<Dentry> dent
 // The request's arguments are `prefix`, the name and `suffix`. A link locks its `target`.
 Task<Status> MakeEntry(const Process& process, PathWalk walk, std::string path, fuse_opcode opcode,
                        std::string prefix, std::string suffix, Inode* target = nullptr) {
+  process.kernel.created_names[process.id] = path.substr(path.rfind('/') + 1);
+  const absl::Cleanup end_call = [&] { process.kernel.created_names.erase(process.id); };
   const Location location = HIVEFS_CO_TRY(co_await walk.ResolveParent(path));
   Inode& directory = location.GetDirectory();
   const Semaphore::Permit lock = co_await directory.lock.Acquire(kExclusiveLock);

@@ -182,6 +182,15 @@ Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
 }
 
 // The model repeats each call that checks a directory, so none needs to be told apart.
+Future<LookupPurpose> SimulatedNodeAccess::GetLookupPurpose(pid_t thread_id,
+                                                            const std::string& name) {
+  return kernel_.RunMountThread([this, thread_id, name]() -> Task<LookupPurpose> {
+    const auto found = kernel_.created_names.find(thread_id);
+    const bool is_creation = found != kernel_.created_names.end() && found->second == name;
+    co_return is_creation ? LookupPurpose::kCreation : LookupPurpose::kOther;
+  });
+}
+
 Future<CallKind> SimulatedNodeAccess::GetCallKind(pid_t thread_id) {
   return kernel_.RunMountThread([this, thread_id]() -> Task<CallKind> {
     co_return kernel_.ftruncate_ids.contains(thread_id) ? CallKind::kFtruncate

@@ -25,6 +25,7 @@ class SimulatedNodeAccess final : public NodeAccess {
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
+  Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
 
  private:
