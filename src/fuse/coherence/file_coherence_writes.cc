@@ -17,9 +17,12 @@ using Handle = KernelFile::Handle;
 // `offset` stays an outdated size until a thread of the mount has had the inode lock. A caller that
 // repeats its write at once would keep failing while that thread has not even requested the lock.
 Task<> DelayRepeatedRefusal(FileNodePointer node, uint64_t offset) {
-  const std::pair refusal{offset, node->lock_request_time};
-  if (std::exchange(node->last_refusal, refusal) == refusal)
-    co_await SleepFor(kSizeCorrectionTimeout);
+  // A refusal can itself cause the lock request, and so precede it.
+  std::erase_if(node->refusal_times, [&](const auto& item) {
+    return item.second + kSizeCorrectionTimeout < node->lock_request_time;
+  });
+  const bool is_first = node->refusal_times.insert_or_assign(offset, GetTime()).second;
+  if (!is_first) co_await SleepFor(kSizeCorrectionTimeout);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -51,8 +52,8 @@ struct FileNode {
   std::vector<FileRange> pending_direct_writes;
   // Set if the last write was direct, ended beyond the kernel's size, and has failed.
   FileHandleId failed_direct_writer;
-  // The offset and the `lock_request_time` of the last direct write that may have been misplaced.
-  std::optional<std::pair<uint64_t, TimePoint>> last_refusal;
+  // By offset, for the recent direct writes that may have been misplaced.
+  std::map<uint64_t, TimePoint> refusal_times;
   // The thread whose uncached O_DSYNC append may have another request.
   std::optional<pid_t> synchronous_appender;
   FileHandleId plain_writer;  // It has extended the file with no flag for appending.

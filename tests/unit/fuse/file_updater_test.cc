@@ -50,6 +50,17 @@ struct UnreachableDevice final : EvictingDevice {
   bool is_runnable = true;
 };
 
+// `handle` is a write-only handle of "/file". Returns the node of that file.
+Task<Result<KernelNodeId>> AddDirectHandle(SimulatedMount& mount, FileCoherence& files,
+                                           FileHandleId handle) {
+  AttributeReply target = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
+  const KernelNodeId node = mount.filesystem().GetNodeTable().AddLookup(target.inode);
+  files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
+  OpenReply reply{.handle = handle, .direct_io = true};
+  HIVEFS_CO_TRY(co_await files.AddHandle(node, reply, O_WRONLY, /*thread_id=*/0));
+  co_return node;
+}
+
 using FileUpdaterTest = OpenFileFixture<SimulationTest>;
 
 // The eviction of the last page does not prove that the reader has released the page behind it.
@@ -106,16 +117,12 @@ TEST_F(FileUpdaterTest, RepeatedRefusalOfAnOutdatedSizeIsDelayed) {
   CommitFile(0, "/file", "old");
   const TestFile file = OpenPath(0, "/file", O_WRONLY);
   RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
-    AttributeReply target = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
-    const KernelNodeId node = mount.filesystem().GetNodeTable().AddLookup(target.inode);
     EvictingDevice device;
     FileCoherence files(mount.filesystem(), device);
-    files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
-    OpenReply reply{.handle = file.handle, .direct_io = true};
-    HIVEFS_CO_TRY(co_await files.AddHandle(node, reply, O_WRONLY, /*thread_id=*/0));
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddDirectHandle(mount, files, file.handle));
     const Buffer data = Buffer::CopyFrom("new");
     HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, 3, data, {}));
-    files.RecordRemoteChange(target.inode, 6, /*is_rewritten=*/false);
+    files.RecordRemoteChange(file.inode, 6, /*is_rewritten=*/false);
     co_await SleepFor(1ms);
 
     std::function<void()> on_error_reply;
@@ -126,6 +133,33 @@ TEST_F(FileUpdaterTest, RepeatedRefusalOfAnOutdatedSizeIsDelayed) {
       const Status status = co_await files.Write(call, 3, data, flags);
       EXPECT_EQ(status.ToErrno(), EINTR);
       EXPECT_EQ(GetTime() - start_time >= 100ms, is_repeated);
+    }
+    co_return Status();
+  });
+}
+
+// Two callers alternate, while the thread that would take the inode lock never runs.
+TEST_F(FileUpdaterTest, RepeatedRefusalsOfTwoOutdatedSizesAreDelayed) {
+  CommitFile(0, "/file", "old");
+  const TestFile file = OpenPath(0, "/file", O_WRONLY);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    FileCoherence files(mount.filesystem(), device);
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddDirectHandle(mount, files, file.handle));
+    const Buffer data = Buffer::CopyFrom("n");
+    HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, 9, data, {}));
+    files.RecordRemoteChange(file.inode, 10, /*is_rewritten=*/false);
+    co_await SleepFor(1ms);
+
+    std::function<void()> on_error_reply;
+    const FileCoherence::Call call{node, file.handle, 0, &on_error_reply};
+    const WriteFlags flags{.is_direct = true};
+    for (int index = 0; index < 4; ++index) {
+      const TimePoint start_time = GetTime();
+      // The offset after a refused write counts as an outdated size too.
+      const Status status = co_await files.Write(call, 3 + index % 2, data, flags);
+      EXPECT_EQ(status.ToErrno(), EINTR);
+      EXPECT_EQ(GetTime() - start_time >= 100ms, index >= 2);
     }
     co_return Status();
   });
