@@ -51,6 +51,8 @@ Task<> FileCoherence::PrepareTruncatingOpen(KernelNodeId id,
                                             std::optional<InodeLockDemand>& demand) {
   const FileNodePointer node = nodes_.Find(id);
   if (!node || node->file.handles().empty()) co_return;
+  // A writeback of earlier stores must not follow the truncation and a new extension.
+  if (MayHaveDirtyPages(id)) co_await WriteBackRange(node, kWholeFile, std::nullopt);
   demand.emplace(updater_, node);
   co_await updater_.WaitForLock(node);
 }

@@ -308,6 +308,9 @@ Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle
         co_return Status::FromErrno(ESTALE, "another host has changed the mapped file");
       }
       std::vector<FileRange> valid = node.file.pages().ExcludeMissedWrites(part);
+      // The kernel sends writebacks during an open with O_TRUNC, until it has applied the reply.
+      const uint64_t size = HIVEFS_CO_TRY(filesystem_.GetFileState(node.inode)).size;
+      valid = ExcludeRange(valid, {size, kWholeFile.end});
       for (const auto& cached : cached_writes) {
         if (!may_contain(cached) || cached->is_applied.value_or(true)) continue;
         valid = ExcludeRange(valid, cached->range);
@@ -390,11 +393,7 @@ Task<> FileCoherence::FinishWrite(WriteCall& write) {
   const auto [offset, end] = write.range;
   const uint64_t old_size = file.size();
   const uint64_t old_kernel_size = file.kernel_size().min();
-  if (write.path == kWriteback) {
-    // It extends the file only if it was sent before an open with O_TRUNC.
-    if (end > old_size) file.RecordUnseenChange(end);
-    co_return updater_.RunActions(node);
-  }
+  if (write.path == kWriteback) co_return updater_.RunActions(node);
 
   const bool is_misplaced = write.is_append && offset != old_size;
   const FileRange range = is_misplaced ? FileRange{old_size, old_size + end - offset} : write.range;

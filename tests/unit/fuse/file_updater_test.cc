@@ -122,7 +122,7 @@ TEST_F(FileUpdaterTest, RepeatedRefusalOfAnOutdatedSizeIsDelayed) {
     const KernelNodeId node = HIVEFS_CO_TRY(co_await AddDirectHandle(mount, files, file.handle));
     const Buffer data = Buffer::CopyFrom("new");
     HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, 3, data, {}));
-    files.RecordRemoteChange(file.inode, 6, /*is_rewritten=*/false);
+    files.RecordRemoteChange(InodeId{node.value}, 6, /*is_rewritten=*/false);
     co_await SleepFor(1ms);
 
     std::function<void()> on_error_reply;
@@ -148,7 +148,7 @@ TEST_F(FileUpdaterTest, RepeatedRefusalsOfTwoOutdatedSizesAreDelayed) {
     const KernelNodeId node = HIVEFS_CO_TRY(co_await AddDirectHandle(mount, files, file.handle));
     const Buffer data = Buffer::CopyFrom("n");
     HIVEFS_CO_TRY(co_await mount.filesystem().Write(file.handle, 9, data, {}));
-    files.RecordRemoteChange(file.inode, 10, /*is_rewritten=*/false);
+    files.RecordRemoteChange(InodeId{node.value}, 10, /*is_rewritten=*/false);
     co_await SleepFor(1ms);
 
     std::function<void()> on_error_reply;
@@ -161,6 +161,24 @@ TEST_F(FileUpdaterTest, RepeatedRefusalsOfTwoOutdatedSizesAreDelayed) {
       EXPECT_EQ(status.ToErrno(), EINTR);
       EXPECT_EQ(GetTime() - start_time >= 100ms, index >= 2);
     }
+    co_return Status();
+  });
+}
+
+// The kernel has sent it with the size from before an open with O_TRUNC.
+TEST_F(FileUpdaterTest, WritebackDoesNotExtendTheFile) {
+  CommitFile(0, "/file", "old");
+  const TestFile file = OpenPath(0, "/file", O_WRONLY);
+  RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
+    EvictingDevice device;
+    FileCoherence files(mount.filesystem(), device);
+    const KernelNodeId node = HIVEFS_CO_TRY(co_await AddDirectHandle(mount, files, file.handle));
+    std::function<void()> on_error_reply;
+    const FileCoherence::Call call{node, file.handle, 0, &on_error_reply};
+    const WriteFlags flags{.is_writeback = true};
+    for (const uint64_t offset : {uint64_t{0}, kKernelPageSize})
+      HIVEFS_CO_TRY(co_await files.Write(call, offset, Buffer::CopyFrom("stores"), flags));
+    EXPECT_EQ(HIVEFS_CO_TRY(co_await mount.ReadFile("/file")), "sto");
     co_return Status();
   });
 }
