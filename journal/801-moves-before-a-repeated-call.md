@@ -24,4 +24,5 @@ With four threads that each moved directories remotely and then locally, `..` wa
 **Regression (partly open),** found by a reviewing tester (a model). While another thread renames between directories, the kernel's move fails, and a `mkdir` of the moved directory gets `ESTALE` instead of `EEXIST`.
 For a second after such a rename, the lookup after a revalidation now retires the node again, so `..` then stays old. That fixes a cached name. For an uncached name, a long-lived thread got `ESTALE` in 19 of 20 calls
 (before this file's fix: 1, and 20 with a new thread for each call). Under random load, 31 of 2117 calls still get it (before: 2 of 3162). Retiring the node according to the caller's system call in `/proc` is untried.
-Test: `test_mkdir_of_a_moved_directory_returns_eexist`, whose case `uncached` is expected to fail.
+Test: `test_mkdir_of_a_moved_directory_returns_eexist`.
+[940](940-mkdir-of-a-moved-directory.md) has since fixed both cases for the calls that `/proc` shows.

@@ -19,5 +19,5 @@ before it answers `INIT`, for which each walk into the new mount waits. If it ca
 **Test.** `test_a_copy_in_another_namespace_keeps_its_flags_after_a_crash`.
 
 **Regression (partly open),** found by a reviewing tester (a model). One read-only bind mount inside the dead mount, which no lookup can reach, kept the new mount from all other namespaces. Nothing replaces such a copy,
-so it is now skipped. A restricted copy whose parent directory another mount covers still stops all propagation, because it would be replaced and could not be restricted again.
-Test: `test_new_mount_reaches_an_unrelated_namespace`, whose case `covered` is expected to fail.
+so it is now skipped. A restricted copy whose parent directory another mount covers stopped all propagation until [941](941-covered-copy-stopped-propagation.md).
+Test: `test_new_mount_reaches_an_unrelated_namespace`.

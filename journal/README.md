@@ -489,4 +489,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [870](870-repair-took-a-needed-slow-link.md) Repairs took a slow link that commits needed
 - [871](871-a-third-rare-mutation.md) A third mutation depended on rare seeds
 - [872](872-transient-wait-in-a-test-setup.md) A test took a transient wait for a blocked thread
-- [873](873-unexplained-eintr-in-a-seed.md) A write got `EINTR` in one kernel seed (open)
+- [873](873-unexplained-eintr-in-a-seed.md) A write got `EINTR` in one kernel seed
+- [940](940-mkdir-of-a-moved-directory.md) `mkdir` of a moved directory got `ESTALE` beside a `rename` (partly open)
+- [941](941-covered-copy-stopped-propagation.md) A covered read-only copy kept the new mount from all namespaces (partly open)
+- [942](942-writeback-undid-a-truncating-open.md) A writeback undid an open with `O_TRUNC`

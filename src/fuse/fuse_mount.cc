@@ -73,7 +73,8 @@ Status FuseMount::CreateKernelMount() {
   if (options_.dead_device) {
     device = HIVEFS_TRY(OpenDescriptor("/dev/fuse", O_RDWR));
     const FileDescriptor root = HIVEFS_TRY(options_.kernel_options.MountDevice(device.get()));
-    const bool is_replaced = HIVEFS_TRY(ReplaceDeadMount(root, options_.mount_point));
+    const bool is_replaced = HIVEFS_TRY(
+        ReplaceDeadMount(root, options_.kernel_options.GetRestrictions(), options_.mount_point));
     if (!is_replaced) covered_device_ = options_.dead_device;
     target = fmt::format("/dev/fd/{}", fcntl(device.get(), F_DUPFD_CLOEXEC, 0));
   }

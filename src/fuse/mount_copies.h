@@ -3,6 +3,7 @@
 // The copies of a mount in other mount namespaces. Its successor propagates without their flags.
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,9 +30,25 @@ struct RestrictedCopy {
   uint64_t restrictions = 0;
 };
 
+struct RestrictedCopies {
+  std::vector<RestrictedCopy> reachable;
+  // No path reaches the others, as below a covered directory, so their successors must inherit
+  // these restrictions from the new mount.
+  uint64_t unreachable_restrictions = 0;
+  std::set<std::string> unreachable_parent_ids;
+};
+
 // Returns the copies that /proc shows with restrictions beyond those of the mount `mount_id`. Fails
-// if RestoreRestrictions could not reach one of them.
-Result<std::vector<RestrictedCopy>> FindRestrictedCopies(uint64_t mount_id);
+// if it cannot enter the namespace of a reachable one.
+Result<RestrictedCopies> FindRestrictedCopies(uint64_t mount_id);
+
+// Sets or clears the MOUNT_ATTR_ bits `restrictions` of `mount`.
+Status SetRestrictions(const FileDescriptor& mount, uint64_t restrictions, bool is_set);
+
+// Clears `restrictions` of `new_mount`, and of each of its copies that permits that, except for
+// the successors of the unreachable `copies`. It precedes RestoreRestrictions.
+Status RemoveInheritedRestrictions(const FileDescriptor& new_mount, uint64_t restrictions,
+                                   const RestrictedCopies& copies);
 
 // Restricts the copy of `new_mount` that has replaced `copy`, if any. It precedes the reply to
 // INIT, for which each walk into the new mount waits.

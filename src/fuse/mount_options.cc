@@ -50,6 +50,14 @@ SyncMode KernelMountOptions::GetSyncMode() const {
   return (flags_ & MS_DIRSYNC) != 0 ? SyncMode::kDirectories : SyncMode::kNone;
 }
 
+unsigned KernelMountOptions::GetRestrictions() const {
+  unsigned restrictions = 0;
+  for (const MountFlag& flag : kMountFlags) {
+    if ((flags_ & flag.bit) != 0) restrictions |= flag.mount_attribute;
+  }
+  return restrictions;
+}
+
 std::string KernelMountOptions::FormatForLibfuse() const {
   std::string options = "subtype=hivefs,default_permissions,noatime,fsname=" +
                         absl::StrReplaceAll(source_, {{"\\", "\\\\"}, {",", "\\,"}});
@@ -82,10 +90,9 @@ Result<FileDescriptor> KernelMountOptions::MountDevice(int descriptor) const {
   set_option("group_id", std::to_string(getgid()));
   set_option("default_permissions");
   set_option("allow_other");
-  unsigned attributes = MOUNT_ATTR_NOATIME;
+  const unsigned attributes = MOUNT_ATTR_NOATIME | GetRestrictions();
   for (const MountFlag& flag : kMountFlags) {
     if ((flags_ & flag.bit) == 0) continue;
-    attributes |= flag.mount_attribute;
     if ((flag.bit & (MS_RDONLY | MS_SYNCHRONOUS | MS_DIRSYNC)) != 0) set_option(flag.set_name);
   }
   if (is_valid && fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0) {

@@ -22,6 +22,8 @@ class KernelMountOptions {
   void SetSource(std::string source) { source_ = std::move(source); }
   bool IsReadOnly() const { return (flags_ & MS_RDONLY) != 0; }
   SyncMode GetSyncMode() const;
+  // Returns the MOUNT_ATTR_ bits of flags such as "ro".
+  unsigned GetRestrictions() const;
 
   // Returns the comma-separated options for libfuse.
   std::string FormatForLibfuse() const;

@@ -17,7 +17,7 @@ namespace hivefs {
 namespace {
 
 Result<struct statx> GetCachedAttributes(const std::string& path) {
-  struct statx attributes{};
+  struct statx attributes {};
   const int flags = AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT;
   if (statx(AT_FDCWD, path.c_str(), flags, STATX_TYPE | STATX_MNT_ID, &attributes) != 0) {
     return Status::FromErrno(errno, "mount point " + path);
@@ -85,7 +85,8 @@ Result<MountPoint> PrepareMountPoint(const std::string& text) {
 
 // A mount on top of a shared one also appears on its bind mounts, without their flags. One beneath
 // it propagates through the parent, and so reaches only the copies of the mount point.
-Result<bool> ReplaceDeadMount(const FileDescriptor& root, const std::string& path) {
+Result<bool> ReplaceDeadMount(const FileDescriptor& root, uint64_t own_restrictions,
+                              const std::string& path) {
   constexpr unsigned kMoveMountBeneath = 0x200;  // Linux 6.5.
   const auto attach = [&](unsigned flags) {
     return move_mount(root.get(), "", AT_FDCWD, path.c_str(),
@@ -94,16 +95,22 @@ Result<bool> ReplaceDeadMount(const FileDescriptor& root, const std::string& pat
   const auto copies = FindRestrictedCopies(HIVEFS_TRY(GetCachedAttributes(path)).stx_mnt_id);
   if (!copies.ok())
     spdlog::warn("other mount namespaces keep the dead mount: {}", copies.status().message());
+  const uint64_t inherited = copies.ok() ? copies->unreachable_restrictions & ~own_restrictions : 0;
+  if (inherited != 0) HIVEFS_TRY(SetRestrictions(root, inherited, /*is_set=*/true));
+  const auto remove_inherited = [&] {
+    return inherited != 0 ? RemoveInheritedRestrictions(root, inherited, *copies) : Status();
+  };
   if (copies.ok() && attach(kMoveMountBeneath)) {
     if (umount2(path.c_str(), MNT_DETACH) == 0) {
-      Status result;
-      for (const RestrictedCopy& copy : *copies) {
+      Status result = remove_inherited();
+      for (const RestrictedCopy& copy : copies->reachable) {
         if (const Status status = RestoreRestrictions(copy, root); !status.ok()) result = status;
       }
       HIVEFS_TRY(result.WithContext("cannot restore the mount's flags in another namespace"));
       return true;
     }
   } else if (mount(nullptr, path.c_str(), nullptr, MS_PRIVATE, nullptr) == 0 && attach(0)) {
+    HIVEFS_TRY(remove_inherited());
     return false;
   }
   return Status::FromErrno(errno, "cannot replace the dead mount at " + path);

@@ -22,8 +22,10 @@ struct MountPoint {
 // point of a running hivefs.
 Result<MountPoint> PrepareMountPoint(const std::string& text);
 
-// Attaches the mount `root` at `path`. Returns false if the dead mount stays beneath it.
-Result<bool> ReplaceDeadMount(const FileDescriptor& root, const std::string& path);
+// Attaches the mount `root`, which has the MOUNT_ATTR_ bits `own_restrictions`, at `path`. Returns
+// false if the dead mount stays beneath it.
+Result<bool> ReplaceDeadMount(const FileDescriptor& root, uint64_t own_restrictions,
+                              const std::string& path);
 
 // Detaches the uppermost mount at `path`, if it has `device` and is dead.
 void DetachDeadMount(const std::string& path, dev_t device);

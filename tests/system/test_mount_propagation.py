@@ -1,6 +1,8 @@
 """One namespace's restricted copy must not keep the new mount from other namespaces."""
 
 import contextlib
+import errno
+import os
 import subprocess
 import time
 
@@ -23,13 +25,17 @@ LAYOUTS = {
     # bwrap --ro-bind / / --tmpfs PARENT
     "covered": ("slave", 'mount -i -o remount,bind,ro "$0"; mount -t tmpfs tmpfs "${0%/*}"'),
 }
-UNREACHABLE_COPY = pytest.mark.xfail(reason="no path reaches the copy to restrict it", strict=False)
-
-
-@pytest.mark.parametrize(
-    "layout", ["nested_volume", "subdirectory", pytest.param("covered", marks=UNREACHABLE_COPY)]
+LOCKED_FLAG = pytest.mark.xfail(
+    reason="the kernel locks an inherited flag", raises=AssertionError, strict=False
 )
-def test_new_mount_reaches_an_unrelated_namespace(start_cluster, layout):
+
+
+@contextlib.contextmanager
+def crash_mount(start_cluster, *scripts):
+    """Each script is the flags of unshare, and shell commands before and after the crash.
+
+    Yields the mount point, and what each script has written to stderr after the crash.
+    """
     cluster = start_cluster(nodes=1, hosts=1)
     cluster.run_cluster_command("stop", "host-0")
     (parent := cluster.directory / "parent").mkdir()
@@ -38,9 +44,9 @@ def test_new_mount_reaches_an_unrelated_namespace(start_cluster, layout):
     (path := parent / "mount").mkdir()
     with contextlib.ExitStack() as stack:
 
-        def start_shell(propagation, setup, action):
+        def start_shell(flags, setup, action):
             script = f"{setup}; echo; read line; {action}"
-            command = ["unshare", "-m", f"--propagation={propagation}", "sh", "-ec", script]
+            command = ["unshare", "-m", "--propagation", *flags.split(), "sh", "-ec", script]
             pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
             shell = subprocess.Popen([*command, path, volume], text=True, **pipes)
             assert stack.enter_context(shell).stdout.readline(), shell.stderr.read()
@@ -50,12 +56,34 @@ def test_new_mount_reaches_an_unrelated_namespace(start_cluster, layout):
         with cluster.run_mount_process("host-0", path):
             wait_until(lambda: is_serving(path), 60)
             (path / "data").mkdir()
-            service = start_shell("slave", "true", 'touch "$0/file"')
-            sandbox = start_shell(*LAYOUTS[layout], 'touch "$0/data/file" "$1/data/file" "$1/x/y"')
+            shells = [start_shell(*script) for script in scripts]
         time.sleep(3)  # The kernel's entries of the dead mount expire.
         with cluster.run_mount_process("host-0", path) as process:
             wait_until(lambda: process.poll() is not None or is_serving(path), 60)
             assert process.poll() is None, "the new mount process has exited"
-            sandbox.communicate("\n", 30)
-            message = service.communicate("\n", 30)[1]
-            assert (message, count_mounts(path), list((path / "data").iterdir())) == ("", 1, [])
+            yield path, [shell.communicate("\n", 30)[1] for shell in shells]
+
+
+@pytest.mark.parametrize(
+    ("layout", "service_flags"),
+    [
+        *((layout, "slave") for layout in LAYOUTS),
+        pytest.param("covered", "slave --map-root-user", marks=LOCKED_FLAG),
+    ],
+)
+def test_new_mount_reaches_an_unrelated_namespace(start_cluster, layout, service_flags):
+    sandbox = (*LAYOUTS[layout], 'touch "$0/data/file" "$1/data/file" "$1/x/y"')
+    service = (service_flags, "true", 'touch "$0/file"')
+    with crash_mount(start_cluster, sandbox, service) as (path, (_, message)):
+        assert (message, count_mounts(path), list((path / "data").iterdir())) == ("", 1, [])
+
+
+@pytest.mark.parametrize("next_command", ["true", 'mkdir "$0"'])
+def test_read_only_copies_stay_read_only_beside_a_covered_one(start_cluster, next_command):
+    flags, setup = LAYOUTS["covered"]
+    covered = (flags, f"{setup}; {next_command}", 'umount "${0%/*}"; touch "$0/covered"')
+    visible = ("slave", 'mount -i -o remount,bind,ro "$0"', 'touch "$0/visible"')
+    with crash_mount(start_cluster, covered, visible) as (path, messages):
+        assert [os.strerror(errno.EROFS) in message for message in messages] == [True, True]
+        (path / "file").touch()
+        assert sorted(os.listdir(path)) == ["data", "file"]
