@@ -16,5 +16,5 @@ So `--kind kernel` still has failing seeds. `make test` runs `--kind kernel-dire
 **A failed attempt.** After 250 ms without the inode lock, a read or a seek whose system call the mount cannot see continues at the old size ([308](308-growth-after-a-lock-timeout.md)).
 We removed that rule, and a plain `lseek(SEEK_END)` after another host's append got `ESTALE`, because it holds that lock itself. The rule stays: it only gives a size of the last seconds, which an open descriptor may have.
 
-**Tests.** The `probed` case of `test_hidden_caller_takes_no_page_for_its_reads` was an expected failure on such a kernel; the `unprobed` one still is.
+**Tests.** The `probed` case of `test_hidden_caller_takes_no_page_for_its_reads` was an expected failure on such a kernel; the `unprobed` one still is. The `probed` case fails with the fix reverted.
 The tests of a hidden caller's shared mappings now use a mount with asynchronous direct I/O.

@@ -36,7 +36,7 @@ Other mounts keep the guard, with two changes:
 On such a mount, a hidden ring's explicit offsets cannot repeat on a direct descriptor without `O_DIRECT`.
 
 **What remains** needs a mount with `FUSE_ASYNC_DIO`: a hidden caller with `O_DIRECT`, or whose calls send no `POLL`; a hidden process's registered write after its exit, which sends no request;
-and the guard's false refusals and cost. The `asynchronous` cases of `test_synchronous_direct_io.py` are expected to fail.
+and the guard's false refusals and cost. The `asynchronous` cases of `test_synchronous_direct_io.py` are expected to fail, one for each of these.
 
 **Tests.** Its other cases fail without the fix. So do `test_hidden_ring_write_at_the_position_overwrites_nothing` and `test_registered_file_beside_another_descriptor_overwrites_nothing`, in both modes.
 The position tests now require the one result that fits the kernel's position.

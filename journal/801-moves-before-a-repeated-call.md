@@ -16,7 +16,7 @@ so it now sends a request before it takes any lock.
 **Cost.** One more `GETATTR` for each move, which waits up to half a second if other renames keep the kernel's mutex busy.
 
 **What remains.** The kernel repeats a call once, so a lookup that may belong to a repetition still retires the node: the second moved directory of one `rename`, a call that was restarted for another reason,
-and a hidden caller beside another one, or within 10 s of such a caller's restart. The first case is expected to fail.
+and a hidden caller beside another one, or within 10 s of such a caller's restart. The tests of the first case, which is a restarted call too, and of concurrent hidden callers are expected to fail.
 With four threads that each moved directories remotely and then locally, `..` was right in 518 of 518 rounds (before: 0 of 582). For hidden threads, it was right in only 3 of 456.
 
 **Tests.** `test_dot_dot_follows_a_remote_and_a_local_move`, and `test_dot_dot_follows_a_move_to_a_cached_name` with `mkdir`, fail without the fix.

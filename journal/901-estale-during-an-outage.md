@@ -14,3 +14,4 @@ The wait for a name's expiry no longer counts towards the age of a restart.
 **What remains** (from the code; not seen). A restart is still forgotten if its call spends 10 s on a kernel lock or in the hive, or has no thread id. A `rename` of a remotely moved directory can then return `ESTALE`, and changes nothing.
 
 **Tests.** `DirectoryNodesTest.DelayExtendsARefusedCall`, `NameCoherenceWalksTest.StalledHiveCallRestartsTheLockTimeout` and `ShortHiveCallsDoNotRestartTheLockTimeout`.
+The first two fail with the fix reverted; the third guards its limit. `RefusedCallTriesNoMoveAfterALongWait` shows the remainder, and is expected to fail.

@@ -28,7 +28,7 @@ constexpr int kMaxLookupAttemptCount = 1000;
 
 // Has the format of MountEntry::device.
 std::string ReadCachedDevice(const FileDescriptor& file) {
-  struct statx status {};
+  struct statx status{};
   statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status);
   return fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
 }

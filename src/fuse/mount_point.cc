@@ -17,7 +17,7 @@ namespace hivefs {
 namespace {
 
 Result<struct statx> GetCachedAttributes(const std::string& path) {
-  struct statx attributes {};
+  struct statx attributes{};
   const int flags = AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT;
   if (statx(AT_FDCWD, path.c_str(), flags, STATX_TYPE | STATX_MNT_ID, &attributes) != 0) {
     return Status::FromErrno(errno, "mount point " + path);

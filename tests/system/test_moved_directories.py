@@ -4,12 +4,13 @@ import contextlib
 import ctypes
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from harness.commands import wait_until
-from harness.posix import open_descriptor
+from harness.posix import open_descriptor, requires_root
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 
@@ -131,3 +132,19 @@ def test_dot_dot_follows_an_exchange_of_two_moved_directories(ordinary_or_contai
         if ctypes.CDLL(None, use_errno=True).renameat2(*paths, RENAME_EXCHANGE) != 0:
             raise OSError(ctypes.get_errno(), "renameat2")
         assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "first").stat())
+
+
+@requires_root
+@pytest.mark.xfail(reason="hidden callers share one thread id", strict=False)
+def test_dot_dot_follows_the_moves_of_concurrent_hidden_callers(cluster, mounts):
+    def follows_moves(index):
+        for name in ("first/directory", "second", "third"):
+            (local / f"{index}/{name}").mkdir(parents=True)
+        tree, remote_tree = local / str(index), mounts[1] / str(index)
+        with open_descriptor(tree / "first/directory", os.O_PATH) as descriptor:
+            (remote_tree / "first/directory").rename(remote_tree / "second/directory")
+            (tree / "second/directory").rename(tree / "third/directory")
+            return os.path.samestat(os.stat("..", dir_fd=descriptor), (tree / "third").stat())
+
+    with cluster.mount_in_pid_namespace() as local, ThreadPoolExecutor(4) as executor:
+        assert all(list(executor.map(follows_moves, range(16))))

@@ -15,6 +15,7 @@ from harness.async_io import (
     call_without_io_uring,
     mount_hidden,
     open_ring,
+    read_with_ring,
     requires_x86_64,
     write_with_ring,
 )
@@ -111,3 +112,11 @@ run_request(IORING_OP_WRITE, 0, b'ended', 0, IOSQE_FIXED_FILE)"""
             os.pwrite(owner.fileno(), b"later", 0)
         time.sleep(EXPIRY_SECONDS)
     assert (mounts[1] / "file").read_bytes() == b"later"
+
+
+def test_hidden_nonblocking_ring_read_repeats_no_bytes(mounts, hidden_mount):
+    """Such a call sends no POLL, by which the mount would recognize a ring."""
+    (mounts[1] / "file").write_bytes(b"first,second")
+    with open_without_ownership([hidden_mount, mounts[1]], os.O_RDWR | os.O_NONBLOCK) as descriptor:
+        records = [read_with_ring(descriptor, 6, FILE_POSITION) for _ in range(2)]
+    assert records == [b"first,", b"second"]

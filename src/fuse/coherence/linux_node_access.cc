@@ -63,7 +63,7 @@ Attributes ConvertToAttributes(const struct statx& status) {
 
 // Returns zeros after a failure.
 struct statx ReadStatus(const FileDescriptor& file, int sync_flag = AT_STATX_DONT_SYNC) {
-  struct statx status {};
+  struct statx status{};
   statx(file.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status);
   return status;
 }
@@ -207,7 +207,7 @@ FileDescriptor LinuxNodeAccess::OpenNode(KernelNodeId node, int flags) const {
 Future<std::optional<Attributes>> LinuxNodeAccess::GetAttributes(KernelNodeId node,
                                                                  uint32_t mark_count) {
   return threads_.Submit([this, name = FormatNodeName(node, mark_count)] {
-    struct statx status {};
+    struct statx status{};
     const int result = CallOnNode(name, [&](int directory, const char* path) {
       return statx(directory, path, AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS,
                    &status);

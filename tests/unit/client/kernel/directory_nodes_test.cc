@@ -1,5 +1,6 @@
 #include "client/kernel/directory_nodes.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace hivefs {
@@ -51,6 +52,26 @@ TEST_F(DirectoryNodesTest, RefusedCallTriesNoMove) {
   const KernelNodeId node = AddLookup(10, kOldParent);
   directories_.RecordRefusal(kThread, {});
   EXPECT_NE(AddLookup(10, kNewParent), node);
+}
+
+// A known issue: the move fails again, and the kernel does not repeat a rename twice.
+TEST_F(DirectoryNodesTest, RefusedCallTriesNoMoveAfterALongWait) {
+  const KernelNodeId node = AddLookup(10, kOldParent);
+  directories_.RecordRefusal(kThread, {});
+  const KernelNodeId replied_node =
+      directories_.AddLookup(kThread, InodeId{10}, {kNewParent, "10"}, TimePoint{} + 11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(replied_node, node), "replied_node");
+}
+
+TEST_F(DirectoryNodesTest, CreationGetsATemporaryNodeUnlessTheEntryMayHaveMoved) {
+  const KernelNodeId node = AddLookup(10, kOldParent);
+  const auto add_creation_lookup = [&] {
+    return directories_.AddLookup(kThread + 1, InodeId{10}, {kNewParent, "10"}, {},
+                                  LookupPurpose::kCreation);
+  };
+  EXPECT_TRUE(nodes_.IsRetired(add_creation_lookup()));
+  EXPECT_EQ(AddLookup(10, kNewParent), node);
+  EXPECT_EQ(add_creation_lookup(), node);
 }
 
 TEST_F(DirectoryNodesTest, DelayExtendsARefusedCall) {
