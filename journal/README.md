@@ -494,3 +494,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [941](941-covered-copy-stopped-propagation.md) A covered read-only copy kept the new mount from all namespaces (partly open)
 - [942](942-writeback-undid-a-truncating-open.md) A writeback undid an open with `O_TRUNC`
 - [985](985-emulator-hangs-on-patched-code.md) The emulated machine hung while it booted
+- [943](943-change-time-after-an-unlink.md) A file's change time moves back after the removal of one of its links (open)

@@ -120,3 +120,15 @@ def test_a_stopped_mount_leaves_no_outdated_mode(cluster, mounts):
         finally:
             os.kill(mount_pid, signal.SIGCONT)
         assert caller.stdout.read() == b"0o700\n"
+
+
+@pytest.mark.xfail(reason="the write's record assigns its earlier time", strict=False)
+def test_the_commit_of_a_write_keeps_the_change_time_of_a_later_unlink(cluster, mounts):
+    path = mounts[0] / "file"
+    path.touch()
+    os.link(path, mounts[0] / "link")
+    path.write_bytes(b"data")
+    (mounts[0] / "link").unlink()
+    change_time = path.stat().st_ctime_ns
+    cluster.drain(0)
+    assert (mounts[1] / "file").stat().st_ctime_ns == change_time

@@ -147,4 +147,4 @@ def test_dot_dot_follows_the_moves_of_concurrent_hidden_callers(cluster, mounts)
             return os.path.samestat(os.stat("..", dir_fd=descriptor), (tree / "third").stat())
 
     with cluster.mount_in_pid_namespace() as local, ThreadPoolExecutor(4) as executor:
-        assert all(list(executor.map(follows_moves, range(16))))
+        assert all(list(executor.map(follows_moves, range(64))))
