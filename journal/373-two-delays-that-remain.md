@@ -12,7 +12,7 @@ From [220](220-slow-nodes.md). Every commit then needs the slow link, and the en
 | Transfer without waiting for pending proposals, which a hung disk cannot apply anyway | 11 s |
 | Also count a slow follower as current, so that the hung disk shows after 2 s | 25 s, probably because both leaders send the same entries |
 
-Neither met 10 s, and both were dropped. `AHungDiskBesideASlowNodeIsExpectedToDelayCommits` expects the failure. Writers can [stop too](870-repair-took-a-needed-slow-link.md).
+Neither met 10 s, and both were dropped. `AHungDiskBesideASlowNodeIsExpectedToDelayCommits` expects the failure.
 In five seeds of it, the hosts had 5.7 to 9.0 MB left to upload when the disk hung. The slow link needs 7 to 11 s for those, and the hung disk shows only after 2 s.
 
 ## A chunk on an unavailable shard delays the host's later files

@@ -18,4 +18,4 @@
 **Test.** The test measured only what the hosts accepted. A host that takes the delay for an outage admits about 130 MiB at once. If that fell within the measured period, the test passed whatever was stored; if it came earlier, the test failed,
 also with this fix. It now requires the same rate of stored bytes, which the old code misses in the test's schedule. The writers' rate is still required, unless they have together just written 64 MiB and miss it, as in the test's schedule. One of them must then write within 20 s more, and the test reports the known issue as a skip. That part is weaker than before. Our first version exempted them silently, which a second reader (a model) rejected.
 
-**What remains.** Those writers then wait, in 11 of the 28 schedules for nearly all of the 20 s. In the test's schedule they write 3 MiB in 40 s, and a check of each host's progress in the last 20 s failed. That belongs to [373](373-two-delays-that-remain.md).
+**What remains.** Those writers then wait, in 11 of the 28 schedules for nearly all of the 20 s. In the test's schedule they write 3 MiB in 40 s, and a check of each host's progress in the last 20 s failed. [960](960-elected-leader-taken-for-an-outage.md) fixes that, and restores the original check.

@@ -79,7 +79,7 @@ Task<> RaftGroup::FlushStores() {
 Status RaftGroup::MakeNotLeaderError() const {
   return {ErrorCode::kNotLeader,
           fmt::format("node {} is not the leader of shard {}", services_.options.node, shard_),
-          core_.IsLeader() ? 0 : core_.leader().value};
+          core_.leader().value};
 }
 
 Status RaftGroup::CheckLeader() const {

@@ -38,6 +38,11 @@ class CachingShardRouter final : public ShardRouter {
   void KeepNodesConnected() override { map_cache_.KeepNodesConnected(); }
   TimePoint GetLastRetryTime() const override { return last_retry_time_; }
 
+  TimePoint GetElectedLeaderReplyTime(ShardId shard) override {
+    const std::lock_guard lock(mutex_);
+    return routes_[shard].elected_leader_reply_time;
+  }
+
   Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request, TimePoint deadline,
                                InterruptFlag interrupt) override {
     Status last_error(ErrorCode::kTimeout, "no reply");
@@ -56,6 +61,7 @@ class CachingShardRouter final : public ShardRouter {
     uint64_t map_version = 0;       // Of the last selection.
     // The last node that answered a call after another had failed, and the number of such calls.
     std::pair<NodeId, uint64_t> found_leader;
+    TimePoint elected_leader_reply_time = TimePoint::min();
   };
   struct Target {
     NodeId node;
@@ -194,6 +200,7 @@ class CachingShardRouter final : public ShardRouter {
     Route& route = routes_[shard];
     // A concurrent call may already have found a better node.
     if (route.node == node || !route.node) route.node = leader;
+    if (leader == node) route.elected_leader_reply_time = GetTime();
     if (!leader || leader == node) return false;
     const ShardInfo* info = map->FindShard(shard);
     if (info == nullptr || std::ranges::count(info->nodes, leader) == 0)

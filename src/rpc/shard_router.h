@@ -28,6 +28,8 @@ class ShardRouter {
   virtual void KeepNodesConnected() = 0;
   // When a call was last repeated because it had not reached a leader.
   virtual TimePoint GetLastRetryTime() const = 0;
+  // When a node last answered that it is the elected leader of `shard`, but does not serve yet.
+  virtual TimePoint GetElectedLeaderReplyTime(ShardId shard) = 0;
 
   virtual Task<Result<Buffer>> CallRaw(ShardId shard, Method method, BufferList request,
                                        TimePoint deadline, InterruptFlag interrupt) = 0;

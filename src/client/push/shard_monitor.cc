@@ -11,6 +11,8 @@ namespace {
 // exceed the first timeout, so that one counts only if calls to the shard's nodes fail too.
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kConnectedProbeTimeout = 5s;
+// The first entry of an elected leader can wait behind other entries on a slow link.
+constexpr Duration kElectedLeaderTimeout = 20s;
 constexpr Duration kNodeProbeInterval = 100ms;
 // Calls to a silent node fail only once in each connection timeout.
 constexpr Duration kMaxRetryAge = 10s;
@@ -23,7 +25,13 @@ Task<> ShardMonitor::RunProbe(ShardId shard) {
   if (!probed_shards_.insert(shard).second) co_return;
   TaskScope verdict;
   verdict.Spawn([&]() -> Task<> {
-    co_await AwaitFor(kConnectedProbeTimeout, WaitForMajorityLoss(shard));
+    for (const TimePoint deadline = GetTime() + kElectedLeaderTimeout; GetTime() < deadline;) {
+      const TimePoint start_time = GetTime();
+      if (co_await AwaitFor(kConnectedProbeTimeout, WaitForMajorityLoss(shard)) ||
+          router_.GetElectedLeaderReplyTime(shard) < start_time) {
+        break;
+      }
+    }
     unavailable_shards_.insert(shard);
     on_changed_();
   });

@@ -156,16 +156,13 @@ TEST_F(SlowNodeTest, ASlowNodeStoresChunksWhenAnotherNodeFails) {
   const auto count_stored_bytes = [&] {
     return GetHostStatus(0).uploaded_bytes + GetHostStatus(1).uploaded_bytes;
   };
-  // Hosts that detect an outage fill their journals at once, and may do so in either period.
-  const bool has_filled_journals = MeasureWriteRate(20s) * 20 > 64 * kMiB;
+  const uint64_t initial_written_bytes = written_bytes_;
+  simulator_.RunFor(20s);
+  // A host that took the delay for an outage would fill its journal at once.
+  EXPECT_LT(written_bytes_ - initial_written_bytes, 64 * kMiB);
   const uint64_t initial_bytes = count_stored_bytes();
-  const uint64_t write_rate = MeasureWriteRate(20s);
+  EXPECT_GT(MeasureWriteRate(20s), kLinkRate / 40);
   EXPECT_GT((count_stored_bytes() - initial_bytes) / 20, kLinkRate / 40);
-  if (has_filled_journals && write_rate <= kLinkRate / 40) {
-    EXPECT_GT(MeasureWriteRate(20s), 0);
-    GTEST_SKIP() << "a known issue: writers with full journals have the rate " << write_rate;
-  }
-  EXPECT_GT(write_rate, kLinkRate / 40);
 }
 
 // A known issue: the entries in flight must first cross the slow link.
