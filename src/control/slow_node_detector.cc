@@ -104,8 +104,10 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
         IsSlow(node) ? !marks_.IsMarked(node, GetTime() + kRenewalPeriod) : is_outlier;
     const bool renews_mark = is_suspect && IsSlow(node) && latency >= min_renewal_latency;
     verdicts[node].fails_routine_probe = is_outlier && latency >= kMinSlowLatency;
+    // The stall that delays a probe can also delay the reply that reports it beyond this round.
+    const Duration own_stall = std::max(timer_stalls_[node], previous_timer_stalls_[node]);
     verdicts[node].exceeds_own_stall =
-        is_outlier && latency >= std::max(kMinStallDuration, timer_stalls_[node] * 3 / 2);
+        is_outlier && latency >= std::max(kMinStallDuration, own_stall * 3 / 2);
     if (renews_mark || verdicts[node].fails_routine_probe) {
       verdicts[node].is_slow = true;
     } else if (is_suspect && GetTime() >= next_confirmation_times_[node]) {
@@ -118,8 +120,9 @@ Task<std::map<NodeId, ProbeVerdict>> SlowNodeDetector::RunRound(const ShardMap& 
     for (const NodeId node : co_await ConfirmSuspects(map, suspects, FindMedian(references).first))
       verdicts[node].is_slow = true;
   }
-  for (const auto& [node, duration] : std::exchange(timer_stalls_, {}))
+  for (const auto& [node, duration] : timer_stalls_)
     verdicts[node].has_stalled |= duration >= kMinStallDuration;
+  previous_timer_stalls_ = std::exchange(timer_stalls_, {});
   co_return verdicts;
 }
 

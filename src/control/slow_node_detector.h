@@ -36,6 +36,7 @@ class SlowNodeDetector {
   SlowNodeMarks marks_;
   std::set<NodeId> silent_nodes_;  // They did not answer their last ProbePeersRequest.
   NodeDurations timer_stalls_;     // Reported since the end of the previous round.
+  NodeDurations previous_timer_stalls_;
   std::map<NodeId, TimePoint> next_confirmation_times_;
   TaskScope tasks_;
 };

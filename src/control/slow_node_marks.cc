@@ -16,6 +16,8 @@ constexpr size_t kMinEventCount = 2;  // Stalls, or consecutive slow rounds.
 // While most nodes stall, each of them is the slowest in some rounds by chance. A round that the
 // node's own stall does not explain counts twice.
 constexpr size_t kMinOverloadedRoundCount = 8;
+// Only every second round can count a stall, so a few slow rounds alone may show too few of them.
+constexpr Duration kStallLookback = 2s;
 constexpr size_t kNodesPerMark = 3;
 constexpr Duration kMinMarkDuration = 30s;
 constexpr Duration kMaxMarkDuration = 8min;
@@ -62,7 +64,7 @@ bool SlowNodeMarks::RecordRound(const std::map<NodeId, ProbeVerdict>& verdicts,
     const bool is_persistently_slow =
         node.slow_round_count >= kMinEventCount &&
         (node.slow_round_count + node.unexplained_round_count >= kMinOverloadedRoundCount ||
-         !HaveMostStalled(node.slow_start_time)) &&
+         !HaveMostStalled(node.slow_start_time - kStallLookback)) &&
         end_time - node.slow_start_time >=
             (node.slow_round_count >= min_count ? kMinSlowDuration : kMaxSlowDuration);
     const bool stalls_repeatedly = node.has_new_stall && node.stall_times.size() >= min_count &&

@@ -1,5 +1,6 @@
 #include "control/slow_node_marks.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace hivefs {
@@ -111,6 +112,27 @@ TEST_F(SlowNodeMarksTest, StallsOfAllNodesDelayTheMarkOfASlowNodeByThreeSecondsA
   EXPECT_EQ(CountMarks(), 0);
   RunRounds(500ms, 1, {.is_slow = true});
   EXPECT_EQ(CountMarks(), 1);
+}
+
+TEST_F(SlowNodeMarksTest, ThreeLongRoundsMarkNoNodeWhileAllNodesKeepStalling) {
+  std::map<NodeId, ProbeVerdict> verdicts;
+  for (uint32_t id = 1; id <= kNodeCount; ++id) verdicts[{id}].has_stalled = true;
+  // The first and the last slow round count no stall of the other nodes.
+  for (int round = 0; round < 8; ++round, now_ += 1800ms) {
+    verdicts[{1}].is_slow = round >= 5;
+    marks_.RecordRound(verdicts, now_, now_ + 1700ms);
+  }
+  EXPECT_EQ(CountMarks(), 0);
+}
+
+// A known issue: a node whose stalls coincide with the rounds cannot be told from a slow one.
+TEST_F(SlowNodeMarksTest, ARunOfSlowRoundsAmongStallsIsExpectedToMarkANode) {
+  std::map<NodeId, ProbeVerdict> verdicts;
+  for (uint32_t id = 1; id <= kNodeCount; ++id) verdicts[{id}].has_stalled = true;
+  verdicts[{1}].is_slow = true;
+  for (int round = 0; round < 8; ++round, now_ += 1400ms)
+    marks_.RecordRound(verdicts, now_, now_ + 1400ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountMarks(), 0), "CountMarks");
 }
 
 }  // namespace
