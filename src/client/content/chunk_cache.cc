@@ -52,6 +52,7 @@ Task<> HostChunkCache::DownloadChunks(EntryList entries) {
     if (results[index].ok()) {
       cached_bytes_ += GetMemoryBytes(entry.descriptor);
       downloaded_bytes_ += entry.descriptor.size;
+      recent_download_bytes_.AddTerm(entry.descriptor.size, GetTime());
       eviction_queue_.push_back(entry.descriptor);
     } else {
       entries_.erase(entry.descriptor.hash);

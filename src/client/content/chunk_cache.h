@@ -7,6 +7,7 @@
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
+#include "base/decaying_sum.h"
 #include "chunking/extent.h"
 #include "transfer/chunk_fetcher.h"
 
@@ -34,6 +35,8 @@ class HostChunkCache {
   bool HasChunk(const ChunkHash& hash) const;
   uint64_t GetCapacityBytes() const { return capacity_bytes_; }
   uint64_t GetDownloadedBytes() const { return downloaded_bytes_; }
+  // The download rate multiplied by one second.
+  uint64_t GetRecentDownloadBytes() const { return recent_download_bytes_.GetSum(GetTime()); }
 
  private:
   Task<> DownloadChunks(EntryList entries);
@@ -45,6 +48,7 @@ class HostChunkCache {
   uint64_t cached_bytes_ = 0;
   uint64_t in_flight_bytes_ = 0;
   uint64_t downloaded_bytes_ = 0;
+  DecayingSum recent_download_bytes_{1s};
   TaskScope scope_;
 };
 

@@ -25,6 +25,8 @@ constexpr uint64_t kStreamToleranceBytes = 16 * kMiB;
 constexpr uint64_t kReadaheadGrowth = 4;
 constexpr uint64_t kMinReadaheadBytes = 256 * kKiB;
 constexpr uint64_t kMaxReadaheadBytes = 48 * kMiB;
+// Other reads queue behind a window, so it is at most this plus two seconds of recent downloads.
+constexpr uint64_t kBaseReadaheadBytes = 4 * kMiB;
 constexpr uint64_t kRequestsPerWindow = 6;
 constexpr Duration kReadaheadIdleTimeout = 500ms;
 constexpr Duration kReadStallTimeout = 1s;
@@ -213,8 +215,9 @@ void FileReader::StartReadahead(uint64_t offset, uint64_t length) {
   const uint64_t fair_share =
       chunk_cache_.GetCapacityBytes() / 2 / std::max<size_t>(readahead_times.size(), 1);
   const uint64_t window =
-      std::min(kReadaheadGrowth * std::max(stream.byte_count, stream.expected_bytes),
-               std::clamp(fair_share, kMinReadaheadBytes, kMaxReadaheadBytes));
+      std::min({kReadaheadGrowth * std::max(stream.byte_count, stream.expected_bytes),
+                std::clamp(fair_share, kMinReadaheadBytes, kMaxReadaheadBytes),
+                kBaseReadaheadBytes + (2 * chunk_cache_.GetRecentDownloadBytes())});
   if (window < kMinReadaheadBytes) return;
   const uint64_t request_bytes = std::max(std::min(window, view_.GetSize()) / kRequestsPerWindow,
                                           std::min(window / 2, 2 * kMiB));
