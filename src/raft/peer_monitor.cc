@@ -223,6 +223,10 @@ void RaftPeerMonitor::ReceiveHeartbeat(RaftNodeHeartbeatRequest request) {
     peer.is_sole_peer = std::ranges::none_of(peers_, [&](const auto& other) {
       return other.first != request.sender && other.second.is_alive;
     });
+    // A peer that has returned allows an election, unless the link of this node is congested.
+    if (peer.round_trip_interval_count <= kShortRoundTripIntervalCount) {
+      for (auto& [node, other] : peers_) other.is_sole_peer &= node == request.sender;
+    }
     if (std::exchange(peer.is_alive, true) && peer.received_links == request.links) return;
     peer.received_links = std::move(request.links);
   }

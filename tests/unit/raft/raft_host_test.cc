@@ -115,6 +115,27 @@ TEST_F(RaftHostTest, GroupServesOnceAMajorityIsUpgradedPastAnUndecodableEntry) {
   ExpectCatchUp(1);
 }
 
+TEST_F(RaftHostTest, AReturningPeerEndsTheLongerTimeoutOfASolePeer) {
+  StartCluster();
+  ASSERT_TRUE(WaitForIncrements(10));
+  const uint32_t leader = cluster_->GetStatus(1).leader.value;
+  const uint32_t follower_id = (leader % 3) + 1;
+  SimulatedProcess& follower = GetProcess(follower_id);
+  follower.Pause();
+  simulator_.RunFor(3s);
+  // The other follower learns of heartbeats that it has missed, so only a timeout ends its wait.
+  simulator_.fabric().BlockRelays();
+  simulator_.fabric().Partition({GetProcess(leader).name()},
+                                {GetProcess((follower_id % 3) + 1).name()});
+  follower.Resume();
+  simulator_.RunFor(600ms);
+  GetProcess(leader).Pause();
+  simulator_.RunFor(3s);
+  EXPECT_THAT(cluster_->GetStatus(follower_id).leader.value,
+              testing::AllOf(testing::Ne(0), testing::Ne(leader)));
+  EXPECT_TRUE(WaitForIncrements(10));
+}
+
 TEST_F(RaftHostTest, ElectsPreferredLeaders) {
   StartCluster({.node_count = 5, .shard_count = 20});
   for (uint32_t shard = 1; shard <= 20; ++shard) {
