@@ -11,4 +11,4 @@ Only this scan skips blocks. The scan that precedes the removal of a container s
 
 **Cost.** A container with an unreadable header keeps its space. If that header becomes readable again and its chunks have no other copy, reads can fail until `gc --wait --scrub`.
 
-**Tests.** `UnreadableSectorTest` and `ScanSkipsOnlyALimitedNumberOfPersistentlyUnreadableBlocks`.
+**Tests.** `UnreadableSectorTest` and `ScanSkipsOnlyALimitedNumberOfPersistentlyUnreadableBlocks`. `AnUnreadableContainerOfOneBlockIsExpectedToFailItsDisk` shows what remains.

@@ -495,3 +495,8 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [942](942-writeback-undid-a-truncating-open.md) A writeback undid an open with `O_TRUNC`
 - [985](985-emulator-hangs-on-patched-code.md) The emulated machine hung while it booted
 - [943](943-change-time-after-an-unlink.md) A file's change time moves back after the removal of one of its links (open)
+- [873](873-unexplained-eintr-in-a-seed.md) A write got `EINTR` in one kernel seed (open)
+- [960](960-elected-leader-taken-for-an-outage.md) A host took an elected leader's first commit for an outage
+- [961](961-chance-marks-among-stalls.md) A node is marked by chance while all nodes stall (partly open)
+- [962](962-readahead-delayed-other-reads.md) Readahead delayed other reads on a slow link
+- [963](963-sole-peer-timeout-outlasted-its-reason.md) The timeout for a sole peer outlasted its reason

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <cstring>
 
 #include "base/checksum.h"
@@ -105,6 +107,20 @@ TEST_F(ContainerTest, ScanSkipsOnlyALimitedNumberOfPersistentlyUnreadableBlocks)
   EXPECT_EQ(TakeValue(Await(ScanContainer(file, id, 8))).records.size(), 2);
   is_unreadable = [](const auto&...) { return true; };
   EXPECT_FALSE(Await(ScanContainer(file, id, 8)).ok());
+}
+
+// A known issue: the scan cannot tell this bad sector from a failure of the whole disk.
+TEST_F(ContainerTest, AnUnreadableContainerOfOneBlockIsExpectedToFailItsDisk) {
+  const std::string path = table_.GetPath(AppendBytes("chunk").container);
+  environment_.disk().options().is_unreadable = [path](const std::string& file, uint64_t offset,
+                                                       size_t) {
+    return file == path && offset == 0;
+  };
+  ContainerTable recovered_table(environment_.disk(), {"/containers"}, 0);
+  ChunkShardRegistry registry;
+  const auto store = TakeValue(environment_.OpenKeyValueStore("/store", {}));
+  const Status status = Await(RecoverContainers(recovered_table, 0, *store, registry));
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), path);
 }
 
 TEST_F(ContainerTest, RecoveryStagesNoTornRecord) {
