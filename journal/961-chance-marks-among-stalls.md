@@ -9,10 +9,11 @@
 
 **Fix.** The stalls of the 2 s before the slow rounds count too, and so does the node's report of the previous round.
 
-| Of 144 schedules | Marked a node |
+| Variant | Schedules that marked a node, of 144 |
 |---|---|
-| Before | OLDCOUNT |
-| After | NEWCOUNT |
+| Before 960, which shifts the schedules | 3 |
+| Before this fix | 6 of the first 96 |
+| After | 2, both among those six |
 | Rejected: only a random delay before each round | 11 |
 | Rejected: the fix and that delay, which would postpone real marks | 1 |
 | Rejected: the fix, and larger probes to confirm a stalled node | 9 |
