@@ -10,6 +10,7 @@
 #include "admin/status_output.h"
 #include "admin/web_page.h"
 #include "async/semaphore.h"
+#include "cli/bounded_http_server.h"
 #include "io/credentials.h"
 #include "rpc/fan_out.h"
 
@@ -85,7 +86,7 @@ class ThreadedHttpServer final : public HttpServer {
     std::string host = address.substr(0, port_offset);
     if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
     server_.new_task_queue = [] { return new BoundedHttpQueue; };
-    server_.set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_payload_max_length(0);
+    server_.set_payload_max_length(0);
     // The library's default, SO_REUSEPORT, would let two processes share the address unnoticed.
     server_.set_socket_options([](int socket) {
       const int enabled = 1;
@@ -114,8 +115,8 @@ class ThreadedHttpServer final : public HttpServer {
     return body.get();
   }
 
-  httplib::Server server_;
   std::atomic<bool> is_stopping_ = false;
+  BoundedHttpServer server_{is_stopping_};
   std::future<void> listener_;
   const std::shared_ptr<TaskScope> tasks_ = std::make_shared<TaskScope>();
 };
