@@ -3,6 +3,8 @@
 #include <cerrno>
 #include <set>
 
+#include "client/push/push_session.h"
+
 namespace hivefs {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kLockReleaseDelay = 30ms;
 // Each child process closes its copy of a locked descriptor, also on a host that is cut off.
 constexpr Duration kCloseCommitTimeout = 100ms;
 constexpr Duration kSilentOwnerRetryDelay = 100ms;
+constexpr Duration kDrainRetryDelay = 10ms;
 constexpr Duration kRefusalPollInterval = 200ms;
 
 bool SelectAllLocks(const HeldLock& /*held*/) { return true; }
@@ -281,7 +284,14 @@ Task<Status> LockManager::ReleaseHandle(OpenFilePointer file) {
 // A lock may protect any files. If this host failed after the unlock, the next holder would read
 // them without its uncommitted writes.
 Task<Status> LockManager::CommitProtectedWrites() {
-  const Status status = co_await host_.DrainAll();
+  const MountId mount = host_.mount;
+  Status status = co_await host_.DrainAll();
+  // A refused record fails only the flush of its file, and the mount keeps its locks.
+  while (status.ToErrno() == EIO && host_.mount == mount &&
+         host_.pipeline->session().failure().status().ok()) {
+    co_await SleepFor(kDrainRetryDelay);
+    status = co_await host_.DrainAll();
+  }
   co_return status.ToErrno() == ENOSPC ? Status() : status;
 }
 

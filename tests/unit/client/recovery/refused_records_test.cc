@@ -48,6 +48,34 @@ TEST_F(RefusedRecordsTest, CostOnlyTheirFile) {
   EXPECT_EQ(ReadPath(1, "/refused"), "rewritten");
 }
 
+TEST_F(RefusedRecordsTest, LeakNoLockWhoseUnlockAwaitsTheirFile) {
+  CommitFile(0, "/lock", "");
+  const auto set_lock = [](SimulatedMount& mount, TestFile file, LockType type) {
+    return mount.filesystem().SetLock({}, file.handle, {.type = type}, /*wait=*/false);
+  };
+  const TestFile lock = OpenPath(0, "/lock", O_RDONLY);
+  RunOnHost(0, [&](auto& mount) { return set_lock(mount, lock, LockType::kExclusive); });
+  const TestFile refused = OpenRefusedFile("/refused");
+  IsolateHost();
+  WriteDurably(refused, 4, " synced");
+  // The flush of these bytes waits for journal space.
+  for (uint64_t index = 1; index <= 9; ++index)
+    WriteRange(refused, index * kMiB, DrawBytes(generator_, kMiB));
+  const auto unlock = [&](SimulatedMount& mount) {
+    return set_lock(mount, lock, LockType::kUnlock);
+  };
+  TaskScope tasks;
+  const Future<Status> unlocked =
+      tasks.Submit([&] { return cluster_.hosts()[0].RunApplication(unlock); });
+  simulator_.RunFor(1s);
+  ReconnectHost();
+  EXPECT_OK(Await(unlocked));
+  const TestFile other = OpenPath(1, "/lock", O_RDONLY);
+  EXPECT_OK(Await(cluster_.hosts()[1].RunApplication(
+      [&](SimulatedMount& mount) { return set_lock(mount, other, LockType::kExclusive); })));
+  EXPECT_EQ(TryDrain(), EIO);
+}
+
 TEST_F(RefusedRecordsTest, HoldNothingAfterAnInterruptedExport) {
   const TestFile file = OpenRefusedFile("/refused");
   IsolateHost();
