@@ -3,11 +3,15 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <system_error>
 
 namespace hivefs {
 namespace {
 
 constexpr Duration kIdleTimeout = 2s;
+// The idle threads of other pools end meanwhile.
+constexpr Duration kStartTimeout = 5s;
+constexpr Duration kStartRetryDelay = 10ms;
 
 }  // namespace
 
@@ -15,7 +19,7 @@ void ThreadPool::Post(Callback work) {
   std::unique_lock lock(mutex_);
   if (is_stopping_) return;
   queue_.push_back(std::move(work));
-  Worker* worker = ActivateWorker();
+  Worker* worker = ActivateWorker(lock);
   lock.unlock();
   if (worker != nullptr) worker->wakeup.notify_one();
 }
@@ -25,11 +29,19 @@ size_t ThreadPool::GetWorkCount() {
   return queue_.size() + running_count_;
 }
 
-ThreadPool::Worker* ThreadPool::ActivateWorker() {
-  if (idle_workers_.empty()) {
-    if (thread_count_ < max_thread_count_ || (adds_threads_ && thread_count_ == running_count_))
-      StartWorker();
-    return nullptr;
+ThreadPool::Worker* ThreadPool::ActivateWorker(std::unique_lock<std::mutex>& lock) {
+  for (Duration waited = 0s; idle_workers_.empty(); waited += kStartRetryDelay) {
+    const bool needs_thread = thread_count_ == (adds_threads_ ? running_count_ : 0);
+    if (!needs_thread && thread_count_ >= max_thread_count_) return nullptr;
+    if (StartWorker() || !needs_thread) return nullptr;
+    // The queued work might never run, and callers would hang in the kernel.
+    HIVEFS_CHECK(waited < kStartTimeout,
+                 "cannot start a thread of pool {}; raise TasksMax, pids.max or RLIMIT_NPROC",
+                 thread_name_);
+    lock.unlock();
+    std::this_thread::sleep_for(kStartRetryDelay);
+    lock.lock();
+    if (is_stopping_ || queue_.empty()) return nullptr;
   }
   Worker* worker = idle_workers_.back();
   idle_workers_.pop_back();
@@ -48,16 +60,22 @@ void ThreadPool::Stop() {
   }
 }
 
-void ThreadPool::StartWorker() {
+bool ThreadPool::StartWorker() {
   auto worker = std::ranges::find(workers_, true, &Worker::has_exited);
   if (worker != workers_.end()) {
-    worker->thread.join();
-    worker->has_exited = false;
+    if (worker->thread.joinable()) worker->thread.join();
   } else {
     worker = workers_.emplace(workers_.end());
   }
+  try {
+    worker->thread = std::thread([this, worker] { RunWorker(*worker); });
+  } catch (const std::system_error&) {
+    worker->has_exited = true;
+    return false;
+  }
+  worker->has_exited = false;
   ++thread_count_;
-  worker->thread = std::thread([this, worker] { RunWorker(*worker); });
+  return true;
 }
 
 void ThreadPool::RunWorker(Worker& worker) {
@@ -76,7 +94,7 @@ void ThreadPool::RunWorker(Worker& worker) {
       Worker* next_worker = nullptr;
       if (adds_threads_) {
         stall_deadline_ = std::chrono::steady_clock::now() + kStallTimeout;
-        if (!queue_.empty() && !is_stopping_) next_worker = ActivateWorker();
+        if (!queue_.empty() && !is_stopping_) next_worker = ActivateWorker(lock);
       }
       lock.unlock();
       if (next_worker != nullptr) next_worker->wakeup.notify_one();

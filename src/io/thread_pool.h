@@ -56,9 +56,10 @@ class ThreadPool {
 
   static constexpr Duration kStallTimeout = 10ms;
 
-  // Returns the idle worker that the caller has to notify, if any.
-  Worker* ActivateWorker();
-  void StartWorker();
+  // Returns the idle worker that the caller has to notify, if any. It releases `lock` while it
+  // retries the start of a thread without which the queue could stall.
+  Worker* ActivateWorker(std::unique_lock<std::mutex>& lock);
+  bool StartWorker();
   void RunWorker(Worker& worker);
 
   const std::string thread_name_;
