@@ -29,6 +29,12 @@ std::string GetParentDirectory(const std::string& path) {
 
 }  // namespace
 
+Status DescribeUnreadableBlock(const Status& error, uint64_t file_offset) {
+  return error.WithContext(
+      fmt::format("block {} is unreadable (see \"Unreadable journal\" in the runbook)",
+                  file_offset / kDiskBlockSize));
+}
+
 Task<Result<JournalFile>> JournalFile::OpenOrCreate(Disk& disk, std::string path, PoolId pool,
                                                     uint64_t size_bytes) {
   HIVEFS_CO_TRY(co_await disk.CreateDirectories(GetParentDirectory(path)));
@@ -53,7 +59,12 @@ Task<Result<JournalFile>> JournalFile::OpenReadOnly(Disk& disk, std::string path
 }
 
 Task<Status> JournalFile::LoadSuperblock() {
-  const Buffer slots = HIVEFS_CO_TRY(co_await file_->Read(0, kJournalRingOffset));
+  Result<Buffer> read = co_await file_->Read(0, kJournalRingOffset);
+  for (uint64_t offset = 0; !read.ok() && offset < kJournalRingOffset; offset += kDiskBlockSize) {
+    const Result<Buffer> block = co_await file_->Read(offset, kDiskBlockSize);
+    if (block.status().detail() == EIO) co_return DescribeUnreadableBlock(block.status(), offset);
+  }
+  const Buffer slots = HIVEFS_CO_TRY(std::move(read));
   std::array<bool, 2> is_slot_valid{};
   for (size_t offset = 0; offset < slots.size(); offset += kDiskBlockSize) {
     const auto superblock = DecodeJournalSuperblock(slots.view().substr(offset, kDiskBlockSize));

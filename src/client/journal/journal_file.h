@@ -8,6 +8,8 @@
 
 namespace hivefs {
 
+Status DescribeUnreadableBlock(const Status& error, uint64_t file_offset);
+
 // A locked journal file: its superblock slots, and its ring addressed by position.
 class JournalFile {
  public:

@@ -162,9 +162,7 @@ Task<Result<Buffer>> ReadScanWindow(const JournalFile& file, uint64_t position, 
     const Result<Buffer> block = co_await file.ReadRing(position, length);
     if (!block.ok()) {
       const uint64_t offset = kJournalRingOffset + (position % file.superblock().capacity);
-      co_return block.status().WithContext(
-          fmt::format("block {} is unreadable (see \"Unreadable journal\" in the runbook)",
-                      offset / kDiskBlockSize));
+      co_return DescribeUnreadableBlock(block.status(), offset);
     }
     blocks.push_back(*block);
   }
