@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/control.h"
+
 namespace hivefs::metadata {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReconnectGracePeriod = 20s;
 // A periodic pass waits out short partitions, but a series of them must not stop all reaping.
 constexpr Duration kSilenceGracePeriod = 1min;
+// For each orphan. By then every host has answered a query about it, or has had its grace period.
 constexpr Duration kMaxPostponement = 5min;
 constexpr size_t kMaxQueryInodeCount = 8192;
 // Bounds the work of one ReapCommand, in units of one small file.
@@ -51,6 +54,7 @@ Task<Result<bool>> Reaper::RunPass(bool is_requested) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   UpdateSilences();
   bool is_complete = true;
+  auto earlier_start_times = std::exchange(postponement_start_times_, {});
   for (InodeId last; context_.tables.statistics().orphan_count > 0;) {
     std::vector<InodeId> orphans =
         context_.tables.ListInodes(MakeKey(kOrphanTag), last, kMaxQueryInodeCount);
@@ -59,14 +63,20 @@ Task<Result<bool>> Reaper::RunPass(bool is_requested) {
     const bool is_last_page = orphans.size() < kMaxQueryInodeCount;
     HolderMap holders = co_await FindHolders(orphans, is_first_page);
     UpdateSilences();  // A query can close the connection of a host that has just returned.
-    if (IsAnyHostInGracePeriod(is_requested)) {
+    if (IsAnyHostInGracePeriod(is_requested, /*may_postpone=*/!is_requested)) {
       is_complete = false;
-      std::erase_if(orphans, [&](InodeId id) { return !holders.contains(id); });
+      const bool postpones_all = IsAnyHostInGracePeriod(is_requested, /*may_postpone=*/false);
+      const TimePoint now = GetTime();
+      std::erase_if(orphans, [&](InodeId id) {
+        if (holders.contains(id)) return false;
+        postponement_start_times_.insert(earlier_start_times.extract(id));
+        const TimePoint start_time = postponement_start_times_.try_emplace(id, now).first->second;
+        return postpones_all || now < start_time + kMaxPostponement;
+      });
     }
     HIVEFS_CO_TRY(co_await ReapOrphans(orphans, std::move(holders)));
     if (is_last_page) break;
   }
-  if (is_complete) last_complete_time_ = GetTime();
   while (HasGarbage(context_.tables)) {
     HIVEFS_CO_TRY(co_await context_.Propose(RemoveGarbageCommand{}));
   }
@@ -95,8 +105,14 @@ Task<Status> Reaper::SendRepairs() {
   for (const std::string& key : context_.tables.ListKeys(prefix, GetPrefixEnd(prefix))) {
     RepairId id{context_.replica.GetShardId(), ParseKeyPart<uint64_t>(key, kFirstPartOffset)};
     for (const Step& step : context_.tables.Find<Steps>(key).value_or(Steps())) {
-      const RepairRequest request{id, step};
-      HIVEFS_CO_TRY(co_await context_.router.Call(context_.GetShardOf(GetSubject(step)), request));
+      if (const auto* entry = std::get_if<EntryStep>(&step); entry != nullptr && !entry->inode) {
+        const RepairRequest request{id, step};
+        HIVEFS_CO_TRY(
+            co_await context_.router.Call(context_.GetShardOf(entry->directory), request));
+      } else {
+        // A name in the root could expose a private file. The warning asks for `fsck --repair`.
+        HIVEFS_CO_TRY(co_await context_.router.Call(kControlShard, RecordLossRequest{}));
+      }
       ++id.step_index;
     }
     HIVEFS_CO_TRY(co_await context_.Propose(EndRepairCommand{id.log_index}));
@@ -104,9 +120,8 @@ Task<Status> Reaper::SendRepairs() {
   co_return Status();
 }
 
-bool Reaper::IsAnyHostInGracePeriod(bool is_requested) const {
+bool Reaper::IsAnyHostInGracePeriod(bool is_requested, bool may_postpone) const {
   const TimePoint now = GetTime();
-  const bool may_postpone = !is_requested && now < last_complete_time_ + kMaxPostponement;
   RpcEndpoint& endpoint = context_.router.GetEndpoint();
   const std::set<JournalId> connected = endpoint.ListConnectedJournals();
   return std::ranges::any_of(silence_start_times_, [&](const auto& silence) {

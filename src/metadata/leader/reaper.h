@@ -23,20 +23,20 @@ class Reaper {
   using HolderMap = std::map<InodeId, std::vector<JournalId>>;
 
   Task<> RunPeriodically();
-  // Sends the steps of QueueRepairs to their shards.
+  // Sends the removals of QueueRepairs to their shards, and reports its other steps as a loss.
   Task<Status> SendRepairs();
   Task<HolderMap> FindHolders(const std::vector<InodeId>& orphans, bool is_first_page);
   // Returns false if a silent host's grace period postponed the removal of orphans.
   Task<Result<bool>> RunPass(bool is_requested);
   void UpdateSilences();
-  bool IsAnyHostInGracePeriod(bool is_requested) const;
+  bool IsAnyHostInGracePeriod(bool is_requested, bool may_postpone) const;
   Task<Status> ReapOrphans(const std::vector<InodeId>& orphans, HolderMap holders);
   std::vector<JournalId> GetRecordedHolders(InodeId orphan);
 
   const ShardContext& context_;
   HostCaller& hosts_;
   const TimePoint start_time_ = GetTime();
-  TimePoint last_complete_time_ = start_time_;
+  std::map<InodeId, TimePoint> postponement_start_times_;  // Of the last pass's orphans.
   size_t host_count_ = 0;
   std::map<JournalId, TimePoint> silence_start_times_;
   Semaphore mutex_{1};

@@ -1,5 +1,7 @@
 #include "chunk_store/table/table_row.h"
+#include "metadata/state/commands.h"
 #include "metadata/state/schema.h"
+#include "protocol/control.h"
 #include "raft/store_keys.h"
 #include "unit/pool/pool_fixture.h"
 
@@ -214,6 +216,29 @@ TEST_F(AuditTest, ReportsAnUnreachableCycle) {
 TEST_F(AuditTest, AcceptsAPrepareWithoutBytes) {
   ReferenceChunks(MakeChunks(3));
   EXPECT_EQ(CountProblems(), Counts());
+}
+
+// The rows are those of QueueRepairs after a move into a reaped directory.
+TEST_F(AuditTest, FileOfAReapedDirectoryIsRecoveredOnlyIntoAPrivateOne) {
+  const ShardId shard = map_.GetMetadataShard(kRootInode).id;
+  const std::string name = fmt::format("recovered-{}", inode_);
+  const metadata::Steps steps{metadata::LinkStep{inode_, 0, kRootInode, name},
+                              metadata::EntryStep{kRootInode, name, {}, inode_, S_IFREG}};
+  PlantValue(shard, MakeKey(metadata::kEntryTag, kRootInode, GetEntryCookie("file")), std::nullopt);
+  PlantValue(shard, MakeKey(metadata::kRepairTag, uint64_t{1}), EncodeToString(steps));
+  simulator_.RunFor(30s);
+  const auto lookup = [&] { return host_->Lookup(kRootInode, name); };
+  const auto entry = Await(host_process_->Submit(lookup));
+  EXPECT_FALSE(entry.ok() && entry->target.inode);
+  EXPECT_EQ(Await(router_->Call(kControlShard, GetControlStatusRequest{}))->accepted_loss,
+            AcceptedLossState::kDamaged);
+
+  ASSERT_OK(Await(AuditPool(*router_, false, [](auto /*step*/) {}, Timestamp{})));
+  EXPECT_TRUE(Audit().findings.IsClean());
+  const auto get_inode = [&](InodeId id) {
+    return Await(router_->Call(shard, GetInodeRequest{{}, id}))->view.inode;
+  };
+  EXPECT_EQ(get_inode(get_inode(inode_).parent).attributes.mode, S_IFDIR | S_IRWXU);
 }
 
 }  // namespace
