@@ -480,6 +480,15 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [826](826-sessions-of-evictions.md) Each eviction leaked a session
 - [890](890-unreadable-sector-in-an-open-container.md) One unreadable sector prevented a node's start
 - [891](891-slow-node-among-stalls.md) A commit took 11 s if a node became slow while all nodes stalled
+- [970](970-recovered-file-in-the-root.md) The repair of an old log exposed a private file
+- [971](971-forget-with-a-slow-clock.md) `host forget` with a slow clock revoked nothing
+- [972](972-node-add-after-a-restore.md) `node add` after a restore repeated node ids (partly open)
+- [973](973-health-before-a-move.md) Health was `ok` just before replicas moved
+- [974](974-refused-record-leaked-a-lock.md) A refused record during an unlock leaked the lock
+- [975](975-postponement-ended-a-grace-period.md) Other hosts' outages ended a paused host's grace period
+- [976](976-failed-thread-start.md) A failed start of a thread ended the process
+- [977](977-unreadable-superblock.md) The error for an unreadable superblock named no block
+- [978](978-unbounded-http-requests.md) One HTTP client kept a mount alive, or took its memory
 - [930](930-outdated-metadata-refusal.md) An outdated refusal of metadata blocked a disconnected host
 - [931](931-clones-filled-the-first-disk.md) Clones filled the first disk
 - [932](932-appended-disk-leaves-the-pool-full.md) An appended disk can leave the pool full (open)

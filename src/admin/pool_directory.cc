@@ -102,6 +102,18 @@ Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role
   return WriteMemberFiles(admin, name, role, std::move(settings), root_directory);
 }
 
+std::optional<std::string> FindLaterNode(const Config& admin, const ShardMap& map) {
+  std::error_code error;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(GetMemberDirectory(admin, ""), error)) {
+    const Result<std::string> content = ReadFileContents(entry.path() / "pool.map");
+    const Result<ShardMap> seed = content.ok() ? DecodeShardMapFile(*content) : content.status();
+    if (seed.ok() && seed->pool == map.pool && seed->last_node_id > map.last_node_id)
+      return entry.path().filename();
+  }
+  return std::nullopt;
+}
+
 Result<std::string> ReadAuthority(const Config& admin) {
   if (admin.authority_path.empty()) {
     return MakeError(ErrorCode::kPermissionDenied,

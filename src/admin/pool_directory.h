@@ -38,6 +38,10 @@ Result<Config> WriteNodeFiles(const Config& admin, const ShardMap& map, NodeId n
 Result<Config> WriteHostFiles(const Config& admin, const std::string& name, Role role,
                               Config settings, const std::string& root_directory = {});
 
+// Returns the name of a node in the pool directory whose id `map` has not issued, as after a
+// restore.
+std::optional<std::string> FindLaterNode(const Config& admin, const ShardMap& map);
+
 // Returns the PEM text of the pool's authority.
 Result<std::string> ReadAuthority(const Config& admin);
 

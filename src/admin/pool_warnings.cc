@@ -330,6 +330,21 @@ void CheckRepair(const PoolStatus& status, Warnings& warnings) {
   }
 }
 
+// The control leader starts the same moves in its next round.
+void CheckPendingMoves(const PoolStatus& status, Warnings& warnings) {
+  if (!status.node_errors.empty() || CountMovingShards(status.map) != 0) return;
+  // The plan takes seconds in the largest pools.
+  if (status.control && status.control->settled_map_version == status.map.version) return;
+  const ShardMap next_map =
+      PlanReplicaMoves(status.map, GetReportedConditions(status.map, status.reports));
+  const auto has_same_nodes = [](const ShardInfo* current, const ShardInfo* next) {
+    return std::ranges::is_permutation(current->nodes, next->nodes);
+  };
+  if (std::ranges::equal(status.map.ListShards(), next_map.ListShards(), has_same_nodes)) return;
+  warnings.push_back({"move_pending", PoolHealth::kDegraded, "replicas are about to move",
+                      "Wait before you stop a node."});
+}
+
 void CheckDisks(const PoolStatus& status, Warnings& warnings) {
   std::set<NodeId> full_nodes;
   std::set<NodeId> nearly_full_nodes;
@@ -392,6 +407,7 @@ std::vector<PoolWarning> ListPoolWarnings(const PoolStatus& status) {
   CheckRestartWaits(status, warnings);
   CheckReplication(status, warnings);
   CheckRepair(status, warnings);
+  CheckPendingMoves(status, warnings);
   CheckRacks(status.map, warnings);
   CheckDisks(status, warnings);
   if (status.hosts) CheckHosts(*status.hosts, warnings);

@@ -9,6 +9,7 @@ namespace hivefs {
 namespace {
 
 constexpr uint32_t kDefaultPathCount = 16;
+constexpr Duration kMaxAwaitedClockLag = 5s;
 
 struct HostArguments {
   std::string config_path;
@@ -88,11 +89,30 @@ Task<Status> EvictHost(ShardRouter& router, const HostArguments& arguments) {
   co_return Status();
 }
 
-Task<Status> RevokeCredentials(ShardRouter& router, std::string name) {
-  const Duration elapsed = std::chrono::system_clock::now().time_since_epoch();
-  const Timestamp now{elapsed / 1s, static_cast<uint32_t>(elapsed % 1s / 1ns)};
-  HIVEFS_CO_TRY(co_await router.Call(kControlShard, RevokeCredentialsRequest{name, now},
-                                     GetTime() + kCommandTimeout));
+// The issuer's clock may have been ahead of this one. The leader's clock and the issue time of
+// `credential_path` are the other evidence.
+Task<Status> RevokeCredentials(ShardRouter& router, std::string name, std::string credential_path) {
+  const auto read_clock = [] { return std::chrono::system_clock::now().time_since_epoch(); };
+  const auto to_duration = [](Timestamp time) {
+    return time.seconds * 1s + time.nanoseconds * 1ns;
+  };
+  Duration elapsed = read_clock();
+  if (const Result<CredentialInfo> info = InspectCredentialFile(credential_path); info.ok())
+    elapsed = std::max<Duration>(elapsed, to_duration(info->identity.issue_time) + 1ns);
+  const Timestamp time{elapsed / 1s, static_cast<uint32_t>(elapsed % 1s / 1ns)};
+  const RevokeCredentialsRequest request{name, time, /*includes_present=*/true};
+  ShardMap map =
+      HIVEFS_CO_TRY(co_await router.Call(kControlShard, request, GetTime() + kCommandTimeout));
+  // A credential that this machine issues next must be valid.
+  const Duration clock_lag = to_duration(map.revocation_times[name]) - read_clock();
+  if (clock_lag <= kMaxAwaitedClockLag) {
+    co_await SleepFor(std::max<Duration>(clock_lag, 0s));
+  } else {
+    fmt::print(
+        "The revocation is {} s ahead of this machine's clock. Wait that long, or correct the "
+        "clock, before you issue a credential for {}.\n",
+        clock_lag / 1s, name);
+  }
   co_return Status();
 }
 
@@ -119,7 +139,8 @@ Task<Status> ForgetHost(ShardRouter& router, const HostArguments& arguments) {
         "{} is mounted, and may confirm writes at any time; unmount it, or pass --accept-data-loss",
         arguments.name);
   }
-  if (is_whole_host) HIVEFS_CO_TRY(co_await RevokeCredentials(router, arguments.name));
+  if (is_whole_host)
+    HIVEFS_CO_TRY(co_await RevokeCredentials(router, arguments.name, credential_path));
   for (const HostSummary& host : hosts) {
     HIVEFS_CO_TRY(
         co_await ForgetJournalOnAllShards(router, host.journal, GetTime() + kCommandTimeout));

@@ -38,10 +38,28 @@ Result<Config> UpdateNodeAddresses(const std::string& config_path, const ShardMa
   return admin;
 }
 
+// The nodes that a restored pool has forgotten report their history only while it lacks their ids.
+Task<Status> CheckNoLaterNode(ShardRouter& router, const Config& admin) {
+  if (!FindLaterNode(admin, *router.GetShardMap())) co_return Status();
+  // The cached map may be that of a node which lags.
+  const CheckPlacementReply placement = HIVEFS_CO_TRY(
+      co_await router.Call(kControlShard, CheckPlacementRequest{}, GetTime() + kCommandTimeout));
+  router.UpdateShardMap(placement.map);
+  const std::optional<std::string> name = FindLaterNode(admin, placement.map);
+  if (!name) co_return Status();
+  co_return MakeError(
+      ErrorCode::kFailedPrecondition,
+      "the pool was restored from before {} was added, and a new node would repeat an id; start "
+      "the later nodes, or give up their history with `hivefs node confirm-disk {} "
+      "--accept-data-loss` and repeat this once `data_lost` has ended",
+      *name, placement.map.nodes.front().name);
+}
+
 Task<Status> AddNode(ShardRouter& router, const NodeArguments& arguments) {
   // A node without a credential could never start.
   const Config initial_admin = HIVEFS_CO_TRY(LoadConfig(arguments.config_path));
   HIVEFS_CO_TRY(ReadAuthority(initial_admin));
+  HIVEFS_CO_TRY(co_await CheckNoLaterNode(router, initial_admin));
   const NodeId next_id{router.GetShardMap()->last_node_id.value + 1};
   const NodeInfo node = ParseNodeSpecification(arguments.node, next_id);
   // The repetition of an interrupted command finds no files, or those of a removed node.

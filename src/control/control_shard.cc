@@ -51,9 +51,13 @@ class ControlShard final : public StateMachine {
 
  private:
   void ServeRequests() {
-    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, AnnounceStopRequest, RevokeCredentialsRequest,
-                  CheckPlacementRequest>(
+    ServeOnLeader<AddNodeRequest, RemoveNodeRequest, AnnounceStopRequest, CheckPlacementRequest>(
         [this](auto request) { return placement_driver_->HandleRequest(std::move(request)); });
+    ServeOnLeader<RevokeCredentialsRequest>([this](auto request) {
+      if (request.includes_present.value_or(false))
+        request.time = std::max(request.time, environment_.GetWallTime());
+      return placement_driver_->HandleRequest(std::move(request));
+    });
     ServeOnLeader<RunGcRequest, StartGcRequest, HoldGcRequest>(
         [this](auto request) { return gc_driver_->HandleRequest(request); });
     ServeOnLeader<RecordLossRequest>(
@@ -80,6 +84,8 @@ class ControlShard final : public StateMachine {
         loss != AcceptedLossState::kNone) {
       status.accepted_loss = loss;
     }
+    if (const uint64_t version = placement_driver_->GetSettledMapVersion())
+      status.settled_map_version = version;
     co_return status;
   }
 

@@ -104,6 +104,29 @@ uint64_t CountGrowingShards(const ShardMap& map, const NodeReports& reports) {
   });
 }
 
+SpaceBudget CreateSpaceBudget(const NodeReports& reports) {
+  SpaceBudget space;
+  for (const auto& [node, report] : reports) space.AddNode(node, report.chunks);
+  return space;
+}
+
+PlacementConditions GetReportedConditions(const ShardMap& map, const NodeReports& reports) {
+  PlacementConditions conditions{.has_growing_shards = CountGrowingShards(map, reports) != 0,
+                                 .space = CreateSpaceBudget(reports)};
+  for (const auto& [node, report] : reports) {
+    conditions.live_nodes.insert(node);
+    if (report.IsNearlyFull()) conditions.nearly_full_nodes.insert(node);
+    for (const RaftReplicaStatus& replica : report.replicas) {
+      if (!replica.awaited_nodes.empty()) conditions.recovering_shards.insert(replica.shard);
+    }
+  }
+  for (const ShardInfo* shard : map.ListShards()) {
+    if (FindLeaderReport(reports, shard->id) != nullptr)
+      conditions.available_shards.insert(shard->id);
+  }
+  return conditions;
+}
+
 std::vector<NodeId> ListUnassignedVoters(const ShardMap& map, const RaftReplicaStatus& replica) {
   const ShardInfo& shard = *map.FindShard(replica.shard);
   std::vector<NodeId> voters = replica.voters;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/placement.h"
 #include "protocol/chunk_admin.h"
 #include "protocol/control.h"
 #include "protocol/control_host_status.h"
@@ -120,5 +121,8 @@ struct QueryHostsRequest {
 
 // Counts the shards that move no replica, and have fewer voters than `map` gives them.
 uint64_t CountGrowingShards(const ShardMap& map, const NodeReports& reports);
+SpaceBudget CreateSpaceBudget(const NodeReports& reports);
+// No node counts as dead, and no move as blocked.
+PlacementConditions GetReportedConditions(const ShardMap& map, const NodeReports& reports);
 
 }  // namespace hivefs

@@ -37,12 +37,6 @@ const RaftFollowerStatus* FindCurrentFollower(NodeId node, const RaftReplicaStat
   return is_current ? &*follower : nullptr;
 }
 
-SpaceBudget CreateSpaceBudget(const NodeReports& reports) {
-  SpaceBudget space;
-  for (const auto& [node, report] : reports) space.AddNode(node, report.chunks);
-  return space;
-}
-
 // A node that has not applied the current map may be about to delete its earlier replica of a
 // shard, so that replica must not become a voter again.
 void PostponeMovesToOutdatedNodes(const ShardMap& current_map, const NodeReports& reports,
@@ -229,8 +223,9 @@ void PlacementDriver::UpdatePlacement(ShardMap& map) {
   if (AddOmittedReplicas(reports_, map)) return;
   // A node that returns, or that regains free space, can make a further move possible.
   const SpaceBudget space = CreateSpaceBudget(reports_);
+  did_every_node_report_ = reports_.size() == map.nodes.size();
   const bool is_every_node_usable =
-      reports_.size() == map.nodes.size() && std::ranges::all_of(reports_, [&](const auto& report) {
+      did_every_node_report_ && std::ranges::all_of(reports_, [&](const auto& report) {
         return !report.second.IsNearlyFull() && space.HasSpaceForAnyShard(report.first);
       });
   if (std::exchange(was_every_node_usable_, is_every_node_usable) && is_every_node_usable &&
@@ -324,24 +319,12 @@ Task<NodeReports> PlacementDriver::PollNodes() {
 
 PlacementConditions PlacementDriver::GetConditions(const ShardMap& map,
                                                    Duration dead_node_timeout) const {
-  PlacementConditions conditions{.has_growing_shards = CountGrowingShards(map, reports_) != 0,
-                                 .space = CreateSpaceBudget(reports_),
-                                 .blocked_move_count = blocked_moves_.size()};
-  for (const auto& [node, report] : reports_) {
-    conditions.live_nodes.insert(node);
-    if (report.IsNearlyFull()) conditions.nearly_full_nodes.insert(node);
-    for (const RaftReplicaStatus& replica : report.replicas) {
-      if (!replica.awaited_nodes.empty()) conditions.recovering_shards.insert(replica.shard);
-    }
-  }
+  PlacementConditions conditions = GetReportedConditions(map, reports_);
+  conditions.blocked_move_count = blocked_moves_.size();
   for (const auto& [node, start_time] : silence_start_times_) {
     if (GetTime() - start_time >= dead_node_timeout && !reports_.contains(node)) {
       conditions.dead_nodes.insert(node);
     }
-  }
-  for (const ShardInfo* shard : map.ListShards()) {
-    if (FindLeaderReport(reports_, shard->id) != nullptr)
-      conditions.available_shards.insert(shard->id);
   }
   return conditions;
 }

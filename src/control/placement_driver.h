@@ -28,6 +28,10 @@ class PlacementDriver {
   Task<Result<CheckPlacementReply>> HandleRequest(CheckPlacementRequest request);
   // As of the last round.
   bool HasForkedReplicas() const;
+  // See ControlStatus. Returns 0 if there is none.
+  uint64_t GetSettledMapVersion() const {
+    return did_every_node_report_ ? settled_map_version_ : 0;
+  }
 
  private:
   Task<> RunRounds();
@@ -58,6 +62,7 @@ class PlacementDriver {
   std::map<ShardId, NodeId> blocked_moves_;  // See CheckPlacementReply.
   uint64_t settled_map_version_ = 0;
   bool was_every_node_usable_ = false;  // When the placement was last planned.
+  bool did_every_node_report_ = false;  // At the same time.
   uint64_t started_round_count_ = 0;
   uint64_t last_successful_round_ = 0;
   Notifier round_requested_;

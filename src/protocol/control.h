@@ -41,6 +41,7 @@ struct RevokeCredentialsRequest {
 
   std::string revocation_key;  // See Identity::GetRevocationKey.
   Timestamp time;
+  Extension<bool> includes_present;  // The leader raises `time` to its own clock.
 };
 
 struct CheckPlacementReply {
@@ -73,6 +74,8 @@ struct ControlStatus {
   GcProgress gc;
   std::string gc_error;                        // Why the running epoch is delayed, if it is.
   Extension<AcceptedLossState> accepted_loss;  // Absent for kNone.
+  // All nodes have answered the leader's last poll, and it plans no move for this map version.
+  Extension<uint64_t> settled_map_version;
 };
 
 struct GetControlStatusRequest {

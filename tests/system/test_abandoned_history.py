@@ -77,6 +77,27 @@ def test_map_of_a_later_node_removes_no_current_replica(start_cluster, replica_c
     assert "two histories" in cluster.run_admin("fsck", check=False).stderr
 
 
+def test_node_add_repeats_no_id_of_a_node_that_its_directory_knows(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=0, metadata_shards=1, chunk_shards=1)
+    address = cluster.get_status()["nodes"][0]["address"].split(":")[0]
+    cluster.kill("node-0")
+    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
+    cluster.start("node-0")
+    cluster.run_admin("node", "add", f"abandoned={address}:18000")
+    cluster.kill("node-0")
+    backup.restore()
+    cluster.start("node-0")
+
+    def add_node():
+        return cluster.run_admin("node", "add", f"present={address}:18001", check=False)
+
+    assert "before abandoned was added" in add_node().stderr
+    assert len(cluster.get_status()["nodes"]) == 1
+    cluster.run_admin("node", "confirm-disk", "node-0", "--accept-data-loss")
+    wait_until(lambda: add_node().returncode == 0, timeout=60)
+    assert cluster.get_status()["nodes"][1]["id"] > 2
+
+
 def raise_map_version(cluster):
     """Each revocation commits a map."""
     credential = cluster.directory / "unused.pem"

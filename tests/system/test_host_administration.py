@@ -3,11 +3,30 @@
 import contextlib
 import errno
 import fcntl
+import os
 import subprocess
 
 import pytest
 
-from harness.commands import HIVEFS, run_hivefs, wait_until
+from harness.commands import HIVEFS, run_command, run_hivefs, wait_until
+
+SHIFTED_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += OFFSET;
+  return result;
+}
+"""
+
+
+def make_clock_environment(tmp_path, offset_seconds):
+    source, library = tmp_path / "clock.c", tmp_path / "clock.so"
+    source.write_text(SHIFTED_CLOCK)
+    run_command("cc", "-shared", "-fPIC", f"-DOFFSET={offset_seconds}", "-o", library, source)
+    return {**os.environ, "LD_PRELOAD": str(library)}
 
 
 def find_host(cluster, name):
@@ -76,6 +95,39 @@ def test_forgotten_host_cannot_connect_until_it_has_a_new_credential(cluster):
     assert (cluster.get_mount(1) / "file").read_text() == "new"
     hosts = cluster.query_admin("host", "list")["hosts"]
     assert [host["state"] for host in hosts if host["name"] == "host-0"] == ["connected"]
+
+
+@pytest.mark.parametrize("has_fast_issuer", [False, True])
+def test_forget_revokes_a_credential_from_ahead_of_its_clock(
+    start_cluster, tmp_path, has_fast_issuer
+):
+    cluster = start_cluster(nodes=1, hosts=1)
+    cluster.run_cluster_command("stop", "host-0")
+    config_path = cluster.get_config_path("host-0")
+    credential = config_path.with_suffix(".pem")
+    if has_fast_issuer:
+        environment = make_clock_environment(tmp_path, 3600)
+        cluster.run_admin("credential", "renew", credential, env=environment)
+        result = cluster.run_admin("host", "forget", "host-0")
+    else:
+        moved_credential = credential.rename(tmp_path / "host.pem")
+        environment = make_clock_environment(tmp_path, -3600)
+        result = cluster.run_admin("host", "forget", "host-0", "--force", env=environment)
+        moved_credential.rename(credential)
+    assert "revoked" in run_hivefs("status", "--config", config_path, check=False).stderr
+    assert "ahead of this machine's clock" in result.stdout
+
+
+@pytest.mark.xfail(reason="the pool does not record the issue times", strict=False)
+def test_forget_revokes_a_future_credential_of_another_machine(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, hosts=1)
+    cluster.run_cluster_command("stop", "host-0")
+    config_path = cluster.get_config_path("host-0")
+    credential = config_path.with_suffix(".pem").rename(tmp_path / "host.pem")
+    cluster.run_admin("credential", "renew", credential, env=make_clock_environment(tmp_path, 3600))
+    cluster.run_admin("host", "forget", "host-0", "--force")
+    credential.rename(config_path.with_suffix(".pem"))
+    assert "revoked" in run_hivefs("status", "--config", config_path, check=False).stderr
 
 
 def test_older_node_and_admin_credentials_are_refused_after_their_revocation(cluster):

@@ -1,5 +1,6 @@
 """Open bugs of restored nodes."""
 
+import shutil
 import subprocess
 import time
 
@@ -53,4 +54,5 @@ def test_restore_of_all_machines_repeats_no_node_id(start_cluster):
     abandoned_id = add_node("abandoned")
     cluster.kill("node-0")
     backup.restore()
+    shutil.rmtree(cluster.directory / "config/abandoned")  # The pool directory is restored too.
     assert add_node("present") != abandoned_id

@@ -47,6 +47,19 @@ class PoolWarningsTest : public testing::Test {
   PoolStatus status_;
 };
 
+TEST_F(PoolWarningsTest, NewNodeDegradesHealthBeforeItsFirstMoveStarts) {
+  for (const ShardInfo* shard : status_.map.ListShards()) {
+    for (RaftReplicaStatus& replica : status_.reports.at(shard->nodes.front()).replicas) {
+      if (replica.shard == shard->id) replica.role = RaftRole::kLeader;
+    }
+  }
+  EXPECT_EQ(FormatWarnings(ListPoolWarnings(status_)), "");
+  const NodeInfo& node = status_.map.nodes.emplace_back(NodeInfo{NodeId{5}, "n5", "n5:7400"});
+  status_.reports[node.id] = {.node = node.id,
+                              .chunks = {.capacity_bytes = kGiB, .available_bytes = kGiB}};
+  EXPECT_EQ(FindWarning("move_pending").health, PoolHealth::kDegraded);
+}
+
 TEST_F(PoolWarningsTest, GcErrorDegradesHealthAndEndsTheAdviceToRunGc) {
   GetReport(1).chunks.available_bytes = kMiB;
   EXPECT_THAT(FindWarning("low_space").action, HasSubstr("hivefs gc"));
