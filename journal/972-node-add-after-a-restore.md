@@ -4,7 +4,7 @@
 
 **Fix.** The pool directory has the seed map of each added node. If one has a higher last id than the control leader's map, `node add` fails until those nodes have started or a loss is accepted.
 
-**Failed attempt.** Ids from the clock never repeat. ATTEMPT
+**Failed attempt.** Ids from the clock never repeat. But the restored map then has the higher last id. In a pool that had grown from one node to three, one `node add` made the later nodes count as removed, with no warning. With the old ids, the same steps gave `history_forked`.
 
 **Rejected.** An omitted node with a forked replica could add itself again. But so would the nodes of a history that the operator has given up.
 
