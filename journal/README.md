@@ -489,6 +489,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [976](976-failed-thread-start.md) A failed start of a thread ended the process
 - [977](977-unreadable-superblock.md) The error for an unreadable superblock named no block
 - [978](978-unbounded-http-requests.md) One HTTP client kept a mount alive, or took its memory
+- [979](979-lost-membership-had-no-remedy.md) A restored shard waited for a running node, and `status` named no remedy
 - [930](930-outdated-metadata-refusal.md) An outdated refusal of metadata blocked a disconnected host
 - [931](931-clones-filled-the-first-disk.md) Clones filled the first disk
 - [932](932-appended-disk-leaves-the-pool-full.md) An appended disk can leave the pool full (open)

@@ -14,6 +14,7 @@ namespace {
 using Warnings = std::vector<PoolWarning>;
 
 constexpr uint64_t kMaxHealthyLagEntries = 1024;
+constexpr uint64_t kReplicaOpeningTimeoutMs = 10'000;
 
 std::string SummarizeNodes(const ShardMap& map, const std::set<NodeId>& nodes) {
   std::vector<std::string> names;
@@ -117,17 +118,39 @@ void CheckSlowNodes(const PoolStatus& status, Warnings& warnings) {
   }
 }
 
+// True if a restored voter awaits a node that has left the shard, and no node has the membership
+// that followed.
+bool AwaitsLostMembership(const PoolStatus& status, NodeId node, const RaftReplicaStatus& replica) {
+  const auto has_left = [&](NodeId awaited) {
+    const auto report = status.reports.find(awaited);
+    if (report == status.reports.end()) return false;
+    const RaftReplicaStatus* other = report->second.FindReplica(replica.shard);
+    return other == nullptr || other->voters.empty();  // It can be joining again.
+  };
+  const auto may_have_successor = [&](const auto& report) {
+    const RaftReplicaStatus* other = report.second.FindReplica(replica.shard);
+    return report.second.uptime_ms < kReplicaOpeningTimeoutMs ||
+           (other != nullptr && other->membership_index > replica.membership_index);
+  };
+  return replica.has_restored_disk && std::ranges::count(replica.voters, node) != 0 &&
+         !HasLeader(status, replica.shard) && status.node_errors.empty() &&
+         std::ranges::any_of(replica.awaited_nodes, has_left) &&
+         std::ranges::none_of(status.reports, may_have_successor);
+}
+
 void CheckLostMajorities(const PoolStatus& status, Warnings& warnings) {
   std::set<NodeId> nodes;
   for (const auto& [node, report] : status.reports) {
-    if (std::ranges::any_of(report.replicas, &RaftReplicaStatus::has_lost_majority)) {
-      nodes.insert(node);
+    for (const RaftReplicaStatus& replica : report.replicas) {
+      if (replica.has_lost_majority || AwaitsLostMembership(status, node, replica))
+        nodes.insert(node);
     }
   }
   if (nodes.empty()) return;
   warnings.push_back(
       {"majority_lost", PoolHealth::kUnavailable,
-       "committed data may be gone, because a majority of some shard has empty or damaged disks: " +
+       "committed data may be gone, because a majority of some shard has restored, empty or "
+       "damaged disks: " +
            SummarizeNodes(status.map, nodes),
        "Check that the disks are mounted. Bring back one of the disks, or continue from the "
        "remaining replicas with `hivefs node "

@@ -60,6 +60,29 @@ TEST_F(PoolWarningsTest, NewNodeDegradesHealthBeforeItsFirstMoveStarts) {
   EXPECT_EQ(FindWarning("move_pending").health, PoolHealth::kDegraded);
 }
 
+TEST_F(PoolWarningsTest, RestoredVoterThatAwaitsALostMembershipHasLostItsMajority) {
+  const ShardInfo& shard = status_.map.metadata_shards.front();
+  const auto find_replica = [&](size_t index) {
+    return std::ranges::find(GetReport(shard.nodes[index].value).replicas, shard.id,
+                             &RaftReplicaStatus::shard);
+  };
+  status_.leaderless_shards = {shard.id};
+  find_replica(0)->has_restored_disk = true;
+  find_replica(0)->awaited_nodes = {shard.nodes[1]};
+  find_replica(1)->voters.clear();
+  EXPECT_EQ(FindWarning("majority_lost").code, "");  // The nodes have just started.
+  for (auto& [node, report] : status_.reports) report.uptime_ms = 60'000;
+  EXPECT_THAT(FindWarning("majority_lost").message,
+              testing::EndsWith(": " + status_.map.GetNodeName(shard.nodes[0])));
+  GetReport(shard.nodes[1].value).replicas.erase(find_replica(1));
+  EXPECT_EQ(FindWarning("majority_lost").code, "majority_lost");
+  find_replica(2)->membership_index = 1;
+  EXPECT_EQ(FindWarning("majority_lost").code, "");
+  find_replica(2)->membership_index = 0;
+  StopNode(shard.nodes[2].value);
+  EXPECT_EQ(FindWarning("majority_lost").code, "");
+}
+
 TEST_F(PoolWarningsTest, GcErrorDegradesHealthAndEndsTheAdviceToRunGc) {
   GetReport(1).chunks.available_bytes = kMiB;
   EXPECT_THAT(FindWarning("low_space").action, HasSubstr("hivefs gc"));
