@@ -371,6 +371,7 @@ void CheckPendingMoves(const PoolStatus& status, Warnings& warnings) {
 void CheckDisks(const PoolStatus& status, Warnings& warnings) {
   std::set<NodeId> full_nodes;
   std::set<NodeId> nearly_full_nodes;
+  std::set<NodeId> low_first_disk_nodes;
   for (const auto& [node, report] : status.reports) {
     const ChunkNodeStatistics& chunks = report.chunks;
     for (const std::string& directory : chunks.failed_directories) {
@@ -388,6 +389,7 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
     }
     if (chunks.available_bytes == 0) {
       full_nodes.insert(node);
+      if (chunks.is_first_disk_low) low_first_disk_nodes.insert(node);
     } else if (chunks.is_first_disk_full) {
       warnings.push_back({"first_disk_full", PoolHealth::kDegraded,
                           fmt::format("the first disk of {} is full, so its replicas stall",
@@ -401,11 +403,17 @@ void CheckDisks(const PoolStatus& status, Warnings& warnings) {
   const std::string action = fmt::format("Delete files{}, or add disks or nodes.",
                                          CanRunGc(status) ? " and run `hivefs gc --wait`" : "");
   if (!full_nodes.empty()) {
+    const std::string first_disk_advice =
+        low_first_disk_nodes.empty()
+            ? ""
+            : fmt::format(
+                  " The first disk of {} lacks space for metadata. If that lasts although another "
+                  "disk has space, delete other programs' files from it, or enlarge it.",
+                  SummarizeNodes(status.map, low_first_disk_nodes));
     warnings.push_back(
         {"pool_full", PoolHealth::kDegraded,
          "writers get ENOSPC because no space is left on " + SummarizeNodes(status.map, full_nodes),
-         action + " If a node's first disk is nearly full, another disk does not help: free space "
-                  "on the first one, or enlarge it."});
+         action + first_disk_advice});
   } else if (!nearly_full_nodes.empty()) {
     warnings.push_back({"low_space", PoolHealth::kOk,
                         fmt::format("less than {}% of the space is left on {}", kLowSpacePercent,

@@ -87,6 +87,7 @@ class ChunkStoreImpl final : public ChunkStore {
     scope_.Spawn([this]() -> Task<> {
       while (true) {
         co_await SleepFor(kMaintenanceInterval);
+        node_.containers.SetStoreWorkspace(store_.GetWorkspaceBytes());
         co_await compactor_.CheckpointContainers();
         if (compaction_scope_.size() == 0) compaction_scope_.Spawn(compactor_.RunPass(false));
         if (node_.runs.IsRemovalDue())
@@ -113,7 +114,8 @@ class ChunkStoreImpl final : public ChunkStore {
         .failed_directories = node_.containers.ListFailedDirectories(),
         .counters = node_.GetCounters(),
         .is_first_disk_full = space.first_disk_level == FirstDiskLevel::kFull,
-        .unwritable_directories = node_.containers.ListUnwritableDirectories()};
+        .unwritable_directories = node_.containers.ListUnwritableDirectories(),
+        .is_first_disk_low = space.first_disk_level == FirstDiskLevel::kReserveOnly};
     for (const std::optional<ChunkShardStatistics>& shard : shards) {
       if (!shard) continue;
       statistics.stored_bytes += shard->stored_bytes;

@@ -49,6 +49,7 @@ Task<uint64_t> MeasureCopies(ChunkShard& shard, ContainerId container,
 }
 
 // Returns the size of the moved copies.
+template <auto kAppend>
 Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<ChunkHash> hashes) {
   ChunkShardContext& context = shard.GetContext();
   std::vector<ContainerRecord> records;
@@ -60,7 +61,7 @@ Task<uint64_t> MoveCopies(ChunkShard& shard, ContainerId container, std::vector<
   }
   if (records.empty()) co_return 0;
   const Result<AppendedRecords> appended =
-      co_await context.node.background_writers.AppendRecords(records);
+      co_await (context.node.background_writers.*kAppend)(records);
   if (!appended.ok()) co_return 0;
   context.node.containers.AddOverheadBytes(appended->locations.front().container,
                                            appended->overhead_bytes);
@@ -166,10 +167,11 @@ Task<> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
       co_await RemoveEmptyContainers();
       moved_bytes = 0;
     }
-    co_await EvacuateContainer(container.id);
+    co_await EvacuateContainer(container.id, MoveCopies<&ContainerWriterSet::AppendRecords>);
     moved_bytes += container.live_bytes;
   }
   if (!due.empty()) co_await RemoveEmptyContainers();
+  co_await RelieveFirstDisk(is_urgent);
   std::erase_if(retry_times_, [](const auto& retry) { return retry.second <= GetTime(); });
   std::erase_if(evacuated_containers_,
                 [this](ContainerId id) { return !retry_times_.contains(id); });
@@ -220,7 +222,41 @@ Task<> ContainerCompactor::DeferUntilNextSweep(std::vector<ContainerSummary>& du
   });
 }
 
-Task<> ContainerCompactor::EvacuateContainer(ContainerId container) {
+Task<> ContainerCompactor::RelieveFirstDisk(bool is_urgent) {
+  ContainerTable& table = node_.containers;
+  if (table.GetFirstDiskExcess(0) == 0) co_return;
+  for (const ContainerSummary& container : table.ListContainers()) {
+    if (!container.is_on_first_disk || !container.is_pinned) continue;
+    node_.ingest_writers.SealContainer(container.id);
+    node_.background_writers.SealContainer(container.id);
+  }
+  uint64_t evacuated_bytes = 0;
+  for (const ContainerSummary& container : table.ListContainers()) {
+    if (!container.is_on_first_disk || container.is_pinned || retry_times_.contains(container.id) ||
+        !table.IsAvailable(container.id) ||
+        table.GetFirstDiskExcess(container.size) <= evacuated_bytes) {
+      continue;
+    }
+    if (!verifier_.IsVerified(container.id)) {
+      const bool blocks_writers = table.GetSpace().first_disk_level != FirstDiskLevel::kAvailable;
+      co_await VerifyContainers({container}, is_urgent || blocks_writers);
+      if (!verifier_.IsVerified(container.id)) break;
+    }
+    co_await EvacuateContainer(container.id, MoveCopies<&ContainerWriterSet::AppendToLaterDisks>);
+    if (table.GetLiveBytes(container.id) != 0) {
+      retry_times_[container.id] = GetTime() + kCompactionRetryInterval;
+      break;
+    }
+    evacuated_bytes += container.size;
+    if (evacuated_bytes >= table.GetTargetContainerSize()) {
+      co_await RemoveEmptyContainers();
+      evacuated_bytes = 0;
+    }
+  }
+  if (evacuated_bytes > 0) co_await RemoveEmptyContainers();
+}
+
+Task<> ContainerCompactor::EvacuateContainer(ContainerId container, CopyVisitor move_copies) {
   const Result<std::shared_ptr<File>> file = co_await node_.containers.OpenContainer(container);
   Result<ContainerContents> contents = ContainerContents();
   if (file.ok()) contents = co_await ScanContainer(*file, container);
@@ -235,8 +271,8 @@ Task<> ContainerCompactor::EvacuateContainer(ContainerId container) {
       readable_bytes = co_await VisitAllLocations(container, MeasureCopies);
     if (readable_bytes < table.GetLiveBytes(container)) co_return;
   }
-  co_await VisitRecords(container, records, MoveCopies);
-  co_await VisitAllLocations(container, MoveCopies);
+  co_await VisitRecords(container, records, move_copies);
+  co_await VisitAllLocations(container, move_copies);
 }
 
 Task<uint64_t> ContainerCompactor::VisitRecords(ContainerId container,

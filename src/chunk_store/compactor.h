@@ -11,7 +11,8 @@
 namespace hivefs {
 
 // Checkpoints sealed containers, moves the live records out of those that are mostly garbage, and
-// removes the empty ones. It runs on the main loop.
+// removes the empty ones. It also moves containers off a nearly full first disk. It runs on the
+// main loop.
 class ContainerCompactor {
  public:
   // Acts on those of the hashes that are live in the container, and returns a number of bytes.
@@ -39,7 +40,8 @@ class ContainerCompactor {
   bool IsDue(const ContainerSummary& container, double max_live_fraction) const;
   Task<> VerifyContainers(std::vector<ContainerSummary> containers, bool is_urgent);
   Task<> DeferUntilNextSweep(std::vector<ContainerSummary>& due);
-  Task<> EvacuateContainer(ContainerId container);
+  Task<> RelieveFirstDisk(bool is_urgent);
+  Task<> EvacuateContainer(ContainerId container, CopyVisitor move_copies);
   // These two return the sum of the results of `visit`.
   Task<uint64_t> VisitRecords(ContainerId container, std::span<const ScannedRecord> records,
                               CopyVisitor visit);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 
 #include "async/wait.h"
 #include "base/checksum.h"
@@ -144,6 +145,19 @@ ChunkSpace ContainerTable::GetSpace() const {
           .first_disk_level = level};
 }
 
+uint64_t ContainerTable::GetFirstDiskExcess(uint64_t container_bytes) const {
+  const std::lock_guard lock(mutex_);
+  uint64_t other_free_bytes = 0;
+  for (const std::optional<DiskSpace>& space : std::span(disk_spaces_).subspan(1)) {
+    if (space) other_free_bytes += SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
+  }
+  const std::optional<DiskSpace>& space = disk_spaces_.front();
+  if (!space || other_free_bytes <= container_bytes) return 0;
+  // Above the threshold of GetFirstDiskLevel, and below that of RankDisks.
+  return SubtractOrZero((GetReservedBytes(*space) * 3 / 2) + store_workspace_bytes_,
+                        space->available_bytes);
+}
+
 uint64_t ContainerTable::GetTotalBytes() const {
   const std::lock_guard lock(mutex_);
   return SumWorkingDiskBytes();
@@ -268,7 +282,8 @@ std::vector<ContainerSummary> ContainerTable::ListContainers() const {
                          .live_bytes = container.live_bytes,
                          .overhead_bytes = container.overhead_bytes,
                          .is_pinned = !container.pin.expired(),
-                         .is_checkpointed = container.is_checkpointed});
+                         .is_checkpointed = container.is_checkpointed,
+                         .is_on_first_disk = container.disk_index == 0});
   }
   return summaries;
 }

@@ -23,6 +23,7 @@ struct ContainerSummary {
   uint64_t overhead_bytes = 0;  // See AddOverheadBytes.
   bool is_pinned = false;
   bool is_checkpointed = false;  // A restart need not scan it.
+  bool is_on_first_disk = false;
 };
 
 // The containers and disks of one node, in memory. Thread-safe.
@@ -42,6 +43,9 @@ class ContainerTable {
   std::vector<size_t> RankDisks(uint64_t random_value) const;
   std::vector<std::string> ListFailedDirectories() const;
   ChunkSpace GetSpace() const;
+  // The bytes that should move off the first disk, so that metadata can grow. It is 0 unless the
+  // other disks have space for `container_bytes`.
+  uint64_t GetFirstDiskExcess(uint64_t container_bytes) const;
   // The sizes of the containers on the working disks.
   uint64_t GetTotalBytes() const;
   // Records the outcome of an append that has tried each working disk.

@@ -178,6 +178,16 @@ Task<Result<AppendedRecords>> ContainerWriterSet::AppendRecords(
   co_return MakeError(ErrorCode::kUnavailable, "all {} data disks have failed", writers_.size());
 }
 
+Task<Result<AppendedRecords>> ContainerWriterSet::AppendToLaterDisks(
+    std::vector<ContainerRecord> records) {
+  for (const size_t disk_index : table_.RankDisks(GenerateRandom())) {
+    if (disk_index == 0) continue;
+    Result<AppendedRecords> result = co_await writers_[disk_index].AppendRecords(records);
+    if (result.ok()) co_return result;
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "no data disk after the first accepts an append");
+}
+
 // An unwritable node may get no other appends. Each copy of `record` is garbage, like that of a
 // cancelled repair.
 Task<> ContainerWriterSet::TestAppends(ContainerRecord record) {

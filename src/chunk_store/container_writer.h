@@ -87,6 +87,8 @@ class ContainerWriterSet {
 
   // Tries each working disk. Callable from any loop.
   Task<Result<AppendedRecords>> AppendRecords(std::vector<ContainerRecord> records);
+  // Tries each working disk but the first.
+  Task<Result<AppendedRecords>> AppendToLaterDisks(std::vector<ContainerRecord> records);
   void SealContainer(ContainerId container);
   uint64_t GetGroupCount() const;
 

@@ -78,6 +78,7 @@ struct ChunkNodeStatistics {
   bool is_first_disk_full = false;  // It holds the Raft log and the key-value store.
   // The disks that have not failed, if appends keep failing on all of them.
   std::vector<std::string> unwritable_directories;
+  bool is_first_disk_low = false;  // FirstDiskLevel::kReserveOnly, which makes available_bytes 0.
 };
 
 // To a node (ShardId 0).

@@ -95,22 +95,28 @@ def test_an_outdated_refusal_does_not_block_a_disconnected_host(start_cluster):
             cluster.heal("host-0")
 
 
-@pytest.mark.xfail(reason="no container moves off a nearly full first disk", strict=False)
 def test_an_appended_disk_frees_the_reserve_of_the_first_disk(start_cluster):
-    cluster = start_cluster(nodes=1, hosts=1, replicas=1, metadata_shards=1, disks=2)
+    cluster = start_cluster(nodes=1, replicas=1, metadata_shards=1, disks=2)
     disk = mount_small_disks(cluster, 8 * RESERVED_BYTES, 4 * RESERVED_BYTES)
     fill_disk(disk.with_name("disk-1"), MIB)
-    (cluster.get_mount(0) / "file").write_bytes(os.urandom(RESERVED_BYTES))
+    content = os.urandom(RESERVED_BYTES)
+    (cluster.get_mount(0) / "file").write_bytes(content)
     cluster.drain(0)
     fill_disk(disk, RESERVED_BYTES * 5 // 8)
     wait_until(lambda: cluster.get_status()["available_bytes"] == 0)
+    assert "The first disk of node-0 lacks space" in str(cluster.get_status()["warnings"])
     cluster.run_cluster_command("stop", "node-0")
     disk.with_name("disk-2").mkdir()
     config = cluster.get_config_path("node-0")
     config.write_text(config.read_text().replace('disk-1"', 'disk-1", "../../node-0/disk-2"'))
     cluster.start("node-0")
     wait_until(lambda: cluster.get_status()["capacity_bytes"] > 12 * RESERVED_BYTES)
-    wait_until(lambda: cluster.get_status()["available_bytes"] > 0, timeout=5)
+    wait_until(lambda: cluster.get_status()["available_bytes"] > 0)
+    directory = cluster.get_mount(0) / "directory"
+    wait_until(lambda: run_command("mkdir", directory, check=False).returncode == 0)
+    cluster.kill("node-0")
+    cluster.start("node-0")
+    assert (cluster.get_mount(1) / "file").read_bytes() == content
 
 
 def test_containers_leave_the_reserve_of_the_first_disk(start_cluster):
