@@ -90,6 +90,15 @@ bool IsFullCompactionWorthwhile(rocksdb::DB& database) {
   return size <= kMaxSmallStoreBytes || 8 * deletion_count >= entry_count;
 }
 
+// Holds the space for the files that the next DB::Open writes. The store works without it.
+void AllocateBallast(BlockingDisk& disk, const std::string& directory, const std::string& path) {
+  constexpr uint64_t kBallastBytes = kMiB;
+  const Result<DiskSpace> space = disk.GetSpace(directory);
+  if (!space.ok() || space->available_bytes < 8 * kBallastBytes) return;
+  const auto file = disk.OpenFile(path, {.create = true});
+  if (file.ok()) std::ignore = (*file)->Allocate(kBallastBytes);
+}
+
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(Environment& environment, std::shared_ptr<BlockingFile> lock,
@@ -223,13 +232,21 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(
   HIVEFS_TRY(TreatAbsenceAsDamage(RemoveUnsyncedManifestTail(disk, directory)));
   rocksdb::Options database_options = MakeOptions(options.memory_bytes);
   if (!files) files = rocksdb::FileSystem::Default();
-  const auto adapter = std::make_shared<RocksDbWriteAdapter>(files, disk);
+  const std::string ballast_path = directory + "/BALLAST";
+  // DB::Open must not get the error, since it then fails an assertion.
+  const auto handle_full_disk = [&environment, &disk, ballast_path](const Status& error) {
+    if (disk.RemoveFile(ballast_path).ok()) return;
+    environment.ExitWithError(error.WithContext(
+        "cannot open the key-value store; free space on its disk, and start again"));
+  };
+  const auto adapter = std::make_shared<RocksDbWriteAdapter>(files, disk, handle_full_disk);
   auto database_environment = rocksdb::NewCompositeEnv(adapter);
   database_options.env = database_environment.get();
   rocksdb::DB* database = nullptr;
   HIVEFS_TRY(TreatAbsenceAsDamage(
       ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory)));
   adapter->EnableWaitingForSpace();
+  AllocateBallast(disk, directory, ballast_path);
   return std::make_unique<RocksDbStore>(environment, std::move(lock),
                                         std::move(database_environment),
                                         std::unique_ptr<rocksdb::DB>(database));

@@ -35,7 +35,11 @@ template <typename Operation>
 auto RocksDbWriteAdapter::RetryWhileDiskIsFull(Operation operation) const {
   for (bool is_first = true;; is_first = false) {
     auto outcome = operation();
-    if (!waits_for_space_ || !IsDiskFull(GetStatus(outcome))) return outcome;
+    if (!IsDiskFull(GetStatus(outcome))) return outcome;
+    if (!waits_for_space_) {
+      handle_full_disk_(GetStatus(outcome));
+      continue;
+    }
     if (is_first) spdlog::error("waiting for disk space: {}", GetStatus(outcome).message());
     std::this_thread::sleep_for(kFullDiskRetryInterval);
   }

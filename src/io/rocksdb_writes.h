@@ -3,6 +3,7 @@
 #include <rocksdb/file_system.h>
 
 #include <atomic>
+#include <functional>
 
 #include "io/blocking_disk.h"
 
@@ -12,11 +13,13 @@ namespace hivefs {
 // length of the MANIFEST. Its lock file and its diagnostic log are not covered.
 class RocksDbWriteAdapter final : public rocksdb::FileSystemWrapper {
  public:
-  RocksDbWriteAdapter(const std::shared_ptr<FileSystem>& files, BlockingDisk& disk)
-      : FileSystemWrapper(files), disk_(disk) {}
+  RocksDbWriteAdapter(const std::shared_ptr<FileSystem>& files, BlockingDisk& disk,
+                      std::function<void(const Status&)> handle_full_disk)
+      : FileSystemWrapper(files), disk_(disk), handle_full_disk_(std::move(handle_full_disk)) {}
 
   // From now on a write waits while the disk is full, because its failure would make the database
   // read-only. A failed sync is never repeated: the kernel may have dropped the dirty pages.
+  // Until then it calls `handle_full_disk` before each retry.
   void EnableWaitingForSpace() { waits_for_space_ = true; }
 
   const char* Name() const override { return "WriteAdapter"; }
@@ -40,6 +43,7 @@ class RocksDbWriteAdapter final : public rocksdb::FileSystemWrapper {
   auto RetryWhileDiskIsFull(Operation operation) const;
 
   BlockingDisk& disk_;
+  const std::function<void(const Status&)> handle_full_disk_;
   std::atomic<bool> waits_for_space_ = false;
 };
 

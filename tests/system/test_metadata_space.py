@@ -7,7 +7,7 @@ import threading
 
 import pytest
 
-from harness.commands import run_command
+from harness.commands import run_command, run_hivefs
 from harness.files import MIB
 from harness.commands import wait_until
 
@@ -129,10 +129,29 @@ def test_containers_leave_the_reserve_of_the_first_disk(start_cluster):
     assert not list(disk.rglob("*.chunks"))
 
 
-@pytest.mark.xfail(reason="RocksDB writes files when it opens", strict=False)
 def test_a_node_starts_on_a_full_first_disk(start_cluster):
-    cluster = start_cluster(nodes=1, hosts=0, replicas=1, disks=2)
+    cluster = start_cluster(nodes=1, replicas=1, disks=2)
     disk = mount_small_disks(cluster, 2 * RESERVED_BYTES)
+    (cluster.get_mount(0) / "file").write_bytes(b"content")
+    cluster.drain(0)
     cluster.kill("node-0")
     fill_disk(disk, 0)
     cluster.start("node-0")
+    assert (cluster.get_mount(1) / "file").read_bytes() == b"content"
+
+
+def test_a_node_without_space_to_start_names_the_cause(start_cluster):
+    cluster = start_cluster(nodes=1, replicas=1, disks=2)
+    disk = mount_small_disks(cluster, 2 * RESERVED_BYTES)
+    (cluster.get_mount(0) / "file").write_bytes(b"content")
+    cluster.drain(0)
+    cluster.kill("node-0")
+    (disk / "store" / "BALLAST").unlink(missing_ok=True)
+    fill_disk(disk, 0)
+    for path in disk.glob("store/LOG*"):  # Their rotation would free space.
+        path.rename(disk / path.name)
+    result = run_hivefs("cluster", "start", cluster.directory, "node-0", check=False)
+    assert "free space on its disk, and start again" in result.stderr
+    (disk / "filler").unlink()
+    cluster.start("node-0")
+    assert (cluster.get_mount(1) / "file").read_bytes() == b"content"
