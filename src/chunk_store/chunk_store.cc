@@ -89,7 +89,10 @@ class ChunkStoreImpl final : public ChunkStore {
         co_await SleepFor(kMaintenanceInterval);
         node_.containers.SetStoreWorkspace(store_.GetWorkspaceBytes());
         co_await compactor_.CheckpointContainers();
-        if (compaction_scope_.size() == 0) compaction_scope_.Spawn(compactor_.RunPass(false));
+        if (compaction_scope_.size() == 0) {
+          compaction_scope_.Spawn(
+              [this]() -> Task<> { std::ignore = co_await compactor_.RunPass(false); });
+        }
         if (node_.runs.IsRemovalDue())
           co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
       }
@@ -141,14 +144,16 @@ class ChunkStoreImpl final : public ChunkStore {
   Task<Result<SettleChunksReply>> Settle(bool scrubs) {
     if (scrubs) node_.containers.CloseFiles();
     const uint64_t adopted_count = verifier_.GetAdoptedCount();
-    Status status = co_await RepairAndCompact(scrubs);
-    // A copy that was adopted after the repairs can be surplus.
-    if (status.ok() && verifier_.GetAdoptedCount() != adopted_count)
-      status = co_await RepairAndCompact(/*scrubs=*/false);
+    Status compaction;
+    Status status = co_await RepairAndCompact(scrubs, compaction);
+    // A copy that was adopted after the repairs can be surplus. One that compaction has found
+    // damaged keeps its container until its repair.
+    if (status.ok() && (verifier_.GetAdoptedCount() != adopted_count || !compaction.ok()))
+      status = co_await RepairAndCompact(/*scrubs=*/false, compaction);
     // Compaction may have made space for further repairs, which may free further containers.
     for (bool has_progressed = true; has_progressed && status.code() == ErrorCode::kNoSpace;) {
       const uint64_t repaired_bytes = node_.GetCounters().repaired_bytes;
-      status = co_await RepairAndCompact(/*scrubs=*/false);
+      status = co_await RepairAndCompact(/*scrubs=*/false, compaction);
       has_progressed = node_.GetCounters().repaired_bytes != repaired_bytes;
     }
     for (const ShardId id : registry_.ListShards()) {  // In turn, since a merge needs disk space.
@@ -158,6 +163,8 @@ class ChunkStoreImpl final : public ChunkStore {
       });
     }
     co_await node_.runs.RemoveGarbage(compactor_.FlushShardWrites());
+    if (status.ok()) status = compaction;
+    if (status.ok()) status = CheckJournalReserve();
     SettleChunksReply reply{.error = std::string(status.message()), .node = node_.options.node};
     const ChunkNodeStatistics statistics = co_await GetStatistics();
     for (const ChunkShardStatistics& shard : statistics.shards)
@@ -165,11 +172,20 @@ class ChunkStoreImpl final : public ChunkStore {
     co_return reply;
   }
 
+  // A removal that waits behind a refused upload is not committed, so GC has not seen it.
+  Status CheckJournalReserve() {
+    if (registry_.ListShards().empty() || node_.containers.GetSpace().uploadable_bytes > 0)
+      return {};
+    return {ErrorCode::kNoSpace,
+            "its reserve is still exhausted, so changes can wait in the journals of hosts, "
+            "removals included; run it again, delete more files, or add space"};
+  }
+
   // Returns the error of some replica, and prefers kNoSpace.
-  Task<Status> RepairAndCompact(bool scrubs) {
+  Task<Status> RepairAndCompact(bool scrubs, Status& compaction) {
     const std::vector<std::optional<Status>> outcomes = co_await registry_.RunOnAllShards(
         [scrubs](ChunkShard& shard) { return shard.Settle(scrubs); });
-    co_await compactor_.RunPass(/*is_urgent=*/true, /*verifies_all=*/scrubs);
+    compaction = co_await compactor_.RunPass(/*is_urgent=*/true, /*verifies_all=*/scrubs);
     co_await AwaitFor(kEpochAfterLossTimeout, verifier_.RecordEpochAfterLosses());
     Status status;
     for (const std::optional<Status>& outcome : outcomes) {

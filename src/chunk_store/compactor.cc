@@ -121,7 +121,7 @@ Task<> ContainerCompactor::CheckpointContainers() {
   }
 }
 
-Task<> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
+Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   urgent_pass_count_ += is_urgent ? 1 : 0;
   const absl::Cleanup end_urgency = [&] { urgent_pass_count_ -= is_urgent ? 1 : 0; };
   const Semaphore::Permit lock = co_await mutex_.Acquire();
@@ -143,7 +143,14 @@ Task<> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
     return container.is_pinned || verifier_.IsVerified(container.id) ||
            (!verifies_all && !IsDue(container, max_live_fraction));
   });
+  std::vector<ContainerSummary> unverified_due = unverified;
+  std::erase_if(unverified_due, [&](const ContainerSummary& container) {
+    return !IsDue(container, max_live_fraction);
+  });
   if (!unverified.empty()) co_await VerifyContainers(std::move(unverified), is_urgent);
+  std::erase_if(unverified_due, [this](const ContainerSummary& container) {
+    return verifier_.IsVerified(container.id);
+  });
 
   std::vector<ContainerSummary> due = node_.containers.ListContainers();
   std::erase_if(due, [&](const ContainerSummary& container) {
@@ -175,6 +182,14 @@ Task<> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
   std::erase_if(retry_times_, [](const auto& retry) { return retry.second <= GetTime(); });
   std::erase_if(evacuated_containers_,
                 [this](ContainerId id) { return !retry_times_.contains(id); });
+  const size_t remaining_count =
+      unverified_due.size() + std::ranges::count_if(due, [this](const ContainerSummary& container) {
+        return node_.containers.IsAvailable(container.id);
+      });
+  if (remaining_count == 0) co_return Status();
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "{} containers with garbage could not be compacted; run it again, and see the node's log",
+                      remaining_count);
 }
 
 bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_live_fraction) const {

@@ -30,7 +30,8 @@ class ContainerCompactor {
   Task<> CheckpointContainers();
   // Passes run one at a time. An urgent one has no rate limit and a lower garbage threshold, and
   // includes the open containers. `verifies_all` also verifies the containers that are not due.
-  Task<> RunPass(bool is_urgent, bool verifies_all = false);
+  // Fails if a container that was due remains.
+  Task<Status> RunPass(bool is_urgent, bool verifies_all = false);
   // Makes the earlier writes of all shards durable. False if that fails or a shard is not open.
   Task<bool> FlushShardWrites();
   // While it is held, no record moves and no container is removed.

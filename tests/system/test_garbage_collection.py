@@ -10,6 +10,7 @@ import pytest
 
 from harness.commands import wait_until
 from harness.files import KIB, MIB, generate_bytes, write_file
+from harness.offline_writes import open_while_partitioned, write_durably
 
 BLOCK_SIZE = 4 * KIB
 NEW_DATA_SIZE = 512 * KIB
@@ -190,3 +191,17 @@ def test_space_returns_after_duplicates_were_written_between_power_cuts(start_cl
     wait_until(lambda: os.statvfs(mounts[0]).f_bfree == initial_free_blocks)
     cluster.down()
     assert measure_node_disk_bytes(cluster) < initial_disk_bytes + MIB
+
+
+def test_gc_fails_while_the_reserve_stays_exhausted(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, node_capacity="16MiB", fault_injection=True)
+    with open_while_partitioned(cluster, ["file"]) as descriptors:
+        write_durably(descriptors["file"], generate_bytes(24 * MIB))
+    cluster.start("host-0")
+    wait_until(
+        lambda: "reserve is still exhausted" in cluster.run_admin("gc", "--wait", check=False).stderr
+    )
+    assert cluster.run_admin("gc", "--wait", check=False).returncode == 1
+    (cluster.get_mount(0) / "file").unlink()
+    wait_until(lambda: cluster.run_admin("gc", "--wait", check=False).returncode == 0)
+    assert cluster.get_status()["available_bytes"] > 0

@@ -93,6 +93,23 @@ TEST_P(FullPoolRepairTest, CompactionWithReadErrorsStaysWithinTheCapacity) {
   ExpectRecovered();
 }
 
+TEST_P(FullPoolRepairTest, SettlingReportsAContainerThatCannotBeCompacted) {
+  StartPool();
+  const TestChunks chunks = MakeChunks(40);
+  chunks_ = {chunks.front()};
+  ReferenceChunks(chunks_);
+  ReleaseReferences(ReferenceAndStore(chunks));
+  auto& inject_error = nodes_[1]->disk().options().inject_error;
+  inject_error = [](SimulatedFileOperation operation, const std::string& path) {
+    return operation == SimulatedFileOperation::kWrite && path.ends_with(".chunks") ? EIO : 0;
+  };
+  EXPECT_THAT(ListSettleProblems(),
+              testing::ElementsAre(testing::HasSubstr("could not be compacted")));
+  inject_error = nullptr;
+  simulator_.RunFor(5s);
+  ExpectRecovered();
+}
+
 TEST_P(FullPoolRepairTest, WipedNodeIsRefilled) {
   FillPool({.chunk_shard_count = 6});
   nodes_[1]->Kill();
