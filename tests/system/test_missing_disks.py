@@ -154,7 +154,7 @@ def test_emptied_directories_take_no_writes_until_they_are_removed(start_cluster
 
 
 def test_idle_pool_frees_the_containers_of_a_restarted_node(start_cluster):
-    cluster, hashes = start_filled_cluster(start_cluster)
+    cluster, hashes = start_filled_cluster(start_cluster, gc_interval="5s")
     cluster.up()
     cluster.wait_until_healthy()
     cluster.kill("node-2")
