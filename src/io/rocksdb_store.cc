@@ -5,8 +5,11 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
 
 #include "io/missing_file.h"
 #include "io/rocksdb_block_loads.h"
@@ -16,6 +19,20 @@
 
 namespace hivefs {
 namespace {
+
+// Writes to the process's log. RocksDB's own logger fails an assertion on a full disk.
+class RocksDbLogger final : public rocksdb::Logger {
+ public:
+  RocksDbLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> message{};
+    std::ignore = std::vsnprintf(message.data(), message.size(), format, arguments);
+    spdlog::info("key-value store: {}", message.data());
+  }
+};
 
 rocksdb::Options MakeOptions(uint64_t memory_bytes) {
   constexpr int kWriteBufferCount = 3;
@@ -41,9 +58,7 @@ rocksdb::Options MakeOptions(uint64_t memory_bytes) {
   options.max_file_opening_threads = 4;
   options.max_manifest_file_size = 16 * kMiB;
   options.allow_fallocate = false;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = 4 * kMiB;
+  options.info_log = std::make_shared<RocksDbLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   if (RocksDbBlockLoadCounter::kIsNeeded) {

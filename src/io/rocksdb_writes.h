@@ -10,7 +10,7 @@
 namespace hivefs {
 
 // Routes RocksDB's writes and directory changes through a BlockingDisk, and records the synced
-// length of the MANIFEST. Its lock file and its diagnostic log are not covered.
+// length of the MANIFEST. Its lock file is not covered.
 class RocksDbWriteAdapter final : public rocksdb::FileSystemWrapper {
  public:
   RocksDbWriteAdapter(const std::shared_ptr<FileSystem>& files, BlockingDisk& disk,

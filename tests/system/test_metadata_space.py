@@ -148,8 +148,6 @@ def test_a_node_without_space_to_start_names_the_cause(start_cluster):
     cluster.kill("node-0")
     (disk / "store" / "BALLAST").unlink(missing_ok=True)
     fill_disk(disk, 0)
-    for path in disk.glob("store/LOG*"):  # Their rotation would free space.
-        path.rename(disk / path.name)
     result = run_hivefs("cluster", "start", cluster.directory, "node-0", check=False)
     assert "free space on its disk, and start again" in result.stderr
     (disk / "filler").unlink()
