@@ -72,6 +72,22 @@ def test_the_reserve_admits_no_clones(start_cluster):
             os.copy_file_range(source.fileno(), clone.fileno(), 4 * MIB)
 
 
+def test_the_reserve_admits_no_holes(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, replicas=1, metadata_shards=1, disks=2)
+    disk = mount_small_disks(cluster, 8 * RESERVED_BYTES)
+    path = cluster.get_mount(0) / "image"
+    path.write_bytes(os.urandom(MIB))
+    cluster.drain(0)
+    with open(path, "r+b", buffering=0) as image:
+        fill_disk(disk, RESERVED_BYTES * 5 // 8)
+        wait_until_xattrs_are_refused(image.fileno())
+        result = run_command("fallocate", "-p", "-o8K", "-l4K", path, check=False)
+        assert "No space" in result.stderr
+        with pytest.raises(OSError, match="No space"):
+            os.pwrite(image.fileno(), bytes(4096), 65536)
+        image.truncate(0)
+
+
 def test_an_outdated_refusal_does_not_block_a_disconnected_host(start_cluster):
     cluster = start_cluster(nodes=1, hosts=1, metadata_shards=1, disks=2, fault_injection=True)
     disk = mount_small_disks(cluster, 8 * RESERVED_BYTES)

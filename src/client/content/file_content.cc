@@ -112,8 +112,11 @@ Task<Status> FileContent::WaitForCapacity(uint64_t byte_count) {
   HIVEFS_CO_TRY(co_await pipeline_.session().WaitForWriteCapacity(GetShard(), view_->backlog_bytes,
                                                                   blocks_commits));
   HIVEFS_CO_TRY(CheckNotAbandoned());
-  if (byte_count == 0 || !pipeline_.IsPoolFull()) co_return Status();
-  co_return Status::FromErrno(ENOSPC, "the pool is full");
+  if (byte_count == 0) co_return Status();
+  if (pipeline_.IsPoolFull()) co_return Status::FromErrno(ENOSPC, "the pool is full");
+  // Zeros split extents, but make no Offer that could report a full pool.
+  HIVEFS_CO_TRY(co_await pipeline_.CheckMetadataSpace(view_->GetInode()));
+  co_return CheckNotAbandoned();
 }
 
 Status FileContent::CheckWritable() const {

@@ -94,6 +94,8 @@ Task<Status> FileIo::Allocate(OpenFilePointer file, int mode, uint64_t offset, u
     co_return Status::FromErrno(EOPNOTSUPP);
   }
   HIVEFS_CO_TRY(CheckRange(offset, length));
+  if ((mode & kZeroingModes) != 0)
+    HIVEFS_CO_TRY(co_await host_.pipeline->CheckMetadataSpace(file->inode->id()));
   HIVEFS_CO_TRY(co_await PrepareChange(file, 0, interrupt, std::move(prepare)));
   HIVEFS_CO_TRY(BeginCommit(interrupt));
   HostInode& inode = *file->inode;
