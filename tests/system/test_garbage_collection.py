@@ -205,3 +205,19 @@ def test_gc_fails_while_the_reserve_stays_exhausted(start_cluster):
     (cluster.get_mount(0) / "file").unlink()
     wait_until(lambda: cluster.run_admin("gc", "--wait", check=False).returncode == 0)
     assert cluster.get_status()["available_bytes"] > 0
+
+
+def test_rechunking_leaves_the_reserve_for_journaled_data(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, node_capacity="192MiB")
+    path = cluster.get_mount(0) / "image"
+    content = bytearray(os.urandom(120 * MIB))
+    path.write_bytes(content)
+    cluster.drain(0)
+    with open(path, "r+b", buffering=0) as image:
+        for offset in range(0, len(content), 64 * KIB):
+            content[offset : offset + BLOCK_SIZE] = block = os.urandom(BLOCK_SIZE)
+            os.pwrite(image.fileno(), block, offset)
+    cluster.drain(0)
+    cluster.collect_garbage()
+    assert "is full" not in cluster.read_log("node-0")
+    assert path.read_bytes() == content

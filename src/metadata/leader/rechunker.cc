@@ -325,6 +325,8 @@ Task<Status> Rechunker::FlushStream(Stream& stream, bool is_final) {
       co_return MakeError(ErrorCode::kConflict, "inode {} needs new chunks at offset {}",
                           stream.inode, range.offset);
     }
+  } else if (uploader_.IsPoolFull()) {
+    co_return Status(ErrorCode::kConflict, "the pool's reserve is for journaled data");
   }
   const Status status = co_await PushRange(stream, std::move(range), std::move(chunks));
   // A new mount epoch releases the Prepare and restarts the ids, whatever has committed.
