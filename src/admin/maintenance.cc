@@ -61,6 +61,7 @@ Task<Result<SettleOutcome>> SettlePool(ShardRouter& router, bool scrubs, StepCal
   HIVEFS_CO_TRY(co_await router.Call(kControlShard, RunGcRequest{}));
   SettleOutcome outcome;
   // A replica that moves meanwhile leaves garbage behind, so the nodes then settle again.
+  bool may_repeat = true;
   for (uint64_t settled_version = 0;;) {
     const ShardMap map = HIVEFS_CO_TRY(
         co_await WaitForPlacement(router, report_step, &CheckPlacementReply::is_settled));
@@ -68,8 +69,14 @@ Task<Result<SettleOutcome>> SettlePool(ShardRouter& router, bool scrubs, StepCal
     report_step(scrubs ? "scrubbing, repairing and compacting" : "repairing and compacting");
     std::vector<Task<Result<SettleChunksReply>>> calls;
     calls.reserve(map.nodes.size());
-    for (const NodeInfo& node : map.nodes)
-      calls.push_back(SettleNode(router.GetEndpoint(), node, scrubs));
+    bool is_last_reply_clean = false;
+    const auto settle_node = [&](NodeInfo node) -> Task<Result<SettleChunksReply>> {
+      Result<SettleChunksReply> reply =
+          co_await SettleNode(router.GetEndpoint(), std::move(node), scrubs);
+      is_last_reply_clean = reply.ok() && reply->error.empty();
+      co_return reply;
+    };
+    for (const NodeInfo& node : map.nodes) calls.push_back(settle_node(node));
     const std::vector<Result<SettleChunksReply>> replies = co_await AwaitAll(std::move(calls));
     outcome = {};
     for (size_t index = 0; index < replies.size(); ++index) {
@@ -85,6 +92,12 @@ Task<Result<SettleOutcome>> SettlePool(ShardRouter& router, bool scrubs, StepCal
         HIVEFS_CO_TRY(replies[index].status().WithContext(node.name));
         AddNodeProblems(node.name, *replies[index], outcome.problems);
       }
+    }
+    // The others may have timed out waiting for the node that replied last.
+    if (is_last_reply_clean && outcome.down_nodes.empty() &&
+        std::ranges::any_of(replies, [](const auto& reply) { return reply.ok() && !reply->error.empty(); }) &&
+        std::exchange(may_repeat, false)) {
+      settled_version = 0;
     }
     if (settled_version == 0) co_await SleepFor(kPollInterval);
   }

@@ -110,6 +110,17 @@ TEST_P(FullPoolRepairTest, SettlingReportsAContainerThatCannotBeCompacted) {
   ExpectRecovered();
 }
 
+TEST_P(FullPoolRepairTest, SettlingOutlastsTheRepairsOfASlowNode) {
+  StartPool({.node_count = 5, .chunk_shard_count = 6});
+  simulator_.RunFor(10s);
+  nodes_[1]->Kill();
+  for (int count = 0; count < 4; ++count) ReferenceAndStore(MakeChunks(32, 64 * kKiB));
+  simulator_.fabric().LimitReceiveRate(nodes_[1]->name(), 128 * kKiB);
+  StartNode(1);
+  simulator_.RunFor(5s);
+  EXPECT_THAT(ListSettleProblems(), testing::IsEmpty());
+}
+
 TEST_P(FullPoolRepairTest, WipedNodeIsRefilled) {
   FillPool({.chunk_shard_count = 6});
   nodes_[1]->Kill();
