@@ -34,6 +34,8 @@ struct ChunkIndexSummary {
   CandidateQueue released;  // Chunks whose count has reached 0, and condemned ones.
   CandidateQueue uploaded;  // Chunks that were stored with count 0.
   uint64_t sweep_end = 1;   // The running sweep takes the batches of `released` before this one.
+
+  bool IsRecounting() const { return swept_epoch < recount_epoch; }
 };
 
 // The replicated state of a chunk shard: which chunks are stored, their reference counts and the

@@ -114,7 +114,8 @@ ChunkShardStatistics ChunkShard::GetStatistics() {
       .is_complete = has_caught_up_ && repairer_.IsComplete(),
       .applied_index = context_.replica.GetAppliedIndex(),
       .data_loss_count = context_.replica.GetDataLossCount(),
-      .loss_scan = context_.loss_scan};
+      .loss_scan = context_.loss_scan,
+      .is_recounting = summary.IsRecounting()};
 }
 
 Task<Status> ChunkShard::Settle(bool scrubs) {

@@ -29,6 +29,11 @@ struct EpochAfterLoss {
   uint64_t epoch = 0;
 };
 
+// A recount raises swept_epoch before it has delivered any count.
+bool HasCountedEpoch(const ChunkShardStatistics& shard, uint64_t epoch) {
+  return shard.swept_epoch >= epoch && !shard.is_recounting;
+}
+
 std::vector<ChunkHash> GetRecordHashes(const Records& records) {
   std::vector<ChunkHash> hashes(records.size());
   std::ranges::transform(records, hashes.begin(), &ScannedRecord::hash);
@@ -125,7 +130,7 @@ Task<Result<uint64_t>> AdoptBatchForLeader(ChunkShardContext& shard, Records rec
   const auto lookup =
       HIVEFS_CO_TRY(co_await router.Call(shard.id, request, GetTime() + kLeaderTimeout));
   const auto after = HIVEFS_CO_TRY(co_await FetchLeaderStatistics(router, shard.id));
-  if (before.swept_epoch < required_epoch || before.data_loss_count != after.data_loss_count ||
+  if (!HasCountedEpoch(before, required_epoch) || before.data_loss_count != after.data_loss_count ||
       lookup.entries.size() != records.size()) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "the leader of shard {} lacks the counts of epoch {}", shard.id,
@@ -164,8 +169,9 @@ Task<Result<uint64_t>> AdoptShardRecords(ChunkShardContext& shard, Records recor
     const std::span batch = remaining.first(std::min(remaining.size(), kBatchRecordCount));
     remaining = remaining.subspan(batch.size());
     // A leaving replica receives no more entries, so the leader's index decides instead.
+    const ChunkIndexSummary& summary = shard.index.GetSummary();
     const bool is_outdated =
-        shard.IsLeaving() || shard.index.GetSummary().swept_epoch < required_epoch;
+        shard.IsLeaving() || summary.swept_epoch < required_epoch || summary.IsRecounting();
     auto adoption = evidence == Evidence::kGarbage && is_outdated
                         ? AdoptBatchForLeader(shard, {batch.begin(), batch.end()}, required_epoch)
                         : AdoptBatch(shard, {batch.begin(), batch.end()}, evidence);
@@ -211,7 +217,7 @@ Task<Evidence> ContainerVerifier::GetEvidence() {
     if (!is_leaving && shard->applied_index <= kRaftBootstrapPosition.index)
       co_return Evidence::kNone;
     if (is_leaving) leaving_shards.insert(shard->shard);
-    is_current = is_current && (is_leaving || shard->swept_epoch >= required_epoch_);
+    is_current = is_current && (is_leaving || HasCountedEpoch(*shard, required_epoch_));
     lacks_copies = lacks_copies || is_leaving || shard->repair_count > 0;
   }
   if (is_current) is_current = co_await HaveLeadersSwept(leaving_shards, required_epoch_);
@@ -222,7 +228,7 @@ Task<Evidence> ContainerVerifier::GetEvidence() {
 Task<bool> ContainerVerifier::HaveLeadersSwept(std::set<ShardId> shards, uint64_t epoch) {
   for (const ShardId shard : shards) {
     const Result<ChunkShardStatistics> leader = co_await FetchLeaderStatistics(node_.router, shard);
-    if (!leader.ok() || leader->swept_epoch < epoch) co_return false;
+    if (!leader.ok() || !HasCountedEpoch(*leader, epoch)) co_return false;
   }
   co_return true;
 }

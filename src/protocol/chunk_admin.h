@@ -45,6 +45,7 @@ struct ChunkShardStatistics {
   uint64_t applied_index = 0;
   uint64_t data_loss_count = 0;  // See Replica::GetDataLossCount.
   LossScanResult loss_scan;
+  bool is_recounting = false;  // The reference counts are incomplete, whatever swept_epoch is.
 };
 
 // To the leader.

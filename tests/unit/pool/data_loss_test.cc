@@ -134,6 +134,32 @@ TEST_P(DataLossTest, AuditRightAfterAnAcceptedLossWaitsForTheRecount) {
   ASSERT_OK(Await(cluster_->router().Call(kControlShard, hold)));
 }
 
+TEST_P(DataLossTest, UnfinishedRecountFreesNoContainer) {
+  StartCluster({.node_count = 5, .replica_count = 1, .chunk_shard_count = 2});
+  const std::string content = random_.GenerateBytes(2 * kMiB);
+  WriteFile("/file", content);
+  RunEpoch();
+  const ShardInfo& shard = map_.chunk_shards.front();
+  SimulatedNode& holder = GetNode(shard.nodes.front());
+  holder.process().Kill();
+  ASSERT_OK(Await(holder.process().disk().OpenFile("/data/store.damaged", {.create = true})));
+  holder.Start();
+  simulator_.RunFor(10s);
+  // No epoch can be sealed without this node, so the requested recount receives no counts.
+  SimulatedNode& other_holder = GetNode(map_.chunk_shards.back().nodes.front());
+  other_holder.process().Kill();
+  AcceptDataLoss(shard.nodes.front());
+  ASSERT_FALSE(
+      Await(cluster_->router().Call(shard.id, CollectChunksRequest{10}, GetTime() + 10s)).ok());
+  simulator_.RunFor(10s);
+  const auto statistics = Await(cluster_->router().Call(shard.id, GetChunkShardStatisticsRequest{}));
+  ASSERT_EQ(statistics->swept_epoch, 9);
+  other_holder.Start();
+  simulator_.RunFor(20s);
+  ASSERT_OK(CollectGarbage());
+  ExpectFile("/file", content);
+}
+
 TEST_P(DataLossTest, RestoredFirstDiskDoesNotCostTheSoleCopiesOnTheSecond) {
   SimulatedClusterOptions options{.replica_count = 1, .chunk_shard_count = 1};
   options.node.data_directories.emplace_back("/second-disk");
