@@ -95,7 +95,8 @@ Task<Result<SettleOutcome>> SettlePool(ShardRouter& router, bool scrubs, StepCal
     }
     // The others may have timed out waiting for the node that replied last.
     if (is_last_reply_clean && outcome.down_nodes.empty() &&
-        std::ranges::any_of(replies, [](const auto& reply) { return reply.ok() && !reply->error.empty(); }) &&
+        std::ranges::any_of(
+            replies, [](const auto& reply) { return reply.ok() && !reply->error.empty(); }) &&
         std::exchange(may_repeat, false)) {
       settled_version = 0;
     }

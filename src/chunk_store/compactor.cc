@@ -187,9 +187,10 @@ Task<Status> ContainerCompactor::RunPass(bool is_urgent, bool verifies_all) {
         return node_.containers.IsAvailable(container.id);
       });
   if (remaining_count == 0) co_return Status();
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "{} containers with garbage could not be compacted; run it again, and see the node's log",
-                      remaining_count);
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      "{} containers with garbage could not be compacted; run it again, and see the node's log",
+      remaining_count);
 }
 
 bool ContainerCompactor::IsDue(const ContainerSummary& container, double max_live_fraction) const {

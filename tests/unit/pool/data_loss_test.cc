@@ -152,7 +152,8 @@ TEST_P(DataLossTest, UnfinishedRecountFreesNoContainer) {
   ASSERT_FALSE(
       Await(cluster_->router().Call(shard.id, CollectChunksRequest{10}, GetTime() + 10s)).ok());
   simulator_.RunFor(10s);
-  const auto statistics = Await(cluster_->router().Call(shard.id, GetChunkShardStatisticsRequest{}));
+  const auto statistics =
+      Await(cluster_->router().Call(shard.id, GetChunkShardStatisticsRequest{}));
   ASSERT_EQ(statistics->swept_epoch, 9);
   other_holder.Start();
   simulator_.RunFor(20s);
