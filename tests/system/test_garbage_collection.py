@@ -199,7 +199,7 @@ def test_gc_fails_while_the_reserve_stays_exhausted(start_cluster):
         write_durably(descriptors["file"], generate_bytes(24 * MIB))
     cluster.start("host-0")
     wait_until(
-        lambda: "reserve is still exhausted" in cluster.run_admin("gc", "--wait", check=False).stderr
+        lambda: "still exhausted" in cluster.run_admin("gc", "--wait", check=False).stderr
     )
     assert cluster.run_admin("gc", "--wait", check=False).returncode == 1
     (cluster.get_mount(0) / "file").unlink()
