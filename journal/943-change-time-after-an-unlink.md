@@ -1,15 +1,15 @@
-# A file's change time moves back after the removal of one of its links (open)
+# A file's change time moves back after the removal of one of its links (partly open)
 
 **Found by** an independent tester (a model). A host writes a file, and within a second removes or replaces another link of it, in a directory that it does not own.
 Once the write commits, the change time falls back to that of the write.
 
-**Cause.** A removal does not wait for the file's uploads, and the write's record assigns its own, earlier time.
+**Cause.** A removal did not wait for the file's uploads, and the write's record assigns its own, earlier time.
 
-**No fix was built.** These options are known:
+**Fix.** If the file has several links, the request first waits for its writes, as `link` does under the same locks. An error of that wait does not fail the removal.
 
-| Option | Drawback |
-|---|---|
-| Apply the later of the two times | It changes the effect of a log entry, and so needs a [new format](../docs/formats/evolution.md). It must still reset a future time ([411](411-clock-read-before-a-wait.md)). |
-| The removal waits for the writes | It would hold the directory's lock during an upload, and fail in a full pool. |
+**Cost.** Such a removal holds its directory during the upload, also while the chunks cannot be stored. If the pool becomes full meanwhile, it continues after up to 6 s.
 
-**Test.** `test_the_commit_of_a_write_keeps_the_change_time_of_a_later_unlink` is expected to fail.
+**Still open.** In a full pool the removal does not wait, because it may be what frees the space. To apply the later of the two times would change the effect of a log entry,
+and so needs a [new format](../docs/formats/evolution.md). It must still reset a future time ([411](411-clock-read-before-a-wait.md)).
+
+**Tests.** `test_link_removals.py`. `test_a_write_that_a_full_pool_delays_keeps_the_change_time_of_a_later_unlink` is expected to fail.

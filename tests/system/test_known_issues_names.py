@@ -20,6 +20,7 @@ from harness.posix import (
     requires_root,
 )
 from test_delayed_callers import SPINNER, delay_request, start_real_time_process
+from test_link_removals import remove_link_in_full_pool
 
 MODE_CALLER = """
 import os
@@ -123,12 +124,23 @@ def test_a_stopped_mount_leaves_no_outdated_mode(cluster, mounts):
 
 
 @pytest.mark.xfail(reason="the write's record assigns its earlier time", strict=False)
-def test_the_commit_of_a_write_keeps_the_change_time_of_a_later_unlink(cluster, mounts):
-    path = mounts[0] / "file"
-    path.touch()
-    os.link(path, mounts[0] / "link")
-    path.write_bytes(b"data")
-    (mounts[0] / "link").unlink()
-    change_time = path.stat().st_ctime_ns
+def test_a_write_that_a_full_pool_delays_keeps_the_change_time_of_a_later_unlink(start_cluster):
+    cluster = remove_link_in_full_pool(start_cluster)
+    change_time = (cluster.get_mount(0) / "file").stat().st_ctime_ns
+    (cluster.get_mount(1) / "filler").unlink()
+    cluster.drain(1)
+    cluster.collect_garbage()
     cluster.drain(0)
-    assert (mounts[1] / "file").stat().st_ctime_ns == change_time
+    assert (cluster.get_mount(1) / "file").stat().st_ctime_ns == change_time
+
+
+@pytest.mark.xfail(reason="the kernel sends no FLUSH for that descriptor", strict=False)
+def test_the_close_of_a_reader_ends_the_lock_of_another_descriptor(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
+    with (
+        open_descriptor(remote_path, os.O_RDWR | os.O_CREAT) as remote,
+        open_descriptor(path, os.O_RDWR) as writer,
+    ):
+        with open_descriptor(path, os.O_RDONLY):
+            fcntl.lockf(writer, fcntl.LOCK_EX)
+        fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -417,7 +417,13 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
   }
   std::map<InodeId, LeaseCache::InterestPointer> interests;
   for (const HostInodePointer& inode : participants) {
-    // Writes commute with the request, so a removal does not wait for uploads.
+    // A write's record assigns its own change time, so it must precede the request if the file
+    // keeps a link. A failure must not prevent a removal, which may free the space for that record.
+    if (!inode->directory && inode->IsOwned() && inode->state.attributes.link_count > 1 &&
+        !host_.pipeline->IsPoolFull()) {
+      std::ignore = co_await host_.DrainInode(inode);
+    }
+    // Otherwise writes commute with the request, so a removal does not wait for uploads.
     if (inode->directory ? awaits_directories
                          : !host_.pipeline->IsCommitted(inode->id(), inode->last_name_sequence)) {
       HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilCommitted(inode->id()));
