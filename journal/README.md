@@ -499,6 +499,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [954](954-rechunking-exhausted-the-reserve.md) Re-chunking exhausted the reserve
 - [955](955-gc-failed-beside-a-slow-node.md) `gc --wait` failed after a slow node had settled
 - [956](956-recount-passed-for-a-swept-epoch.md) A recount passed for a swept epoch, and intact chunks were deleted
+- [957](957-idle-pool-test-raced-the-gc-interval.md) A test raced the GC interval
 - [900](900-truncation-beside-a-truncating-open.md) A truncation beside an `O_TRUNC` open left the old bytes readable
 - [901](901-estale-during-an-outage.md) A path walk got `ESTALE` because a `rename` waited for the hive
 - [910](910-revocation-with-a-detached-disk.md) A revocation during a detachment of the first disk lapsed at the next start

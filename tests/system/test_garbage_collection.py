@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -207,7 +208,8 @@ def test_gc_fails_while_the_reserve_stays_exhausted(start_cluster):
     assert cluster.get_status()["available_bytes"] > 0
 
 
-def test_rechunking_leaves_the_reserve_for_journaled_data(start_cluster):
+def start_cluster_with_fragmented_image(start_cluster):
+    """Returns the cluster, and the path and content of a file larger than its free space."""
     cluster = start_cluster(nodes=1, hosts=1, node_capacity="192MiB")
     path = cluster.get_mount(0) / "image"
     content = bytearray(os.urandom(120 * MIB))
@@ -218,6 +220,20 @@ def test_rechunking_leaves_the_reserve_for_journaled_data(start_cluster):
             content[offset : offset + BLOCK_SIZE] = block = os.urandom(BLOCK_SIZE)
             os.pwrite(image.fileno(), block, offset)
     cluster.drain(0)
+    return cluster, path, content
+
+
+def test_rechunking_leaves_the_reserve_for_journaled_data(start_cluster):
+    cluster, path, content = start_cluster_with_fragmented_image(start_cluster)
     cluster.collect_garbage()
     assert "is full" not in cluster.read_log("node-0")
     assert path.read_bytes() == content
+
+
+@pytest.mark.xfail(reason="re-chunking stops only once the pool is full", strict=False)
+def test_rechunking_leaves_space_for_writers(start_cluster):
+    cluster, _, _ = start_cluster_with_fragmented_image(start_cluster)
+    with ThreadPoolExecutor() as executor:
+        collection = executor.submit(cluster.collect_garbage)
+        while not collection.done():
+            assert cluster.get_status()["available_bytes"] > 0
