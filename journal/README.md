@@ -495,6 +495,7 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [932](932-appended-disk-leaves-the-pool-full.md) An appended disk left the pool full
 - [950](950-start-on-a-full-first-disk.md) A node aborted at its start on a full first disk
 - [951](951-gc-exit-status-in-an-exhausted-pool.md) `gc --wait` exited 0 and freed nothing
+- [952](952-late-space-reports.md) A slow node counts as having unlimited space (open)
 - [953](953-holes-filled-the-first-disks.md) Holes filled the first disks
 - [954](954-rechunking-exhausted-the-reserve.md) Re-chunking exhausted the reserve
 - [955](955-gc-failed-beside-a-slow-node.md) `gc --wait` failed after a slow node had settled

@@ -111,6 +111,16 @@ def test_an_outdated_refusal_does_not_block_a_disconnected_host(start_cluster):
             cluster.heal("host-0")
 
 
+@pytest.mark.xfail(reason="a leader drops a space report that takes over 300 ms", strict=False)
+def test_a_late_space_report_refuses_metadata(start_cluster):
+    cluster = start_cluster(hosts=1, metadata_shards=1, disks=2, fault_injection=True)
+    disk = mount_small_disks(cluster, 8 * RESERVED_BYTES)
+    cluster.run_cluster_command("partition", "node-0", delay_ms=200)
+    fill_disk(disk, RESERVED_BYTES * 5 // 8)
+    with pytest.raises(OSError, match="No space"):
+        wait_until(lambda: os.setxattr(cluster.get_mount(0), "user.name", b"value"), timeout=8)
+
+
 def test_an_appended_disk_frees_the_reserve_of_the_first_disk(start_cluster):
     cluster = start_cluster(nodes=1, replicas=1, metadata_shards=1, disks=2)
     disk = mount_small_disks(cluster, 8 * RESERVED_BYTES, 4 * RESERVED_BYTES)
