@@ -520,3 +520,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [963](963-sole-peer-timeout-outlasted-its-reason.md) The timeout for a sole peer outlasted its reason
 - [943](943-change-time-after-an-unlink.md) A file's change time moves back after the removal of one of its links (partly open)
 - [944](944-close-of-a-reader-keeps-locks.md) The close of a read-only descriptor keeps the locks of other descriptors (open)
+- [964](964-replaced-sole-voter-founded-an-empty-shard.md) A replaced sole voter founded an empty shard (partly open)

@@ -73,7 +73,8 @@ struct SyncNodeRequest {
   using Reply = NodeReport;
 
   uint64_t map_version = 0;
-  std::optional<ShardMap> map;  // Omitted if the node is known to have it.
+  std::optional<ShardMap> map;         // Omitted if the node is known to have it.
+  Extension<bool> are_shards_founded;  // A GC epoch has finished, which needs every shard.
 };
 
 struct MoveLeaderRequest {

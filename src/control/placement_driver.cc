@@ -266,8 +266,14 @@ Task<> PlacementDriver::PublishSlowMarks() {
   MoveLeadersFromSlowNodes(*map);
 }
 
+SyncNodeRequest PlacementDriver::MakeSyncRequest(uint64_t map_version) const {
+  return {.map_version = map_version,
+          .are_shards_founded = state_.gc_progress().finished_epoch > 0};
+}
+
 void PlacementDriver::SendMapToNodes(const ShardMap& map) {
-  const SyncNodeRequest request{map.version, map};
+  SyncNodeRequest request = MakeSyncRequest(map.version);
+  request.map = map;
   for (const NodeInfo& node : map.nodes)
     router_.GetEndpoint().Send(node.address, ShardId{}, request);
 }
@@ -297,7 +303,7 @@ Task<NodeReports> PlacementDriver::PollNodes() {
   const auto map = router_.GetShardMap();
   std::vector<Task<Result<NodeReport>>> calls;
   for (const NodeInfo& node : map->nodes) {
-    SyncNodeRequest request{.map_version = map->version};
+    SyncNodeRequest request = MakeSyncRequest(map->version);
     const auto report = reports_.find(node.id);
     if (report == reports_.end() || report->second.map_version != map->version) request.map = *map;
     calls.push_back(

@@ -45,6 +45,7 @@ class PlacementDriver {
   void MarkLostNodes(ShardMap& map) const;
   void MarkSlowNodes(ShardMap& map) const;
   Task<> PublishSlowMarks();
+  SyncNodeRequest MakeSyncRequest(uint64_t map_version) const;
   void SendMapToNodes(const ShardMap& map);
   void MoveLeadersFromSlowNodes(const ShardMap& map);
   void MoveLeadersToPreferredNodes(const ShardMap& map);

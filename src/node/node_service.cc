@@ -73,6 +73,7 @@ Task<Result<NodeReport>> NodeService::HandleRequest(GetNodeReportRequest /*reque
 
 Task<Result<NodeReport>> NodeService::HandleRequest(SyncNodeRequest request) {
   ShardRouter& router = *components_.router;
+  if (request.are_shards_founded.value_or(false)) components_.raft->RecordGroupsFounded();
   if (request.map) router.UpdateShardMap(*std::move(request.map));
   NodeReport report = HIVEFS_CO_TRY(co_await HandleRequest(GetNodeReportRequest{}));
   if (router.GetShardMap()->version == request.map_version) {

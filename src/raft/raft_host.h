@@ -85,6 +85,8 @@ class RaftHost {
   // leader has or will have this node as a member. Fails with kAlreadyExists if it is open.
   virtual Task<Status> OpenGroup(ShardId shard, std::vector<NodeId> initial_voters,
                                  StateMachineFactory factory) = 0;
+  // Every group has run before. Later calls of OpenGroup act as with `has_held_replicas`.
+  virtual void RecordGroupsFounded() = 0;
   // Succeeds if a leader of `shard` confirms that this node is no voter, and that its log has every
   // entry that the stored replica has committed, or that the operator has accepted their loss. An
   // open replica whose log has forked from the leader's stops. A round trip is added to `deadline`.

@@ -186,6 +186,12 @@ TEST_P(ControlShardTest, SoleReplicaRecountsItsReferencesAfterARestoreOrAWipe) {
   ExpectFileOnNewHost();
 
   replace_disk({});
+  const auto confirm_disk = [&](bool accept_data_loss) {
+    return Await(cluster_->router().GetEndpoint().Call(holder.GetInfo().address, {},
+                                                       ConfirmDiskRequest{accept_data_loss}));
+  };
+  EXPECT_EQ(confirm_disk(false).status().code(), ErrorCode::kFailedPrecondition);
+  ASSERT_OK(confirm_disk(true));
   EXPECT_FALSE(audit().IsClean());
   write_file("/copy", content_);
   EXPECT_TRUE(audit().IsClean());
