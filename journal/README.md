@@ -521,3 +521,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [943](943-change-time-after-an-unlink.md) A file's change time moves back after the removal of one of its links (partly open)
 - [944](944-close-of-a-reader-keeps-locks.md) The close of a read-only descriptor keeps the locks of other descriptors (open)
 - [964](964-replaced-sole-voter-founded-an-empty-shard.md) A replaced sole voter founded an empty shard (partly open)
+- [996](996-disk-busy-after-the-node-ended.md) A test's `umount` of a stopped node's disk got `EBUSY`

@@ -105,7 +105,7 @@ def test_node_writes_nothing_under_an_unused_mount_point(start_cluster, disk):
     run_command("mount", "-t", "tmpfs", "disk", mount_point)
     assert_intact(cluster, hashes)
     cluster.kill("node-0")
-    run_command("umount", mount_point)
+    run_command("umount", "--lazy", mount_point)  # Its io_uring can outlive the process.
 
     start = run_hivefs("cluster", "start", cluster.directory, "node-0", check=False)
     assert "is not mounted" in cluster.read_log("node-0")

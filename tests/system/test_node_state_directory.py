@@ -19,7 +19,7 @@ STATE_DIRECTORY=$2 "$0" node run --config config/node-0/node.toml &
 until compgen -G "$2/*.authority"; do kill -0 $!; sleep 0.1; done
 kill $!
 wait
-umount node-0
+umount --lazy node-0  # The kernel releases the files of an io_uring after its process has ended.
 timeout 10 "$0" node run --config config/node-0/node.toml
 """
 
