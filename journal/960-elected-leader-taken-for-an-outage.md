@@ -16,3 +16,6 @@ So the host sent its whole upload to each replica in turn, also over the slow li
 The commits in flight still take [over 10 s](373-two-delays-that-remain.md).
 
 **Tests.** `ASlowNodeStoresChunksWhenAnotherNodeFails` has its original check of the writers' rate again, with no exemption. It also requires the rate of stored bytes, and that no journal fills. `ShardMonitorTest` has the timeouts.
+
+**Measured by an independent tester (a model).** With one node down and 50 to 200 KiB/s to a needed voter, writers stall for at least 20 s
+in 15 of 15 runs. Before, 5 of 15 runs stalled for only 4 to 7 s, and the others for about 29 s.

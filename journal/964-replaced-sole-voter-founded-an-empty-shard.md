@@ -15,3 +15,6 @@ If so, an absent replica counts as lost, and its shard waits with `majority_lost
 **Test.** `test_a_replaced_node_founds_no_empty_shard`. Its case without an epoch is an expected failure.
 Two older tests emptied the only replica of a chunk shard and expected it to serve unasked, which is this bug: `SoleReplicaRecountsItsReferencesAfterARestoreOrAWipe`, and the reinstalled case of
 `test_first_node_from_before_the_growth_joins_the_running_nodes`. Both now require that it waits, accept the loss, and then make all their earlier checks.
+
+**Review.** An independent tester (a model) found that the reinstalled case of
+`test_first_node_from_before_the_growth_joins_the_running_nodes` now accepted the loss of any shard. It first requires exactly one leaderless shard.
