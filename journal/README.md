@@ -522,3 +522,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [944](944-close-of-a-reader-keeps-locks.md) The close of a read-only descriptor keeps the locks of other descriptors (open)
 - [964](964-replaced-sole-voter-founded-an-empty-shard.md) A replaced sole voter founded an empty shard (partly open)
 - [996](996-disk-busy-after-the-node-ended.md) A test's `umount` of a stopped node's disk got `EBUSY`
+- [945](945-slow-probe-of-the-readable-size.md) On a busy machine, `fstat` still reported bytes that could not be read yet (partly open)

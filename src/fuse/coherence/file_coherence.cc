@@ -19,6 +19,8 @@ constexpr Duration kConfirmationDelay = 5ms;
 constexpr Duration kWriteCallTimeout = 1s;
 // A probe may need the root's lock, which the caller of a removal may hold.
 constexpr Duration kSizeProbeTimeout = 100ms;
+// For a caller without a directory's lock. Another holder of the root's may be awaiting the hive.
+constexpr Duration kStatProbeTimeout = 5s;
 constexpr int kMaxPermissionReloadCount = 10;
 // A read or a seek then continues at the old size, so that lseek(SEEK_END) releases the inode lock.
 constexpr Duration kReaderFillTimeout = 10ms;
@@ -211,10 +213,17 @@ Task<Status> FileCoherence::WaitForSize(FileNodePointer node, FileHandleId handl
   co_return Status();
 }
 
-Task<std::optional<uint64_t>> FileCoherence::ProbeReadableSize(KernelNodeId id) {
-  const FileNodePointer node = nodes_.Find(id);
+Task<std::optional<uint64_t>> FileCoherence::ProbeReadableSize(Call call) {
+  const FileNodePointer node = nodes_.Find(call.node);
   if (!node || !node->file.kernel_size().MayAwaitWrite()) co_return std::nullopt;
-  const auto attributes = co_await AwaitFor(kSizeProbeTimeout, updater_.GetKernelAttributes(*node));
+  const auto probe = updater_.GetKernelAttributes(*node);
+  auto attributes = co_await AwaitFor(kSizeProbeTimeout, probe);
+  if (!attributes) {
+    const TimePoint deadline = GetTime() + kStatProbeTimeout;
+    const auto kind =
+        co_await AwaitUntil(deadline, device_.GetNodeAccess().GetCallKind(call.thread_id));
+    if (kind == CallKind::kOther) attributes = co_await AwaitUntil(deadline, probe);
+  }
   co_return attributes && *attributes ? (*attributes)->size : node->file.size();
 }
 
