@@ -27,5 +27,8 @@ There, two runs of the loop completed 280 s each. A third, on an overloaded mach
 timeout without a result. In case the inference is wrong, a boot that has not started the command after
 180 s is ended and repeated once. A command is never repeated.
 
+A machine that booted under load also counted 213 s within 110 s, which halves every timeout of the
+tests ([945](945-slow-probe-of-the-readable-size.md)). The kernel now gets the TSC's frequency as a parameter.
+
 **Test:** the loop above, by hand. It is not in CI, because it tests the emulator.
 **Cost:** a download of 12 MB.
