@@ -6,7 +6,7 @@
 `mkdir`, `mknod`, `symlink` and `link` are not repeated if the lookup of their new name fails.
 
 **Fix.** If a lookup needs a move, the mount reads its caller's system call and path in `/proc`. The new name of such a call gets a temporary node that is not cached.
-The call returns `EEXIST`, and the next use of the directory moves its real entry. A wrong hint only gives a path walk that uncached node.
+The call returns `EEXIST`, and the next use of the directory moves its real entry. A wrong hint gives a path walk that uncached node, which has no submounts ([986](986-creation-beneath-a-submount.md)).
 If the real entry may be under that name already, the lookup keeps it, because another node would detach it.
 The visible calls no longer retire a node within a second of a local `rename`, so their `..` is right then too.
 

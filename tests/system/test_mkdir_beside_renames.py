@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.posix import open_descriptor, requires_root
+from harness.commands import run_command
+from harness.posix import expect_errno, open_descriptor, requires_root
 
 ROUND_COUNT = 20
 
@@ -84,3 +85,36 @@ def test_dot_dot_follows_a_move_to_a_cached_name_after_a_local_rename(mounts, us
         with contextlib.suppress(FileExistsError):
             use_name(local / "target/directory")
         assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "target").stat())
+
+
+@pytest.fixture
+def moved_mount_point(mounts):
+    """Yields target/directory, where the other host has moved the mount point of a tmpfs."""
+    local, remote = mounts
+    for name in ["source/directory", "target"]:
+        (local / name).mkdir(parents=True)
+    (local / "source/directory/file").touch()
+    run_command("mount", "-t", "tmpfs", "tmpfs", local / "source/directory")
+    os.rename(remote / "source/directory", remote / "target/directory")
+    yield local / "target/directory"
+    run_command("umount", local / "target/directory")
+
+
+@requires_root
+def test_mkdir_of_a_repeated_name_enters_a_moved_submount(moved_mount_point):
+    (moved_mount_point / "directory").mkdir()
+    assert os.listdir(moved_mount_point) == ["directory"]
+
+
+@requires_root
+def test_link_to_a_repeated_name_enters_a_moved_submount(mounts, moved_mount_point):
+    with expect_errno(errno.ENOENT):  # The submount covers that file.
+        os.link(moved_mount_point / "file", mounts[0] / "directory")
+
+
+@requires_root
+@pytest.mark.xfail(reason="/proc does not show a symlink's target", raises=AssertionError, strict=False)
+def test_mkdir_through_a_symlink_enters_a_moved_submount(mounts, moved_mount_point):
+    (mounts[0] / "symlink").symlink_to("target/directory")
+    (mounts[0] / "symlink/directory").mkdir()
+    assert os.listdir(moved_mount_point) == ["directory"]

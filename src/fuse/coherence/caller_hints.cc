@@ -134,6 +134,34 @@ std::optional<uint64_t> FindCreatedPath(const SystemCall& call) {
   }
 }
 
+std::optional<std::string> ReadPath(pid_t thread_id, uint64_t address) {
+  const Result<FileDescriptor> memory =
+      OpenDescriptor(fmt::format("/proc/{}/mem", thread_id), O_RDONLY);
+  if (!memory.ok()) return std::nullopt;
+  // A read beyond the path's last page could fault in a mapping of this mount.
+  std::string path;
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  while (path.find('\0') == std::string::npos) {
+    const uint64_t offset = address + path.size();
+    std::string part(page_size - offset % page_size, '\0');
+    if (path.size() >= PATH_MAX ||
+        pread(memory->get(), part.data(), part.size(), static_cast<off_t>(offset)) <= 0) {
+      return std::nullopt;
+    }
+    path += part;
+  }
+  path.resize(path.find('\0'));
+  return path;
+}
+
+// Returns the address of the existing path, if `call` is a link.
+std::optional<uint64_t> FindLinkedPath(const SystemCall& call) {
+#ifdef SYS_link
+  if (call.number == SYS_link) return call.arguments[0];
+#endif
+  return call.number == SYS_linkat ? std::optional(call.arguments[1]) : std::nullopt;
+}
+
 }  // namespace
 
 LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name) {
@@ -141,24 +169,17 @@ LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name) {
   if (!call) return LookupPurpose::kUnknown;
   const std::optional<uint64_t> address = FindCreatedPath(*call);
   if (!address) return LookupPurpose::kOther;
-  const Result<FileDescriptor> memory =
-      OpenDescriptor(fmt::format("/proc/{}/mem", thread_id), O_RDONLY);
-  if (!memory.ok()) return LookupPurpose::kUnknown;
-  // A read beyond the path's last page could fault in a mapping of this mount.
-  std::string path;
-  const auto page_size = static_cast<uint64_t>(getpagesize());
-  while (path.find('\0') == std::string::npos) {
-    const uint64_t offset = *address + path.size();
-    std::string part(page_size - offset % page_size, '\0');
-    if (path.size() >= PATH_MAX ||
-        pread(memory->get(), part.data(), part.size(), static_cast<off_t>(offset)) <= 0) {
-      return LookupPurpose::kUnknown;
-    }
-    path += part;
-  }
-  path.resize(path.find('\0'));
-  while (path.ends_with('/')) path.pop_back();
-  return ("/" + path).ends_with("/" + name) ? LookupPurpose::kCreation : LookupPurpose::kOther;
+  std::optional<std::string> path = ReadPath(thread_id, *address);
+  const std::optional<uint64_t> linked_address = FindLinkedPath(*call);
+  const auto linked_path = linked_address ? ReadPath(thread_id, *linked_address) : std::string();
+  if (!path || !linked_path) return LookupPurpose::kUnknown;
+  while (path->ends_with('/')) path->pop_back();
+  if (!("/" + *path).ends_with("/" + name)) return LookupPurpose::kOther;
+  // A walk through a temporary node would miss the mounts on and below the real one.
+  const bool is_traversed =
+      fmt::format("/{}", *path).find("/" + name + "/") != std::string::npos ||
+      fmt::format("/{}", *linked_path).find("/" + name + "/") != std::string::npos;
+  return is_traversed ? LookupPurpose::kUnknown : LookupPurpose::kCreation;
 }
 
 PositionHint ReadPositionUse(DirectCall call) {

@@ -14,7 +14,7 @@ bool IsInSynchronousAppend(pid_t thread_id, bool has_append_mode);
 std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id);
 // For a thread that awaits a reply.
 CallKind ReadCallKind(pid_t thread_id);
-// Also returns kCreation for an earlier component of the call's paths that equals the new name.
+// Also returns kCreation for a component of a symlink's target that equals the new name.
 LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name);
 InodeLockUse ReadInodeLockUse(pid_t thread_id);
 bool MayBeInRename(pid_t thread_id);

@@ -181,7 +181,6 @@ Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
   });
 }
 
-// The model repeats each call that checks a directory, so none needs to be told apart.
 Future<LookupPurpose> SimulatedNodeAccess::GetLookupPurpose(pid_t thread_id,
                                                             const std::string& name) {
   return kernel_.RunMountThread([this, thread_id, name]() -> Task<LookupPurpose> {
@@ -191,6 +190,7 @@ Future<LookupPurpose> SimulatedNodeAccess::GetLookupPurpose(pid_t thread_id,
   });
 }
 
+// The model repeats each call that checks a directory, so none needs to be told apart.
 Future<CallKind> SimulatedNodeAccess::GetCallKind(pid_t thread_id) {
   return kernel_.RunMountThread([this, thread_id]() -> Task<CallKind> {
     co_return kernel_.ftruncate_ids.contains(thread_id) ? CallKind::kFtruncate
