@@ -10,7 +10,7 @@ If its request was applied after the truncation, it extended the file again.
 The open also writes the dirty pages back before it truncates, so that no earlier store can reach a range that a later call adds.
 We did not mark the whole file as a missed write instead: that would discard later stores if a page stayed cached without a `READ`.
 
-**Cost.** If a descriptor of the file permits a writable mapping, the open waits for the writeback of bytes that it then removes. In a full pool, that writeback can fail.
+**Cost.** If a descriptor of the file permits a writable mapping, the open waits for the writeback of bytes that it then removes. In a full pool, that writeback can fail ([987](987-truncating-open-failed-an-fsync.md)).
 
 **What remains** (from the code; not seen). A store during the open dirties its whole page. If another call extends the file over that page before its writeback arrives, the page's older bytes return too.
 

@@ -66,12 +66,13 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   const int flags = file.info.flags;
   if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY)
     HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
-  std::optional<InodeLockDemand> lock_demand;
+  FileCoherence::TruncatingOpen truncating_open;
   const auto prepare_truncation = [&] {
-    return request.context().files.PrepareTruncatingOpen(request.node(), lock_demand);
+    return request.context().files.PrepareTruncatingOpen(request.node(), truncating_open);
   };
   OpenReply reply = HIVEFS_CO_TRY(
       co_await filesystem.Open(request.GetCaller(), request.inode(), flags, prepare_truncation));
+  request.context().files.FinishTruncatingOpen(request.node(), truncating_open);
   Status status = co_await request.context().files.AddOpenedHandle(request.node(), reply, flags,
                                                                    request.thread_id());
   if (status.ok() && (flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);

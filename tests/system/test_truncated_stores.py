@@ -1,5 +1,7 @@
 """Stores to a mapping that precede an open with O_TRUNC never return to the file."""
 
+import contextlib
+import errno
 import mmap
 import os
 import threading
@@ -7,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.posix import open_descriptor
+from harness.files import MIB, generate_blocks, write_file
+from harness.posix import expect_errno, open_descriptor
 
 SIZE = 4 << 20
 
@@ -38,3 +41,30 @@ def test_a_writeback_does_not_undo_a_truncating_open(mounts, offset):
                 content = (mount / "file").read_bytes()
                 assert (len(content), content.count(b"o")) == (offset + 3, 0)
                 assert content.endswith(b"new")
+
+
+def test_a_truncating_open_in_a_full_pool_reports_only_earlier_writeback_errors(start_cluster):
+    cluster = start_cluster(node_capacity="128MiB", journal_size="8MiB")
+    paths = [cluster.get_mount(0) / name for name in ["dirty", "failed"]]
+    with contextlib.ExitStack() as stack:
+
+        def map_file(path):
+            path.write_bytes(b"o" * mmap.PAGESIZE)
+            descriptor = stack.enter_context(open_descriptor(path, os.O_RDWR))
+            return descriptor, stack.enter_context(mmap.mmap(descriptor, 0))
+
+        (dirty_descriptor, dirty_mapping), (failed_descriptor, failed_mapping) = map(
+            map_file, paths
+        )
+        cluster.drain(0)
+        with expect_errno(errno.ENOSPC):
+            write_file(cluster.get_mount(0) / "filler", generate_blocks(512 * MIB))
+        dirty_mapping[:1] = failed_mapping[:1] = b"s"
+        with open_descriptor(paths[1], os.O_RDONLY) as reader, expect_errno(errno.ENOSPC):
+            os.fsync(reader)
+        for path in paths:
+            with open_descriptor(path, os.O_WRONLY | os.O_TRUNC) as writer:
+                os.fsync(writer)
+        os.fsync(dirty_descriptor)
+        with expect_errno(errno.ENOSPC):
+            os.fsync(failed_descriptor)

@@ -90,8 +90,16 @@ class FileCoherence final : public KernelFileCache {
 
   // Precedes the reply to CREATE, which assigns a size without the inode lock.
   Status PrepareCreatedNode(InodeId inode);
-  // Precedes the truncation of an open with O_TRUNC. `demand` lasts until the reply.
-  Task<> PrepareTruncatingOpen(KernelNodeId id, std::optional<InodeLockDemand>& demand);
+  // The state of an open with O_TRUNC, which lasts until the reply.
+  struct TruncatingOpen {
+    std::optional<InodeLockDemand> lock_demand;
+    // The node's count before the truncation, unless it had an error before the open.
+    std::optional<uint64_t> writeback_error_count;
+  };
+  // Precedes the truncation of an open with O_TRUNC.
+  Task<> PrepareTruncatingOpen(KernelNodeId id, TruncatingOpen& open);
+  // Follows its success, and clears the writeback errors of the stores that it has removed.
+  void FinishTruncatingOpen(KernelNodeId id, const TruncatingOpen& open);
   // Precedes the reply to OPEN or CREATE. It may change `reply`. RemoveHandle also follows an
   // error.
   Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags, pid_t thread_id);

@@ -47,14 +47,22 @@ Status FileCoherence::PrepareCreatedNode(InodeId inode) {
 // The kernel sends this open without the inode lock. Its holder may be between the requests of a
 // write. It may also be waiting for a page, whose READ request the truncation would delay until
 // that holder lets the size fall.
-Task<> FileCoherence::PrepareTruncatingOpen(KernelNodeId id,
-                                            std::optional<InodeLockDemand>& demand) {
+Task<> FileCoherence::PrepareTruncatingOpen(KernelNodeId id, TruncatingOpen& open) {
   const FileNodePointer node = nodes_.Find(id);
   if (!node || node->file.handles().empty()) co_return;
   // A writeback of earlier stores must not follow the truncation and a new extension.
+  const bool had_error = writeback_errors_.HasError(*node);
   if (MayHaveDirtyPages(id)) co_await WriteBackRange(node, kWholeFile, std::nullopt);
-  demand.emplace(updater_, node);
+  open.lock_demand.emplace(updater_, node);
   co_await updater_.WaitForLock(node);
+  if (!had_error) open.writeback_error_count = node->writeback_error_count;
+}
+
+void FileCoherence::FinishTruncatingOpen(KernelNodeId id, const TruncatingOpen& open) {
+  const FileNodePointer node = nodes_.Find(id);
+  // A later error may concern a store that followed the truncation.
+  if (node && open.writeback_error_count == node->writeback_error_count)
+    writeback_errors_.ClearErrors(*node);
 }
 
 Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int flags,

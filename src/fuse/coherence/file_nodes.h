@@ -60,6 +60,7 @@ struct FileNode {
   // The handles of NodeAccess::WriteBackRange, until their RELEASE requests.
   std::set<uint64_t> barrier_handles;
   uint64_t write_request_count = 0;
+  uint64_t writeback_error_count = 0;
   // The invalidations that a write's page lock has blocked. They continue after its reply.
   uint32_t blocked_invalidation_count = 0;
   // The destinations of copies after which the kernel may be about to discard a partial page.

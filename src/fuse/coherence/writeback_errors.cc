@@ -27,4 +27,16 @@ Status WritebackErrors::GetUnreportedError(KernelNodeId node) const {
   return found != unreported_errors_.end() ? found->second : Status();
 }
 
+bool WritebackErrors::HasError(const FileNode& node) const {
+  return unreported_errors_.contains(node.id) ||
+         std::ranges::any_of(node.file.handles(), [this](const auto& item) {
+           return handle_errors_.contains(FileHandleId{item.first});
+         });
+}
+
+void WritebackErrors::ClearErrors(const FileNode& node) {
+  RemoveNode(node.id);
+  for (const auto& [id, handle] : node.file.handles()) RemoveHandle(FileHandleId{id});
+}
+
 }  // namespace hivefs

@@ -22,6 +22,8 @@ class WritebackErrors {
   Status ReportToSync(KernelNodeId node, FileHandleId handle);
   // Returns the error that no call has reported yet, and keeps it.
   Status GetUnreportedError(KernelNodeId node) const;
+  bool HasError(const FileNode& node) const;
+  void ClearErrors(const FileNode& node);
 
   void RemoveHandle(FileHandleId handle) { handle_errors_.erase(handle); }
   void RemoveNode(KernelNodeId node) { unreported_errors_.erase(node); }
