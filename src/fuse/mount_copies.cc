@@ -118,13 +118,13 @@ std::map<std::string, MountEntry> ReadMountTable(const std::string& process_dire
 }
 
 Result<RestrictedCopies> FindRestrictedCopies(uint64_t mount_id) {
-  auto known_mounts = ReadMountTable("/proc/self");
-  const MountEntry original = known_mounts[std::to_string(mount_id)];
+  const MountEntry original = ReadMountTable("/proc/self")[std::to_string(mount_id)];
+  std::set<std::string> known_ids;
   RestrictedCopies copies;
   const auto add_copy = [&](const fs::path& process, const std::string& id,
                             const MountEntry& entry) -> Status {
     const uint64_t restrictions = entry.restrictions & ~original.restrictions;
-    if (restrictions == 0 || known_mounts.contains(id)) return {};
+    if (restrictions == 0 || known_ids.contains(id)) return {};
     RestrictedCopy copy = HIVEFS_TRY(OpenView(process, entry.path, restrictions));
     const Result<FileDescriptor> file = OpenCopy(copy);
     if (file.ok() && ReadCachedDevice(*file) == original.device) {
@@ -134,7 +134,7 @@ Result<RestrictedCopies> FindRestrictedCopies(uint64_t mount_id) {
       copies.unreachable_restrictions |= restrictions;
       copies.unreachable_parent_ids.insert(entry.parent_id);
     }
-    known_mounts.emplace(id, entry);
+    known_ids.insert(id);
     return {};
   };
   HIVEFS_TRY(VisitCopies(original.device, add_copy));

@@ -1,6 +1,6 @@
 #pragma once
 
-// The copies of a mount in other mount namespaces. Its successor propagates without their flags.
+// The copies of a mount in all mount namespaces. Its successor propagates without their flags.
 
 #include <map>
 #include <set>

@@ -9,11 +9,12 @@ import time
 import pytest
 
 from harness.commands import run_command, wait_until
-from harness.posix import requires_root
-from test_mount_point import count_mounts, is_serving
+from harness.posix import expect_errno, requires_root
+from test_mount_point import KEEPS_DEAD_MOUNT, count_mounts, is_serving
 
 pytestmark = requires_root
 
+COPY_ERRNO = errno.ENOTCONN if KEEPS_DEAD_MOUNT else errno.EROFS  # Of a read-only copy.
 LAYOUTS = {
     # docker run -v HIVE:/volume -v HIVE/data:/volume/data:ro
     "nested_volume": (
@@ -64,6 +65,7 @@ def crash_mount(start_cluster, *scripts):
             yield path, [shell.communicate("\n", 30)[1] for shell in shells]
 
 
+@pytest.mark.skipif(KEEPS_DEAD_MOUNT, reason="before Linux 6.5, the new mount does not propagate")
 @pytest.mark.parametrize(
     ("layout", "service_flags"),
     [
@@ -84,6 +86,34 @@ def test_read_only_copies_stay_read_only_beside_a_covered_one(start_cluster, nex
     covered = (flags, f"{setup}; {next_command}", 'umount "${0%/*}"; touch "$0/covered"')
     visible = ("slave", 'mount -i -o remount,bind,ro "$0"', 'touch "$0/visible"')
     with crash_mount(start_cluster, covered, visible) as (path, messages):
-        assert [os.strerror(errno.EROFS) in message for message in messages] == [True, True]
+        expected = os.strerror(COPY_ERRNO)
+        assert [expected in message for message in messages] == [True, True]
         (path / "file").touch()
         assert sorted(os.listdir(path)) == ["data", "file"]
+
+
+def test_a_copy_in_the_own_namespace_stays_read_only(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1)
+    cluster.run_cluster_command("stop", "host-0")
+    parent, root, view = (cluster.directory / name for name in ["parent", "root", "view"])
+    with contextlib.ExitStack() as stack:
+
+        def add_mount(directory, *arguments):
+            directory.mkdir()
+            run_command("mount", *arguments, directory)
+            stack.callback(run_command, "umount", "-cil", directory)
+
+        add_mount(parent, "--make-shared", "-t", "tmpfs", "tmpfs")
+        (path := parent / "mount").mkdir()
+        with cluster.run_mount_process("host-0", path):
+            wait_until(lambda: is_serving(path), 60)
+            add_mount(root, "--rbind", "--make-rslave", parent)
+            run_command("mount", "-i", "-o", "remount,bind,ro", root / "mount")
+            add_mount(view, "-o", "bind,ro", path)  # It gets no successor.
+            with expect_errno(errno.EROFS):
+                (root / "mount/file").touch()
+        with cluster.run_mount_process("host-0", path):
+            wait_until(lambda: is_serving(path), 60)
+            with expect_errno(COPY_ERRNO):
+                (root / "mount/file").touch()
+            (path / "file").touch()
