@@ -178,7 +178,10 @@ struct ListChunkIndexReply {
 
 // A linearizable read on the leader.
 struct ListChunkIndexRequest {
-  static constexpr Method kMethod{"chunk.ListIndex", kAdminRoles, Channel::kBulk};
+  static constexpr Method kMethod{.name = "chunk.ListIndex",
+                                  .allowed_roles = kAdminRoles,
+                                  .channel = Channel::kBulk,
+                                  .retries_on_slow_node = true};
   using Reply = ListChunkIndexReply;
 
   std::optional<ChunkHash> after_hash;

@@ -42,7 +42,10 @@ struct PullDeltasReply {
 // Reads the run of `epoch` for the hash prefixes [prefix_begin, prefix_end). Fails with
 // kFailedPrecondition unless `epoch` is the last sealed one.
 struct PullDeltasRequest {
-  static constexpr Method kMethod{"metadata.PullDeltas", kAdminRoles, Channel::kBulk};
+  static constexpr Method kMethod{.name = "metadata.PullDeltas",
+                                  .allowed_roles = kAdminRoles,
+                                  .channel = Channel::kBulk,
+                                  .retries_on_slow_node = true};
   using Reply = PullDeltasReply;
 
   uint64_t epoch = 0;

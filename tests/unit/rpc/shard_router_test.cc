@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/chunk_admin.h"
+#include "protocol/references.h"
 #include "simulation/simulation_test.h"
 
 namespace hivefs {
@@ -60,6 +62,30 @@ class ShardRouterTest : public SimulationTest {
   Result<NodeId> CallLeader() {
     return Await(router_->Call(kControlShard, GetLeaderRequest{}, GetTime() + 1min));
   }
+  // Node 1 sends a Request while it presumes that node 3, which never answers it, still leads.
+  template <typename Request>
+  Status CallAfterLeaderChange() {
+    for (const auto& [id, node] : nodes_) {
+      node->Call([&] {
+        node->Own(node_routers_[id]->GetEndpoint().Serve<Request>(
+            kControlShard, [id](const Identity&, Request) -> Task<Result<typename Request::Reply>> {
+              if (id == 3) co_await SleepFor(1h);
+              co_return typename Request::Reply{};
+            }));
+      });
+    }
+    ShardRouter& router = *node_routers_[1];
+    Status status(ErrorCode::kTimeout, "no reply");
+    nodes_[1]->Call([&] {
+      router.UpdateShardMap(map_);
+      nodes_[1]->Own(std::make_unique<TaskScope>()).Spawn([&]() -> Task<> {
+        EXPECT_OK(co_await router.Call(kControlShard, GetLeaderRequest{}));
+        status = (co_await router.Call(kControlShard, Request{}, GetTime() + 5s)).status();
+      });
+    });
+    simulator_.RunFor(10s);
+    return status;
+  }
 
   ShardMap map_{.control_shard = {.id = kControlShard}};
   std::map<uint32_t, SimulatedProcess*> nodes_;
@@ -105,6 +131,13 @@ TEST_F(ShardRouterTest, LeavesASlowNodeOnceAnotherCallHasFoundItsSuccessor) {
   const TimePoint start_time = GetTime();
   EXPECT_OK(simulator_.Run(std::move(call)));
   EXPECT_LT((GetTime() - start_time) / 1ms, 500);
+}
+
+TEST_F(ShardRouterTest, GcReadsLeaveASlowFormerLeader) {
+  ++map_.version;
+  map_.nodes[2].is_slow = true;
+  EXPECT_OK(CallAfterLeaderChange<ListChunkIndexRequest>());
+  EXPECT_OK(CallAfterLeaderChange<PullDeltasRequest>());
 }
 
 TEST_F(ShardRouterTest, SkipsAFollowerThatRefusesTheCredential) {
