@@ -118,12 +118,13 @@ void CheckSlowNodes(const PoolStatus& status, Warnings& warnings) {
   }
 }
 
-// True if a restored voter awaits a node that has left the shard, and no node has the membership
-// that followed.
+// True if a restored voter awaits only voters that have left the shard, and no node has the
+// membership that followed. Any other awaited node is cut off from it, and may have newer entries.
 bool AwaitsLostMembership(const PoolStatus& status, NodeId node, const RaftReplicaStatus& replica) {
   const auto has_left = [&](NodeId awaited) {
     const auto report = status.reports.find(awaited);
-    if (report == status.reports.end()) return false;
+    if (report == status.reports.end() || std::ranges::count(replica.voters, awaited) == 0)
+      return false;
     const RaftReplicaStatus* other = report->second.FindReplica(replica.shard);
     return other == nullptr || other->voters.empty();  // It can be joining again.
   };
@@ -134,7 +135,7 @@ bool AwaitsLostMembership(const PoolStatus& status, NodeId node, const RaftRepli
   };
   return replica.has_restored_disk && std::ranges::count(replica.voters, node) != 0 &&
          !HasLeader(status, replica.shard) && status.node_errors.empty() &&
-         std::ranges::any_of(replica.awaited_nodes, has_left) &&
+         !replica.awaited_nodes.empty() && std::ranges::all_of(replica.awaited_nodes, has_left) &&
          std::ranges::none_of(status.reports, may_have_successor);
 }
 

@@ -76,6 +76,13 @@ TEST_F(PoolWarningsTest, RestoredVoterThatAwaitsALostMembershipHasLostItsMajorit
               testing::EndsWith(": " + status_.map.GetNodeName(shard.nodes[0])));
   GetReport(shard.nodes[1].value).replicas.erase(find_replica(1));
   EXPECT_EQ(FindWarning("majority_lost").code, "majority_lost");
+  // A partition also makes it await a current voter, or a node that was never one.
+  find_replica(0)->awaited_nodes = {shard.nodes[1], shard.nodes[2]};
+  EXPECT_EQ(FindWarning("majority_lost").code, "");
+  find_replica(0)->awaited_nodes = {shard.nodes[1]};
+  std::erase(find_replica(0)->voters, shard.nodes[1]);
+  EXPECT_EQ(FindWarning("majority_lost").code, "");
+  find_replica(0)->voters.push_back(shard.nodes[1]);
   find_replica(2)->membership_index = 1;
   EXPECT_EQ(FindWarning("majority_lost").code, "");
   find_replica(2)->membership_index = 0;
