@@ -11,7 +11,7 @@ The wait for a name's expiry no longer counts towards the age of a restart.
 
 **Cost.** The mount cannot tell which locks a stalled request's caller holds. So an unavailable shard also delays this last resort in other directories. The earlier refusals of a likely holder are unchanged.
 
-**What remains** (from the code; not seen). A restart is still forgotten if its call spends 10 s on a kernel lock or in the hive, or has no thread id. A `rename` of a remotely moved directory can then return `ESTALE`, and changes nothing.
+**What remains** (seen in [990](990-restart-forgotten-behind-a-rename.md)). A restart is still forgotten if its call spends 10 s on a kernel lock or in the hive, or has no thread id. A `rename` of a remotely moved directory can then return `ESTALE`, and changes nothing.
 
 **Tests.** `DirectoryNodesTest.DelayExtendsARefusedCall`, `NameCoherenceWalksTest.StalledHiveCallRestartsTheLockTimeout` and `ShortHiveCallsDoNotRestartTheLockTimeout`.
 The first two fail with the fix reverted; the third guards its limit. `RefusedCallTriesNoMoveAfterALongWait` shows the remainder, and is expected to fail.

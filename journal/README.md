@@ -523,3 +523,9 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [964](964-replaced-sole-voter-founded-an-empty-shard.md) A replaced sole voter founded an empty shard (partly open)
 - [996](996-disk-busy-after-the-node-ended.md) A test's `umount` of a stopped node's disk got `EBUSY`
 - [945](945-slow-probe-of-the-readable-size.md) On a busy machine, `fstat` still reported bytes that could not be read yet (partly open)
+- [986](986-creation-beneath-a-submount.md) `mkdir` and `link` acted beneath the submount of a moved directory (partly open)
+- [987](987-truncating-open-failed-an-fsync.md) In a full pool, an open with `O_TRUNC` made the next `fsync` fail
+- [988](988-read-only-copy-in-the-own-namespace.md) A read-only copy in the mount's own namespace was writable after a crash
+- [989](989-gc-waited-on-a-slow-former-leader.md) GC waited on a slow former leader
+- [990](990-restart-forgotten-behind-a-rename.md) A restarted `rename` got `ESTALE` behind two others during an outage (open)
+- [991](991-majority-lost-in-a-partition.md) In a partition, `majority_lost` advised an avoidable loss
