@@ -11,3 +11,4 @@ The tester proposed to skip the writeback in a full pool. But the pool can get s
 **Cost.** None.
 
 **Test.** `test_a_truncating_open_in_a_full_pool_reports_only_earlier_writeback_errors` fails without the fix.
+Its first version filled the pool without drains. In 1 of 10 runs, that backlog exhausted the reserve, and the `fsync` got `ENOSPC` after a stall of 5 s.

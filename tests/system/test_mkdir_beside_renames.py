@@ -113,7 +113,7 @@ def test_link_to_a_repeated_name_enters_a_moved_submount(mounts, moved_mount_poi
 
 
 @requires_root
-@pytest.mark.xfail(reason="/proc does not show a symlink's target", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="/proc shows no symlink's target", raises=AssertionError, strict=False)
 def test_mkdir_through_a_symlink_enters_a_moved_submount(mounts, moved_mount_point):
     (mounts[0] / "symlink").symlink_to("target/directory")
     (mounts[0] / "symlink/directory").mkdir()

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.files import MIB, generate_blocks, write_file
+from harness.files import MIB
 from harness.posix import expect_errno, open_descriptor
 
 SIZE = 4 << 20
@@ -44,7 +44,7 @@ def test_a_writeback_does_not_undo_a_truncating_open(mounts, offset):
 
 
 def test_a_truncating_open_in_a_full_pool_reports_only_earlier_writeback_errors(start_cluster):
-    cluster = start_cluster(node_capacity="128MiB", journal_size="8MiB")
+    cluster = start_cluster(hosts=1, node_capacity="128MiB")
     paths = [cluster.get_mount(0) / name for name in ["dirty", "failed"]]
     with contextlib.ExitStack() as stack:
 
@@ -56,9 +56,10 @@ def test_a_truncating_open_in_a_full_pool_reports_only_earlier_writeback_errors(
         (dirty_descriptor, dirty_mapping), (failed_descriptor, failed_mapping) = map(
             map_file, paths
         )
-        cluster.drain(0)
         with expect_errno(errno.ENOSPC):
-            write_file(cluster.get_mount(0) / "filler", generate_blocks(512 * MIB))
+            for index in range(128):
+                cluster.drain(0)  # A backlog could exhaust the reserve, and then fill the journal.
+                (cluster.get_mount(0) / f"filler-{index}").write_bytes(os.urandom(MIB))
         dirty_mapping[:1] = failed_mapping[:1] = b"s"
         with open_descriptor(paths[1], os.O_RDONLY) as reader, expect_errno(errno.ENOSPC):
             os.fsync(reader)

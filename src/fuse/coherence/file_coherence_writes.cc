@@ -209,7 +209,6 @@ Task<Status> FileCoherence::Write(Call call, uint64_t offset, Buffer data, Write
     node->failed_direct_writer = call.handle;
   if (write.may_be_misplaced && !write.holds_lock) co_await DelayRepeatedRefusal(node, offset);
   if (!status.ok() && flags.is_writeback) {
-    ++node->writeback_error_count;
     writeback_errors_.RecordError(*node, status);
     co_return Status();
   }

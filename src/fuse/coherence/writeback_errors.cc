@@ -2,7 +2,8 @@
 
 namespace hivefs {
 
-void WritebackErrors::RecordError(const FileNode& node, const Status& error) {
+void WritebackErrors::RecordError(FileNode& node, const Status& error) {
+  ++node.writeback_error_count;
   unreported_errors_[node.id] = error;
   for (const auto& [id, handle] : node.file.handles()) {
     if (handle.MayDirtyPages()) handle_errors_[FileHandleId{id}] = error;
