@@ -8,6 +8,6 @@
 
 **Cost.** Until its clock has passed that time, the machine issues revoked credentials for the name. The command waits up to 5 s for it, and otherwise says so.
 
-**What remains.** Another machine's credential whose issue time is still in the future.
+**What remains.** Another machine's credential whose issue time is still in the future. A fast clock blocks the name ([992](992-forget-with-a-fast-clock.md)).
 
 **Tests.** `test_forget_revokes_a_credential_from_ahead_of_its_clock`, and the expected failure after it.

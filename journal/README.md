@@ -529,3 +529,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [989](989-gc-waited-on-a-slow-former-leader.md) GC waited on a slow former leader
 - [990](990-restart-forgotten-behind-a-rename.md) A restarted `rename` got `ESTALE` behind two others during an outage (open)
 - [991](991-majority-lost-in-a-partition.md) In a partition, `majority_lost` advised an avoidable loss
+- [992](992-forget-with-a-fast-clock.md) After `host forget` with a fast clock elsewhere, the name stays refused (open)

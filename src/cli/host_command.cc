@@ -109,8 +109,8 @@ Task<Status> RevokeCredentials(ShardRouter& router, std::string name, std::strin
     co_await SleepFor(std::max<Duration>(clock_lag, 0s));
   } else {
     fmt::print(
-        "The revocation is {} s ahead of this machine's clock. Wait that long, or correct the "
-        "clock, before you issue a credential for {}.\n",
+        "The revocation is {} s ahead of this machine's clock. Credentials for {} that are issued "
+        "before that time are revoked too. Unless this clock is slow, wait or use another name.\n",
         clock_lag / 1s, name);
   }
   co_return Status();

@@ -130,6 +130,18 @@ def test_forget_revokes_a_future_credential_of_another_machine(start_cluster, tm
     assert "revoked" in run_hivefs("status", "--config", config_path, check=False).stderr
 
 
+@pytest.mark.xfail(reason="nothing lowers a revocation time", raises=AssertionError, strict=False)
+def test_a_forgotten_name_is_usable_after_a_credential_from_the_future(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, hosts=1)
+    cluster.run_cluster_command("stop", "host-0")
+    config_path = cluster.get_config_path("host-0")
+    credential = config_path.with_suffix(".pem")
+    cluster.run_admin("credential", "renew", credential, env=make_clock_environment(tmp_path, 3600))
+    cluster.run_admin("host", "forget", "host-0")
+    cluster.run_admin("credential", "renew", credential)
+    assert "revoked" not in run_hivefs("status", "--config", config_path, check=False).stderr
+
+
 def test_older_node_and_admin_credentials_are_refused_after_their_revocation(cluster):
     node_path = cluster.get_config_path("node-0").with_suffix(".pem")
     admin_path = cluster.admin_config.with_suffix(".pem")
