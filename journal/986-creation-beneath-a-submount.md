@@ -5,7 +5,9 @@ On host 0, `mkdir target/d/d` then created the directory beneath the tmpfs, and 
 
 **Cause.** The hint compared only the name, so the lookup of an earlier component with the new name got the temporary node too. That node is no mount point.
 
-**Fix** (the tester's). If either path of the call traverses that name, the lookup has no hint, as before 940.
+**Fix.** If either path of the call may traverse that entry, the lookup has no hint, as before 940.
+The first attempt compared only the name. `test_mkdir_of_a_moved_directory_returns_eexist` then failed in 53 of 60 runs, because `mnt/0/target/0` repeats one by chance.
+So an earlier component is now ruled out by its parent's name, if the path ends with the names of the lookup's parent and entry.
 
 **Cost.** Such a call can again get `ESTALE` beside a local `rename`. A `link` reads a second path from `/proc`.
 

@@ -312,8 +312,10 @@ Future<PositionHint> LinuxNodeAccess::GetPositionUse(DirectCall call) {
   return threads_.Submit([call] { return ReadPositionUse(call); });
 }
 
-Future<LookupPurpose> LinuxNodeAccess::GetLookupPurpose(pid_t thread_id, const std::string& name) {
-  return threads_.Submit([thread_id, name] { return ReadLookupPurpose(thread_id, name); });
+Future<LookupPurpose> LinuxNodeAccess::GetLookupPurpose(pid_t thread_id,
+                                                        const std::string& parent_name,
+                                                        const std::string& name) {
+  return threads_.Submit([=] { return ReadLookupPurpose(thread_id, parent_name, name); });
 }
 
 Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {

@@ -177,7 +177,9 @@ class NodeAccess {
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
   }
-  virtual Future<LookupPurpose> GetLookupPurpose(pid_t /*thread_id*/, const std::string& /*name*/) {
+  virtual Future<LookupPurpose> GetLookupPurpose(pid_t /*thread_id*/,
+                                                 const std::string& /*parent_name*/,
+                                                 const std::string& /*name*/) {
     return MakeReadyFuture(LookupPurpose::kUnknown);
   }
   virtual Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) {

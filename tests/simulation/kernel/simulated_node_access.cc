@@ -182,6 +182,7 @@ Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
 }
 
 Future<LookupPurpose> SimulatedNodeAccess::GetLookupPurpose(pid_t thread_id,
+                                                            const std::string& /*parent_name*/,
                                                             const std::string& name) {
   return kernel_.RunMountThread([this, thread_id, name]() -> Task<LookupPurpose> {
     const auto found = kernel_.created_names.find(thread_id);
