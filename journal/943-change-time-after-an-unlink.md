@@ -7,9 +7,9 @@ Once the write commits, the change time falls back to that of the write.
 
 **Fix.** If the file has several links, the request first waits for its writes, as `link` does under the same locks. An error of that wait does not fail the removal.
 
-**Cost.** Such a removal holds its directory during the upload, also while the chunks cannot be stored. If the pool becomes full meanwhile, it continues after up to 6 s.
+**Cost.** Such a removal holds its directory during the upload, for up to 5 s. Without that timeout, it blocked the directory for as long as the chunks could not be stored.
 
-**Still open.** In a full pool the removal does not wait, because it may be what frees the space. To apply the later of the two times would change the effect of a log entry,
+**Still open.** After that timeout the time can still move back. In a full pool the removal does not wait, because it may be what frees the space. To apply the later of the two times would change the effect of a log entry,
 and so needs a [new format](../docs/formats/evolution.md). It must still reset a future time ([411](411-clock-read-before-a-wait.md)).
 
 **Tests.** `test_link_removals.py`. `test_a_write_that_a_full_pool_delays_keeps_the_change_time_of_a_later_unlink` is expected to fail.

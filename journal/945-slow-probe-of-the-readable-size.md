@@ -13,7 +13,7 @@ That timeout is for a removal's permission check, whose caller may hold the lock
 
 **Test.** That test failed in 13 of 40 such runs. `test_size_from_fstat_is_readable_although_its_probe_is_slow` pauses the probe's threads, and fails without the fix.
 With it, none of 18 emulated runs gave a wrong size, but 3 exceeded a limit of 150 s, in machines that ran three tests at once on less than one processor.
-The remainder has no expected-failure test.
+Its case with a pause of 7 s is expected to fail.
 
 ## An unexplained failure of the same run
 

@@ -25,7 +25,8 @@ In the machine whose processors I inspected, they alternated between `asm_exc_in
 `scripts/emulation/run` uses QEMU 10 from Debian's backports, extracted under `build/` like the kernel.
 There, two runs of the loop completed 280 s each. A third, on an overloaded machine, reached its own
 timeout without a result. In case the inference is wrong, a boot that has not started the command after
-180 s is ended and repeated once. A command is never repeated.
+180 s is ended and repeated once. A command is never repeated. My first version signalled its timer by
+process id minutes after that had exited, which is probably what stopped four unrelated nodes of a tester.
 
 A machine that booted under load also counted 213 s within 110 s, which halves every timeout of the
 tests ([945](945-slow-probe-of-the-readable-size.md)). The kernel now gets the TSC's frequency as a parameter.

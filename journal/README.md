@@ -530,3 +530,5 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [990](990-restart-forgotten-behind-a-rename.md) A restarted `rename` got `ESTALE` behind two others during an outage (open)
 - [991](991-majority-lost-in-a-partition.md) In a partition, `majority_lost` advised an avoidable loss
 - [992](992-forget-with-a-fast-clock.md) After `host forget` with a fast clock elsewhere, the name stays refused (open)
+- [997](997-moves-off-a-first-disk.md) Moving containers used up the journal reserve, and repeated failed moves
+- [998](998-audit-awaited-a-leaving-replica.md) An audit held GC for 20 s while it awaited a leaving replica

@@ -9,6 +9,8 @@ namespace hivefs {
 namespace {
 
 constexpr Duration kCatchUpTimeout = 20s;
+// A leaving replica may receive no more entries, and the audit that waits for it holds GC.
+constexpr Duration kLeavingCatchUpTimeout = 2s;
 constexpr Duration kRepairDelay = 20ms;  // Lets a batch accumulate.
 constexpr Duration kRepairInterval = 1s;
 constexpr Duration kScrubInterval = 60s;
@@ -174,8 +176,9 @@ Task<Status> ChunkShard::CatchUpWithLeader() {
   const TimePoint deadline = GetTime() + kCatchUpTimeout;
   const ChunkShardStatistics leader = HIVEFS_CO_TRY(
       co_await context_.node.router.Call(context_.id, GetChunkShardStatisticsRequest{}, deadline));
+  const TimePoint leaving_deadline = GetTime() + kLeavingCatchUpTimeout;
   while (context_.replica.GetAppliedIndex() < leader.applied_index) {
-    if (GetTime() >= deadline) {
+    if (GetTime() >= deadline || (context_.IsLeaving() && GetTime() >= leaving_deadline)) {
       co_return MakeError(ErrorCode::kTimeout,
                           "shard {} has applied entry {}, and its leader entry {}", context_.id,
                           context_.replica.GetAppliedIndex(), leader.applied_index);

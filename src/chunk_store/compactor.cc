@@ -240,7 +240,8 @@ Task<> ContainerCompactor::DeferUntilNextSweep(std::vector<ContainerSummary>& du
 
 Task<> ContainerCompactor::RelieveFirstDisk(bool is_urgent) {
   ContainerTable& table = node_.containers;
-  if (table.GetFirstDiskExcess(0) == 0) co_return;
+  if (table.GetFirstDiskExcess(0) == 0 || (!is_urgent && GetTime() < relief_retry_time_)) co_return;
+  const uint64_t failure_count = node_.background_writers.GetFailedLaterAppendCount();
   for (const ContainerSummary& container : table.ListContainers()) {
     if (!container.is_on_first_disk || !container.is_pinned) continue;
     node_.ingest_writers.SealContainer(container.id);
@@ -261,6 +262,8 @@ Task<> ContainerCompactor::RelieveFirstDisk(bool is_urgent) {
     co_await EvacuateContainer(container.id, MoveCopies<&ContainerWriterSet::AppendToLaterDisks>);
     if (table.GetLiveBytes(container.id) != 0) {
       retry_times_[container.id] = GetTime() + kCompactionRetryInterval;
+      if (node_.background_writers.GetFailedLaterAppendCount() != failure_count)
+        relief_retry_time_ = GetTime() + kCompactionRetryInterval;
       break;
     }
     evacuated_bytes += container.size;

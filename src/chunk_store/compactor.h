@@ -58,6 +58,7 @@ class ContainerCompactor {
   BackgroundRateLimiter limiter_;
   Semaphore mutex_{1};
   int urgent_pass_count_ = 0;
+  TimePoint relief_retry_time_;  // Set when no disk after the first accepts an append.
   uint64_t flushed_group_count_ = 0;
   // A container with a damaged record stays until that is repaired or deleted.
   std::map<ContainerId, TimePoint> retry_times_;

@@ -25,6 +25,14 @@ uint64_t GetReservedBytes(const DiskSpace& space) {
   return std::min(space.total_bytes / 8, 256 * kMiB);
 }
 
+uint64_t GetCompactionReserve(uint64_t capacity) {
+  return std::max(capacity / 50, std::min(capacity / 16, 64 * kMiB));
+}
+
+uint64_t GetJournalReserve(uint64_t capacity) {
+  return std::clamp(capacity / 32, std::min(capacity / 8, 512 * kMiB), 128 * kGiB);
+}
+
 FirstDiskLevel GetFirstDiskLevel(const std::optional<DiskSpace>& space, uint64_t workspace_bytes) {
   if (!space || space->available_bytes >= (GetReservedBytes(*space) * 3 / 4) + workspace_bytes)
     return FirstDiskLevel::kAvailable;
@@ -132,27 +140,30 @@ ChunkSpace ContainerTable::GetSpace() const {
     if (space) capacity += SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
   }
   capacity = std::min(capacity, capacity_bytes_);
-  const uint64_t compaction_reserve = std::max(capacity / 50, std::min(capacity / 16, 64 * kMiB));
-  const uint64_t journal_reserve =
-      std::clamp(capacity / 32, std::min(capacity / 8, 512 * kMiB), 128 * kGiB);
-  const uint64_t uploadable_bytes = SubtractOrZero(capacity, used_bytes + compaction_reserve);
+  const uint64_t uploadable_bytes =
+      SubtractOrZero(capacity, used_bytes + GetCompactionReserve(capacity));
   const FirstDiskLevel level = GetFirstDiskLevel(disk_spaces_.front(), store_workspace_bytes_);
   return {.capacity_bytes = capacity,
           .available_bytes = level == FirstDiskLevel::kReserveOnly
                                  ? 0
-                                 : SubtractOrZero(uploadable_bytes, journal_reserve),
+                                 : SubtractOrZero(uploadable_bytes, GetJournalReserve(capacity)),
           .uploadable_bytes = uploadable_bytes,
           .first_disk_level = level};
 }
 
 uint64_t ContainerTable::GetFirstDiskExcess(uint64_t container_bytes) const {
+  const uint64_t capacity = GetSpace().capacity_bytes;
   const std::lock_guard lock(mutex_);
   uint64_t other_free_bytes = 0;
   for (const std::optional<DiskSpace>& space : std::span(disk_spaces_).subspan(1)) {
     if (space) other_free_bytes += SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
   }
   const std::optional<DiskSpace>& space = disk_spaces_.front();
-  if (!space || other_free_bytes <= container_bytes) return 0;
+  if (!space) return 0;
+  // Bytes that are freed within the first disk's reserved bytes do not return to the capacity.
+  if (space->available_bytes < GetReservedBytes(*space))
+    container_bytes += GetCompactionReserve(capacity) + GetJournalReserve(capacity);
+  if (other_free_bytes <= container_bytes) return 0;
   // Above the threshold of GetFirstDiskLevel, and below that of RankDisks.
   return SubtractOrZero((GetReservedBytes(*space) * 3 / 2) + store_workspace_bytes_,
                         space->available_bytes);

@@ -185,6 +185,7 @@ Task<Result<AppendedRecords>> ContainerWriterSet::AppendToLaterDisks(
     Result<AppendedRecords> result = co_await writers_[disk_index].AppendRecords(records);
     if (result.ok()) co_return result;
   }
+  ++failed_later_append_count_;
   co_return MakeError(ErrorCode::kUnavailable, "no data disk after the first accepts an append");
 }
 

@@ -89,6 +89,7 @@ class ContainerWriterSet {
   Task<Result<AppendedRecords>> AppendRecords(std::vector<ContainerRecord> records);
   // Tries each working disk but the first.
   Task<Result<AppendedRecords>> AppendToLaterDisks(std::vector<ContainerRecord> records);
+  uint64_t GetFailedLaterAppendCount() const { return failed_later_append_count_; }
   void SealContainer(ContainerId container);
   uint64_t GetGroupCount() const;
 
@@ -98,6 +99,7 @@ class ContainerWriterSet {
   ContainerTable& table_;
   std::deque<ContainerWriter> writers_;
   std::atomic<bool> is_testing_appends_ = false;
+  std::atomic<uint64_t> failed_later_append_count_ = 0;
   TaskScope scope_;
 };
 

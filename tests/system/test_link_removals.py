@@ -1,6 +1,7 @@
 """The removal of one link of a file that has uncommitted writes."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -27,6 +28,25 @@ def test_the_commit_of_a_write_keeps_the_change_time_of_a_later_removal(
     change_time = path.stat().st_ctime_ns
     cluster.drain(0)
     assert (mounts[1] / "file").stat().st_ctime_ns == change_time
+
+
+@pytest.mark.parametrize("remove_link", [os.unlink, replace_link])
+def test_a_link_is_removed_although_no_chunk_can_be_stored(start_cluster, remove_link):
+    cluster = start_cluster(**SINGLE_NODE)
+    path = cluster.get_mount(0) / "file"
+    (cluster.get_mount(1) / "other").touch()  # Host 0 now does not own the directory.
+    path.touch()
+    os.link(path, path.with_name("link"))
+    cluster.drain(0)
+    cluster.drain(1)
+    cluster.run_cluster_command("disk-fault", "node-0", write_error=1, path=".chunks")
+    write_file(path, generate_bytes(MIB, seed=1))
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            pool.submit(remove_link, path.with_name("link")).result(60)
+        finally:
+            cluster.run_cluster_command("disk-fault", "node-0")
+    assert path.stat().st_nlink == 1
 
 
 def remove_link_in_full_pool(start_cluster):

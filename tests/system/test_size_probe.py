@@ -16,6 +16,7 @@ from harness.posix import open_descriptor
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000  # __WALL
+PROBE_TIMEOUT_XFAIL = pytest.mark.xfail(reason="a stat awaits the probe for 5 s", strict=False)
 
 
 @contextlib.contextmanager
@@ -35,7 +36,8 @@ def pause_access_threads(mount_pid):
         yield
 
 
-def test_size_from_fstat_is_readable_although_its_probe_is_slow(start_cluster):
+@pytest.mark.parametrize("pause_seconds", [0.5, pytest.param(7, marks=PROBE_TIMEOUT_XFAIL)])
+def test_size_from_fstat_is_readable_although_its_probe_is_slow(start_cluster, pause_seconds):
     cluster = start_cluster(nodes=1, hosts=1, journal_size="8MiB")
     node_pid, mount_pid = (cluster.list_targets()[name]["pid"] for name in ("node-0", "host-0"))
     content = os.urandom(128 * MIB)
@@ -53,7 +55,7 @@ def test_size_from_fstat_is_readable_although_its_probe_is_slow(start_cluster):
                 read = pool.submit(
                     lambda: os.pread(descriptor, 1, os.fstat(descriptor).st_size - 1)
                 )
-                time.sleep(0.5)
+                time.sleep(pause_seconds)
         finally:
             os.kill(node_pid, signal.SIGCONT)
         assert write.result() == len(content)

@@ -15,6 +15,8 @@ constexpr uint64_t kOwnedDirectoryMemoryDivisor = 4;
 // The writer of an older file gains little from an early rename, and has more to lose.
 constexpr Duration kMaxEarlyRenameAge = 2s;
 constexpr Duration kFullJournalTimeout = 10ms;
+// The kernel holds the directory's lock meanwhile, and the upload may be impossible.
+constexpr Duration kLinkRemovalDrainTimeout = 5s;
 constexpr int kMaxResolutionCount = 16;
 
 std::vector<InodeId> ListInodeIds(const std::vector<HostInodePointer>& inodes) {
@@ -421,7 +423,7 @@ Task<Result<ExecuteReply>> NamespaceWriter::SendRequest(Operation operation,
     // keeps a link. A failure must not prevent a removal, which may free the space for that record.
     if (!inode->directory && inode->IsOwned() && inode->state.attributes.link_count > 1 &&
         !host_.pipeline->IsPoolFull()) {
-      std::ignore = co_await host_.DrainInode(inode);
+      std::ignore = co_await AwaitFor(kLinkRemovalDrainTimeout, host_.DrainInode(inode));
     }
     // Otherwise writes commute with the request, so a removal does not wait for uploads.
     if (inode->directory ? awaits_directories
