@@ -51,6 +51,8 @@ def test_size_from_fstat_is_readable_although_its_probe_is_slow(start_cluster, p
             write = pool.submit(os.write, descriptor, content)
             wait_until(lambda: os.fstat(descriptor).st_blocks > 1)
             time.sleep(0.5)
+            # Concurrent probes start several threads. A later one would not be paused.
+            list(pool.map(os.fstat, [descriptor] * 200))
             with pause_access_threads(mount_pid):
                 read = pool.submit(
                     lambda: os.pread(descriptor, 1, os.fstat(descriptor).st_size - 1)
