@@ -533,3 +533,4 @@ A later entry may supersede an earlier one. [docs/](../docs/) describes the prod
 - [997](997-moves-off-a-first-disk.md) Moving containers used up the journal reserve, and repeated failed moves
 - [998](998-audit-awaited-a-leaving-replica.md) An audit held GC for 20 s while it awaited a leaving replica
 - [994](994-truncating-open-drops-a-later-store.md) An open with `O_TRUNC` drops a mapped store that follows a concurrent extension (open)
+- [999](999-unsynced-append-looked-misplaced.md) An unsynced append that a power cut removed looked like a wrong read (no bug)
