@@ -11,6 +11,7 @@ so an extension in between counts, while its store does not. The mount cannot de
 - A reverted file cannot be rewritten, and gives `EIO`. Four tests fail.
 - A write fails in `test_concurrent_rewrites_on_one_host_are_not_refused`.
 - The open does not await another host's close, so a shared mapping of its descriptor gets `ENODEV`.
+- Six tests fail in their setup, with `EBUSY` for a lock file that another host has open.
 
 Those break ordinary rewrites, so the change is not merged. Reading the flag from `/proc` might mend the first and the last for visible callers; I did not try it.
 
