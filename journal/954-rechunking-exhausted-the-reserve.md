@@ -6,6 +6,6 @@
 
 **Fix.** It checks before each upload, and continues in a later pass.
 
-**What remains.** It still takes the space that writers could use, so they can get `ENOSPC` until those epochs have run.
+**What remains.** It still takes the space that writers could use, so they can get `ENOSPC` until those epochs have run. `gc --wait` can exit 0 before the file is finished. Both have expected-failure tests.
 
 **Test.** `test_rechunking_leaves_the_reserve_for_journaled_data`.

@@ -12,7 +12,7 @@ If so, an absent replica counts as lost, and its shard waits with `majority_lost
 
 **What remains.** The first epoch ends about `gc_interval` after the pool's first write. Until then nothing is known. Nor is it if the replaced node was the control group's only voter, as in a pool of one or two nodes.
 
-**Test.** `test_a_replaced_node_founds_no_empty_shard`. Its case without an epoch is an expected failure.
+**Test.** `test_a_replaced_node_founds_no_empty_shard`. Its case without an epoch is an expected failure, as is `test_a_replaced_sole_control_voter_is_not_healthy`.
 Two older tests emptied the only replica of a chunk shard and expected it to serve unasked, which is this bug: `SoleReplicaRecountsItsReferencesAfterARestoreOrAWipe`, and the reinstalled case of
 `test_first_node_from_before_the_growth_joins_the_running_nodes`. Both now require that it waits, accept the loss, and then make all their earlier checks.
 

@@ -230,6 +230,15 @@ def test_rechunking_leaves_the_reserve_for_journaled_data(start_cluster):
     assert path.read_bytes() == content
 
 
+@pytest.mark.xfail(reason="a range that lacks space is left for a later pass", strict=False)
+def test_gc_waits_for_the_rechunking_of_a_large_file(start_cluster):
+    cluster, _, _ = start_cluster_with_fragmented_image(start_cluster)
+    cluster.collect_garbage()
+    extent_count = len(list_extents(cluster, "image"))
+    cluster.collect_garbage()
+    assert len(list_extents(cluster, "image")) == extent_count
+
+
 @pytest.mark.xfail(reason="re-chunking stops only once the pool is full", strict=False)
 def test_rechunking_leaves_space_for_writers(start_cluster):
     cluster, _, _ = start_cluster_with_fragmented_image(start_cluster)

@@ -36,3 +36,18 @@ def test_a_replaced_node_founds_no_empty_shard(start_cluster, has_finished_epoch
     cluster.wait_until_healthy()
     assert hash_file(path) == expected_hash
     cluster.assert_consistent()
+
+
+@pytest.mark.xfail(reason="no other node knows that the control group has run", strict=False)
+def test_a_replaced_sole_control_voter_is_not_healthy(start_cluster):
+    cluster = start_cluster(nodes=1, hosts=1, replicas=1)
+    write_file(cluster.get_mount(0) / "file", generate_bytes(64 * KIB, 0))
+    cluster.drain(0)
+    cluster.collect_garbage()
+    cluster.kill("host-0", "node-0")
+    shutil.rmtree(cluster.directory / "node-0")
+    for record in (cluster.directory / "config" / "node-0").glob("*-1.*"):
+        record.unlink()
+    cluster.start("node-0")
+    with pytest.raises(AssertionError):
+        wait_until(lambda: cluster.get_status()["health"] == "ok", timeout=5)
