@@ -1,8 +1,5 @@
 #include "client/space_reporter.h"
 
-#include <cerrno>
-
-#include "async/task_scope.h"
 #include "async/wait.h"
 #include "protocol/chunk_admin.h"
 #include "protocol/metadata_admin.h"
@@ -12,29 +9,52 @@ namespace {
 
 constexpr Duration kQueryTimeout = 1s;
 constexpr Duration kFirstQueryTimeout = 5s;
+constexpr Duration kQueryRetryDelay = 200ms;
 constexpr Duration kResultLifetime = 1s;
 
 }  // namespace
 
 Task<Result<FilesystemSpace>> SpaceReporter::GetSpace() {
-  const std::shared_ptr<const ShardMap> map = host_.router->GetShardMap();
-  const auto is_unknown = [&] { return ComputePoolSpace(*map, node_spaces_).capacity_bytes == 0; };
-  if (GetTime() >= expiry_ || is_unknown()) {
-    std::vector<Task<>> queries;
-    queries.reserve(map->nodes.size() + map->metadata_shards.size());
-    for (const NodeInfo& node : map->nodes) queries.push_back(QueryNode(node));
-    for (const ShardInfo& shard : map->metadata_shards) queries.push_back(QueryShard(shard.id));
-    TaskScope scope;
-    const auto replies = scope.Submit([&] { return AwaitAll(std::move(queries)); });
-    co_await AwaitFor(kQueryTimeout, replies);
-    if (is_unknown()) co_await AwaitFor(kFirstQueryTimeout - kQueryTimeout, replies);
-    expiry_ = GetTime() + kResultLifetime;
+  if (GetTime() >= expiry_ || !HasFigures()) {
+    const Future<> refreshed = refreshed_.Wait();
+    if (scope_.size() == 0) scope_.Spawn(RefreshFigures());
+    co_await refreshed;
   }
-  if (is_unknown()) co_return Status::FromErrno(EAGAIN, "no node has reported its space");
+  if (!HasFigures() && !refusal_.ok()) co_return refusal_;
+  // A new shard map can name only nodes whose space is unknown.
+  if (!HasFigures()) co_return co_await GetSpace();
+  const std::shared_ptr<const ShardMap> map = host_.router->GetShardMap();
   const StorageSpace pool_space = ComputePoolSpace(*map, node_spaces_);
   FilesystemSpace space{pool_space.capacity_bytes, pool_space.available_bytes};
   for (const ShardInfo& shard : map->metadata_shards) space.inode_count += inode_counts_[shard.id];
   co_return space;
+}
+
+bool SpaceReporter::HasFigures() const {
+  return ComputePoolSpace(*host_.router->GetShardMap(), node_spaces_).capacity_bytes > 0;
+}
+
+Task<> SpaceReporter::RefreshFigures() {
+  refusal_ = {};
+  co_await QueryPool();
+  while (!HasFigures() && refusal_.ok()) {
+    co_await SleepFor(kQueryRetryDelay);
+    co_await QueryPool();
+  }
+  expiry_ = GetTime() + kResultLifetime;
+  refreshed_.NotifyAll();
+}
+
+Task<> SpaceReporter::QueryPool() {
+  const std::shared_ptr<const ShardMap> map = host_.router->GetShardMap();
+  std::vector<Task<>> queries;
+  queries.reserve(map->nodes.size() + map->metadata_shards.size());
+  for (const NodeInfo& node : map->nodes) queries.push_back(QueryNode(node));
+  for (const ShardInfo& shard : map->metadata_shards) queries.push_back(QueryShard(shard.id));
+  TaskScope scope;
+  const auto replies = scope.Submit([&] { return AwaitAll(std::move(queries)); });
+  co_await AwaitFor(kQueryTimeout, replies);
+  if (!HasFigures()) co_await AwaitFor(kFirstQueryTimeout - kQueryTimeout, replies);
 }
 
 Task<> SpaceReporter::QueryNode(NodeInfo node) {
@@ -46,6 +66,7 @@ Task<> SpaceReporter::QueryNode(NodeInfo node) {
 Task<> SpaceReporter::QueryShard(ShardId shard) {
   const auto reply = co_await host_.router->Call(shard, GetMetadataStatisticsRequest{});
   if (reply.ok()) inode_counts_[shard] = reply->inode_count;
+  if (IsConnectionRefusal(reply.status())) refusal_ = reply.status();
 }
 
 }  // namespace hivefs

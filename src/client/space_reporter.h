@@ -1,5 +1,7 @@
 #pragma once
 
+#include "async/notifier.h"
+#include "async/task_scope.h"
 #include "client/inodes/host_context.h"
 #include "protocol/pool_space.h"
 
@@ -11,10 +13,14 @@ class SpaceReporter {
   explicit SpaceReporter(HostContext& host) : host_(host) {}
 
   // Returns within a second, with the last known figures of the nodes that do not answer.
-  // While it knows none, it waits longer, and then fails with EAGAIN.
+  // While it knows none, it waits for the hive, unless the hive refuses this host's connections.
   Task<Result<FilesystemSpace>> GetSpace();
 
  private:
+  bool HasFigures() const;
+  // All callers share one refresh, so the number of waiting callers adds no requests.
+  Task<> RefreshFigures();
+  Task<> QueryPool();
   Task<> QueryNode(NodeInfo node);
   Task<> QueryShard(ShardId shard);
 
@@ -22,6 +28,9 @@ class SpaceReporter {
   std::map<NodeId, StorageSpace> node_spaces_;
   std::map<ShardId, uint64_t> inode_counts_;
   TimePoint expiry_;
+  Status refusal_;  // Set if the hive has refused a connection during the last refresh.
+  Notifier refreshed_;
+  TaskScope scope_;
 };
 
 }  // namespace hivefs

@@ -102,7 +102,8 @@ std::optional<FuseMessageReader::Message> FuseMessageReader::ReadMessage(FuseDev
     message.bytes = RemoveSetXattrExtension(header, message.bytes);
   }
   message.extras.reads_root_attributes =
-      header.opcode == FUSE_GETATTR && header.nodeid == FUSE_ROOT_ID;
+      (header.opcode == FUSE_GETATTR || header.opcode == FUSE_STATFS) &&
+      header.nodeid == FUSE_ROOT_ID;
   message.extras.is_close = header.opcode == FUSE_FLUSH || header.opcode == FUSE_RELEASE;
   return message;
 }

@@ -40,7 +40,9 @@ class ChunkFetcher::GroupRead {
         pending_(std::move(group.chunks)),
         results_(results) {}
 
+  // For a repair, whose result only postpones the chunk, so it need not wait for a lost node.
   Task<> RunOnce() {
+    skips_lost_nodes_ = true;
     const bool have_all_answered = co_await AskReplicas();
     if (have_all_answered && !has_io_errors_) FailAsDamaged();
   }
@@ -100,7 +102,7 @@ class ChunkFetcher::GroupRead {
     }
   }
 
-  // Returns true if every replica has answered or is lost, and none knows of a newer shard map.
+  // Returns true if every replica has answered or is skipped, and none knows of a newer shard map.
   Task<bool> AskReplicas() {
     const uint64_t map_version = fetcher_.router_.GetShardMap()->version;
     const std::vector<NodeInfo> nodes = fetcher_.RankReplicas(shard_);
@@ -128,7 +130,9 @@ class ChunkFetcher::GroupRead {
 
   Task<> AskReplica(NodeInfo node) {
     const Status status = co_await ReadFromNode(node);
-    if (status.ok() || node.is_lost) ++answer_count_;
+    // A silent node may have the only intact copy. Only an operator can declare that it is gone.
+    const bool is_skipped = node.is_lost && (node.accepts_data_loss || skips_lost_nodes_);
+    if (status.ok() || is_skipped) ++answer_count_;
     if (!status.ok()) fetcher_.DemoteNode(node.id);
     ShardRouter& router = fetcher_.router_;
     // kNotLeader means that the replica has moved, or is not open yet.
@@ -242,6 +246,7 @@ class ChunkFetcher::GroupRead {
   size_t answer_count_ = 0;
   uint64_t newest_map_version_ = 0;
   bool has_io_errors_ = false;
+  bool skips_lost_nodes_ = false;
   Notifier request_ended_;
 };
 

@@ -17,7 +17,7 @@ namespace hivefs {
 // The errors of a chunk:
 //   kNotFound     The leader confirms that it is not in the index: fetch the file map again.
 //   kCorruption   It is indexed, and every replica answered without an intact copy, or is on a lost
-//                 node (NodeInfo::is_lost): EIO.
+//                 node whose loss an operator has accepted (NodeInfo::accepts_data_loss): EIO.
 //   kTimeout      Neither a copy nor one of those answers was reachable until `deadline`. The
 //                 deadline is extended while a reply is queued on a working link.
 class ChunkFetcher {
@@ -32,7 +32,8 @@ class ChunkFetcher {
                                                TimePoint deadline = kNoDeadline);
   Task<Result<Buffer>> ReadChunk(ChunkHash hash, TimePoint deadline = kNoDeadline);
   // For repair: returns the stored form, asks each replica once and does not consult the index. So
-  // kCorruption includes deleted chunks, and kTimeout, also for an I/O error, may come early.
+  // kCorruption includes deleted chunks and those of any lost node, and kTimeout, also for an I/O
+  // error, may come early.
   Task<std::vector<Result<EncodedChunk>>> ReadEncodedChunks(std::vector<ChunkHash> hashes,
                                                             TimePoint deadline);
   // Returns for each of `hashes`, all of `shard`, the status that a read would have, as far as the

@@ -62,16 +62,6 @@ def test_info_escapes_a_missing_name(start_cluster):
     assert "No such file" in message and "\x1b" not in message
 
 
-def test_statfs_invents_no_figures_without_the_hive(start_cluster):
-    cluster = start_cluster(nodes=1, hosts=1, replicas=1)
-    cluster.pause("node-0")
-    with expect_errno(errno.EAGAIN):
-        os.statvfs(cluster.get_mount(0))
-    cluster.resume("node-0")
-    cluster.wait_until_healthy()
-    assert os.statvfs(cluster.get_mount(0)).f_bavail > 0
-
-
 def test_mount_options_are_checked_and_work_as_in_fstab(start_cluster):
     cluster = start_cluster(nodes=1, hosts=1, replicas=1)
     cluster.run_cluster_command("stop", "host-0")

@@ -5,14 +5,13 @@ import os
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.backups import Backup
 from harness.files import MIB, generate_bytes, write_file
 from harness.offline_writes import open_while_partitioned, write_durably
-from test_chunk_storage import flip_bit, locate_replicas
 
 SINGLE_NODE = {"nodes": 1, "metadata_shards": 1, "chunk_shards": 1, "fault_injection": True}
 
@@ -43,34 +42,6 @@ def test_a_killed_process_that_waits_for_journal_space_ends_in_half_a_second(sta
     with fill_journal(start_cluster) as (_, writer):
         writer.kill()
         writer.wait(0.5)
-
-
-@pytest.mark.xfail(reason="the wait for the first figures has a timeout", strict=False)
-def test_the_first_statfs_waits_for_the_hive(start_cluster):
-    cluster = start_cluster(**SINGLE_NODE, hosts=1)
-    cluster.pause("node-0")
-    with ThreadPoolExecutor(1) as pool:
-        call = pool.submit(os.statvfs, cluster.get_mount(0))
-        wait([call], timeout=15)
-        cluster.resume("node-0")
-        assert call.result().f_bavail > 0
-
-
-@pytest.mark.xfail(reason="a node is lost after ten times dead_node_timeout", strict=False)
-def test_a_read_waits_for_the_node_with_the_only_intact_copy(start_cluster):
-    cluster = start_cluster(metadata_shards=1, chunk_shards=1, dead_node_timeout="1s")
-    content = generate_bytes(MIB)
-    write_file(cluster.get_mount(0) / "file", content)
-    cluster.drain(0)
-    for replica in locate_replicas(cluster, "file"):
-        if "/node-2/" not in replica["path"]:
-            flip_bit(replica)
-    cluster.kill("node-2")
-    with ThreadPoolExecutor(1) as pool:
-        read = pool.submit((cluster.get_mount(1) / "file").read_bytes)
-        wait([read], timeout=20)
-        cluster.start("node-2")
-        assert read.result() == content
 
 
 @pytest.mark.xfail(reason="a journal admits more than the pool's reserve", strict=False)

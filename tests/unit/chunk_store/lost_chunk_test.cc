@@ -208,12 +208,12 @@ class DeadHolderTest : public LostChunkTest {
   const TestChunks chunks_ = MakeChunks(1);
 };
 
-TEST_F(DeadHolderTest, ReadsWaitForARebootAndThenFail) {
+TEST_F(DeadHolderTest, ReadsAndClonesWaitForALostNode) {
   EXPECT_EQ(GetReadError(chunks_[0]), ErrorCode::kTimeout);
   EXPECT_THAT(OfferChunks(chunks_), Each(OfferAnswer::kRepairing));
   simulator_.RunFor(20s);
-  EXPECT_EQ(GetReadError(chunks_[0]), ErrorCode::kCorruption);
-  EXPECT_THAT(OfferChunks(chunks_), Each(OfferAnswer::kLost));
+  EXPECT_EQ(GetReadError(chunks_[0]), ErrorCode::kTimeout);
+  EXPECT_THAT(OfferChunks(chunks_), Each(OfferAnswer::kRepairing));
   const PoolStatus status = Await(CollectPoolStatus(*router_));
   EXPECT_THAT(status.warnings, Contains(Field(&PoolWarning::code, "unrepairable")));
   EXPECT_THAT(status.warnings, Contains(Field(&PoolWarning::code, "move_blocked")));
@@ -233,6 +233,7 @@ TEST_F(DeadHolderTest, RemovalKeepsTheOnlyIntactCopy) {
 TEST_F(DeadHolderTest, RemovalEndsOnceTheLossIsAccepted) {
   EXPECT_EQ(RemoveNode(GetHolder(1), /*accepts_data_loss=*/true), ErrorCode::kOk);
   EXPECT_EQ(GetReadError(chunks_[0]), ErrorCode::kCorruption);
+  EXPECT_THAT(OfferChunks(chunks_), Each(OfferAnswer::kLost));
   ASSERT_OK(StoreChunks(chunks_));
   ExpectReadable(chunks_);
 }
