@@ -21,7 +21,15 @@ LeaseCache::Read::Read(LeaseCache& cache, InodeId inode)
       position_(shard_.reads.insert(shard_.reads.end(), this)),
       start_tick_(cache.TakeTick()) {}
 
-LeaseCache::Read::~Read() { shard_.reads.erase(position_); }
+LeaseCache::Read::~Read() {
+  shard_.reads.erase(position_);
+  // Pruning only after the map has doubled keeps its cost constant for each change.
+  if (shard_.change_ticks.size() <= 2 * shard_.pruned_change_count) return;
+  const uint64_t first_tick = shard_.reads.empty() ? UINT64_MAX : shard_.reads.front()->start_tick_;
+  absl::erase_if(shard_.change_ticks, [&](const auto& entry) { return entry.second < first_tick; });
+  shard_.change_ticks.rehash(0);
+  shard_.pruned_change_count = shard_.change_ticks.size();
+}
 
 void LeaseCache::Read::ApplyGrant(const LeaseGrant& grant) {
   // No invalidation for an earlier journal id reaches this host.
@@ -43,10 +51,9 @@ void LeaseCache::Read::ApplyGrant(const LeaseGrant& grant) {
 }
 
 LeaseCache::InterestPointer LeaseCache::Read::GetInterest(InodeId group, bool is_cacheable) {
-  if (!is_cacheable || generation_ == 0 || generation_ != shard_.generation ||
-      changed_groups_.contains(group)) {
-    return nullptr;
-  }
+  if (!is_cacheable || generation_ == 0 || generation_ != shard_.generation) return nullptr;
+  const auto change = shard_.change_ticks.find(group);
+  if (change != shard_.change_ticks.end() && change->second > start_tick_) return nullptr;
   std::weak_ptr<Interest>& known = shard_.interests[group];
   InterestPointer interest = known.lock();
   if (!interest) known = interest = std::make_shared<Interest>(shard_, group);
@@ -82,7 +89,8 @@ void LeaseCache::RevokeInterest(InodeId group) {
 }
 
 void LeaseCache::MarkChanged(InodeId group) {
-  for (Read* read : GetShard(group).reads) read->changed_groups_.insert(group);
+  Shard& shard = GetShard(group);
+  if (!shard.reads.empty()) shard.change_ticks[group] = TakeTick();
 }
 
 void LeaseCache::MarkInodeChanged(const Inode& inode) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <list>
@@ -41,7 +40,7 @@ class LeaseCache {
   };
   using InterestPointer = std::shared_ptr<Interest>;
 
-  // One read request. It records the invalidations that arrive before its reply is used.
+  // One read request. Its reply is not cacheable for a group that has changed since its start.
   class Read {
    public:
     // The request goes to the shard of `inode`.
@@ -79,7 +78,6 @@ class LeaseCache {
     const uint64_t start_tick_;
     const MountId mount_ = cache_.mount_;
     const TimePoint start_time_ = GetTime();
-    absl::flat_hash_set<InodeId> changed_groups_;
     uint64_t generation_ = 0;
   };
 
@@ -106,7 +104,10 @@ class LeaseCache {
     uint64_t generation = 0;
     TimePoint expiry;
     absl::flat_hash_map<InodeId, std::weak_ptr<Interest>> interests;
-    std::list<Read*> reads;
+    std::list<Read*> reads;  // In the order of their start.
+    // The tick of each group's last change. A change before the start of all `reads` may be absent.
+    absl::flat_hash_map<InodeId, uint64_t> change_ticks;
+    size_t pruned_change_count = 0;  // The size of `change_ticks` after it was last pruned.
     bool is_renewing = false;
     Notifier renewed;
   };

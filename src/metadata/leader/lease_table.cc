@@ -70,6 +70,13 @@ LeaseGrant LeaseTable::GrantLease(JournalId journal) {
   if (!journal || last_generation_ == 0) return {};
   RemoveExpiredNarrowInterests();
   RemoveIdleHosts();
+  // A grant lists every pending invalidation, so their number must be bounded. A host with more
+  // gets no lease until it has acknowledged them, or until its lease expires and it loses its
+  // cache.
+  if (const Host& host = hosts_[journal]; host.pending_groups.size() > kMaxPendingGroupCount) {
+    if (GetTime() < host.expiry) return {};
+    RemoveHost(journal);
+  }
   Host& host = hosts_[journal];
   if (host.generation == 0) host.generation = ++last_generation_;
   host.expiry = GetTime() + kLeaderLeaseDuration;

@@ -72,5 +72,19 @@ TEST_F(LeaseTableTest, TooManyPendingInvalidationsStartANewGeneration) {
   EXPECT_TRUE(grant.invalidated_groups.empty());
 }
 
+TEST_F(LeaseTableTest, NoGrantListsTooManyInvalidationsOfAnUnexpiredLease) {
+  const uint64_t generation = table_.GrantLease(kReader).generation;
+  std::vector<InodeId> groups;
+  for (uint64_t number = 1; number <= 2000; ++number) {
+    ASSERT_TRUE(table_.AddInterest(kReader, groups.emplace_back(number)));
+  }
+  const LeaseTable::Change change(table_, kWriter, groups);
+  EXPECT_EQ(table_.GrantLease(kReader).generation, 0);
+  simulator_.RunFor(2 * kLeaseDuration);
+  const LeaseGrant grant = table_.GrantLease(kReader);
+  EXPECT_GT(grant.generation, generation);
+  EXPECT_TRUE(grant.invalidated_groups.empty());
+}
+
 }  // namespace
 }  // namespace hivefs::metadata
