@@ -5,6 +5,8 @@
 
 #include "client/filesystem.h"
 #include "client/host_components.h"
+#include "client/operations/names/link.h"
+#include "client/operations/names/rename.h"
 
 namespace hivefs {
 namespace {
@@ -24,9 +26,9 @@ Task<Result<CreateReply>> CreateInode(HostComponents& host, Caller caller,
   if (caller.permission_check) {
     caller.permission_check->creates_set_group_id_file = (operation.mode & S_ISGID) != 0;
   }
-  const HostInodePointer inode = HIVEFS_CO_TRY(
-      co_await host.names.Create(operation, caller.umask, open_flags.has_value(), caller.interrupt,
-                                 {.permission_check = caller.permission_check}));
+  const HostInodePointer inode = HIVEFS_CO_TRY(co_await host.creator.CreateInode(
+      operation, caller.umask, open_flags.has_value(), caller.interrupt,
+      {.permission_check = caller.permission_check}));
   CreateReply reply{host.reader.MakeEntryReply(*parent, operation.name, inode.get())};
   if (open_flags) reply.file = host.handles.OpenNewFile(inode, *open_flags);
   co_return reply;
@@ -110,20 +112,20 @@ Task<Result<EntryReply>> Filesystem::Link(InodeId inode, InodeId parent, std::st
   const HostInodePointer directory = HIVEFS_CO_TRY(co_await host.reader.GetKnownDirectory(parent));
   const LinkOperation operation{parent, name, inode, host.context.GetWallTime()};
   const HostInodePointer target =
-      HIVEFS_CO_TRY(co_await host.names.Link(operation, interrupt, std::move(conditions)));
+      HIVEFS_CO_TRY(co_await LinkInode(host.names, operation, interrupt, std::move(conditions)));
   co_return host.reader.MakeEntryReply(*directory, name, target.get());
 }
 
 Task<Status> Filesystem::Unlink(InodeId parent, std::string name, InterruptFlag interrupt,
                                 NameConditions conditions) {
-  return BeginOperation().names.Unlink(
+  return BeginOperation().remover.RemoveEntry(
       {parent, std::move(name), /*is_directory=*/false, host_->context.GetWallTime()},
       std::move(interrupt), std::move(conditions));
 }
 
 Task<Status> Filesystem::RemoveDirectory(InodeId parent, std::string name, InterruptFlag interrupt,
                                          NameConditions conditions) {
-  return BeginOperation().names.Unlink(
+  return BeginOperation().remover.RemoveEntry(
       {parent, std::move(name), /*is_directory=*/true, host_->context.GetWallTime()},
       std::move(interrupt), std::move(conditions));
 }
@@ -133,7 +135,7 @@ Task<Status> Filesystem::Rename(InodeId parent, std::string name, InodeId new_pa
                                 NameConditions conditions) {
   HostContext& context = BeginOperation().context;
   const RenameOperation operation{parent, name, new_parent, new_name, mode, context.GetWallTime()};
-  co_return co_await host_->names.Rename(operation, interrupt, std::move(conditions));
+  co_return co_await RenameEntry(host_->names, operation, interrupt, std::move(conditions));
 }
 
 Task<Result<std::vector<ListedEntry>>> Filesystem::ReadDirectory(InodeId directory, uint64_t cookie,

@@ -4,7 +4,8 @@
 #include "client/inodes/ownership_loss.h"
 #include "client/operations/file_io.h"
 #include "client/operations/lock_manager.h"
-#include "client/operations/namespace_writer.h"
+#include "client/operations/names/create.h"
+#include "client/operations/names/unlink.h"
 #include "client/operations/tree_prefetcher.h"
 #include "client/space_reporter.h"
 
@@ -17,7 +18,9 @@ struct HostComponents {
   TreePrefetcher tree_prefetcher{context, reader};
   RequestExecutor executor{context};
   OwnershipManager ownership{context, executor};
-  NamespaceWriter names{context, reader, executor, ownership};
+  NameChangeContext names{context, reader, executor, ownership};
+  InodeCreator creator{names};
+  EntryRemover remover{names};
   AttributeWriter attributes{context, executor};
   HandleTable handles{context, reader, ownership, attributes};
   FileIo io{context, ownership};

@@ -1,9 +1,8 @@
 #include "metadata/leader/coordinator.h"
 
-#include <cerrno>
-
 #include "async/wait.h"
 #include "metadata/leader/read_service.h"
+#include "metadata/state/operations/rename.h"
 
 namespace hivefs::metadata {
 namespace {
@@ -46,7 +45,11 @@ Task<Status> Coordinator::RunTransaction(BeginCommand begin,
     if (status.ok() || vote.status().code() == ErrorCode::kConflict) status = vote.status();
   }
   if (status.ok() && directory_move != nullptr) {
-    status = co_await CheckNoCycle(*directory_move, begin.transaction.outcome.reply);
+    const auto read_parent = [this](InodeId directory) {
+      return context_.router.Call(context_.GetShardOf(directory), GetParentRequest{directory},
+                                  GetTime() + kVoteTimeout);
+    };
+    status = co_await CheckNoCycle(*directory_move, begin.transaction.outcome.reply, read_parent);
   }
   const Decision decision =
       co_await Decide(number, status.ok() ? Decision::kCommit : Decision::kAbort);
@@ -54,26 +57,6 @@ Task<Status> Coordinator::RunTransaction(BeginCommand begin,
     co_return MakeError(ErrorCode::kConflict, "transaction {} was aborted", number);
   }
   co_return status;
-}
-
-Task<Status> Coordinator::CheckNoCycle(const RenameOperation& rename, const ExecuteReply& reply) {
-  HIVEFS_CO_TRY(co_await CheckNotAncestor(reply.target, rename.new_parent));
-  if (rename.mode != RenameMode::kExchange) co_return Status();
-  co_return co_await CheckNotAncestor(reply.replaced, rename.parent);
-}
-
-Task<Status> Coordinator::CheckNotAncestor(InodeId moved, InodeId directory) {
-  for (std::set<InodeId> ancestors; directory != kRootInode;) {
-    if (!ancestors.insert(directory).second) {
-      co_return Status::FromErrno(
-          EIO,
-          fmt::format("directory {} is its own ancestor; run `hivefs fsck --repair`", directory));
-    }
-    if (directory == moved) co_return Status::FromErrno(EINVAL, "rename into a subdirectory");
-    directory = HIVEFS_CO_TRY(co_await context_.router.Call(
-        context_.GetShardOf(directory), GetParentRequest{directory}, GetTime() + kVoteTimeout));
-  }
-  co_return Status();
 }
 
 Task<Decision> Coordinator::Decide(uint64_t number, Decision decision) {

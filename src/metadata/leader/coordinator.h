@@ -21,8 +21,6 @@ class Coordinator {
                               const RenameOperation* directory_move);
 
  private:
-  Task<Status> CheckNoCycle(const RenameOperation& rename, const ExecuteReply& reply);
-  Task<Status> CheckNotAncestor(InodeId moved, InodeId directory);
   // Returns the decision in force, and delivers it in the background.
   Task<Decision> Decide(uint64_t number, Decision decision);
   // Ends the intents of transactions whose records an accepted data loss has removed.

@@ -2,6 +2,7 @@
 
 #include "metadata/leader/read_service.h"
 #include "metadata/state/file_locks.h"
+#include "metadata/state/operations/create.h"
 #include "metadata/state/step_effects.h"
 #include "protocol/inode_update.h"
 
@@ -58,16 +59,6 @@ void AddObservedChangeTimes(const std::map<InodeId, Timestamp>& times, Plan& pla
     if (auto* entry = std::get_if<EntryStep>(&step)) entry->observed_change_time = time;
     if (auto* link = std::get_if<LinkStep>(&step)) link->observed_change_time = time;
   }
-}
-
-// Completes the plan of a create with what the new inode inherits from `parent`.
-Status AddInheritedPermissions(const Inode& parent, Plan& plan) {
-  auto& create = std::get<CreateOperation>(plan.steps.back());
-  const std::optional<uint32_t> umask = std::exchange(create.umask, {});
-  if (!umask) return {};
-  std::get<EntryStep>(plan.steps.front()).inherited_permissions = GetInheritedPermissions(parent);
-  HIVEFS_TRY(InheritPermissions(parent, *umask, create));
-  return ValidateOperation(create);
 }
 
 Status AddLinkConditions(const ExecuteRequest& request, Plan& plan) {

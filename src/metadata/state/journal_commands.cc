@@ -2,6 +2,7 @@
 #include "metadata/state/eviction.h"
 #include "metadata/state/file_locks.h"
 #include "metadata/state/incomplete_entries.h"
+#include "metadata/state/operations/create.h"
 #include "metadata/state/step_effects.h"
 #include "protocol/inode_update.h"
 #include "protocol/shard_map.h"
@@ -92,12 +93,8 @@ Status CheckRecordAgainstIntents(ShardState& state, const Steps& steps) {
 Status ApplyRecord(ShardState& state, JournalId journal, const Record& record) {
   Tables& tables = state.tables;
   HIVEFS_TRY(ValidateOperation(record.operation));
-  const auto* create = std::get_if<CreateOperation>(&record.operation);
-  if (create != nullptr && (GetSlot(create->inode) != GetSlot(create->parent) ||
-                            !tables.IsSerialAllocated(create->inode))) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "inode {} was not granted for the slot of parent {}", create->inode,
-                     create->parent);
+  if (const auto* create = std::get_if<CreateOperation>(&record.operation)) {
+    HIVEFS_TRY(CheckCreateRecord(tables, *create));
   }
   std::vector<StoredEntry> entries;
   for (const EntryName& name : ListEntryNames(record.operation)) {

@@ -1,4 +1,4 @@
-#include "client/operations/tree_removal.h"
+#include "client/operations/names/tree_removal.h"
 
 namespace hivefs {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/operations/entry_changes.h"
+#include "client/operations/names/entry_changes.h"
 
 namespace hivefs {
 

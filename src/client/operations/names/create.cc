@@ -1,0 +1,87 @@
+#include "client/operations/names/create.h"
+
+#include <cerrno>
+
+#include "client/operations/names/entry_changes.h"
+#include "client/operations/names/rename.h"
+#include "protocol/inode_update.h"
+#include "protocol/posix_acl.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint32_t kGrantedSerialCount = 1U << 16;
+
+}  // namespace
+
+Task<Result<HostInodePointer>> InodeCreator::CreateInode(CreateOperation operation, uint32_t umask,
+                                                         bool is_opening, InterruptFlag interrupt,
+                                                         NameConditions conditions) {
+  const HostInodePointer parent =
+      HIVEFS_CO_TRY(co_await context_.reader.GetKnownDirectory(operation.parent));
+  NameChange change(context_, std::move(interrupt), std::move(conditions));
+  HIVEFS_CO_TRY(co_await change.LockInodes(operation, {.parent = parent}));
+  if (change.CanJournal() && IsKnownEntry(*parent, operation.name, nullptr)) {
+    HostInodePointer inode =
+        HIVEFS_CO_TRY(co_await TryCreateByRecord(change, operation, umask, is_opening));
+    if (inode) co_return inode;
+  }
+  operation.umask = umask;
+  operation.acquire = is_opening || S_ISDIR(operation.mode);
+  co_return co_await CreateByRequest(change, std::move(operation));
+}
+
+Task<Result<HostInodePointer>> InodeCreator::TryCreateByRecord(NameChange& change,
+                                                               CreateOperation operation,
+                                                               uint32_t umask, bool is_opening) {
+  const HostInodePointer& parent = change.participants().parent;
+  operation.inode = HIVEFS_CO_TRY(co_await AllocateInodeId(parent->id()));
+  HIVEFS_CO_TRY(InheritPermissions(parent->state, umask, operation));
+  HIVEFS_CO_TRY(ValidateOperation(operation));
+  const bool is_journaled = HIVEFS_CO_TRY(co_await change.TryAppendRecord(operation));
+  if (!is_journaled) co_return HostInodePointer();
+  const HostInodePointer inode =
+      context_.ownership.BeginOwnership(MakeInode(operation, operation.inode, host_.mount.journal));
+  host_.ForgetLostChanges(inode->id());  // RevertedInodes can contain unused ids.
+  SetOwnedEntry(*parent, operation.name, inode.get(), operation.time);
+  inode->last_name_sequence = parent->last_name_sequence;
+  if (!is_opening || host_.get_sync_mode() != SyncMode::kNone) {
+    HIVEFS_CO_TRY(co_await host_.pipeline->WaitUntilDurable(inode->last_name_sequence));
+  }
+  co_return inode;
+}
+
+Task<Result<HostInodePointer>> InodeCreator::CreateByRequest(NameChange& change,
+                                                             CreateOperation operation) {
+  const HostInodePointer& parent = change.participants().parent;
+  InodeLocks::Guard guard(host_.creation_locks);
+  co_await guard.LockInodes({parent->id()});
+  const ExecuteReply reply = HIVEFS_CO_TRY(co_await change.SendRequest(operation));
+  const auto state = std::ranges::find(reply.inodes, reply.target, &Inode::id);
+  if (state == reply.inodes.end()) co_return Status::FromErrno(ESTALE, "the new inode is removed");
+  if (!operation.acquire) co_return host_.inodes.FindOrInsert(reply.target);
+  if (state->owner.journal != host_.mount.journal) {
+    co_return MakeError(ErrorCode::kFenced, "the ownership of inode {} was broken", reply.target);
+  }
+  const HostInodePointer inode = context_.ownership.BeginOwnership(*state);
+  host_.ForgetLostChanges(inode->id());
+  inode->early_rename_deadline = GetTime() + kMaxEarlyRenameAge;
+  const OwnedName name{operation.parent, operation.name};
+  if (!inode->directory && !parent->IsOwned()) {
+    parent->directory->owned_names[name.name] = inode->id();
+    inode->owned_name = std::make_unique<OwnedName>(name);
+  }
+  co_return inode;
+}
+
+Task<Result<InodeId>> InodeCreator::AllocateInodeId(InodeId parent) {
+  SerialRange& range = serial_ranges_[host_.GetShardOf(parent)];
+  if (range.next == range.end) {
+    const ExecuteReply reply = HIVEFS_CO_TRY(
+        co_await context_.executor.Execute(parent, GrantSerialsOperation{kGrantedSerialCount}));
+    range = {reply.first_serial, reply.first_serial + kGrantedSerialCount};
+  }
+  co_return MakeInodeId(range.next++, GetSlot(parent));
+}
+
+}  // namespace hivefs

@@ -1,0 +1,120 @@
+#include "client/operations/names/rename.h"
+
+#include <cerrno>
+
+#include "client/operations/names/entry_changes.h"
+
+namespace hivefs {
+namespace {
+
+// True if the host knows that the rename succeeds and needs no check for a cycle.
+bool IsSimpleRename(const RenameOperation& rename, const HostInode* source,
+                    const HostInode* replaced) {
+  if (source == nullptr || source == replaced) return false;
+  const bool is_exchange = rename.mode == RenameMode::kExchange;
+  if (rename.parent != rename.new_parent &&
+      (source->directory || (replaced != nullptr && replaced->directory))) {
+    return false;
+  }
+  if (replaced == nullptr) return !is_exchange;
+  return is_exchange || (rename.mode == RenameMode::kReplace &&
+                         IsKnownRemovable(*replaced, source->state.IsDirectory()));
+}
+
+// Returns the inode that an exchange moves to the old name, or nullptr.
+HostInodePointer GetSwappedInode(const NameChange& change, const RenameOperation& operation) {
+  return operation.mode == RenameMode::kExchange ? change.participants().replaced : nullptr;
+}
+
+Task<Result<bool>> TryRenameByRecord(HostContext& host, NameChange& change,
+                                     RenameOperation operation) {
+  const auto& [parent, new_parent, source, replaced] = change.participants();
+  if (!IsSimpleRename(operation, source.get(), replaced.get()) ||
+      !change.MatchesOrphan(replaced.get()) ||
+      !IsKnownEntry(*parent, operation.name, source.get()) ||
+      !IsKnownEntry(*new_parent, operation.new_name, replaced.get())) {
+    co_return false;
+  }
+  const bool is_journaled = HIVEFS_CO_TRY(co_await change.TryAppendRecord(operation));
+  if (!is_journaled) co_return false;
+  const HostInodePointer swapped = GetSwappedInode(change, operation);
+  SetOwnedEntry(*parent, operation.name, swapped.get(), operation.time);
+  SetOwnedEntry(*new_parent, operation.new_name, source.get(), operation.time);
+  if (replaced && !swapped) RemoveOwnedLink(*replaced, operation.time);
+  HIVEFS_CO_TRY(co_await host.pipeline->WaitUntilDurable(parent->last_name_sequence));
+  co_return true;
+}
+
+// Publishes a large new file under an absent name, without waiting for its upload. If this host
+// then fails, the file has no visible name, so it must be one whose content no other host has seen.
+Task<Result<bool>> TryRenameEarly(HostContext& host, NameChange& change,
+                                  RenameOperation operation) {
+  const HostInodePointer& source = change.participants().target;
+  if (!source || change.participants().replaced || change.conditions().expected_orphan)
+    co_return false;
+  const uint64_t min_bytes =
+      kMinEarlyRenameChunkCount * host.router->GetShardMap()->chunking.mean_size;
+  if (operation.mode == RenameMode::kExchange || !source->AcceptsRecords() || !source->content ||
+      GetTime() >= source->early_rename_deadline ||
+      source->content->GetBacklogBytes() < min_bytes || source->state.attributes.link_count != 1 ||
+      !change.IsOnOneShard() || host.pipeline->IsPoolFull()) {
+    co_return false;
+  }
+  const std::shared_ptr<FileContent> content = source->content;
+  HIVEFS_CO_TRY(co_await content->Flush());
+  // The hive unlinks the file if a crash loses this record. Writes append later ones meanwhile.
+  const Sequence last_sequence = content->GetUncommittedSequence();
+  HIVEFS_CO_TRY(co_await host.pipeline->WaitUntilDurable(last_sequence));
+  // A recall has shown the file to another host, and a drain has confirmed it as committed.
+  const TimePoint deadline = std::exchange(source->early_rename_deadline, {});
+  if (deadline <= host.last_drain_time + kMaxEarlyRenameAge) co_return false;
+  operation.mode = RenameMode::kNoReplace;
+  operation.incomplete_file = source->id();
+  operation.last_record = {host.mount.journal, last_sequence};
+  const Status status = (co_await change.SendRequest(operation)).status();
+  if (status.ToErrno() != EEXIST && status.ToErrno() != ECANCELED) HIVEFS_CO_TRY(status);
+  co_return status.ok();
+}
+
+Task<Result<bool>> RenameByRequest(HostContext& host, NameChange& change,
+                                   RenameOperation operation) {
+  const HostInodePointer& source = change.participants().target;
+  const HostInodePointer swapped = GetSwappedInode(change, operation);
+  if (swapped) HIVEFS_CO_TRY(co_await host.DrainForNewName(swapped));
+  if (source) HIVEFS_CO_TRY(co_await host.DrainForNewName(source));
+  HIVEFS_CO_TRY(co_await change.SendRequest(operation));
+  co_return true;
+}
+
+Task<Status> TryRenameEntry(NameChangeContext& context, RenameOperation operation,
+                            InterruptFlag interrupt, NameConditions conditions) {
+  HostContext& host = context.host;
+  NameChange change(context, std::move(interrupt), std::move(conditions));
+  HIVEFS_CO_TRY(co_await change.LockNames(operation));
+  const HostInodePointer& source = change.participants().target;
+  const HostInodePointer swapped = GetSwappedInode(change, operation);
+  // A tree or a file gets its new name only after its content is committed.
+  if ((source && source->directory) || (swapped && swapped->directory)) {
+    HIVEFS_CO_TRY(co_await host.DrainAll());
+  }
+  for (const HostInodePointer& moved : {source, swapped}) {
+    if (moved) HIVEFS_CO_TRY(co_await host.ReportLostChanges(moved));
+  }
+  // A rename takes the first of these paths that accepts it. Each has a measured reason
+  // (journal/201-fewer-namespace-paths.md).
+  for (const auto try_path : {TryRenameByRecord, TryRenameEarly, RenameByRequest}) {
+    const bool is_renamed = HIVEFS_CO_TRY(co_await try_path(host, change, operation));
+    if (is_renamed) break;
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> RenameEntry(NameChangeContext& context, RenameOperation operation,
+                         InterruptFlag interrupt, NameConditions conditions) {
+  co_return co_await RetryOutdatedResolution(
+      [&] { return TryRenameEntry(context, operation, interrupt, conditions); });
+}
+
+}  // namespace hivefs

@@ -1,0 +1,46 @@
+#include "metadata/state/operations/create.h"
+
+#include <cerrno>
+
+#include "protocol/inode_update.h"
+
+namespace hivefs::metadata {
+
+Result<Plan> PlanCreate(const CreateOperation& create, const StoredEntry& entry) {
+  if (entry.inode) return Status::FromErrno(EEXIST);
+  return Plan{
+      {EntryStep{create.parent, create.name, {}, create.inode, create.mode & S_IFMT, create.time},
+       create},
+      create.inode};
+}
+
+Status AddInheritedPermissions(const Inode& parent, Plan& plan) {
+  auto& create = std::get<CreateOperation>(plan.steps.back());
+  const std::optional<uint32_t> umask = std::exchange(create.umask, {});
+  if (!umask) return {};
+  std::get<EntryStep>(plan.steps.front()).inherited_permissions = GetInheritedPermissions(parent);
+  HIVEFS_TRY(InheritPermissions(parent, *umask, create));
+  return ValidateOperation(create);
+}
+
+Status CheckCreateRecord(Tables& tables, const CreateOperation& create) {
+  if (GetSlot(create.inode) == GetSlot(create.parent) && tables.IsSerialAllocated(create.inode))
+    return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "inode {} was not granted for the slot of parent {}", create.inode,
+                   create.parent);
+}
+
+Status CheckCreateStep(Tables& tables, const CreateOperation& create) {
+  if (!tables.ShareInode(create.inode)->id && create.inode) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "inode number {} is not available", create.inode);
+}
+
+void ApplyCreateStep(Tables& tables, JournalId journal, const CreateOperation& create) {
+  Inode inode = MakeInode(create, create.inode, journal);
+  inode.content_version = tables.GetVersion();
+  if (tables.has_rules(RuleVersion::k2)) inode.sole_writer = journal;
+  tables.PutInode(std::move(inode));
+}
+
+}  // namespace hivefs::metadata

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "metadata/state/planner.h"
+
+namespace hivefs::metadata {
+
+// `entry` is the current value of the new name.
+Result<Plan> PlanCreate(const CreateOperation& create, const StoredEntry& entry);
+// Completes the plan of a request with what the new inode inherits from `parent`.
+Status AddInheritedPermissions(const Inode& parent, Plan& plan);
+// Checks that the shard has granted the inode number which a host has chosen for a record.
+Status CheckCreateRecord(Tables& tables, const CreateOperation& create);
+
+Status CheckCreateStep(Tables& tables, const CreateOperation& create);
+void ApplyCreateStep(Tables& tables, JournalId journal, const CreateOperation& create);
+
+}  // namespace hivefs::metadata
