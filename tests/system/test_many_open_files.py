@@ -10,7 +10,7 @@ from harness.files import write_file
 
 FILE_COUNT = 18000
 MAX_READ_SECONDS = 5
-OBSERVATION_SECONDS = 5
+OBSERVATION_SECONDS = 15
 HOLDER_SOURCE = """
 import os, resource, sys
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
