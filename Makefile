@@ -1,35 +1,80 @@
 # Each target first installs the Debian packages that it needs and that are missing.
 JOBS ?= $(shell nproc)
 SEED_COUNT ?= $(shell echo $$((100 * $(JOBS))))
-export JOBS
+# A stage of `make test` has fewer JOBS than the whole run, but must run all of its seeds.
+export JOBS SEED_COUNT
+STAGES ?= unit-test simulation-test system-test
+FILTER ?= *
 
-PYTEST := /usr/bin/python3 -m pytest --numprocesses=auto
+PYTEST := /usr/bin/python3 -m pytest --numprocesses=auto --dist=loadgroup
 SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -gline-tables-only"
+require_variable = $(if $($(1)),,$(error $(1) is not set. Example: make $@ $(1)=$(2)))
 
-.PHONY: all quick configure demo test build-tests unit-test simulation-test system-test kernel-test
-.PHONY: package-test mutation-test model-check fuzz address-sanitizer-test thread-sanitizer-test lint clean
+.PHONY: all configure demo clean packages test-packages lint-packages
+.PHONY: configure-quick quick check check-seed check-system
+.PHONY: build-tests build-fuzzers build-address-sanitizer build-thread-sanitizer previous-release
+.PHONY: test unit-test simulation-test system-test emulator kernel-test package-test
+.PHONY: mutation-test model-check fuzz lint lint-sources clang-tidy
+.PHONY: address-sanitizer-test address-sanitizer-unit-test address-sanitizer-simulation-test
+.PHONY: address-sanitizer-system-test thread-sanitizer-test
 .NOTPARALLEL:
 
 all: configure
 	ninja -C build -j$(JOBS) hivefs
 
-quick: configure
-	cmake -G Ninja -S . -B build-quick -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS=-DNDEBUG -DCMAKE_UNITY_BUILD=OFF
-	ninja -C build-quick -j$(JOBS) hivefs
-
 # CMake always runs, because the unity batches depend on the content of the sources.
-configure:
-	@scripts/install-packages scripts/packages.txt
+configure: packages
 	@cmake -G Ninja -S . -B build >/dev/null
 
 demo: all
 	@scripts/demo
 
-test: unit-test simulation-test system-test
+clean:
+	rm -rf build build-*
 
-build-tests: configure
-	@scripts/install-packages scripts/test-packages.txt
+packages:
+	@scripts/install-packages scripts/packages.txt
+
+test-packages:
+	@scripts/install-packages scripts/packages.txt scripts/test-packages.txt
+
+lint-packages:
+	@scripts/install-packages scripts/packages.txt scripts/lint-packages.txt
+
+# Testing one change. These targets compile file by file, without optimization.
+
+configure-quick: packages
+	@cmake -G Ninja -S . -B build-quick -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS=-DNDEBUG \
+		-DCMAKE_UNITY_BUILD=OFF >/dev/null
+
+quick: configure-quick
+	ninja -C build-quick -j$(JOBS) hivefs
+
+check: configure-quick
+	$(call require_variable,DIRECTORY,raft)
+	ninja -C build-quick -j$(JOBS) $(DIRECTORY)_tests
+	scripts/run-unit-tests build-quick/$(DIRECTORY)_tests --gtest_filter='$(FILTER)'
+
+check-seed: configure-quick
+	$(call require_variable,SEED,42)
+	ninja -C build-quick -j$(JOBS) simulator
+	build-quick/simulator --seed=$(SEED) $(KIND:%=--kind=%)
+
+check-system: test-packages configure-quick
+	$(call require_variable,TEST,tests/system/test_locks.py)
+	ninja -C build-quick -j$(JOBS) hivefs
+	HIVEFS_PROGRAM=build-quick/hivefs /usr/bin/python3 -m pytest '$(TEST)'
+
+# The full checks. scripts/stages.toml says which of these targets `make test` runs concurrently.
+
+test: test-packages $(if $(filter all lint-sources clang-tidy,$(STAGES)),lint-packages)
+	scripts/run-stages $(STAGES)
+
+build-tests: test-packages configure
 	ninja -C build -j$(JOBS)
+
+previous-release: test-packages
+	scripts/build-previous-release
 
 unit-test: build-tests
 	scripts/run-unit-tests build/unit_tests
@@ -40,11 +85,15 @@ simulation-test: build-tests
 	build/simulator --kind=kernel-visible --count=400 --jobs=$(JOBS)
 	build/simulator --kind=kernel-direct --seed=1001 --count=200 --jobs=$(JOBS)
 
-system-test: build-tests
+system-test: build-tests previous-release
 	$(PYTEST)
 
-# An emulated machine uses at most 8 processors, so two share the tests if there are 24.
-kernel-test: MACHINE_COUNT = $(shell echo $$((1 + ($(JOBS) >= 24))))
+# Downloads the kernel and QEMU, and checks that the machine boots.
+emulator: test-packages
+	JOBS=2 scripts/emulation/run uname -sr
+
+# An emulated machine has up to 8 processors and keeps about 3 of them busy, so it gets 5 cores.
+kernel-test: MACHINE_COUNT = $(shell echo $$(($(JOBS) < 10 ? 1 : $(JOBS) < 20 ? 2 : 4)))
 kernel-test: build-tests
 	seq 0 $$(($(MACHINE_COUNT) - 1)) | xargs -P0 -I% \
 		scripts/emulation/run $(PYTEST) -m kernel --shard=%/$(MACHINE_COUNT)
@@ -58,32 +107,45 @@ package-test: build-tests
 mutation-test: build-tests
 	scripts/check-mutations
 
-model-check: configure
-	@scripts/install-packages scripts/test-packages.txt
+model-check: test-packages
 	models/check
 
-fuzz: build-tests
+build-fuzzers: build-tests
+	ninja -C build -j$(JOBS) fuzzers
+
+fuzz: build-fuzzers
 	scripts/fuzz
 
-address-sanitizer-test: configure
-	@scripts/install-packages scripts/test-packages.txt
+build-address-sanitizer: test-packages
 	cmake -G Ninja -S . -B build-address -DHIVEFS_SANITIZE=address,undefined $(SANITIZER_OPTIONS)
 	ninja -C build-address -j$(JOBS) hivefs simulator unit_tests
+
+address-sanitizer-test: address-sanitizer-unit-test address-sanitizer-simulation-test \
+	address-sanitizer-system-test
+
+address-sanitizer-unit-test: build-address-sanitizer
 	scripts/run-unit-tests build-address/unit_tests
+
+address-sanitizer-simulation-test: build-address-sanitizer
 	build-address/simulator --count=$$(($(SEED_COUNT) / 10)) --jobs=$(JOBS)
+
+address-sanitizer-system-test: build-address-sanitizer
 	HIVEFS_PROGRAM=build-address/hivefs $(PYTEST) -m sanitized
 
-thread-sanitizer-test: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/thread-sanitizer-suppressions.txt
-thread-sanitizer-test: configure
-	@scripts/install-packages scripts/test-packages.txt
+build-thread-sanitizer: test-packages
 	cmake -G Ninja -S . -B build-thread -DHIVEFS_SANITIZE=thread $(SANITIZER_OPTIONS)
 	ninja -C build-thread -j$(JOBS) hivefs io_tests
+
+thread-sanitizer-test: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/thread-sanitizer-suppressions.txt
+thread-sanitizer-test: build-thread-sanitizer
 	scripts/run-unit-tests build-thread/io_tests
 	HIVEFS_PROGRAM=build-thread/hivefs $(PYTEST) -m sanitized
 
-lint: build-tests
-	@scripts/install-packages scripts/lint-packages.txt
+lint: lint-packages
 	scripts/lint
 
-clean:
-	rm -rf build build-*
+lint-sources: lint-packages
+	scripts/lint format shell python layers mutations
+
+clang-tidy: lint-packages
+	scripts/run-clang-tidy

@@ -1,10 +1,12 @@
 """Command-line hooks. pytest reads this file before it parses its arguments."""
 
 import os
+from pathlib import Path
 
 import pytest
 
-CORES_PER_WORKER = 4
+DURATIONS_PATH = Path(__file__).with_name("system") / "durations.txt"
+MIN_RECORDED_SECONDS = 10
 
 
 def pytest_addoption(parser):
@@ -15,13 +17,52 @@ def pytest_addoption(parser):
     group.addoption("--full-size", action="store_true", help="do not scale scenarios down")
     group.addoption("--keep-files", action="store_true", help="keep each test's directory")
     group.addoption("--shard", default="0/1", help="INDEX/COUNT: run every COUNT-th test")
+    group.addoption("--cores-per-worker", type=int, default=4, help="for --numprocesses=auto")
+    group.addoption("--record-durations", action="store_true", help="update durations.txt")
 
 
-@pytest.hookimpl(trylast=True)
+def read_durations():
+    """Returns the seconds of each long test function's longest case, by the function's name."""
+    rows = (line.split() for line in DURATIONS_PATH.read_text().splitlines()[1:])
+    return {name: int(seconds) for seconds, name in rows}
+
+
+@pytest.hookimpl(hookwrapper=True)
 def pytest_collection_modifyitems(config, items):
+    """Starts the longest tests first, so that the workers and the shards end together."""
+    for item in items:
+        # These tests exclude each other, so a second worker would only wait.
+        if item.get_closest_marker("large"):
+            item.add_marker(pytest.mark.xdist_group("large"))
+    yield
+    if config.getoption("loadgroup", False):  # Set in the workers of --dist=loadgroup.
+        durations = read_durations()
+        items.sort(
+            key=lambda item: (
+                not item.get_closest_marker("large"),
+                -durations.get(item.originalname, 0),
+            )
+        )
     index, count = map(int, config.getoption("shard").split("/"))
     items[:] = items[index::count]
 
 
-def pytest_xdist_auto_num_workers():
-    return max(1, int(os.environ.get("JOBS", len(os.sched_getaffinity(0)))) // CORES_PER_WORKER)
+def pytest_terminal_summary(terminalreporter, config):
+    if not config.getoption("record_durations"):
+        return
+    durations = {}
+    for reports in terminalreporter.stats.values():
+        for report in reports:
+            if getattr(report, "when", None) == "call":
+                name = report.location[2].split("[")[0]
+                durations[name] = max(durations.get(name, 0), round(report.duration))
+    lines = ["# Seconds and test function. `pytest --record-durations` updates this file."]
+    for name, seconds in sorted((read_durations() | durations).items()):
+        if seconds >= MIN_RECORDED_SECONDS:
+            lines.append(f"{seconds} {name}")
+    DURATIONS_PATH.write_text("\n".join(lines) + "\n")
+
+
+def pytest_xdist_auto_num_workers(config):
+    core_count = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
+    return max(1, core_count // config.getoption("cores_per_worker"))
