@@ -82,8 +82,7 @@ unit-test: build-tests
 simulation-test: build-tests
 	build/simulator --count=$(SEED_COUNT) --jobs=$(JOBS) --counters
 	build/simulator --count=40 --jobs=$(JOBS) --check-determinism
-	build/simulator --kind=kernel-visible --count=400 --jobs=$(JOBS)
-	build/simulator --kind=kernel-direct --seed=1001 --count=200 --jobs=$(JOBS)
+	build/simulator --kind=kernel --count=600 --jobs=$(JOBS)
 
 system-test: build-tests previous-release
 	$(PYTEST)

@@ -16,6 +16,7 @@
 #include "cluster/process_control.h"
 #include "config/paths.h"
 #include "control/placement.h"
+#include "fuse/caller/mount_requirements.h"
 #include "protocol/control.h"
 
 namespace hivefs {
@@ -45,6 +46,7 @@ Status CheckMount(const ClusterTarget& host) {
 }
 
 Status StartCluster(std::string directory, const ClusterOptions& options) {
+  if (options.host_count != 0) HIVEFS_TRY(CheckMountRequirements());
   HIVEFS_TRY(CreateLocalDirectories(directory));
   directory = std::filesystem::canonical(directory);
   const FileDescriptor lock = HIVEFS_TRY(OpenDescriptor(directory, O_RDONLY | O_DIRECTORY));

@@ -14,6 +14,7 @@
 #include "cli/options.h"
 #include "cli/process.h"
 #include "config/quantity.h"
+#include "fuse/caller/mount_requirements.h"
 #include "fuse/exit_watchdog.h"
 #include "fuse/fuse_mount.h"
 #include "fuse/mount_control.h"
@@ -220,6 +221,7 @@ Status RunMount(MountArguments& arguments) {
     HIVEFS_TRY(ApplyMountOption(option, arguments).WithContext("-o " + option));
   }
   if (arguments.remount) return ChangeMountFlags(arguments.fuse);
+  HIVEFS_TRY(CheckMountRequirements());
   Config config = HIVEFS_TRY(LoadConfig(arguments.config_path));
   const FilesystemOptions options = HIVEFS_TRY(BuildFilesystemOptions(arguments, config));
   const MountPoint mount_point = HIVEFS_TRY(PrepareMountPoint(arguments.fuse.mount_point));

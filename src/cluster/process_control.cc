@@ -108,8 +108,7 @@ Status StartTarget(const ClusterTarget& target) {
 
   std::vector<std::string> arguments{"node", "run"};
   if (target.IsHost()) {
-    // Root's `hivefs mount` replaces a stale mount, and never exposes the directory beneath it.
-    if (geteuid() != 0) HIVEFS_TRY(RemoveStaleMount(target));
+    // `hivefs mount` replaces a stale mount, and never exposes the directory beneath it.
     if (!HasStaleMount(target)) HIVEFS_TRY(CreateLocalDirectories(target.GetMountPath()));
     HIVEFS_TRY(CreateLocalDirectories(target.GetStateDirectory()));
     arguments = {"mount", target.GetMountPath(), "--foreground"};

@@ -184,7 +184,11 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
         HIVEFS_CO_TRY(co_await request.filesystem().LockAppends(file.GetHandle(), may_append));
     flags.queue_time = GetTime() - request.arrival_time();
     flags.prepare = [&]() -> Task<Status> {
-      // FileCoherence::Write must see this refusal, because the kernel truncates after it.
+      // FileCoherence::Write must see these refusals, because the kernel has copied the bytes of a
+      // cached write into its pages, and truncates after a direct one.
+      if (request.thread_id() == 0) {
+        co_return Status::FromErrno(EACCES, "the caller is outside the mount's PID namespace");
+      }
       HIVEFS_CO_TRY(outdates_position.status());
       if (writer_id) request.extras().writer_id = co_await *writer_id;
       co_return co_await RemovePrivileges(request);

@@ -6,7 +6,9 @@
 #include "async/wait.h"
 #include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_capabilities.h"
+#include "fuse/fuse_metrics.h"
 #include "fuse/fuse_operations.h"
+#include "fuse/mount_control.h"
 
 namespace hivefs {
 namespace {
@@ -14,6 +16,28 @@ namespace {
 bool HasWaitingCaller(uint32_t opcode) {
   return opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR && opcode != FUSE_FORGET &&
          opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT;
+}
+
+// Returns the name that follows the header and `argument_size` bytes of `message`.
+std::string GetName(const FuseMessageReader::Message& message, size_t argument_size) {
+  return &message.bytes[sizeof(fuse_in_header) + argument_size];
+}
+
+// A caller outside the mount's PID namespace has the thread id 0, so the mount can neither inspect
+// it nor tell it from others. The kernel's own requests have that id too.
+bool IsRefusedAsOutsideCaller(const FuseMessageReader::Message& message) {
+  if (message.thread_id != 0 || !HasWaitingCaller(message.opcode)) return false;
+  switch (message.opcode) {
+    case FUSE_DESTROY:
+    case FUSE_FLUSH:   // It ends the locks of a descriptor that was passed to such a caller.
+    case FUSE_STATFS:  // The kernel caches nothing of the reply.
+    case FUSE_WRITE:   // HandleWrite refuses all but writebacks, and drops the pages of the write.
+      return false;
+    case FUSE_GETXATTR:  // The machine's administrator can drain a container's mount.
+      return !IsMountControlName(GetName(message, sizeof(fuse_getxattr_in)));
+    default:
+      return true;
+  }
 }
 
 }  // namespace
@@ -118,7 +142,28 @@ bool FuseSession::ProcessMessage() {
   return true;
 }
 
+void FuseSession::RefuseOutsideCaller(const FuseMessageReader::Message& message) {
+  if (!std::exchange(has_refused_caller_, true)) {
+    spdlog::warn(
+        "refusing callers outside this mount's PID namespace; to serve them, run the mount in "
+        "their namespace or an ancestor of it, as with --pid=host or hostPID");
+  }
+  int error_number = EACCES;
+  // After EACCES for the revalidation of an entry, the kernel would detach that entry for all
+  // callers, which unmounts what is below it and breaks getcwd. It keeps the entry after EINTR. The
+  // invalidation makes a repeated call fail earlier, at the GETATTR of the parent.
+  if (message.opcode == FUSE_LOOKUP && names_.MayHaveEntry({message.node, GetName(message, 0)})) {
+    device_.InvalidateAttributes(message.node.value);
+    error_number = EINTR;
+  }
+  GetFuseMetrics(message.opcode).RecordRequest({}, static_cast<uint8_t>(error_number));
+  fuse_out_header header{sizeof(header), -error_number, message.request_id};
+  const iovec segment{&header, sizeof(header)};
+  device_.WriteMessage({&segment, 1});
+}
+
 void FuseSession::DispatchMessage(FuseMessageReader::Message message) {
+  if (IsRefusedAsOutsideCaller(message)) return RefuseOutsideCaller(message);
   if (HasWaitingCaller(message.opcode)) {
     device_.RecordRequest(message.request_id, message.thread_id, message.bytes.size());
   }

@@ -41,6 +41,7 @@ class FuseSession {
   Task<> ReceiveRequests();
   // Returns false if no message was available.
   bool ProcessMessage();
+  void RefuseOutsideCaller(const FuseMessageReader::Message& message);
   void DispatchMessage(FuseMessageReader::Message message);
   Task<> SpillWrite(FuseMessageReader::Message message);
 
@@ -58,6 +59,7 @@ class FuseSession {
   std::optional<FuseMessageReader::Message> write_to_spill_;
   std::optional<Status> init_status_;
   bool is_disconnected_ = false;
+  bool has_refused_caller_ = false;
   Notifier state_changed_;
   TaskScope tasks_;
 };

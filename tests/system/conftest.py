@@ -101,16 +101,6 @@ def mounts(cluster):
     return cluster.get_mount(0), cluster.get_mount(1)
 
 
-@pytest.fixture(params=["ordinary", "container"])
-def ordinary_or_container_mounts(request, cluster, mounts):
-    """Like `mounts`. In a container, the first has neither thread ids nor file handles."""
-    if request.param == "ordinary":
-        yield mounts
-        return
-    with cluster.mount_in_pid_namespace("setpriv", "--bounding-set", "-dac_read_search") as mount:
-        yield mount, mounts[1]
-
-
 @pytest.fixture
 def choose_size(pytestconfig):
     """Returns a function that selects the second of two sizes with --full-size."""

@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import errno
 import os
-import select
 import subprocess
 import threading
 import time
@@ -16,7 +15,6 @@ from harness.async_io import (
     IORING_OP_READ,
     IORING_OP_WRITE,
     IOSQE_FIXED_FILE,
-    mount_hidden,
     open_ring,
     read_with_ring,
     requires_x86_64,
@@ -38,14 +36,6 @@ pytestmark = [pytest.mark.kernel, requires_x86_64, pytest.mark.usefixtures("dire
 requires_unadvanced_positions = pytest.mark.skipif(
     KERNEL_VERSION < (6, 12), reason="without O_DIRECT, io_uring advances each position"
 )
-
-
-@pytest.fixture
-def hidden_mounts(cluster, mounts, direct_io_mode):
-    """Like `mounts`, but the first has its own PID namespace."""
-    is_probed = direct_io_mode == "probed"
-    with mount_hidden(cluster, is_probed) as mount:
-        yield mount, mounts[1]
 
 
 def block_in_write_call(seconds):
@@ -164,9 +154,9 @@ def test_partly_refused_ring_write_reports_only_bytes_that_it_has_written(mounts
     assert remote_path.read_bytes().startswith(data[:count])
 
 
-def test_ring_requests_advance_the_file_position(ordinary_or_container_mounts):
+def test_ring_requests_advance_the_file_position(mounts):
     for flags in (0, os.O_DIRECT):
-        path, remote_path = (mount / f"file-{flags}" for mount in ordinary_or_container_mounts)
+        path, remote_path = (mount / f"file-{flags}" for mount in mounts)
         records = [b"first,", b"second,", b"third"]
         with open_descriptor(path, os.O_WRONLY | os.O_CREAT | flags) as descriptor:
             for record in records:
@@ -297,41 +287,6 @@ def test_refused_ring_write_can_be_repeated_with_an_explicit_offset(mounts):
             run_request(IORING_OP_WRITE, descriptor, record, FILE_POSITION)
         assert run_request(IORING_OP_WRITE, descriptor, b"BBBB", 4) == 4
     assert (mounts[1] / "file").read_bytes() == b"AAAABBBB"
-
-
-@requires_root
-def test_hidden_write_only_descriptor_advances_its_position(hidden_mounts, mounts):
-    (mounts[1] / "file").write_bytes(bytes(12))
-    with open_without_ownership(hidden_mounts, os.O_WRONLY) as descriptor:
-        for record in (b"first,", b"second"):
-            assert write_with_ring(descriptor, record, FILE_POSITION) == 6
-        assert (mounts[1] / "file").read_bytes() == b"first,second"
-
-
-@requires_root
-@requires_unadvanced_positions
-@pytest.mark.parametrize("size", [6, 2 * MIB + 6])
-def test_hidden_ring_write_at_the_position_overwrites_nothing(hidden_mounts, size):
-    is_advanced = advances_position(hidden_mounts)
-    (path := hidden_mounts[1] / "file").write_bytes(b"." * 3 * size)
-    with open_without_ownership(hidden_mounts, os.O_RDWR) as descriptor:
-        assert write_with_ring(descriptor, b"a" * size, FILE_POSITION) == size
-        result = write_with_ring(descriptor, b"b" * 2 * size, FILE_POSITION)
-    assert result == (2 * size if is_advanced else -errno.ESPIPE)
-    assert (path.read_bytes() == b"a" * size + (b"b" if is_advanced else b".") * 2 * size) is True
-
-
-@requires_root
-@requires_unadvanced_positions
-def test_hidden_caller_can_repeat_an_offset_after_polling(hidden_mounts):
-    with open_without_ownership(hidden_mounts, os.O_RDWR) as descriptor, select.epoll() as epoll:
-        for poller in (select.poll(), epoll):
-            poller.register(descriptor, select.POLLOUT)
-            assert poller.poll(0) == [(descriptor, select.POLLOUT)]
-        for sets in (([descriptor], [], []), ([], [descriptor], [])):
-            assert select.select(*sets, 0) == sets
-        for write in 2 * [os.pwrite, write_with_aio]:
-            assert write(descriptor, b"header", 0) == 6
 
 
 @requires_root

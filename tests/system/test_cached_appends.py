@@ -148,20 +148,6 @@ def test_ioctl_that_opens_under_the_inode_lock_gets_no_estale(mounts):
         assert b"Stale" not in result.stderr
 
 
-@requires_root
-def test_caller_that_the_mount_cannot_trace_releases_the_inode_lock(cluster, mounts):
-    """The mount cannot tell these calls from a read and a stat beside a delayed append."""
-    with (
-        cluster.mount_with_prefix("setpriv", "--bounding-set", "-sys_ptrace") as mount,
-        open_on_each_host([mount, mounts[1]], APPEND_FLAGS) as (local, remote),
-    ):
-        os.write(remote, b"old ")
-        wait_until(lambda: os.lseek(local, 0, os.SEEK_END) == 4)
-        os.write(remote, b"new")
-        os.setxattr(mount / "log", "user.name", b"value")
-        assert os.pread(local, 100, 0) == b"old new"
-
-
 def test_growth_exposes_no_append_that_a_full_pool_has_refused(start_cluster):
     cluster = start_cluster(node_capacity="128MiB", journal_size="8MiB")
     mount, remote_mount = cluster.get_mount(0), cluster.get_mount(1)

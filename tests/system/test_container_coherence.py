@@ -1,20 +1,14 @@
 """File data is coherent although the mount or its callers have namespaces of their own."""
 
-import contextlib
-import errno
-import mmap
-import os
 import pathlib
 import shutil
-import subprocess
 import sys
 
 import pytest
 
-from harness.async_io import mount_hidden
-from harness.commands import HIVEFS, run_command, wait_until
-from harness.posix import HIDDEN_CALLERS_ARE_DIRECT, expect_errno, open_descriptor, requires_root
-from test_synchronous_direct_io import advances_position_of_extension
+from harness.commands import run_command
+from harness.containers import ENTER_CONTAINER, OWN_PID_NAMESPACE, mount_in_container
+from harness.posix import requires_root
 
 CALLER_SOURCE = """
 import concurrent.futures, fcntl, os, pathlib, sys
@@ -52,23 +46,38 @@ with concurrent.futures.ThreadPoolExecutor() as pool, open(path, "rb") as file:
         follower.result(timeout=60)
 """
 
-UNSHARE_ALL = "unshare --user --map-root-user --pid --mount-proc --kill-child".split()
-# Without that capability, the mount may not trace the callers, which have it.
+MAPPER_SOURCE = """
+import mmap, os, subprocess, sys
+os.chdir(sys.argv[1])
+descriptor = os.open("file", os.O_RDWR)
+assert mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE)[:] == b"content"
+with mmap.mmap(descriptor, 0, mmap.MAP_SHARED) as mapping:
+    mapping[:] = mapping[:].upper()
+    mapping.flush()
+subprocess.run("./true", check=True)
+"""
+
 HIDE_PROCESSES = [
     *"unshare --mount sh -ec".split(),
-    'mount -t proc -o hidepid=ptraceable proc /proc; exec setpriv --bounding-set -sys_ptrace "$@"',
+    'mount -t proc -o hidepid=ptraceable proc /proc; exec "$@"',
     "sh",
 ]
+UNSHARE_ALL = "unshare --user --map-root-user --pid --mount-proc --kill-child".split()
 # The command prefixes of the mount and of its caller.
 CONTAINERS = {
     "caller": ([], UNSHARE_ALL),
-    "mount_pid": ("unshare --pid --kill-child".split(), []),
-    "mount_user": (
-        "unshare --user --map-root-user --mount".split(),
-        "nsenter --target {pid} --user --mount".split(),
-    ),
+    "shared": (OWN_PID_NAMESPACE, ENTER_CONTAINER),
+    "nested": (OWN_PID_NAMESPACE, ENTER_CONTAINER + UNSHARE_ALL),
     "hidepid": (HIDE_PROCESSES, "nsenter --target {pid} --mount".split()),
 }
+# Tests of all that the mount reads from /proc or reaches by a file handle.
+INSPECTION_TESTS = [
+    "test_link_counts.py",
+    "test_moved_directories.py",
+    "test_path_descriptors.py",
+    "test_permission_checks.py",
+    "test_write_rollback.py",
+]
 
 
 @requires_root
@@ -76,70 +85,25 @@ CONTAINERS = {
 @pytest.mark.parametrize("container", CONTAINERS)
 def test_container_reads_current_bytes(cluster, mounts, container):
     mount_prefix, caller_prefix = CONTAINERS[container]
-    cluster.run_cluster_command("stop", "host-0")
-    mount = cluster.directory / "namespace-mount"
-    mount.mkdir()
-    command = [HIVEFS, "mount", mount, "-f", "--config", cluster.get_config_path("host-0")]
-    with contextlib.ExitStack() as stack:
-        daemon = subprocess.Popen([*mount_prefix, *command])
-        stack.callback(daemon.wait, 30)
-        stack.callback(daemon.kill)
-        mount_table = pathlib.Path(f"/proc/{daemon.pid}/mountinfo")
-        wait_until(lambda: str(mount) in mount_table.read_text(), timeout=60)
-        prefix = [argument.format(pid=daemon.pid) for argument in caller_prefix]
-        run_command(*prefix, sys.executable, "-c", CALLER_SOURCE, mount, mounts[1])
-
-
-@requires_root
-@pytest.mark.parametrize(
-    "is_probed", [pytest.param(True, marks=pytest.mark.kernel), False], ids=["probed", "unprobed"]
-)
-def test_hidden_caller_takes_no_page_for_its_reads(request, cluster, mounts, is_probed):
-    """The mount could not wait for such a caller before it raises the size over that page."""
-    if not (HIDDEN_CALLERS_ARE_DIRECT or (is_probed and advances_position_of_extension(mounts))):
-        reason = "io_uring would not advance the position of a direct handle"
-        request.applymarker(pytest.mark.xfail(reason=reason, strict=False))
-    (mounts[1] / "file").write_bytes(b"content")
-    with (
-        mount_hidden(cluster, is_probed) as mount,
-        open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
-    ):
-        assert os.pread(descriptor, 100, 0) == b"content"
-        with expect_errno(errno.ENODEV):
-            mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ)
+    with mount_in_container(cluster, mount_prefix) as mount:
+        prefix = [argument.format(pid=mount.process_id) for argument in caller_prefix]
+        run_command(*prefix, sys.executable, "-c", CALLER_SOURCE, mount.path, mounts[1])
 
 
 @requires_root
 @pytest.mark.kernel
-def test_hidden_caller_can_read_map_privately_and_execute(cluster, mounts):
+def test_nested_container_can_map_and_execute(cluster, mounts):
     (mounts[1] / "file").write_bytes(b"content")
     shutil.copy("/bin/true", mounts[1])
-    with (
-        cluster.mount_in_pid_namespace() as mount,
-        open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
-    ):
-        assert os.pread(descriptor, 100, 0) == b"content"
-        with mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
-            assert mapping[:] == b"content"
-        run_command(mount / "true")
+    with mount_in_container(cluster) as mount:
+        mount.run_inside(*UNSHARE_ALL, sys.executable, "-c", MAPPER_SOURCE, mount.path)
+        assert (mounts[1] / "file").read_bytes() == b"CONTENT"
 
 
 @requires_root
-@pytest.mark.parametrize(
-    "is_probed", [pytest.param(True, marks=pytest.mark.kernel), False], ids=["probed", "unprobed"]
-)
-def test_hidden_caller_can_map_a_file_shared(cluster, mounts, is_probed):
-    is_direct = HIDDEN_CALLERS_ARE_DIRECT or (is_probed and advances_position_of_extension(mounts))
-    (mounts[1] / "file").write_bytes(b"content")
-    with (
-        mount_hidden(cluster, is_probed) as mount,
-        open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
-    ):
-        try:
-            mapping = mmap.mmap(descriptor, 0, mmap.MAP_SHARED, mmap.PROT_READ)
-        except OSError as error:
-            if is_direct and error.errno == errno.ENODEV:
-                pytest.xfail("a shared mapping of a direct handle gets ENODEV")
-            raise
-        with mapping:
-            assert mapping[:] == b"content"
+@pytest.mark.parametrize("file_name", INSPECTION_TESTS)
+def test_suite_passes_inside_a_pid_namespace(tmp_path, file_name):
+    """The shell is the init process, which reaps the daemons of the clusters."""
+    path = pathlib.Path(__file__).with_name(file_name)
+    command = [sys.executable, "-m", "pytest", "-q", f"--basetemp={tmp_path / 'tests'}", path]
+    run_command(*OWN_PID_NAMESPACE, "sh", "-c", '"$@"; exit', "sh", *command, timeout=280)

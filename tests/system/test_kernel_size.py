@@ -13,7 +13,7 @@ import time
 import pytest
 
 from harness.files import MIB, generate_blocks, write_file
-from harness.posix import open_descriptor, requires_root
+from harness.posix import KERNEL_VERSION, open_descriptor, requires_root
 from harness.threads import repeat_in_threads
 
 RWF_NOAPPEND = 0x20
@@ -113,8 +113,7 @@ def test_append_descriptor_can_be_mapped_after_a_remote_append(mounts):
 
 
 @pytest.mark.parametrize("writer_index", [0, 1])
-def test_write_can_override_the_append_flag(ordinary_or_container_mounts, writer_index):
-    mounts = ordinary_or_container_mounts
+def test_write_can_override_the_append_flag(mounts, writer_index):
     with open_on_each_host(mounts, os.O_RDWR | os.O_APPEND) as descriptors:
         os.write(descriptors[0], b"header")
         os.write(descriptors[writer_index], b", body")
@@ -124,6 +123,15 @@ def test_write_can_override_the_append_flag(ordinary_or_container_mounts, writer
             assert error.errno == errno.EOPNOTSUPP
             pytest.skip("RWF_NOAPPEND needs Linux 6.9")
     assert (mounts[1] / "log").read_bytes() == b"HEADER, body"
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+def test_write_can_override_the_append_flag_at_an_outdated_size(mounts):
+    with open_on_each_host(mounts, os.O_RDWR | os.O_APPEND) as (local, remote):
+        os.write(local, b"header, ")
+        os.write(remote, b"body")
+        os.pwritev(local, [b"BODY"], 8, RWF_NOAPPEND)
+    assert (mounts[1] / "log").read_bytes() == b"header, BODY"
 
 
 def test_reads_follow_appends_while_invalidations_discard_replies(mounts):

@@ -13,13 +13,12 @@ import pytest
 
 from harness.async_io import (
     invoke_system_call,
-    mount_hidden,
     requires_x86_64,
     write_with_aio,
     write_with_ring,
 )
 from harness.commands import run_command, wait_until
-from harness.posix import open_descriptor, requires_root
+from harness.posix import open_descriptor
 
 # Longer than a lease, and than the time after which an idle inode is released.
 EXPIRY_SECONDS = 2
@@ -136,21 +135,6 @@ def test_every_fatal_signal_ends_a_waiting_caller(cluster, mounts, start_job):
         assert job.poll() is None, "a handled signal has ended the call"
         job.send_signal(number)
     assert {number: -job.wait(timeout=10) for number, job in jobs.items()} == dict(zip(jobs, jobs))
-
-
-@requires_root
-def test_caller_outside_the_pid_namespace_of_the_mount_can_be_killed(cluster, mounts, start_job):
-    with cluster.mount_in_pid_namespace() as mount:
-        # The lock makes the close of the job's exit wait too.
-        setup = "fcntl.lockf(os.open('lock', os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)"
-        job = start_job(mount, setup, "os.mkdir('directory')")
-        cluster.pause("node-*")
-        time.sleep(EXPIRY_SECONDS)
-        start_calls([job])
-        job.kill()
-        job.wait(timeout=25)
-        cluster.resume("node-*")
-        assert os.listdir(mount) == os.listdir(mounts[1]) == ["lock"]
 
 
 @pytest.mark.parametrize("function_name", ["flock", "lockf"])
@@ -368,20 +352,6 @@ def test_ring_write_does_not_apply_just_after_an_exit(mounts, start_job, is_reap
         os.pwrite(owner.fileno(), b"later", 0)
     time.sleep(EXPIRY_SECONDS)
     assert (mounts[0] / "file").read_bytes() == b"later"
-
-
-@requires_root
-@requires_x86_64
-def test_exit_of_a_hidden_job_awaits_its_ring_write(cluster, mounts, start_job):
-    with mount_hidden(cluster, is_probed=False) as mount:
-        with open(mounts[1] / "file", "wb", buffering=0) as owner:
-            owner.write(b"first")
-            job = start_exiting_ring_writer(start_job, mount)
-            time.sleep(EXPIRY_SECONDS)
-            has_exited_early = has_exited(job)
-        assert job.wait(timeout=30) == 0
-        assert (mounts[1] / "file").read_bytes() == b"ended"
-    assert not has_exited_early
 
 
 @requires_x86_64

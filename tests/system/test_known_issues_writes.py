@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.posix import open_descriptor, open_yielding_descriptor, requires_root
-from test_kernel_size import RWF_NOAPPEND, hold_lock, open_on_each_host
+from harness.posix import open_descriptor, open_yielding_descriptor
+from test_kernel_size import hold_lock, open_on_each_host
 
 
 @pytest.mark.xfail(reason="the kernel copies a cached write before its request", strict=False)
@@ -30,19 +30,6 @@ def test_refused_cached_write_is_never_visible(start_cluster):
             while not write.done():
                 assert mapping[:] == b"content"
             assert write.exception().errno == errno.EBUSY
-
-
-@requires_root
-@pytest.mark.xfail(reason="FUSE does not report RWF_NOAPPEND", strict=False)
-def test_hidden_write_can_override_the_append_flag_at_an_outdated_size(cluster, mounts):
-    with (
-        cluster.mount_in_pid_namespace() as mount,
-        open_on_each_host([mount, mounts[1]], os.O_RDWR | os.O_APPEND) as (local, remote),
-    ):
-        os.write(local, b"header, ")
-        os.write(remote, b"body")
-        os.pwritev(local, [b"BODY"], 8, RWF_NOAPPEND)
-    assert (mounts[1] / "log").read_bytes() == b"header, BODY"
 
 
 @pytest.mark.xfail(reason="a cached write keeps the inode lock and its page's lock", strict=False)

@@ -2,7 +2,6 @@
 
 import errno
 import os
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,32 +13,23 @@ from test_kernel_size import open_on_each_host
 
 pytestmark = pytest.mark.kernel
 
-# Executes its arguments with a seccomp filter under which fsopen (430) fails with EPERM.
-DENY_FSOPEN = """
-import ctypes, os, struct, sys
-instructions = [(0x20, 0, 0, 0), (0x15, 0, 1, 430), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
-code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *item) for item in instructions))
-program = struct.pack("HP", len(instructions), ctypes.addressof(code))
-PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 22, 2
-assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program) == 0
-os.execvp(sys.argv[1], sys.argv[1:])
-"""
-
 
 @pytest.fixture
-def unreachable_mounts(cluster, mounts, tmp_path):
-    """Like `mounts`, but the first can reach none of its own nodes."""
+def detached_mounts(mounts, tmp_path):
+    """Like `mounts`, but the first cannot reach its own nodes through its mount point."""
     bind_path = tmp_path / "bind"
     bind_path.mkdir()
-    with cluster.mount_in_pid_namespace(sys.executable, "-c", DENY_FSOPEN) as mount:
-        run_command("mount", "--bind", "--make-private", mount, bind_path)
-        run_command("umount", "-i", "--lazy", mount)
+    run_command("mount", "--bind", "--make-private", mounts[0], bind_path)
+    try:
+        run_command("umount", "-i", "--lazy", mounts[0])
         yield bind_path, mounts[1]
+    finally:
+        run_command("umount", "-i", "--lazy", bind_path)
 
 
 @pytest.mark.parametrize("removal", ["unlink", "rename"])
-def test_link_succeeds_while_other_links_are_removed(ordinary_or_container_mounts, removal):
-    local, remote = ordinary_or_container_mounts
+def test_link_succeeds_while_other_links_are_removed(mounts, removal):
+    local, remote = mounts
     (local / "file").touch()
     deadline = time.monotonic() + 2
 
@@ -63,8 +53,8 @@ def test_link_succeeds_while_other_links_are_removed(ordinary_or_container_mount
 
 
 @pytest.mark.parametrize("new_size", [0, 10_000])
-def test_remote_link_outlives_a_local_unlink(ordinary_or_container_mounts, new_size):
-    local, remote = (mount / "directory" for mount in ordinary_or_container_mounts)
+def test_remote_link_outlives_a_local_unlink(mounts, new_size):
+    local, remote = (mount / "directory" for mount in mounts)
     remote.mkdir()
     (remote / "first").write_bytes(bytes(5000))
     with open_descriptor(local / "first", os.O_PATH):
@@ -94,10 +84,8 @@ def test_directory_that_is_moved_during_rmdir_stays_usable(cluster, mounts):
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
-def test_file_that_gets_a_name_during_unlink_keeps_its_count(
-    ordinary_or_container_mounts, is_replaced
-):
-    local, remote = ordinary_or_container_mounts
+def test_file_that_gets_a_name_during_unlink_keeps_its_count(mounts, is_replaced):
+    local, remote = mounts
     (local / "directory").mkdir()
     with (
         open(remote / "first", "wb") as writer,
@@ -127,8 +115,8 @@ def test_file_that_gets_a_name_during_unlink_keeps_its_count(
     assert (remote / "second").stat().st_nlink == 2
 
 
-def test_unreachable_node_gives_link_no_enoent(unreachable_mounts):
-    local, remote = unreachable_mounts
+def test_detached_mount_gives_link_no_enoent(detached_mounts):
+    local, remote = detached_mounts
     (remote / "first").write_bytes(bytes(5000))
     with open_descriptor(local / "first", os.O_PATH):
         os.link(remote / "first", remote / "second")
@@ -139,15 +127,14 @@ def test_unreachable_node_gives_link_no_enoent(unreachable_mounts):
     assert sorted(os.listdir(remote)) == ["second", "third"]
 
 
-def test_unreachable_open_file_loses_a_link_only_with_a_known_count(unreachable_mounts):
-    local, remote = unreachable_mounts
+def test_open_file_on_a_detached_mount_loses_each_link(detached_mounts):
+    local, remote = detached_mounts
     (remote / "first").write_bytes(b"content")
     with open(local / "first", "rb") as file:
         os.link(remote / "first", remote / "second")
-        with pytest.raises(OSError, match=os.strerror(errno.ESTALE)):
-            (local / "first").unlink()
-        os.link(local / "first", local / "third")
-        for name in ("first", "second", "third"):
+        (local / "first").unlink()
+        os.link(local / "second", local / "third")
+        for name in ("second", "third"):
             os.utime(file.fileno())
             (local / name).unlink()
         assert file.read() == b"content"
@@ -155,7 +142,7 @@ def test_unreachable_open_file_loses_a_link_only_with_a_known_count(unreachable_
 
 def check_moved_directory(cluster):
     """Returns False if the owner kept its file open for so long that EBUSY is correct."""
-    remote = cluster.get_mount(1)
+    local, remote = cluster.get_mount(0), cluster.get_mount(1)
 
     def replace_directory(name):
         (remote / name).rename(remote / f"moved-{name}")
@@ -164,7 +151,6 @@ def check_moved_directory(cluster):
     for name in ("first", "second"):
         (remote / name).mkdir()
     with (
-        cluster.mount_in_pid_namespace() as local,
         open_descriptor(local / "first", os.O_PATH),
         open_descriptor(local / "second", os.O_RDONLY) as directory,
         ThreadPoolExecutor(3) as pool,
@@ -192,9 +178,7 @@ def check_moved_directory(cluster):
     return True
 
 
-def test_lookup_by_another_caller_without_a_thread_id_leaves_a_moved_directory_usable(
-    start_cluster,
-):
+def test_lookup_by_another_caller_leaves_a_moved_directory_usable(start_cluster):
     assert check_moved_directory(start_cluster()) or check_moved_directory(start_cluster())
 
 
@@ -209,9 +193,8 @@ def test_unlink_succeeds_after_another_host_has_relinked_the_name(mounts):
         assert (local / f"file-{index}").stat().st_nlink == 1
 
 
-def test_unlinks_succeed_after_links_on_both_hosts(ordinary_or_container_mounts):
-    """No request confirms the reply to a `link` by a caller without a thread id."""
-    local, remote = ordinary_or_container_mounts
+def test_unlinks_succeed_after_links_on_both_hosts(mounts):
+    local, remote = mounts
     for name in "abcd":
         (remote / name).mkdir()
     (local / "a/file").write_bytes(b"data")
@@ -222,10 +205,10 @@ def test_unlinks_succeed_after_links_on_both_hosts(ordinary_or_container_mounts)
     assert not list(remote.glob("*/file"))
 
 
-def test_appenders_take_turns_on_a_mount_that_reaches_no_node(unreachable_mounts):
+def test_appenders_take_turns_on_a_detached_mount(detached_mounts):
     """Each local append locks its last page, which blocks the drop that it waits for."""
-    with open_on_each_host(unreachable_mounts, os.O_RDWR | os.O_APPEND) as (local, remote):
+    with open_on_each_host(detached_mounts, os.O_RDWR | os.O_APPEND) as (local, remote):
         for _ in range(3):
             os.write(remote, b"remote ")
             os.write(local, b"local ")
-        assert (unreachable_mounts[0] / "log").read_bytes() == b"remote local " * 3
+        assert (detached_mounts[0] / "log").read_bytes() == b"remote local " * 3

@@ -11,10 +11,9 @@ import time
 
 import pytest
 
-from harness.async_io import mount_hidden
 from harness.commands import run_command
 from harness.files import MIB, generate_bytes, write_file
-from harness.posix import HIDDEN_CALLERS_ARE_DIRECT, open_descriptor
+from harness.posix import open_descriptor
 from harness.threads import repeat_in_threads
 
 pytestmark = pytest.mark.kernel
@@ -69,20 +68,8 @@ def count_lost_stores(mapping, offset, duration=1.5):
     return lost_count
 
 
-@pytest.fixture(params=["ordinary", "container"])
-def mappable_mounts(request, cluster, mounts):
-    """Like `ordinary_or_container_mounts`, but the container has asynchronous direct I/O."""
-    if request.param == "ordinary":
-        yield mounts
-        return
-    if HIDDEN_CALLERS_ARE_DIRECT:
-        pytest.skip("a caller outside the mount's PID namespace has no shared mappings")
-    with mount_hidden(cluster, False, "setpriv", "--bounding-set", "-dac_read_search") as mount:
-        yield mount, mounts[1]
-
-
-def test_seeks_find_mapped_stores_and_the_remaining_holes(mappable_mounts):
-    path = mappable_mounts[0] / "file"
+def test_seeks_find_mapped_stores_and_the_remaining_holes(mounts):
+    path = mounts[0] / "file"
     create_sparse_file(path, 4 * MIB)
     with map_file(path) as (descriptor, mapping):
         os.fstat(descriptor)
@@ -173,8 +160,8 @@ def test_truncation_of_a_yielded_file_keeps_stores_under_its_lock(mounts, names_
         assert (mounts[1] / "file").read_bytes()[:12] == b"host 0host 1"
 
 
-def test_a_writeback_does_not_replace_a_later_modify_time(mappable_mounts):
-    paths = [mount / "file" for mount in mappable_mounts]
+def test_a_writeback_does_not_replace_a_later_modify_time(mounts):
+    paths = [mount / "file" for mount in mounts]
     create_sparse_file(paths[0], PAGE_SIZE)
     with map_file(paths[0]) as (descriptor, mapping):
         mapping[:4] = b"data"

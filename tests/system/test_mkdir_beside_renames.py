@@ -66,13 +66,6 @@ def test_mkdir_of_a_moved_directory_returns_eexist(mounts, is_cached):
     assert count_creation_errors(*mounts, is_cached) == {"EEXIST": ROUND_COUNT}
 
 
-@requires_root
-@pytest.mark.xfail(reason="/proc does not show the call", raises=AssertionError, strict=False)
-def test_hidden_mkdir_of_a_moved_directory_returns_eexist(cluster, mounts):
-    with cluster.mount_in_pid_namespace() as local:
-        assert count_creation_errors(local, mounts[1], False) == {"EEXIST": ROUND_COUNT}
-
-
 @pytest.mark.parametrize("use_name", [os.stat, os.mkdir])
 def test_dot_dot_follows_a_move_to_a_cached_name_after_a_local_rename(mounts, use_name):
     local, remote = mounts

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.commands import wait_until
-from harness.posix import open_descriptor, requires_root
+from harness.posix import open_descriptor
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 
@@ -23,8 +23,8 @@ def create_tree(mount):
 
 
 @pytest.mark.parametrize(("start", "parent"), [("directory", ".."), ("directory/inner", "../..")])
-def test_dot_dot_leads_to_the_new_parent(ordinary_or_container_mounts, monkeypatch, start, parent):
-    local, remote = ordinary_or_container_mounts
+def test_dot_dot_leads_to_the_new_parent(mounts, monkeypatch, start, parent):
+    local, remote = mounts
     create_tree(local)
     with monkeypatch.context() as context:
         context.chdir(local / "old" / start)
@@ -70,8 +70,8 @@ def test_dot_dot_follows_after_a_listing_of_the_new_parent(mounts):
         assert parents == {(local / "new").stat().st_ino}
 
 
-def test_fstat_succeeds_after_a_remote_move_and_chmod(ordinary_or_container_mounts):
-    local, remote = ordinary_or_container_mounts
+def test_fstat_succeeds_after_a_remote_move_and_chmod(mounts):
+    local, remote = mounts
     create_tree(local)
     with open_descriptor(local / "old/directory", os.O_RDONLY) as descriptor:
         os.fchmod(descriptor, 0o750)
@@ -81,10 +81,8 @@ def test_fstat_succeeds_after_a_remote_move_and_chmod(ordinary_or_container_moun
 
 
 @pytest.mark.parametrize(("is_relative", "move_count"), [(False, 1), (True, 1), (False, 3)])
-def test_dot_dot_follows_a_remote_and_a_local_move(
-    ordinary_or_container_mounts, monkeypatch, is_relative, move_count
-):
-    local, remote = ordinary_or_container_mounts
+def test_dot_dot_follows_a_remote_and_a_local_move(mounts, monkeypatch, is_relative, move_count):
+    local, remote = mounts
     for name in ("first/directory", "second", "third"):
         (local / name).mkdir(parents=True)
     with (
@@ -104,8 +102,8 @@ def test_dot_dot_follows_a_remote_and_a_local_move(
 
 
 @pytest.mark.parametrize("use_name", [os.stat, os.mkdir])
-def test_dot_dot_follows_a_move_to_a_cached_name(ordinary_or_container_mounts, use_name):
-    local, remote = ordinary_or_container_mounts
+def test_dot_dot_follows_a_move_to_a_cached_name(mounts, use_name):
+    local, remote = mounts
     for name in ("live/current", "staging/next"):
         (local / name).mkdir(parents=True)
     with (
@@ -121,8 +119,8 @@ def test_dot_dot_follows_a_move_to_a_cached_name(ordinary_or_container_mounts, u
 
 
 @pytest.mark.xfail(reason="the kernel repeats a rename only once", raises=AssertionError)
-def test_dot_dot_follows_an_exchange_of_two_moved_directories(ordinary_or_container_mounts):
-    local, remote = ordinary_or_container_mounts
+def test_dot_dot_follows_an_exchange_of_two_moved_directories(mounts):
+    local, remote = mounts
     for name in ("old/a", "old/b", "first", "second"):
         (local / name).mkdir(parents=True)
     with open_descriptor(local / "old/b", os.O_PATH) as descriptor:
@@ -134,9 +132,9 @@ def test_dot_dot_follows_an_exchange_of_two_moved_directories(ordinary_or_contai
         assert os.path.samestat(os.stat("..", dir_fd=descriptor), (local / "first").stat())
 
 
-@requires_root
-@pytest.mark.xfail(reason="hidden callers share one thread id", strict=False)
-def test_dot_dot_follows_the_moves_of_concurrent_hidden_callers(cluster, mounts):
+def test_dot_dot_follows_the_moves_of_concurrent_callers(mounts):
+    local = mounts[0]
+
     def follows_moves(index):
         for name in ("first/directory", "second", "third"):
             (local / f"{index}/{name}").mkdir(parents=True)
@@ -146,5 +144,5 @@ def test_dot_dot_follows_the_moves_of_concurrent_hidden_callers(cluster, mounts)
             (tree / "second/directory").rename(tree / "third/directory")
             return os.path.samestat(os.stat("..", dir_fd=descriptor), (tree / "third").stat())
 
-    with cluster.mount_in_pid_namespace() as local, ThreadPoolExecutor(4) as executor:
+    with ThreadPoolExecutor(4) as executor:
         assert all(list(executor.map(follows_moves, range(64))))

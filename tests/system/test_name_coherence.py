@@ -89,35 +89,20 @@ def test_hosts_that_publish_from_several_threads_wait_for_no_timeout(start_clust
 
 
 @pytest.mark.kernel
-@pytest.mark.skipif(os.geteuid() != 0, reason="unshare needs root")
-def test_caller_outside_the_pid_namespace_gets_cached_and_current_answers(cluster, mounts):
-    remote = mounts[1]
+def test_caller_gets_cached_and_current_answers(mounts):
+    local, remote = mounts
     (remote / "show/shot").mkdir(parents=True)
     (remote / "show/shot/file").touch()
-    with cluster.mount_in_pid_namespace() as local:
-        path = local / "show/shot/file"
-        assert path.exists()
-        time.sleep(2 * EXPIRY_SECONDS)
+    path = local / "show/shot/file"
+    assert path.exists()
+    time.sleep(2 * EXPIRY_SECONDS)
 
-        assert count_sleeps_during_stat_calls(path, 1000) < 1000
+    assert count_sleeps_during_stat_calls(path, 1000) < 1000
 
-        (remote / "show/shot/file").rename(remote / "show/shot/renamed")
-        assert not path.exists()
-        (remote / "show").chmod(0o700)
-        assert stat.S_IMODE((local / "show").stat().st_mode) == 0o700
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="unshare needs root")
-def test_loop_outside_the_pid_namespace_does_not_keep_its_names_uncached(cluster, mounts):
-    """Each reply to the caller races with the reply that grants the name to the mount's thread."""
-    names = [f"{index}/shot/frames" for index in range(40)]
-    for name in names:
-        (mounts[1] / name).mkdir(parents=True)
-    with cluster.mount_in_pid_namespace() as local:
-        assert all((local / name).exists() for name in names)
-        time.sleep(2 * EXPIRY_SECONDS)
-        for name in names:
-            assert count_sleeps_during_stat_calls(local / name, 1000) < 1000
+    (remote / "show/shot/file").rename(remote / "show/shot/renamed")
+    assert not path.exists()
+    (remote / "show").chmod(0o700)
+    assert stat.S_IMODE((local / "show").stat().st_mode) == 0o700
 
 
 @pytest.mark.kernel

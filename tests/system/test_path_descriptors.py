@@ -22,17 +22,15 @@ def is_collected(cluster):
 
 @pytest.mark.parametrize("host_index", [0, pytest.param(1, marks=needs_prune_notification)])
 @pytest.mark.parametrize("removal", ["unlink", "rename"])
-def test_an_unlinked_file_lasts_as_long_as_its_descriptor(
-    cluster, ordinary_or_container_mounts, removal, host_index
-):
-    local, remote = ordinary_or_container_mounts
+def test_an_unlinked_file_lasts_as_long_as_its_descriptor(cluster, mounts, removal, host_index):
+    local, remote = mounts
     (remote / "file").write_bytes(b"longer data")
     with open_descriptor(local / "file", os.O_PATH) as descriptor:
         path = Path(f"/proc/self/fd/{descriptor}")
         # The mount lowers the kernel's size through an entry of its own, which also keeps the node.
         (remote / "file").write_bytes(b"data")
         assert path.read_bytes() == b"data"
-        mount = ordinary_or_container_mounts[host_index]
+        mount = mounts[host_index]
         if removal == "rename":
             (mount / "empty").touch()
             (mount / "empty").rename(mount / "file")
@@ -46,8 +44,7 @@ def test_an_unlinked_file_lasts_as_long_as_its_descriptor(
 
 
 @requires_root
-def test_an_inotify_watch_keeps_no_removed_file(cluster, ordinary_or_container_mounts):
-    mounts = ordinary_or_container_mounts
+def test_an_inotify_watch_keeps_no_removed_file(cluster, mounts):
     (mounts[1] / "file").write_bytes(b"data")
     libc = ctypes.CDLL(None)
     with open(libc.inotify_init1(os.O_CLOEXEC), "rb") as events:

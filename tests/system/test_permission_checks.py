@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.commands import HIVEFS, run_command, wait_until
+from harness.commands import run_command, wait_until
 from harness.posix import open_descriptor
 
 pytestmark = pytest.mark.kernel
@@ -73,11 +73,8 @@ def test_descriptor_follows_a_remote_chmod_of_a_moved_directory(mounts):
             assert stat.S_IMODE(os.fstat(descriptor).st_mode) == mode
 
 
-def test_mount_without_file_handles_reaches_a_directory_by_its_path(cluster, mounts):
+def test_open_directory_follows_a_remote_chmod_after_an_unconfirmed_local_one(mounts):
     local, remote = (mount / "show/shot" for mount in mounts)
-    cluster.run_cluster_command("stop", "host-0")
-    prefix = ["setpriv", "--bounding-set", "-dac_read_search"]
-    run_command(*prefix, HIVEFS, "cluster", "start", cluster.directory, "host-0")
     remote.mkdir(parents=True)
     with open_descriptor(local, os.O_RDONLY) as descriptor, change_mode_in_idle_thread(local):
         remote.chmod(0o555)
@@ -85,10 +82,8 @@ def test_mount_without_file_handles_reaches_a_directory_by_its_path(cluster, mou
 
 
 @pytest.mark.parametrize("uses_path", [False, True])
-def test_check_under_the_inode_lock_does_not_deadlock_after_a_remote_chmod(
-    ordinary_or_container_mounts, uses_path
-):
-    local, remote = ordinary_or_container_mounts
+def test_check_under_the_inode_lock_does_not_deadlock_after_a_remote_chmod(mounts, uses_path):
+    local, remote = mounts
     (remote / "directory").mkdir()
     (remote / "file").touch()
     for name in ("directory", "file"):
@@ -103,10 +98,8 @@ def test_check_under_the_inode_lock_does_not_deadlock_after_a_remote_chmod(
             assert stat.S_IMODE(os.fstat(descriptor).st_mode) == 0o700
 
 
-def test_mkdir_does_not_deadlock_while_two_hosts_change_the_parent_mode(
-    ordinary_or_container_mounts,
-):
-    local, remote = (mount / "directory" for mount in ordinary_or_container_mounts)
+def test_mkdir_does_not_deadlock_while_two_hosts_change_the_parent_mode(mounts):
+    local, remote = (mount / "directory" for mount in mounts)
     remote.mkdir()
     deadline = time.monotonic() + 3
 
@@ -135,8 +128,8 @@ def try_fchmod_as_other_user(descriptor):
     return subprocess.run(command, pass_fds=[descriptor], check=False).returncode == 0
 
 
-def test_idle_descriptors_follow_a_remote_chown(ordinary_or_container_mounts):
-    local, remote = ordinary_or_container_mounts
+def test_idle_descriptors_follow_a_remote_chown(mounts):
+    local, remote = mounts
     (remote / "file").touch()
     (remote / "directory").mkdir()
     with (
@@ -158,9 +151,9 @@ def test_new_owner_can_change_the_mode_of_a_file_that_has_also_grown(mounts):
         run_command(sys.executable, "-I", "-c", script, cwd=local)
 
 
-def test_link_into_the_root_follows_a_remote_chmod(ordinary_or_container_mounts):
+def test_link_into_the_root_follows_a_remote_chmod(mounts):
     """With fs.protected_hardlinks, the kernel checks the file under the lock of the root."""
-    local, remote = ordinary_or_container_mounts
+    local, remote = mounts
     remote.chmod(0o777)
     (remote / "file").touch()
     with open(local / "file", "rb"):
@@ -170,10 +163,8 @@ def test_link_into_the_root_follows_a_remote_chmod(ordinary_or_container_mounts)
 
 
 @pytest.mark.parametrize("evicts_entries", [False, True])
-def test_link_into_the_root_without_a_lookup_follows_a_remote_chmod(
-    ordinary_or_container_mounts, evicts_entries
-):
-    local, remote = ordinary_or_container_mounts
+def test_link_into_the_root_without_a_lookup_follows_a_remote_chmod(mounts, evicts_entries):
+    local, remote = mounts
     remote.chmod(0o777)
     (remote / "file").touch()
     with open_descriptor(local / "file", os.O_PATH) as file:

@@ -12,10 +12,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.async_io import mount_hidden
 from harness.commands import HIVEFS, wait_until
 from harness.files import MIB, generate_bytes, write_file
-from harness.posix import HIDDEN_CALLERS_ARE_DIRECT, open_descriptor, requires_root
+from harness.posix import open_descriptor, requires_root
 from test_failed_writes import read_status
 from test_mapped_stores import PAGE_SIZE, create_sparse_file, map_file, map_file_in_process
 
@@ -89,14 +88,6 @@ def test_killed_process_with_a_writable_descriptor_drops_no_page(cluster):
     ):
         process.kill()
         process.wait()
-
-
-@pytest.mark.skipif(HIDDEN_CALLERS_ARE_DIRECT, reason="a hidden caller has no shared mappings")
-def test_close_by_a_hidden_caller_drops_no_page(cluster):
-    with mount_hidden(cluster, is_probed=False) as mount:
-        write_file(mount / "file", b"." * PAGE_SIZE)
-        with map_file(mount / "file") as (descriptor, mapping), read_into_mapping(cluster, mapping):
-            os.close(os.dup(descriptor))
 
 
 @pytest.mark.parametrize("call", ["lseek", "utime"])

@@ -1,6 +1,7 @@
 """A mount omits FUSE_ASYNC_DIO if the kernel then advances the positions of io_uring."""
 
 import contextlib
+import errno
 import os
 import sys
 import time
@@ -13,13 +14,12 @@ from harness.async_io import (
     IORING_OP_WRITE,
     IOSQE_FIXED_FILE,
     call_without_io_uring,
-    mount_hidden,
     open_ring,
     read_with_ring,
     requires_x86_64,
     write_with_ring,
 )
-from harness.posix import open_descriptor, requires_root
+from harness.posix import expect_errno, open_descriptor, requires_root
 from test_asynchronous_writes import advances_position, open_without_ownership
 from test_killed_callers import EXPIRY_SECONDS, Job
 
@@ -79,21 +79,8 @@ def test_unrelated_descriptors_do_not_slow_ring_writes(mounts, is_probed):
     assert min(loaded_seconds) < 3 * min(baseline_seconds)
 
 
-@pytest.fixture
-def hidden_mount(cluster, is_probed):
-    with mount_hidden(cluster, is_probed) as mount:
-        yield mount
-
-
-def test_hidden_ring_write_with_the_direct_flag_overwrites_nothing(mounts, hidden_mount):
-    (mounts[1] / "file").write_bytes(bytes(12))
-    with open_without_ownership([hidden_mount, mounts[1]], os.O_RDWR | os.O_DIRECT) as descriptor:
-        for record in (b"first,", b"second"):
-            assert write_with_ring(descriptor, record, FILE_POSITION) == 6
-    assert (mounts[1] / "file").read_bytes() == b"first,second"
-
-
-def test_hidden_write_to_a_registered_file_does_not_outlast_its_process(mounts, hidden_mount):
+@pytest.mark.usefixtures("direct_io_mode")
+def test_write_to_a_registered_file_does_not_outlast_its_process(mounts):
     setup = f"""
 import sys, threading; sys.path = {sys.path!r}
 from harness.async_io import *
@@ -106,7 +93,7 @@ run_request(IORING_OP_WRITE, 0, b'ended', 0, IOSQE_FIXED_FILE)"""
     with contextlib.ExitStack() as stack:
         with open(mounts[1] / "file", "wb", buffering=0) as owner:
             owner.write(b"first")
-            job = stack.enter_context(Job(hidden_mount, setup, call))
+            job = stack.enter_context(Job(mounts[0], setup, call))
             job.start_call()
             assert job.wait(timeout=20) == 0
             os.pwrite(owner.fileno(), b"later", 0)
@@ -114,9 +101,14 @@ run_request(IORING_OP_WRITE, 0, b'ended', 0, IOSQE_FIXED_FILE)"""
     assert (mounts[1] / "file").read_bytes() == b"later"
 
 
-def test_hidden_nonblocking_ring_read_repeats_no_bytes(mounts, hidden_mount):
-    """Such a call sends no POLL, by which the mount would recognize a ring."""
+@pytest.mark.usefixtures("direct_io_mode")
+def test_nonblocking_ring_read_repeats_no_bytes(mounts):
+    is_advanced = advances_position(mounts)
     (mounts[1] / "file").write_bytes(b"first,second")
-    with open_without_ownership([hidden_mount, mounts[1]], os.O_RDWR | os.O_NONBLOCK) as descriptor:
-        records = [read_with_ring(descriptor, 6, FILE_POSITION) for _ in range(2)]
-    assert records == [b"first,", b"second"]
+    with open_without_ownership(mounts, os.O_RDWR | os.O_NONBLOCK) as descriptor:
+        assert read_with_ring(descriptor, 6, FILE_POSITION) == b"first,"
+        if is_advanced:
+            assert read_with_ring(descriptor, 6, FILE_POSITION) == b"second"
+        else:
+            with expect_errno(errno.ESPIPE):
+                read_with_ring(descriptor, 6, FILE_POSITION)

@@ -97,8 +97,8 @@ def test_an_uncommitted_chown_permits_a_removal_from_a_sticky_directory(start_cl
         assert run_as_user(mount, script)
 
 
-def test_one_chmod_restarts_a_group_members_unlink_only_once(ordinary_or_container_mounts):
-    local, remote = ordinary_or_container_mounts
+def test_one_chmod_restarts_a_group_members_unlink_only_once(mounts):
+    local, remote = mounts
     os.chown(remote, 0, USER_ID)
     remote.chmod(0o775)
     create_file(remote / "file", USER_ID)

@@ -42,8 +42,8 @@ def test_failed_direct_write_keeps_the_appends_of_another_host(start_cluster):
 
 @pytest.mark.parametrize("content", [b"new", b"new content", b"n"])
 @pytest.mark.usefixtures("direct_io_mode")
-def test_ftruncate_to_an_outdated_size_takes_effect(ordinary_or_container_mounts, content):
-    path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
+def test_ftruncate_to_an_outdated_size_takes_effect(mounts, content):
+    path, remote_path = (mount / "file" for mount in mounts)
     with open_yielding_descriptor(path, os.O_DIRECT) as descriptor:
         os.write(descriptor, b"old")
         remote_path.write_bytes(content)
@@ -53,8 +53,8 @@ def test_ftruncate_to_an_outdated_size_takes_effect(ordinary_or_container_mounts
 
 @pytest.mark.parametrize("flags", [os.O_DIRECT, 0])
 @pytest.mark.usefixtures("direct_io_mode")
-def test_ftruncate_to_an_outdated_size_needs_one_repetition(ordinary_or_container_mounts, flags):
-    path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
+def test_ftruncate_to_an_outdated_size_needs_one_repetition(mounts, flags):
+    path, remote_path = (mount / "file" for mount in mounts)
     libc = ctypes.CDLL(None, use_errno=True)
     with open_yielding_descriptor(path, flags) as descriptor:
         os.write(descriptor, b"old")
@@ -67,8 +67,8 @@ def test_ftruncate_to_an_outdated_size_needs_one_repetition(ordinary_or_containe
 
 
 @pytest.mark.usefixtures("direct_io_mode")
-def test_ftruncate_to_any_other_size_needs_no_repetition(ordinary_or_container_mounts):
-    path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
+def test_ftruncate_to_any_other_size_needs_no_repetition(mounts):
+    path, remote_path = (mount / "file" for mount in mounts)
     with open_yielding_descriptor(path, os.O_DIRECT) as descriptor:
         os.write(descriptor, b"old")
         remote_path.write_bytes(b"new content")
@@ -78,10 +78,8 @@ def test_ftruncate_to_any_other_size_needs_no_repetition(ordinary_or_container_m
 
 @pytest.mark.parametrize("open_flags", [os.O_DIRECT, 0], ids=["open", "fcntl"])
 @pytest.mark.usefixtures("direct_io_mode")
-def test_direct_write_from_an_invalid_address_keeps_the_data_of_another_host(
-    ordinary_or_container_mounts, open_flags
-):
-    path, remote_path = (mount / "file" for mount in ordinary_or_container_mounts)
+def test_direct_write_from_an_invalid_address_keeps_the_data_of_another_host(mounts, open_flags):
+    path, remote_path = (mount / "file" for mount in mounts)
     with (
         open_yielding_descriptor(path, open_flags) as descriptor,
         mmap.mmap(-1, 4096, prot=0) as buffer,

@@ -78,6 +78,8 @@ class NameCoherence final : public KernelNameCache {
                           LinkRemoval change, std::optional<EntryKey> source = std::nullopt);
   // Returns the node that the caller of `request` has for `key`, or 0 if that is uncertain.
   KernelNodeId FindCheckedNode(const Request& request, const EntryKey& key) const;
+  // True if the kernel may have an entry with a node for `key`.
+  bool MayHaveEntry(const EntryKey& key) const { return !links_.ListNodes(key).empty(); }
   // For a failed request whose caller holds the directory's lock.
   void RemoveUnusableEntries(const EntryKey& key);
   // While this is true, an invalidation of `node` would discard a reply that the mount needs.

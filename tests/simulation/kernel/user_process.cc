@@ -9,7 +9,7 @@ namespace hivefs::kernel_model {
 UserProcess::UserProcess(Kernel& kernel, UserProcessOptions options)
     : options_(std::move(options)),
       id_(++kernel.last_thread_id),
-      process_{{options_.has_visible_id ? id_ : 0, options_.credentials},
+      process_{{options_.is_outside_pid_namespace ? 0 : id_, options_.credentials},
                kernel,
                kernel.AllocateLockOwner()} {
   kernel.threads[id_] = &process_;

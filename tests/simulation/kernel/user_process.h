@@ -8,7 +8,7 @@ namespace hivefs::kernel_model {
 
 struct UserProcessOptions {
   Credentials credentials;
-  bool has_visible_id = true;  // False outside the mount's PID namespace.
+  bool is_outside_pid_namespace = false;  // Its requests have the thread id 0.
   // For each system call. A signal that arrives after the call has returned has no effect.
   double kill_probability = 0;
   double signal_probability = 0;
@@ -27,7 +27,6 @@ class UserProcess {
   static Future<Status> Start(Kernel& kernel, UserProcessOptions options, Program program);
 
   bool IsKilled() const { return process_.is_killed; }
-  bool HasVisibleId() const { return options_.has_visible_id; }
   const Credentials& credentials() const { return process_.credentials; }
   void SendSignal(bool is_fatal);
 

@@ -141,8 +141,6 @@ int main(int argument_count, char** arguments) {
   const std::map<std::string, hivefs::SeedKind> kinds{
       {"general", hivefs::SeedKind::kGeneral},
       {"kernel", hivefs::SeedKind::kKernel},
-      {"kernel-direct", hivefs::SeedKind::kKernelDirect},
-      {"kernel-visible", hivefs::SeedKind::kKernelVisible},
       {"journal-faults", hivefs::SeedKind::kJournalFaults},
       {"full-pool", hivefs::SeedKind::kFullPool}};
   program

@@ -129,9 +129,7 @@ class SeedRun {
         {"lock", CreateLockWorkload, 0.15},
         {"stream", CreateStreamWorkload, has_large_chunks ? 0.25 : 0}};
     if (has_kernels_) {
-      workloads_ =
-          CreateKernelWorkloads(context_, is_fault_free_, kind_ != SeedKind::kKernelVisible,
-                                kind_ != SeedKind::kKernelDirect);
+      workloads_ = CreateKernelWorkloads(context_, is_fault_free_);
     } else if (kind_ == SeedKind::kFullPool) {
       workloads_.push_back(CreateFullPoolWorkload(context_, "/full"));
       if (random_.GenerateBool()) {
@@ -287,8 +285,7 @@ class SeedRun {
   Simulator simulator_;
   SeededRandom& random_ = simulator_.random();
   const SeedKind kind_;
-  const bool has_kernels_ = kind_ == SeedKind::kKernel || kind_ == SeedKind::kKernelVisible ||
-                            kind_ == SeedKind::kKernelDirect;
+  const bool has_kernels_ = kind_ == SeedKind::kKernel;
   const bool is_fault_free_ = has_kernels_ && random_.GenerateBool(0.4);
   EventCounts event_counts_;
   RareBranchCounter branch_counter_{event_counts_};

@@ -6,17 +6,9 @@
 
 namespace hivefs {
 
-// kKernel uses the model of the kernel, and so does kKernelVisible, whose callers all have thread
-// ids. kKernelDirect models only the versions on which the other callers get direct I/O.
-// The last two void promises that the general workloads check, so each has its own workload.
-enum class SeedKind : uint8_t {
-  kGeneral,
-  kKernel,
-  kKernelVisible,
-  kKernelDirect,
-  kJournalFaults,
-  kFullPool
-};
+// kKernel uses the model of the kernel. The last two void promises that the general workloads
+// check, so each has its own workload.
+enum class SeedKind : uint8_t { kGeneral, kKernel, kJournalFaults, kFullPool };
 
 struct SeedOutcome {
   std::string violation;  // Empty if every checker passed.

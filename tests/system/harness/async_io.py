@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import errno
-import functools
 import mmap
 import os
 import platform
@@ -51,15 +50,6 @@ def call_without_io_uring(function, *arguments, **options):
     with ThreadPoolExecutor(1) as executor:  # The filter applies to one thread and its children.
         executor.submit(install_seccomp_filter).result()
         return executor.submit(function, *arguments, **options).result()
-
-
-@contextlib.contextmanager
-def mount_hidden(cluster, is_probed, *command_prefix):
-    """Like Cluster.mount_in_pid_namespace. Unless `is_probed`, the mount uses FUSE_ASYNC_DIO."""
-    with contextlib.ExitStack() as stack:
-        context = cluster.mount_in_pid_namespace(*command_prefix)
-        start = functools.partial(stack.enter_context, context)
-        yield start() if is_probed else call_without_io_uring(start)
 
 
 def create_ring(entry_count):

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import re
 import shutil
 import subprocess
@@ -49,25 +48,6 @@ class Cluster:
 
     def start(self, *targets):
         self.run_cluster_command("start", *targets)
-
-    @contextlib.contextmanager
-    def mount_with_prefix(self, *command_prefix):
-        """Remounts host 0 under another command. Yields the new mount point."""
-        self.run_cluster_command("stop", "host-0")
-        mount = self.directory / "namespace-mount"
-        mount.mkdir()
-        command = [*command_prefix, HIVEFS, "mount", mount]
-        daemon = subprocess.Popen([*command, "-f", "--config", self.get_config_path("host-0")])
-        try:
-            wait_until(lambda: os.path.ismount(mount), timeout=60)
-            yield mount
-        finally:
-            daemon.kill()
-            daemon.wait(30)
-
-    def mount_in_pid_namespace(self, *command_prefix):
-        """The same, so that callers have no thread id."""
-        return self.mount_with_prefix(*command_prefix, "unshare", "--pid", "--kill-child")
 
     @contextlib.contextmanager
     def run_mount_process(self, target, path, *flags, prefix=()):

@@ -11,7 +11,6 @@ from harness.commands import run_command
 
 USER_ID = 12345
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
-HIDDEN_CALLERS_ARE_DIRECT = KERNEL_VERSION < (6, 12)
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 

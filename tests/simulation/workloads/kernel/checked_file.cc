@@ -121,7 +121,7 @@ Task<Result<uint64_t>> CheckedFile::WriteRandomly(uint64_t max_begin) {
   uint64_t begin = std::min(max_begin, kMaxBlockCount - 1);
   if (random.GenerateBool(0.7)) begin = random.GenerateBetween(0, begin);
   const uint64_t end = std::min(begin + random.PickValue({1, 1, 2, 4, 9}), kMaxBlockCount);
-  HIVEFS_CO_TRY(co_await RepeatCallAtOldSize(context_, job_, lock_time_ > 0s,
+  HIVEFS_CO_TRY(co_await RepeatCallAtOldSize(context_, lock_time_ > 0s,
                                              [&] { return WriteBlocks(begin, end); }));
   co_return end;
 }
@@ -167,7 +167,7 @@ Task<Status> CheckedFile::ReadSize() {
 
 Task<Status> CheckedFile::Truncate(uint64_t block_count) {
   if (file_ == nullptr) return TruncateOnce(block_count);
-  return RepeatCallAtOldSize(context_, job_, lock_time_ > 0s,
+  return RepeatCallAtOldSize(context_, lock_time_ > 0s,
                              [this, block_count] { return TruncateOnce(block_count); });
 }
 

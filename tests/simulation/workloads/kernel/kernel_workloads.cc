@@ -23,16 +23,11 @@ kernel_model::KernelOptions GenerateKernelOptions(SeededRandom& random, bool is_
 }  // namespace
 
 std::vector<std::unique_ptr<Workload>> CreateKernelWorkloads(WorkloadContext& context,
-                                                             bool is_fault_free,
-                                                             bool has_hidden_callers,
-                                                             bool caches_hidden_reads) {
+                                                             bool is_fault_free) {
   SeededRandom& random = context.random();
-  const auto scenario =
-      std::make_shared<kernel_model::Scenario>(context, is_fault_free, has_hidden_callers);
+  const auto scenario = std::make_shared<kernel_model::Scenario>(context, is_fault_free);
   for (SimulatedHost& host : context.cluster().hosts()) {
-    kernel_model::KernelOptions options = GenerateKernelOptions(random, is_fault_free);
-    if (!caches_hidden_reads && options.version == kernel_model::LinuxVersion{6, 12})
-      options.version = {6, 11};
+    const kernel_model::KernelOptions options = GenerateKernelOptions(random, is_fault_free);
     spdlog::info("{} runs Linux {}.{}", host.name(), options.version.first, options.version.second);
     scenario->mounts.emplace_back(context.simulator(), host, options);
     // The mount answers a killed process's close while such a sync continues.

@@ -76,7 +76,7 @@ class PermissionWorkload final : public ProcessWorkload {
       const auto write = [&, offset = file_size_++]() -> Task<Status> {
         co_return (co_await job.process.Call("write", WriteFile, *file, offset, "x")).status();
       };
-      HIVEFS_CO_TRY(co_await RepeatCallAtOldSize(context_, job, /*has_file_lock=*/false, write));
+      HIVEFS_CO_TRY(co_await RepeatCallAtOldSize(context_, /*has_file_lock=*/false, write));
     }
     co_return co_await job.process.Close(file);
   }

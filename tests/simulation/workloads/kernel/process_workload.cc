@@ -1,5 +1,7 @@
 #include "simulation/workloads/kernel/process_workload.h"
 
+#include <fcntl.h>
+
 #include <cerrno>
 
 namespace hivefs::kernel_model {
@@ -10,17 +12,17 @@ constexpr Duration kMaxFaultFreeLatency = 800ms;  // A lease lasts 1 s, and is r
 
 }  // namespace
 
-Task<Status> RepeatCallAtOldSize(WorkloadContext& context, Job job, bool has_file_lock,
+Task<Status> RepeatCallAtOldSize(WorkloadContext& context, bool has_file_lock,
                                  std::function<Task<Status>()> call) {
   // Each attempt awaits the new size for 100 ms, and a preemption can delay that for 2.5 s.
-  // A visible caller may be refused only twice (docs/semantics.md).
-  const int max_attempt_count = job.process.HasVisibleId() ? 3 : 32;
+  // A caller may be refused only twice (docs/semantics.md).
+  constexpr int kMaxAttemptCount = 3;
   for (int attempt = 1;; ++attempt) {
     const Status status = co_await call();
     const bool is_write = IsErrorOfRequest(status, FUSE_WRITE);
-    const bool may_be_refused = (is_write || IsErrorOfRequest(status, FUSE_SETATTR)) &&
-                                (!has_file_lock || !job.process.HasVisibleId());
-    if (status.ToErrno() != EINTR || !may_be_refused || attempt == max_attempt_count) {
+    const bool may_be_refused =
+        (is_write || IsErrorOfRequest(status, FUSE_SETATTR)) && !has_file_lock;
+    if (status.ToErrno() != EINTR || !may_be_refused || attempt == kMaxAttemptCount) {
       co_return status;
     }
     context.CountEvent(is_write ? "error.possible_append" : "error.possible_rollback");
@@ -59,11 +61,12 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
                                    std::function<Task<Status>(Job)> program, uint32_t user_id) {
   const MountedKernel& mount = scenario_->mounts[host_index];
   if (mount.kernel() == nullptr) co_return;
-  const bool has_visible_id = !random_.GenerateBool(invisible_id_probability_);
+  if (random_.GenerateBool(outside_caller_probability_)) {
+    processes_.Spawn(RunOutsideCaller(host_index));
+  }
   const Status status = co_await UserProcess::Start(
       *mount.kernel(),
       {.credentials = {user_id, ++last_group_id_},
-       .has_visible_id = has_visible_id,
        .kill_probability = kill_probability_,
        .signal_probability = signal_probability_,
        .on_return = std::bind_front(&ProcessWorkload::CheckLatency, this)},
@@ -79,6 +82,36 @@ Task<> ProcessWorkload::RunProcess(size_t host_index, std::string name,
     context_.CountEvent("error.interrupted");
   } else {
     context_.CheckError(status, name);
+  }
+}
+
+Task<> ProcessWorkload::RunOutsideCaller(size_t host_index) {
+  const std::string new_path = directory_ + "/outside";
+  const auto make_call = [&](UserProcess& process) -> Task<Status> {
+    switch (random_.GenerateBelow(5)) {
+      case 0:
+        co_return co_await process.Call("mkdir", MakeDirectory, new_path);
+      case 1:
+        co_return (co_await process.Open(new_path, O_WRONLY | O_CREAT)).status();
+      case 2:
+        co_return co_await process.Call("rename", RenamePath, directory_, directory_ + "-moved");
+      case 3:
+        co_return co_await process.Call("chmod", SetPathAttributes, directory_,
+                                        fuse_setattr_in{.valid = FATTR_MODE, .mode = S_IFDIR});
+      default:
+        co_return (co_await process.Call("list", ListDirectory, directory_)).status();
+    }
+  };
+  const Status status = co_await UserProcess::Start(
+      *scenario_->mounts[host_index].kernel(),
+      {.credentials = {kRootUserId, 0}, .is_outside_pid_namespace = true}, make_call);
+  if (status.ok()) {
+    context_.ReportViolation("outside callers", "a call with thread id 0 has succeeded");
+  } else if (status.ToErrno() == EACCES ||
+             (status.ToErrno() == EINTR && IsErrorOfRequest(status, FUSE_LOOKUP))) {
+    context_.CountEvent("error.outside_caller");
+  } else {
+    context_.CheckError(status, "outside caller");
   }
 }
 

@@ -10,7 +10,6 @@ namespace hivefs::kernel_model {
 struct Scenario {
   WorkloadContext& context;
   const bool is_fault_free;
-  const bool has_hidden_callers;
   std::deque<MountedKernel> mounts;
 };
 
@@ -23,7 +22,7 @@ struct Job {
 // Runs `call`, which makes one pwrite or ftruncate. At an old size of the file, the mount cannot
 // tell those from RWF_APPEND or from the rollback of a failed write, so the call is repeated after
 // EINTR (docs/semantics.md).
-Task<Status> RepeatCallAtOldSize(WorkloadContext& context, Job job, bool has_file_lock,
+Task<Status> RepeatCallAtOldSize(WorkloadContext& context, bool has_file_lock,
                                  std::function<Task<Status>()> call);
 
 // Starts short-lived processes on random hosts, in bursts, so that their calls overlap. Some are
@@ -54,13 +53,15 @@ class ProcessWorkload : public Workload {
   bool IsFaultFree() const { return scenario_->is_fault_free; }
 
  private:
+  // Makes one call from outside the mount's PID namespace, which must be refused. The checkers of
+  // the workload would notice its effect.
+  Task<> RunOutsideCaller(size_t host_index);
   void CheckLatency(const std::string& call, Duration duration);
 
   const std::shared_ptr<Scenario> scenario_;
   const double kill_probability_ = random_.PickValue({0.0, 0.02, 0.1});
   const double signal_probability_ = random_.PickValue({0.0, 0.0, 0.05});
-  const double invisible_id_probability_ =
-      scenario_->has_hidden_callers ? random_.PickValue({0.0, 0.0, 0.0, 0.5}) : 0;
+  const double outside_caller_probability_ = random_.PickValue({0.0, 0.0, 0.0, 0.5});
   const double long_pause_probability_ = random_.PickValue({0.02, 0.02, 0.3});
   uint32_t last_group_id_ = 1000;
   TaskScope processes_;
