@@ -10,7 +10,7 @@
 #include <iostream>
 
 #include "async/wait.h"
-#include "fuse/mount_control.h"
+#include "fuse/mount/mount_control.h"
 #include "io/blocking_disk.h"
 #include "library_host.h"
 #include "measurement.h"

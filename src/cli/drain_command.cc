@@ -5,7 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/options.h"
-#include "fuse/mount_control.h"
+#include "fuse/mount/mount_control.h"
 
 namespace hivefs {
 namespace {

@@ -3,11 +3,11 @@
 #include <sys/xattr.h>
 
 #include "async/wait.h"
-#include "fuse/caller_groups.h"
+#include "fuse/caller/caller_groups.h"
 #include "fuse/coherence/own_requests.h"
 #include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_operations.h"
-#include "fuse/mount_control.h"
+#include "fuse/mount/mount_control.h"
 #include "protocol/inode_update.h"
 
 namespace hivefs {

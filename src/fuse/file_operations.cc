@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include "async/wait.h"
-#include "fuse/caller_groups.h"
+#include "fuse/caller/caller_groups.h"
 #include "fuse/coherence/own_requests.h"
 #include "fuse/fuse_operations.h"
 #include "protocol/inode_update.h"

@@ -6,8 +6,8 @@
 
 #include <cstring>
 
-#include "fuse/fuse_dispatcher.h"
-#include "fuse/message_reader.h"
+#include "fuse/transport/fuse_dispatcher.h"
+#include "fuse/transport/message_reader.h"
 
 namespace hivefs {
 namespace {

@@ -2,7 +2,7 @@
 
 // The libfuse callback table. Its user data is a FuseDispatcher.
 
-#include "fuse/fuse_dispatcher.h"
+#include "fuse/transport/fuse_dispatcher.h"
 
 namespace hivefs {
 

@@ -6,9 +6,9 @@
 #include "async/wait.h"
 #include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_capabilities.h"
-#include "fuse/fuse_metrics.h"
 #include "fuse/fuse_operations.h"
-#include "fuse/mount_control.h"
+#include "fuse/mount/mount_control.h"
+#include "fuse/transport/fuse_metrics.h"
 
 namespace hivefs {
 namespace {

@@ -3,9 +3,9 @@
 #include <memory>
 #include <string>
 
-#include "fuse/fuse_dispatcher.h"
-#include "fuse/message_reader.h"
-#include "fuse/write_spill.h"
+#include "fuse/transport/fuse_dispatcher.h"
+#include "fuse/transport/message_reader.h"
+#include "fuse/transport/write_spill.h"
 
 namespace hivefs {
 

@@ -2,7 +2,7 @@
 
 #include "async/wait.h"
 #include "fuse/coherence/file_coherence.h"
-#include "fuse/message_reader.h"
+#include "fuse/transport/message_reader.h"
 
 namespace hivefs {
 namespace {

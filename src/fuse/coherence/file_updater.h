@@ -3,7 +3,7 @@
 #include "async/task_scope.h"
 #include "client/filesystem.h"
 #include "fuse/coherence/padded_page_readers.h"
-#include "fuse/fuse_device.h"
+#include "fuse/transport/fuse_device.h"
 
 namespace hivefs {
 

@@ -16,8 +16,8 @@
 #include <csignal>
 #include <cstring>
 
-#include "fuse/caller_state.h"
-#include "fuse/coherence/caller_hints.h"
+#include "fuse/caller/caller_hints.h"
+#include "fuse/caller/caller_state.h"
 #include "fuse/coherence/page_probe.h"
 
 namespace hivefs {

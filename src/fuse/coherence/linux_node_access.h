@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "fuse/coherence/node_access.h"
-#include "fuse/isolated_thread_pool.h"
+#include "fuse/transport/isolated_thread_pool.h"
 #include "io/posix_file.h"
 
 namespace hivefs {

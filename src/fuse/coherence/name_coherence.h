@@ -15,7 +15,7 @@
 #include "client/kernel/kernel_grants.h"
 #include "client/kernel/kernel_links.h"
 #include "client/kernel/kernel_permissions.h"
-#include "fuse/fuse_device.h"
+#include "fuse/transport/fuse_device.h"
 
 namespace hivefs {
 

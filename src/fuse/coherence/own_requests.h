@@ -2,7 +2,7 @@
 
 // The requests that the system calls of NodeAccess cause.
 
-#include "fuse/fuse_request.h"
+#include "fuse/transport/fuse_request.h"
 
 namespace hivefs {
 

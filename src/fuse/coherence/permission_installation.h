@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/fuse_request.h"
+#include "fuse/transport/fuse_request.h"
 
 namespace hivefs {
 

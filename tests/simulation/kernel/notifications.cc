@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fuse/fuse_notification.h"
+#include "fuse/transport/fuse_notification.h"
 #include "simulation/kernel/page_cache.h"
 #include "simulation/kernel/path_walk.h"
 

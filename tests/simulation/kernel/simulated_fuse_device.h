@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/fuse_device.h"
+#include "fuse/transport/fuse_device.h"
 #include "simulation/kernel/simulated_node_access.h"
 
 namespace hivefs::kernel_model {

@@ -1,4 +1,4 @@
-#include "fuse/job_monitor.h"
+#include "fuse/transport/job_monitor.h"
 
 #include <gtest/gtest.h>
 

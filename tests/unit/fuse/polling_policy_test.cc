@@ -1,4 +1,4 @@
-#include "fuse/polling_policy.h"
+#include "fuse/transport/polling_policy.h"
 
 #include <gtest/gtest.h>
 

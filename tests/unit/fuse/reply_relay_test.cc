@@ -1,4 +1,4 @@
-#include "fuse/reply_relay.h"
+#include "fuse/transport/reply_relay.h"
 
 #include <fcntl.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "fuse/write_intake.h"
+#include "fuse/transport/write_intake.h"
 
 #include "simulation/simulation_test.h"
 

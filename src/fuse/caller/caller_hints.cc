@@ -1,0 +1,383 @@
+#include "fuse/caller/caller_hints.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <csignal>
+#include <filesystem>
+#include <optional>
+#include <sstream>
+#include <thread>
+
+#include "fuse/caller/caller_descriptors.h"
+#include "fuse/caller/caller_state.h"
+#include "io/posix_file.h"
+
+namespace hivefs {
+namespace {
+
+// Calls of Linux 6.13, which have the same numbers on each architecture.
+constexpr int64_t kSetXattrAtNumber = 463;
+constexpr int64_t kRemoveXattrAtNumber = 466;
+
+struct SystemCall {
+  int64_t number = -1;
+  std::array<uint64_t, 6> arguments{};
+};
+
+std::optional<SystemCall> ReadSystemCall(pid_t thread_id, int max_attempt_count = 1000) {
+  std::string line;
+  // The thread has sent its request, but may not be asleep yet.
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    const Result<std::string> contents =
+        ReadFileContents(fmt::format("/proc/{}/syscall", thread_id));
+    line = contents.ok() ? *contents : "";
+    if (!line.starts_with("running")) break;
+    std::this_thread::sleep_for(100us);
+  }
+  std::istringstream fields(line);
+  SystemCall call;
+  fields >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) fields >> argument;
+  // A thread without a program counter belongs to the kernel. If it is a worker of io_uring, it
+  // shows the call that its creator was in.
+  uint64_t stack_pointer = 0;
+  uint64_t program_counter = 0;
+  fields >> stack_pointer >> program_counter;
+  return fields && program_counter != 0 && IsProcOfOwnNamespace() ? std::optional(call)
+                                                                  : std::nullopt;
+}
+
+bool IsWriteWithoutFlags(int64_t call_number) {
+  constexpr std::array kCallNumbers{SYS_write,   SYS_writev,   SYS_pwrite64,
+                                    SYS_pwritev, SYS_sendfile, SYS_splice};
+  return std::ranges::count(kCallNumbers, call_number) > 0;
+}
+
+// The result is absent unless the thread sleeps in a read or a write of the file of `call`.
+std::optional<PositionUse> ReadSynchronousPositionUse(DirectCall call) {
+  const std::optional<SystemCall> system_call = ReadSystemCall(call.thread_id, 1);
+  if (!system_call) return std::nullopt;
+  const auto& [number, arguments] = *system_call;
+  bool uses_position = true;
+  switch (number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_write:
+    case SYS_writev:
+      break;
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_preadv2:
+    case SYS_pwrite64:
+    case SYS_pwritev:
+    case SYS_pwritev2:
+      uses_position = arguments[3] == kFilePositionOffset;
+      break;
+    default:
+      return std::nullopt;
+  }
+  if (!IsDescriptorOf(call.thread_id, static_cast<int>(arguments[0]), call.inode)) {
+    return std::nullopt;
+  }
+  return uses_position ? PositionUse::kAdvanced : PositionUse::kNone;
+}
+
+// Returns the entries that may have started `call`. Those of earlier calls can be among them.
+std::vector<RingEntry> FindMatchingEntries(const FileOffsets& offsets, DirectCall call) {
+  std::vector<RingEntry> entries;
+  for (const RingEntry& entry : offsets.ring_entries) {
+    const uint64_t offset =
+        entry.UsesPosition() ? entry.position.value_or(call.offset) : entry.offset;
+    if (entry.is_write == call.is_write && offset == call.offset) entries.push_back(entry);
+  }
+  const auto has_other_size = [&call](const RingEntry& entry) {
+    const uint64_t size = entry.size.value_or(call.size);
+    return size < call.size || (size > call.size && call.size < kMinContinuedRequestBytes);
+  };
+  // A partly unmapped buffer shortens a request, so the size only selects among several entries.
+  if (!std::ranges::all_of(entries, has_other_size)) std::erase_if(entries, has_other_size);
+  return entries;
+}
+
+uint64_t GetMaxCallSize(const std::vector<RingEntry>& entries) {
+  uint64_t size = entries.empty() ? UINT64_MAX : 0;
+  for (const RingEntry& entry : entries) size = std::max(size, entry.size.value_or(UINT64_MAX));
+  return size;
+}
+
+// Returns the address of the path that `call` creates, if it is a mkdir, mknod, symlink or link.
+std::optional<uint64_t> FindCreatedPath(const SystemCall& call) {
+  switch (call.number) {
+#ifdef SYS_mkdir
+    case SYS_mkdir:
+    case SYS_mknod:
+      return call.arguments[0];
+    case SYS_symlink:
+    case SYS_link:
+#endif
+    case SYS_mkdirat:
+    case SYS_mknodat:
+      return call.arguments[1];
+    case SYS_symlinkat:
+      return call.arguments[2];
+    case SYS_linkat:
+      return call.arguments[3];
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<std::string> ReadPath(pid_t thread_id, uint64_t address) {
+  const Result<FileDescriptor> memory =
+      OpenDescriptor(fmt::format("/proc/{}/mem", thread_id), O_RDONLY);
+  if (!memory.ok()) return std::nullopt;
+  // A read beyond the path's last page could fault in a mapping of this mount.
+  std::string path;
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  while (path.find('\0') == std::string::npos) {
+    const uint64_t offset = address + path.size();
+    std::string part(page_size - offset % page_size, '\0');
+    if (path.size() >= PATH_MAX ||
+        pread(memory->get(), part.data(), part.size(), static_cast<off_t>(offset)) <= 0) {
+      return std::nullopt;
+    }
+    path += part;
+  }
+  path.resize(path.find('\0'));
+  return path;
+}
+
+// Returns the address of the existing path, if `call` is a link.
+std::optional<uint64_t> FindLinkedPath(const SystemCall& call) {
+#ifdef SYS_link
+  if (call.number == SYS_link) return call.arguments[0];
+#endif
+  return call.number == SYS_linkat ? std::optional(call.arguments[1]) : std::nullopt;
+}
+
+// True if `path` may pass through the entry `name` of a directory `parent_name`, or of any
+// directory if that is empty.
+bool MayTraverse(const std::string& path, std::string_view parent_name, std::string_view name) {
+  const std::vector<std::string> parts = absl::StrSplit("./" + path, '/', absl::SkipEmpty());
+  for (size_t index = 1; index + 1 < parts.size(); ++index) {
+    const std::string& parent = parts[index - 1];
+    if (parts[index] == name &&
+        (parent_name.empty() || parent == parent_name || parent == "." || parent == "..")) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+LookupPurpose ReadLookupPurpose(pid_t thread_id, std::string parent_name, const std::string& name) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return LookupPurpose::kUnknown;
+  const std::optional<uint64_t> address = FindCreatedPath(*call);
+  if (!address) return LookupPurpose::kOther;
+  std::optional<std::string> path = ReadPath(thread_id, *address);
+  const std::optional<uint64_t> linked_address = FindLinkedPath(*call);
+  const auto linked_path = linked_address ? ReadPath(thread_id, *linked_address) : std::string();
+  if (!path || !linked_path) return LookupPurpose::kUnknown;
+  while (path->ends_with('/')) path->pop_back();
+  if (!("/" + *path).ends_with("/" + name)) return LookupPurpose::kOther;
+  // A symlink or a bind mount can give the parent another name.
+  if (!("/" + *path).ends_with("/" + parent_name + "/" + name)) parent_name.clear();
+  // A walk through a temporary node would miss the mounts on and below the real one.
+  const bool is_traversed =
+      MayTraverse(*path, parent_name, name) || MayTraverse(*linked_path, parent_name, name);
+  return is_traversed ? LookupPurpose::kUnknown : LookupPurpose::kCreation;
+}
+
+PositionHint ReadPositionUse(DirectCall call) {
+  if (const auto use = ReadSynchronousPositionUse(call)) return {*use, {call.offset}};
+  if (!IsProcOfOwnNamespace()) return {};
+  const Result<std::string> name = ReadFileContents(fmt::format("/proc/{}/comm", call.thread_id));
+  const bool is_ring_worker = name.ok() && name->starts_with("iou-");
+  const FileOffsets offsets = ReadFileOffsets(call.thread_id, call.inode);
+  const std::vector<RingEntry> entries = FindMatchingEntries(offsets, call);
+  // A file that is registered with a ring needs no descriptor, so all may be of other handles.
+  const bool may_lack_descriptor =
+      call.has_other_handle && std::ranges::any_of(entries, [](const RingEntry& entry) {
+        return entry.UsesPosition() && !entry.position;
+      });
+  const auto positions = may_lack_descriptor ? std::set<uint64_t>() : offsets.positions;
+  if (!positions.empty() && !positions.contains(call.offset)) return {};
+  if (entries.empty() && !is_ring_worker) return {PositionUse::kAdvanced, positions};
+  const bool may_be_explicit = !std::ranges::all_of(entries, &RingEntry::UsesPosition);
+  if (may_be_explicit && std::ranges::none_of(entries, &RingEntry::UsesPosition)) {
+    // The caller of read(2) or write(2) may not have been asleep at the first attempt.
+    return {ReadSynchronousPositionUse(call).value_or(PositionUse::kNone), positions};
+  }
+  PositionHint hint{PositionUse::kNotAdvanced, positions, GetMaxCallSize(entries)};
+  if (!offsets.positions.contains(call.offset)) hint.use = PositionUse::kUnknown;
+  if (offsets.positions.empty() && !may_be_explicit) hint.possible_positions = {call.offset};
+  return hint;
+}
+
+bool MayBeInRename(pid_t thread_id) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+#ifdef SYS_rename
+  if (call && call->number == SYS_rename) return true;
+#endif
+  return !call || call->number == SYS_renameat || call->number == SYS_renameat2;
+}
+
+CallKind ReadCallKind(pid_t thread_id) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return CallKind::kUnknown;
+  switch (call->number) {
+#ifdef SYS_open
+    case SYS_open:
+    case SYS_creat:
+    case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_utime:
+    case SYS_utimes:
+    case SYS_rmdir:
+    case SYS_link:
+    case SYS_symlink:
+    case SYS_unlink:
+    case SYS_rename:
+#endif
+    case SYS_openat:
+    case SYS_openat2:
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_linkat:
+    case SYS_symlinkat:
+    case SYS_unlinkat:
+    case SYS_renameat:
+    case SYS_renameat2:
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+    case SYS_removexattr:
+    case SYS_lremovexattr:
+      return CallKind::kPathChange;
+    case SYS_fsetxattr:
+    case SYS_fremovexattr:
+      return CallKind::kDescriptorChange;
+    case kSetXattrAtNumber:
+    case kRemoveXattrAtNumber:  // With AT_EMPTY_PATH, only the path's content tells.
+      return (call->arguments[2] & AT_EMPTY_PATH) == 0 ? CallKind::kPathChange : CallKind::kOther;
+#ifdef SYS_futimesat
+    case SYS_futimesat:
+#endif
+    case SYS_utimensat:
+      return call->arguments[1] == 0 ? CallKind::kDescriptorChange : CallKind::kPathChange;
+    case SYS_ftruncate:
+      return CallKind::kFtruncate;
+    case SYS_pwritev2:
+    case SYS_io_submit:
+      return CallKind::kWrite;
+    default:
+      return IsWriteWithoutFlags(call->number) ? CallKind::kWrite : CallKind::kOther;
+  }
+}
+
+AppendFlag ReadAppendFlag(pid_t thread_id) {
+  constexpr uint64_t kNoAppendBit = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return AppendFlag::kMayAppend;
+  const auto& [number, arguments] = *call;
+  if (number == SYS_pwritev2) {
+    if ((arguments[5] & kNoAppendBit) != 0) return AppendFlag::kNoAppend;
+    return (arguments[5] & RWF_APPEND) != 0 ? AppendFlag::kMayAppend : AppendFlag::kNone;
+  }
+  return IsWriteWithoutFlags(number) ? AppendFlag::kNone : AppendFlag::kMayAppend;
+}
+
+bool IsInSynchronousAppend(pid_t thread_id, bool has_append_mode) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call || call->number == SYS_splice) return false;  // The kernel counts no splice.
+  if (call->number != SYS_pwritev2) return has_append_mode && IsWriteWithoutFlags(call->number);
+  return has_append_mode || (call->arguments[5] & RWF_APPEND) != 0;
+}
+
+std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id) {
+  constexpr std::string_view kLabel = "syscw: ";
+  const Result<std::string> text =
+      ReadFileContents(fmt::format("/proc/{0}/task/{0}/io", thread_id));
+  const size_t index = text.ok() ? text->find(kLabel) : std::string::npos;
+  if (index == std::string::npos) return std::nullopt;
+  return std::strtoull(text->c_str() + index + kLabel.size(), nullptr, 10);
+}
+
+// A 32-bit program has other numbers, and its lseek has that of readv.
+InodeLockUse ReadInodeLockUse(pid_t thread_id) {
+  const std::optional<SystemCall> call = ReadSystemCall(thread_id);
+  if (!call) return InodeLockUse::kUnknown;
+  switch (call->number) {
+#ifdef SYS_open
+    case SYS_utime:
+    case SYS_utimes:
+#endif
+    case SYS_lseek:
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+    case SYS_fsetxattr:
+    case SYS_removexattr:
+    case SYS_lremovexattr:
+    case SYS_fremovexattr:
+    case SYS_utimensat:
+      return InodeLockUse::kHeld;
+    case SYS_ioctl: {
+      const auto command = static_cast<uint32_t>(call->arguments[1]);
+      const bool sets_flags = command == FS_IOC_SETFLAGS || command == FS_IOC_FSSETXATTR;
+      return sets_flags ? InodeLockUse::kHeld : InodeLockUse::kUnknown;
+    }
+#ifdef SYS_open
+    case SYS_open:
+    case SYS_access:
+    case SYS_stat:
+    case SYS_lstat:
+#endif
+    case SYS_openat:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_fstat:
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_read:
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_preadv2:
+      return InodeLockUse::kNone;
+    default:
+      return InodeLockUse::kUnknown;
+  }
+}
+
+std::optional<ReaderState> ReadReaderState(pid_t thread_id) {
+  const std::string state = ReadSchedulerState(thread_id);
+  if (!state.empty() && !state.starts_with('R')) return ReaderState{.is_runnable = false};
+  const Result<std::string> statistics =
+      ReadFileContents(fmt::format("/proc/{0}/task/{0}/schedstat", thread_id));
+  if (!state.empty() && statistics.ok()) {
+    return ReaderState{.cpu_time = std::strtoll(statistics->c_str(), nullptr, 10) * 1ns};
+  }
+  if (kill(thread_id, 0) != 0 && errno == ESRCH) return ReaderState{.is_runnable = false};
+  return std::nullopt;
+}
+
+bool MayHoldLease(pid_t thread_id) {
+  std::error_code error;
+  std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread_id), error);
+  for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const Result<std::string> contents = ReadFileContents(entry->path());
+    const bool is_closed = contents.status().ToErrno() == ENOENT;
+    if (contents.ok() ? contents->find(" LEASE ") != std::string::npos : !is_closed) return true;
+  }
+  return error || !IsProcOfOwnNamespace();
+}
+
+}  // namespace hivefs

@@ -1,0 +1,111 @@
+#include "fuse/mount/fuse_mount.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "async/wait.h"
+#include "fuse/mount/sync_mode_monitor.h"
+#include "io/posix_file.h"
+
+namespace hivefs {
+namespace {
+
+constexpr uint64_t kReadaheadBytes = 4 * kMiB;
+
+// INIT can only lower the kernel's readahead of 128 KiB.
+void RaiseReadahead(dev_t device) {
+  const std::string path =
+      fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device));
+  if (!(std::ofstream(path) << kReadaheadBytes / kKiB << std::flush)) {
+    spdlog::info("cannot write {}; sequential reads use the kernel's default readahead", path);
+  }
+}
+
+// The kernel reports an error on the device of an unmounted or aborted connection.
+bool IsConnected(int descriptor) {
+  pollfd state{.fd = descriptor};
+  return poll(&state, 1, 0) == 0;
+}
+
+}  // namespace
+
+FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMountOptions options)
+    : options_(std::move(options)),
+      filesystem_(filesystem),
+      device_(options_.allows_polling),
+      session_(environment, filesystem, device_, options_) {}
+
+Task<Status> FuseMount::Mount(const ExitWatchdog& watchdog) {
+  const std::string options = options_.kernel_options.FormatForLibfuse();
+  libfuse_session_ = session_.CreateLibfuseSession(options);
+  if (libfuse_session_ == nullptr)
+    co_return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", options);
+  if (!options_.has_synchronous_direct_io) {
+    spdlog::info("direct I/O is asynchronous, so io_uring may not advance file positions");
+  }
+  HIVEFS_CO_TRY(CreateKernelMount());
+  own_device_ = FindDevice(options_.mount_point);
+  if (own_device_) watchdog.SetConnection(*own_device_);
+  const auto monitor = std::make_shared<SyncModeMonitor>(own_device_.value_or(0),
+                                                         options_.kernel_options.GetSyncMode());
+  filesystem_.SetSyncModeSource([monitor] { return monitor->GetMode(); });
+  const int descriptor = fuse_session_fd(libfuse_session_);
+  Status status = device_.Attach(options_.mount_point, descriptor);
+  if (status.ok()) status = co_await session_.Start(descriptor);
+  if (status.ok()) {
+    if (own_device_) RaiseReadahead(*own_device_);
+    status = options_.kernel_options.ApplyRemainingFlags(options_.mount_point);
+  }
+  if (!status.ok()) co_await EndConnection();
+  co_return status;
+}
+
+// libfuse refuses a mount point that it cannot stat, but accepts an open device.
+Status FuseMount::CreateKernelMount() {
+  std::string target = options_.mount_point;
+  FileDescriptor device;
+  if (options_.dead_device) {
+    device = HIVEFS_TRY(OpenDescriptor("/dev/fuse", O_RDWR));
+    const FileDescriptor root = HIVEFS_TRY(options_.kernel_options.MountDevice(device.get()));
+    const bool is_replaced = HIVEFS_TRY(
+        ReplaceDeadMount(root, options_.kernel_options.GetRestrictions(), options_.mount_point));
+    if (!is_replaced) covered_device_ = options_.dead_device;
+    target = fmt::format("/dev/fd/{}", fcntl(device.get(), F_DUPFD_CLOEXEC, 0));
+  }
+  if (fuse_session_mount(libfuse_session_, target.c_str()) == 0) return {};
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "cannot mount at {}; this needs /dev/fuse, and root or the fuse3 package",
+                   options_.mount_point);
+}
+
+Task<> FuseMount::Unmount() {
+  co_await EndConnection();
+  if (covered_device_) DetachDeadMount(options_.mount_point, *covered_device_);
+}
+
+Task<> FuseMount::EndConnection() {
+  session_.RefuseRequests();
+  // An invalidation may wait for a request that has not been read yet, so reading continues.
+  while (!session_.IsIdle() || !device_.IsIdle()) co_await SleepFor(1ms);
+  session_.StopReading();
+  device_.Detach();
+  const int descriptor = fuse_session_fd(libfuse_session_);
+  // The kernel reuses the device number of a connection that has ended.
+  const bool is_at_path =
+      FindDevice(options_.mount_point) == own_device_ && IsConnected(descriptor);
+  if (is_at_path && options_.dead_device) umount2(options_.mount_point.c_str(), MNT_DETACH);
+  if (!is_at_path || options_.dead_device) {
+    // This ends the connection. libfuse unmounts nothing for a device that has none.
+    const Result<FileDescriptor> unused_device = OpenDescriptor("/dev/fuse", O_RDWR);
+    if (!unused_device.ok() || dup3(unused_device->get(), descriptor, O_CLOEXEC) < 0) co_return;
+  }
+  fuse_session_unmount(libfuse_session_);
+}
+
+}  // namespace hivefs

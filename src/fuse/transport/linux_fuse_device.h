@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "fuse/coherence/linux_node_access.h"
+#include "fuse/transport/fuse_device.h"
+#include "fuse/transport/isolated_thread_pool.h"
+#include "fuse/transport/job_monitor.h"
+#include "fuse/transport/polling_policy.h"
+#include "fuse/transport/reply_relay.h"
+#include "io/descriptor_watcher.h"
+
+namespace hivefs {
+
+// An open /dev/fuse.
+class LinuxFuseDevice final : public FuseDevice {
+ public:
+  explicit LinuxFuseDevice(bool allows_polling);
+
+  // `descriptor` stays open until Detach.
+  Status Attach(std::string mount_point, int descriptor);
+  // Requires IsIdle.
+  void Detach();
+  // True if no call of SendNotifications or NodeAccess is in progress.
+  bool IsIdle() { return notifier_threads_.GetWorkCount() == 0 && node_access_.IsIdle(); }
+
+  CallerProbe GetCallerProbe() override { return ReadCallerState; }
+  ssize_t ReadMessage(std::span<const iovec> segments) override;
+  Future<> WaitUntilReadable() override { return watcher_->WaitUntilReadable(); }
+  ssize_t WriteMessage(std::span<const iovec> segments) override;
+  Future<int> SendNotifications(std::vector<FuseNotification> notifications) override;
+  Future<bool> HasRunnableNotification() override;
+  NodeAccess& GetNodeAccess() override { return node_access_; }
+  void RecordRequest(uint64_t request_id, pid_t thread_id, size_t size) override;
+  void RecordReply() override;
+
+ private:
+  const EventLoop& main_loop_ = EventLoop::GetCurrent();
+  int descriptor_ = -1;
+  FileDescriptor clone_;                      // For the threads that can block in the kernel.
+  std::optional<DescriptorWatcher> watcher_;  // Set from Attach until Detach.
+  PollingPolicy polling_;
+  ReplyRelay relay_;
+  LinuxNodeAccess node_access_;
+  JobMonitor notifier_jobs_;
+  IsolatedThreadPool notifier_threads_{"fuse-notifier", 16};
+};
+
+}  // namespace hivefs
