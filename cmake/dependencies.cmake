@@ -29,7 +29,7 @@ target_include_directories(blake3 SYSTEM PUBLIC ${blake3_directory})
 add_library(hivefs_dependencies INTERFACE)
 target_compile_definitions(hivefs_dependencies INTERFACE FUSE_USE_VERSION=314)
 target_link_libraries(hivefs_dependencies INTERFACE
-  blake3 PkgConfig::packaged OpenSSL::SSL Threads::Threads spdlog::spdlog
+  blake3 mount PkgConfig::packaged OpenSSL::SSL Threads::Threads spdlog::spdlog
   absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
   absl::inlined_vector absl::node_hash_map absl::strings absl::failure_signal_handler absl::symbolize)
 

@@ -1,4 +1,4 @@
-# `mkdir` and `link` acted beneath the submount of a moved directory (partly open)
+# `mkdir` and `link` acted beneath the submount of a moved directory
 
 **Found by** a reviewing tester (a model), as a regression of [940](940-mkdir-of-a-moved-directory.md). Host 0 had a tmpfs on `source/d`, and host 1 moved that to `target/d`.
 On host 0, `mkdir target/d/d` then created the directory beneath the tmpfs, and `link target/d/file d` linked a covered file.
@@ -11,7 +11,7 @@ So an earlier component is now ruled out by its parent's name, if the path ends 
 
 **Cost.** Such a call can again get `ESTALE` beside a local `rename`. A `link` reads a second path from `/proc`.
 
-**What remains.** `/proc` does not show the components of a symlink's target; `test_mkdir_through_a_symlink_enters_a_moved_submount` is expected to fail.
+**What remained,** until [1060](1060-mounts-below-a-moved-directory.md). `/proc` does not show the components of a symlink's target; `test_mkdir_through_a_symlink_enters_a_moved_submount` is expected to fail.
 We did not drop the hint for every caller whose namespace has a submount: that would bring the far more frequent error of 940 back to containers with nested volumes.
 
 **Tests.** `test_mkdir_of_a_repeated_name_enters_a_moved_submount` and `test_link_to_a_repeated_name_enters_a_moved_submount` fail without the fix.

@@ -106,8 +106,29 @@ def test_link_to_a_repeated_name_enters_a_moved_submount(mounts, moved_mount_poi
 
 
 @requires_root
-@pytest.mark.xfail(reason="/proc shows no symlink's target", raises=AssertionError, strict=False)
-def test_mkdir_through_a_symlink_enters_a_moved_submount(mounts, moved_mount_point):
-    (mounts[0] / "symlink").symlink_to("target/directory")
-    (mounts[0] / "symlink/directory").mkdir()
-    assert os.listdir(moved_mount_point) == ["directory"]
+@pytest.mark.parametrize("subpath", [".", "below/a space"])
+@pytest.mark.parametrize("new_name", ["directory", "new name"])
+def test_mkdir_through_a_symlink_enters_a_moved_submount(mounts, subpath, new_name):
+    local, remote = mounts
+    (local / "source/directory" / subpath).mkdir(parents=True)
+    (local / "target").mkdir()
+    (local / "symlink").symlink_to(f"target/{new_name}/{subpath}")
+    mount_point = local / "target" / new_name / subpath
+    run_command("mount", "-t", "tmpfs", "tmpfs", local / "source/directory" / subpath)
+    os.rename(remote / "source/directory", remote / "target" / new_name)
+    try:
+        (local / "symlink" / new_name).mkdir()
+        assert os.listdir(mount_point) == [new_name]
+    finally:
+        run_command("umount", mount_point)
+
+
+@requires_root
+def test_an_unrelated_submount_causes_no_estale(mounts):
+    volume = mounts[0] / "volume"
+    volume.mkdir()
+    run_command("mount", "-t", "tmpfs", "tmpfs", volume)
+    try:
+        assert count_creation_errors(*mounts, is_cached=False) == {"EEXIST": ROUND_COUNT}
+    finally:
+        run_command("umount", volume)

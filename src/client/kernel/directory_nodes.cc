@@ -150,6 +150,14 @@ bool DirectoryNodes::MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) con
   return true;
 }
 
+std::set<std::string> DirectoryNodes::ListPossibleNames(InodeId directory) const {
+  const auto location = locations_.find(nodes_.GetCurrentNode(directory));
+  if (location == locations_.end()) return {};
+  std::set<std::string> names{location->second.key.name};
+  for (const EntryKey& target : location->second.move_targets) names.insert(target.name);
+  return names;
+}
+
 std::optional<std::string> DirectoryNodes::FindPath(KernelNodeId node) const {
   std::string path;
   for (size_t depth = 0; node.value != kRootInode.value; ++depth) {

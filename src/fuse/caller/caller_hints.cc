@@ -1,6 +1,5 @@
 #include "fuse/caller/caller_hints.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <sys/syscall.h>
@@ -155,47 +154,17 @@ std::optional<std::string> ReadPath(pid_t thread_id, uint64_t address) {
   return path;
 }
 
-// Returns the address of the existing path, if `call` is a link.
-std::optional<uint64_t> FindLinkedPath(const SystemCall& call) {
-#ifdef SYS_link
-  if (call.number == SYS_link) return call.arguments[0];
-#endif
-  return call.number == SYS_linkat ? std::optional(call.arguments[1]) : std::nullopt;
-}
-
-// True if `path` may pass through the entry `name` of a directory `parent_name`, or of any
-// directory if that is empty.
-bool MayTraverse(const std::string& path, std::string_view parent_name, std::string_view name) {
-  const std::vector<std::string> parts = absl::StrSplit("./" + path, '/', absl::SkipEmpty());
-  for (size_t index = 1; index + 1 < parts.size(); ++index) {
-    const std::string& parent = parts[index - 1];
-    if (parts[index] == name &&
-        (parent_name.empty() || parent == parent_name || parent == "." || parent == "..")) {
-      return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
-LookupPurpose ReadLookupPurpose(pid_t thread_id, std::string parent_name, const std::string& name) {
+LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name) {
   const std::optional<SystemCall> call = ReadSystemCall(thread_id);
   if (!call) return LookupPurpose::kUnknown;
   const std::optional<uint64_t> address = FindCreatedPath(*call);
   if (!address) return LookupPurpose::kOther;
   std::optional<std::string> path = ReadPath(thread_id, *address);
-  const std::optional<uint64_t> linked_address = FindLinkedPath(*call);
-  const auto linked_path = linked_address ? ReadPath(thread_id, *linked_address) : std::string();
-  if (!path || !linked_path) return LookupPurpose::kUnknown;
+  if (!path) return LookupPurpose::kUnknown;
   while (path->ends_with('/')) path->pop_back();
-  if (!("/" + *path).ends_with("/" + name)) return LookupPurpose::kOther;
-  // A symlink or a bind mount can give the parent another name.
-  if (!("/" + *path).ends_with("/" + parent_name + "/" + name)) parent_name.clear();
-  // A walk through a temporary node would miss the mounts on and below the real one.
-  const bool is_traversed =
-      MayTraverse(*path, parent_name, name) || MayTraverse(*linked_path, parent_name, name);
-  return is_traversed ? LookupPurpose::kUnknown : LookupPurpose::kCreation;
+  return ("/" + *path).ends_with("/" + name) ? LookupPurpose::kCreation : LookupPurpose::kOther;
 }
 
 PositionHint ReadPositionUse(DirectCall call) {

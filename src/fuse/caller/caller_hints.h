@@ -14,9 +14,8 @@ bool IsInSynchronousAppend(pid_t thread_id, bool has_append_mode);
 std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id);
 // For a thread that awaits a reply.
 CallKind ReadCallKind(pid_t thread_id);
-// For a lookup of `name` in the directory `parent_name`. A component with the new name that the
-// call reaches through a symlink can get kCreation too.
-LookupPurpose ReadLookupPurpose(pid_t thread_id, std::string parent_name, const std::string& name);
+// For a lookup of `name`. An earlier component with the call's new name gets kCreation too.
+LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name);
 InodeLockUse ReadInodeLockUse(pid_t thread_id);
 bool MayBeInRename(pid_t thread_id);
 // `call` may be asynchronous, so its thread may be in any other call.

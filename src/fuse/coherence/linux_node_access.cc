@@ -17,6 +17,7 @@
 #include <cstring>
 
 #include "fuse/caller/caller_hints.h"
+#include "fuse/caller/caller_mounts.h"
 #include "fuse/caller/caller_state.h"
 #include "fuse/coherence/page_probe.h"
 
@@ -312,10 +313,14 @@ Future<PositionHint> LinuxNodeAccess::GetPositionUse(DirectCall call) {
   return threads_.Submit([call] { return ReadPositionUse(call); });
 }
 
-Future<LookupPurpose> LinuxNodeAccess::GetLookupPurpose(pid_t thread_id,
-                                                        const std::string& parent_name,
-                                                        const std::string& name) {
-  return threads_.Submit([=] { return ReadLookupPurpose(thread_id, parent_name, name); });
+Future<LookupPurpose> LinuxNodeAccess::GetLookupPurpose(pid_t thread_id, const std::string& name,
+                                                        const std::set<std::string>& kernel_names) {
+  return threads_.Submit([=, this] {
+    const LookupPurpose purpose = ReadLookupPurpose(thread_id, name);
+    if (purpose != LookupPurpose::kCreation) return purpose;
+    return MayHaveMountBelow(thread_id, device_number_, kernel_names) ? LookupPurpose::kOther
+                                                                      : purpose;
+  });
 }
 
 Future<CallKind> LinuxNodeAccess::GetCallKind(pid_t thread_id) {

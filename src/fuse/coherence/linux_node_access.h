@@ -43,8 +43,8 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<std::optional<std::set<uint32_t>>> GetGroups(pid_t thread_id, uint32_t uid) override;
   Future<PositionHint> GetPositionUse(DirectCall call) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
-  Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& parent_name,
-                                         const std::string& name) override;
+  Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name,
+                                         const std::set<std::string>& kernel_names) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
   bool StartReadahead(KernelNodeId node, pid_t reader, FileRange range,
                       uint64_t step_bytes) override;

@@ -52,9 +52,9 @@ Task<LookupPurpose> NameCoherence::GetLookupPurpose(pid_t thread, EntryKey key, 
   if (thread == 0 || !directories_.NeedsMove(inode, key.parent) || is_stopped_)
     co_return LookupPurpose::kUnknown;
   if (access.IsOwnThread(thread)) co_return LookupPurpose::kOther;
-  const std::string parent_name = directories_.FindEntry(key.parent).name;
-  const auto purpose =
-      co_await AwaitFor(kMoveTimeout, access.GetLookupPurpose(thread, parent_name, key.name));
+  const auto purpose = co_await AwaitFor(
+      kMoveTimeout,
+      access.GetLookupPurpose(thread, key.name, directories_.ListPossibleNames(inode)));
   co_return purpose.value_or(LookupPurpose::kUnknown);
 }
 

@@ -177,9 +177,11 @@ class NodeAccess {
   virtual Future<CallKind> GetCallKind(pid_t /*thread_id*/) {
     return MakeReadyFuture(CallKind::kUnknown);
   }
-  virtual Future<LookupPurpose> GetLookupPurpose(pid_t /*thread_id*/,
-                                                 const std::string& /*parent_name*/,
-                                                 const std::string& /*name*/) {
+  // For a lookup of `name` that has found a moved directory, which the kernel has under one of
+  // `kernel_names`. The result is not kCreation if the thread has a mount on or below it, because
+  // a walk through a temporary node would miss that mount.
+  virtual Future<LookupPurpose> GetLookupPurpose(pid_t /*thread_id*/, const std::string& /*name*/,
+                                                 const std::set<std::string>& /*kernel_names*/) {
     return MakeReadyFuture(LookupPurpose::kUnknown);
   }
   virtual Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) {

@@ -181,9 +181,8 @@ Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
   });
 }
 
-Future<LookupPurpose> SimulatedNodeAccess::GetLookupPurpose(pid_t thread_id,
-                                                            const std::string& /*parent_name*/,
-                                                            const std::string& name) {
+Future<LookupPurpose> SimulatedNodeAccess::GetLookupPurpose(
+    pid_t thread_id, const std::string& name, const std::set<std::string>& /*kernel_names*/) {
   return kernel_.RunMountThread([this, thread_id, name]() -> Task<LookupPurpose> {
     const auto found = kernel_.created_names.find(thread_id);
     const bool is_creation = found != kernel_.created_names.end() && found->second == name;

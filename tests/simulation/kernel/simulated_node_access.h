@@ -25,8 +25,8 @@ class SimulatedNodeAccess final : public NodeAccess {
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
-  Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& parent_name,
-                                         const std::string& name) override;
+  Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name,
+                                         const std::set<std::string>& kernel_names) override;
   Future<std::optional<ReaderState>> GetReaderState(pid_t thread_id) override;
 
  private:
