@@ -249,7 +249,7 @@ Status RunMount(MountArguments& arguments) {
     HIVEFS_TRY(
         Daemonize(arguments.log_path.empty() ? options.journal_path + ".log" : arguments.log_path));
   }
-  arguments.fuse.has_synchronous_direct_io = ProbeDirectPosition();
+  arguments.fuse.position_advance = ProbePositionAdvance();
   const ExitWatchdog watchdog;
   return RunInEnvironment(config, [&](LinuxEnvironment& environment) {
     return ServeMount(environment, arguments, config, options, watchdog);

@@ -71,7 +71,7 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
   if (has_waited) reply.valid_until = {};
   if (!file.GetHandle() && is_verified) {
-    if (const std::optional<uint64_t> size = co_await files.ProbeReadableSize(request.GetCall())) {
+    if (const auto size = HIVEFS_CO_TRY(co_await files.ProbeReadableSize(node))) {
       reply.attributes.size = std::min(reply.attributes.size, *size);
       reply.valid_until = {};
     }

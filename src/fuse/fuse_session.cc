@@ -58,7 +58,10 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
       dispatcher_({environment, device, filesystem, names_, create_retries_, write_intake_,
                    page_prefetcher_, files_},
                   [this] { device_.RecordReply(); }) {
-  files_.SetSynchronousDirectIo(options_.has_synchronous_direct_io);
+  files_.SetSynchronousDirectIo(options_.position_advance == PositionAdvance::kIfSynchronous);
+  if (options_.position_advance == PositionAdvance::kWithoutDirectFlag) {
+    files_.positions().ExemptCallsWithoutDirectFlag();
+  }
 }
 
 fuse_session* FuseSession::CreateLibfuseSession(const std::string& mount_options) {

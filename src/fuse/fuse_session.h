@@ -13,8 +13,8 @@ struct FuseSessionOptions {
   std::string mount_point;  // From PrepareMountPoint.
   bool prefetches_pages = true;
   uint64_t max_unanswered_write_bytes = 0;
-  std::string spill_directory;             // For the writes beyond that limit.
-  bool has_synchronous_direct_io = false;  // From ProbeDirectPosition.
+  std::string spill_directory;  // For the writes beyond that limit.
+  PositionAdvance position_advance = PositionAdvance::kNever;
 };
 
 // Serves a Filesystem over a FuseDevice. Requests are read, handled and answered on the main loop.

@@ -16,7 +16,6 @@ from harness.posix import open_descriptor
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000  # __WALL
-PROBE_TIMEOUT_XFAIL = pytest.mark.xfail(reason="a stat awaits the probe for 5 s", strict=False)
 
 
 @contextlib.contextmanager
@@ -36,7 +35,7 @@ def pause_access_threads(mount_pid):
         yield
 
 
-@pytest.mark.parametrize("pause_seconds", [0.5, pytest.param(7, marks=PROBE_TIMEOUT_XFAIL)])
+@pytest.mark.parametrize("pause_seconds", [0.5, 7])
 def test_size_from_fstat_is_readable_although_its_probe_is_slow(start_cluster, pause_seconds):
     cluster = start_cluster(nodes=1, hosts=1, journal_size="8MiB")
     node_pid, mount_pid = (cluster.list_targets()[name]["pid"] for name in ("node-0", "host-0"))

@@ -6,6 +6,7 @@ import os
 import sys
 import time
 import timeit
+from mmap import PAGESIZE
 
 import pytest
 
@@ -19,6 +20,7 @@ from harness.async_io import (
     requires_x86_64,
     write_with_ring,
 )
+from harness.files import MIB
 from harness.posix import expect_errno, open_descriptor, requires_root
 from test_asynchronous_writes import advances_position, open_without_ownership
 from test_killed_callers import EXPIRY_SECONDS, Job
@@ -60,6 +62,35 @@ def test_explicit_offset_works_beside_a_registered_write_of_equal_size(mounts, i
         run_request(IORING_OP_WRITE, 0, b"record", FILE_POSITION, IOSQE_FIXED_FILE)
         for _ in range(2):
             assert run_request(IORING_OP_WRITE, descriptor, b"header", 0) == 6
+
+
+@pytest.mark.kernel
+@pytest.mark.usefixtures("direct_io_mode")
+def test_aligned_direct_overwrite_works_beside_a_registered_write_of_equal_size(mounts):
+    (mounts[1] / "file").write_bytes(bytes(2 * PAGESIZE))
+    with (
+        open_without_ownership(mounts, os.O_RDWR | os.O_DIRECT) as descriptor,
+        open_descriptor(os.devnull, os.O_WRONLY) as log,
+        open_ring(log) as run_request,
+    ):
+        run_request(IORING_OP_WRITE, 0, bytes(PAGESIZE), FILE_POSITION, IOSQE_FIXED_FILE)
+        for byte in (b"a", b"b"):
+            assert run_request(IORING_OP_WRITE, descriptor, byte * PAGESIZE, 0) == PAGESIZE
+    assert (mounts[1] / "file").read_bytes() == b"b" * PAGESIZE + bytes(PAGESIZE)
+
+
+@pytest.mark.kernel
+@pytest.mark.usefixtures("direct_io_mode")
+@pytest.mark.parametrize(("file_size", "size"), [(0, PAGESIZE), (2 * MIB, 3 * MIB)])
+def test_aligned_direct_extension_at_the_position_is_not_overwritten(mounts, file_size, size):
+    """ext4 advances the position after an extension, so programs may depend on that."""
+    (mounts[1] / "file").write_bytes(bytes(file_size))
+    with open_without_ownership(mounts, os.O_RDWR | os.O_DIRECT) as descriptor:
+        assert write_with_ring(descriptor, b"a" * size, FILE_POSITION) == size
+        is_advanced = os.lseek(descriptor, 0, os.SEEK_CUR) == size
+        result = write_with_ring(descriptor, b"b" * PAGESIZE, FILE_POSITION)
+    assert result == (PAGESIZE if is_advanced else -errno.ESPIPE)
+    assert ((mounts[1] / "file").read_bytes() == b"a" * size + b"b" * max(result, 0)) is True
 
 
 def test_unrelated_descriptors_do_not_slow_ring_writes(mounts, is_probed):

@@ -17,10 +17,8 @@ constexpr Duration kDirtyPageTimeout = 250ms;
 constexpr Duration kWritebackTimeout = 5s;
 constexpr Duration kConfirmationDelay = 5ms;
 constexpr Duration kWriteCallTimeout = 1s;
-// A probe may need the root's lock, which the caller of a removal may hold.
-constexpr Duration kSizeProbeTimeout = 100ms;
-// For a caller without a directory's lock. Another holder of the root's may be awaiting the hive.
-constexpr Duration kStatProbeTimeout = 5s;
+// An update may need the root's lock, which the caller of a removal may hold.
+constexpr Duration kSizeUpdateTimeout = 100ms;
 constexpr int kMaxPermissionReloadCount = 10;
 // A read or a seek then continues at the old size, so that lseek(SEEK_END) releases the inode lock.
 constexpr Duration kReaderFillTimeout = 10ms;
@@ -169,7 +167,7 @@ Task<> FileCoherence::DetermineSize(KernelNodeId id) {
   if (!node || IsRetired(*node) || node->file.GetKnownSize()) co_return;
   updater_.StartUpdate(node);
   // The update of an open file may be waiting for the caller.
-  if (node->file.handles().empty()) co_await AwaitFor(kSizeProbeTimeout, updater_.Update(node));
+  if (node->file.handles().empty()) co_await AwaitFor(kSizeUpdateTimeout, updater_.Update(node));
 }
 
 bool FileCoherence::TracksReaders(KernelNodeId id) const {
@@ -213,18 +211,12 @@ Task<Status> FileCoherence::WaitForSize(FileNodePointer node, FileHandleId handl
   co_return Status();
 }
 
-Task<std::optional<uint64_t>> FileCoherence::ProbeReadableSize(Call call) {
-  const FileNodePointer node = nodes_.Find(call.node);
-  if (!node || !node->file.kernel_size().MayAwaitWrite()) co_return std::nullopt;
-  const auto probe = updater_.GetKernelAttributes(*node);
-  auto attributes = co_await AwaitFor(kSizeProbeTimeout, probe);
-  if (!attributes) {
-    const TimePoint deadline = GetTime() + kStatProbeTimeout;
-    const auto kind =
-        co_await AwaitUntil(deadline, device_.GetNodeAccess().GetCallKind(call.thread_id));
-    if (kind == CallKind::kOther) attributes = co_await AwaitUntil(deadline, probe);
-  }
-  co_return attributes && *attributes ? (*attributes)->size : node->file.size();
+Task<Result<std::optional<uint64_t>>> FileCoherence::ProbeReadableSize(KernelNodeId id) {
+  const FileNodePointer node = nodes_.Find(id);
+  if (!node || !node->file.kernel_size().MayAwaitWrite()) co_return std::optional<uint64_t>();
+  const std::optional<uint64_t> size = co_await device_.GetNodeAccess().GetCachedSize(id);
+  if (!size) co_return Status::FromErrno(ESTALE, "cannot read the kernel's size of the file");
+  co_return size;
 }
 
 Task<bool> FileCoherence::ReloadPermissions(KernelNodeId id, Attributes expected) {

@@ -75,7 +75,7 @@ class FileCoherence final : public KernelFileCache {
   Task<Result<bool>> UpdateSize(Call call);
   // Follows UpdateSize for a stat, which must not report bytes of a write before reads can reach
   // them. Returns the kernel's size if such a write may be in progress.
-  Task<std::optional<uint64_t>> ProbeReadableSize(Call call);
+  Task<Result<std::optional<uint64_t>>> ProbeReadableSize(KernelNodeId id);
   // Runs while a GETATTR request waits for the size, and lets that rise if its caller holds the
   // inode lock. If that is unknown, it ends once the request must be answered without the size.
   Task<Status> WatchLockHolder(Call call);

@@ -150,7 +150,8 @@ Task<Result<bool>> FileCoherence::AdmitOffset(Call call, FileRange range, int op
                                range.end - range.begin,
                                is_write,
                                (open_flags & O_DIRECT) != 0,
-                               node->file.handles().size() > 1};
+                               node->file.handles().size() > 1,
+                               std::min(node->file.size(), node->file.kernel_size().min())};
   co_return co_await positions_.AdmitRequest(call.handle, direct_call);
 }
 

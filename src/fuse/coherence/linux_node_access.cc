@@ -217,6 +217,13 @@ Future<std::optional<Attributes>> LinuxNodeAccess::GetAttributes(KernelNodeId no
   });
 }
 
+Future<std::optional<uint64_t>> LinuxNodeAccess::GetCachedSize(KernelNodeId node) {
+  return threads_.Submit([this, node] {
+    const struct statx status = ReadStatus(OpenByHandle(node));
+    return status.stx_ino != 0 ? std::optional<uint64_t>(status.stx_size) : std::nullopt;
+  });
+}
+
 Future<> LinuxNodeAccess::LockNode(KernelNodeId node) {
   return threads_.Submit([this, node] {
     CallOnNode(FormatNodeName(node), std::bind_front(RemoveXattr, kLockXattrName));

@@ -29,6 +29,7 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<InodeId> GetParent(KernelNodeId directory) override;
   Future<bool> MayBeRenaming(pid_t thread_id) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
+  Future<std::optional<uint64_t>> GetCachedSize(KernelNodeId node) override;
   Future<> LockNode(KernelNodeId node) override;
   Future<bool> SyncNode(KernelNodeId node) override;
   Future<WritebackResult> WriteBackRange(KernelNodeId node, FileRange range,

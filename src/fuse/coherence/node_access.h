@@ -54,6 +54,7 @@ struct DirectCall {
   bool is_write = false;
   bool has_direct_flag = false;   // O_DIRECT.
   bool has_other_handle = false;  // Of the same file.
+  uint64_t min_file_size = 0;
 };
 
 struct PositionHint {
@@ -131,6 +132,10 @@ class NodeAccess {
   virtual Future<std::optional<Attributes>> GetAttributes(KernelNodeId /*node*/,
                                                           uint32_t /*mark_count*/) {
     return MakeReadyFuture(std::optional<Attributes>());
+  }
+  // Returns the kernel's size. It uses the node's file handle, and so waits for no lock.
+  virtual Future<std::optional<uint64_t>> GetCachedSize(KernelNodeId /*node*/) {
+    return MakeReadyFuture(std::optional<uint64_t>());
   }
   // Makes the kernel send a request while it holds the inode lock.
   virtual Future<> LockNode(KernelNodeId /*node*/) { return MakeReadyFuture(Unit{}); }

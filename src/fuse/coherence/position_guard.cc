@@ -13,6 +13,15 @@ bool IsRingUse(PositionUse use) {
   return use == PositionUse::kNotAdvanced || use == PositionUse::kUnknown;
 }
 
+// ext4 too leaves the position of an aligned O_DIRECT call unchanged, unless that extends the file,
+// so no working program depends on it. A large request may be the first of an extending call.
+bool LosesPositionOnLocalFilesystems(const DirectCall& call) {
+  const bool is_aligned = call.offset % kKernelPageSize == 0 && call.size % kKernelPageSize == 0;
+  const bool may_extend_file = call.is_write && (call.offset + call.size > call.min_file_size ||
+                                                 call.size >= kMinContinuedRequestBytes);
+  return call.has_direct_flag && is_aligned && !may_extend_file;
+}
+
 void RemoveFormerPositions(std::set<uint64_t>& positions, const PositionHint& hint) {
   if (hint.possible_positions.empty()) return;
   std::erase_if(positions,
@@ -46,10 +55,12 @@ Result<bool> PositionGuard::AdmitHiddenRequest(HandleState& state, const DirectC
 }
 
 Task<Result<bool>> PositionGuard::AdmitRequest(FileHandleId handle, DirectCall call) {
+  if (guards_only_direct_flag_ && !call.has_direct_flag) co_return false;
   const std::shared_ptr<HandleState> state = FindOrAddState(handle);
   if (state->has_hidden_ring && !call.has_direct_flag) co_return AdmitHiddenRequest(*state, call);
   if (call.thread_id == 0) co_return false;
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
+  if (state->outdated_positions.empty() && LosesPositionOnLocalFilesystems(call)) co_return false;
   const uint64_t end = call.offset + call.size;
   const auto refused = state->refused_ranges.extract(call.thread_id);
   PositionHint hint;

@@ -11,12 +11,21 @@
 
 namespace hivefs {
 
-// The kernel does not advance the position of a direct handle after a call of io_uring. This
+// When the kernel advances the position of a direct handle after a call of io_uring.
+enum class PositionAdvance : uint8_t {
+  kNever,
+  kWithoutDirectFlag,  // Unless the descriptor has O_DIRECT.
+  kIfSynchronous,      // Always, if the mount omits FUSE_ASYNC_DIO.
+};
+
+// The kernel may not advance the position of a direct handle after a call of io_uring. This
 // refuses each later call that takes its offset from such a position.
 class PositionGuard {
  public:
   explicit PositionGuard(NodeAccess& access) : access_(access) {}
 
+  // Applies if a probe has shown that the kernel loses only the positions of calls with O_DIRECT.
+  void ExemptCallsWithoutDirectFlag() { guards_only_direct_flag_ = true; }
   // Requests of one handle pass in order. Returns true if this one
   // leaves the position outdated, in which case RevertRequest follows its failure.
   Task<Result<bool>> AdmitRequest(FileHandleId handle, DirectCall call);
@@ -42,6 +51,7 @@ class PositionGuard {
   static Result<bool> AdmitHiddenRequest(HandleState& state, const DirectCall& call);
 
   NodeAccess& access_;
+  bool guards_only_direct_flag_ = false;
   std::map<FileHandleId, std::shared_ptr<HandleState>> handles_;
 };
 

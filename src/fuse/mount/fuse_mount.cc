@@ -46,7 +46,7 @@ Task<Status> FuseMount::Mount(const ExitWatchdog& watchdog) {
   libfuse_session_ = session_.CreateLibfuseSession(options);
   if (libfuse_session_ == nullptr)
     co_return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", options);
-  if (!options_.has_synchronous_direct_io) {
+  if (options_.position_advance != PositionAdvance::kIfSynchronous) {
     spdlog::info("direct I/O is asynchronous, so io_uring may not advance file positions");
   }
   HIVEFS_CO_TRY(CreateKernelMount());

@@ -3,16 +3,16 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <linux/io_uring.h>
-#include <sched.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
-#include <fstream>
+#include <functional>
 
 #include "fuse/mount/mount_options.h"
 
@@ -30,7 +30,7 @@ void SendReply(int device, const fuse_in_header& request, auto arguments, int er
 }
 
 // Serves one file, for transfers of one byte, until the last reference to the mount is closed.
-void ServeProbeFile(int device) {
+void ServeProbeFile(int device, uint32_t init_flags) {
   constexpr fuse_attr kAttributes{.ino = 2, .size = kFileSize, .mode = S_IFREG | 0600, .nlink = 1};
   constexpr fuse_attr kRootAttributes{.ino = FUSE_ROOT_ID, .mode = S_IFDIR | 0700, .nlink = 2};
   std::array<fuse_in_header, FUSE_MIN_READ_BUFFER / sizeof(fuse_in_header) + 1> buffer{};
@@ -38,7 +38,8 @@ void ServeProbeFile(int device) {
     const fuse_in_header& request = buffer.front();
     switch (request.opcode) {
       case FUSE_INIT:
-        SendReply(device, request, fuse_init_out{FUSE_KERNEL_VERSION, FUSE_KERNEL_MINOR_VERSION});
+        SendReply(device, request,
+                  fuse_init_out{FUSE_KERNEL_VERSION, FUSE_KERNEL_MINOR_VERSION, 0, init_flags});
         break;
       case FUSE_GETATTR:
         SendReply(
@@ -86,21 +87,9 @@ bool AdvancesPosition(const FileDescriptor& file, uint8_t opcode) {
   return lseek(file.get(), 0, SEEK_CUR) == position + 1;
 }
 
-bool AdvancesEachPosition(const FileDescriptor& root) {
-  return std::ranges::all_of(std::array{O_RDWR, O_RDWR | O_DIRECT}, [&root](int flags) {
-    const FileDescriptor file(openat(root.get(), "file", flags));
-    return AdvancesPosition(file, IORING_OP_READ) && AdvancesPosition(file, IORING_OP_WRITE);
-  });
-}
-
-// A process without CAP_SYS_ADMIN can mount only in its own namespaces.
-void EnterUserNamespace() {
-  const std::string uid_map = fmt::format("0 {} 1", geteuid());
-  const std::string gid_map = fmt::format("0 {} 1", getegid());
-  if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) return;
-  std::ofstream("/proc/self/setgroups") << "deny";
-  std::ofstream("/proc/self/uid_map") << uid_map;
-  std::ofstream("/proc/self/gid_map") << gid_map;
+bool AdvancesEachPosition(const FileDescriptor& root, int open_flags) {
+  const FileDescriptor file(openat(root.get(), "file", O_RDWR | open_flags));
+  return AdvancesPosition(file, IORING_OP_READ) && AdvancesPosition(file, IORING_OP_WRITE);
 }
 
 bool WaitForSuccess(pid_t child_id) {
@@ -109,10 +98,9 @@ bool WaitForSuccess(pid_t child_id) {
 }
 
 // Only the server has the device, so its exit fails each pending call of the client.
-bool RunProbe() {
+bool RunProbeServer(uint32_t init_flags, std::initializer_list<int> open_flags) {
   closefrom(STDERR_FILENO + 1);
   alarm(kTimeoutSeconds);
-  if (!FileDescriptor(fsopen("fuse", FSOPEN_CLOEXEC)).IsOpen()) EnterUserNamespace();
   const int device = open("/dev/fuse", O_RDWR);
   pid_t client_id = -1;
   {
@@ -121,20 +109,30 @@ bool RunProbe() {
     client_id = fork();
     if (client_id == 0) {
       close(device);
-      _exit(AdvancesEachPosition(*root) ? 0 : 1);
+      _exit(std::ranges::all_of(open_flags, std::bind_front(AdvancesEachPosition, std::cref(*root)))
+                ? 0
+                : 1);
     }
   }
-  ServeProbeFile(device);
+  ServeProbeFile(device, init_flags);
   close(device);
   return WaitForSuccess(client_id);
 }
 
+// True if a mount with `init_flags` advances the position of a descriptor with each of
+// `open_flags`.
+bool RunProbe(uint32_t init_flags, std::initializer_list<int> open_flags) {
+  const pid_t server_id = fork();
+  if (server_id == 0) _exit(RunProbeServer(init_flags, open_flags) ? 0 : 1);
+  return WaitForSuccess(server_id);
+}
+
 }  // namespace
 
-bool ProbeDirectPosition() {
-  const pid_t server_id = fork();
-  if (server_id == 0) _exit(RunProbe() ? 0 : 1);
-  return WaitForSuccess(server_id);
+PositionAdvance ProbePositionAdvance() {
+  if (RunProbe(/*init_flags=*/0, {0, O_DIRECT})) return PositionAdvance::kIfSynchronous;
+  return RunProbe(FUSE_ASYNC_DIO, {0}) ? PositionAdvance::kWithoutDirectFlag
+                                       : PositionAdvance::kNever;
 }
 
 }  // namespace hivefs

@@ -19,10 +19,12 @@ void MountedKernel::Start() {
 
 Task<Status> MountedKernel::ServeKernel(SimulatedMount& mount) {
   SimulatedFuseDevice device(simulator_, host_.name(), options_);
-  FuseSession session(host_.process(), mount.filesystem(), device,
-                      {.prefetches_pages = false,
-                       .max_unanswered_write_bytes = 16 * kMiB,
-                       .has_synchronous_direct_io = device.kernel().IsAtLeast({7, 0})});
+  FuseSession session(
+      host_.process(), mount.filesystem(), device,
+      {.prefetches_pages = false,
+       .max_unanswered_write_bytes = 16 * kMiB,
+       .position_advance = device.kernel().IsAtLeast({7, 0}) ? PositionAdvance::kIfSynchronous
+                                                             : PositionAdvance::kNever});
   HIVEFS_CHECK(session.CreateLibfuseSession("default_permissions") != nullptr);
   const bool is_connected = (co_await session.Start(eventfd(0, 0))).ok();
   HIVEFS_CHECK(is_connected);

@@ -63,6 +63,16 @@ Future<std::optional<Attributes>> SimulatedNodeAccess::GetAttributes(KernelNodeI
   });
 }
 
+Future<std::optional<uint64_t>> SimulatedNodeAccess::GetCachedSize(KernelNodeId node) {
+  return RunThread([node](const Process& process) -> Task<std::optional<uint64_t>> {
+    const std::shared_ptr<Inode> inode = OpenByHandle(process.kernel, node);
+    if (!inode) co_return std::nullopt;
+    const uint64_t size = inode->attributes.size;
+    co_await process.kernel.scheduler.AllowPreemption();
+    co_return size;
+  });
+}
+
 Future<> SimulatedNodeAccess::LockNode(KernelNodeId node) {
   return RunThread(std::bind_front(RemoveXattr, GetNodePath(node), kLockXattrName));
 }

@@ -16,6 +16,7 @@ class SimulatedNodeAccess final : public NodeAccess {
   Future<> LockPath(const NodePath& path) override;
   Future<InodeId> GetParent(KernelNodeId directory) override;
   Future<std::optional<Attributes>> GetAttributes(KernelNodeId node, uint32_t mark_count) override;
+  Future<std::optional<uint64_t>> GetCachedSize(KernelNodeId node) override;
   Future<> LockNode(KernelNodeId node) override;
   Future<bool> SyncNode(KernelNodeId node) override;
   Future<WritebackResult> WriteBackRange(KernelNodeId node, FileRange range,
