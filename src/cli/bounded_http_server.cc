@@ -1,20 +1,43 @@
 #include "cli/bounded_http_server.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <system_error>
 
 #include "async/event_loop.h"
 #include "base/units.h"
+#include "io/posix_file.h"
 
 namespace hivefs {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
+constexpr size_t kHttpThreadCount = 2;
+// Waiting connections stay in the kernel, so idle clients cannot exhaust the descriptors.
+constexpr int kHttpBacklog = 64;
+constexpr Duration kHttpAcceptRetryDelay = 100ms;
 constexpr size_t kMaxHttpHeaderBytes = 32 * kKiB;
 constexpr Duration kFirstByteTimeout = 1s;
 constexpr Duration kHttpHeaderTimeout = 3s;
 constexpr Duration kHttpReplyTimeout = 10s;
 constexpr int kStopPollIntervalMs = 100;
+
+// Keeps only the request line and Accept-Encoding, because the routes need no other field. The
+// library would parse Range with a std::regex, which uses stack space for each character, and would
+// add a copy of the body to the reply for each range.
+std::string RemoveUnusedHttpFields(const std::string& header) {
+  std::string result;
+  for (const absl::string_view line : absl::StrSplit(header, '\n', absl::SkipEmpty())) {
+    if (result.empty() || absl::StartsWithIgnoreCase(line, "Accept-Encoding:")) {
+      result += std::string(line) + '\n';
+    }
+  }
+  return result + "\r\n";
+}
 
 // Gives the library only the header that it has received.
 class HttpConnection final : public httplib::Stream {
@@ -32,7 +55,7 @@ class HttpConnection final : public httplib::Stream {
       if (count <= 0) break;
       size += count;
       if (const size_t end = header_.find("\r\n\r\n"); end != std::string::npos) {
-        header_.resize(end + 4);
+        header_ = RemoveUnusedHttpFields(header_.substr(0, end + 2));
         return true;
       }
     }
@@ -81,17 +104,61 @@ class HttpConnection final : public httplib::Stream {
 
 }  // namespace
 
-bool BoundedHttpServer::process_and_close_socket(socket_t socket) {
+Status BoundedHttpServer::StartServing(const std::string& address) {
+  const size_t port_offset = address.rfind(':');
+  std::string host = address.substr(0, port_offset);
+  if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
+  // The library's default, SO_REUSEPORT, would let two processes share the address unnoticed.
+  set_socket_options([](int socket) {
+    const int enabled = 1;
+    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  });
+  if (!bind_to_port(host, std::stoi(address.substr(port_offset + 1))) ||
+      ::listen(svr_sock_, kHttpBacklog) != 0) {
+    return Status::FromErrno(errno, "cannot listen on http_address " + address);
+  }
+  try {
+    while (threads_.size() < kHttpThreadCount) {
+      threads_.emplace_back([this] { AcceptConnections(); });
+    }
+  } catch (const std::system_error& error) {
+    return Status::FromErrno(error.code().value(), "cannot start a thread for http_address");
+  }
+  return {};
+}
+
+void BoundedHttpServer::StopServing() {
+  if (is_stopping_.exchange(true) || svr_sock_ == INVALID_SOCKET) return;
+  shutdown(svr_sock_, SHUT_RDWR);  // Makes accept(2) return.
+  for (std::thread& thread : threads_) thread.join();
+  close(svr_sock_);
+}
+
+void BoundedHttpServer::AcceptConnections() {
+  int previous_error = 0;
+  while (!is_stopping_) {
+    const FileDescriptor socket(accept4(svr_sock_, nullptr, nullptr, SOCK_CLOEXEC));
+    const int error = socket.IsOpen() ? 0 : errno;
+    if (socket.IsOpen()) {
+      ServeConnection(socket.get());
+    } else if (error != EINTR && !is_stopping_) {
+      if (error != previous_error) {
+        spdlog::warn("{}; retrying",
+                     Status::FromErrno(error, "cannot accept an HTTP connection").message());
+      }
+      std::this_thread::sleep_for(kHttpAcceptRetryDelay);
+    }
+    previous_error = error;
+  }
+}
+
+void BoundedHttpServer::ServeConnection(socket_t socket) {
   HttpConnection connection(socket, is_stopping_);
-  // Each range would add a copy of the body to the reply.
-  const auto ignore_ranges = [](httplib::Request& request) { request.ranges.clear(); };
   bool is_closed = false;
-  const bool is_served =
-      connection.ReceiveHeader() &&
-      process_request(connection, /*close_connection=*/true, is_closed, ignore_ranges);
+  if (connection.ReceiveHeader()) {
+    process_request(connection, /*close_connection=*/true, is_closed, /*setup_request=*/nullptr);
+  }
   shutdown(socket, SHUT_RDWR);
-  close(socket);
-  return is_served;
 }
 
 }  // namespace hivefs

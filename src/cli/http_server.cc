@@ -2,9 +2,7 @@
 
 #include <httplib.h>
 
-#include <condition_variable>
 #include <future>
-#include <thread>
 
 #include "admin/metrics.h"
 #include "admin/status_output.h"
@@ -17,47 +15,15 @@
 namespace hivefs {
 namespace {
 
-constexpr size_t kHttpThreadCount = 2;
-constexpr size_t kMaxHttpConnectionCount = 64;
 constexpr Duration kReportTimeout = 5s;
 constexpr const char* kMetricsType = "text/plain; version=0.0.4";
 
 using BodyProducer = std::function<Task<Result<std::string>>()>;
 
-// Blocks the accept loop at the limit, so that idle clients cannot exhaust the descriptors.
-class BoundedHttpQueue final : public httplib::ThreadPool {
- public:
-  BoundedHttpQueue() : ThreadPool(kHttpThreadCount) {}
-
-  void enqueue(std::function<void()> serve_connection) override {
-    std::unique_lock lock(count_mutex_);
-    connection_closed_.wait(lock, [this] { return connection_count_ < kMaxHttpConnectionCount; });
-    ++connection_count_;
-    ThreadPool::enqueue([this, serve_connection = std::move(serve_connection)] {
-      serve_connection();
-      const std::lock_guard count_lock(count_mutex_);
-      --connection_count_;
-      connection_closed_.notify_one();
-    });
-  }
-
- private:
-  std::mutex count_mutex_;
-  std::condition_variable connection_closed_;
-  size_t connection_count_ = 0;
-};
-
 class ThreadedHttpServer final : public HttpServer {
  public:
-  ~ThreadedHttpServer() override {
-    is_stopping_ = true;
-    // The server ignores a stop that precedes its accept loop.
-    while (listener_.valid() && listener_.wait_for(1ms) != std::future_status::ready) {
-      if (!server_.is_running()) continue;
-      server_.stop();
-      listener_.wait();
-    }
-  }
+  // The handlers use `tasks_`, so they must end first.
+  ~ThreadedHttpServer() override { server_.StopServing(); }
 
   void AddRoute(const std::string& path, const std::string& content_type, BodyProducer producer) {
     server_.Get(path, [this, content_type, producer = std::move(producer)](
@@ -81,23 +47,7 @@ class ThreadedHttpServer final : public HttpServer {
              });
   }
 
-  Status StartListening(const std::string& address) {
-    const size_t port_offset = address.rfind(':');
-    std::string host = address.substr(0, port_offset);
-    if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
-    server_.new_task_queue = [] { return new BoundedHttpQueue; };
-    server_.set_payload_max_length(0);
-    // The library's default, SO_REUSEPORT, would let two processes share the address unnoticed.
-    server_.set_socket_options([](int socket) {
-      const int enabled = 1;
-      setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-    });
-    if (!server_.bind_to_port(host, std::stoi(address.substr(port_offset + 1)))) {
-      return Status::FromErrno(errno, "cannot listen on http_address " + address);
-    }
-    listener_ = std::async(std::launch::async, [this] { server_.listen_after_bind(); });
-    return {};
-  }
+  Status StartListening(const std::string& address) { return server_.StartServing(address); }
 
  private:
   // Runs on a server thread.
@@ -110,14 +60,13 @@ class ThreadedHttpServer final : public HttpServer {
       }
     });
     while (body.wait_for(100ms) != std::future_status::ready) {
-      if (is_stopping_) return MakeError(ErrorCode::kUnavailable, "the process is stopping");
+      if (server_.IsStopping())
+        return MakeError(ErrorCode::kUnavailable, "the process is stopping");
     }
     return body.get();
   }
 
-  std::atomic<bool> is_stopping_ = false;
-  BoundedHttpServer server_{is_stopping_};
-  std::future<void> listener_;
+  BoundedHttpServer server_;
   const std::shared_ptr<TaskScope> tasks_ = std::make_shared<TaskScope>();
 };
 
