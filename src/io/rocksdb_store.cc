@@ -10,6 +10,8 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <cstdlib>
+#include <map>
 
 #include "io/missing_file.h"
 #include "io/rocksdb_block_loads.h"
@@ -26,11 +28,13 @@ class RocksDbLogger final : public rocksdb::Logger {
   RocksDbLogger() : Logger(rocksdb::WARN_LEVEL) {}
 
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
-  using Logger::Logv;
-  void Logv(const char* format, va_list arguments) override {
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}  // INFO_LEVEL.
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level < rocksdb::WARN_LEVEL || level == rocksdb::HEADER_LEVEL) return;
     std::array<char, 1024> message{};
     std::ignore = std::vsnprintf(message.data(), message.size(), format, arguments);
-    spdlog::info("key-value store: {}", message.data());
+    spdlog::log(level == rocksdb::WARN_LEVEL ? spdlog::level::warn : spdlog::level::err,
+                "key-value store: {}", message.data());
   }
 };
 
@@ -50,7 +54,8 @@ rocksdb::Options MakeOptions(uint64_t memory_bytes) {
   options.level0_slowdown_writes_trigger = 48;
   options.level0_stop_writes_trigger = 96;
   options.max_background_jobs = 4;
-  options.max_subcompactions = 2;
+  // RocksDB starts a thread for each further subcompaction, and aborts if a task limit refuses it.
+  options.max_subcompactions = 1;
   options.compression = rocksdb::kNoCompression;
   options.bottommost_compression = rocksdb::kLZ4Compression;
   options.bytes_per_sync = kMiB;
@@ -105,6 +110,20 @@ bool IsFullCompactionWorthwhile(rocksdb::DB& database) {
   return size <= kMaxSmallStoreBytes || 8 * deletion_count >= entry_count;
 }
 
+// RocksDB merges all of level 0 with the base level in one compaction, whatever their size.
+uint64_t GetLevel0CompactionBytes(rocksdb::DB& database) {
+  uint64_t base_level = 0;
+  std::map<std::string, std::string> statistics;
+  database.GetIntProperty(rocksdb::DB::Properties::kBaseLevel, &base_level);
+  database.GetMapProperty(rocksdb::DB::Properties::kCFStats, &statistics);
+  const auto get_level_bytes = [&](uint64_t level) {
+    // An empty level has no entry.
+    const std::string& text = statistics[fmt::format("compaction.L{}.SizeBytes", level)];
+    return std::strtoull(text.c_str(), nullptr, 10);
+  };
+  return get_level_bytes(0) + get_level_bytes(base_level);
+}
+
 // Holds the space for the files that the next DB::Open writes. The store works without it.
 void AllocateBallast(BlockingDisk& disk, const std::string& directory, const std::string& path) {
   constexpr uint64_t kBallastBytes = kMiB;
@@ -157,13 +176,17 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   uint64_t GetWorkspaceBytes() override {
-    // A large store is compacted in parts.
-    constexpr uint64_t kMaxCompactionBytes = 2 * kGiB;
+    // Below the base level, up to three background compactions and a manual one run at a time, each
+    // on about 400 MiB (max_compaction_bytes).
+    constexpr uint64_t kLowerLevelCompactionBytes = 2 * kGiB;
     uint64_t file_bytes = 0;
     uint64_t memtable_bytes = 0;
     database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &file_bytes);
     database_->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
-    return memtable_bytes + std::min(file_bytes + memtable_bytes, kMaxCompactionBytes);
+    const uint64_t compacted_file_bytes =
+        std::min(file_bytes, GetLevel0CompactionBytes(*database_) + kLowerLevelCompactionBytes);
+    // The memtables are written twice: by their flush, and by the next compaction.
+    return (2 * memtable_bytes) + compacted_file_bytes;
   }
 
   Future<Status> Compact() override {
