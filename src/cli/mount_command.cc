@@ -51,7 +51,7 @@ Status ApplyMountOption(const std::string& option, MountArguments& arguments) {
   const std::set<std::string> ignored_flags = absl::StrSplit(
       "defaults auto noauto nofail _netdev user users nouser owner group comment silent loud atime "
       "noatime relatime norelatime diratime nodiratime strictatime nostrictatime lazytime "
-      "nolazytime user_id group_id default_permissions",
+      "nolazytime user_id group_id default_permissions allow_other",
       ' ');
   const auto [key, value] =
       std::pair<std::string, std::string>(absl::StrSplit(option, absl::MaxSplits('=', 1)));

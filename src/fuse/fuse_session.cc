@@ -1,5 +1,6 @@
 #include "fuse/fuse_session.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
@@ -64,23 +65,27 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
   }
 }
 
-fuse_session* FuseSession::CreateLibfuseSession(const std::string& mount_options) {
+// libfuse only parses requests and encodes replies. It needs a descriptor, but does no I/O on it.
+Status FuseSession::CreateLibfuseSession() {
   fuse_lowlevel_ops operations{.init = NegotiateFuseCapabilities};
   AddNameOperations(operations);
   AddAttributeOperations(operations);
   AddFileOperations(operations);
 
   std::string program = "hivefs";
-  std::string options = "-o" + mount_options;
-  std::array<char*, 2> words{program.data(), options.data()};
+  std::array words{program.data()};
   fuse_args arguments = FUSE_ARGS_INIT(words.size(), words.data());
   session_.reset(fuse_session_new(&arguments, &operations, sizeof(operations), &dispatcher_));
   fuse_opt_free_args(&arguments);
-  return session_.get();
+  if (!session_) return MakeError(ErrorCode::kUnavailable, "cannot create a libfuse session");
+  const int descriptor = open("/dev/null", O_RDWR | O_CLOEXEC);
+  if (descriptor < 0) return Status::FromErrno(errno, "/dev/null");
+  RouteRepliesToDevice(session_.get(), descriptor);
+  return {};
 }
 
-Task<Status> FuseSession::Start(int descriptor) {
-  RouteRepliesToDevice(session_.get(), descriptor);
+Task<Status> FuseSession::Start() {
+  HIVEFS_CO_TRY(CreateLibfuseSession());
   tasks_.Spawn(ReceiveRequests());
   tasks_.Spawn(PollPermissionsOfOpenNodes(dispatcher_.context()));
   while (!init_status_ && !is_disconnected_) co_await state_changed_.Wait();

@@ -24,11 +24,8 @@ class FuseSession {
   FuseSession(Environment& environment, Filesystem& filesystem, FuseDevice& device,
               FuseSessionOptions options);
 
-  // Precedes Start. This object owns the result, which is nullptr if `mount_options` are invalid.
-  fuse_session* CreateLibfuseSession(const std::string& mount_options);
-  // Returns once the kernel can send requests. Fails if it is too old or disconnects first. libfuse
-  // owns `descriptor`, but does no I/O on it.
-  Task<Status> Start(int descriptor);
+  // Returns once the kernel can send requests. Fails if it is too old or disconnects first.
+  Task<Status> Start();
   // Completes when another process unmounts the filesystem or aborts the connection.
   Task<> WaitUntilDisconnected();
   // Fails the unanswered and all later requests, and starts no more notifications.
@@ -38,6 +35,7 @@ class FuseSession {
   void StopReading() { tasks_.CancelAll(); }
 
  private:
+  Status CreateLibfuseSession();
   Task<> ReceiveRequests();
   // Returns false if no message was available.
   bool ProcessMessage();

@@ -33,15 +33,18 @@ SEND_DESCRIPTOR = """
 import os, socket, sys
 socket.send_fds(socket.socket(fileno=0), [b"."], [os.open(sys.argv[1], int(sys.argv[2]))])
 """
-# Stores to the first byte of a file. At each line of input, it syncs and prints the file's start.
+# Stores to the first byte of a file. After a line of input, it syncs and prints the file's start.
 STORE_TO_MAPPING = """
-import mmap, os, sys
+import errno, mmap, os, sys
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
 mapping[:1] = b"C"
 print(flush=True)
-for line in sys.stdin:
+input()
+try:
     mapping.flush()
-    print(mapping[:7].decode(), flush=True)
+except OSError as error:
+    print(errno.errorcode[error.errno])
+print(mapping[:7].decode())
 """
 
 
@@ -102,7 +105,8 @@ def receive_descriptor(container, name, flags):
     try:
         yield descriptor
     finally:
-        os.close(descriptor)
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
 
 
 def describe_tree(root):
@@ -180,17 +184,20 @@ def test_descriptor_that_is_passed_outside_is_refused(container, mounts, flags, 
 
 
 def test_refused_write_does_not_reach_a_dirty_mapping(container, mounts):
-    """The writeback of the store has the thread id 0 too."""
+    """The write may have replaced unsynced stores in the page, so `msync` fails.
+
+    The writeback of the other store has the thread id 0 too.
+    """
     command = [sys.executable, "-c", STORE_TO_MAPPING, container.path / "file"]
     pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
     with (
-        subprocess.Popen([*container.enter_command, *command], text=True, **pipes) as mapper,
         receive_descriptor(container, "file", os.O_RDWR) as descriptor,
+        subprocess.Popen([*container.enter_command, *command], text=True, **pipes) as mapper,
     ):
         mapper.stdout.readline()
         with expect_errno(errno.EACCES):
             os.pwrite(descriptor, b"XX", 3)
-        assert mapper.communicate("\n", 30)[0] == "Content\n"
+        assert mapper.communicate("\n", 30)[0].split() == ["ESTALE", "Content"]
     assert (mounts[1] / "file").read_bytes() == b"Content"
 
 

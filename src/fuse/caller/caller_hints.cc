@@ -50,8 +50,7 @@ std::optional<SystemCall> ReadSystemCall(pid_t thread_id, int max_attempt_count 
   uint64_t stack_pointer = 0;
   uint64_t program_counter = 0;
   fields >> stack_pointer >> program_counter;
-  return fields && program_counter != 0 && IsProcOfOwnNamespace() ? std::optional(call)
-                                                                  : std::nullopt;
+  return fields && program_counter != 0 ? std::optional(call) : std::nullopt;
 }
 
 bool IsWriteWithoutFlags(int64_t call_number) {
@@ -169,7 +168,6 @@ LookupPurpose ReadLookupPurpose(pid_t thread_id, const std::string& name) {
 
 PositionHint ReadPositionUse(DirectCall call) {
   if (const auto use = ReadSynchronousPositionUse(call)) return {*use, {call.offset}};
-  if (!IsProcOfOwnNamespace()) return {};
   const Result<std::string> name = ReadFileContents(fmt::format("/proc/{}/comm", call.thread_id));
   const bool is_ring_worker = name.ok() && name->starts_with("iou-");
   const FileOffsets offsets = ReadFileOffsets(call.thread_id, call.inode);
@@ -346,7 +344,7 @@ bool MayHoldLease(pid_t thread_id) {
     const bool is_closed = contents.status().ToErrno() == ENOENT;
     if (contents.ok() ? contents->find(" LEASE ") != std::string::npos : !is_closed) return true;
   }
-  return error || !IsProcOfOwnNamespace();
+  return static_cast<bool>(error);
 }
 
 }  // namespace hivefs

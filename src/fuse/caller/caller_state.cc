@@ -57,15 +57,10 @@ bool HasSignalExitCode(const std::string& directory) {
 }
 
 std::string ReadThreadField(pid_t thread_id, const char* name) {
-  if (!IsProcOfOwnNamespace()) return "";
   return ReadStatusFields(fmt::format("/proc/{0}/task/{0}", thread_id))[name];
 }
 
 }  // namespace
-
-bool IsProcOfOwnNamespace() {
-  return ReadStatusFields("/proc/self")["NStgid"] == std::to_string(getpid());
-}
 
 std::string ReadSchedulerState(pid_t thread_id) { return ReadThreadField(thread_id, "State"); }
 
@@ -77,7 +72,7 @@ std::optional<pid_t> ReadProcessId(pid_t thread_id) {
 
 std::optional<std::set<uint32_t>> ReadGroups(pid_t thread_id, uint32_t uid) {
   StatusFields fields = ReadStatusFields(fmt::format("/proc/{0}/task/{0}", thread_id));
-  if (!IsProcOfOwnNamespace() || !fields["Uid"].ends_with(fmt::format("\t{}", uid))) {
+  if (!fields["Uid"].ends_with(fmt::format("\t{}", uid))) {
     return std::nullopt;
   }
   std::istringstream groups(fields["Groups"]);
@@ -88,7 +83,7 @@ std::optional<std::set<uint32_t>> ReadGroups(pid_t thread_id, uint32_t uid) {
 CallerState ReadCallerState(pid_t thread_id) {
   const std::string directory = fmt::format("/proc/{0}/task/{0}", thread_id);
   StatusFields fields = ReadStatusFields(directory);
-  if (!fields.contains("SigPnd") || !IsProcOfOwnNamespace()) return CallerState::kUnknown;
+  if (!fields.contains("SigPnd")) return CallerState::kUnknown;
   // Only an exiting thread has no memory. For any other, reading "stat" could wait for a lock that
   // execve holds while it closes descriptors.
   if (HasFatalSignal(fields) || (!fields.contains("VmSize") && HasSignalExitCode(directory))) {

@@ -30,7 +30,5 @@ std::string ReadSchedulerState(pid_t thread_id);
 std::optional<pid_t> ReadProcessId(pid_t thread_id);
 // Returns the supplementary groups of a thread that has the filesystem user `uid`.
 std::optional<std::set<uint32_t>> ReadGroups(pid_t thread_id, uint32_t uid);
-// If /proc belongs to another PID namespace, a request's thread id names another thread there.
-bool IsProcOfOwnNamespace();
 
 }  // namespace hivefs

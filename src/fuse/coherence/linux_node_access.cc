@@ -91,7 +91,6 @@ FileDescriptor OpenBelow(const FileDescriptor& root, const std::string& path) {
 void LinuxNodeAccess::Attach(std::string mount_point, int descriptor) {
   mount_point_ = std::move(mount_point);
   descriptor_ = descriptor;
-  has_own_proc_ = IsProcOfOwnNamespace();
   constexpr ino_t kInitialPidNamespaceInode = 0xEFFFFFFC;  // PROC_PID_INIT_INO.
   const FileDescriptor pid_namespace(open("/proc/self/ns/pid", O_RDONLY | O_CLOEXEC));
   is_in_initial_pid_namespace_ = ReadStatus(pid_namespace).stx_ino == kInitialPidNamespaceInode;
@@ -119,8 +118,7 @@ bool LinuxNodeAccess::HasProcessExited(pid_t process_id) const {
 // Unlike a read of that file, its lookup waits for no lock of the thread.
 bool LinuxNodeAccess::IsVisible(pid_t thread_id) const {
   const std::string path = fmt::format("/proc/{0}/task/{0}/schedstat", thread_id);
-  return has_own_proc_ && thread_id != 0 &&
-         faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0;
+  return thread_id != 0 && faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0;
 }
 
 // A detached mount also reaches a directory that a submount covers.

@@ -64,7 +64,6 @@ class LinuxNodeAccess final : public NodeAccess {
   int descriptor_ = -1;
   dev_t device_number_ = 0;
   bool is_in_initial_pid_namespace_ = false;
-  bool has_own_proc_ = false;
   IsolatedThreadPool threads_{"fuse-access", 16};
   IsolatedThreadPool readahead_threads_{"fuse-readahead", 2};
   // An AppendCall can outlast the mount.

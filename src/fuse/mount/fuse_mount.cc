@@ -42,46 +42,33 @@ FuseMount::FuseMount(Environment& environment, Filesystem& filesystem, FuseMount
       session_(environment, filesystem, device_, options_) {}
 
 Task<Status> FuseMount::Mount(const ExitWatchdog& watchdog) {
-  const std::string options = options_.kernel_options.FormatForLibfuse();
-  libfuse_session_ = session_.CreateLibfuseSession(options);
-  if (libfuse_session_ == nullptr)
-    co_return MakeError(ErrorCode::kInvalidArgument, "invalid mount options: {}", options);
   if (options_.position_advance != PositionAdvance::kIfSynchronous) {
     spdlog::info("direct I/O is asynchronous, so io_uring may not advance file positions");
   }
-  HIVEFS_CO_TRY(CreateKernelMount());
+  descriptor_ = HIVEFS_CO_TRY(CreateKernelMount());
   own_device_ = FindDevice(options_.mount_point);
   if (own_device_) watchdog.SetConnection(*own_device_);
   const auto monitor = std::make_shared<SyncModeMonitor>(own_device_.value_or(0),
                                                          options_.kernel_options.GetSyncMode());
   filesystem_.SetSyncModeSource([monitor] { return monitor->GetMode(); });
-  const int descriptor = fuse_session_fd(libfuse_session_);
-  Status status = device_.Attach(options_.mount_point, descriptor);
-  if (status.ok()) status = co_await session_.Start(descriptor);
-  if (status.ok()) {
-    if (own_device_) RaiseReadahead(*own_device_);
-    status = options_.kernel_options.ApplyRemainingFlags(options_.mount_point);
-  }
+  Status status = device_.Attach(options_.mount_point, descriptor_.get());
+  if (status.ok()) status = co_await session_.Start();
+  if (status.ok() && own_device_) RaiseReadahead(*own_device_);
   if (!status.ok()) co_await EndConnection();
   co_return status;
 }
 
-// libfuse refuses a mount point that it cannot stat, but accepts an open device.
-Status FuseMount::CreateKernelMount() {
-  std::string target = options_.mount_point;
-  FileDescriptor device;
+Result<FileDescriptor> FuseMount::CreateKernelMount() {
+  FileDescriptor device = HIVEFS_TRY(OpenDescriptor("/dev/fuse", O_RDWR));
+  const FileDescriptor root = HIVEFS_TRY(options_.kernel_options.MountDevice(device.get()));
   if (options_.dead_device) {
-    device = HIVEFS_TRY(OpenDescriptor("/dev/fuse", O_RDWR));
-    const FileDescriptor root = HIVEFS_TRY(options_.kernel_options.MountDevice(device.get()));
     const bool is_replaced = HIVEFS_TRY(
         ReplaceDeadMount(root, options_.kernel_options.GetRestrictions(), options_.mount_point));
     if (!is_replaced) covered_device_ = options_.dead_device;
-    target = fmt::format("/dev/fd/{}", fcntl(device.get(), F_DUPFD_CLOEXEC, 0));
+  } else if (!AttachMount(root, options_.mount_point)) {
+    return Status::FromErrno(errno, "cannot mount at " + options_.mount_point);
   }
-  if (fuse_session_mount(libfuse_session_, target.c_str()) == 0) return {};
-  return MakeError(ErrorCode::kFailedPrecondition,
-                   "cannot mount at {}; this needs /dev/fuse, and root or the fuse3 package",
-                   options_.mount_point);
+  return device;
 }
 
 Task<> FuseMount::Unmount() {
@@ -95,17 +82,11 @@ Task<> FuseMount::EndConnection() {
   while (!session_.IsIdle() || !device_.IsIdle()) co_await SleepFor(1ms);
   session_.StopReading();
   device_.Detach();
-  const int descriptor = fuse_session_fd(libfuse_session_);
   // The kernel reuses the device number of a connection that has ended.
-  const bool is_at_path =
-      FindDevice(options_.mount_point) == own_device_ && IsConnected(descriptor);
-  if (is_at_path && options_.dead_device) umount2(options_.mount_point.c_str(), MNT_DETACH);
-  if (!is_at_path || options_.dead_device) {
-    // This ends the connection. libfuse unmounts nothing for a device that has none.
-    const Result<FileDescriptor> unused_device = OpenDescriptor("/dev/fuse", O_RDWR);
-    if (!unused_device.ok() || dup3(unused_device->get(), descriptor, O_CLOEXEC) < 0) co_return;
+  if (FindDevice(options_.mount_point) == own_device_ && IsConnected(descriptor_.get())) {
+    umount2(options_.mount_point.c_str(), MNT_DETACH);
   }
-  fuse_session_unmount(libfuse_session_);
+  descriptor_ = {};  // This ends the connection.
 }
 
 }  // namespace hivefs

@@ -30,15 +30,16 @@ class FuseMount {
   Task<> Unmount();
 
  private:
-  Status CreateKernelMount();
+  // Returns the open /dev/fuse of the new mount.
+  Result<FileDescriptor> CreateKernelMount();
   // Detaches only this mount, whatever else is at its path by now.
   Task<> EndConnection();
 
   const FuseMountOptions options_;
   Filesystem& filesystem_;
+  FileDescriptor descriptor_;
   LinuxFuseDevice device_;
   FuseSession session_;
-  fuse_session* libfuse_session_ = nullptr;
   std::optional<dev_t> own_device_;
   std::optional<dev_t> covered_device_;  // Of a dead mount beneath this one.
 };

@@ -1,7 +1,5 @@
 #include "fuse/mount/mount_copies.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <sched.h>
@@ -9,14 +7,15 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <filesystem>
-#include <fstream>
 #include <functional>
 #include <future>
 
 #include "fuse/mount/mount_options.h"
+#include "fuse/mount/mount_table.h"
 
 namespace hivefs {
 namespace {
@@ -26,11 +25,10 @@ namespace fs = std::filesystem;
 // A concurrent mount or rename anywhere can make a cached lookup fail with EAGAIN.
 constexpr int kMaxLookupAttemptCount = 1000;
 
-// Has the format of MountEntry::device.
-std::string ReadCachedDevice(const FileDescriptor& file) {
+dev_t ReadCachedDevice(const FileDescriptor& file) {
   struct statx status{};
   statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status);
-  return fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
 // Another user may control the path, so its lookup must not wait for a filesystem.
@@ -64,17 +62,17 @@ Result<RestrictedCopy> OpenView(const fs::path& process, std::string path, uint6
 }
 
 using CopyVisitor =
-    std::function<Status(const fs::path& process, const std::string& id, const MountEntry& entry)>;
+    std::function<Status(const fs::path& process, uint64_t id, const MountEntry& entry)>;
 
 // Calls `visit` at least once for each mount of `device` that /proc shows. ENOENT from it means
 // that the process has exited.
-Status VisitCopies(const std::string& device, const CopyVisitor& visit) {
+Status VisitCopies(dev_t device, const CopyVisitor& visit) {
   std::set<std::pair<fs::path, fs::path>> views;  // A table has only the mounts below its root.
   std::error_code error;
   for (const fs::path& process : fs::directory_iterator("/proc", error)) {
     const fs::path name = fs::read_symlink(process / "ns/mnt", error);
     if (!error && !views.emplace(name, fs::read_symlink(process / "root", error)).second) continue;
-    const auto mounts = ReadMountTable(process);
+    const MountTable mounts = ReadMountTable(process).value_or(MountTable());
     for (const auto& [id, entry] : mounts) {
       if (entry.device != device) continue;
       // Nothing propagates to a mount point inside the dead mount, and no lookup can reach it.
@@ -103,27 +101,13 @@ Status SetCopyRestrictions(const RestrictedCopy& copy, const FileDescriptor& new
 
 }  // namespace
 
-std::map<std::string, MountEntry> ReadMountTable(const std::string& process_directory) {
-  std::map<std::string, MountEntry> mounts;
-  std::ifstream table(process_directory + "/mountinfo");
-  for (std::string line; std::getline(table, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    MountEntry& entry = mounts[fields.at(0)] = {fields.at(1), fields.at(2)};
-    absl::CUnescape(fields.at(4), &entry.path);
-    const std::vector<std::string> flag_names = absl::StrSplit(fields.at(5), ',');
-    for (const std::string& name : flag_names) entry.restrictions |= GetMountAttribute(name);
-    entry.is_hivefs = line.find(" - fuse.hivefs ") != std::string::npos;
-  }
-  return mounts;
-}
-
 Result<RestrictedCopies> FindRestrictedCopies(uint64_t mount_id) {
-  const MountEntry original = ReadMountTable("/proc/self")[std::to_string(mount_id)];
-  std::set<std::string> known_ids;
+  const MountEntry original = ReadOwnMountTable()[mount_id];
+  std::set<uint64_t> known_ids;
   RestrictedCopies copies;
-  const auto add_copy = [&](const fs::path& process, const std::string& id,
+  const auto add_copy = [&](const fs::path& process, uint64_t id,
                             const MountEntry& entry) -> Status {
-    const uint64_t restrictions = entry.restrictions & ~original.restrictions;
+    const uint64_t restrictions = ConvertToRestrictions(entry.flags & ~original.flags);
     if (restrictions == 0 || known_ids.contains(id)) return {};
     RestrictedCopy copy = HIVEFS_TRY(OpenView(process, entry.path, restrictions));
     const Result<FileDescriptor> file = OpenCopy(copy);
@@ -152,9 +136,9 @@ Status SetRestrictions(const FileDescriptor& mount, uint64_t restrictions, bool 
 Status RemoveInheritedRestrictions(const FileDescriptor& new_mount, uint64_t restrictions,
                                    const RestrictedCopies& copies) {
   HIVEFS_TRY(SetRestrictions(new_mount, restrictions, /*is_set=*/false));
-  const auto clear_copy = [&](const fs::path& process, const std::string& /*id*/,
+  const auto clear_copy = [&](const fs::path& process, uint64_t /*id*/,
                               const MountEntry& entry) -> Status {
-    if ((entry.restrictions & restrictions) == 0 ||
+    if ((ConvertToRestrictions(entry.flags) & restrictions) == 0 ||
         copies.unreachable_parent_ids.contains(entry.parent_id)) {
       return {};
     }

@@ -2,7 +2,6 @@
 
 // The copies of a mount in all mount namespaces. Its successor propagates without their flags.
 
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -11,17 +10,6 @@
 #include "io/posix_file.h"
 
 namespace hivefs {
-
-struct MountEntry {
-  std::string parent_id;
-  std::string device;
-  std::string path;
-  uint64_t restrictions = 0;  // MOUNT_ATTR_RDONLY and similar bits.
-  bool is_hivefs = false;
-};
-
-// Returns the mounts of a process by their ids. `process_directory` is in /proc.
-std::map<std::string, MountEntry> ReadMountTable(const std::string& process_directory);
 
 struct RestrictedCopy {
   FileDescriptor mount_namespace;
@@ -35,7 +23,7 @@ struct RestrictedCopies {
   // No path reaches the others, as below a covered directory, so their successors must inherit
   // these restrictions from the new mount.
   uint64_t unreachable_restrictions = 0;
-  std::set<std::string> unreachable_parent_ids;
+  std::set<uint64_t> unreachable_parent_ids;
 };
 
 // Returns the copies that /proc shows with restrictions beyond those of the mount `mount_id`. Fails

@@ -1,13 +1,13 @@
 #include "fuse/mount/mount_options.h"
 
-#include <absl/strings/str_cat.h>
-#include <absl/strings/str_replace.h>
 #include <unistd.h>
 
 #include <array>
 
 namespace hivefs {
 namespace {
+
+constexpr size_t kMaxOptionLength = 255;  // The limit of fsconfig(2).
 
 struct MountFlag {
   uint64_t bit;
@@ -28,50 +28,26 @@ constexpr auto kMountFlags = std::to_array<MountFlag>({
 
 }  // namespace
 
-unsigned GetMountAttribute(std::string_view flag_name) {
+unsigned ConvertToRestrictions(uint64_t flags) {
+  unsigned restrictions = 0;
   for (const MountFlag& flag : kMountFlags) {
-    if (flag_name == flag.set_name) return flag.mount_attribute;
+    if ((flags & flag.bit) != 0) restrictions |= flag.mount_attribute;
   }
-  return 0;
+  return restrictions;
+}
+
+SyncMode ConvertToSyncMode(uint64_t flags) {
+  if ((flags & MS_SYNCHRONOUS) != 0) return SyncMode::kAll;
+  return (flags & MS_DIRSYNC) != 0 ? SyncMode::kDirectories : SyncMode::kNone;
 }
 
 bool KernelMountOptions::SetFlag(std::string_view name) {
-  if (name == "allow_other") return allows_other_users_ = true;
   for (const MountFlag& flag : kMountFlags) {
     if (name != flag.set_name && (flag.clear_name == nullptr || name != flag.clear_name)) continue;
     flags_ = name == flag.set_name ? flags_ | flag.bit : flags_ & ~flag.bit;
     return true;
   }
   return false;
-}
-
-SyncMode KernelMountOptions::GetSyncMode() const {
-  if ((flags_ & MS_SYNCHRONOUS) != 0) return SyncMode::kAll;
-  return (flags_ & MS_DIRSYNC) != 0 ? SyncMode::kDirectories : SyncMode::kNone;
-}
-
-unsigned KernelMountOptions::GetRestrictions() const {
-  unsigned restrictions = 0;
-  for (const MountFlag& flag : kMountFlags) {
-    if ((flags_ & flag.bit) != 0) restrictions |= flag.mount_attribute;
-  }
-  return restrictions;
-}
-
-std::string KernelMountOptions::FormatForLibfuse() const {
-  std::string options = "subtype=hivefs,default_permissions,noatime,fsname=" +
-                        absl::StrReplaceAll(source_, {{"\\", "\\\\"}, {",", "\\,"}});
-  // For other users than root, allow_other needs a setting in /etc/fuse.conf.
-  if (allows_other_users_ || geteuid() == 0) options += ",allow_other";
-  for (const MountFlag& flag : kMountFlags) {
-    const char* name = (flags_ & flag.bit) != 0 ? flag.set_name : flag.clear_name;
-    if (name != nullptr && flag.bit != MS_NOSYMFOLLOW) absl::StrAppend(&options, ",", name);
-  }
-  return options;
-}
-
-Status KernelMountOptions::ApplyRemainingFlags(const std::string& mount_point) const {
-  return (flags_ & MS_NOSYMFOLLOW) != 0 ? Remount(mount_point) : Status();
 }
 
 Result<FileDescriptor> KernelMountOptions::MountDevice(int descriptor) const {
@@ -82,7 +58,7 @@ Result<FileDescriptor> KernelMountOptions::MountDevice(int descriptor) const {
         is_valid && fsconfig(context.get(), value.empty() ? FSCONFIG_SET_FLAG : FSCONFIG_SET_STRING,
                              key, value.empty() ? nullptr : value.c_str(), 0) == 0;
   };
-  set_option("source", source_);
+  set_option("source", source_.substr(0, kMaxOptionLength));
   set_option("subtype", "hivefs");
   set_option("fd", std::to_string(descriptor));
   set_option("rootmode", "40000");

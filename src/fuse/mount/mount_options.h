@@ -10,8 +10,9 @@
 
 namespace hivefs {
 
-// Returns the MOUNT_ATTR_ bit of a flag such as "ro", or 0.
-unsigned GetMountAttribute(std::string_view flag_name);
+// Returns the MOUNT_ATTR_ bits for the MS_ bits `flags`, such as MS_RDONLY.
+unsigned ConvertToRestrictions(uint64_t flags);
+SyncMode ConvertToSyncMode(uint64_t flags);
 
 // The mount options that the kernel implements.
 class KernelMountOptions {
@@ -21,22 +22,17 @@ class KernelMountOptions {
   // The first field in /proc/mounts, which `mount -a` compares with that in fstab.
   void SetSource(std::string source) { source_ = std::move(source); }
   bool IsReadOnly() const { return (flags_ & MS_RDONLY) != 0; }
-  SyncMode GetSyncMode() const;
+  SyncMode GetSyncMode() const { return ConvertToSyncMode(flags_); }
   // Returns the MOUNT_ATTR_ bits of flags such as "ro".
-  unsigned GetRestrictions() const;
+  unsigned GetRestrictions() const { return ConvertToRestrictions(flags_); }
 
-  // Returns the comma-separated options for libfuse.
-  std::string FormatForLibfuse() const;
-  // Gives a new mount the flags that libfuse does not know.
-  Status ApplyRemainingFlags(const std::string& mount_point) const;
-  // Returns a detached mount of the open /dev/fuse `descriptor`. Needs root.
+  // Returns a detached mount of the open /dev/fuse `descriptor`.
   Result<FileDescriptor> MountDevice(int descriptor) const;
   Status Remount(const std::string& mount_point) const;
 
  private:
   std::string source_ = "hivefs";
   uint64_t flags_ = MS_NOSUID | MS_NODEV | MS_NOATIME;
-  bool allows_other_users_ = false;
 };
 
 }  // namespace hivefs

@@ -11,6 +11,7 @@
 
 #include "fuse/mount/mount_control.h"
 #include "fuse/mount/mount_copies.h"
+#include "fuse/mount/mount_table.h"
 #include "fuse/mount/orphaned_connection.h"
 
 namespace hivefs {
@@ -34,8 +35,8 @@ Status ProbeMountPoint(const std::string& path) {
 
 // True if the mount `mount_id` is on top of a hivefs mount with the same mount point.
 bool CoversHivefsMount(uint64_t mount_id) {
-  auto mounts = ReadMountTable("/proc/self");
-  const MountEntry& upper = mounts[std::to_string(mount_id)];
+  MountTable mounts = ReadOwnMountTable();
+  const MountEntry& upper = mounts[mount_id];
   const MountEntry& lower = mounts[upper.parent_id];
   return lower.is_hivefs && lower.path == upper.path;
 }
@@ -62,13 +63,14 @@ Result<MountPoint> PrepareMountPoint(const std::string& text) {
     const Status status = ProbeMountPoint(path);
     if (status.code() == ErrorCode::kTimeout) return status;
     const bool is_dead = status.code() == ErrorCode::kUnavailable;
-    const std::string dead_message =
-        fmt::format("{0} is a disconnected mount; run `fusermount3 -uz {0}`", path);
-    if (is_dead && geteuid() != 0) return Status::FromErrno(EPERM, dead_message);
     const struct statx attributes = HIVEFS_TRY(GetCachedAttributes(path));
     const bool is_mount_root = (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
     if (is_dead && (!is_mount_root || CoversHivefsMount(attributes.stx_mnt_id))) {
-      if (umount2(path.c_str(), MNT_DETACH) != 0) return Status::FromErrno(errno, dead_message);
+      if (umount2(path.c_str(), MNT_DETACH) != 0) {
+        return Status::FromErrno(
+            errno,
+            fmt::format("{} is on a disconnected mount; detach that with `umount -l`", path));
+      }
       continue;
     }
     if (!is_dead && !S_ISDIR(attributes.stx_mode)) {
@@ -83,15 +85,16 @@ Result<MountPoint> PrepareMountPoint(const std::string& text) {
   }
 }
 
+bool AttachMount(const FileDescriptor& root, const std::string& path, unsigned flags) {
+  return move_mount(root.get(), "", AT_FDCWD, path.c_str(),
+                    flags | MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS) == 0;
+}
+
 // A mount on top of a shared one also appears on its bind mounts, without their flags. One beneath
 // it propagates through the parent, and so reaches only the copies of the mount point.
 Result<bool> ReplaceDeadMount(const FileDescriptor& root, uint64_t own_restrictions,
                               const std::string& path) {
   constexpr unsigned kMoveMountBeneath = 0x200;  // Linux 6.5.
-  const auto attach = [&](unsigned flags) {
-    return move_mount(root.get(), "", AT_FDCWD, path.c_str(),
-                      flags | MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS) == 0;
-  };
   const auto copies = FindRestrictedCopies(HIVEFS_TRY(GetCachedAttributes(path)).stx_mnt_id);
   if (!copies.ok())
     spdlog::warn("other mount namespaces keep the dead mount: {}", copies.status().message());
@@ -100,7 +103,7 @@ Result<bool> ReplaceDeadMount(const FileDescriptor& root, uint64_t own_restricti
   const auto remove_inherited = [&] {
     return inherited != 0 ? RemoveInheritedRestrictions(root, inherited, *copies) : Status();
   };
-  if (copies.ok() && attach(kMoveMountBeneath)) {
+  if (copies.ok() && AttachMount(root, path, kMoveMountBeneath)) {
     if (umount2(path.c_str(), MNT_DETACH) == 0) {
       Status result = remove_inherited();
       for (const RestrictedCopy& copy : copies->reachable) {
@@ -109,7 +112,8 @@ Result<bool> ReplaceDeadMount(const FileDescriptor& root, uint64_t own_restricti
       HIVEFS_TRY(result.WithContext("cannot restore the mount's flags in another namespace"));
       return true;
     }
-  } else if (mount(nullptr, path.c_str(), nullptr, MS_PRIVATE, nullptr) == 0 && attach(0)) {
+  } else if (mount(nullptr, path.c_str(), nullptr, MS_PRIVATE, nullptr) == 0 &&
+             AttachMount(root, path)) {
     HIVEFS_TRY(remove_inherited());
     return false;
   }

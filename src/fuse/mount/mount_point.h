@@ -22,6 +22,9 @@ struct MountPoint {
 // point of a running hivefs.
 Result<MountPoint> PrepareMountPoint(const std::string& text);
 
+// Calls move_mount(2) for the detached mount `root`. Returns false and sets errno if that fails.
+bool AttachMount(const FileDescriptor& root, const std::string& path, unsigned flags = 0);
+
 // Attaches the mount `root`, which has the MOUNT_ATTR_ bits `own_restrictions`, at `path`. Returns
 // false if the dead mount stays beneath it.
 Result<bool> ReplaceDeadMount(const FileDescriptor& root, uint64_t own_restrictions,

@@ -6,7 +6,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
-#include <fstream>
+#include "fuse/mount/mount_table.h"
 
 namespace hivefs {
 namespace {
@@ -39,18 +39,8 @@ struct statx GetMountIds(const FileDescriptor& directory) {
   return attributes;
 }
 
-bool IsHivefsMount(uint64_t mount_id) {
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    if (line.starts_with(fmt::format("{} ", mount_id))) {
-      return line.find(" - fuse.hivefs ") != std::string::npos;
-    }
-  }
-  return false;
-}
-
 bool AbortConnection(const FileDescriptor& directory) {
-  if (!IsHivefsMount(GetMountIds(directory).stx_mnt_id)) return false;
+  if (!ReadOwnMountTable()[GetMountIds(directory).stx_mnt_id].is_hivefs) return false;
   // `directory` keeps the mount busy, so the forced unmount fails after the abort.
   const std::string path = fmt::format("/proc/self/fd/{}", directory.get());
   return umount2(path.c_str(), MNT_FORCE) == 0 || errno == EBUSY;

@@ -15,7 +15,7 @@ namespace hivefs {
 Result<FileDescriptor> CloneFuseDevice(int descriptor, const std::string& mount_point);
 
 // Aborts the connection at `mount_point` if it is orphaned, and returns whether it did. The mount
-// stays, and gives ENOTCONN like any other dead one. Needs root, and sends no request.
+// stays, and gives ENOTCONN like any other dead one. It sends no request.
 bool AbortOrphanedConnection(const std::string& mount_point);
 
 }  // namespace hivefs

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <map>
 #include <mutex>
 #include <optional>
-#include <string>
 
 namespace hivefs {
 
@@ -20,14 +21,13 @@ class JobMonitor {
   void StartJob(JobId job);
   void RemoveJob(JobId job);
 
-  // False if each job up to `last_job` has ended or sleeps uninterruptibly. A started job also
-  // counts as sleeping if /proc does not show this process.
+  // False if each job up to `last_job` has ended or sleeps uninterruptibly.
   bool HasRunnableJob(JobId last_job);
 
  private:
   std::mutex mutex_;
   JobId last_job_ = 0;
-  std::map<JobId, std::optional<std::string>> thread_directories_;  // Below /proc, once started.
+  std::map<JobId, std::optional<pid_t>> thread_ids_;  // Set once the job has started.
 };
 
 }  // namespace hivefs

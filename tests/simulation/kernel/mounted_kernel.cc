@@ -1,7 +1,5 @@
 #include "simulation/kernel/mounted_kernel.h"
 
-#include <sys/eventfd.h>
-
 #include "fuse/fuse_session.h"
 #include "simulation/kernel/simulated_fuse_device.h"
 
@@ -25,8 +23,7 @@ Task<Status> MountedKernel::ServeKernel(SimulatedMount& mount) {
        .max_unanswered_write_bytes = 16 * kMiB,
        .position_advance = device.kernel().IsAtLeast({7, 0}) ? PositionAdvance::kIfSynchronous
                                                              : PositionAdvance::kNever});
-  HIVEFS_CHECK(session.CreateLibfuseSession("default_permissions") != nullptr);
-  const bool is_connected = (co_await session.Start(eventfd(0, 0))).ok();
+  const bool is_connected = (co_await session.Start()).ok();
   HIVEFS_CHECK(is_connected);
   kernel_ = &device.kernel();
   const absl::Cleanup unmount = [this] { kernel_ = nullptr; };
