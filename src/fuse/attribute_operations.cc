@@ -5,7 +5,6 @@
 #include "async/wait.h"
 #include "fuse/caller/caller_groups.h"
 #include "fuse/coherence/own_requests.h"
-#include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/mount/mount_control.h"
 #include "protocol/inode_update.h"
@@ -39,38 +38,25 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   NameCoherence& names = request.context().names;
   FileCoherence& files = request.context().files;
   const KernelNodeId node = request.node();
-  co_await names.RepeatFailedMove(request.thread_id(), std::nullopt);
-  HIVEFS_CO_TRY(co_await names.WaitForOwnLookups(node));
-  const std::optional<uint64_t> initial_size = files.GetKnownSize(node);
-  request.context().create_retries.RecordPermissionCheck(request.thread_id(), request.inode());
-  co_await names.ConfirmMarkedChange(node);
-  HIVEFS_CO_TRY(co_await names.RemoveOutdatedNames(request.GetHeader()));
-  AttributeReply reply = HIVEFS_CO_TRY(
-      co_await names.TrackHiveCall(request.filesystem().GetAttributes(request.inode())));
-  // A walk checks a directory's permissions before it follows "..".
-  if (S_ISDIR(reply.attributes.mode) && names.MayBeMisplaced(node)) {
-    co_await names.FollowMove(node, request.thread_id());
-    reply = HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
-    if (names.MayBeMisplaced(node)) reply.valid_until = {};
-  }
-  if (names.IsRaisingLinkCount(node)) {
-    co_await names.WaitForRaisedLinkCount(node);
-    reply.valid_until = {};
-  }
-  names.DropOutdatedAcls(node);
+  AttributeReply reply = HIVEFS_CO_TRY(co_await request.name_reply().GetAttributes());
   // The GETATTR of a permission check names no handle.
-  bool is_verified = file.GetHandle() || names.permissions().AreInstalled(node, reply.attributes);
+  bool is_verified =
+      file.GetHandle() || names.permissions.state().AreInstalled(node, reply.attributes);
   if (!is_verified) {
     TaskScope scope;
     scope.Spawn(
         [&]() -> Task<> { std::ignore = co_await files.WatchLockHolder(request.GetCall()); });
-    is_verified =
-        HIVEFS_CO_TRY(co_await InstallPermissions(request.context(), request.GetHeader(), reply));
+    is_verified = HIVEFS_CO_TRY(
+        co_await names.permissions.InstallPermissions(request.name_reply().request(), reply));
   }
   const bool has_waited =
       HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
   if (has_waited) reply.valid_until = {};
-  if (!file.GetHandle() && is_verified) {
+  // A write or a change of the size has made the kernel discard each reply with the permissions.
+  if (!is_verified)
+    co_return names.moves.RestartCall(request.thread_id(),
+                                      "the new permissions cannot be verified");
+  if (!file.GetHandle()) {
     if (const auto size = HIVEFS_CO_TRY(co_await files.ProbeReadableSize(node))) {
       reply.attributes.size = std::min(reply.attributes.size, *size);
       reply.valid_until = {};
@@ -78,16 +64,8 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
   }
   files.RecordReader(request.GetCall(file.GetHandle()));
   reply.is_discarded = !files.PrepareAttributeReply(node, reply.attributes, /*is_entry=*/false);
-  if (!is_verified && !request.IsAnswered()) {
-    // A write or a change of the size would make the kernel discard the reply.
-    if (S_ISREG(reply.attributes.mode) &&
-        (reply.is_discarded || initial_size != reply.attributes.size || files.HasWriter(node))) {
-      co_return Status::FromErrno(ESTALE, "the kernel refuses the file's new permissions");
-    }
-    HIVEFS_CO_TRY(names.AdmitUnverifiedRequest(request.GetHeader(), reply.attributes));
-  }
   const Status status = request.ReplyAttributes(reply);
-  if (!file.GetHandle()) names.permissions().RecordCheckingThread(node, request.thread_id());
+  if (!file.GetHandle()) names.permissions.state().RecordCheckingThread(node, request.thread_id());
   co_return status;
 }
 
@@ -107,10 +85,10 @@ Task<Result<std::optional<OwnerIds>>> RefuseOutdatedOwnerCheck(
         keeps_set_group_id ? reply.attributes.mode : permissions_to_set.value_or(0);
     if ((mode & S_ISGID) == 0 || request.GetCaller().gid == owner->gid) co_return owner;
   }
-  KernelPermissions& permissions = request.context().names.permissions();
-  HIVEFS_CO_TRY(co_await InstallPermissions(request.context(), request.GetHeader(), reply));
+  PermissionInstaller& permissions = request.context().names.permissions;
+  HIVEFS_CO_TRY(co_await permissions.InstallPermissions(request.name_reply().request(), reply));
   // A caller that has passed the check without being the owner is privileged.
-  const std::set<uint32_t> former_owners = permissions.TakeFormerOwners(request.node());
+  const std::set<uint32_t> former_owners = permissions.state().TakeFormerOwners(request.node());
   if (!former_owners.contains(owner ? KernelPermissions::kFormerGroup : user_id)) co_return owner;
   co_return Status::FromErrno(ESTALE, "the kernel may have checked an earlier owner or group");
 }
@@ -200,7 +178,7 @@ Task<Status> HandleGetXattr(FuseRequest& request, std::string name, size_t capac
   if (IsMountControlName(name)) co_return co_await HandleMountControl(request, name, capacity);
   if (name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   const Result<std::string> value = co_await request.filesystem().GetXattr(request.inode(), name);
-  if (IsAclName(name)) request.context().names.RecordAclReply(request.node());
+  if (IsAclName(name)) request.context().names.permissions.RecordAclReply(request.node());
   HIVEFS_CO_TRY(value.status());
   co_return ReplyXattrBytes(request, *value, capacity);
 }
@@ -219,7 +197,7 @@ Task<Status> HandleListXattrs(FuseRequest& request, size_t capacity) {
 Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
   if (change.name == kSelinuxLabelName) co_return Status::FromErrno(EOPNOTSUPP);
   if (change.name == NodeAccess::kProbeXattrName) {
-    request.context().names.permissions().TakeFormerOwners(request.node());
+    request.context().names.permissions.state().TakeFormerOwners(request.node());
     co_return Status::FromErrno(ENODATA);
   }
   HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
@@ -246,7 +224,7 @@ Task<Status> HandleChangeXattr(FuseRequest& request, XattrChange change) {
     status = co_await apply_change();
   }
   HIVEFS_CO_TRY(status);
-  request.context().names.RecordInodeChange(request.node());
+  request.context().names.entries.RecordInodeChange(request.node());
   co_return Status();
 }
 

@@ -85,11 +85,11 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
 
 Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
-  CreateReply reply = HIVEFS_CO_TRY(co_await request.context().create_retries.Create(
+  CreateReply reply = HIVEFS_CO_TRY(co_await request.context().names.create_retries.Create(
       request.thread_id(), request.GetCaller(), request.inode(), name, mode, file.info.flags));
   FileCoherence& files = request.context().files;
   if (const Status status = files.PrepareCreatedNode(reply.entry.target.inode); !status.ok()) {
-    request.context().create_retries.RecordExistingFile(
+    request.context().names.create_retries.RecordExistingFile(
         request.thread_id(), {request.inode(), name, reply.entry.target.inode});
     co_await filesystem.Release(reply.file.handle);
     co_return status;

@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
-#include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_capabilities.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/mount/mount_control.h"
@@ -47,18 +46,16 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
                          FuseSessionOptions options)
     : options_(std::move(options)),
       device_(device),
-      names_(
-          filesystem, device,
-          [this](KernelNodeId node) { return dispatcher_.CountRunningRequests(node); },
-          [this](KernelNodeId node) {
-            return std::ranges::count(files_.ListOpenNodes(), node) > 0;
-          }),
-      create_retries_(filesystem),
+      names_(filesystem, device,
+             {.count_requests =
+                  [this](KernelNodeId node) { return dispatcher_.CountRunningRequests(node); },
+              .is_open_file = [this](KernelNodeId node) { return files_.IsOpen(node); },
+              .reload_file = std::bind_front(&KernelFileCache::ReloadPermissions, &files_)}),
       write_spill_(environment, options_.spill_directory),
       files_(filesystem, device),
-      dispatcher_({environment, device, filesystem, names_, create_retries_, write_intake_,
-                   page_prefetcher_, files_},
-                  [this] { device_.RecordReply(); }) {
+      dispatcher_(
+          {environment, device, filesystem, names_, write_intake_, page_prefetcher_, files_},
+          [this] { device_.RecordReply(); }) {
   files_.SetSynchronousDirectIo(options_.position_advance == PositionAdvance::kIfSynchronous);
   if (options_.position_advance == PositionAdvance::kWithoutDirectFlag) {
     files_.positions().ExemptCallsWithoutDirectFlag();
@@ -87,7 +84,10 @@ Status FuseSession::CreateLibfuseSession() {
 Task<Status> FuseSession::Start() {
   HIVEFS_CO_TRY(CreateLibfuseSession());
   tasks_.Spawn(ReceiveRequests());
-  tasks_.Spawn(PollPermissionsOfOpenNodes(dispatcher_.context()));
+  tasks_.Spawn(names_.PollOpenNodes([this] {
+    const auto nodes = files_.ListOpenNodes();
+    return std::vector<KernelNodeId>(nodes.begin(), nodes.end());
+  }));
   while (!init_status_ && !is_disconnected_) co_await state_changed_.Wait();
   if (!is_disconnected_) co_return *init_status_;
   co_return MakeError(ErrorCode::kUnavailable, "the kernel closed the FUSE connection of {}",
@@ -160,7 +160,8 @@ void FuseSession::RefuseOutsideCaller(const FuseMessageReader::Message& message)
   // After EACCES for the revalidation of an entry, the kernel would detach that entry for all
   // callers, which unmounts what is below it and breaks getcwd. It keeps the entry after EINTR. The
   // invalidation makes a repeated call fail earlier, at the GETATTR of the parent.
-  if (message.opcode == FUSE_LOOKUP && names_.MayHaveEntry({message.node, GetName(message, 0)})) {
+  if (message.opcode == FUSE_LOOKUP &&
+      !names_.links.state().ListNodes({message.node, GetName(message, 0)}).empty()) {
     device_.InvalidateAttributes(message.node.value);
     error_number = EINTR;
   }

@@ -47,7 +47,6 @@ class FuseSession {
   FuseDevice& device_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   NameCoherence names_;
-  CreateRetryHandler create_retries_;
   WriteIntake write_intake_{options_.max_unanswered_write_bytes};
   WriteSpill write_spill_;
   PagePrefetcher page_prefetcher_{device_.GetNodeAccess(), options_.prefetches_pages};

@@ -6,7 +6,6 @@
 #include <span>
 
 #include "fuse/coherence/own_requests.h"
-#include "fuse/coherence/permission_installation.h"
 #include "fuse/fuse_operations.h"
 
 namespace hivefs {
@@ -20,9 +19,7 @@ void RemoveUncertainCheck(FuseRequest& request, KernelNodeId directory) {
   const auto found = check->inodes.find(request.filesystem().GetNodeTable().GetInode(directory));
   if (found == check->inodes.end()) return;
   const InodePermissions& known = found->second;
-  NameCoherence& names = request.context().names;
-  names.DropOutdatedAcls(directory);
-  if (names.permissions().MayHaveSeenOtherPermissions(
+  if (request.context().names.permissions.MayHaveSeenOtherPermissions(
           directory, request.thread_id(),
           {.mode = known.mode, .uid = known.uid, .gid = known.gid})) {
     check->inodes.erase(found);
@@ -37,53 +34,31 @@ Task<> PrepareRepeatedCheck(FuseRequest& request, KernelNodeId directory) {
   const auto reply =
       co_await filesystem.GetAttributes(filesystem.GetNodeTable().GetInode(directory));
   if (!reply.ok() || request.IsAnswered()) co_return;
-  NameCoherence& names = request.context().names;
-  names.DropOutdatedAcls(directory);
-  names.permissions().MayHaveSeenOtherPermissions(directory, request.thread_id(),
-                                                  reply->attributes);
+  request.context().names.permissions.MayHaveSeenOtherPermissions(directory, request.thread_id(),
+                                                                  reply->attributes);
 }
 
 // Like RecordCheckedNode, for an entry that the request removes, replaces or moves.
-Task<Status> RecordCheckedEntry(FuseRequest& request, NameCoherence::EntryKey key) {
+Task<Status> RecordCheckedEntry(FuseRequest& request, EntryKey key) {
   std::optional<PermissionCheck>& check = request.permission_check();
   if (!check) co_return Status();
   NameCoherence& names = request.context().names;
-  const KernelNodeId node = names.FindCheckedNode(request.GetHeader(), key);
+  const KernelNodeId node = names.links.FindCheckedNode(request.thread_id(), key);
   if (!node) co_return Status();
   const NodeTable& nodes = request.filesystem().GetNodeTable();
   const bool is_sticky = (check->inodes[nodes.GetInode(key.parent)].mode & S_ISVTX) != 0;
-  if (is_sticky && !names.permissions().MayHaveSeenOwner(node, check->uid, key.parent)) {
+  if (is_sticky && !names.permissions.state().MayHaveSeenOwner(node, check->uid, key.parent)) {
     check->unowned_inodes.push_back(nodes.GetInode(node));
   }
-  if (!S_ISDIR(names.permissions().GetFileType(node))) co_return Status();
+  if (!S_ISDIR(names.permissions.state().GetFileType(node))) co_return Status();
   co_return co_await RecordCheckedNode(request, node);
 }
 
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
-  FuseContext& context = request.context();
-  co_await context.files.WaitForGrowthAfterRestart(request.thread_id());
-  const NameCoherence::EntryKey key{request.node(), name};
-  co_await context.names.RepeatFailedMove(request.thread_id(), key);
-  co_await context.names.ResolveLastMove(request.thread_id());
-  EntryReply entry = HIVEFS_CO_TRY(co_await context.names.TrackHiveCall(
-      context.create_retries.Lookup(request.thread_id(), request.inode(), std::move(name))));
-  if (S_ISDIR(entry.target.attributes.mode)) {
-    const LookupPurpose purpose =
-        co_await context.names.GetLookupPurpose(request.thread_id(), key, entry.target.inode);
-    request.SetLookupPurpose(purpose);
-    if (purpose != LookupPurpose::kCreation)
-      co_await context.names.FollowMoveToCachedName(request.thread_id(), key, entry.target.inode);
-  }
-  const KernelNodeId node = context.filesystem.GetNodeTable().GetCurrentNode(entry.target.inode);
-  // No GETATTR precedes the check of a sticky directory, which root always passes.
-  if ((S_ISREG(entry.target.attributes.mode) || request.GetCaller().uid != 0) &&
-      context.names.permissions().LacksRemoteChange(node, entry.target.attributes) &&
-      !IsOwnRequest(request)) {
-    co_await InstallEntryPermissions(context, entry);
-  }
-  context.names.FollowReplacedDirectory({request.node(), entry.name}, entry.target.inode);
-  co_return request.ReplyEntry(entry);
+  co_await request.context().files.WaitForGrowthAfterRestart(request.thread_id());
+  co_return request.ReplyEntry(
+      co_await request.name_reply().Lookup(std::move(name), request.uid()));
 }
 
 Task<Status> HandleMakeNode(FuseRequest& request, std::string name, mode_t mode, dev_t device) {
@@ -116,17 +91,13 @@ Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId tar
 
 template <auto Remove>
 Task<Status> HandleRemove(FuseRequest& request, std::string name) {
-  NameCoherence& names = request.context().names;
-  const NameCoherence::EntryKey key{request.node(), std::move(name)};
-  HIVEFS_CO_TRY(co_await RecordCheckedEntry(request, key));
-  RemoveUncertainCheck(request, key.parent);
-  HIVEFS_CO_TRY(co_await names.RemoveLink(
-      request.GetHeader(), key, request.GetInterrupt(), [&](InodeId expected_orphan) {
-        return (request.filesystem().*Remove)(request.inode(), key.name, request.GetInterrupt(),
+  HIVEFS_CO_TRY(co_await RecordCheckedEntry(request, {request.node(), name}));
+  RemoveUncertainCheck(request, request.node());
+  co_return co_await request.name_reply().RemoveEntry(
+      name, request.GetInterrupt(), [&](InodeId expected_orphan) {
+        return (request.filesystem().*Remove)(request.inode(), name, request.GetInterrupt(),
                                               {expected_orphan, request.permission_check()});
-      }));
-  names.RecordRemoval(key);
-  co_return Status();
+      });
 }
 
 Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new_parent,
@@ -138,10 +109,9 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
   if (flags == RENAME_NOREPLACE) mode = RenameMode::kNoReplace;
   if (flags == RENAME_EXCHANGE) mode = RenameMode::kExchange;
   Filesystem& filesystem = request.filesystem();
-  NameCoherence& names = request.context().names;
   const KernelNodeId target{new_parent};
-  const std::array<NameCoherence::EntryKey, 2> keys{{{request.node(), name}, {target, new_name}}};
-  for (const NameCoherence::EntryKey& key : keys) {
+  const std::array<EntryKey, 2> keys{{{request.node(), name}, {target, new_name}}};
+  for (const EntryKey& key : keys) {
     HIVEFS_CO_TRY(co_await RecordCheckedNode(request, key.parent));
     HIVEFS_CO_TRY(co_await RecordCheckedEntry(request, key));
   }
@@ -152,24 +122,16 @@ Task<Status> HandleRename(FuseRequest& request, std::string name, fuse_ino_t new
                              new_name, mode, request.GetInterrupt(),
                              {expected_orphan, request.permission_check()});
   };
-  Task<Status> change =
-      mode == RenameMode::kReplace
-          ? names.RemoveLink(request.GetHeader(), keys[1], request.GetInterrupt(), rename, keys[0])
-          : rename({});
-  const Status status = co_await names.ChangeEntries(request.thread_id(), {request.node(), target},
-                                                     std::move(change));
-  if (status.ok()) {
-    names.RecordRename(keys[0], keys[1], mode == RenameMode::kExchange);
-  } else if (status.ToErrno() == ESTALE && !request.GetInterrupt()->IsCancelled()) {
-    for (const NameCoherence::EntryKey& key : keys) names.RemoveUnusableEntries(key);
-    for (const NameCoherence::EntryKey& key : keys)
-      co_await PrepareRepeatedCheck(request, key.parent);
+  const Status status = co_await request.name_reply().RenameEntry(keys[0], keys[1], mode,
+                                                                  request.GetInterrupt(), rename);
+  if (status.ToErrno() == ESTALE && !request.GetInterrupt()->IsCancelled()) {
+    for (const EntryKey& key : keys) co_await PrepareRepeatedCheck(request, key.parent);
   }
   co_return status;
 }
 
 // Returns false if `entry` does not fit in `space`, which it otherwise advances.
-bool AddListedEntry(const FuseRequest& request, const ListedEntry& entry, bool with_attributes,
+bool AddListedEntry(FuseRequest& request, const ListedEntry& entry, bool with_attributes,
                     std::span<char>& space) {
   const char* name = entry.name.c_str();
   // The kernel counts only the entries that it receives.
@@ -179,7 +141,7 @@ bool AddListedEntry(const FuseRequest& request, const ListedEntry& entry, bool w
   }
   // No request would confirm the move of a listed directory.
   const bool has_entry =
-      entry.entry && request.context().names.MayListEntry(request.node(), *entry.entry);
+      entry.entry && !request.context().names.moves.NeedsMove(request.node(), *entry.entry);
   fuse_entry_param parameters = has_entry ? request.GrantEntry(*entry.entry) : fuse_entry_param{};
   if (!has_entry) {
     parameters.attr.st_ino = entry.inode.value;
@@ -243,7 +205,7 @@ Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node) {
 
 Task<Status> ChangeNodeEntries(FuseRequest& request, Task<Status> change) {
   HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
-  const Status status = co_await request.context().names.ChangeEntries(
+  const Status status = co_await request.context().names.walks.ChangeEntries(
       request.thread_id(), {request.node()}, std::move(change));
   if (status.ToErrno() == ESTALE) co_await PrepareRepeatedCheck(request, request.node());
   co_return status;

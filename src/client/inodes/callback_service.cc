@@ -144,7 +144,7 @@ Task<Result<EmptyReply>> HostCallbackService::Handle(PingHostRequest /*request*/
 }
 
 Task<Result<QueryOpenInodesReply>> HostCallbackService::Handle(QueryOpenInodesRequest request) {
-  if (host_.kernel_names != nullptr) co_await host_.kernel_names->RemoveOwnEntries(request.inodes);
+  if (host_.kernel_names != nullptr) co_await host_.kernel_names->PruneOrphans(request.inodes);
   TimePoint last_lookup_time;
   for (const InodeId id : request.inodes) {
     const HostInodePointer inode = host_.inodes.Find(id);

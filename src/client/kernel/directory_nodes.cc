@@ -36,27 +36,15 @@ KernelNodeId DirectoryNodes::AddLookup(pid_t thread, InodeId directory, const En
     if (needs_move) nodes_.Retire(directory);
     node = nodes_.AddLookup(directory);
   }
-  if (const auto move = moves_.find(thread); move != moves_.end() && move->second.target == key) {
-    move->second.target_request_count = move->second.request_count;
-  }
   SetLocation(node, key);
   return node;
-}
-
-// Nothing shows the end of a call without a thread id. But once its directory has moved, only a
-// rename needs another move, in the lookup that directly follows that of its source.
-bool DirectoryNodes::MayContinueCall(pid_t thread, const Move& move) const {
-  if (thread != 0 || !move.replied_node) return !move.has_call_ended;
-  const auto location = locations_.find(move.replied_node);
-  return (location != locations_.end() && location->second.MayHaveMoved()) ||
-         move.request_count <= move.target_request_count + 1;
 }
 
 bool DirectoryNodes::TryMove(pid_t thread, KernelNodeId node, const EntryKey& target, TimePoint now,
                              LookupPurpose purpose) {
   RemoveExpiredMoves(now);
   const auto last = moves_.find(thread);
-  const bool is_same_call = last != moves_.end() && MayContinueCall(thread, last->second);
+  const bool is_same_call = last != moves_.end() && !last->second.has_call_ended;
   if (is_same_call) {
     // The revalidation of another entry moves nothing, and the lookup follows it directly.
     Move& move = last->second;
@@ -181,9 +169,7 @@ void DirectoryNodes::RecordRequest(pid_t thread, KernelNodeId node) {
     return;
   }
   SetLocation(node, move->second.target);
-  // Another caller without a thread id may be about to repeat its call.
-  move->second.node = {};
-  if (thread != 0) moves_.erase(move);
+  moves_.erase(move);
 }
 
 void DirectoryNodes::RecordRefusal(pid_t thread, TimePoint now) {
@@ -199,12 +185,12 @@ bool DirectoryNodes::MayBeRepeatingCall(pid_t thread, TimePoint now) const {
 
 void DirectoryNodes::RecordCallDelay(pid_t thread, Duration delay) {
   const auto move = moves_.find(thread);
-  if (thread != 0 && move != moves_.end()) move->second.time += delay;
+  if (move != moves_.end()) move->second.time += delay;
 }
 
 void DirectoryNodes::RecordCallEnd(pid_t thread) {
   const auto move = moves_.find(thread);
-  if (thread != 0 && move != moves_.end()) move->second.has_call_ended = true;
+  if (move != moves_.end()) move->second.has_call_ended = true;
 }
 
 void DirectoryNodes::RemoveExpiredMoves(TimePoint now) {

@@ -89,13 +89,11 @@ class DirectoryNodes {
     KernelNodeId replied_node;
     uint64_t request_count = 0;  // Of the thread, since that reply.
     bool follows_revalidation = false;
-    uint64_t target_request_count = 0;  // `request_count` at the last lookup of `target`.
   };
 
   void RemoveExpiredMoves(TimePoint now);
   void SetLocation(KernelNodeId node, const EntryKey& key);
   bool MayBeAncestor(KernelNodeId ancestor, KernelNodeId node) const;
-  bool MayContinueCall(pid_t thread, const Move& move) const;
   bool TryMove(pid_t thread, KernelNodeId node, const EntryKey& target, TimePoint now,
                LookupPurpose purpose);
 

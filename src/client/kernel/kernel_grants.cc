@@ -62,9 +62,9 @@ Duration KernelGrants::GrantName(pid_t thread, const EntryKey& key, const NameGr
     if (grant.may_revalidate && now < found->second.last_change_time + kContentionDuration)
       return {};
   }
-  if (thread == 0 || grant.valid_until <= now) return {};
+  if (grant.valid_until <= now) return {};
   Name name;
-  if (Name* old = FindName(key); old != nullptr && IsUsable(old->replies, now)) {
+  if (Name* old = FindMutableName(key); old != nullptr && IsUsable(old->replies, now)) {
     // The kernel keeps its old entry until it applies this reply, so that entry stays recorded.
     if (old->grant.inode != grant.inode) return {};
     name.replies = std::move(old->replies);
@@ -95,7 +95,6 @@ void KernelGrants::InsertName(const EntryKey& key, Name name, TimePoint now) {
 }
 
 std::shared_ptr<SentReply> KernelGrants::GetReply(pid_t thread) {
-  if (thread == 0) return anonymous_reply_;
   std::weak_ptr<SentReply>& last_reply = last_replies_[thread];
   std::shared_ptr<SentReply> reply = last_reply.lock();
   if (!reply || reply->IsApplied()) last_reply = reply = std::make_shared<SentReply>();
@@ -103,7 +102,7 @@ std::shared_ptr<SentReply> KernelGrants::GetReply(pid_t thread) {
 }
 
 std::shared_ptr<SentReply> KernelGrants::GetLockedReply(pid_t thread, KernelNodeId node) {
-  std::shared_ptr<SentReply> reply = thread == 0 ? std::make_shared<SentReply>() : GetReply(thread);
+  std::shared_ptr<SentReply> reply = GetReply(thread);
   locked_replies_[node] = reply;
   return reply;
 }
@@ -163,7 +162,7 @@ void KernelGrants::RemoveName(const EntryKey& key) {
 void KernelGrants::MoveName(const EntryKey& source, const EntryKey& target, bool is_exchange,
                             TimePoint now) {
   const auto take_name = [this](const EntryKey& key) {
-    Name* found = FindName(key);
+    Name* found = FindMutableName(key);
     Name name = found != nullptr ? std::move(*found) : Name();
     RemoveName(key);
     return name;
@@ -174,7 +173,7 @@ void KernelGrants::MoveName(const EntryKey& source, const EntryKey& target, bool
     // The lease on one directory does not cover another.
     if (source.parent != target.parent) moved.grant.valid_until = {};
     InsertName(key, std::move(moved), now);
-    if (name.is_expiring) NotifyName(key, *FindName(key), /*is_outdated=*/false, now);
+    if (name.is_expiring) NotifyName(key, *FindMutableName(key), /*is_outdated=*/false, now);
   };
   const Name replaced = take_name(target);
   put_name(target, take_name(source));
@@ -191,7 +190,7 @@ void KernelGrants::ExpireNames(KernelNodeId directory, TimePoint now) {
 }
 
 void KernelGrants::ExpireName(const EntryKey& key, TimePoint now) {
-  if (Name* name = FindName(key)) NotifyName(key, *name, /*is_outdated=*/false, now);
+  if (Name* name = FindMutableName(key)) NotifyName(key, *name, /*is_outdated=*/false, now);
 }
 
 // Detaching an entry unmounts what is below it and breaks getcwd, so only an outdated one is
@@ -207,7 +206,7 @@ void KernelGrants::NotifyName(const EntryKey& key, Name& name, bool is_outdated,
 }
 
 void KernelGrants::CompleteNotification(const NameNotification& notification) {
-  Name* name = FindName(notification.version);
+  Name* name = FindMutableName(notification.version);
   if (name == nullptr) return;
   HIVEFS_CHECK(name->is_expiring);
   name->is_expired = true;
@@ -289,40 +288,41 @@ std::vector<KernelGrants::NameVersion> KernelGrants::ListUnverifiedNames(KernelN
 }
 
 void KernelGrants::RecordCorrectName(const NameVersion& version, TimePoint valid_until) {
-  Name* name = FindName(version);
+  Name* name = FindMutableName(version);
   if (name != nullptr) name->grant.valid_until = std::max(name->grant.valid_until, valid_until);
 }
 
 void KernelGrants::RecordOutdatedName(const NameVersion& version, TimePoint now) {
-  if (Name* name = FindName(version)) NotifyName(version.key, *name, /*is_outdated=*/true, now);
+  if (Name* name = FindMutableName(version))
+    NotifyName(version.key, *name, /*is_outdated=*/true, now);
 }
 
-KernelGrants::NameState KernelGrants::GetNameState(const NameVersion& version, TimePoint now) {
+KernelGrants::NameState KernelGrants::GetNameState(const NameVersion& version,
+                                                   TimePoint now) const {
   const Name* name = FindName(version);
   if (name == nullptr || !IsUsable(name->replies, now)) return NameState::kUnusable;
   return name->is_expired ? NameState::kRenewable : NameState::kUsable;
 }
 
-InodeId KernelGrants::FindUsableInode(const EntryKey& key, TimePoint now) {
+InodeId KernelGrants::FindUsableInode(const EntryKey& key, TimePoint now) const {
   const Name* name = FindName(key);
   return name != nullptr && IsUsable(name->replies, now) ? name->grant.inode : InodeId{};
 }
 
-bool KernelGrants::HasUnconfirmedReply(const NameVersion& version, bool needs_revalidation) {
+bool KernelGrants::HasUnconfirmedReply(const NameVersion& version) const {
   const Name* name = FindName(version);
-  return name != nullptr &&
-         (needs_revalidation ? name->MayBeRenewed() : !name->replies.AreApplied());
+  return name != nullptr && !name->replies.AreApplied();
 }
 
-KernelGrants::Name* KernelGrants::FindName(const EntryKey& key) {
+const KernelGrants::Name* KernelGrants::FindName(const EntryKey& key) const {
   const auto directory = nodes_.find(key.parent);
   if (directory == nodes_.end()) return nullptr;
   const auto name = directory->second.names.find(key.name);
   return name == directory->second.names.end() ? nullptr : &name->second;
 }
 
-KernelGrants::Name* KernelGrants::FindName(const NameVersion& version) {
-  Name* name = FindName(version.key);
+const KernelGrants::Name* KernelGrants::FindName(const NameVersion& version) const {
+  const Name* name = FindName(version.key);
   return name != nullptr && name->serial == version.serial ? name : nullptr;
 }
 

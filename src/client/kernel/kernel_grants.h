@@ -66,9 +66,8 @@ class KernelGrants {
 
   Actions TakeActions() { return std::exchange(actions_, {}); }
 
-  // These return the timeout for a part of the reply that `thread` is about to get. Threads outside
-  // the mount's PID namespace have id 0, and get no name. `parent` is set if the attributes are
-  // part of an entry.
+  // These return the timeout for a part of the reply that `thread` is about to get. `parent` is set
+  // if the attributes are part of an entry.
   Duration GrantAttributes(pid_t thread, KernelNodeId node, KernelNodeId parent, InodeId group,
                            TimePoint valid_until, TimePoint now);
   Duration GrantName(pid_t thread, const EntryKey& key, const NameGrant& grant, TimePoint now);
@@ -111,12 +110,11 @@ class KernelGrants {
   // The name was found to be correct, and stays so until `valid_until`, which may be in the past.
   void RecordCorrectName(const NameVersion& version, TimePoint valid_until);
   void RecordOutdatedName(const NameVersion& version, TimePoint now);
-  NameState GetNameState(const NameVersion& version, TimePoint now);
+  NameState GetNameState(const NameVersion& version, TimePoint now) const;
   // Returns the inode that the kernel may find for `key` without a request, or 0.
-  InodeId FindUsableInode(const EntryKey& key, TimePoint now);
-  // True while a reply is unconfirmed, so that no timeout ends the name. With `needs_revalidation`,
-  // only a reply counts that can be applied without the directory's lock.
-  bool HasUnconfirmedReply(const NameVersion& version, bool needs_revalidation);
+  InodeId FindUsableInode(const EntryKey& key, TimePoint now) const;
+  // True while a reply is unconfirmed, so that no timeout ends the name.
+  bool HasUnconfirmedReply(const NameVersion& version) const;
   // True while an unapplied reply can create a node with revoked attributes in `directory`.
   bool HasLateNodes(KernelNodeId directory) const;
 
@@ -154,8 +152,9 @@ class KernelGrants {
     TimePoint check_time = kNoDeadline;
   };
 
-  Name* FindName(const EntryKey& key);
-  Name* FindName(const NameVersion& version);
+  const Name* FindName(const EntryKey& key) const;
+  const Name* FindName(const NameVersion& version) const;
+  Name* FindMutableName(const auto& key) { return const_cast<Name*>(FindName(key)); }
   void InsertName(const EntryKey& key, Name name, TimePoint now);
   static TimePoint GetNameLimit(Node& directory, TimePoint now);
   void NotifyName(const EntryKey& key, Name& name, bool is_outdated, TimePoint now);
@@ -170,8 +169,6 @@ class KernelGrants {
   absl::btree_set<KernelNodeId> late_nodes_;
   absl::flat_hash_map<pid_t, std::weak_ptr<SentReply>> last_replies_;
   absl::flat_hash_map<KernelNodeId, std::weak_ptr<SentReply>> locked_replies_;
-  // Stands for the replies to thread 0, which no request confirms.
-  const std::shared_ptr<SentReply> anonymous_reply_ = std::make_shared<SentReply>();
   uint64_t last_serial_ = 0;
   Actions actions_;
 };

@@ -23,7 +23,6 @@ void KernelLinks::AddEntry(const EntryKey& key, KernelNodeId node) {
 }
 
 void KernelLinks::RecordLookup(pid_t thread, const EntryKey& key, KernelNodeId node) {
-  if (thread == 0) return;
   for (const KernelNodeId other_node : ListNodes(key)) {
     if (other_node == node) continue;
     std::vector<pid_t>& threads = excluded_threads_[{other_node, HashKey(key)}];
@@ -68,12 +67,7 @@ void KernelLinks::MoveEntry(const EntryKey& source, const EntryKey& target, bool
   for (const KernelNodeId node : replaced) AddEntry(source, node);
 }
 
-void KernelLinks::ForgetNode(KernelNodeId node, bool is_last) {
-  const auto bound = count_bounds_.find(node);
-  if (bound != count_bounds_.end() && (is_last || bound->second.is_assigned)) {
-    count_bounds_.erase(bound);
-  }
-  if (!is_last) return;
+void KernelLinks::ForgetNode(KernelNodeId node) {
   removals_.erase(node);
   nameless_nodes_.erase(node);
   for (auto entry = entries_by_node_.lower_bound({node, 0});
@@ -110,27 +104,6 @@ KernelLinks::RemovalState KernelLinks::GetRemovalState(KernelNodeId node) {
   const bool is_running =
       std::ranges::any_of(removals, [](const auto& item) { return !item->reply; });
   return is_running ? RemovalState::kRunning : RemovalState::kAnswered;
-}
-
-void KernelLinks::RecordLinkCount(KernelNodeId node, uint32_t link_count, ReplyKind kind) {
-  if (kind != ReplyKind::kOther && link_count > 1) {
-    count_bounds_[node] = {link_count, kind == ReplyKind::kAssigning};
-    return;
-  }
-  const bool precedes_decrement =
-      link_count > 1 && GetRemovalState(node) == RemovalState::kAnswered;
-  LowerCountBound(node, precedes_decrement ? link_count - 1 : link_count);
-}
-
-void KernelLinks::RecordDecrement(KernelNodeId node) {
-  if (HasSecondLink(node)) LowerCountBound(node, count_bounds_.at(node).min_count - 1);
-}
-
-void KernelLinks::LowerCountBound(KernelNodeId node, uint32_t link_count) {
-  const auto bound = count_bounds_.find(node);
-  if (bound == count_bounds_.end()) return;
-  bound->second.min_count = std::min(bound->second.min_count, link_count);
-  if (link_count <= 1) count_bounds_.erase(bound);
 }
 
 }  // namespace hivefs

@@ -17,8 +17,9 @@ class KernelNameCache {
   virtual Task<> RevokeGroup(InodeId group) = 0;
   // The kernel opens a FIFO, a device or an O_PATH descriptor without a request.
   virtual bool MayBeOpenWithoutHandle(InodeId inode) const = 0;
-  // Precedes that for `orphans`, so that the mount's own entries keep none of their nodes.
-  virtual Task<> RemoveOwnEntries(std::vector<InodeId> orphans) = 0;
+  // Removes the unused entries of `orphans` from the kernel, so that MayBeOpenWithoutHandle is true
+  // only for those in use.
+  virtual Task<> PruneOrphans(std::vector<InodeId> orphans) = 0;
 };
 
 }  // namespace hivefs

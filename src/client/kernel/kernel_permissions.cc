@@ -55,7 +55,6 @@ void KernelPermissions::RecordReply(KernelNodeId node, const Attributes& attribu
   ++state.version;
   state.current_thread = 0;
   state.is_installed = false;
-  refused_threads_.erase(node);
 }
 
 uint8_t KernelPermissions::RecordChangeReply(KernelNodeId node, const Attributes& attributes,
@@ -119,7 +118,7 @@ bool KernelPermissions::MayHaveSeenOtherPermissions(KernelNodeId directory, pid_
   // The next holder's GETATTR installs `current`, which must not restart that call again.
   if (found->second.permissions != GetModeAndOwners(current)) RecordReply(directory, current);
   const std::optional<pid_t> current_thread = std::exchange(found->second.current_thread, {});
-  return current_thread && (thread == 0 || thread != *current_thread);
+  return current_thread && thread != *current_thread;
 }
 
 void KernelPermissions::RecordAclChange(KernelNodeId node) {
@@ -145,11 +144,9 @@ void KernelPermissions::ConfirmVersion(KernelNodeId node, uint32_t version) {
   const auto found = nodes_.find(node);
   if (found == nodes_.end() || found->second.version != version) return;
   found->second.is_installed = true;
-  refused_threads_.erase(node);
 }
 
 void KernelPermissions::ForgetNode(KernelNodeId node, bool is_last) {
-  refused_threads_.erase(node);
   RemoveMarker(node);
   if (is_last) {
     former_owners_.erase(node);
@@ -175,13 +172,6 @@ void KernelPermissions::RemoveAppliedChanges(KernelNodeId node, const SentReply*
     return is_applied;
   });
   if (changes.empty()) changes_.erase(found);
-}
-
-KernelPermissions::Verdict KernelPermissions::AdmitUnverifiedRequest(KernelNodeId node,
-                                                                     pid_t thread) {
-  const auto [threads, is_first] = refused_threads_.try_emplace(node);
-  if (thread != 0 && !threads->second.insert(thread).second) return Verdict::kAnswer;
-  return is_first ? Verdict::kInvalidateAndRefuse : Verdict::kRefuse;
 }
 
 }  // namespace hivefs

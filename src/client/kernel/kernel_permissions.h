@@ -81,12 +81,6 @@ class KernelPermissions {
   // The later checks of `thread` see the last reply about `node`.
   void RecordCheckingThread(KernelNodeId node, pid_t thread);
 
-  // For a node that the mount cannot verify. A GETATTR that starts after an invalidation installs
-  // the permissions itself, since only later replies can overtake it. The repetition of a refused
-  // call is known to start that late.
-  enum class Verdict : uint8_t { kInvalidateAndRefuse, kRefuse, kAnswer };
-  Verdict AdmitUnverifiedRequest(KernelNodeId node, pid_t thread);
-
  private:
   using ModeAndOwners = std::array<uint32_t, 3>;
 
@@ -109,7 +103,6 @@ class KernelPermissions {
 
   absl::flat_hash_map<KernelNodeId, Node> nodes_;
   absl::flat_hash_map<KernelNodeId, std::vector<Change>> changes_;  // Oldest first.
-  absl::flat_hash_map<KernelNodeId, std::set<pid_t>> refused_threads_;
   absl::flat_hash_map<KernelNodeId, std::set<uint32_t>> former_owners_;
   // For each former owner, the directory whose lock has had a holder since the change, or 0.
   absl::flat_hash_map<KernelNodeId, std::map<uint32_t, KernelNodeId>> former_removers_;

@@ -51,6 +51,7 @@ class FileCoherence final : public KernelFileCache {
   bool MayHaveQueuedRequest(TimePoint time) const override { return backlog_time_ <= time; }
   void RecordEmptyQueue() { backlog_time_ = kNoDeadline; }
   bool HasWriter(KernelNodeId id);
+  bool IsOpen(KernelNodeId id) const { return open_nodes_.contains(id); }
   auto ListOpenNodes() const { return std::views::keys(open_nodes_); }
 
   // For each request, before its handler.

@@ -40,11 +40,11 @@ Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
   const InodeId inode = nodes.GetInode(node);
   Attributes attributes = HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(inode));
   if (nodes.IsRetired(node)) co_return Status::FromErrno(ENOENT);
-  request.context().names.RecordOwnEntry(node, entry_name);
+  request.context().names.reserved_directory.RecordEntry(node, entry_name);
   if (lowers_size) {
     if (const auto size = request.context().files.GetLoweredSize(node)) {
       attributes.size = *size;
-      request.context().names.PrepareOwnEntry(request.GetHeader(), node, attributes);
+      request.name_reply().PrepareOwnEntry(node, attributes);
       const fuse_entry_param entry{
           .ino = request.filesystem().GetNodeTable().AddLookup(inode).value,
           .attr = ConvertToStat({inode, attributes})};
@@ -61,12 +61,13 @@ Task<Status> HandleOwnGetAttributes(FuseRequest& request) {
   }
   FileCoherence& files = request.context().files;
   const KernelNodeId node = request.node();
-  if (request.context().names.IsRaisingLinkCount(node)) co_await files.DetermineSize(node);
+  if (request.context().names.links.IsRaisingLinkCount(node)) co_await files.DetermineSize(node);
   Attributes attributes =
       HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
   const std::optional<uint64_t> kernel_size = files.GetKnownSize(node);
   // An update of the size may need the inode lock, which the caller of the removal holds.
-  if (kernel_size && request.context().names.IsRaisingLinkCount(node) && !files.HasWriter(node)) {
+  if (kernel_size && request.context().names.links.IsRaisingLinkCount(node) &&
+      !files.HasWriter(node)) {
     attributes.size = *kernel_size;
   } else {
     files.PrepareAttributeReply(node, attributes, /*is_entry=*/false);

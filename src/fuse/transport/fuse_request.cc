@@ -52,10 +52,10 @@ FuseRequest::FuseRequest(FuseContext& context, fuse_req_t request, KernelNodeId 
       request_(request),
       node_(node),
       inode_(context.filesystem.GetNodeTable().GetInode(node)),
-      extras_(std::move(extras)) {
+      extras_(std::move(extras)),
+      thread_id_(fuse_req_ctx(request)->pid) {
   const fuse_ctx& process = *fuse_req_ctx(request);
   caller_ = {.uid = process.uid, .gid = process.gid, .umask = process.umask};
-  thread_id_ = process.pid;
 }
 
 FuseRequest::~FuseRequest() {
@@ -96,21 +96,21 @@ void FuseRequest::ReplyErrno(int error_number) {
   fuse_reply_err(BeginReply(error_number), error_number);
 }
 
-fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) const {
+fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) {
   AttributeReply& target = entry.target;
   KernelNodeId node;
   if (target.inode && !IsAnswered()) {
-    node = context_.names.AddLookup(GetHeader(), entry);
+    node = name_reply_.AddLookup(entry);
     target.is_discarded =
         !context_.files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
   }
   return GrantTimeouts(node, entry);
 }
 
-fuse_entry_param FuseRequest::GrantTimeouts(KernelNodeId node, const EntryReply& entry) const {
+fuse_entry_param FuseRequest::GrantTimeouts(KernelNodeId node, const EntryReply& entry) {
   fuse_entry_param parameters{.ino = node.value, .attr = ConvertToStat(entry.target)};
   if (IsAnswered()) return parameters;
-  const NameCoherence::Grant grant = context_.names.GrantEntry(GetHeader(), node, entry);
+  const NameReply::Grant grant = name_reply_.GrantEntry(node, entry);
   parameters.attr.st_nlink = grant.link_count;
   parameters.attr.st_blksize = GetBlockSize(parameters.attr.st_mode, grant.marker);
   // A store to a mapping can fill a hole at any time, and tar takes 0 blocks for a file of zeros.

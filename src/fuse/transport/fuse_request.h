@@ -7,10 +7,9 @@
 #include <vector>
 
 #include "client/filesystem.h"
-#include "fuse/coherence/create_retry.h"
 #include "fuse/coherence/file_coherence.h"
-#include "fuse/coherence/name_coherence.h"
 #include "fuse/coherence/page_prefetcher.h"
+#include "fuse/names/name_reply.h"
 #include "fuse/transport/fuse_device.h"
 #include "fuse/transport/handle_users.h"
 #include "fuse/transport/write_intake.h"
@@ -23,7 +22,6 @@ struct FuseContext {
   FuseDevice& device;
   Filesystem& filesystem;
   NameCoherence& names;
-  CreateRetryHandler& create_retries;
   WriteIntake& write_intake;
   PagePrefetcher& page_prefetcher;
   FileCoherence& files;
@@ -63,15 +61,13 @@ class FuseRequest {
   KernelNodeId node() const { return node_; }
   InodeId inode() const { return inode_; }
   pid_t thread_id() const { return thread_id_; }
+  uint32_t uid() const { return caller_.uid; }
   TimePoint arrival_time() const { return arrival_time_; }
   FuseRequestExtras& extras() { return extras_; }
   Caller GetCaller();
   // Unset for root, and unless the request changes names.
   std::optional<PermissionCheck>& permission_check() { return caller_.permission_check; }
-  NameCoherence::Request GetHeader() const {
-    return {extras_.opcode, thread_id_, node_, lookup_purpose_};
-  }
-  void SetLookupPurpose(LookupPurpose purpose) { lookup_purpose_ = purpose; }
+  NameReply& name_reply() { return name_reply_; }
   FileCoherence::Call GetCall(FileHandleId handle = {}) {
     return {node_, handle, thread_id_, &on_error_reply_};
   }
@@ -92,7 +88,7 @@ class FuseRequest {
   }
   void ReplyErrno(int error_number);
   // Converts an entry of this request's reply, which the caller sends at once.
-  fuse_entry_param GrantEntry(EntryReply entry) const;
+  fuse_entry_param GrantEntry(EntryReply entry);
   Status ReplyEntry(const Result<EntryReply>& entry);
   Status ReplyAttributes(const Result<AttributeReply>& attributes);
   // Large data is copied to the kernel on a worker.
@@ -101,7 +97,7 @@ class FuseRequest {
  private:
   // Marks the request as answered, records its metrics, and returns its libfuse handle.
   fuse_req_t BeginReply(int error_number);
-  fuse_entry_param GrantTimeouts(KernelNodeId node, const EntryReply& entry) const;
+  fuse_entry_param GrantTimeouts(KernelNodeId node, const EntryReply& entry);
 
   FuseContext& context_;
   fuse_req_t request_;
@@ -110,7 +106,7 @@ class FuseRequest {
   FuseRequestExtras extras_;
   Caller caller_;
   pid_t thread_id_;
-  LookupPurpose lookup_purpose_ = LookupPurpose::kUnknown;
+  NameReply name_reply_{context_.names, {extras_.opcode, thread_id_, node_}};
   std::function<void()> on_error_reply_;
   const TimePoint arrival_time_ = GetTime();
   absl::InlinedVector<FileHandleId, 2> handles_;

@@ -29,10 +29,9 @@ Attributes GetCachedAttributes(const Inode& inode) {
   return attributes;
 }
 
-// Directories have no handles, so that the seeds also cover a mount that must use paths.
 std::shared_ptr<Inode> OpenByHandle(Kernel& kernel, KernelNodeId node) {
   const auto found = kernel.inodes.find(node.value);
-  if (found == kernel.inodes.end() || S_ISDIR(found->second->attributes.mode)) return nullptr;
+  if (found == kernel.inodes.end()) return nullptr;
   return found->second->shared_from_this();
 }
 
@@ -96,12 +95,10 @@ Future<NodeAccess::PathTarget> SimulatedNodeAccess::RefreshPath(const NodePath& 
   });
 }
 
-// It fails for half of the directories, as it does without their handles.
 Future<InodeId> SimulatedNodeAccess::GetParent(KernelNodeId directory) {
   return RunThread([directory](const Process& process) -> Task<InodeId> {
     const auto found = process.kernel.inodes.find(directory.value);
-    if (found == process.kernel.inodes.end() || std::popcount(directory.value) % 2 == 0)
-      co_return InodeId{};
+    if (found == process.kernel.inodes.end()) co_return InodeId{};
     const auto alias = found->second->directory_alias.lock();
     const InodeId parent{alias && alias->parent ? alias->parent->inode->attributes.ino : 0};
     co_await process.kernel.scheduler.AllowPreemption();
@@ -110,7 +107,14 @@ Future<InodeId> SimulatedNodeAccess::GetParent(KernelNodeId directory) {
 }
 
 Future<> SimulatedNodeAccess::LockPath(const NodePath& path) {
-  return RunThread(std::bind_front(RemoveXattr, "/" + path.text, kProbeXattrName));
+  return RunThread([path](const Process& process) -> Task<Unit> {
+    const std::shared_ptr<Inode> inode = OpenByHandle(process.kernel, path.node);
+    if (!inode) co_return co_await RemoveXattr("/" + path.text, kProbeXattrName, process);
+    const Semaphore::Permit lock = co_await inode->lock.Acquire(kExclusiveLock);
+    std::ignore =
+        co_await CallMount(process, FUSE_REMOVEXATTR, *inode, std::string(kProbeXattrName) + '\0');
+    co_return Unit{};
+  });
 }
 
 Future<NodeAccess::PageState> SimulatedNodeAccess::EvictPage(KernelNodeId node, FileRange page,

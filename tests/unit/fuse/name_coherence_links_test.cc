@@ -1,10 +1,17 @@
 #include <linux/fuse.h>
 
-#include "fuse/coherence/name_coherence.h"
+#include "fuse/names/name_reply.h"
 #include "unit/client/open_file_fixture.h"
 
 namespace hivefs {
 namespace {
+
+// Shows a link count of 2 for each node.
+struct LinkedNodeAccess final : NodeAccess {
+  Future<PathTarget> RefreshPath(const NodePath& path) override {
+    return MakeReadyFuture(PathTarget{InodeId{path.node.value}, {.link_count = 2}});
+  }
+};
 
 // Sends no request, and counts the calls of InvalidateAttributes.
 class InvalidationCountingDevice final : public FuseDevice {
@@ -21,7 +28,9 @@ class InvalidationCountingDevice final : public FuseDevice {
   Future<int> SendNotifications(std::vector<FuseNotification> /*notifications*/) override {
     return MakeReadyFuture(0);
   }
+  NodeAccess& GetNodeAccess() override { return access; }
 
+  LinkedNodeAccess access;
   int invalidation_count = 0;
 };
 
@@ -35,25 +44,26 @@ TEST_F(NameCoherenceLinksTest, NoReplyInstallsALinkCountOfOneDuringARemoval) {
     const InodeId inode = HIVEFS_CO_TRY(co_await mount.ResolvePath("/kept")).inode;
     const EntryReply link = HIVEFS_CO_TRY(co_await filesystem.Link(inode, kRootInode, "removed"));
     InvalidationCountingDevice device;
-    NameCoherence names(
-        filesystem, device, [](KernelNodeId) { return 0; }, [](KernelNodeId) { return false; });
+    NameCoherence names(filesystem, device, {.is_open_file = [](KernelNodeId) { return false; }});
     const KernelNodeId root{kRootInode.value};
     constexpr pid_t kRemovingThread = 1;
     constexpr pid_t kOtherThread = 2;
-    const KernelNodeId node = names.AddLookup({FUSE_LOOKUP, kRemovingThread, root}, link);
-    names.GrantEntry({FUSE_LOOKUP, kRemovingThread, root}, node, link);
+    NameReply lookup(names, {FUSE_LOOKUP, kRemovingThread, root});
+    const KernelNodeId node = lookup.AddLookup(link);
+    lookup.GrantEntry(node, link);
 
     const auto remove_name = [&](InodeId) { return filesystem.Unlink(kRootInode, "removed"); };
-    HIVEFS_CO_TRY(co_await names.RemoveLink({FUSE_UNLINK, kRemovingThread, root}, {root, "removed"},
-                                            std::make_shared<InterruptState>(), remove_name));
+    HIVEFS_CO_TRY(co_await names.links.RemoveLink({FUSE_UNLINK, kRemovingThread, root},
+                                                  {root, "removed"},
+                                                  std::make_shared<InterruptState>(), remove_name));
 
     // No later request of kRemovingThread has confirmed the kernel's decrement.
     const EntryReply kept = HIVEFS_CO_TRY(co_await filesystem.Lookup(kRootInode, "kept"));
     EXPECT_EQ(kept.target.attributes.link_count, 1U);
     device.invalidation_count = 0;
-    names.GrantEntry({FUSE_GETATTR, kOtherThread, node}, node, {.target = kept.target});
+    NameReply(names, {FUSE_GETATTR, kOtherThread, node}).GrantEntry(node, {.target = kept.target});
     EXPECT_EQ(device.invalidation_count, 1);
-    names.GrantEntry({FUSE_LOOKUP, kOtherThread, root}, node, kept);
+    NameReply(names, {FUSE_LOOKUP, kOtherThread, root}).GrantEntry(node, kept);
     EXPECT_EQ(device.invalidation_count, 2);
     co_return Status();
   });

@@ -1,6 +1,6 @@
 #include <linux/fuse.h>
 
-#include "fuse/coherence/name_coherence.h"
+#include "fuse/names/name_reply.h"
 #include "unit/client/open_file_fixture.h"
 
 namespace hivefs {
@@ -39,23 +39,26 @@ class NameCoherenceWalksTest : public OpenFileFixture<SimulationTest> {
     RunOnHost(0, [&](SimulatedMount& mount) -> Task<Status> {
       Filesystem& filesystem = mount.filesystem();
       LockedDirectoryDevice device;
-      NameCoherence names(
-          filesystem, device, [](KernelNodeId) { return 1; }, [](KernelNodeId) { return false; });
+      NameCoherence names(filesystem, device,
+                          {.count_requests = [](KernelNodeId) { return 1; },
+                           .is_open_file = [](KernelNodeId) { return false; }});
       const KernelNodeId root{kRootInode.value};
       // Its thread never confirms the reply, so no timeout ends the name.
-      const NameCoherence::Request lookup{FUSE_LOOKUP, /*thread=*/1, root};
+      NameReply lookup(names, {FUSE_LOOKUP, /*thread=*/1, root});
       const EntryReply entry = HIVEFS_CO_TRY(co_await filesystem.Lookup(kRootInode, "removed"));
-      names.GrantEntry(lookup, names.AddLookup(lookup, entry), entry);
+      lookup.GrantEntry(lookup.AddLookup(entry), entry);
       HIVEFS_CO_TRY(co_await filesystem.Unlink(kRootInode, "removed"));
       co_await names.RevokeGroup(kRootInode);
 
       TaskScope scope;
       scope.Spawn([&]() -> Task<> {
         const auto run_call = [&]() -> Task<> { co_await SleepFor(call_duration); };
-        for (int index = 0; index < call_count; ++index) co_await names.TrackHiveCall(run_call());
+        for (int index = 0; index < call_count; ++index)
+          co_await names.walks.TrackHiveCall(run_call());
       });
       const TimePoint start_time = GetTime();
-      const Status status = co_await names.RemoveOutdatedNames({FUSE_GETATTR, /*thread=*/2, root});
+      const Status status =
+          co_await names.walks.RemoveOutdatedNames({FUSE_GETATTR, /*thread=*/2, root});
       EXPECT_EQ(status.ToErrno(), ESTALE);
       delay = GetTime() - start_time;
       co_return Status();

@@ -153,8 +153,6 @@ TEST_F(KernelGrantsTest, UnconfirmedRevalidationIsRenewableUntilItsThreadExits) 
   EXPECT_TRUE(ListUnverifiedNames().empty());
 }
 
-TEST_F(KernelGrantsTest, CallerWithoutAThreadIdGetsNoName) { EXPECT_EQ(GrantName(0), 0s); }
-
 TEST_F(KernelGrantsTest, NamesAreShorterAfterARemoteChange) {
   grants_.RecordRemoteChange(kDirectory, now_);
   AdvanceTime(5s);

@@ -14,7 +14,7 @@ TEST(KernelLinksTest, EntryKeepsEachNodeUntilItIsForgotten) {
   links.AddEntry({kParent, "name"}, kFirst);
   links.AddEntry({kParent, "name"}, kSecond);
   EXPECT_EQ(links.ListNodes({kParent, "name"}), (std::vector{kFirst, kSecond}));
-  links.ForgetNode(kFirst, /*is_last=*/true);
+  links.ForgetNode(kFirst);
   EXPECT_EQ(links.ListNodes({kParent, "name"}), std::vector{kSecond});
 }
 
@@ -26,28 +26,6 @@ TEST(KernelLinksTest, LookupExcludesOtherNodesOnlyForItsThread) {
   EXPECT_EQ(links.ListNodes({kParent, "name"}, 8), std::vector{kFirst});
   links.AddEntry({kParent, "name"}, kFirst);
   EXPECT_EQ(links.ListNodes({kParent, "name"}, 7), std::vector{kFirst});
-}
-
-TEST(KernelLinksTest, LookupWithoutAThreadIdExcludesNoNode) {
-  KernelLinks links;
-  links.AddEntry({kParent, "name"}, kFirst);
-  links.RecordLookup(0, {kParent, "name"}, {});
-  EXPECT_EQ(links.ListNodes({kParent, "name"}, 0), std::vector{kFirst});
-}
-
-TEST(KernelLinksTest, DiscardableReplyProvesNoSecondLink) {
-  using enum KernelLinks::ReplyKind;
-  KernelLinks links;
-  links.RecordLinkCount(kFirst, 1, kCreating);
-  links.RecordLinkCount(kFirst, 2, kOther);
-  EXPECT_FALSE(links.HasSecondLink(kFirst));
-  links.RecordLinkCount(kFirst, 3, kAssigning);
-  links.RecordDecrement(kFirst);
-  EXPECT_TRUE(links.HasSecondLink(kFirst));
-  // The kernel can apply this reply before that decrement.
-  links.AddRemoval(kFirst, std::make_shared<KernelLinks::Removal>(std::make_shared<SentReply>()));
-  links.RecordLinkCount(kFirst, 2, kOther);
-  EXPECT_FALSE(links.HasSecondLink(kFirst));
 }
 
 TEST(KernelLinksTest, NodesFollowARename) {

@@ -91,14 +91,5 @@ TEST_F(KernelPermissionsTest, CreationConflictsOnlyWithALookupInAnotherDirectory
   }
 }
 
-TEST_F(KernelPermissionsTest, OnlyARepeatedCallIsAnsweredWithoutVerification) {
-  using enum KernelPermissions::Verdict;
-  EXPECT_EQ(permissions_.AdmitUnverifiedRequest(kNode, 7), kInvalidateAndRefuse);
-  for (const pid_t thread : {8, 0, 0}) {
-    EXPECT_EQ(permissions_.AdmitUnverifiedRequest(kNode, thread), kRefuse);
-  }
-  EXPECT_EQ(permissions_.AdmitUnverifiedRequest(kNode, 7), kAnswer);
-}
-
 }  // namespace
 }  // namespace hivefs

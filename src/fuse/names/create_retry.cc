@@ -1,4 +1,4 @@
-#include "fuse/coherence/create_retry.h"
+#include "fuse/names/create_retry.h"
 
 #include <cerrno>
 
@@ -55,8 +55,7 @@ Task<Result<CreateReply>> CreateRetryHandler::Create(pid_t thread_id, Caller cal
 void CreateRetryHandler::RecordExistingFile(pid_t thread_id, ExistingFile file) {
   std::erase_if(existing_files_,
                 [&](const auto& item) { return item.second.time + kRetryLifetime < file.time; });
-  // Threads outside this PID namespace all have id 0.
-  if (thread_id != 0) existing_files_[thread_id] = std::move(file);
+  existing_files_[thread_id] = std::move(file);
 }
 
 }  // namespace hivefs

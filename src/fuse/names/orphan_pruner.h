@@ -1,0 +1,44 @@
+#pragma once
+
+#include "client/kernel/kernel_links.h"
+#include "client/kernel/kernel_permissions.h"
+#include "fuse/names/reserved_directory.h"
+
+namespace hivefs {
+
+// The kernel opens an O_PATH descriptor without a request, so only a FORGET proves that a removed
+// inode is unused. This class removes the cached entries that would delay that FORGET.
+class OrphanPruner {
+ public:
+  OrphanPruner(Filesystem& filesystem, KernelChannel& kernel, const KernelPermissions& permissions,
+               KernelLinks& links, ReservedDirectory& reserved_directory,
+               std::function<bool(KernelNodeId)> is_open_file)
+      : filesystem_(filesystem),
+        kernel_(kernel),
+        permissions_(permissions),
+        links_(links),
+        reserved_directory_(reserved_directory),
+        is_open_file_(std::move(is_open_file)) {}
+
+  // These implement the methods of KernelNameCache.
+  Task<> PruneOrphans(std::vector<InodeId> orphans);
+  bool MayBeOpenWithoutHandle(InodeId inode) const;
+
+ private:
+  // Makes the kernel forget each regular file of `orphans`, unless a descriptor or a mount uses it.
+  Task<> PruneEntries(const std::vector<InodeId>& orphans);
+  // An inotify watch also keeps a node, until an entry is pruned while its link count is 0.
+  Task<> EndWatches(std::vector<KernelNodeId> nodes);
+
+  Filesystem& filesystem_;
+  KernelChannel& kernel_;
+  const KernelPermissions& permissions_;
+  KernelLinks& links_;
+  ReservedDirectory& reserved_directory_;
+  const NodeTable& nodes_ = filesystem_.GetNodeTable();
+  const std::function<bool(KernelNodeId)> is_open_file_;
+  bool is_ending_watches_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace hivefs
