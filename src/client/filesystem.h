@@ -106,9 +106,8 @@ class Filesystem {
   // ESTALE, so that the kernel looks the name up again and checks the permissions.
   Task<Result<CreateReply>> Create(Caller caller, InodeId parent, std::string name, uint32_t mode,
                                    int flags);
-  // With O_TRUNC, `prepare_truncation` follows a writable handle's wait for the ownership.
   Task<Result<OpenReply>> Open(Caller caller, InodeId inode, int flags,
-                               std::function<Task<>()> prepare_truncation = {});
+                               TruncationQuery will_truncate = {});
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Result<BufferList>> Read(FileHandleId handle, uint64_t offset, size_t length);
   Result<FileState> GetFileState(InodeId inode);

@@ -31,6 +31,11 @@ Task<Result<AttributeReply>> Filesystem::SetAttributes(Caller caller, InodeId in
   HostComponents& host = BeginOperation();
   if (change.handle) HIVEFS_CO_TRY(host.GetUsableFile(change.handle));
   const HostInodePointer target = HIVEFS_CO_TRY(co_await host.reader.GetInode(inode));
+  if (!change.handle && change.size == 0U) {
+    if (HIVEFS_CO_TRY(co_await host.handles.IsEmptyUnderOtherOwner(target))) {
+      co_return host.reader.MakeAttributeReply(*target);
+    }
+  }
   // The truncation that reverts a failed write is valid only during the current ownership.
   std::optional<OwnershipPin> pin;
   if (change.handle && target->AcceptsRecords()) pin.emplace(*target);

@@ -7,14 +7,13 @@
 namespace hivefs {
 
 Task<Result<OpenReply>> Filesystem::Open(Caller caller, InodeId inode, int flags,
-                                         std::function<Task<>()> prepare_truncation) {
+                                         TruncationQuery will_truncate) {
   if ((flags & O_ACCMODE) == O_RDONLY) {
     PrefetchSiblingFiles(host_->context, inode);
     host_->tree_prefetcher.RecordOpen(inode);
   }
   return BeginOperation().handles.Open(std::move(caller), inode, flags,
-                                       host_->context.options.write_wait,
-                                       std::move(prepare_truncation));
+                                       host_->context.options.write_wait, std::move(will_truncate));
 }
 
 Task<Result<BufferList>> Filesystem::Read(FileHandleId handle, uint64_t offset, size_t length) {

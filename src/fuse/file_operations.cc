@@ -49,7 +49,6 @@ fuse_file_info BuildFileInfo(const OpenReply& reply) {
   fuse_file_info info{};
   info.fh = reply.handle.value;
   info.keep_cache = 1;
-  info.noflush = reply.skips_flush ? 1 : 0;
   info.direct_io = reply.direct_io ? 1 : 0;
   return info;
 }
@@ -64,18 +63,15 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
   if (filesystem.GetNodeTable().IsRetired(request.node())) co_return Status::FromErrno(ESTALE);
   const int flags = file.info.flags;
-  if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY)
+  if ((flags & O_ACCMODE) != O_RDONLY)
     HIVEFS_CO_TRY(co_await RecordCheckedNode(request, request.node()));
-  FileCoherence::TruncatingOpen truncating_open;
-  const auto prepare_truncation = [&] {
-    return request.context().files.PrepareTruncatingOpen(request.node(), truncating_open);
+  const auto will_truncate = [&request] {
+    return request.context().device.GetNodeAccess().IsInTruncatingOpen(request.thread_id());
   };
   OpenReply reply = HIVEFS_CO_TRY(
-      co_await filesystem.Open(request.GetCaller(), request.inode(), flags, prepare_truncation));
-  request.context().files.FinishTruncatingOpen(request.node(), truncating_open);
-  Status status = co_await request.context().files.AddOpenedHandle(request.node(), reply, flags,
-                                                                   request.thread_id());
-  if (status.ok() && (flags & O_TRUNC) != 0) status = co_await RemovePrivileges(request);
+      co_await filesystem.Open(request.GetCaller(), request.inode(), flags, will_truncate));
+  const Status status = co_await request.context().files.AddOpenedHandle(
+      request.node(), reply, flags, request.thread_id());
   const fuse_file_info info = BuildFileInfo(reply);
   if (!status.ok() || !request.SendReply(fuse_reply_open, &info)) {
     co_await ReleaseHandle(request.context(), request.node(), reply.handle);

@@ -13,11 +13,12 @@ namespace hivefs {
 namespace {
 
 // Absent on purpose: the writeback cache ignores sizes that other hosts set, and automatic data
-// invalidation misses changes that keep the size and the modify time.
-constexpr unsigned kCapabilities =
-    FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
-    FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK | FUSE_CAP_READDIRPLUS |
-    FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS;
+// invalidation misses changes that keep the size and the modify time. With atomic O_TRUNC, the
+// kernel would drop the pages without the inode lock, and with them the stores of other threads.
+constexpr unsigned kCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_LOCKS |
+                                   FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK |
+                                   FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |
+                                   FUSE_CAP_CACHE_SYMLINKS;
 constexpr uint32_t kAddedFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2 | FUSE_SETXATTR_EXT;
 
 // Non-zero only while this thread processes an INIT message.

@@ -46,27 +46,31 @@ def is_synced_after_gc(cluster, descriptor):
     return True
 
 
-def test_an_unaligned_copy_needs_no_space(start_cluster):
+@pytest.mark.parametrize(("access_mode", "offset"), [(os.O_WRONLY, 100), (os.O_RDWR, 4096)])
+def test_a_copy_that_shares_no_page_with_a_mapping_needs_no_space(
+    start_cluster, access_mode, offset
+):
     cluster = start_cluster(hosts=1, node_capacity="128MiB", journal_size="8MiB")
     mount = cluster.get_mount(0)
     content = generate_bytes(200_001, seed=1)
     write_file(mount / "source", content)
     with (
         open_descriptor(mount / "source", os.O_RDONLY) as source,
-        open_descriptor(mount / "copy", os.O_RDWR | os.O_CREAT) as destination,
+        open_descriptor(mount / "copy", access_mode | os.O_CREAT) as destination,
     ):
         cluster.drain(0)
         with expect_errno(errno.ENOSPC):
             write_file(mount / "filler", generate_blocks(512 * MIB))
-        assert os.copy_file_range(source, destination, MIB, 0, 100) == len(content)
-        assert os.pread(destination, MIB, 100) == content
+        assert os.copy_file_range(source, destination, MIB, 0, offset) == len(content)
+        assert (mount / "copy").read_bytes() == bytes(offset) + content
         # The journal may be too full for the copy's record, which the close has to sync.
         (mount / "filler").unlink()
         wait_until(lambda: is_synced_after_gc(cluster, destination), timeout=60)
 
 
-def test_an_interrupted_large_copy_reports_what_it_has_copied(mounts):
-    assert count_misreported_copies(mounts[0], 4 * MIB) == 0
+@pytest.mark.parametrize("size", [500_000, 4 * MIB])
+def test_an_interrupted_copy_reports_what_it_has_copied(mounts, size):
+    assert count_misreported_copies(mounts[0], size) == 0
 
 
 def test_write_after_an_interrupted_copy_of_the_same_bytes_takes_effect(mounts):

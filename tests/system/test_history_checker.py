@@ -68,6 +68,18 @@ def build_partial_write(error):
     yield from (make_fault("power_cut", 0, 1), make_read(0, 2, "first page"))
 
 
+@plant_violation("durability", "ENOTCONN", None)
+def build_prefix_of_copy(error):
+    yield make_write(0, 0, "whole", error=error, details={"prefix_values": ["first", "second"]})
+    yield from (make_fault("power_cut", 0, 1), make_read(0, 2, "second"))
+
+
+@plant_violation("integrity", "ENOTCONN", "ENOSPC")
+def build_prefix_of_refused_copy(error):
+    yield make_write(0, 0, "whole", error=error, details={"prefix_values": ["first", "second"]})
+    yield from (make_fault("power_cut", 0, 1), make_read(0, 2, "first"))
+
+
 @plant_violation("killed callers", 2.05, 1)
 def build_late_truncation(exit_time):
     yield from (make_fault("partition", 0, 4), make_call("kill_job", 0, 0.5, end=exit_time))

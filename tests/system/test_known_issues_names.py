@@ -72,16 +72,8 @@ def test_a_former_owner_gets_eperm_through_a_descriptor(mounts):
             os.seteuid(0)
 
 
-@pytest.mark.xfail(reason="the request looks like one with RWF_APPEND", strict=False)
-def test_a_write_at_the_previous_size_gets_no_eintr(mounts):
-    with open_yielding_descriptor(mounts[0] / "file") as descriptor:
-        (mounts[1] / "file").write_bytes(b"remote")
-        # Python itself would repeat the call.
-        assert ctypes.CDLL(None).write(descriptor, b"local", 5) == 5
-
-
 @pytest.mark.xfail(reason="the request looks like the rollback of a failed write", strict=False)
-def test_an_ftruncate_to_the_previous_size_gets_no_eintr(mounts):
+def test_an_ftruncate_of_a_direct_descriptor_to_the_previous_size_gets_no_eintr(mounts):
     with open_yielding_descriptor(mounts[0] / "file", os.O_DIRECT) as descriptor:
         os.write(descriptor, b"old")
         (mounts[1] / "file").write_bytes(b"new content")
@@ -132,15 +124,3 @@ def test_a_write_that_a_full_pool_delays_keeps_the_change_time_of_a_later_unlink
     cluster.collect_garbage()
     cluster.drain(0)
     assert (cluster.get_mount(1) / "file").stat().st_ctime_ns == change_time
-
-
-@pytest.mark.xfail(reason="the kernel sends no FLUSH for that descriptor", strict=False)
-def test_the_close_of_a_reader_ends_the_lock_of_another_descriptor(mounts):
-    path, remote_path = (mount / "file" for mount in mounts)
-    with (
-        open_descriptor(remote_path, os.O_RDWR | os.O_CREAT) as remote,
-        open_descriptor(path, os.O_RDWR) as writer,
-    ):
-        with open_descriptor(path, os.O_RDONLY):
-            fcntl.lockf(writer, fcntl.LOCK_EX)
-        fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)

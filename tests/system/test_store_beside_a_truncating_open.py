@@ -9,8 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-LOST_STORE_XFAIL = pytest.mark.xfail(reason="the open drops pages after its reply", strict=False)
-
 
 def truncate_by_open(path):
     os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))
@@ -20,9 +18,8 @@ def truncate_by_path(path):
     os.truncate(path, 0)
 
 
-@pytest.mark.parametrize(
-    "truncate_file", [pytest.param(truncate_by_open, marks=LOST_STORE_XFAIL), truncate_by_path]
-)
+@pytest.mark.kernel
+@pytest.mark.parametrize("truncate_file", [truncate_by_open, truncate_by_path])
 def test_a_store_after_an_extension_survives_an_earlier_truncation(start_cluster, truncate_file):
     path = start_cluster(nodes=1, replicas=1, hosts=1).get_mount(0) / "file"
     path.write_bytes(b"o" * 4096)

@@ -77,10 +77,13 @@ struct ResolvedName {
   TimePoint valid_until;
 };
 
+// The kernel sends an open with O_TRUNC without that flag, and truncates the file afterwards. This
+// tells whether it will. Only an open that would otherwise fail or lack the ownership calls it.
+using TruncationQuery = std::function<Future<bool>()>;
+
 struct OpenReply {
   FileHandleId handle;
-  bool direct_io = false;    // The handle must bypass the page cache.
-  bool skips_flush = false;  // close(2) need not call Flush.
+  bool direct_io = false;  // The handle must bypass the page cache.
 };
 
 // What the host knows of a regular file, without a request.

@@ -25,60 +25,34 @@ KernelFile::Summary KernelFile::Summarize() const {
 }
 
 uint64_t KernelFile::RequestUpdate() {
-  if (MayBeTruncatedByOpen() && kernel_size_.min() > 0) kernel_size_.Include(0);
   if (lock_ == LockState::kFailed) lock_ = LockState::kFree;
   return ++requested_ticket_;
 }
 
 std::optional<uint64_t> KernelFile::GetKnownSize() const {
   const uint64_t size = kernel_size_.max();
-  const bool is_known = kernel_size_.Equals(size) && (size == 0 || !MayBeTruncatedByOpen());
-  return is_known ? std::optional(size) : std::nullopt;
-}
-
-bool KernelFile::MayBeTruncatedByOpen() const {
-  return HasHandle([](const Handle& handle) { return handle.truncation_token.has_value(); });
+  return kernel_size_.Equals(size) ? std::optional(size) : std::nullopt;
 }
 
 bool KernelFile::MayBeTruncatingPages() const {
-  return lowering_lookup_count_ > 0 || kernel_size_.GetAwaitedSize() || MayBeTruncatedByOpen();
+  return lowering_lookup_count_ > 0 || kernel_size_.GetAwaitedSize();
 }
 
-// The kernel itself drops all pages for an open with O_TRUNC, and to map a direct handle.
+// The kernel itself drops all pages to map a direct handle.
 bool KernelFile::MayLackCachedWrite() const {
   return pages_.WasRead() && (pages_.WasDropped() || HasHandle([](const Handle& handle) {
-                                return handle.truncation_token ||
-                                       (handle.is_direct && handle.is_readable);
+                                return handle.is_direct && handle.is_readable;
                               }));
 }
 
 void KernelFile::SetHandle(uint64_t id, Handle handle) {
   if (handle.WritesPages() && !HasHandle(&Handle::WritesPages)) pages_.ResetWriteRace();
-  const auto takes_size = [](const Handle& each) {
-    return each.is_writable && !each.truncation_token;
-  };
-  const bool has_recorded_sizes = HasHandle(takes_size);
+  const bool had_writer = HasHandle(&Handle::is_writable);
   handles_[id] = handle;
-  if (takes_size(handle) && !has_recorded_sizes) RecordPossibleAppendOffsets();
-}
-
-void KernelFile::RecordTruncatingOpen(uint64_t id) {
-  may_have_remote_bytes_ = false;
-  RecordPossibleAppendOffsets();
-  RestartLowering();
-  handles_.at(id).truncation_token = kernel_size_.RecordTruncatingOpen();
-}
-
-void KernelFile::ConfirmOpen(uint64_t id) {
-  const auto found = handles_.find(id);
-  if (found == handles_.end()) return;
-  if (const auto token = std::exchange(found->second.truncation_token, std::nullopt)) {
-    kernel_size_.ConfirmTruncatingOpen(*token);
-  }
+  if (handle.is_writable && !had_writer) RecordPossibleAppendOffsets();
 }
 
 void KernelFile::RemoveHandle(uint64_t id) {
-  ConfirmOpen(id);
   handles_.erase(id);
   if (!HasHandle(&Handle::is_readable)) pages_.TakePaddedPage(kWholeFile);
   if (HasHandle(&Handle::is_writable)) return;
@@ -145,6 +119,7 @@ void KernelFile::RecordAssignment(uint64_t size) {
   kernel_size_.RecordAssignment(size);
   outdated_sizes_.clear();
   if (size != size_) AddOutdatedSizes({size, size + 1});
+  if (size_ == 0) may_have_remote_bytes_ = false;
 }
 
 void KernelFile::ConfirmReplies() {

@@ -34,9 +34,8 @@ class KernelFile {
     bool is_writable = false;
     bool is_direct = false;
     bool is_executable = false;
-    std::optional<uint32_t> truncation_token;  // Set until the kernel has applied its O_TRUNC.
-    std::optional<pid_t> opener_id;            // Of a thread. Set once the open is answered.
-    bool appends = false;                      // It has had O_APPEND.
+    std::optional<pid_t> opener_id;  // Of a thread. Set once the open is answered.
+    bool appends = false;            // It has had O_APPEND.
 
     bool ReadsPages() const { return is_readable && !is_direct; }
     bool IsOpenPageReader() const { return opener_id && ReadsPages(); }
@@ -107,17 +106,13 @@ class KernelFile {
   bool IsCurrent() const { return HasCurrentPages() && GetKnownSize() == size_; }
   // Returns the kernel's size, if only one value is possible.
   std::optional<uint64_t> GetKnownSize() const;
-  bool MayBeTruncatedByOpen() const;
   // True if a thread that has lowered the size may still be dropping pages.
   bool MayBeTruncatingPages() const;
   bool IsStoringSize() const { return is_storing_; }
 
   // `handle` replaces an earlier one with that `id`.
   void SetHandle(uint64_t id, Handle handle);
-  void RecordTruncatingOpen(uint64_t id);
   void RecordAppendMode(uint64_t id) { handles_.at(id).appends = true; }
-  // A request has named the handle, so its open has returned.
-  void ConfirmOpen(uint64_t id);
   void RemoveHandle(uint64_t id);
   const std::map<uint64_t, Handle>& handles() const { return handles_; }
   template <typename Predicate>
@@ -183,8 +178,8 @@ class KernelFile {
     outdated_sizes_.clear();
     RecordPossibleAppendOffsets();
   }
-  // If false, the bytes beyond an outdated size `offset` are at most those of writes that have
-  // overlapped an open with O_TRUNC on this host.
+  // False if `offset` is beyond the end, or if only this host has written since it emptied the
+  // file.
   bool MayHaveRemoteBytesFrom(uint64_t offset) const {
     return may_have_remote_bytes_ && offset < size_;
   }

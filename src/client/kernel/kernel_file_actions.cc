@@ -241,7 +241,7 @@ bool KernelFile::MayExposeAppend() const {
 }
 
 bool KernelFile::MayRaiseSize() const {
-  if (has_waiting_write_ && !is_store_limit_reached_ && !MayBeTruncatedByOpen()) return true;
+  if (has_waiting_write_ && !is_store_limit_reached_) return true;
   return MayResize() && !MayExposeAppend();
 }
 

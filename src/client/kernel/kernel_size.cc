@@ -11,15 +11,14 @@ bool KernelSize::MayRevertFrom(uint64_t size) const {
 }
 
 std::optional<uint64_t> KernelSize::GetAwaitedSize() const {
-  if (awaited_reply_ == AwaitedReply::kNone) return std::nullopt;
-  return awaited_reply_ == AwaitedReply::kAssignment ? assigned_size_ : 0;
+  return is_assignment_awaited_ ? std::optional(assigned_size_) : std::nullopt;
 }
 
 void KernelSize::Include(uint64_t size) {
   min_ = std::min(min_, size);
   max_ = std::max(max_, size);
   ++epoch_;
-  awaited_reply_ = AwaitedReply::kNone;
+  is_assignment_awaited_ = false;
 }
 
 void KernelSize::RaiseMin(uint64_t size) {
@@ -28,8 +27,7 @@ void KernelSize::RaiseMin(uint64_t size) {
 }
 
 void KernelSize::RecordObservation(uint64_t size) {
-  is_assignment_observed_ |=
-      awaited_reply_ == AwaitedReply::kAssignment && size == assigned_size_ && !Equals(size);
+  is_assignment_observed_ |= is_assignment_awaited_ && size == assigned_size_ && !Equals(size);
   const uint64_t assigned_size =
       is_assignment_unconfirmed_ && !is_assignment_observed_ ? assigned_size_ : size;
   min_ = std::min({size, assigned_size, GetAwaitedSize().value_or(size)});
@@ -38,40 +36,23 @@ void KernelSize::RecordObservation(uint64_t size) {
 }
 
 void KernelSize::RecordWriteReply(uint64_t end) {
-  ++reply_count_;
   if (end > min_) Include(end);
   unconfirmed_write_end_ = std::max(unconfirmed_write_end_, end);
 }
 
 void KernelSize::RecordAssignment(uint64_t size) {
   Include(size);
-  ++reply_count_;
   assigned_size_ = size;
   is_assignment_unconfirmed_ = true;
   is_assignment_observed_ = false;
-  awaited_reply_ = AwaitedReply::kAssignment;
+  is_assignment_awaited_ = true;
 }
 
 void KernelSize::ConfirmAssignment() {
   is_assignment_unconfirmed_ = false;
-  if (awaited_reply_ != AwaitedReply::kAssignment) return;
+  if (!is_assignment_awaited_) return;
   RecordObservation(assigned_size_);
-  awaited_reply_ = AwaitedReply::kNone;
-}
-
-uint32_t KernelSize::RecordTruncatingOpen() {
-  Include(0);
-  awaited_reply_ = AwaitedReply::kTruncatingOpen;
-  return reply_count_;
-}
-
-void KernelSize::ConfirmTruncatingOpen(uint32_t reply_count) {
-  if (reply_count == reply_count_) {
-    ConfirmWrites();
-    ConfirmAssignment();
-    if (awaited_reply_ == AwaitedReply::kTruncatingOpen) RecordObservation(0);
-  }
-  Include(0);
+  is_assignment_awaited_ = false;
 }
 
 }  // namespace hivefs

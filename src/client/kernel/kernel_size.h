@@ -42,24 +42,16 @@ class KernelSize {
   void ConfirmWrites() { unconfirmed_write_end_ = 0; }
   void ConfirmAssignment();
 
-  // An open with O_TRUNC assigns 0 at once, and again under the inode lock, and so after all
-  // earlier replies. Returns the `reply_count` for its confirmation.
-  uint32_t RecordTruncatingOpen();
-  void ConfirmTruncatingOpen(uint32_t reply_count);
-
  private:
-  enum class AwaitedReply : uint8_t { kNone, kAssignment, kTruncatingOpen };
-
   uint64_t min_;
   uint64_t max_;
   uint64_t unconfirmed_write_end_ = 0;
   uint64_t assigned_size_ = 0;
   uint32_t epoch_ = 0;
-  uint32_t reply_count_ = 0;  // Of writes and assignments.
   bool is_assignment_unconfirmed_ = false;
   // The kernel has set `assigned_size_`, but may still be dropping pages.
   bool is_assignment_observed_ = false;
-  AwaitedReply awaited_reply_ = AwaitedReply::kNone;
+  bool is_assignment_awaited_ = false;  // Nothing else can have changed the size since its reply.
 };
 
 }  // namespace hivefs

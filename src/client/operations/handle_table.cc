@@ -12,16 +12,20 @@ namespace {
 constexpr Duration kAppendOwnerTimeout = 1s;
 constexpr Duration kYieldCheckInterval = 5ms;
 
+Future<bool> IsTruncating(int flags, const TruncationQuery& will_truncate) {
+  const bool has_flag = (flags & O_TRUNC) != 0;
+  return has_flag || !will_truncate ? MakeReadyFuture(has_flag) : will_truncate();
+}
+
 }  // namespace
 
 Task<Result<OpenReply>> HandleTable::Open(Caller caller, InodeId inode, int flags,
-                                          Duration write_wait,
-                                          std::function<Task<>()> prepare_truncation) {
+                                          Duration write_wait, TruncationQuery will_truncate) {
   // The handle exists from the start, so that neither a recall nor the reaper takes the inode.
   const FileHandleId handle = AddHandle(host_.inodes.FindOrInsert(inode), flags);
   const OpenFilePointer file = files_.at(handle);
   const Status status =
-      co_await PrepareFile(caller, file, flags, write_wait, std::move(prepare_truncation));
+      co_await PrepareFile(caller, file, flags, write_wait, std::move(will_truncate));
   if (!status.ok()) {
     Close(handle);
     co_return status;
@@ -52,8 +56,7 @@ FileHandleId HandleTable::AddHandle(const HostInodePointer& inode, int flags) {
 }
 
 Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int flags,
-                                      Duration write_wait,
-                                      std::function<Task<>()> prepare_truncation) {
+                                      Duration write_wait, TruncationQuery will_truncate) {
   const HostInodePointer inode = file->inode;
   const bool may_be_reported_closed =
       inode->linked_tick < host_.open_report_tick && !inode->is_unreported && !inode->content;
@@ -66,10 +69,13 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   // A later loss makes the handle stale.
   if (file->is_writable && (flags & O_TRUNC) == 0) {
     HIVEFS_CO_TRY(host_.CheckWritable());
-    HIVEFS_CO_TRY(co_await host_.CheckNoLostChangesAfterSalvage(inode->id()));
+    const Status loss = co_await host_.CheckNoLostChangesAfterSalvage(inode->id());
+    if (!loss.ok()) {
+      if (!co_await IsTruncating(flags, will_truncate)) co_return loss;
+    }
   }
   if (file->is_writable) {
-    HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags, write_wait));
+    HIVEFS_CO_TRY(co_await AcquireAtOpen(caller, file, flags, write_wait, will_truncate));
     if (caller.permission_check) {
       const uint32_t access = (flags & O_ACCMODE) == O_WRONLY ? S_IWOTH : S_IROTH | S_IWOTH;
       HIVEFS_CO_TRY(RecheckAccess(*caller.permission_check, inode->state, access));
@@ -80,7 +86,6 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
   }
   if ((flags & O_TRUNC) == 0 || (file->is_writable && !file->holds_ownership)) co_return Status();
 
-  if (prepare_truncation) co_await prepare_truncation();
   SetAttributesOperation truncation{
       .inode = inode->id(),
       .size = 0,
@@ -91,7 +96,7 @@ Task<Status> HandleTable::PrepareFile(Caller caller, OpenFilePointer file, int f
 
 // An open that changes nothing succeeds without the ownership if a live owner keeps it.
 Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int flags,
-                                        Duration write_wait) {
+                                        Duration write_wait, TruncationQuery will_truncate) {
   const HostInodePointer inode = file->inode;
   HIVEFS_CO_TRY(host_.CheckWritable());
   while (file->only_appends && GetTime() < inode->append_yield_deadline) {
@@ -107,6 +112,7 @@ Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int
         co_await ownership_.Acquire(inode, file->only_appends && (flags & O_TRUNC) == 0);
     if (status.ok()) break;
     if (IsDeclinedByOwner(status)) {
+      if (co_await IsTruncating(flags, std::exchange(will_truncate, {}))) flags |= O_TRUNC;
       HIVEFS_CO_TRY(co_await reader_.GetInode(inode->id()));
       if (inode->IsOwned() || !inode->state.owner.journal) continue;
       if ((flags & O_TRUNC) == 0 || inode->state.attributes.size == 0) {
@@ -125,6 +131,17 @@ Task<Status> HandleTable::AcquireAtOpen(Caller caller, OpenFilePointer file, int
   co_return Status();
 }
 
+Task<Result<bool>> HandleTable::IsEmptyUnderOtherOwner(HostInodePointer inode) {
+  const auto is_empty_and_foreign = [&inode] {
+    return inode->state.attributes.size == 0 && inode->state.owner.journal && !inode->IsOwned();
+  };
+  if (!inode->HasWritableHandle() || !is_empty_and_foreign()) co_return false;
+  // An owner that is down may have uncommitted bytes.
+  if (!IsDeclinedByOwner(co_await ownership_.Acquire(inode, false))) co_return false;
+  HIVEFS_CO_TRY(co_await reader_.GetInode(inode->id()));
+  co_return is_empty_and_foreign();
+}
+
 OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int flags) {
   HostInode& inode = *file.inode;
   if (!inode.content) inode.content = host_.contents.OpenContent(inode.state);
@@ -135,11 +152,7 @@ OpenReply HandleTable::ChooseCaching(FileHandleId handle, OpenFile& file, int fl
   // The page cache only adds a copy for a write-only handle, which cannot be mapped at all.
   const bool is_bulk_writer =
       (flags & O_ACCMODE) == O_WRONLY && (inode.handles.size() == 1 || (flags & O_APPEND) != 0);
-  // Linux 6.1 takes the inode lock for a flush, and a write holds it while it awaits the ownership.
-  const bool may_await_write = !inode.IsOwned() && inode.HasWritableHandle();
-  return {.handle = handle,
-          .direct_io = lacks_ownership || is_bulk_writer,
-          .skips_flush = may_await_write && !file.is_writable && !inode.has_locks};
+  return {.handle = handle, .direct_io = lacks_ownership || is_bulk_writer};
 }
 
 void HandleTable::Close(FileHandleId handle) {

@@ -122,6 +122,14 @@ FileOffsets ReadFileOffsets(pid_t thread_id, InodeId inode) {
   return offsets;
 }
 
+std::optional<DescriptorState> ReadDescriptorState(pid_t thread_id, int descriptor, InodeId inode) {
+  const std::string info = ReadDescriptorInfo(thread_id, descriptor);
+  const std::optional<uint64_t> position = ParseField(info, "pos");
+  const std::optional<uint64_t> flags = ParseField(info, "flags");
+  if (ParseField(info, "ino") != inode.value || !position || !flags) return std::nullopt;
+  return DescriptorState{*position, *flags};
+}
+
 bool IsDescriptorOf(pid_t thread_id, int descriptor, InodeId inode) {
   return ParseField(ReadDescriptorInfo(thread_id, descriptor), "ino") == inode.value;
 }

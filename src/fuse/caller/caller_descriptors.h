@@ -33,6 +33,13 @@ struct FileOffsets {
   std::set<RingEntry> ring_entries;
 };
 
+struct DescriptorState {
+  uint64_t position = 0;
+  uint64_t flags = 0;
+};
+
+// The result is absent unless `descriptor` names `inode`.
+std::optional<DescriptorState> ReadDescriptorState(pid_t thread_id, int descriptor, InodeId inode);
 FileOffsets ReadFileOffsets(pid_t thread_id, InodeId inode);
 bool IsDescriptorOf(pid_t thread_id, int descriptor, InodeId inode);
 

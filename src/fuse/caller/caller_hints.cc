@@ -88,6 +88,35 @@ std::optional<PositionUse> ReadSynchronousPositionUse(DirectCall call) {
   return uses_position ? PositionUse::kAdvanced : PositionUse::kNone;
 }
 
+// Returns the offset of a write without RWF_APPEND, which may be kFilePositionOffset.
+std::optional<uint64_t> FindWriteOffset(const SystemCall& call) {
+  switch (call.number) {
+    case SYS_write:
+    case SYS_writev:
+      return kFilePositionOffset;
+    case SYS_pwritev2:
+      if ((call.arguments[5] & RWF_APPEND) != 0) return std::nullopt;
+      [[fallthrough]];
+    case SYS_pwrite64:
+    case SYS_pwritev:
+      return call.arguments[3];
+    default:
+      return std::nullopt;
+  }
+}
+
+// /proc/TID/syscall still shows a completed call while the thread runs the task work of io_uring on
+// its way back to user space. Only the kernel stack tells the two states apart. On a kernel whose
+// functions have other names, the result is false.
+bool IsExecutingWriteOrTruncation(pid_t thread_id) {
+  constexpr std::array kFunctionNames{"sys_write", "sys_pwrite", "do_writev", "do_pwritev",
+                                      "sys_ftruncate"};
+  const Result<std::string> stack = ReadFileContents(fmt::format("/proc/{}/stack", thread_id));
+  return stack.ok() && std::ranges::any_of(kFunctionNames, [&stack](const char* name) {
+           return stack->find(name) != std::string::npos;
+         });
+}
+
 // Returns the entries that may have started `call`. Those of earlier calls can be among them.
 std::vector<RingEntry> FindMatchingEntries(const FileOffsets& offsets, DirectCall call) {
   std::vector<RingEntry> entries;
@@ -261,6 +290,41 @@ AppendFlag ReadAppendFlag(pid_t thread_id) {
     return (arguments[5] & RWF_APPEND) != 0 ? AppendFlag::kMayAppend : AppendFlag::kNone;
   }
   return IsWriteWithoutFlags(number) ? AppendFlag::kNone : AppendFlag::kMayAppend;
+}
+
+bool IsInCallWithOffset(OffsetRequest request) {
+  const std::optional<SystemCall> call = ReadSystemCall(request.thread_id);
+  if (!call || request.is_truncation != (call->number == SYS_ftruncate)) return false;
+  const auto descriptor =
+      ReadDescriptorState(request.thread_id, static_cast<int>(call->arguments[0]), request.inode);
+  // With either flag, io_uring can write from the submitter's thread.
+  if (!descriptor || (descriptor->flags & (O_DIRECT | O_NONBLOCK)) != 0) return false;
+  auto offset = request.is_truncation ? call->arguments[1] : FindWriteOffset(*call);
+  if (offset == kFilePositionOffset) offset = descriptor->position;
+  return offset == request.offset && IsExecutingWriteOrTruncation(request.thread_id);
+}
+
+uint64_t ReadOpenFlags(pid_t thread_id) {
+  const SystemCall call = ReadSystemCall(thread_id).value_or(SystemCall());
+  switch (call.number) {
+#ifdef SYS_open
+    case SYS_creat:
+      return O_CREAT | O_WRONLY | O_TRUNC;
+    case SYS_open:
+      return call.arguments[1];
+#endif
+    case SYS_openat:
+    case SYS_open_by_handle_at:
+      return call.arguments[2];
+    case SYS_openat2: {
+      uint64_t flags = 0;  // The first field of struct open_how.
+      const auto memory = OpenDescriptor(fmt::format("/proc/{}/mem", thread_id), O_RDONLY);
+      const auto address = static_cast<off_t>(call.arguments[2]);
+      return memory.ok() && pread(memory->get(), &flags, sizeof(flags), address) > 0 ? flags : 0;
+    }
+    default:
+      return 0;
+  }
 }
 
 bool IsInSynchronousAppend(pid_t thread_id, bool has_append_mode) {

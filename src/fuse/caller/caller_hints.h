@@ -10,6 +10,10 @@ namespace hivefs {
 // For a thread that awaits the reply to a write, as the caller of an append always does.
 AppendFlag ReadAppendFlag(pid_t thread_id);
 bool IsInSynchronousAppend(pid_t thread_id, bool has_append_mode);
+// True if the thread executes a write or an ftruncate whose arguments match `request`.
+bool IsInCallWithOffset(OffsetRequest request);
+// Returns 0 unless the thread is in a call that opens a file.
+uint64_t ReadOpenFlags(pid_t thread_id);
 // The kernel counts each synchronous write call of a thread just before it returns.
 std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id);
 // For a thread that awaits a reply.

@@ -63,7 +63,6 @@ bool FileCoherence::RecordRemoteChange(InodeId inode, uint64_t size, bool is_rew
     table_.Retire(inode);
     return false;
   }
-  node->repeated_copies.clear();
   node->RevokeFill(/*shrinks=*/size < file.size());
   node->has_surplus_pages |= size < file.size() && file.pages().MayExist();
   file.RecordRemoteChange(size, is_rewritten);
@@ -117,7 +116,6 @@ void FileCoherence::RecordRequest(const Call& call, uint32_t opcode) {
   // The caller of a readahead does not wait for it.
   if (opcode != FUSE_READ) updater_.readers().ReleaseThread(*node, call.thread_id);
   KernelFile& file = node->file;
-  file.ConfirmOpen(call.handle.value);
   if (opcode == FUSE_WRITE) {
     ++node->write_request_count;
     backlog_time_ = std::min(backlog_time_, GetTime());
@@ -259,9 +257,12 @@ Task<> FileCoherence::AssignSize(Call call, AttributeReply& reply, bool is_trunc
     file.RecordChange({}, size);
     co_await updater_.Update(node);
   } else if (is_truncation) {
-    RecordTruncation(*node, size);
+    if (IsRetired(*node)) RecordRemoteChange(node->inode, size, /*is_rewritten=*/false);
+    node->RevokeFill(/*shrinks=*/true);
+    file.RecordChange({}, size);
+    updater_.readers().RecordForcedDrop(node->id);
   } else if (!file.handles().empty()) {
-    while (!file.GetKnownSize() && !file.MayBeTruncatedByOpen()) {
+    while (!file.GetKnownSize()) {
       if (!co_await updater_.Update(node, /*fill_deadline=*/GetTime())) break;
     }
   }
@@ -290,13 +291,6 @@ void FileCoherence::ScheduleConfirmation(const FileNodePointer& node) {
     const InodeLockDemand demand(updater_, node);
     co_await updater_.WaitForLock(node);
   });
-}
-
-void FileCoherence::RecordTruncation(FileNode& node, uint64_t size) {
-  if (IsRetired(node)) RecordRemoteChange(node.inode, size, /*is_rewritten=*/false);
-  node.RevokeFill(/*shrinks=*/true);
-  node.file.RecordChange({}, size);
-  updater_.readers().RecordForcedDrop(node.id);
 }
 
 // The kernel assigns `size` first. Only then does it zero the rest of that page, and drop the

@@ -91,16 +91,6 @@ class FileCoherence final : public KernelFileCache {
 
   // Precedes the reply to CREATE, which assigns a size without the inode lock.
   Status PrepareCreatedNode(InodeId inode);
-  // The state of an open with O_TRUNC, which lasts until the reply.
-  struct TruncatingOpen {
-    std::optional<InodeLockDemand> lock_demand;
-    // The node's count before the truncation, unless it had an error before the open.
-    std::optional<uint64_t> writeback_error_count;
-  };
-  // Precedes the truncation of an open with O_TRUNC.
-  Task<> PrepareTruncatingOpen(KernelNodeId id, TruncatingOpen& open);
-  // Follows its success, and clears the writeback errors of the stores that it has removed.
-  void FinishTruncatingOpen(KernelNodeId id, const TruncatingOpen& open);
   // Precedes the reply to OPEN or CREATE. It may change `reply`. RemoveHandle also follows an
   // error.
   Task<Status> AddHandle(KernelNodeId id, OpenReply& reply, int flags, pid_t thread_id);
@@ -124,7 +114,7 @@ class FileCoherence final : public KernelFileCache {
   bool HasOutdatedSizes(KernelNodeId id);
   // After a failed direct write beyond its size, the kernel truncates the file to that `size`, and
   // ignores the result. An ftruncate sends the same request, so a truncation to an outdated size
-  // fails with EINTR, always if it could remove another host's bytes. After a success, the caller
+  // fails with EINTR unless /proc proves that call. After a success, the caller
   // must apply the truncation before it suspends.
   Task<Status> AdmitTruncation(Call call, uint64_t size, InterruptFlag interrupt);
   Task<Status> Write(Call call, uint64_t offset, Buffer data, WriteFlags flags);
@@ -171,7 +161,6 @@ class FileCoherence final : public KernelFileCache {
   void ScheduleConfirmation(const FileNodePointer& node);
   Task<Result<bool>> UpdateForOpen(FileNodePointer node, pid_t thread_id);
   Task<Status> WaitForSize(FileNodePointer node, FileHandleId handle);
-  void RecordTruncation(FileNode& node, uint64_t size);
   Task<> PrepareTruncationReply(FileNodePointer node, uint64_t size);
   Task<> CorrectSize(FileNodePointer node, InterruptFlag interrupt);
   Task<Status> SyncWrite(FileNodePointer node, FileHandleId handle);
@@ -180,12 +169,13 @@ class FileCoherence final : public KernelFileCache {
   Task<Status> ApplyWrite(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Status> ApplyWriteback(WriteCall& write, FileHandleId handle, Buffer data, WriteFlags flags);
   Task<Result<bool>> IsAppend(WriteCall& write);
+  Task<bool> IsPlainWrite(WriteCall& write);
+  Task<bool> IsFtruncate(Call call, FileNodePointer node, uint64_t size);
   Task<std::optional<AppendCall>> FindAppendCall(WriteCall& write, FileHandleId handle);
   Task<> FinishWrite(WriteCall& write);
   Task<> FinishRefusedWrite(WriteCall& write);
   Task<> FinishUncachedChange(FileNodePointer node, FileRange range, uint64_t old_size);
   Task<> FinishRangeChange(FileNodePointer node, pid_t thread_id, FileRange range, bool may_extend);
-  Task<bool> RepeatsCopy(FileNodePointer node, FileHandleId handle, uint64_t offset, Buffer data);
   Task<> DropChangingPages(FileNodePointer node, FileRange range);
   Task<> UpdateModifyTime(FileNodePointer node);
   // `lock_holder` is the waiting thread, if that may hold the inode lock.

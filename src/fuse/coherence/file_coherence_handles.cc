@@ -44,33 +44,11 @@ Status FileCoherence::PrepareCreatedNode(InodeId inode) {
   return {};
 }
 
-// The kernel sends this open without the inode lock. Its holder may be between the requests of a
-// write. It may also be waiting for a page, whose READ request the truncation would delay until
-// that holder lets the size fall.
-Task<> FileCoherence::PrepareTruncatingOpen(KernelNodeId id, TruncatingOpen& open) {
-  const FileNodePointer node = nodes_.Find(id);
-  if (!node || node->file.handles().empty()) co_return;
-  // A writeback of earlier stores must not follow the truncation and a new extension.
-  const bool had_error = writeback_errors_.HasError(*node);
-  if (MayHaveDirtyPages(id)) co_await WriteBackRange(node, kWholeFile, std::nullopt);
-  open.lock_demand.emplace(updater_, node);
-  co_await updater_.WaitForLock(node);
-  if (!had_error) open.writeback_error_count = node->writeback_error_count;
-}
-
-void FileCoherence::FinishTruncatingOpen(KernelNodeId id, const TruncatingOpen& open) {
-  const FileNodePointer node = nodes_.Find(id);
-  // A later error may concern a store that followed the truncation.
-  if (node && open.writeback_error_count == node->writeback_error_count)
-    writeback_errors_.ClearErrors(*node);
-}
-
 Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int flags,
                                       pid_t thread_id) {
   const FileNodePointer node = nodes_.Find(id);
   if (!node) co_return Status::FromErrno(ESTALE);
   KernelFile& file = node->file;
-  const bool truncates = (flags & O_TRUNC) != 0;
   const bool is_executable = (flags & kExecuteFlag) != 0;
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
   const bool is_owned = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned;
@@ -91,27 +69,13 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   open_nodes_.emplace(id, node);
   while (may_undo_write && !node->pending_direct_writes.empty()) co_await node->changed.Wait();
   bool is_updated = true;
-  if (truncates) {
-    RecordTruncation(*node, HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).size);
-    // The caller will hold the inode lock while it waits for the pages of delayed reads. Those wait
-    // until no earlier reply can raise the size, which only that lock proves.
-    if (file.handles().size() > 1 && file.kernel_size().MayRevertFrom(0)) {
-      const InodeLockDemand demand(updater_, node);
-      co_await updater_.WaitForLock(node);
-    }
-    // The opener sets the size to 0 at once. A later store would restore the old one.
-    while (file.IsStoringSize()) co_await node->changed.Wait();
-    file.RecordTruncatingOpen(reply.handle.value);
-  } else {
-    do {
-      is_updated = HIVEFS_CO_TRY(co_await UpdateForOpen(node, thread_id));
-    } while (is_executable && is_updated && !file.HasCurrentPages());
-  }
+  do {
+    is_updated = HIVEFS_CO_TRY(co_await UpdateForOpen(node, thread_id));
+  } while (is_executable && is_updated && !file.HasCurrentPages());
   Handle handle{.is_readable = (flags & O_ACCMODE) != O_WRONLY,
                 .is_writable = is_writable,
                 .is_direct = reply.direct_io,
                 .is_executable = is_executable,
-                .truncation_token = file.handles().at(reply.handle.value).truncation_token,
                 .appends = (flags & O_APPEND) != 0};
   const bool is_opener_visible = device_.GetNodeAccess().IsVisible(thread_id);
   // A visible sole writer stays cached with synchronous direct I/O, and so drops no padded page.
@@ -129,8 +93,8 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
   }
   handle.opener_id = thread_id;
   file.SetHandle(reply.handle.value, handle);
-  if (handle.WritesPages() && !truncates) co_await FileUpdater::WaitForSizeStore(node);
-  while (node->delays_opens && handle.is_readable && !truncates) co_await node->changed.Wait();
+  if (handle.WritesPages()) co_await FileUpdater::WaitForSizeStore(node);
+  while (node->delays_opens && handle.is_readable) co_await node->changed.Wait();
   if (IsRetired(*node) || (is_executable && !is_updated)) co_return Status::FromErrno(ESTALE);
   updater_.RunActions(node);
   ScheduleConfirmation(node);
@@ -178,7 +142,6 @@ void FileCoherence::RemoveHandle(const Call& call) {
   // A killed caller's direct write may have dropped the padded page without a request.
   if (node->file.HasHandle(&Handle::WritesDirectly)) updater_.readers().RecordForcedDrop(call.node);
   node->file.RemoveHandle(call.handle.value);
-  if (!node->file.HasHandle(&Handle::WritesPages)) node->repeated_copies.clear();
   if (node->file.handles().empty()) open_nodes_.erase(call.node);
   updater_.readers().RemoveHandle(call.node, call.handle);
   updater_.RunActions(node);

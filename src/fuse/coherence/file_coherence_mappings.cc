@@ -144,7 +144,8 @@ Task<Status> FileCoherence::PrepareAttributeChange(Call call, AttributeChange ch
   // The kernel blocks writebacks during a truncation. Without the ownership, the hive would make
   // it, and the dirty pages would count as outdated. An empty allocation acquires the ownership.
   const FileNodePointer node = nodes_.Find(call.node);
-  if (HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned) co_return Status();
+  const FileState state = HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode));
+  if (state.is_owned || (state.size == 0 && change.size == 0U)) co_return Status();
   const auto mappable = std::ranges::find_if(
       node->file.handles(), [](const auto& item) { return item.second.MayDirtyPages(); });
   co_return co_await filesystem_.Allocate(FileHandleId{mappable->first}, FALLOC_FL_KEEP_SIZE, 0, 0,

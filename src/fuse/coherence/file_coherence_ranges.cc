@@ -10,9 +10,6 @@ namespace {
 
 using Handle = KernelFile::Handle;
 
-// The size of the largest WRITE request. No larger write is atomic either.
-constexpr uint64_t kMaxAtomicCopyBytes = 1 * kMiB;
-
 bool MayBeMapped(const FileNode& node) {
   return node.file.HasHandle(&Handle::MayDirtyPages) || node.mappable_open_count > 0;
 }
@@ -46,7 +43,7 @@ Task<Status> FileCoherence::Allocate(Call call, int mode, FileRange range, Inter
 }
 
 // After a successful reply, the kernel discards each page of the range, even if it is dirty. After
-// EOPNOTSUPP, it copies in small writes instead. A small copy is applied first, to stay atomic.
+// EOPNOTSUPP, it copies through its pages instead.
 Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
                                                     InterruptFlag interrupt,
                                                     ChangePreparation prepare) {
@@ -54,11 +51,7 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
   if (!node) co_return Status::FromErrno(EBADF);
   KernelFile& file = node->file;
   FileRange range{copy.destination_offset, copy.destination_offset + copy.length};
-  // A signal can end the kernel's writes at any point, and its caller then repeats the rest.
-  if (HasPartialPage(file, range) && MayBeMapped(*node) &&
-      (copy.length > kMaxAtomicCopyBytes || node->repeated_copies.contains(range.begin))) {
-    co_return Status::FromErrno(EOPNOTSUPP);
-  }
+  if (HasPartialPage(file, range) && MayBeMapped(*node)) co_return Status::FromErrno(EOPNOTSUPP);
   std::optional<PendingDirectWrite> pending_write(std::in_place, *node, range);
   co_await DropChangingPages(node, range);
   const Result<uint64_t> copied_bytes =
@@ -72,40 +65,20 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
     co_await FinishRangeChange(node, call.thread_id, range, has_copied);
     co_return copied_bytes;
   }
-  // The error raises no size, and a write at an outdated one would be refused.
+  // The source has shrunk, or the destination has become mappable, so the kernel must repeat the
+  // copy. The error raises no size, and a write at an outdated one would be refused.
   const LockedRequest locked_request(file);
   file.RecordChange(range, std::max(file.size(), range.end));
   co_await FinishRangeChange(node, call.thread_id, range, /*may_extend=*/false);
   co_await updater_.Update(node);
   file.ClearOutdatedSizesIfCurrent();
-  node->repeated_copies[range.begin] = range.end;
   co_return Status::FromErrno(EOPNOTSUPP);
-}
-
-// True if the file already has the bytes of this write, which therefore needs no space and must not
-// fail. They can differ, because the source or the destination may have changed since the copy.
-// Only the owner knows the file's bytes.
-Task<bool> FileCoherence::RepeatsCopy(FileNodePointer node, FileHandleId handle, uint64_t offset,
-                                      Buffer data) {
-  const auto copy = node->repeated_copies.extract(offset);
-  const uint64_t end = offset + data.size();
-  if (!copy || end > copy.mapped()) co_return false;
-  if (end < copy.mapped()) node->repeated_copies[end] = copy.mapped();
-  const auto is_owned = [&] {
-    const Result<FileState> state = filesystem_.GetFileState(node->inode);
-    return state.ok() && state->is_owned;
-  };
-  if (!is_owned()) co_return false;
-  const uint64_t change_count = node->change_count;
-  const Result<BufferList> current = co_await filesystem_.Read(handle, offset, data.size());
-  if (!current.ok() || !is_owned() || change_count != node->change_count) co_return false;
-  co_return JoinBuffers(*current).view() == data.view();
 }
 
 Task<Status> FileCoherence::AddOpenedHandle(KernelNodeId id, OpenReply& reply, int flags,
                                             pid_t thread_id) {
   const FileNodePointer node = nodes_.Find(id);
-  if (node && (flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY) co_await UpdateModifyTime(node);
+  if (node && (flags & O_ACCMODE) == O_RDONLY) co_await UpdateModifyTime(node);
   if (!node || (flags & O_ACCMODE) != O_RDWR || reply.direct_io) {
     co_return co_await AddHandle(id, reply, flags, thread_id);
   }

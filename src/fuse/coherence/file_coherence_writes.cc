@@ -107,7 +107,7 @@ Task<Status> FileCoherence::AdmitTruncation(Call call, uint64_t size, InterruptF
   KernelFile& file = node->file;
   const KernelSize& bounds = file.kernel_size();
   if (!bounds.Contains(size) && !file.IsOutdatedSize(size)) co_return Status();
-  std::optional<CallKind> kind;
+  bool is_ftruncate = false;
   while (true) {
     if (!HIVEFS_CO_TRY(filesystem_.GetFileState(node->inode)).is_owned) {
       if (follows_failed_write) break;  // Its caller must not wait for the owner twice.
@@ -116,15 +116,26 @@ Task<Status> FileCoherence::AdmitTruncation(Call call, uint64_t size, InterruptF
           co_await filesystem_.Allocate(call.handle, FALLOC_FL_KEEP_SIZE, 0, 0, interrupt));
       continue;
     }
-    if (size == file.size() || !file.IsOutdatedSize(size)) co_return Status();
-    if (file.MayHaveRemoteBytesFrom(size)) break;
-    if (kind == CallKind::kFtruncate) co_return Status();
-    if (kind) break;
-    kind = co_await device_.GetNodeAccess().GetCallKind(call.thread_id);
+    if (is_ftruncate || size == file.size() || !file.IsOutdatedSize(size)) co_return Status();
+    is_ftruncate = co_await IsFtruncate(call, node, size);
+    HIVEFS_CO_TRY(CheckCancelled(interrupt));  // Otherwise, /proc may have shown a later call.
+    if (!is_ftruncate) break;
   }
   if (bounds.max() <= file.size()) co_await CorrectSize(node, interrupt);
   updater_.StartUpdate(node);
   co_return Status::FromErrno(EINTR, "another host may have changed the file's size");
+}
+
+Task<bool> FileCoherence::IsFtruncate(Call call, FileNodePointer node, uint64_t size) {
+  NodeAccess& access = device_.GetNodeAccess();
+  if (!node->file.MayHaveRemoteBytesFrom(size)) {
+    const CallKind kind = co_await access.GetCallKind(call.thread_id);
+    if (!node->file.MayHaveRemoteBytesFrom(size)) co_return kind == CallKind::kFtruncate;
+  }
+  // SETATTR has no open flags, so those of the caller's descriptor must be the handle's.
+  const auto is_writable = [](const auto& item) { return item.second.is_writable; };
+  if (std::ranges::count_if(node->file.handles(), is_writable) != 1) co_return false;
+  co_return co_await access.HasExplicitOffset({call.thread_id, node->inode, size, true});
 }
 
 // Precedes the error reply to a caller that holds the inode lock, so that its next call is exact.
@@ -255,9 +266,8 @@ Task<> FileCoherence::UnblockUpdates(WriteCall& write) {
   // An append would copy the rest of its call below the new size. IsAppend refuses RWF_APPEND.
   if (!write.HasOpenFlag(O_APPEND)) {
     const uint64_t offset = write.range.begin;
-    write.has_explicit_offset = !file.IsOutdatedSize(offset) &&
-                                !file.kernel_size().Contains(offset) &&
-                                !file.MayBeTruncatedByOpen();
+    write.has_explicit_offset =
+        !file.IsOutdatedSize(offset) && !file.kernel_size().Contains(offset);
     write.has_permitted_growth = true;
     file.SetWaitingWrite(true);
     updater_.RunActions(node);
@@ -270,9 +280,6 @@ Task<Status> FileCoherence::ApplyWrite(WriteCall& write, FileHandleId handle, Bu
   // Filesystem::Write must not suspend after its change, which FinishWrite records.
   flags.open_flags &= ~O_SYNC;
   if (flags.is_writeback) co_return co_await ApplyWriteback(write, handle, std::move(data), flags);
-  if (!write.node->repeated_copies.empty() && (flags.open_flags & O_APPEND) == 0) {
-    if (co_await RepeatsCopy(write.node, handle, write.range.begin, data)) co_return Status();
-  }
   flags.is_append = [&] { return IsAppend(write); };
   if (write.CanBeHidden() &&
       (write.MayHaveSuccessor() || write.node->synchronous_appender == write.thread_id)) {
@@ -308,7 +315,7 @@ Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle
         co_return Status::FromErrno(ESTALE, "another host has changed the mapped file");
       }
       std::vector<FileRange> valid = node.file.pages().ExcludeMissedWrites(part);
-      // The kernel sends writebacks during an open with O_TRUNC, until it has applied the reply.
+      // The kernel crops a writeback to its own size, which may exceed the file's.
       const uint64_t size = HIVEFS_CO_TRY(filesystem_.GetFileState(node.inode)).size;
       valid = ExcludeRange(valid, {size, kWholeFile.end});
       for (const auto& cached : cached_writes) {
@@ -332,8 +339,7 @@ Task<Status> FileCoherence::ApplyWriteback(WriteCall& write, FileHandleId handle
 }
 
 // The host has the ownership, so the file's size is the true one. A request has neither RWF_APPEND
-// nor RWF_NOAPPEND. The hint about them can refuse any write, but admits none that could replace
-// bytes of another host.
+// nor RWF_NOAPPEND. So a write at an outdated size is refused unless /proc shows its call.
 Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
   KernelFile& file = write.node->file;
   write.ownership_wait.reset();
@@ -342,27 +348,40 @@ Task<Result<bool>> FileCoherence::IsAppend(WriteCall& write) {
   }
   if (write.has_explicit_offset) {
     HIVEFS_CO_TRY(CheckCancelled(write.flags.interrupt));  // Otherwise, it has the inode lock.
-    if (!file.MayBeTruncatedByOpen()) file.ResetOutdatedSizes();
+    file.ResetOutdatedSizes();
     co_return false;
   }
   const uint64_t offset = write.range.begin;
   const bool has_append_mode = write.HasOpenFlag(O_APPEND);
   if (offset == file.size()) co_return write.is_append = has_append_mode;
   const bool may_be_old_size =
-      file.IsOutdatedSize(offset) ||
-      (has_append_mode && (file.kernel_size().Contains(offset) || file.MayBeTruncatedByOpen()));
+      file.IsOutdatedSize(offset) || (has_append_mode && file.kernel_size().Contains(offset));
   if (!may_be_old_size) co_return false;
-  // With O_NONBLOCK, io_uring writes from the submitter's thread, during any of its system calls.
-  AppendFlag flag = AppendFlag::kMayAppend;
-  if (has_append_mode || !(file.MayHaveRemoteBytesFrom(offset) || write.HasOpenFlag(O_NONBLOCK))) {
-    flag = co_await device_.GetNodeAccess().GetAppendFlag(write.thread_id);
+  if (has_append_mode) {
+    const AppendFlag flag = co_await device_.GetNodeAccess().GetAppendFlag(write.thread_id);
+    write.may_be_misplaced = flag == AppendFlag::kNoAppend;
+  } else {
+    write.may_be_misplaced = !co_await IsPlainWrite(write);
   }
-  write.may_be_misplaced =
-      flag == (has_append_mode ? AppendFlag::kNoAppend : AppendFlag::kMayAppend);
+  // After a cancellation, /proc may have shown a later call.
+  HIVEFS_CO_TRY(CheckCancelled(write.flags.interrupt));
   if (write.may_be_misplaced) {
     co_return Status::FromErrno(EINTR, "the offset may be an outdated size of the file");
   }
   co_return write.is_append = has_append_mode;
+}
+
+// With O_NONBLOCK or O_DIRECT, io_uring can write from the submitter's thread, whose system call is
+// then another one. Bytes of another host are replaced only after a proof of the call.
+Task<bool> FileCoherence::IsPlainWrite(WriteCall& write) {
+  NodeAccess& access = device_.GetNodeAccess();
+  const uint64_t offset = write.range.begin;
+  if (write.HasOpenFlag(O_NONBLOCK)) co_return false;
+  if (!write.node->file.MayHaveRemoteBytesFrom(offset)) {
+    co_return co_await access.GetAppendFlag(write.thread_id) != AppendFlag::kMayAppend;
+  }
+  if (write.HasOpenFlag(O_DIRECT)) co_return false;
+  co_return co_await access.HasExplicitOffset({write.thread_id, write.node->inode, offset});
 }
 
 Task<std::optional<AppendCall>> FileCoherence::FindAppendCall(WriteCall& write,

@@ -60,13 +60,10 @@ struct FileNode {
   // The handles of NodeAccess::WriteBackRange, until their RELEASE requests.
   std::set<uint64_t> barrier_handles;
   uint64_t write_request_count = 0;
-  uint64_t writeback_error_count = 0;
   // The invalidations that a write's page lock has blocked. They continue after its reply.
   uint32_t blocked_invalidation_count = 0;
   // The destinations of copies after which the kernel may be about to discard a partial page.
   std::set<FileHandleId> partial_page_copiers;
-  // The end of each copied range that the kernel has yet to repeat as writes, by its start.
-  std::map<uint64_t, uint64_t> repeated_copies;
   uint32_t mappable_open_count = 0;  // Of the unanswered opens that permit a writable mapping.
   bool has_exclusive_lock = false;
   bool is_unreachable = false;  // For NodeAccess.

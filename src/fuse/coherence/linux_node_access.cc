@@ -282,6 +282,14 @@ Future<AppendFlag> LinuxNodeAccess::GetAppendFlag(pid_t thread_id) {
   return threads_.Submit([thread_id] { return ReadAppendFlag(thread_id); });
 }
 
+Future<bool> LinuxNodeAccess::HasExplicitOffset(OffsetRequest request) {
+  return threads_.Submit([request] { return IsInCallWithOffset(request); });
+}
+
+Future<bool> LinuxNodeAccess::IsInTruncatingOpen(pid_t thread_id) {
+  return threads_.Submit([thread_id] { return (ReadOpenFlags(thread_id) & O_TRUNC) != 0; });
+}
+
 Future<std::optional<AppendCall>> LinuxNodeAccess::FindAppendCall(pid_t thread_id,
                                                                   bool has_append_mode) {
   const std::weak_ptr<Unit> lifetime = lifetime_;

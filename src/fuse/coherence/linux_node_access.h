@@ -38,6 +38,8 @@ class LinuxNodeAccess final : public NodeAccess {
   Future<bool> FillPage(KernelNodeId node, uint64_t offset,
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
+  Future<bool> HasExplicitOffset(OffsetRequest request) override;
+  Future<bool> IsInTruncatingOpen(pid_t thread_id) override;
   Future<std::optional<AppendCall>> FindAppendCall(pid_t thread_id, bool has_append_mode) override;
   Future<InodeLockUse> GetInodeLockUse(pid_t thread_id) override;
   Future<pid_t> GetProcessId(pid_t thread_id) override;

@@ -64,6 +64,14 @@ struct PositionHint {
   uint64_t max_call_size = UINT64_MAX;
 };
 
+// A WRITE at `offset`, or a SETATTR of the size `offset`, whose reply `thread_id` awaits.
+struct OffsetRequest {
+  pid_t thread_id = 0;
+  InodeId inode;
+  uint64_t offset = 0;
+  bool is_truncation = false;
+};
+
 struct ReaderState {
   // Otherwise it sleeps, which a read call does not between taking the last page and the size.
   bool is_runnable = true;
@@ -164,6 +172,13 @@ class NodeAccess {
   virtual Future<AppendFlag> GetAppendFlag(pid_t /*thread_id*/) {
     return MakeReadyFuture(AppendFlag::kMayAppend);
   }
+  // True if /proc proves that the application has chosen the offset of `request`. Otherwise the
+  // kernel may have taken it from its own size, for an append or to revert a failed write.
+  virtual Future<bool> HasExplicitOffset(OffsetRequest /*request*/) {
+    return MakeReadyFuture(false);
+  }
+  // True if the caller of an OPEN request has passed O_TRUNC, which the request omits.
+  virtual Future<bool> IsInTruncatingOpen(pid_t /*thread_id*/) { return MakeReadyFuture(false); }
   // Identifies the call of a WRITE request, if /proc shows that it is synchronous and appends.
   virtual Future<std::optional<AppendCall>> FindAppendCall(pid_t /*thread_id*/,
                                                            bool /*has_append_mode*/) {

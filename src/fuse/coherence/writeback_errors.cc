@@ -2,8 +2,7 @@
 
 namespace hivefs {
 
-void WritebackErrors::RecordError(FileNode& node, const Status& error) {
-  ++node.writeback_error_count;
+void WritebackErrors::RecordError(const FileNode& node, const Status& error) {
   unreported_errors_[node.id] = error;
   for (const auto& [id, handle] : node.file.handles()) {
     if (handle.MayDirtyPages()) handle_errors_[FileHandleId{id}] = error;
@@ -26,18 +25,6 @@ Status WritebackErrors::ReportToSync(KernelNodeId node, FileHandleId handle) {
 Status WritebackErrors::GetUnreportedError(KernelNodeId node) const {
   const auto found = unreported_errors_.find(node);
   return found != unreported_errors_.end() ? found->second : Status();
-}
-
-bool WritebackErrors::HasError(const FileNode& node) const {
-  return unreported_errors_.contains(node.id) ||
-         std::ranges::any_of(node.file.handles(), [this](const auto& item) {
-           return handle_errors_.contains(FileHandleId{item.first});
-         });
-}
-
-void WritebackErrors::ClearErrors(const FileNode& node) {
-  RemoveNode(node.id);
-  for (const auto& [id, handle] : node.file.handles()) RemoveHandle(FileHandleId{id});
 }
 
 }  // namespace hivefs

@@ -13,7 +13,7 @@ namespace hivefs {
 class WritebackErrors {
  public:
   // The request does not tell which handle's mapping has the stores, so each one gets `error`.
-  void RecordError(FileNode& node, const Status& error);
+  void RecordError(const FileNode& node, const Status& error);
   // For FLUSH. The handle keeps its error, because the close of a duplicate or an inherited
   // descriptor is rarely checked.
   Status ReportToClose(KernelNodeId node, FileHandleId handle);
@@ -22,8 +22,6 @@ class WritebackErrors {
   Status ReportToSync(KernelNodeId node, FileHandleId handle);
   // Returns the error that no call has reported yet, and keeps it.
   Status GetUnreportedError(KernelNodeId node) const;
-  bool HasError(const FileNode& node) const;
-  void ClearErrors(const FileNode& node);
 
   void RemoveHandle(FileHandleId handle) { handle_errors_.erase(handle); }
   void RemoveNode(KernelNodeId node) { unreported_errors_.erase(node); }

@@ -36,18 +36,9 @@ Task<Connection::Reply> ChangeDirectory(const Process& process, fuse_opcode opco
   co_return reply;
 }
 
-Task<> TruncateOpenedFile(Inode& inode) {
-  inode.attributes.size = 0;
-  ++inode.truncation_count;
-  return TruncatePages(inode, 0);
-}
-
 Task<FileResult> FinishOpen(std::shared_ptr<Dentry> dentry, int flags, fuse_open_out reply) {
   const auto file = std::make_shared<File>(std::move(dentry), flags, reply);
-  if ((flags & O_TRUNC) != 0) {
-    RecordWrite(file->inode, 0);
-    co_await TruncateOpenedFile(file->inode);
-  } else if ((reply.open_flags & FOPEN_KEEP_CACHE) == 0) {
+  if ((reply.open_flags & FOPEN_KEEP_CACHE) == 0) {
     co_await InvalidatePages(file->inode);
   }
   co_return file;
@@ -67,20 +58,21 @@ Task<FileResult> CreateFile(const Process& process, Location location,
                                 DecodeStruct<fuse_open_out>(reply, sizeof(fuse_entry_out)));
 }
 
-// OPEN with O_TRUNC is sent without the inode lock. The kernel then empties its cache twice.
+// Without FUSE_ATOMIC_O_TRUNC, OPEN lacks O_TRUNC, and a SETATTR without a handle follows it.
 Task<FileResult> OpenDentry(const Process& process, std::shared_ptr<Dentry> dentry, int flags) {
   Inode& inode = *dentry->inode;
   const int access_mode = flags & O_ACCMODE;
+  if ((flags & O_TRUNC) != 0) inode.kernel.truncating_open_ids.insert(process.id);
+  const absl::Cleanup end_call = [&] { process.kernel.truncating_open_ids.erase(process.id); };
   HIVEFS_CO_TRY(co_await CheckPermission(
       process, inode, (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0)));
-  const fuse_open_in arguments{static_cast<uint32_t>(flags & ~(O_CREAT | O_EXCL))};
+  const fuse_open_in arguments{static_cast<uint32_t>(flags & ~(O_CREAT | O_EXCL | O_TRUNC))};
   const fuse_opcode opcode = S_ISDIR(inode.attributes.mode) ? FUSE_OPENDIR : FUSE_OPEN;
   const auto reply = DecodeStruct<fuse_open_out>(
       HIVEFS_CO_TRY(co_await CallMount(process, opcode, inode, EncodeStruct(arguments))));
   FileResult file = co_await FinishOpen(dentry, flags, reply);
   if ((flags & O_TRUNC) != 0) {
-    const Semaphore::Permit lock = co_await inode.lock.Acquire(kExclusiveLock);
-    co_await TruncateOpenedFile(inode);
+    HIVEFS_CO_TRY(co_await SetAttributes(process, inode, {.valid = FATTR_SIZE}));
   }
   co_return file;
 }

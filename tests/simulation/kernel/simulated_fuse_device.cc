@@ -9,14 +9,14 @@ namespace hivefs::kernel_model {
 namespace {
 
 constexpr uint32_t kRequiredCapabilities = FUSE_ASYNC_READ | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS |
-                                           FUSE_ATOMIC_O_TRUNC | FUSE_BIG_WRITES | FUSE_POSIX_ACL |
-                                           FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
+                                           FUSE_BIG_WRITES | FUSE_POSIX_ACL | FUSE_PARALLEL_DIROPS |
+                                           FUSE_HANDLE_KILLPRIV_V2;
 constexpr uint32_t kOptionalCapabilities = FUSE_DONT_MASK | FUSE_AUTO_INVAL_DATA |
                                            FUSE_EXPLICIT_INVAL_DATA | FUSE_DO_READDIRPLUS |
                                            FUSE_READDIRPLUS_AUTO | FUSE_ASYNC_DIO | FUSE_MAX_PAGES |
                                            FUSE_CACHE_SYMLINKS | FUSE_SETXATTR_EXT | FUSE_INIT_EXT;
 // These are offered too, so that the model fails if the mount starts to use one.
-constexpr uint32_t kUnmodelledCapabilities = FUSE_WRITEBACK_CACHE;
+constexpr uint32_t kUnmodelledCapabilities = FUSE_ATOMIC_O_TRUNC | FUSE_WRITEBACK_CACHE;
 
 ssize_t FailWithErrno(int error_number) {
   errno = error_number;

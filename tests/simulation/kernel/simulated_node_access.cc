@@ -195,6 +195,17 @@ Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
   });
 }
 
+// The model has neither io_uring nor O_DIRECT, so each call has chosen its offset.
+Future<bool> SimulatedNodeAccess::HasExplicitOffset(OffsetRequest request) {
+  return kernel_.RunMountThread([request]() -> Task<bool> { co_return request.thread_id != 0; });
+}
+
+Future<bool> SimulatedNodeAccess::IsInTruncatingOpen(pid_t thread_id) {
+  return kernel_.RunMountThread([this, thread_id]() -> Task<bool> {
+    co_return kernel_.truncating_open_ids.contains(thread_id);
+  });
+}
+
 Future<LookupPurpose> SimulatedNodeAccess::GetLookupPurpose(
     pid_t thread_id, const std::string& name, const std::set<std::string>& /*kernel_names*/) {
   return kernel_.RunMountThread([this, thread_id, name]() -> Task<LookupPurpose> {

@@ -25,6 +25,8 @@ class SimulatedNodeAccess final : public NodeAccess {
   Future<bool> FillPage(KernelNodeId node, uint64_t offset,
                         const std::shared_ptr<RevocableBuffer>& bytes) override;
   Future<AppendFlag> GetAppendFlag(pid_t thread_id) override;
+  Future<bool> HasExplicitOffset(OffsetRequest request) override;
+  Future<bool> IsInTruncatingOpen(pid_t thread_id) override;
   Future<CallKind> GetCallKind(pid_t thread_id) override;
   Future<LookupPurpose> GetLookupPurpose(pid_t thread_id, const std::string& name,
                                          const std::set<std::string>& kernel_names) override;

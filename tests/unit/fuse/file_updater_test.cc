@@ -165,7 +165,7 @@ TEST_F(FileUpdaterTest, RepeatedRefusalsOfTwoOutdatedSizesAreDelayed) {
   });
 }
 
-// The kernel has sent it with the size from before an open with O_TRUNC.
+// The kernel has sent it with a size from before a truncation.
 TEST_F(FileUpdaterTest, WritebackDoesNotExtendTheFile) {
   CommitFile(0, "/file", "old");
   const TestFile file = OpenPath(0, "/file", O_WRONLY);

@@ -22,6 +22,7 @@ def check_pages(history, report):
         wrong_pages = set(enumerate(read.details["pages"]))
         for version in versions:
             wrong_pages.difference_update(enumerate(version.details["pages"]))
+            wrong_pages.difference_update(map(tuple, version.details.get("prefix_pages", ())))
         description = f"pages {sorted(dict(wrong_pages))} belong to no current version"
         report.require(not wrong_pages, "integrity", description, *versions[3::-1], read)
         is_complete = any(read.details["size"] >= each.details["size"] for each in versions)

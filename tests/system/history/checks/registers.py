@@ -53,6 +53,8 @@ class Register:
                 self._writes_by_value[PRESENT].append(write)
             if "partial_value" in write.details:
                 self._writes_by_value[write.details["partial_value"]].append(write)
+            for value in set(write.details.get("prefix_values", ())) - {write.writes[key]}:
+                self._writes_by_value[value].append(write)
         self._latest_effect_times = {
             value: list(itertools.accumulate(map(self._effect_times.get, value_writes), max))
             for value, value_writes in self._writes_by_value.items()
@@ -92,6 +94,8 @@ class Register:
 
     def _is_partial(self, write, value):
         """A partial value is valid only as long as no promise covers the whole write."""
+        if value in write.details.get("prefix_values", ()):
+            return value != write.writes[self._key]
         if "partial_value" not in write.details:
             return False
         is_removal = write.writes[self._key] is None

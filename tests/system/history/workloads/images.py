@@ -1,15 +1,18 @@
 """Files that are changed in place. Each is one register, whose value is a digest of its content.
 
 A writer takes the ownership, reads the file, and predicts the digest after each of its calls. So
-the only valid digests are those of a prefix of the calls.
+the only valid digests are those of a prefix of the calls, of which the last may be incomplete.
 """
 
 import ctypes
+import errno
+import functools
 import mmap
 import os
 import time
 
 from history.content import PAGE_SIZE, compute_digest, compute_page_checksums, pick_segment
+from history.records import DEAD_MOUNT_ERRORS
 from history.workloads.workload import Workload
 
 SHARED_IMAGES = ("images/shared-0", "images/shared-1")
@@ -34,6 +37,27 @@ def overwrite_range(content, offset, data):
 def describe_pages(content):
     checksums = compute_page_checksums(content)[: len(content) // PAGE_SIZE]
     return {"size": len(content), "pages": checksums}
+
+
+def describe_copy(content, source, offset, length):
+    """Returns the fields of a copy within `content`.
+
+    The kernel makes an unaligned copy in writes, each of which ends with a page of the source or of
+    the destination. An aligned copy is atomic.
+    """
+    data, end = content[source : source + length], offset + length
+    new_content = overwrite_range(content, offset, data)
+    details = describe_pages(new_content)
+    if offset % PAGE_SIZE or (end % PAGE_SIZE and end < len(content)):
+        details.update(prefix_values=[], prefix_pages=[])
+        starts = {-source % PAGE_SIZE, -offset % PAGE_SIZE}
+        for size in (size for start in starts for size in range(start, length, PAGE_SIZE) if size):
+            prefix = new_content[: offset + size] + content[offset + size :]
+            index = (offset + size) // PAGE_SIZE
+            page = prefix[index * PAGE_SIZE : (index + 1) * PAGE_SIZE]
+            details["prefix_values"].append(compute_digest(prefix))
+            details["prefix_pages"] += [(index, each) for each in compute_page_checksums(page)]
+    return new_content, details
 
 
 class ImageWorkload(Workload):
@@ -87,9 +111,12 @@ class ImageWriter(ImageWorkload):
                             descriptor, path, content, unconfirmed_ids
                         )
                     kind, call, *versions = self._pick_change(descriptor, access_mode, content)
-                    with self._record_change(kind, path, unconfirmed_ids, *versions):
-                        call()
-                    content = versions[0]
+                    if kind == "clone_range":
+                        content = call(path, unconfirmed_ids)
+                    else:
+                        with self._record_change(kind, path, unconfirmed_ids, *versions):
+                            call()
+                        content = versions[0]
                     write_flag = sync_flag if kind == "pwrite" else 0
                     self.sync_randomly(descriptor, path, write_flag, unconfirmed_ids)
                     if self.random.random() < 0.03:
@@ -120,11 +147,38 @@ class ImageWriter(ImageWorkload):
             fields["details"]["partial_value"] = compute_digest(partial)
         return self.record_call(kind, path, unconfirmed_ids, **fields)
 
+    def _copy_range(self, descriptor, content, source, offset, path, unconfirmed_ids):
+        """Copies `content[source:offset]` to `offset`, and returns the new content.
+
+        If a live mount refuses the rest of the copy, the file has exactly the reported bytes.
+        """
+
+        def predict_fields(length):
+            new_content, details = describe_copy(content, source, offset, length)
+            return new_content, {"writes": {path: compute_digest(new_content)}, "details": details}
+
+        length, size, refusal = len(content[source:offset]), 0, None
+        new_content, fields = predict_fields(length)
+        with self.record_call("clone_range", path, unconfirmed_ids, **fields) as result:
+            try:
+                while size < length:
+                    arguments = (length - size, source + size, offset + size)
+                    size += os.copy_file_range(descriptor, descriptor, *arguments)
+            except OSError as error:
+                if size == 0 or errno.errorcode[error.errno] in DEAD_MOUNT_ERRORS:
+                    raise
+                result.update(predict_fields(size)[1])
+                refusal = error
+        if refusal:
+            with self.record_call("clone_range", path):
+                raise refusal
+        return new_content
+
     def _pick_change(self, descriptor, access_mode, content):
         """Returns the kind of a change, a function that makes it, and the content after it.
 
         The kernel may send the partial first page of a write as a write of its own. For such a
-        write, a fourth result is the content in between.
+        write, a fourth result is the content in between. The function of a copy records itself.
         """
         kinds = 6 * ["pwrite"] + ["ftruncate", "fallocate"]
         kind = self.random.choice(kinds + ["clone_range"] * (access_mode == os.O_RDWR))
@@ -140,22 +194,17 @@ class ImageWriter(ImageWorkload):
             return kind, lambda: call_fallocate(descriptor, mode, offset, length), expected
         source = self.random.randrange(min(offset, len(content)))
         if kind == "clone_range":
-            data = content[source:offset]
-        else:
-            is_shared = self.random.random() < 0.1
-            data = pick_segment(self.random) if is_shared else self.random.randbytes(length)
+            return kind, functools.partial(self._copy_range, descriptor, content, source, offset)
+        is_shared = self.random.random() < 0.1
+        data = pick_segment(self.random) if is_shared else self.random.randbytes(length)
 
         def transfer_data():
             size = 0
             while size < len(data):
-                if kind == "pwrite":
-                    size += os.pwrite(descriptor, data[size:], offset + size)
-                else:
-                    arguments = (len(data) - size, source + size, offset + size)
-                    size += os.copy_file_range(descriptor, descriptor, *arguments)
+                size += os.pwrite(descriptor, data[size:], offset + size)
 
         versions = [overwrite_range(content, offset, data)]
-        if kind == "pwrite" and offset % PAGE_SIZE:
+        if offset % PAGE_SIZE:
             versions.append(overwrite_range(content, offset, data[: -offset % PAGE_SIZE]))
         return kind, transfer_data, *versions
 

@@ -230,9 +230,9 @@ TEST_F(KernelFileTest, SummaryKeepsTheUnconfirmedThread) {
 TEST_F(KernelFileTest, LocalWritesAndTruncationsNeedNoAction) {
   file_.SetHandle(kWriter, {.is_writable = true});
   file_.RecordChange({}, 0);
-  file_.RecordTruncatingOpen(kWriter);
+  file_.RecordAssignment(0);
   EXPECT_FALSE(file_.MayReplyToRead(kFirstPages, 0));
-  file_.ConfirmOpen(kWriter);
+  file_.ConfirmReplies();
   file_.RecordExtension(300);
   file_.RecordWriteReply(300, /*is_direct=*/false);
   EXPECT_TRUE(file_.MayApplySize(300));
