@@ -139,8 +139,9 @@ Task<Status> Reaper::ReapOrphans(const std::vector<InodeId>& orphans, HolderMap 
   const ReadHeader header;
   std::set<InodeId> stalled_orphans;
   const auto recall = [&](InodeId id) -> Task<> {
-    const Result<JournalId> silent_owner = co_await hosts_.RecallForRead(id, header);
-    if (!silent_owner.ok() || *silent_owner) stalled_orphans.insert(id);
+    // A silent owner may be evicted next, and the export of its records then needs the content.
+    const Status status = (co_await hosts_.RecallForRead(id, header)).status();
+    if (status.code() == ErrorCode::kNoSpace) stalled_orphans.insert(id);
   };
   std::vector<Task<>> recalls;
   for (const InodeId id : orphans) {

@@ -1,4 +1,5 @@
 #include "client/journal/journal.h"
+#include "protocol/references.h"
 #include "unit/client/recovery/recovery_fixture.h"
 
 namespace hivefs {
@@ -136,6 +137,32 @@ TEST_F(ExportTest, ACrashAtAnyTimeOfASalvageLosesNoExportAndRetainsNothing) {
     EXPECT_EQ(exports[path], "base synced") << path;
     EXPECT_FALSE(exports.contains(path + ".incomplete")) << path;
   }
+}
+
+// The host answers the reaper's query for open files, and is cut off while it drains the orphan.
+TEST_F(ExportTest, APartitionDuringReapingKeepsTheContentOfAnOwnedOrphan) {
+  CommitFile(1, "/file", "base");
+  for (SimulatedNode& node : cluster_.nodes()) {
+    node.process().disk().options().sync_latency = {.minimum = 20ms, .maximum = 20ms};
+  }
+  const TestFile file = OpenPath(0, "/file");
+  RunOnHost(0, [](auto& mount) { return mount.Remove("/file"); });
+  simulator_.RunFor(2s);  // A recent lookup delays the host's answer to the query.
+  WriteDurably(file, 4, " synced");
+  CloseFile(file);
+  TaskScope reaping;
+  reaping.Spawn([&]() -> Task<> {
+    ShardRouter& router = cluster_.router();
+    const ShardId shard = router.GetShardMap()->GetMetadataShard(kRootInode).id;
+    std::ignore = co_await router.Call(shard, ReapOrphansRequest{});
+  });
+  simulator_.RunFor(10ms);
+  IsolateHost();
+  simulator_.RunFor(2 * kOwnerSilenceTimeout);
+  StopHost();
+  EvictHost();
+  StartHost();
+  EXPECT_EQ(ReadExports(), (ContentsByPath{{"/file", "base synced"}}));
 }
 
 TEST_F(ExportTest, AFileAndADirectoryWithTheSamePathAreBothExported) {
