@@ -90,8 +90,11 @@ class LocalCluster:
         start_time = time.monotonic()
         self.query_admin("gc", "--wait")
         fsck_start_time = time.monotonic()
+        report = self.query_admin("fsck", "--deep")
+        if count := report["unsettled_chunks"]:
+            raise RuntimeError(f"{count} chunks have a temporary copy after gc --wait")
         return {
-            "chunk_count": self.query_admin("fsck", "--deep")["chunk_count"],
+            "chunk_count": report["chunk_count"],
             "gc_seconds": round(fsck_start_time - start_time, 2),
             "fsck_seconds": round(time.monotonic() - fsck_start_time, 2),
         }

@@ -5,7 +5,6 @@
 #include "async/wait.h"
 #include "audit/tally_join.h"
 #include "protocol/chunk_admin.h"
-#include "protocol/voter_roles.h"
 #include "rpc/fan_out.h"
 
 namespace hivefs::audit {
@@ -47,13 +46,13 @@ struct CopyListings {
   bool HasSilentHolder() const {
     return std::ranges::any_of(errors, [this](const auto& error) { return IsHolder(error.first); });
   }
-  // True if voters that are no holders receive copies in normal operation, or in place of a slow
-  // holder. They drop them once all holders have their own.
-  bool HasTemporaryCopies() const {
-    if (GetBaseVoters(*map, shard).size() > map->replica_count) return true;
-    return std::ranges::any_of(router.GetShardMap()->nodes, [this](const NodeInfo& node) {
-      return node.is_slow && IsHolder(node.id);
-    });
+  // A replica that is no holder receives copies while a holder is silent, stopping, recovering or
+  // slow, and keeps them during a move. It drops them once all holders have their own.
+  bool MayHaveTemporaryCopies(NodeId node) const {
+    const auto current_map = router.GetShardMap();
+    const ShardInfo* current_shard = current_map->FindShard(shard.id);
+    return !IsHolder(node) && (shard.HasReplicaOn(node) ||
+                               (current_shard != nullptr && current_shard->HasReplicaOn(node)));
   }
 };
 
@@ -61,7 +60,6 @@ Task<Result<TallyPage>> ListCopies(CopyListings& listings, NodeInfo node,
                                    ListReplicaRecordsRequest listing,
                                    std::optional<ChunkHash> after_hash) {
   const bool is_holder = listings.IsHolder(node.id);
-  const bool is_voter = std::ranges::count(listings.shard.nodes, node.id) > 0;
   listing.after_hash = after_hash;
   auto reply =
       co_await listings.router.GetEndpoint().Call(node.address, listings.shard.id, listing);
@@ -77,6 +75,7 @@ Task<Result<TallyPage>> ListCopies(CopyListings& listings, NodeInfo node,
     if (listings.shard.HasReplicaOn(node.id)) listings.errors[node.id] = reply.status().message();
     co_return TallyPage{.is_end = true};
   }
+  const bool is_temporary = listings.MayHaveTemporaryCopies(node.id);
   TallyPage page{.is_end = reply->is_end};
   for (const ReplicaRecord& record : reply->records) {
     Tally& tally = page.tallies.emplace_back(record.hash, Tally()).second;
@@ -84,7 +83,7 @@ Task<Result<TallyPage>> ListCopies(CopyListings& listings, NodeInfo node,
       ++tally.corrupt_count;
     } else {
       ++(is_holder ? tally.intact_count : tally.surplus_count);
-      tally.voter_surplus_count = is_voter && !is_holder ? 1 : 0;
+      tally.temporary_count = is_temporary ? 1 : 0;
     }
   }
   co_return page;
@@ -101,7 +100,7 @@ std::vector<TallySource> MakeCopySources(CopyListings& listings, uint32_t page_c
 }
 
 // A chunk that only a Prepare references may have been uploaded after its copies were listed, and
-// a holder may have replaced another voter's copy between their listings.
+// a holder may have replaced a temporary copy between their listings.
 Task<Status> ListCopiesAgain(std::vector<TallySource> sources, ChunkHash hash, Tally& tally) {
   ChunkHash previous_hash = hash;
   for (uint8_t& byte : std::views::reverse(previous_hash.bytes)) {
@@ -111,7 +110,7 @@ Task<Status> ListCopiesAgain(std::vector<TallySource> sources, ChunkHash hash, T
   if (page.tallies.empty() || page.tallies.front().first != hash) co_return Status();
   tally.intact_count = page.tallies.front().second.intact_count;
   tally.surplus_count = page.tallies.front().second.surplus_count;
-  tally.voter_surplus_count = page.tallies.front().second.voter_surplus_count;
+  tally.temporary_count = page.tallies.front().second.temporary_count;
   co_return Status();
 }
 
@@ -141,7 +140,7 @@ void ReportMissingChunk(const ChunkHash& hash, std::string description, AuditFin
 
 // A chunk with no reference at the seal is garbage or still being written, so only damage counts.
 void CheckChunk(const ChunkHash& hash, Tally tally, const CopyListings& listings,
-                bool has_temporary_copies, AuditFindings& findings) {
+                AuditFindings& findings) {
   const uint32_t replica_count = listings.map->replica_count;
   const auto report = [&](uint64_t& counter, std::string description) {
     ++counter;
@@ -158,10 +157,10 @@ void CheckChunk(const ChunkHash& hash, Tally tally, const CopyListings& listings
   if (!tally.is_stored) return;
   ++findings.chunk_count;
   if (tally.recount <= 0) return;
-  if (has_temporary_copies && tally.voter_surplus_count > 0 && !listings.HasSilentHolder()) {
+  if (tally.temporary_count > 0 && !listings.HasSilentHolder()) {
     ++findings.unsettled_chunks;
-    tally.intact_count = std::min(replica_count, tally.intact_count + tally.voter_surplus_count);
-    tally.surplus_count -= tally.voter_surplus_count;
+    tally.intact_count = std::min(replica_count, tally.intact_count + tally.temporary_count);
+    tally.surplus_count -= tally.temporary_count;
   }
   if (tally.intact_count < replica_count &&
       ReportUncheckedCopies(hash, tally, listings, findings)) {
@@ -213,21 +212,18 @@ Task<Result<AuditFindings>> AuditChunkShard(ShardRouter& router, ShardInfo shard
   std::ranges::move(MakeCopySources(listings, kPageCount), std::back_inserter(sources));
 
   AuditFindings findings;
-  bool has_temporary_copies = listings.HasTemporaryCopies();
+  const bool has_other_replicas = shard.ListReplicaNodes().size() > map->replica_count;
   TallyJoin join(sources, request.after_hash);
   for (TallyPage page; !page.is_end && !findings.last_hash;) {
     page = HIVEFS_CO_TRY(co_await join.ReadPage());
-    has_temporary_copies |= listings.HasTemporaryCopies();
     std::vector<ChunkHash> unindexed_hashes;
     for (auto& [hash, tally] : page.tallies) {
-      const uint32_t usable_count =
-          tally.intact_count + (has_temporary_copies ? tally.voter_surplus_count : 0);
-      if (tally.is_stored && tally.recount > 0 &&
-          (tally.extent_count == 0 || has_temporary_copies) && usable_count < map->replica_count &&
-          findings.IsClean()) {
+      const uint32_t usable_count = tally.intact_count + tally.temporary_count;
+      if (tally.is_stored && tally.recount > 0 && (tally.extent_count == 0 || has_other_replicas) &&
+          usable_count < map->replica_count && findings.IsClean()) {
         HIVEFS_CO_TRY(co_await ListCopiesAgain(MakeCopySources(listings, 1), hash, tally));
       }
-      CheckChunk(hash, tally, listings, has_temporary_copies, findings);
+      CheckChunk(hash, tally, listings, findings);
       if (!tally.is_stored && tally.extent_count > 0) {
         ReportMissingChunk(hash, "a file uses it, but it is not stored", findings);
       } else if (!tally.is_stored && tally.intact_count + tally.surplus_count > 0) {

@@ -25,7 +25,7 @@ void AddTally(const Tally& addend, Tally& sum) {
   sum.is_stored = sum.is_stored || addend.is_stored;
   sum.intact_count += addend.intact_count;
   sum.surplus_count += addend.surplus_count;
-  sum.voter_surplus_count += addend.voter_surplus_count;
+  sum.temporary_count += addend.temporary_count;
   sum.corrupt_count += addend.corrupt_count;
 }
 

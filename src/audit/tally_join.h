@@ -17,7 +17,7 @@ struct Tally {
   bool is_stored = false;
   uint32_t intact_count = 0;  // On holders.
   uint32_t surplus_count = 0;
-  uint32_t voter_surplus_count = 0;  // The part of `surplus_count` that is on the shard's voters.
+  uint32_t temporary_count = 0;  // The part of `surplus_count` that is on the shard's replicas.
   uint32_t corrupt_count = 0;
 };
 

@@ -241,5 +241,31 @@ TEST_F(AuditTest, FileOfAReapedDirectoryIsRecoveredOnlyIntoAPrivateOne) {
   EXPECT_EQ(get_inode(get_inode(inode_).parent).attributes.mode, S_IFDIR | S_IRWXU);
 }
 
+class UnsettledAuditTest : public MountedPoolTest {
+ protected:
+  UnsettledAuditTest() { StartPoolAndHost({.node_count = 5}); }
+};
+
+// The extra voters store the chunks in place of the stopped holder, and no node is marked as slow.
+TEST_F(UnsettledAuditTest, CopiesOfExtraVotersAreNoProblemAfterTheRestartOfAHolder) {
+  const NodeId holder = GetHolderNodes(map_, map_.chunk_shards.front()).back();
+  const auto holder_index = static_cast<size_t>(
+      std::ranges::find(map_.nodes, holder, &NodeInfo::id) - map_.nodes.begin());
+  simulator_.RunFor(10s);
+  nodes_[holder_index]->Kill();
+  for (int batch = 0; batch < 4; ++batch) ReferenceAndStore(MakeChunks(500));
+  StartNode(holder_index);
+  const AuditFindings findings = Audit().findings;
+  EXPECT_EQ(findings.over_replicated_chunks, 0);
+  EXPECT_EQ(findings.under_replicated_chunks, 0);
+  EXPECT_TRUE(findings.IsClean());
+  EXPECT_GT(findings.unsettled_chunks, 0);
+
+  CollectGarbage();
+  const AuditFindings settled_findings = Audit().findings;
+  EXPECT_TRUE(settled_findings.IsClean());
+  EXPECT_EQ(settled_findings.unsettled_chunks, 0);
+}
+
 }  // namespace
 }  // namespace hivefs

@@ -55,7 +55,10 @@ class DataLossTest : public SeededSimulationTest {
   }
 
   void ExpectCleanAudit() {
-    EXPECT_TRUE(Await(AuditPool(cluster_->router(), true, [](const auto&) {}))->findings.IsClean());
+    const PoolAudit audit =
+        TakeValue(Await(AuditPool(cluster_->router(), true, [](const auto&) {})));
+    EXPECT_TRUE(audit.findings.IsClean());
+    EXPECT_EQ(audit.findings.unsettled_chunks, 0);
   }
 
   DiskImages CopyDisks(const std::vector<NodeId>& nodes) {
