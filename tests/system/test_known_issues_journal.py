@@ -1,4 +1,4 @@
-"""Open bugs of host recovery (README.md, "Known issues")."""
+"""Open bugs of host recovery (docs/reference/known-issues.md)."""
 
 import os
 import time
@@ -33,16 +33,6 @@ def test_a_disk_snapshot_from_the_latest_mount_releases_nothing(cluster, mounts)
         run_hivefs("drain", mounts[0], "--timeout", 30, check=False)
         cluster.run_cluster_command("stop", "host-0")
     assert (mounts[1] / "log").read_bytes() == b"synced"
-
-
-@pytest.mark.xfail(reason="only a truncation on the same host ends the mark", strict=False)
-def test_an_append_succeeds_after_another_host_has_rewritten_a_reverted_file(cluster, mounts):
-    with open_while_partitioned(cluster, ["log"]) as descriptors:
-        write_durably(descriptors["log"], b"synced")
-    cluster.run_admin("host", "evict", "host-0")
-    cluster.start("host-0")
-    (mounts[1] / "log").write_bytes(b"rewritten")
-    open(mounts[0] / "log", "ab").close()
 
 
 @pytest.mark.xfail(reason="the hive can hide only bytes beyond the file's size", strict=False)

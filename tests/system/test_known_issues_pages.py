@@ -1,4 +1,4 @@
-"""Open gaps of shared mappings (docs/semantics.md, "Known gaps")."""
+"""Open gaps of shared mappings (docs/reference/known-issues.md)."""
 
 import fcntl
 import os

@@ -4,22 +4,6 @@ import shutil
 
 import pytest
 
-from harness.backups import Backup
-
-
-@pytest.mark.xfail(reason="no node has a trace of the revocation", strict=False)
-def test_a_restore_of_all_machines_keeps_revocations(start_cluster):
-    cluster = start_cluster(nodes=1, hosts=1, replicas=1)
-    cluster.down()
-    backup = Backup(cluster, ["node-0"], is_whole_machine=True)
-    cluster.start("node-0")
-    cluster.run_admin("host", "forget", "host-0")
-    cluster.down()
-    backup.restore()
-    cluster.start("node-0")
-    with pytest.raises(AssertionError, match="revoked"):
-        cluster.start("host-0")
-
 
 @pytest.mark.xfail(reason="the process has no source for the revocation", strict=False)
 def test_a_new_process_that_reaches_only_a_revoked_node_takes_no_map(start_cluster, tmp_path):

@@ -1,4 +1,4 @@
-"""Open gaps of cached writes (docs/semantics.md, "Known gaps")."""
+"""Open gaps of cached writes (docs/reference/known-issues.md)."""
 
 import ctypes
 import errno
@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.async_io import requires_x86_64, start_ring_write
 from harness.posix import open_descriptor, open_yielding_descriptor
-from test_kernel_size import hold_lock, open_on_each_host
+from test_kernel_size import RWF_NOAPPEND, hold_lock, open_on_each_host
 
 
 @pytest.mark.xfail(reason="the kernel copies a cached write before its request", strict=False)
@@ -30,6 +31,17 @@ def test_refused_cached_write_is_never_visible(start_cluster):
             while not write.done():
                 assert mapping[:] == b"content"
             assert write.exception().errno == errno.EBUSY
+
+
+@requires_x86_64
+@pytest.mark.xfail(reason="FUSE does not report RWF_NOAPPEND", strict=False)
+def test_ring_write_can_override_the_append_flag_at_an_outdated_size(mounts):
+    with open_on_each_host(mounts, os.O_RDWR | os.O_APPEND) as (local, remote):
+        os.write(local, b"header, ")
+        os.write(remote, b"body")
+        with start_ring_write(local, b"BODY", 8, RWF_NOAPPEND) as wait_for_result:
+            expected = b"header, body" if wait_for_result() == -errno.EINTR else b"header, BODY"
+    assert (mounts[1] / "log").read_bytes() == expected
 
 
 @pytest.mark.xfail(reason="a cached write keeps the inode lock and its page's lock", strict=False)

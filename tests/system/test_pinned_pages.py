@@ -174,11 +174,12 @@ def test_drain_accepts_open_files_without_a_name_or_permissions(cluster):
             cluster.drain(0)
 
 
-@pytest.mark.xfail(reason="the mount cannot write the pages back under a lease", strict=False)
-def test_a_lease_holder_finds_a_hole(mounts):
+def test_a_lease_holder_finds_no_hole(mounts):
+    """The mount cannot write the pages back under a lease, so each of them may have data."""
     with open_descriptor(mounts[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
         for offset in (0, 100 * PAGE_SIZE):
             os.pwrite(descriptor, b"." * PAGE_SIZE, offset)
         os.pread(descriptor, 1, 0)
         with hold_lease(descriptor):
-            assert os.lseek(descriptor, 0, os.SEEK_HOLE) == PAGE_SIZE
+            assert os.lseek(descriptor, 0, os.SEEK_HOLE) == 101 * PAGE_SIZE
+        assert os.lseek(descriptor, 0, os.SEEK_HOLE) == PAGE_SIZE

@@ -36,15 +36,23 @@ TEST_F(ReaperTest, PeriodicPassWaitsAMinuteForASilentHost) {
   EXPECT_EQ(CountOrphans(), 0);
 }
 
-// A known issue: the hive learns of a reader only if that answers a query after the removal.
-TEST_F(ReaperTest, PausedHostKeepsAFileThatIsRemovedMeanwhile) {
+// The hive learns of a reader only if that answers a query after the removal.
+TEST_F(ReaperTest, PausedHostGetsEstaleForAFileThatIsRemovedMeanwhile) {
+  const CreateReply created = CreateFile("content");
+  WriteBytes(created.file.handle, 0, "bytes");
+  CloseAndDrain(created.file.handle);
+  const auto opened = TakeValue(Await(reader_process_.Submit(
+      [&] { return reader_->Open({}, created.entry.target.inode, O_RDONLY); })));
   reader_process_.Pause();
-  RunOnHost([&] { return host_->Unlink(kRootInode, "file"); });
+  RunOnHost([&] { return host_->Unlink(kRootInode, "content"); });
   simulator_.RunFor(90s);
+  EXPECT_EQ(CountOrphans(), 0);
+  CollectGarbage();
   reader_process_.Resume();
   simulator_.RunFor(10s);
-  if (CountOrphans() == 0) GTEST_SKIP() << "a known issue: the open file is reaped";
-  EXPECT_EQ(CountOrphans(), 1);
+  const auto bytes =
+      Await(reader_process_.Submit([&] { return reader_->Read(opened.handle, 0, 5); }));
+  EXPECT_EQ(bytes.status().ToErrno(), ESTALE) << bytes.status().message();
 }
 
 // Two other hosts are paused in turn, so that some host is always in its grace period.
