@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness.async_io import open_ring, requires_x86_64
+from harness.files import MIB, generate_bytes, write_file
 from harness.posix import USER_ID, expect_errno, open_descriptor, requires_root
 from test_delayed_callers import SPINNER, delay_request, start_real_time_process
 from test_mkdir_beside_renames import ROUND_COUNT, rename_continuously
@@ -42,6 +43,26 @@ def test_a_lock_on_a_directory_or_fifo_holds_only_on_its_host(mounts, create):
         with pytest.raises(BlockingIOError):
             fcntl.flock(local, fcntl.LOCK_EX | fcntl.LOCK_NB)
         fcntl.flock(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_an_unaligned_copy_to_a_readable_descriptor_copies_the_bytes(cluster, mounts):
+    content = generate_bytes(8 * MIB + 1)
+    write_file(mounts[1] / "source", content)
+    cluster.drain(1)
+
+    def copy_and_count_downloaded_bytes(name, access_mode):
+        with (
+            open_descriptor(mounts[0] / "source", os.O_RDONLY) as source,
+            open_descriptor(mounts[0] / name, access_mode | os.O_CREAT) as destination,
+        ):
+            os.write(destination, b"header")
+            assert os.copy_file_range(source, destination, len(content)) == len(content)
+        is_equal = (mounts[1] / name).read_bytes() == b"header" + content
+        assert is_equal
+        return cluster.query_admin("host", "list")["hosts"][0]["downloaded_bytes"]
+
+    assert copy_and_count_downloaded_bytes("clone", os.O_WRONLY) < MIB
+    assert copy_and_count_downloaded_bytes("copy", os.O_RDWR) > MIB
 
 
 def change_mode_as_user(descriptor, mode):
