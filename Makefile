@@ -84,8 +84,9 @@ simulation-test: build-tests
 	build/simulator --count=40 --jobs=$(JOBS) --check-determinism
 	build/simulator --kind=kernel --count=600 --jobs=$(JOBS)
 
+# Most of these tests wait more than they compute (journal/1000-concurrent-checks.md).
 system-test: build-tests previous-release
-	$(PYTEST)
+	$(PYTEST) --cores-per-worker=2
 
 # Downloads the kernel and QEMU, and checks that the machine boots.
 emulator: test-packages

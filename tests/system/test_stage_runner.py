@@ -47,7 +47,7 @@ def read_pid(path):
 @pytest.mark.parametrize("is_concurrent", [False, True])
 def test_a_failed_stage_skips_only_the_stages_that_require_it(start_runner, is_concurrent):
     stages = {
-        "broken": ("echo the cause; echo the summary; false", ""),
+        "broken": ("echo the cause; false", ""),
         "dependent": ("true", 'requires = ["broken"]'),
         "later": ("true", 'after = ["broken"]'),
         "independent": ("true", "reserved_share = 1"),
