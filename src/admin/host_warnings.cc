@@ -27,6 +27,10 @@ bool HasWriteError(const HostSummary& host) {
   return host.status && !host.status->write_error.empty();
 }
 
+bool HasJournalReadError(const HostSummary& host) {
+  return host.status && host.status->journal_read_error.has_value();
+}
+
 bool HasOldBacklog(const HostSummary& host) {
   return host.status && host.status->backlog_age_ms > kVisibilityLimitMs;
 }
@@ -58,6 +62,15 @@ void CheckHosts(const std::vector<HostSummary>& hosts, std::vector<PoolWarning>&
                      EscapeName(failed->first->status->write_error)),
          "Check the logs and journal disks of these hosts, and mount them again with the same "
          "journals."});
+  }
+  if (const auto unreadable = SelectHosts(hosts, HasJournalReadError)) {
+    warnings.push_back(
+        {"host_journal_unreadable", PoolHealth::kOk,
+         fmt::format("uncommitted data is unreadable in the journals of {}; {} reports: {}",
+                     unreadable->names, unreadable->first->name,
+                     EscapeName(*unreadable->first->status->journal_read_error)),
+         "Check the journal disks of these hosts. Other hosts wait for the affected files until "
+         "the reads succeed. If the data is lost, see \"Unreadable journal\" in the runbook."});
   }
   if (const auto lagging = SelectHosts(hosts, HasOldBacklog)) {
     warnings.push_back({"host_backlog", PoolHealth::kDegraded,

@@ -25,6 +25,7 @@ struct HostStatus {
   std::string write_error;           // Why every write fails, or empty.
   bool has_unreported_loss = false;  // Changes are lost, and no operator has acknowledged that.
   Extension<uint64_t> stop_timeout_ms;
+  Extension<std::string> journal_read_error;  // While the journal's disk fails to read a chunk.
 };
 
 // From a node to a mounted host (ShardId 0).

@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness.commands import run_command
+from harness.async_io import call_without_io_uring
+from harness.commands import run_command, wait_until
 from harness.files import MIB, generate_bytes
 from harness.offline_writes import open_while_partitioned, write_durably
 
@@ -18,14 +19,18 @@ ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
 """
 
 
-def assert_start_names_block(cluster, tmp_path, monkeypatch, block):
-    source, library = tmp_path / "pread.c", tmp_path / "pread.so"
+def start_with_unreadable_block(cluster, tmp_path, monkeypatch, block):
+    source, library = tmp_path / "pread.c", tmp_path / f"pread-{block}.so"
     source.write_text(FAILING_PREAD)
     run_command("cc", "-shared", "-fPIC", f"-DBAD_OFFSET={block * 4096}", "-o", library, source)
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(library))
-        with pytest.raises(AssertionError, match=f"block {block} is unreadable"):
-            cluster.start("host-0")
+        call_without_io_uring(cluster.start, "host-0")
+
+
+def assert_start_names_block(cluster, tmp_path, monkeypatch, block):
+    with pytest.raises(AssertionError, match=f"block {block} is unreadable"):
+        start_with_unreadable_block(cluster, tmp_path, monkeypatch, block)
 
 
 def overwrite_block(journal, block):
@@ -33,10 +38,45 @@ def overwrite_block(journal, block):
     run_command("dd", *options, f"of={journal}", f"seek={block}")
 
 
-def test_the_error_names_a_superblock(start_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("block", range(4))
+def test_one_copy_of_a_superblock_is_skipped(start_cluster, tmp_path, monkeypatch, block):
+    # Fault injection would read the block before each write to it.
+    cluster = start_cluster(hosts=1)
+    with open(cluster.get_mount(0) / "file", "wb") as file:
+        write_durably(file.fileno(), b"content")
+    cluster.kill("host-0")
+    start_with_unreadable_block(cluster, tmp_path, monkeypatch, block)
+    assert (cluster.get_mount(0) / "file").read_bytes() == b"content"
+    assert f"block {block} is unreadable" in cluster.read_log("host-0")
+
+
+def test_an_unused_block_is_skipped(start_cluster, tmp_path, monkeypatch):
+    block = 1000
     cluster = start_cluster(fault_injection=True, hosts=1)
     with open_while_partitioned(cluster, ["file"]) as descriptors:
         write_durably(descriptors["file"], b"content")
+    start_with_unreadable_block(cluster, tmp_path, monkeypatch, block)
+    assert (cluster.get_mount(0) / "file").read_bytes() == b"content"
+    assert f"block {block} is unreadable" in cluster.read_log("host-0")
+
+
+@pytest.mark.parametrize("position", ["last", "next"])
+def test_a_block_that_may_hold_the_last_entry_is_not_skipped(
+    start_cluster, tmp_path, monkeypatch, position
+):
+    cluster = start_cluster(fault_injection=True, hosts=1)
+    with open_while_partitioned(cluster, ["file"]) as descriptors:
+        write_durably(descriptors["file"], b"content")
+    used_bytes = len((cluster.directory / "host-0/journal").read_bytes()[: 4 * MIB].rstrip(b"\0"))
+    block = (used_bytes - 1) // 4096 + (position == "next")
+    assert_start_names_block(cluster, tmp_path, monkeypatch, block)
+
+
+def test_the_error_names_the_last_copy_of_a_superblock(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(fault_injection=True, hosts=1)
+    with open_while_partitioned(cluster, ["file"]) as descriptors:
+        write_durably(descriptors["file"], b"content")
+    overwrite_block(cluster.directory / "host-0/journal", 3)
     assert_start_names_block(cluster, tmp_path, monkeypatch, 2)
     overwrite_block(cluster.directory / "host-0/journal", 2)
     cluster.start("host-0")
@@ -59,3 +99,28 @@ def test_the_error_names_the_block(start_cluster, tmp_path, monkeypatch, is_tran
     cluster.start("host-0")
     for name, content in contents.items():
         assert (cluster.get_mount(0) / name).read_bytes() == content
+
+
+def test_status_warns_while_a_running_mount_cannot_read_its_journal(start_cluster):
+    def list_warning_messages():
+        warnings = cluster.get_status()["warnings"]
+        return [item["message"] for item in warnings if item["code"] == "host_journal_unreadable"]
+
+    cluster = start_cluster(fault_injection=True)
+    cluster.run_cluster_command("stop", "host-0")
+    with open(cluster.get_config_path("host-0"), "a") as config:
+        config.write('memory = "16MiB"\n')
+    cluster.start("host-0")
+    content = generate_bytes(16 * MIB)  # Exceeds what the mount keeps in memory.
+    with open(cluster.get_mount(0) / "file", "wb", buffering=0) as file:
+        cluster.drain(0)
+        cluster.partition("host-0")
+        write_durably(file.fileno(), content)
+        cluster.run_cluster_command("disk-fault", "host-0", read_error=1)
+        cluster.heal("host-0")
+        wait_until(list_warning_messages, 60)
+        assert "host-0" in list_warning_messages()[0]
+        cluster.run_cluster_command("disk-fault", "host-0")
+    cluster.drain(0)
+    assert not list_warning_messages()
+    assert (cluster.get_mount(1) / "file").read_bytes() == content

@@ -1,5 +1,7 @@
 #include "client/journal/journal_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
@@ -25,6 +27,24 @@ Task<Result<std::shared_ptr<File>>> OpenLocked(Disk& disk, std::string path, boo
 std::string GetParentDirectory(const std::string& path) {
   const std::string directory = std::filesystem::path(path).parent_path();
   return directory.empty() ? "." : directory;
+}
+
+// Replaces an unreadable block with the other copy in its slot, if that copy is intact.
+Task<Result<Buffer>> ReadSuperblockSlots(File& file) {
+  Result<Buffer> slots = co_await file.Read(0, kJournalRingOffset);
+  if (slots.status().ToErrno() != EIO) co_return slots;
+  BufferList blocks;
+  for (uint64_t offset = 0; offset < kJournalRingOffset; offset += kDiskBlockSize) {
+    Result<Buffer> block = co_await file.Read(offset, kDiskBlockSize);
+    if (!block.ok()) {
+      const Status error = DescribeUnreadableBlock(block.status(), offset);
+      block = co_await file.Read(offset ^ kDiskBlockSize, kDiskBlockSize);
+      if (!block.ok() || !DecodeJournalSuperblock(block->view()).ok()) co_return error;
+      spdlog::warn("the journal's disk fails to read a copy of a superblock: {}", error.message());
+    }
+    blocks.push_back(*block);
+  }
+  co_return JoinBuffers(blocks);
 }
 
 }  // namespace
@@ -59,12 +79,7 @@ Task<Result<JournalFile>> JournalFile::OpenReadOnly(Disk& disk, std::string path
 }
 
 Task<Status> JournalFile::LoadSuperblock() {
-  Result<Buffer> read = co_await file_->Read(0, kJournalRingOffset);
-  for (uint64_t offset = 0; !read.ok() && offset < kJournalRingOffset; offset += kDiskBlockSize) {
-    const Result<Buffer> block = co_await file_->Read(offset, kDiskBlockSize);
-    if (block.status().detail() == EIO) co_return DescribeUnreadableBlock(block.status(), offset);
-  }
-  const Buffer slots = HIVEFS_CO_TRY(std::move(read));
+  const Buffer slots = HIVEFS_CO_TRY(co_await ReadSuperblockSlots(*file_));
   std::array<bool, 2> is_slot_valid{};
   for (size_t offset = 0; offset < slots.size(); offset += kDiskBlockSize) {
     const auto superblock = DecodeJournalSuperblock(slots.view().substr(offset, kDiskBlockSize));

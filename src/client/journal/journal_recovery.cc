@@ -1,8 +1,10 @@
 #include "client/journal/journal_recovery.h"
 
 #include <absl/container/btree_map.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 #include <deque>
 
@@ -13,6 +15,8 @@ namespace {
 
 constexpr uint64_t kReadSize = 4 * kMiB;
 constexpr uint64_t kHeaderSize = sizeof(JournalEntryHeader);
+// A failing disk can take seconds for each read.
+constexpr size_t kMaxUnreadableBlockCount = 64;
 
 // Returns a sequence that no record before `header` exceeds, with the exact counter.
 Sequence GetPrecedingSequence(const JournalEntryHeader& header) {
@@ -151,22 +155,52 @@ bool IsFromTornTail(const JournalEntryHeader& header, const JournalSuperblock& s
          header.sequence.mount_epoch != superblock.mount_epoch;
 }
 
-// After an error, reads each block alone, so that the error names the block. It is not treated as
-// damage: EIO can be transient, and a salvage is irreversible.
-Task<Result<Buffer>> ReadScanWindow(const JournalFile& file, uint64_t position, uint64_t size) {
+// The first block that a scan has replaced with zeros, and the number of such blocks.
+struct UnreadableBlocks {
+  uint64_t first_position = 0;
+  Status first_error;
+  size_t count = 0;
+};
+
+// After an error, reads each block alone, so that the error names the block. A block after the
+// synced position may be unused, so it reads as zeros until the scan has found the last entry.
+Task<Result<Buffer>> ReadScanWindow(const JournalFile& file, uint64_t position, uint64_t size,
+                                    UnreadableBlocks& unreadable) {
   Result<Buffer> window = co_await file.ReadRing(position, size);
   if (window.status().code() != ErrorCode::kErrno) co_return window;
   BufferList blocks;
   for (const uint64_t end = position + size; position < end; position += blocks.back().size()) {
     const uint64_t length = std::min(end - position, kDiskBlockSize - (position % kDiskBlockSize));
     const Result<Buffer> block = co_await file.ReadRing(position, length);
-    if (!block.ok()) {
-      const uint64_t offset = kJournalRingOffset + (position % file.superblock().capacity);
-      co_return DescribeUnreadableBlock(block.status(), offset);
+    if (block.ok()) {
+      blocks.push_back(*block);
+      continue;
     }
-    blocks.push_back(*block);
+    if (unreadable.count++ == 0) {
+      const uint64_t offset = kJournalRingOffset + (position % file.superblock().capacity);
+      unreadable.first_position = position;
+      unreadable.first_error = DescribeUnreadableBlock(block.status(), offset);
+    }
+    if (position < file.superblock().synced_position || block.status().ToErrno() != EIO ||
+        unreadable.count > kMaxUnreadableBlockCount) {
+      co_return unreadable.first_error;
+    }
+    blocks.push_back(Buffer::FromString(std::string(length, '\0')));
   }
   co_return JoinBuffers(blocks);
+}
+
+// An unreadable block that may hold an entry is not treated as damage or as a torn tail: EIO can be
+// transient, and both results are irreversible. Entries are contiguous, so a block holds none that
+// recovery needs if it follows the readable bytes at which the next header would start.
+Status CheckBlocksAreUnused(const UnreadableBlocks& unreadable, const JournalScan& scan) {
+  if (unreadable.count == 0) return {};
+  if (unreadable.first_position < scan.end_position + scan.recovery.torn_bytes + kHeaderSize) {
+    return unreadable.first_error;
+  }
+  spdlog::warn("the journal's disk fails to read blocks that hold no changes: {}",
+               unreadable.first_error.message());
+  return {};
 }
 
 }  // namespace
@@ -176,6 +210,7 @@ Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
   const uint64_t limit = GetScanLimit(file);
   RecoveryBuilder builder(superblock);
   uint64_t position = superblock.tail_position;
+  UnreadableBlocks unreadable;
   Buffer window;  // Starts at `position`.
   const auto advance_to = [&](uint64_t next_position) {
     window = window.Slice(std::min(next_position - position, window.size()));
@@ -184,7 +219,7 @@ Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
   for (uint64_t required_size = kHeaderSize; position + required_size <= limit;) {
     if (window.size() < required_size) {
       const uint64_t size = std::min(std::max(required_size, kReadSize), limit - position);
-      window = HIVEFS_CO_TRY(co_await ReadScanWindow(file, position, size));
+      window = HIVEFS_CO_TRY(co_await ReadScanWindow(file, position, size, unreadable));
     }
     required_size = kHeaderSize;
     const auto header = FindJournalHeader(window.view(), position, superblock.salt);
@@ -203,7 +238,9 @@ Task<Result<JournalScan>> ScanJournal(const JournalFile& file) {
       advance_to(header->GetEnd());
     }
   }
-  co_return std::move(builder).BuildScan();
+  JournalScan scan = std::move(builder).BuildScan();
+  HIVEFS_CO_TRY(CheckBlocksAreUnused(unreadable, scan));
+  co_return scan;
 }
 
 Task<Result<Buffer>> ReadJournalChunk(const JournalFile& file, JournalChunkLocation location) {

@@ -1,5 +1,6 @@
 #include "client/push/chunk_pusher.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "async/wait.h"
@@ -152,6 +153,8 @@ Task<Status> ChunkPusher::UploadChunks(const PendingChunkList& chunks) {
 
 // Keeps `chunk` out of the batches, so that it does not delay the readable ones.
 Task<> ChunkPusher::RetryRead(std::shared_ptr<PendingChunk> chunk) {
+  ++unreadable_chunk_count_;
+  const absl::Cleanup uncount_chunk = [this] { --unreadable_chunk_count_; };
   while (chunk->read_error_count > 0) {
     co_await SleepFor(kRetryDelay);
     if (IsFinished(chunk)) co_return;
@@ -212,8 +215,9 @@ Task<Status> ChunkPusher::ReadJournaledChunk(PendingChunk& chunk, BufferList& da
   if (code == ErrorCode::kCorruption || code == ErrorCode::kNotFound) chunk.location.reset();
   if (bytes.ok() || !chunk.location) {
     chunk.read_error_count = 0;
-  } else if (chunk.read_error_count < PendingChunk::kMaxReadErrorCount) {
-    ++chunk.read_error_count;
+  } else {
+    last_read_error_ = bytes.status();
+    if (chunk.read_error_count < PendingChunk::kMaxReadErrorCount) ++chunk.read_error_count;
   }
   co_return bytes.status();
 }

@@ -21,6 +21,8 @@ class ChunkPusher {
               std::function<void(uint64_t)> on_uploaded);
 
   ChunkUploader& uploader() { return uploader_; }
+  // Returns the latest error of the journal's disk, while any chunk waits for a successful read.
+  Status GetReadError() const { return unreadable_chunk_count_ > 0 ? last_read_error_ : Status(); }
 
   // The Prepare of `chunks` has committed.
   void EnqueueChunks(const PendingChunkList& chunks);
@@ -55,6 +57,8 @@ class ChunkPusher {
   Semaphore in_flight_bytes_;
   std::deque<std::shared_ptr<PendingChunk>> queue_;
   PendingChunkList deferred_chunks_;
+  size_t unreadable_chunk_count_ = 0;
+  Status last_read_error_;
   bool is_dispatching_ = false;
   TimePoint resume_time_ = TimePoint::min();
   Notifier resumed_;

@@ -82,6 +82,9 @@ void RecordPipeline::FillStatus(HostStatus& status) const {
   status.journal_used_bytes = journal_->GetUsedBytes();
   status.journal_capacity_bytes = journal_->GetCapacityBytes();
   status.uploaded_bytes = session().pusher().uploader().GetStatistics().uploaded_bytes;
+  if (const Status error = session().pusher().GetReadError(); !error.ok()) {
+    status.journal_read_error = error.message();
+  }
 }
 
 bool RecordPipeline::IsPoolFull() const { return session().IsPoolFull(); }

@@ -66,8 +66,10 @@ TEST_P(UnreadableJournalTest, GivesOtherHostsNoStaleVersionAndCommitsOnceItIsRea
   };
   EXPECT_FALSE(Await(AwaitFor(20s, cluster_.hosts()[1].RunApplication(read_file))).has_value());
   EXPECT_GT(GetHostStatus(0).backlog_record_count, 0U);
+  EXPECT_TRUE(GetHostStatus(0).journal_read_error.has_value());
   inject_error_ = nullptr;
   simulator_.RunFor(10s);
+  EXPECT_FALSE(GetHostStatus(0).journal_read_error.has_value());
   EXPECT_EQ(ReadPath(1, "/file"), "base synced");
   if (GetParam()) return;
   EXPECT_EQ(ReadPath(0, "/file"), "base synced");
