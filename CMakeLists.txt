@@ -25,7 +25,8 @@ if(CCACHE_PROGRAM)
 endif()
 
 add_compile_options(-fno-omit-frame-pointer
-  "$<$<COMPILE_LANGUAGE:CXX>:-Wall;-Wextra;-Werror;-Wno-missing-field-initializers>")
+  "$<$<COMPILE_LANGUAGE:CXX>:-Wall;-Wextra;-Werror;-Wno-missing-field-initializers>"
+  "$<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wthread-safety>")
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(HIVEFS_SANITIZE)
   add_compile_options(-fsanitize=${HIVEFS_SANITIZE} -fno-sanitize-recover=all)

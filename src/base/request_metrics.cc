@@ -1,14 +1,15 @@
 #include "base/request_metrics.h"
 
 #include <algorithm>
-#include <mutex>
+
+#include "base/mutex.h"
 
 namespace hivefs {
 namespace {
 
 struct MetricsRegistry {
-  std::mutex mutex;  // Guards the structure of `metrics`.
-  std::map<RequestProtocol, std::map<std::string, RequestMetrics>> metrics;
+  Mutex mutex;
+  std::map<RequestProtocol, std::map<std::string, RequestMetrics>> metrics ABSL_GUARDED_BY(mutex);
 };
 
 MetricsRegistry& GetRegistry() {
@@ -29,13 +30,13 @@ void RequestMetrics::RecordRequest(Duration latency, uint8_t error_code) {
 
 RequestMetrics& RegisterRequestMetrics(RequestProtocol protocol, std::string_view operation) {
   MetricsRegistry& registry = GetRegistry();
-  const std::lock_guard lock(registry.mutex);
+  const MutexLock lock(registry.mutex);
   return registry.metrics[protocol][std::string(operation)];
 }
 
 std::map<std::string, const RequestMetrics*> ListRequestMetrics(RequestProtocol protocol) {
   MetricsRegistry& registry = GetRegistry();
-  const std::lock_guard lock(registry.mutex);
+  const MutexLock lock(registry.mutex);
   std::map<std::string, const RequestMetrics*> result;
   for (const auto& [operation, metrics] : registry.metrics[protocol]) result[operation] = &metrics;
   return result;

@@ -92,17 +92,17 @@ ContainerTable::ContainerTable(Disk& disk, const std::vector<std::string>& direc
       disk_bytes_(directories.size()) {}
 
 void ContainerTable::SetDiskSpace(size_t disk_index, std::optional<DiskSpace> space) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   disk_spaces_[disk_index] = space;
 }
 
 void ContainerTable::SetStoreWorkspace(uint64_t byte_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   store_workspace_bytes_ = byte_count;
 }
 
 std::vector<size_t> ContainerTable::RankDisks(uint64_t random_value) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<size_t> indexes;
   std::vector<uint64_t> weight_sums;
   uint64_t weight_sum = 0;
@@ -124,7 +124,7 @@ std::vector<size_t> ContainerTable::RankDisks(uint64_t random_value) const {
 }
 
 std::vector<std::string> ContainerTable::ListFailedDirectories() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::string> failed;
   for (size_t index = 0; index < disk_spaces_.size(); ++index) {
     if (!disk_spaces_[index]) failed.push_back(directories_[index]);
@@ -133,7 +133,7 @@ std::vector<std::string> ContainerTable::ListFailedDirectories() const {
 }
 
 ChunkSpace ContainerTable::GetSpace() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const uint64_t used_bytes = SumWorkingDiskBytes();
   uint64_t capacity = used_bytes;
   for (const std::optional<DiskSpace>& space : disk_spaces_) {
@@ -153,7 +153,7 @@ ChunkSpace ContainerTable::GetSpace() const {
 
 uint64_t ContainerTable::GetFirstDiskExcess(uint64_t container_bytes) const {
   const uint64_t capacity = GetSpace().capacity_bytes;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t other_free_bytes = 0;
   for (const std::optional<DiskSpace>& space : std::span(disk_spaces_).subspan(1)) {
     if (space) other_free_bytes += SubtractOrZero(space->available_bytes, GetReservedBytes(*space));
@@ -170,7 +170,7 @@ uint64_t ContainerTable::GetFirstDiskExcess(uint64_t container_bytes) const {
 }
 
 uint64_t ContainerTable::GetTotalBytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return SumWorkingDiskBytes();
 }
 
@@ -184,7 +184,7 @@ uint64_t ContainerTable::SumWorkingDiskBytes() const {
 
 void ContainerTable::RecordAppend(bool has_failed) {
   const TimePoint now = GetTime();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!has_failed) {
     append_failure_times_.reset();
   } else if (append_failure_times_ &&
@@ -196,7 +196,7 @@ void ContainerTable::RecordAppend(bool has_failed) {
 }
 
 std::vector<std::string> ContainerTable::ListUnwritableDirectories() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!append_failure_times_) return {};
   const auto [first_time, last_time] = *append_failure_times_;
   if (last_time - first_time < kMinAppendFailureDuration ||
@@ -218,14 +218,14 @@ uint64_t ContainerTable::GetTargetContainerSize() const {
 
 ContainerPin ContainerTable::AddContainer(ContainerId id, size_t disk_index) {
   ContainerPin pin = std::make_shared<ContainerId>(id);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool is_new =
       containers_.emplace(id, Container{.disk_index = disk_index, .pin = pin}).second;
   return is_new ? pin : nullptr;
 }
 
 void ContainerTable::GrowContainer(ContainerId id, uint64_t added_bytes, bool is_new) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Container& container = containers_.at(id);
   container.size += added_bytes;
   disk_bytes_[container.disk_index] += added_bytes;
@@ -235,18 +235,18 @@ void ContainerTable::GrowContainer(ContainerId id, uint64_t added_bytes, bool is
 }
 
 void ContainerTable::AddOverheadBytes(ContainerId id, uint64_t byte_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   containers_.at(id).overhead_bytes += byte_count;
 }
 
 void ContainerTable::MarkCheckpointed(ContainerId id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   containers_.at(id).is_checkpointed = true;
 }
 
 void ContainerTable::EraseContainer(ContainerId id) {
   std::shared_ptr<File> file;  // Closed after the mutex is released.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Container& container = containers_.at(id);
   file = std::move(container.file);
   disk_bytes_[container.disk_index] -= container.size;
@@ -257,25 +257,25 @@ void ContainerTable::EraseContainer(ContainerId id) {
 }
 
 void ContainerTable::AddLiveBytes(ContainerId id, int64_t delta) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto container = containers_.find(id);
   if (container != containers_.end()) container->second.live_bytes += delta;
 }
 
 uint64_t ContainerTable::GetLiveBytes(ContainerId id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto container = containers_.find(id);
   return container != containers_.end() ? container->second.live_bytes : 0;
 }
 
 bool ContainerTable::IsAvailable(ContainerId id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto container = containers_.find(id);
   return container != containers_.end() && disk_spaces_[container->second.disk_index];
 }
 
 bool ContainerTable::ContainsCopy(const ChunkLocation& location) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto container = containers_.find(location.container);
   return container != containers_.end() && disk_spaces_[container->second.disk_index] &&
          uint64_t{location.offset} + location.stored_size <= container->second.size;
@@ -284,7 +284,7 @@ bool ContainerTable::ContainsCopy(const ChunkLocation& location) const {
 std::vector<ContainerSummary> ContainerTable::ListContainers() const {
   // A location is counted before its pin is released, and counting needs the mutex. So the
   // live_bytes of an unpinned container can only fall, once it is verified.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<ContainerSummary> summaries;
   summaries.reserve(containers_.size());
   for (const auto& [id, container] : containers_) {
@@ -300,7 +300,7 @@ std::vector<ContainerSummary> ContainerTable::ListContainers() const {
 }
 
 std::string ContainerTable::GetPath(ContainerId id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto container = containers_.find(id);
   if (container == containers_.end()) return {};
   return directories_[container->second.disk_index] + "/" + GetContainerFileName(id);
@@ -347,7 +347,7 @@ Task<Result<Buffer>> ContainerTable::ReadRange(ContainerId id, uint32_t begin, u
 }
 
 void ContainerTable::CloseFiles() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const ContainerId id : std::exchange(open_files_, {})) {
     const auto container = containers_.find(id);
     if (container != containers_.end()) container->second.file.reset();
@@ -355,13 +355,13 @@ void ContainerTable::CloseFiles() {
 }
 
 std::shared_ptr<File> ContainerTable::FindOpenFile(ContainerId id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto container = containers_.find(id);
   return container != containers_.end() ? container->second.file : nullptr;
 }
 
 void ContainerTable::CacheOpenFile(ContainerId id, std::shared_ptr<File> file) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto container = containers_.find(id);
   if (container == containers_.end() || container->second.file) return;
   container->second.file = std::move(file);

@@ -3,10 +3,10 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "chunk_store/container_format.h"
 #include "protocol/chunk_admin.h"
 
@@ -94,8 +94,7 @@ class ContainerTable {
     std::shared_ptr<File> file;
   };
 
-  // Requires mutex_.
-  uint64_t SumWorkingDiskBytes() const;
+  uint64_t SumWorkingDiskBytes() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Task<Result<Buffer>> ReadRange(ContainerId id, uint32_t begin, uint32_t end);
   std::shared_ptr<File> FindOpenFile(ContainerId id) const;
   void CacheOpenFile(ContainerId id, std::shared_ptr<File> file);
@@ -104,14 +103,15 @@ class ContainerTable {
   const std::vector<std::string> directories_;
   const uint64_t capacity_bytes_;
 
-  mutable std::mutex mutex_;
-  std::vector<std::optional<DiskSpace>> disk_spaces_;
-  absl::btree_map<ContainerId, Container> containers_;
-  std::deque<ContainerId> open_files_;  // Oldest first.
-  std::vector<uint64_t> disk_bytes_;    // The sizes of each disk's containers.
+  mutable Mutex mutex_;
+  std::vector<std::optional<DiskSpace>> disk_spaces_ ABSL_GUARDED_BY(mutex_);
+  absl::btree_map<ContainerId, Container> containers_ ABSL_GUARDED_BY(mutex_);
+  std::deque<ContainerId> open_files_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
+  // The sizes of each disk's containers.
+  std::vector<uint64_t> disk_bytes_ ABSL_GUARDED_BY(mutex_);
   // The first and the last of the appends that have failed in a row.
-  std::optional<std::pair<TimePoint, TimePoint>> append_failure_times_;
-  uint64_t store_workspace_bytes_ = 0;
+  std::optional<std::pair<TimePoint, TimePoint>> append_failure_times_ ABSL_GUARDED_BY(mutex_);
+  uint64_t store_workspace_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace hivefs

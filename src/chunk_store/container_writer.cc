@@ -26,7 +26,7 @@ Future<Result<AppendedRecords>> ContainerWriter::AppendRecords(
   HIVEFS_CHECK(records.size() <= kMaxRequestChunkCount);
   uint64_t byte_count = 0;
   for (const ContainerRecord& record : records) byte_count += record.chunk.bytes.size();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   queue_.push_back({.records = std::move(records), .byte_count = byte_count});
   queued_bytes_ += byte_count;
   for (AppendStream& stream : streams_) {
@@ -72,13 +72,13 @@ Task<> ContainerWriter::RunStream(AppendStream& stream) {
 
 Task<std::vector<ContainerWriter::PendingAppend>> ContainerWriter::WaitForAppends(
     AppendStream& stream) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const uint64_t min_bytes = &stream == streams_.data() ? 0 : kMinConcurrentGroupBytes;
   while (queue_.empty() || queued_bytes_ < min_bytes) {
     const Future<> wakeup = stream.wakeup.emplace().GetFuture();
-    lock.unlock();
+    lock.Unlock();
     co_await wakeup;
-    lock.lock();
+    lock.Lock();
   }
   const uint64_t target_bytes = std::min(kTargetGroupBytes, table_.GetTargetContainerSize());
   std::vector<PendingAppend> appends;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "async/task_scope.h"
+#include "base/mutex.h"
 #include "chunk_store/container_table.h"
 #include "io/environment.h"
 
@@ -71,10 +72,10 @@ class ContainerWriter {
   Status last_error_;
   TimePoint retry_time_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   // The callers bound it: upload credits, Raft's attachment budget and background batch sizes.
-  std::deque<PendingAppend> queue_;
-  uint64_t queued_bytes_ = 0;
+  std::deque<PendingAppend> queue_ ABSL_GUARDED_BY(mutex_);
+  uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 
   TaskScope scope_;
 };

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
 
 #include "async/wait.h"
+#include "base/mutex.h"
 #include "chunk_store/chunk_store.h"
 #include "chunk_store/container_writer.h"
 #include "chunk_store/read_cache.h"
@@ -22,7 +22,7 @@ class BackgroundRateLimiter {
 
   // Counts finished work, and returns the time at which the caller may continue.
   TimePoint ChargeBytes(uint64_t byte_count) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     next_time_ = std::max(next_time_, GetTime() - kBurstDuration) +
                  Duration(byte_count * Duration(1s).count() / bytes_per_second_);
     return next_time_;
@@ -32,8 +32,8 @@ class BackgroundRateLimiter {
   static constexpr Duration kBurstDuration = 100ms;
 
   const uint64_t bytes_per_second_;
-  std::mutex mutex_;
-  TimePoint next_time_;
+  Mutex mutex_;
+  TimePoint next_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 // What the chunk shard replicas of one node share. Created on the main loop, usable from any.
@@ -44,11 +44,11 @@ class ChunkNodeContext {
       : environment(node_environment), router(node_router), options(std::move(node_options)) {}
 
   void AddToCounter(uint64_t ChunkStoreCounters::* counter, uint64_t amount) {
-    const std::lock_guard lock(counters_mutex_);
+    const MutexLock lock(counters_mutex_);
     counters_.*counter += amount;
   }
   ChunkStoreCounters GetCounters() {
-    const std::lock_guard lock(counters_mutex_);
+    const MutexLock lock(counters_mutex_);
     return counters_;
   }
 
@@ -70,8 +70,8 @@ class ChunkNodeContext {
   std::atomic<uint64_t> slow_repair_batch_bytes = 0;
 
  private:
-  std::mutex counters_mutex_;
-  ChunkStoreCounters counters_;
+  Mutex counters_mutex_;
+  ChunkStoreCounters counters_ ABSL_GUARDED_BY(counters_mutex_);
 };
 
 }  // namespace hivefs

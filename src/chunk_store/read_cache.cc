@@ -19,7 +19,7 @@ NodeReadCache::NodeReadCache(uint64_t capacity_bytes)
       recent_reads_((capacity_bytes / (16 * kKiB)) + 1) {}
 
 std::optional<EncodedChunk> NodeReadCache::FindChunk(const ChunkHash& hash) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto position = positions_.find(hash);
   if (position == positions_.end()) {
     const auto found = new_chunks_.find(hash);
@@ -37,7 +37,7 @@ void NodeReadCache::RecordRead(const EncodedChunk& chunk) {
     AdmitChunk(chunk);
     return;
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!new_chunks_.emplace(hash, chunk).second) return;
   new_hashes_.push_back(hash);
   for (new_bytes_ += GetMemorySize(chunk) + kReadPaddingBytes; new_bytes_ > new_capacity_bytes_;
@@ -51,7 +51,7 @@ void NodeReadCache::AdmitChunk(const EncodedChunk& chunk) {
   const ChunkHash& hash = chunk.descriptor.hash;
   EncodedChunk copy = chunk;
   copy.bytes = Buffer::CopyFrom(chunk.bytes.view());  // The original is a slice of a larger read.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (positions_.contains(hash)) return;
   positions_[hash] = chunks_.insert(chunks_.begin(), std::move(copy));
   used_bytes_ += GetMemorySize(chunk);

@@ -5,10 +5,10 @@
 #include <atomic>
 #include <deque>
 #include <list>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "protocol/chunk.h"
 
 namespace hivefs {
@@ -28,15 +28,16 @@ class NodeReadCache {
 
   const uint64_t new_capacity_bytes_;
   const uint64_t capacity_bytes_;
-  std::mutex mutex_;
-  uint64_t used_bytes_ = 0;
-  std::vector<std::atomic<uint32_t>> recent_reads_;  // Direct-mapped fingerprints.
-  std::list<EncodedChunk> chunks_;                   // Most recently used first.
-  absl::flat_hash_map<ChunkHash, std::list<EncodedChunk>::iterator> positions_;
+  Mutex mutex_;
+  uint64_t used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<std::atomic<uint32_t>> recent_reads_;         // Direct-mapped fingerprints.
+  std::list<EncodedChunk> chunks_ ABSL_GUARDED_BY(mutex_);  // Most recently used first.
+  absl::flat_hash_map<ChunkHash, std::list<EncodedChunk>::iterator> positions_
+      ABSL_GUARDED_BY(mutex_);
   // Read once. Evicted in order, because the chunks of one disk read share their allocation.
-  absl::flat_hash_map<ChunkHash, EncodedChunk> new_chunks_;
-  std::deque<ChunkHash> new_hashes_;
-  uint64_t new_bytes_ = 0;
+  absl::flat_hash_map<ChunkHash, EncodedChunk> new_chunks_ ABSL_GUARDED_BY(mutex_);
+  std::deque<ChunkHash> new_hashes_ ABSL_GUARDED_BY(mutex_);
+  uint64_t new_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace hivefs

@@ -3,7 +3,7 @@
 namespace hivefs {
 
 std::shared_ptr<void> RepairSpace::TryReserve(ShardId shard, uint64_t byte_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const ChunkSpace space = containers_.GetSpace();
   const uint64_t required_bytes = reserved_bytes_ + byte_count;
   if (required_bytes > space.available_bytes &&
@@ -15,18 +15,18 @@ std::shared_ptr<void> RepairSpace::TryReserve(ShardId shard, uint64_t byte_count
     *backlog -= std::min(*backlog, byte_count);
   reserved_bytes_ += byte_count;
   return {this, [byte_count](RepairSpace* self) {
-            const std::lock_guard release_lock(self->mutex_);
+            const MutexLock release_lock(self->mutex_);
             self->reserved_bytes_ -= byte_count;
           }};
 }
 
 void RepairSpace::BeginPass(ShardId shard) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   backlog_bytes_.try_emplace(shard);
 }
 
 void RepairSpace::EndPass(ShardId shard, uint64_t refused_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (refused_bytes == 0) {
     backlog_bytes_.erase(shard);
   } else {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "chunk_store/container_table.h"
 
 namespace hivefs {
@@ -21,12 +21,13 @@ class RepairSpace {
   void EndPass(ShardId shard, uint64_t refused_bytes);
 
  private:
-  bool CanFinishRepairs(uint64_t free_bytes) const;
+  bool CanFinishRepairs(uint64_t free_bytes) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const ContainerTable& containers_;
-  std::mutex mutex_;
-  std::map<ShardId, std::optional<uint64_t>> backlog_bytes_;  // nullopt is not yet known.
-  uint64_t reserved_bytes_ = 0;
+  Mutex mutex_;
+  // nullopt is not yet known.
+  std::map<ShardId, std::optional<uint64_t>> backlog_bytes_ ABSL_GUARDED_BY(mutex_);
+  uint64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace hivefs

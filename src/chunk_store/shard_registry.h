@@ -2,10 +2,10 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "chunk_store/attachment_store.h"
 
 namespace hivefs {
@@ -39,7 +39,7 @@ class ChunkShardRegistry {
   Future<std::optional<Value>> RunOnShard(ShardId id, Function function) {
     const Promise<std::optional<Value>> promise;
     auto report_cancellation = absl::MakeCleanup([promise] { promise.SetValue(std::nullopt); });
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto entry = entries_.find(id);
     if (entry == entries_.end() || entry->second.shard == nullptr) return promise.GetFuture();
     std::ignore = entry->second.scope->Submit(
@@ -70,8 +70,8 @@ class ChunkShardRegistry {
     bool was_opened = false;
   };
 
-  mutable std::mutex mutex_;
-  std::map<ShardId, Entry> entries_;
+  mutable Mutex mutex_;
+  std::map<ShardId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace hivefs

@@ -22,7 +22,7 @@ Task<SpaceLevel> SpaceMonitor::CheckSpace(ShardId shard, uint64_t upload_bytes) 
 }
 
 Future<SpaceLevel> SpaceMonitor::CheckNode(NodeId node, uint64_t upload_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   NodeSpace& space = nodes_[node];
   space.budget_bytes -= static_cast<int64_t>(upload_bytes);
   const bool is_expired = GetTime() >= space.expiry_time;
@@ -40,7 +40,7 @@ Task<> SpaceMonitor::RefreshNode(NodeId node) {
       (co_await FetchSpace(node)).value_or(ChunkSpace{.available_bytes = INT64_MAX});
   // Every node may lead shards that store bytes on `node`.
   const uint64_t leader_count = router_.GetShardMap()->nodes.size();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   NodeSpace& space = nodes_[node];
   if (report.available_bytes > 0) {
     space.level = SpaceLevel::kAvailable;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
 #include "async/task_scope.h"
+#include "base/mutex.h"
 #include "chunk_store/container_table.h"
 #include "rpc/shard_router.h"
 
@@ -43,8 +43,8 @@ class SpaceMonitor {
   ShardRouter& router_;
   const NodeId local_node_;
   const ContainerTable& containers_;
-  std::mutex mutex_;
-  std::map<NodeId, NodeSpace> nodes_;
+  Mutex mutex_;
+  std::map<NodeId, NodeSpace> nodes_ ABSL_GUARDED_BY(mutex_);
   TaskScope scope_;
 };
 

@@ -3,9 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
-#include <mutex>
 #include <set>
 #include <vector>
+
+#include "base/mutex.h"
 
 namespace hivefs {
 
@@ -27,20 +28,22 @@ struct TransferCredits::State {
     Promise<Result<TransferCredit>> promise;
   };
 
-  std::mutex mutex;
-  uint64_t capacity_bytes = 0;
-  uint64_t min_window_bytes = 0;
-  uint64_t window_bytes = 0;
-  uint64_t granted_bytes = 0;
-  uint64_t max_waiting_memory_bytes = 0;
-  uint64_t waiting_memory_bytes = 0;
-  uint64_t request_count = 0;
-  TimePoint last_request_time;  // A credit may be returned on a thread that has no clock.
-  int64_t overdue_allowance_bytes = 0;
-  uint64_t virtual_time = 0;
-  absl::flat_hash_map<std::string, uint64_t> host_finish_times;
-  std::map<FairOrder, Waiter> waiters;
-  std::set<std::pair<TimePoint, FairOrder>> due_times;  // One for each waiter.
+  Mutex mutex;
+  uint64_t capacity_bytes ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t min_window_bytes ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t window_bytes ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t granted_bytes ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t max_waiting_memory_bytes ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t waiting_memory_bytes ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t request_count ABSL_GUARDED_BY(mutex) = 0;
+  // A credit may be returned on a thread that has no clock.
+  TimePoint last_request_time ABSL_GUARDED_BY(mutex);
+  int64_t overdue_allowance_bytes ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t virtual_time ABSL_GUARDED_BY(mutex) = 0;
+  absl::flat_hash_map<std::string, uint64_t> host_finish_times ABSL_GUARDED_BY(mutex);
+  std::map<FairOrder, Waiter> waiters ABSL_GUARDED_BY(mutex);
+  // One for each waiter.
+  std::set<std::pair<TimePoint, FairOrder>> due_times ABSL_GUARDED_BY(mutex);
 };
 
 TransferCredits::TransferCredits(uint64_t capacity_bytes, uint64_t min_window_bytes)
@@ -52,7 +55,7 @@ TransferCredits::TransferCredits(uint64_t capacity_bytes, uint64_t min_window_by
 }
 
 TransferCredits::~TransferCredits() {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->waiters.clear();
 }
 
@@ -62,7 +65,7 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
   const State::Waiter waiter{
       .byte_count = byte_count, .memory_bytes = memory_bytes, .due_time = due_time};
   {
-    const std::lock_guard lock(state_->mutex);
+    const MutexLock lock(state_->mutex);
     if (state_->waiting_memory_bytes > state_->max_waiting_memory_bytes) {
       return MakeReadyFuture<Result<TransferCredit>>(MakeError(
           ErrorCode::kUnavailable, "{} requests are waiting for credits", state_->waiters.size()));
@@ -81,12 +84,12 @@ Future<Result<TransferCredit>> TransferCredits::Acquire(const std::string& host_
 }
 
 void TransferCredits::SetCapacity(uint64_t capacity_bytes) {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->capacity_bytes = capacity_bytes;
 }
 
 void TransferCredits::RecordUpload(uint64_t byte_count, Duration latency) {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->last_request_time = GetTime();
   uint64_t& window_bytes = state_->window_bytes;
   // The window is stable when half of the bytes meet the target.
@@ -101,7 +104,7 @@ void TransferCredits::RecordUpload(uint64_t byte_count, Duration latency) {
 void TransferCredits::GrantCredits(const std::shared_ptr<State>& state, uint64_t returned_bytes) {
   std::vector<State::Waiter> granted;
   {
-    const std::lock_guard lock(state->mutex);
+    const MutexLock lock(state->mutex);
     state->granted_bytes -= returned_bytes;
     while (!state->waiters.empty()) {
       const auto [due_time, oldest_order] = *state->due_times.begin();

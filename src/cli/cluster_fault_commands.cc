@@ -1,10 +1,10 @@
 #include "cli/cluster_fault_commands.h"
 
 #include <CLI/CLI.hpp>
-#include <mutex>
 #include <random>
 
 #include "admin/formatting.h"
+#include "base/mutex.h"
 #include "cli/options.h"
 #include "cluster/process_control.h"
 #include "config/config.h"
@@ -48,12 +48,12 @@ struct PowerCutArguments {
 Status CutPower(const ClusterTargets& targets, const PowerCutArguments& arguments) {
   HIVEFS_TRY(CheckFaultInjection(targets));
   HIVEFS_TRY(KillTargets(targets));
-  std::mutex mutex;
+  Mutex mutex;
   std::map<ClusterTarget, PowerLossReport> reports;
   HIVEFS_TRY(ForEachTarget(targets, [&](const ClusterTarget& target) {
     const PowerLossReport report =
         HIVEFS_TRY(ApplyPowerLoss(target.GetFaultDirectory(), DeriveSeed(arguments.seed, target)));
-    const std::scoped_lock lock(mutex);
+    const MutexLock lock(mutex);
     reports[target] = report;
     return Status();
   }));

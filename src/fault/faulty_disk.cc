@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/mutex.h"
 #include "base/units.h"
 #include "io/block_alignment.h"
 
@@ -22,7 +23,7 @@ class DiskFaultPolicy {
     const DiskFaults& faults = settings->disk;
     if (faults.*probability <= 0 || path.find(faults.path_substring) == std::string::npos)
       return {};
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (std::exchange(seed_, settings->seed) != settings->seed) random_.seed(seed_);
     if (std::uniform_real_distribution()(random_) >= faults.*probability) return {};
     return random_();
@@ -51,9 +52,9 @@ class DiskFaultPolicy {
   }
 
   FaultSettingsFile& settings_;
-  std::mutex mutex_;
-  uint64_t seed_ = 0;
-  std::mt19937_64 random_;
+  Mutex mutex_;
+  uint64_t seed_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::mt19937_64 random_ ABSL_GUARDED_BY(mutex_);
 };
 
 class FaultyFile final : public BlockingFile {
@@ -74,7 +75,7 @@ class FaultyFile final : public BlockingFile {
     if (length == 0) return {};
     HIVEFS_TRY(InjectError(&DiskFaults::write_error_probability, EIO, "write"));
     HIVEFS_TRY(InjectError(&DiskFaults::no_space_probability, ENOSPC, "write"));
-    const std::lock_guard lock(undo_log_->mutex());
+    const MutexLock lock(undo_log_->mutex());
     HIVEFS_TRY(CheckCapacity(offset + length));
     HIVEFS_TRY(undo_log_->RecordWrite(*this, offset, length));
     const auto random = policy_.DrawFault(path(), &DiskFaults::bit_flip_probability);
@@ -88,37 +89,37 @@ class FaultyFile final : public BlockingFile {
 
   Status Sync() override {
     HIVEFS_TRY(InjectError(&DiskFaults::sync_error_probability, EIO, "sync"));
-    std::unique_lock lock(undo_log_->mutex());
+    MutexLock lock(undo_log_->mutex());
     const uint64_t log_offset = undo_log_->end_offset();
-    lock.unlock();
+    lock.Unlock();
     HIVEFS_TRY(BlockingFile::Sync());
-    lock.lock();
+    lock.Lock();
     return undo_log_->MarkSynced(log_offset);
   }
 
   // Leaves earlier writes unsynced, as RWF_DSYNC may.
   Status WriteAndSync(uint64_t offset, const BufferList& data) override {
-    std::unique_lock lock(undo_log_->mutex());
+    MutexLock lock(undo_log_->mutex());
     const uint64_t log_size = undo_log_->GetUnsyncedByteCount();
-    lock.unlock();
+    lock.Unlock();
     if (log_size == 0 || log_size > kMaxUndoLogSizeWithoutSync)
       return BlockingFile::WriteAndSync(offset, data);
     HIVEFS_TRY(Write(offset, data));
     HIVEFS_TRY(InjectError(&DiskFaults::sync_error_probability, EIO, "sync"));
     HIVEFS_TRY(BlockingFile::Sync());
-    lock.lock();
+    lock.Lock();
     return undo_log_->RecordSyncedRange(*this, offset, GetTotalSize(data));
   }
 
   Status Truncate(uint64_t size) override {
-    const std::lock_guard lock(undo_log_->mutex());
+    const MutexLock lock(undo_log_->mutex());
     HIVEFS_TRY(CheckCapacity(size));
     HIVEFS_TRY(undo_log_->RecordResize(*this, size));
     return BlockingFile::Truncate(size);
   }
 
   Status Allocate(uint64_t size) override {
-    const std::lock_guard lock(undo_log_->mutex());
+    const MutexLock lock(undo_log_->mutex());
     HIVEFS_TRY(CheckCapacity(size));
     if (size > HIVEFS_TRY(GetSize())) HIVEFS_TRY(undo_log_->RecordResize(*this, size));
     return BlockingFile::Allocate(size);
@@ -148,7 +149,7 @@ class FaultyDisk final : public BlockingDisk {
 
   Result<std::shared_ptr<BlockingFile>> OpenFile(const std::string& path,
                                                  OpenOptions options) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const bool is_new = GetFileIdentifier(path).empty();
     FileDescriptor descriptor = HIVEFS_TRY(OpenWithOptions(path, options));
     if (is_new) HIVEFS_TRY(undo_store_->RunDirectoryOperation("", path, [] { return Status(); }));
@@ -157,19 +158,19 @@ class FaultyDisk final : public BlockingDisk {
   }
 
   Status RemoveFile(const std::string& path) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return undo_store_->RunDirectoryOperation(path, "",
                                               [&] { return BlockingDisk::RemoveFile(path); });
   }
 
   Status RenameFile(const std::string& old_path, const std::string& new_path) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return undo_store_->RunDirectoryOperation(
         old_path, new_path, [&] { return BlockingDisk::RenameFile(old_path, new_path); });
   }
 
   Status SyncDirectory(const std::string& path) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     HIVEFS_TRY(BlockingDisk::SyncDirectory(path));
     undo_store_->MarkDirectorySynced(path);
     return {};
@@ -181,7 +182,7 @@ class FaultyDisk final : public BlockingDisk {
   }
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   const std::unique_ptr<UndoStore> undo_store_;
   DiskFaultPolicy policy_;
 };

@@ -5,6 +5,7 @@
 
 #include "async/notifier.h"
 #include "async/wait.h"
+#include "base/mutex.h"
 
 namespace hivefs {
 namespace {
@@ -48,7 +49,7 @@ class LinkPolicy {
  private:
   TimePoint ReserveLink(const LinkFault& fault, Direction direction, size_t byte_count) {
     constexpr Duration kMaxBurst = 10ms;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     TimePoint& idle_time = idle_times_[{fault.peer_name, direction}];
     idle_time = std::max(idle_time, GetTime() - kMaxBurst) +
                 Duration(byte_count * Duration(1s).count() / fault.bytes_per_second);
@@ -56,8 +57,8 @@ class LinkPolicy {
   }
 
   FaultSettingsFile& settings_;
-  std::mutex mutex_;
-  std::map<std::pair<std::string, Direction>, TimePoint> idle_times_;
+  Mutex mutex_;
+  std::map<std::pair<std::string, Direction>, TimePoint> idle_times_ ABSL_GUARDED_BY(mutex_);
 };
 
 // The bytes in flight in one direction of a delayed link.

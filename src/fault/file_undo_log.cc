@@ -80,6 +80,7 @@ std::string GetFileIdentifier(const std::string& path) {
 Result<std::shared_ptr<FileUndoLog>> FileUndoLog::Open(const std::string& path) {
   const auto file = HIVEFS_TRY(BlockingDisk().OpenFile(path, {.create = true}));
   auto log = std::make_shared<FileUndoLog>(file);
+  const MutexLock lock(log->mutex_);
   HIVEFS_TRY(file->Read(0, GetObjectBytes(log->start_offset_)));
   log->start_offset_ = std::max(log->start_offset_, kDiskBlockSize);
   HIVEFS_TRY(log->ReadRecords());
@@ -121,6 +122,7 @@ Status FileUndoLog::MarkSynced(uint64_t log_offset) {
 
 Status FileUndoLog::ApplyPowerLoss(BlockingFile& file, std::mt19937_64& random,
                                    PowerLossReport& report) {
+  const MutexLock lock(mutex_);
   const std::vector<Record> records = HIVEFS_TRY(ReadRecords());
   if (records.empty()) return {};
   // Size changes reach the disk in order. Nothing that follows an undone truncation survives.

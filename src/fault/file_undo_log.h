@@ -1,8 +1,8 @@
 #pragma once
 
-#include <mutex>
 #include <random>
 
+#include "base/mutex.h"
 #include "fault/fault_control.h"
 #include "io/blocking_disk.h"
 
@@ -22,17 +22,21 @@ class FileUndoLog {
   static Result<std::shared_ptr<FileUndoLog>> Open(const std::string& path);
   explicit FileUndoLog(std::shared_ptr<BlockingFile> log) : log_(std::move(log)) {}
 
-  // Guards the other methods. Hold it from a record until its change is complete.
-  std::mutex& mutex() { return mutex_; }
+  // Hold it from a record until its change is complete.
+  Mutex& mutex() ABSL_LOCK_RETURNED(mutex_) { return mutex_; }
 
-  Status RecordWrite(BlockingFile& file, uint64_t offset, uint64_t length);
-  Status RecordResize(BlockingFile& file, uint64_t new_size);
+  Status RecordWrite(BlockingFile& file, uint64_t offset, uint64_t length)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status RecordResize(BlockingFile& file, uint64_t new_size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Protects a range, and the file size that it needs, from the earlier records.
-  Status RecordSyncedRange(BlockingFile& file, uint64_t offset, uint64_t length);
-  uint64_t GetUnsyncedByteCount() const { return end_offset_ - start_offset_; }
-  uint64_t end_offset() const { return end_offset_; }
+  Status RecordSyncedRange(BlockingFile& file, uint64_t offset, uint64_t length)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  uint64_t GetUnsyncedByteCount() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return end_offset_ - start_offset_;
+  }
+  uint64_t end_offset() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return end_offset_; }
   // Discards the records before `log_offset`, an earlier value of end_offset.
-  Status MarkSynced(uint64_t log_offset);
+  Status MarkSynced(uint64_t log_offset) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   // Undoes a random part of the recorded changes of `file`.
   Status ApplyPowerLoss(BlockingFile& file, std::mt19937_64& random, PowerLossReport& report);
@@ -49,15 +53,15 @@ class FileUndoLog {
     uint64_t synced_length = 0;  // Set instead of `length` by RecordSyncedRange.
   };
 
-  Status AppendRecord(BlockingFile& file, Record record);
+  Status AppendRecord(BlockingFile& file, Record record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Sets end_offset_ to the end of the last complete record.
-  Result<std::vector<Record>> ReadRecords();
+  Result<std::vector<Record>> ReadRecords() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Result<Buffer> ReadOldBytes(const Record& record);
 
-  std::mutex mutex_;
+  Mutex mutex_;
   const std::shared_ptr<BlockingFile> log_;
-  uint64_t start_offset_ = kDiskBlockSize;
-  uint64_t end_offset_ = kDiskBlockSize;
+  uint64_t start_offset_ ABSL_GUARDED_BY(mutex_) = kDiskBlockSize;
+  uint64_t end_offset_ ABSL_GUARDED_BY(mutex_) = kDiskBlockSize;
 };
 
 }  // namespace hivefs

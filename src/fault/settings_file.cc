@@ -54,7 +54,7 @@ FaultSettingsFile::FaultSettingsFile(const std::string& fault_directory)
 std::shared_ptr<const FaultSettings> FaultSettingsFile::GetSettings() {
   std::error_code error;
   const auto time = std::filesystem::last_write_time(path_, error);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(modification_time_, time) == time) return settings_;
   if (Result<FaultSettings> settings = ReadFaultSettings(path_.parent_path()); settings.ok()) {
     settings_ = std::make_shared<FaultSettings>(*std::move(settings));

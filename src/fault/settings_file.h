@@ -2,8 +2,8 @@
 
 #include <filesystem>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "fault/fault_control.h"
 
 namespace hivefs {
@@ -17,9 +17,11 @@ class FaultSettingsFile {
 
  private:
   const std::filesystem::path path_;
-  std::mutex mutex_;
-  std::filesystem::file_time_type modification_time_ = std::filesystem::file_time_type::min();
-  std::shared_ptr<const FaultSettings> settings_ = std::make_shared<FaultSettings>();
+  Mutex mutex_;
+  std::filesystem::file_time_type modification_time_ ABSL_GUARDED_BY(mutex_) =
+      std::filesystem::file_time_type::min();
+  std::shared_ptr<const FaultSettings> settings_ ABSL_GUARDED_BY(mutex_) =
+      std::make_shared<FaultSettings>();
 };
 
 }  // namespace hivefs

@@ -10,6 +10,7 @@
 #include <map>
 
 #include "base/buffer_slices.h"
+#include "base/mutex.h"
 #include "io/block_alignment.h"
 #include "io/io_ring.h"
 #include "io/queue_depth_limiter.h"
@@ -227,15 +228,15 @@ class LinuxDisk final : public Disk {
   QueueDepthLimiter* FindLimiter(const BlockingFile& file) {
     struct stat attributes{};
     if (fstat(file.descriptor(), &attributes) != 0 || major(attributes.st_dev) == 0) return nullptr;
-    const std::lock_guard lock(limiters_mutex_);
+    const MutexLock lock(limiters_mutex_);
     return &limiters_[attributes.st_dev];
   }
 
   BlockingDisk& disk_;
   ThreadPool& threads_;
   const bool use_io_ring_;
-  std::mutex limiters_mutex_;
-  std::map<dev_t, QueueDepthLimiter> limiters_;
+  Mutex limiters_mutex_;
+  std::map<dev_t, QueueDepthLimiter> limiters_ ABSL_GUARDED_BY(limiters_mutex_);
 };
 
 }  // namespace

@@ -70,7 +70,7 @@ void LinuxEventLoop::Post(Callback callback) {
     return;
   }
   {
-    const std::lock_guard lock(remote_mutex_);
+    const MutexLock lock(remote_mutex_);
     remote_callbacks_.push_back(std::move(callback));
     has_remote_callbacks_ = true;
   }
@@ -111,7 +111,7 @@ void LinuxEventLoop::RunCallbacks() {
 
 void LinuxEventLoop::TakeRemoteCallbacks() {
   if (!has_remote_callbacks_) return;
-  const std::lock_guard lock(remote_mutex_);
+  const MutexLock lock(remote_mutex_);
   std::ranges::move(remote_callbacks_, std::back_inserter(callbacks_));
   remote_callbacks_.clear();
   has_remote_callbacks_ = false;

@@ -5,11 +5,11 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <random>
 #include <vector>
 
 #include "async/event_loop.h"
+#include "base/mutex.h"
 #include "io/epoll.h"
 
 namespace hivefs {
@@ -93,8 +93,8 @@ class LinuxEventLoop final : public EventLoop {
   std::mt19937_64 random_;
   std::optional<std::unique_ptr<IoRing>> io_ring_;
 
-  std::mutex remote_mutex_;
-  std::vector<Callback> remote_callbacks_;
+  Mutex remote_mutex_;
+  std::vector<Callback> remote_callbacks_ ABSL_GUARDED_BY(remote_mutex_);
   std::atomic<bool> has_remote_callbacks_ = false;
   std::atomic<bool> is_sleeping_ = false;  // Another thread that clears it wakes the loop.
   std::atomic<bool> is_stopped_ = false;

@@ -31,7 +31,7 @@ LoopScheduler::LoopScheduler(std::span<LinuxEventLoop> loops)
 
 LoopScheduler::~LoopScheduler() {
   {
-    const Lock lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
   epoll_.InterruptWait();
@@ -44,21 +44,21 @@ LoopScheduler::~LoopScheduler() {
 }
 
 void LoopScheduler::StartLoop(size_t index) {
-  Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   loops_[index].state = LoopState::kIdle;
   NotifyLoop(loops_[index]);
-  WakeThread(lock);
+  WakeThread();
 }
 
 void LoopScheduler::WaitForExit(size_t index) {
-  Lock lock(mutex_);
-  loop_exited_.wait(lock, [&] { return loops_[index].state == LoopState::kExited; });
+  const MutexLock lock(mutex_);
+  while (loops_[index].state != LoopState::kExited) mutex_.Wait(loop_exited_);
 }
 
 void LoopScheduler::HandlePost(ScheduledLoop& entry) {
-  Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   NotifyLoop(entry);
-  if (!is_scheduler_thread_) WakeThread(lock);
+  if (!is_scheduler_thread_) WakeThread();
 }
 
 void LoopScheduler::NotifyLoop(ScheduledLoop& entry) {
@@ -72,37 +72,37 @@ void LoopScheduler::NotifyLoop(ScheduledLoop& entry) {
 void LoopScheduler::RunThread(Thread& thread) {
   pthread_setname_np(pthread_self(), "loop");
   is_scheduler_thread_ = true;
-  Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   while (!is_stopping_) {
     if (!ready_loops_.empty()) {
       SetRunningCount(running_count_ + 1);
-      RunReadyLoop(lock);
+      RunReadyLoop();
       SetRunningCount(running_count_ - 1);
     } else if (!has_poller_ && running_count_ < running_limit_) {
       has_poller_ = true;
-      PollLoops(lock, /*timeout_ms=*/-1);
+      PollLoops(/*timeout_ms=*/-1);
       has_poller_ = is_wakeup_pending_ = false;
     } else {
       thread.is_parked = true;
       parked_threads_.push_back(&thread);
-      thread.wakeup.wait(lock, [&] { return !thread.is_parked || is_stopping_; });
+      while (thread.is_parked && !is_stopping_) mutex_.Wait(thread.wakeup);
       is_wakeup_pending_ = false;
     }
   }
 }
 
-void LoopScheduler::RunReadyLoop(Lock& lock) {
+void LoopScheduler::RunReadyLoop() {
   ScheduledLoop& entry = *ready_loops_.front();
   ready_loops_.pop_front();
   entry.state = LoopState::kRunning;
-  if (GetQueueDelay() > kWakeupDelay) WakeThread(lock);
+  if (GetQueueDelay() > kWakeupDelay) WakeThread();
   do {
     DelayWatchdog();
     entry.is_notified = false;
     const bool has_events = std::exchange(entry.has_events, false);
-    lock.unlock();
+    mutex_.Unlock();
     const SliceOutcome outcome = entry.loop->RunSlice(has_events);
-    lock.lock();
+    mutex_.Lock();
     if (outcome == SliceOutcome::kExited) {
       entry.state = LoopState::kExited;
       loop_exited_.notify_all();
@@ -110,18 +110,18 @@ void LoopScheduler::RunReadyLoop(Lock& lock) {
     }
     entry.is_notified |= outcome == SliceOutcome::kBusy;
     SetRunningCount(running_count_);
-    if (!has_poller_ && GetBootTime() >= poll_time_ + kPollInterval) PollLoops(lock, 0);
+    if (!has_poller_ && GetBootTime() >= poll_time_ + kPollInterval) PollLoops(0);
   } while (entry.is_notified &&
-           (ready_loops_.empty() || (WakeThread(lock) && GetQueueDelay() < kMaxHandoffDelay)));
+           (ready_loops_.empty() || (WakeThread() && GetQueueDelay() < kMaxHandoffDelay)));
   entry.state = LoopState::kIdle;
   if (entry.is_notified) NotifyLoop(entry);
 }
 
-void LoopScheduler::PollLoops(Lock& lock, int timeout_ms) {
+void LoopScheduler::PollLoops(int timeout_ms) {
   Epoll::EventArray storage;
-  lock.unlock();
+  mutex_.Unlock();
   const std::span<const epoll_event> events = epoll_.WaitForEvents(storage, timeout_ms);
-  lock.lock();
+  mutex_.Lock();
   poll_time_ = GetBootTime();
   for (const epoll_event& event : events) {
     if (event.data.u64 == Epoll::kInterruptKey) {
@@ -135,21 +135,21 @@ void LoopScheduler::PollLoops(Lock& lock, int timeout_ms) {
   }
 }
 
-bool LoopScheduler::WakeThread(Lock& lock) {
+bool LoopScheduler::WakeThread() {
   if (is_wakeup_pending_) return true;
   if (running_count_ >= running_limit_ || (!has_poller_ && parked_threads_.empty())) return false;
   is_wakeup_pending_ = true;
   if (has_poller_) {
-    lock.unlock();
+    mutex_.Unlock();
     epoll_.InterruptWait();
   } else {
     Thread& thread = *parked_threads_.back();
     parked_threads_.pop_back();
     thread.is_parked = false;
-    lock.unlock();
+    mutex_.Unlock();
     thread.wakeup.notify_one();
   }
-  lock.lock();
+  mutex_.Lock();
   return true;
 }
 
@@ -178,12 +178,12 @@ void LoopScheduler::RunWatchdog() {
   pthread_setname_np(pthread_self(), "watchdog");
   while (true) {
     watchdog_timer_.WaitForExpiry();
-    Lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_stopping_) return;
     if (running_count_ == 0) continue;
     DelayWatchdog();
     running_limit_ = std::max(running_limit_, running_count_ + 1);
-    if (!has_poller_ || !ready_loops_.empty()) WakeThread(lock);
+    if (!has_poller_ || !ready_loops_.empty()) WakeThread();
   }
 }
 

@@ -2,11 +2,11 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <span>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "io/linux_event_loop.h"
 
 namespace hivefs {
@@ -28,7 +28,6 @@ class LoopScheduler {
   void WaitForExit(size_t index);
 
  private:
-  using Lock = std::unique_lock<std::mutex>;
   enum class LoopState : uint8_t { kExited, kIdle, kReady, kRunning };
 
   struct ScheduledLoop {
@@ -47,15 +46,15 @@ class LoopScheduler {
   };
 
   void HandlePost(ScheduledLoop& entry);
-  void NotifyLoop(ScheduledLoop& entry);
+  void NotifyLoop(ScheduledLoop& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RunThread(Thread& thread);
-  void RunReadyLoop(Lock& lock);
-  void PollLoops(Lock& lock, int timeout_ms);
-  // Returns false if no further thread may run. Releases `lock` briefly.
-  bool WakeThread(Lock& lock);
-  Duration GetQueueDelay() const;
-  void SetRunningCount(size_t running_count);
-  void DelayWatchdog();
+  void RunReadyLoop() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void PollLoops(int timeout_ms) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns false if no further thread may run. Releases `mutex_` briefly.
+  bool WakeThread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Duration GetQueueDelay() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void SetRunningCount(size_t running_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void DelayWatchdog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RunWatchdog();
 
   static inline thread_local bool is_scheduler_thread_ = false;
@@ -66,21 +65,22 @@ class LoopScheduler {
   std::vector<Thread> threads_;
   std::thread watchdog_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable loop_exited_;
-  std::deque<ScheduledLoop*> ready_loops_;
-  std::vector<Thread*> parked_threads_;  // A stack, so that the same few threads run.
-  size_t running_count_ = 0;
-  size_t running_limit_ = 1;
-  bool has_poller_ = false;
-  bool is_wakeup_pending_ = false;
-  bool is_stopping_ = false;
-  TimePoint poll_time_;
-  TimePoint watchdog_deadline_;
+  std::deque<ScheduledLoop*> ready_loops_ ABSL_GUARDED_BY(mutex_);
+  // A stack, so that the same few threads run.
+  std::vector<Thread*> parked_threads_ ABSL_GUARDED_BY(mutex_);
+  size_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t running_limit_ ABSL_GUARDED_BY(mutex_) = 1;
+  bool has_poller_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_wakeup_pending_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  TimePoint poll_time_ ABSL_GUARDED_BY(mutex_);
+  TimePoint watchdog_deadline_ ABSL_GUARDED_BY(mutex_);
   // The integral of running_count_ from the first time to the second.
-  Duration busy_time_{};
-  TimePoint busy_start_time_;
-  TimePoint busy_end_time_;
+  Duration busy_time_ ABSL_GUARDED_BY(mutex_){};
+  TimePoint busy_start_time_ ABSL_GUARDED_BY(mutex_);
+  TimePoint busy_end_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace hivefs

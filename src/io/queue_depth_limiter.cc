@@ -14,20 +14,20 @@ constexpr double kDecrement = 4 * kIncrement;
 
 void QueueDepthLimiter::AcquireSlot() {
   Waiter waiter;
-  std::unique_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   waiters_.push_back(&waiter);
   GrantSlots();
-  waiter.wakeup.wait(lock, [&] { return waiter.has_slot; });
+  while (!waiter.has_slot) mutex_.Wait(waiter.wakeup);
 }
 
 void QueueDepthLimiter::ReleaseSlot() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   --used_slot_count_;
   GrantSlots();
 }
 
 void QueueDepthLimiter::RecordWrite(uint64_t byte_count, Duration latency) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   min_latency_per_mib_ = std::min<Duration>(min_latency_per_mib_, latency * kMiB / byte_count);
   if (latency > (min_latency_per_mib_ * byte_count / kMiB) + kTargetQueueDelay) {
     slot_count_ = std::max(slot_count_ - kDecrement, 1.0);
@@ -38,7 +38,7 @@ void QueueDepthLimiter::RecordWrite(uint64_t byte_count, Duration latency) {
 }
 
 size_t QueueDepthLimiter::GetSlotCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return static_cast<size_t>(slot_count_);
 }
 

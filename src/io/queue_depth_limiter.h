@@ -2,8 +2,8 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/units.h"
 
 namespace hivefs {
@@ -30,13 +30,13 @@ class QueueDepthLimiter {
     bool has_slot = false;
   };
 
-  void GrantSlots();
+  void GrantSlots() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  mutable std::mutex mutex_;
-  std::deque<Waiter*> waiters_;
-  size_t used_slot_count_ = 0;
-  double slot_count_ = 1;
-  Duration min_latency_per_mib_ = 1s;
+  mutable Mutex mutex_;
+  std::deque<Waiter*> waiters_ ABSL_GUARDED_BY(mutex_);
+  size_t used_slot_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  double slot_count_ ABSL_GUARDED_BY(mutex_) = 1;
+  Duration min_latency_per_mib_ ABSL_GUARDED_BY(mutex_) = 1s;
 };
 
 }  // namespace hivefs

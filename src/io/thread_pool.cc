@@ -16,20 +16,20 @@ constexpr Duration kStartRetryDelay = 10ms;
 }  // namespace
 
 void ThreadPool::Post(Callback work) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (is_stopping_) return;
   queue_.push_back(std::move(work));
-  Worker* worker = ActivateWorker(lock);
-  lock.unlock();
+  Worker* worker = ActivateWorker();
+  lock.Unlock();
   if (worker != nullptr) worker->wakeup.notify_one();
 }
 
 size_t ThreadPool::GetWorkCount() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return queue_.size() + running_count_;
 }
 
-ThreadPool::Worker* ThreadPool::ActivateWorker(std::unique_lock<std::mutex>& lock) {
+ThreadPool::Worker* ThreadPool::ActivateWorker() {
   for (Duration waited = 0s; idle_workers_.empty(); waited += kStartRetryDelay) {
     const bool needs_thread = thread_count_ == (adds_threads_ ? running_count_ : 0);
     if (!needs_thread && thread_count_ >= max_thread_count_) return nullptr;
@@ -38,9 +38,9 @@ ThreadPool::Worker* ThreadPool::ActivateWorker(std::unique_lock<std::mutex>& loc
     HIVEFS_CHECK(waited < kStartTimeout,
                  "cannot start a thread of pool {}; raise TasksMax, pids.max or RLIMIT_NPROC",
                  thread_name_);
-    lock.unlock();
+    mutex_.Unlock();
     std::this_thread::sleep_for(kStartRetryDelay);
-    lock.lock();
+    mutex_.Lock();
     if (is_stopping_ || queue_.empty()) return nullptr;
   }
   Worker* worker = idle_workers_.back();
@@ -50,13 +50,14 @@ ThreadPool::Worker* ThreadPool::ActivateWorker(std::unique_lock<std::mutex>& loc
 }
 
 void ThreadPool::Stop() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
-  }
-  for (Worker& worker : workers_) {
-    worker.wakeup.notify_one();
-    if (worker.thread.joinable()) worker.thread.join();
+  MutexLock lock(mutex_);
+  is_stopping_ = true;
+  std::vector<Worker*> workers;  // No further one starts.
+  for (Worker& worker : workers_) workers.push_back(&worker);
+  lock.Unlock();
+  for (Worker* worker : workers) {
+    worker->wakeup.notify_one();
+    if (worker->thread.joinable()) worker->thread.join();
   }
 }
 
@@ -80,12 +81,12 @@ bool ThreadPool::StartWorker() {
 
 void ThreadPool::RunWorker(Worker& worker) {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!worker.is_idle) {
     while (!queue_.empty()) {
       if (const auto deadline = stall_deadline_;
           running_count_ >= max_thread_count_ && std::chrono::steady_clock::now() < deadline) {
-        worker.wakeup.wait_until(lock, deadline);
+        mutex_.WaitUntil(worker.wakeup, deadline);
         continue;
       }
       Callback work = std::move(queue_.front());
@@ -94,18 +95,20 @@ void ThreadPool::RunWorker(Worker& worker) {
       Worker* next_worker = nullptr;
       if (adds_threads_) {
         stall_deadline_ = std::chrono::steady_clock::now() + kStallTimeout;
-        if (!queue_.empty() && !is_stopping_) next_worker = ActivateWorker(lock);
+        if (!queue_.empty() && !is_stopping_) next_worker = ActivateWorker();
       }
-      lock.unlock();
+      lock.Unlock();
       if (next_worker != nullptr) next_worker->wakeup.notify_one();
       std::exchange(work, nullptr)();
-      lock.lock();
+      lock.Lock();
       --running_count_;
       stall_deadline_ = {};  // The next callback replaces this one at once.
     }
     worker.is_idle = true;
     idle_workers_.push_back(&worker);
-    worker.wakeup.wait_for(lock, kIdleTimeout, [&] { return !worker.is_idle || is_stopping_; });
+    const auto deadline = std::chrono::steady_clock::now() + kIdleTimeout;
+    while (worker.is_idle && !is_stopping_ && mutex_.WaitUntil(worker.wakeup, deadline)) {
+    }
   }
   std::erase(idle_workers_, &worker);
   worker.is_idle = false;

@@ -3,12 +3,12 @@
 #include <condition_variable>
 #include <deque>
 #include <list>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "async/future.h"
+#include "base/mutex.h"
 
 namespace hivefs {
 
@@ -56,24 +56,24 @@ class ThreadPool {
 
   static constexpr Duration kStallTimeout = 10ms;
 
-  // Returns the idle worker that the caller has to notify, if any. It releases `lock` while it
+  // Returns the idle worker that the caller has to notify, if any. It releases `mutex_` while it
   // retries the start of a thread without which the queue could stall.
-  Worker* ActivateWorker(std::unique_lock<std::mutex>& lock);
-  bool StartWorker();
+  Worker* ActivateWorker() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool StartWorker() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RunWorker(Worker& worker);
 
   const std::string thread_name_;
   const size_t max_thread_count_;
   const bool adds_threads_;
-  std::mutex mutex_;
-  std::deque<Callback> queue_;
-  std::list<Worker> workers_;
+  Mutex mutex_;
+  std::deque<Callback> queue_ ABSL_GUARDED_BY(mutex_);
+  std::list<Worker> workers_ ABSL_GUARDED_BY(mutex_);
   // A stack, so that a light load stays on few threads and the others end.
-  std::vector<Worker*> idle_workers_;
-  size_t thread_count_ = 0;
-  size_t running_count_ = 0;
-  std::chrono::steady_clock::time_point stall_deadline_;
-  bool is_stopping_ = false;
+  std::vector<Worker*> idle_workers_ ABSL_GUARDED_BY(mutex_);
+  size_t thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::chrono::steady_clock::time_point stall_deadline_ ABSL_GUARDED_BY(mutex_);
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace hivefs

@@ -41,7 +41,7 @@ RaftPeerMonitor::RaftPeerMonitor(ShardRouter& router, NodeId self, std::function
 }
 
 RaftPeerLink RaftPeerMonitor::GetPeerLink(NodeId node, ShardId shard, uint64_t term) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto peer = peers_.find(node);
   if (peer == peers_.end() || !peer->second.is_alive) return RaftPeerLink::kSilent;
   return std::ranges::binary_search(peer->second.received_links, std::pair(shard, term))
@@ -50,20 +50,20 @@ RaftPeerLink RaftPeerMonitor::GetPeerLink(NodeId node, ShardId shard, uint64_t t
 }
 
 bool RaftPeerMonitor::IsPeerCongested(NodeId node) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto peer = peers_.find(node);
   return peer != peers_.end() && peer->second.congested_interval_count >= kCongestedIntervalCount;
 }
 
 Duration RaftPeerMonitor::GetSilenceDuration(NodeId node) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto peer = peers_.find(node);
   if (peer == peers_.end()) return {};
   return std::max<int64_t>(peer->second.silent_interval_count - 1, 0) * kHeartbeatInterval;
 }
 
 Duration RaftPeerMonitor::GetMaxRoundTripTime(const std::vector<NodeId>& nodes) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   int64_t interval_count = 0;
   for (const NodeId node : nodes) {
     const auto peer = peers_.find(node);
@@ -75,7 +75,7 @@ Duration RaftPeerMonitor::GetMaxRoundTripTime(const std::vector<NodeId>& nodes) 
 }
 
 std::vector<NodeId> RaftPeerMonitor::ListUnverifiedNodes(const ShardMap& map) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<NodeId> nodes;
   for (const NodeInfo& node : map.nodes) {
     const auto peer = peers_.find(node.id);
@@ -89,7 +89,7 @@ std::vector<NodeId> RaftPeerMonitor::ListUnverifiedNodes(const ShardMap& map) co
 }
 
 void RaftPeerMonitor::SetLinks(ShardId shard, uint64_t term, const std::vector<NodeId>& nodes) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto& [node, peer] : peers_) peer.announced_links.erase(shard);
   for (const NodeId node : nodes) peers_[node].announced_links[shard] = term;
 }
@@ -109,7 +109,7 @@ Task<> RaftPeerMonitor::SendHeartbeats() {
 }
 
 RaftNodeHeartbeatRequest RaftPeerMonitor::MakeHeartbeat(NodeId receiver, uint64_t map_version) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Peer& peer = peers_[receiver];
   return {.sender = self_,
           .sequence = sequence_,
@@ -119,7 +119,7 @@ RaftNodeHeartbeatRequest RaftPeerMonitor::MakeHeartbeat(NodeId receiver, uint64_
 }
 
 void RaftPeerMonitor::CountSilentInterval(const ShardMap& map, const NodeInfo& node) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Peer& peer = peers_[node.id];
   if (++peer.silent_interval_count < kOverdueIntervalCount || !peer.is_alive) return;
   const bool has_timed_out =
@@ -127,7 +127,7 @@ void RaftPeerMonitor::CountSilentInterval(const ShardMap& map, const NodeInfo& n
       (peer.is_sole_peer ? kSolePeerSilentIntervalCount
                          : std::min(kSilentIntervalCount + peer.delayed_heartbeat_count,
                                     kMaxSilentIntervalCount));
-  lock.unlock();
+  lock.Unlock();
   if (has_timed_out) {
     MarkSilent(node.id);
     return;
@@ -139,7 +139,7 @@ void RaftPeerMonitor::CountSilentInterval(const ShardMap& map, const NodeInfo& n
 }
 
 void RaftPeerMonitor::CountCongestedIntervals() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   size_t alive_count = 0;
   size_t short_round_trip_count = 0;
   for (const auto& [node, peer] : peers_) {
@@ -159,12 +159,12 @@ void RaftPeerMonitor::CountCongestedIntervals() {
         is_congested && peer.is_alive ? peer.congested_interval_count + 1 : 0;
     has_new_congestion |= peer.congested_interval_count == kCongestedIntervalCount;
   }
-  lock.unlock();
+  lock.Unlock();
   if (has_new_congestion) on_change_();
 }
 
 std::vector<NodeInfo> RaftPeerMonitor::SelectWitnesses(const ShardMap& map) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<NodeInfo> witnesses;
   const size_t first_index = GenerateRandom() % map.nodes.size();
   for (size_t count = 0; count < map.nodes.size() && witnesses.size() < kWitnessCount; ++count) {
@@ -180,7 +180,7 @@ std::vector<NodeInfo> RaftPeerMonitor::SelectWitnesses(const ShardMap& map) cons
 Task<> RaftPeerMonitor::AskForSequence(NodeInfo witness, NodeId node) {
   const Result<uint64_t> sequence = co_await router_.GetEndpoint().Call(
       witness.address, ShardId{}, RaftHeartbeatSequenceRequest{node});
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Peer& peer = peers_[node];
   if (sequence.ok()) {
     // The difference is huge for an older heartbeat, and for one of another process.
@@ -190,13 +190,13 @@ Task<> RaftPeerMonitor::AskForSequence(NodeInfo witness, NodeId node) {
   } else if (witness.id == node && sequence.status().code() == ErrorCode::kUnavailable &&
              peer.silent_interval_count >= kOverdueIntervalCount &&
              peer.delayed_heartbeat_count == 0) {
-    lock.unlock();
+    lock.Unlock();
     MarkSilent(node);  // A refused connection shows that the process has ended.
   }
 }
 
 uint64_t RaftPeerMonitor::GetSequence(NodeId node) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (node == self_) return sequence_;
   const auto peer = peers_.find(node);
   return peer == peers_.end() ? 0 : peer->second.received_sequence;
@@ -204,7 +204,7 @@ uint64_t RaftPeerMonitor::GetSequence(NodeId node) const {
 
 void RaftPeerMonitor::MarkSilent(NodeId node) {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!std::exchange(peers_[node].is_alive, false)) return;
   }
   spdlog::warn("node {} receives no heartbeats from node {}", self_, node);
@@ -213,7 +213,7 @@ void RaftPeerMonitor::MarkSilent(NodeId node) {
 
 void RaftPeerMonitor::ReceiveHeartbeat(RaftNodeHeartbeatRequest request) {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     Peer& peer = peers_[request.sender];
     peer.silent_interval_count = 0;
     peer.received_sequence = request.sequence;

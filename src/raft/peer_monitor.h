@@ -4,9 +4,9 @@
 
 #include <functional>
 #include <map>
-#include <mutex>
 
 #include "async/task_scope.h"
+#include "base/mutex.h"
 #include "raft/core.h"
 #include "raft/rpc.h"
 #include "rpc/shard_router.h"
@@ -64,8 +64,8 @@ class RaftPeerMonitor {
   ShardRouter& router_;
   const NodeId self_;
   const std::function<void()> on_change_;
-  mutable std::mutex mutex_;
-  std::map<NodeId, Peer> peers_;
+  mutable Mutex mutex_;
+  std::map<NodeId, Peer> peers_ ABSL_GUARDED_BY(mutex_);
   uint64_t sequence_;  // Only the constructing loop accesses it.
   std::unique_ptr<HandlerRegistration> heartbeat_handler_;
   std::unique_ptr<HandlerRegistration> sequence_handler_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "async/wait.h"
 #include "raft/log_frame.h"
@@ -56,14 +57,20 @@ Task<Result<std::unique_ptr<RaftSharedLog>>> RaftSharedLog::Create(Environment& 
   auto log = std::make_unique<RaftSharedLog>(environment, options, salt);
   log->sync_marker_ = HIVEFS_CO_TRY(co_await OpenWrittenFile(
       disk, fmt::format("{}/{}", options.log_directory, kSyncMarkerName), kDiskBlockSize));
-  while (log->spare_segments_.size() < kMinSegmentCount) {
+  const auto list_spare_paths = [&log] {
+    const MutexLock lock(log->mutex_);
+    std::set<std::string> paths;
+    for (const Segment& segment : log->spare_segments_) paths.insert(segment.path);
+    return paths;
+  };
+  while (list_spare_paths().size() < kMinSegmentCount) {
     HIVEFS_CO_TRY(co_await log->AddSpareSegment());
   }
+  const std::set<std::string> spare_paths = list_spare_paths();
   const auto names = HIVEFS_CO_TRY(co_await disk.ListDirectory(options.log_directory));
   for (const std::string& name : names) {
     const std::string path = options.log_directory + "/" + name;
-    if (name.starts_with(kSegmentPrefix) &&
-        std::ranges::count(log->spare_segments_, path, &Segment::path) == 0) {
+    if (name.starts_with(kSegmentPrefix) && !spare_paths.contains(path)) {
       HIVEFS_CO_TRY(co_await disk.RemoveFile(path));
     }
   }
@@ -80,7 +87,7 @@ Task<Status> RaftSharedLog::AddSpareSegment() {
       HIVEFS_CO_TRY(co_await OpenWrittenFile(disk, segment.path, options_.segment_bytes));
   HIVEFS_CO_TRY(co_await disk.SyncDirectory(options_.log_directory));
   ++next_file_number_;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   spare_segments_.push_back(std::move(segment));
   Signal(spare_available_);
   co_return Status();
@@ -90,7 +97,7 @@ Future<> RaftSharedLog::Append(BufferList record, bool is_sole_copy, TaskScope& 
   const Promise<> durable;
   bool had_writer = false;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     queue_.push_back(
         {.bytes = std::move(record), .is_sole_copy = is_sole_copy, .durable = durable});
     had_writer = std::exchange(has_writer_, true);
@@ -118,7 +125,7 @@ Task<> RaftSharedLog::WriteQueuedRecords() {
 }
 
 RaftSharedLog::Batch RaftSharedLog::TakeBatch() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   has_writer_ = !queue_.empty();
   if (!has_writer_) return {};
   Batch batch{.sequence = next_sequence_++};
@@ -133,14 +140,14 @@ RaftSharedLog::Batch RaftSharedLog::TakeBatch() {
 }
 
 Task<Status> RaftSharedLog::WriteFrame(uint64_t sequence, Buffer frame) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Segment* segment = SelectSegment(frame.size());
   while (segment == nullptr) {
     const Future<> spare_available = spare_available_.emplace().GetFuture();
     Signal(spare_consumed_);
-    lock.unlock();
+    lock.Unlock();
     co_await spare_available;
-    lock.lock();
+    lock.Lock();
     segment = SelectSegment(frame.size());
   }
   const std::shared_ptr<File> file = segment->file;
@@ -148,7 +155,7 @@ Task<Status> RaftSharedLog::WriteFrame(uint64_t sequence, Buffer frame) {
   segment->used_bytes += frame.size();
   segment->last_sequence = sequence;
   written_bytes_ += frame.size();
-  lock.unlock();
+  lock.Unlock();
   co_return co_await OverwriteBlocks(file, offset, std::move(frame));
 }
 
@@ -164,7 +171,7 @@ RaftSharedLog::Segment* RaftSharedLog::SelectSegment(size_t frame_size) {
 }
 
 bool RaftSharedLog::IsCheckpointDue() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return live_segments_.size() >= kMinSegmentCount &&
          (spare_available_.has_value() ||
           live_segments_.size() * options_.segment_bytes > options_.checkpoint_bytes);
@@ -176,12 +183,12 @@ Task<> RaftSharedLog::WaitUntilCheckpointDue() {
 
 Task<> RaftSharedLog::PrepareSpareSegments() {
   while (true) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const Future<> spare_consumed = spare_consumed_.emplace().GetFuture();
     const bool needs_spare =
         spare_segments_.empty() && live_segments_.size() * options_.segment_bytes <
                                        kMaxCheckpointsOfLog * options_.checkpoint_bytes;
-    lock.unlock();
+    lock.Unlock();
     segments_changed_.NotifyAll();
     if (needs_spare) {
       const Status status = co_await AddSpareSegment();
@@ -192,12 +199,12 @@ Task<> RaftSharedLog::PrepareSpareSegments() {
 }
 
 RaftLogAnchor RaftSharedLog::GetEndAnchor() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return {.salt = salt_, .first_sequence = next_sequence_};
 }
 
 void RaftSharedLog::ReleaseSegments(uint64_t first_sequence) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   while (live_segments_.size() > 1 && live_segments_.front().last_sequence < first_sequence) {
     spare_segments_.emplace_back(std::move(live_segments_.front())).used_bytes = 0;
     live_segments_.pop_front();
@@ -208,7 +215,7 @@ void RaftSharedLog::ReleaseSegments(uint64_t first_sequence) {
 Task<Status> RaftSharedLog::RemoveSpareSegments() {
   std::vector<std::string> paths;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const Segment& segment : spare_segments_) {
       if (!segment.is_permanent) paths.push_back(segment.path);
     }
@@ -221,7 +228,7 @@ Task<Status> RaftSharedLog::RemoveSpareSegments() {
 }
 
 void RaftSharedLog::AddStatistics(RaftHostStatistics& statistics) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   statistics.log_sync_count = next_sequence_;
   statistics.log_written_bytes = written_bytes_;
   statistics.log_disk_bytes =

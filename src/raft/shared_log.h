@@ -2,13 +2,13 @@
 
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
+#include "base/mutex.h"
 #include "raft/raft_host.h"
 #include "raft/store_keys.h"
 
@@ -73,8 +73,8 @@ class RaftSharedLog {
   // An empty result ends the caller's role as the writer.
   Batch TakeBatch();
   Task<Status> WriteFrame(uint64_t sequence, Buffer frame);
-  // Requires `mutex_`. Returns nullptr if no segment has room.
-  Segment* SelectSegment(size_t frame_size);
+  // Returns nullptr if no segment has room.
+  Segment* SelectSegment(size_t frame_size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Environment& environment_;
   const RaftHostOptions options_;
@@ -83,15 +83,16 @@ class RaftSharedLog {
   uint64_t next_file_number_ = 0;
   Notifier segments_changed_;
 
-  mutable std::mutex mutex_;  // Guards this block.
-  std::deque<QueuedRecord> queue_;
-  bool has_writer_ = false;
-  uint64_t next_sequence_ = 0;
-  uint64_t written_bytes_ = 0;
-  std::deque<Segment> live_segments_;
-  std::vector<Segment> spare_segments_;
-  std::optional<Promise<>> spare_available_;  // Set while the writer waits for a segment.
-  std::optional<Promise<>> spare_consumed_;
+  mutable Mutex mutex_;
+  std::deque<QueuedRecord> queue_ ABSL_GUARDED_BY(mutex_);
+  bool has_writer_ ABSL_GUARDED_BY(mutex_) = false;
+  uint64_t next_sequence_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t written_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::deque<Segment> live_segments_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Segment> spare_segments_ ABSL_GUARDED_BY(mutex_);
+  // Set while the writer waits for a segment.
+  std::optional<Promise<>> spare_available_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Promise<>> spare_consumed_ ABSL_GUARDED_BY(mutex_);
 
   TaskScope scope_;
 };

@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory_resource>
-#include <mutex>
 
 #include "io/key_value_store.h"
 

@@ -122,12 +122,12 @@ void RpcConnection::SendReply(uint64_t call_id, Result<BufferList> reply) {
 }
 
 std::optional<RpcConnection::Closure> RpcConnection::GetClosure() const {
-  const std::lock_guard lock(closure_mutex_);
+  const MutexLock lock(closure_mutex_);
   return closure_;
 }
 
 Future<Status> RpcConnection::WaitUntilClosed() {
-  const std::lock_guard lock(closure_mutex_);
+  const MutexLock lock(closure_mutex_);
   return closure_ ? MakeReadyFuture(closure_->reason) : closure_waiter_.emplace().GetFuture();
 }
 
@@ -156,7 +156,7 @@ void RpcConnection::CloseOnLoop(const Status& cause) {
       is_notable && observer_->ConsumeWarningQuota() ? spdlog::level::warn : spdlog::level::debug,
       "closed the connection with {}", reason.message());
   {
-    const std::lock_guard lock(closure_mutex_);
+    const MutexLock lock(closure_mutex_);
     closure_ = {.reason = reason,
                 .time = loop_.GetTime(),
                 .was_unresponsive = cause.code() == ErrorCode::kTimeout};

@@ -6,6 +6,7 @@
 
 #include "async/notifier.h"
 #include "async/task_scope.h"
+#include "base/mutex.h"
 #include "rpc/failure_detector.h"
 #include "rpc/send_queue.h"
 
@@ -108,9 +109,9 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   Identity peer_;
   std::optional<Identity> relay_;
 
-  mutable std::mutex closure_mutex_;
-  std::optional<Closure> closure_;
-  std::optional<Promise<Status>> closure_waiter_;
+  mutable Mutex closure_mutex_;
+  std::optional<Closure> closure_ ABSL_GUARDED_BY(closure_mutex_);
+  std::optional<Promise<Status>> closure_waiter_ ABSL_GUARDED_BY(closure_mutex_);
 
   // Once started, only loop_ accesses these.
   bool is_outgoing_ = false;

@@ -11,7 +11,7 @@ Status MakeShutdownError() { return {ErrorCode::kUnavailable, "the process is st
 
 Result<std::shared_ptr<RpcConnection>> RpcConnectionTable::GetConnection(
     const Destination& destination, Channel channel, RpcRoute route) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (is_closed_) return MakeShutdownError();
   if (const auto* journal = std::get_if<JournalId>(&destination)) {
     const auto entry = journal_connections_.find(*journal);
@@ -39,7 +39,7 @@ Result<std::shared_ptr<RpcConnection>> RpcConnectionTable::GetConnection(
 }
 
 void RpcConnectionTable::AddIncoming(std::unique_ptr<PendingStream> pending) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (incoming_handshakes_.size() >= kMaxHandshakeCount) {
     incoming_handshakes_.begin()->second->Close(MakeError(
         ErrorCode::kUnavailable, "more than {} handshakes are unfinished", kMaxHandshakeCount));
@@ -52,12 +52,12 @@ void RpcConnectionTable::AddIncoming(std::unique_ptr<PendingStream> pending) {
 }
 
 void RpcConnectionTable::MarkAsServer() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_server_ = true;
 }
 
 void RpcConnectionTable::AnnounceJournal(JournalId journal) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   own_journal_ = journal;
   for (const auto& [address, connection] : outgoing_[Channel::kControl]) {
     SendAnnouncement(*connection);
@@ -65,7 +65,7 @@ void RpcConnectionTable::AnnounceJournal(JournalId journal) {
 }
 
 void RpcConnectionTable::PublishToHosts(const OutgoingRpcFrame& request) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   published_request_ = request;
   for (const auto& [id, journal] : announced_journals_) {
     admitted_.at(id)->send_queue().PushOneWayRequest(request);
@@ -73,7 +73,7 @@ void RpcConnectionTable::PublishToHosts(const OutgoingRpcFrame& request) {
 }
 
 void RpcConnectionTable::SetRevocationTimes(std::map<std::string, Timestamp> revocation_times) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (revocation_times == revocation_times_) return;
   revocation_times_ = std::move(revocation_times);
   for (const auto& [id, connection] : admitted_) {
@@ -84,41 +84,41 @@ void RpcConnectionTable::SetRevocationTimes(std::map<std::string, Timestamp> rev
 
 void RpcConnectionTable::SetPermanentRevocationTimes(
     std::map<std::string, Timestamp> revocation_times) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   permanent_revocation_times_ = std::move(revocation_times);
 }
 
 void RpcConnectionTable::SetNodeAddresses(std::vector<std::string> addresses) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   node_addresses_ = std::move(addresses);
 }
 
 std::vector<std::string> RpcConnectionTable::ListNodeAddresses() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return node_addresses_;
 }
 
 std::vector<std::string> RpcConnectionTable::ListRelayedPeers() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::set<std::string> names;
   for (const auto& [id, name] : forwarded_peers_) names.insert(name);
   return {names.begin(), names.end()};
 }
 
 std::set<JournalId> RpcConnectionTable::ListConnectedJournals() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::set<JournalId> journals;
   for (const auto& [id, journal] : announced_journals_) journals.insert(journal);
   return journals;
 }
 
 bool RpcConnectionTable::HasJournalClosed(JournalId journal) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return closed_journals_.contains(journal);
 }
 
 TimePoint RpcConnectionTable::GetReplyProgressTime(const std::string& address) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   TimePoint latest_time = TimePoint::min();
   for (const auto& [channel, by_address] : outgoing_) {
     const auto found = by_address.find(address);
@@ -133,17 +133,17 @@ TimePoint RpcConnectionTable::GetReplyProgressTime(const std::string& address) {
 }
 
 bool RpcConnectionTable::IsNodeAddress(const std::string& address) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::ranges::count(node_addresses_, address) > 0;
 }
 
 bool RpcConnectionTable::SetRelay(const std::string& address, const std::string& relay_address) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return relays_.try_emplace(address, Relay{relay_address}).second;
 }
 
 bool RpcConnectionTable::RemoveRelay(const std::string& address) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto relay = relays_.extract(address);
   if (relay.empty()) return false;
   for (const auto& [channel, connection] : relay.mapped().connections) {
@@ -153,12 +153,12 @@ bool RpcConnectionTable::RemoveRelay(const std::string& address) {
 }
 
 void RpcConnectionTable::SetFailureCallback(std::function<void(const std::string&)> callback) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   failure_callback_ = std::move(callback);
 }
 
 void RpcConnectionTable::CloseAll() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   is_closed_ = true;
   auto connections = std::exchange(admitted_, {});
   connections.merge(incoming_handshakes_);
@@ -170,12 +170,12 @@ void RpcConnectionTable::CloseAll() {
       connections[connection->id()] = connection;
   }
   journal_connections_.clear();
-  lock.unlock();
+  lock.Unlock();
   for (const auto& [id, connection] : connections) connection->Close(MakeShutdownError());
 }
 
 Status RpcConnectionTable::AdmitPeer(RpcConnection& connection) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (is_closed_) return MakeShutdownError();
   HIVEFS_TRY(CheckRevocation(connection));
   // Nodes and administrators are exempt, so that hosts cannot lock them out.
@@ -194,7 +194,7 @@ Status RpcConnectionTable::AdmitRelay(RpcConnection& connection,
     return MakeError(ErrorCode::kPermissionDenied,
                      "cannot relay to {:?}, which is not a node of the pool", target_address);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (connection.peer().IsHost() && forwarded_peers_.size() >= kMaxForwardedCount) {
     return MakeError(ErrorCode::kUnavailable, "the node already relays {} connections",
                      kMaxForwardedCount);
@@ -207,7 +207,7 @@ Status RpcConnectionTable::RegisterJournal(RpcConnection& connection, JournalId 
   if (!connection.peer().IsHost()) {
     return {ErrorCode::kPermissionDenied, "only a host credential may announce a journal"};
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!admitted_.contains(connection.id())) return MakeShutdownError();
   UnregisterJournal(connection);
   auto& connections = journal_connections_[journal];
@@ -228,7 +228,7 @@ void RpcConnectionTable::DispatchRequest(RpcConnection& connection, IncomingRpcF
 }
 
 void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   UnregisterJournal(connection);
   incoming_handshakes_.erase(connection.id());
   admitted_.erase(connection.id());
@@ -237,7 +237,7 @@ void RpcConnectionTable::RemoveConnection(RpcConnection& connection) {
 
 void RpcConnectionTable::ReportFailure(const std::string& address) {
   if (!IsNodeAddress(address)) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (failure_callback_) failure_callback_(address);
 }
 
@@ -246,7 +246,7 @@ std::shared_ptr<RpcMemoryBudget> RpcConnectionTable::GetMemoryBudget(const Ident
 }
 
 bool RpcConnectionTable::ConsumeWarningQuota() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return warning_limiter_.ConsumeToken(GetTime());
 }
 

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "rpc/handler_table.h"
 #include "rpc/rate_limiter.h"
 
@@ -70,41 +70,44 @@ class RpcConnectionTable final : public RpcConnectionObserver,
     std::map<Channel, ConnectionPointer> connections;
   };
 
-  // These require mutex_.
-  ConnectionPointer CreateConnection(std::string peer_address, EventLoop& loop);
-  EventLoop& SelectLoop(Channel channel);
-  void SendAnnouncement(RpcConnection& connection) const;
-  Status CheckRevocation(const RpcConnection& connection) const;
-  Status CheckRevocation(const Identity& peer) const;
-  void UnregisterJournal(const RpcConnection& connection);
+  ConnectionPointer CreateConnection(std::string peer_address, EventLoop& loop)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  EventLoop& SelectLoop(Channel channel) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void SendAnnouncement(RpcConnection& connection) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status CheckRevocation(const RpcConnection& connection) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status CheckRevocation(const Identity& peer) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void UnregisterJournal(const RpcConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Environment& environment_;
   const std::shared_ptr<RpcHandlerTable> handlers_;
   const std::shared_ptr<RpcMemoryBudget> host_budget_;
 
-  std::mutex mutex_;
-  bool is_server_ = false;
-  bool is_closed_ = false;
-  JournalId own_journal_;
-  std::optional<OutgoingRpcFrame> published_request_;
-  uint64_t last_connection_id_ = 0;
-  size_t assigned_loop_count_ = 0;
-  RateLimiter warning_limiter_{1s, /*max_burst_count=*/60};
-  std::vector<std::string> node_addresses_;
-  std::function<void(const std::string&)> failure_callback_;
+  Mutex mutex_;
+  bool is_server_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_closed_ ABSL_GUARDED_BY(mutex_) = false;
+  JournalId own_journal_ ABSL_GUARDED_BY(mutex_);
+  std::optional<OutgoingRpcFrame> published_request_ ABSL_GUARDED_BY(mutex_);
+  uint64_t last_connection_id_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t assigned_loop_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  RateLimiter warning_limiter_ ABSL_GUARDED_BY(mutex_){1s, /*max_burst_count=*/60};
+  std::vector<std::string> node_addresses_ ABSL_GUARDED_BY(mutex_);
+  std::function<void(const std::string&)> failure_callback_ ABSL_GUARDED_BY(mutex_);
   // The latest direct connection to each address, which may be closed.
-  std::map<Channel, std::map<std::string, ConnectionPointer>> outgoing_;
-  std::map<std::string, Relay> relays_;  // By the address of the unreachable node.
+  std::map<Channel, std::map<std::string, ConnectionPointer>> outgoing_ ABSL_GUARDED_BY(mutex_);
+  // By the address of the unreachable node.
+  std::map<std::string, Relay> relays_ ABSL_GUARDED_BY(mutex_);
   // By connection id.
-  std::map<uint64_t, std::string> forwarded_peers_;
-  std::map<uint64_t, ConnectionPointer> incoming_handshakes_;
-  std::map<uint64_t, ConnectionPointer> admitted_;
-  std::map<uint64_t, JournalId> announced_journals_;
-  std::set<JournalId> closed_journals_;
+  std::map<uint64_t, std::string> forwarded_peers_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, ConnectionPointer> incoming_handshakes_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, ConnectionPointer> admitted_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, JournalId> announced_journals_ ABSL_GUARDED_BY(mutex_);
+  std::set<JournalId> closed_journals_ ABSL_GUARDED_BY(mutex_);
   // A host that reconnects or uses a relay has several; calls use the newest responsive one.
-  absl::flat_hash_map<JournalId, std::map<uint64_t, ConnectionPointer>> journal_connections_;
-  std::map<std::string, Timestamp> revocation_times_;
-  std::map<std::string, Timestamp> permanent_revocation_times_;
+  absl::flat_hash_map<JournalId, std::map<uint64_t, ConnectionPointer>> journal_connections_
+      ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, Timestamp> revocation_times_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, Timestamp> permanent_revocation_times_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace hivefs

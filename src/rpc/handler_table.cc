@@ -65,7 +65,7 @@ class RpcHandlerTable::Registration final : public HandlerRegistration {
         handler_(std::make_shared<Handler>(Handler{method, &EventLoop::GetCurrent(), this})),
         function_(std::move(function)),
         metrics_(RegisterRequestMetrics(RequestProtocol::kRpc, method.name)) {
-    const std::lock_guard lock(table_->mutex_);
+    const WriterLock lock(table_->mutex_);
     std::shared_ptr<Handler>& entry = table_->handlers_[key_];
     HIVEFS_CHECK(!entry || entry->method.name == method.name, "methods {} and {} have the same id",
                  entry->method.name, method.name);
@@ -74,7 +74,7 @@ class RpcHandlerTable::Registration final : public HandlerRegistration {
 
   ~Registration() override {
     handler_->registration = nullptr;
-    const std::lock_guard lock(table_->mutex_);
+    const WriterLock lock(table_->mutex_);
     const auto entry = table_->handlers_.find(key_);
     if (entry != table_->handlers_.end() && entry->second == handler_)
       table_->handlers_.erase(entry);
@@ -118,7 +118,7 @@ void RpcHandlerTable::DispatchRequest(RpcConnection& connection, IncomingRpcFram
 
 Result<std::shared_ptr<RpcHandlerTable::Handler>> RpcHandlerTable::FindHandler(
     const Key& key, const Identity& caller) {
-  const std::shared_lock lock(mutex_);
+  const ReaderLock lock(mutex_);
   const auto entry = handlers_.find(key);
   if (entry == handlers_.end()) return MakeNoHandlerError(key.first);
   const Method& method = entry->second->method;

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <shared_mutex>
 
+#include "base/mutex.h"
 #include "rpc/connection.h"
 #include "rpc/endpoint.h"
 
@@ -26,8 +26,8 @@ class RpcHandlerTable : public std::enable_shared_from_this<RpcHandlerTable> {
 
   Result<std::shared_ptr<Handler>> FindHandler(const Key& key, const Identity& caller);
 
-  std::shared_mutex mutex_;
-  absl::flat_hash_map<Key, std::shared_ptr<Handler>> handlers_;
+  SharedMutex mutex_;
+  absl::flat_hash_map<Key, std::shared_ptr<Handler>> handlers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace hivefs

@@ -20,31 +20,37 @@ Task<Result<Buffer>> RpcSendQueue::Call(OutgoingRpcFrame frame) {
 }
 
 Result<uint64_t> RpcSendQueue::PushCall(OutgoingRpcFrame frame, const ReplyPromise& reply) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!refusal_.ok()) return refusal_;
   const uint64_t call_id = ++last_call_id_;
   frame.header.call_id = call_id;
   calls_.emplace_hint(calls_.end(), call_id,
                       PendingCall{reply, requests_.insert(requests_.end(), std::move(frame))});
-  WakeWriter(lock);
+  const auto writer = std::exchange(writer_, std::nullopt);
+  lock.Unlock();
+  if (writer) writer->SetValue();
   return call_id;
 }
 
 void RpcSendQueue::PushOneWayRequest(OutgoingRpcFrame frame) {
   const size_t size = frame.GetWireSize();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!refusal_.ok() || one_way_byte_count_ + size > kMaxOneWayByteCount) return;
   one_way_byte_count_ += size;
   requests_.push_back(std::move(frame));
-  WakeWriter(lock);
+  const auto writer = std::exchange(writer_, std::nullopt);
+  lock.Unlock();
+  if (writer) writer->SetValue();
 }
 
 void RpcSendQueue::PushReply(OutgoingRpcFrame frame) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (is_closed_) return;
   reply_byte_count_ += frame.GetWireSize();
   replies_.push_back(std::move(frame));
-  WakeWriter(lock);
+  const auto writer = std::exchange(writer_, std::nullopt);
+  lock.Unlock();
+  if (writer) writer->SetValue();
 }
 
 void RpcSendQueue::CompleteCall(uint64_t call_id, Result<Buffer> reply) {
@@ -54,12 +60,12 @@ void RpcSendQueue::CompleteCall(uint64_t call_id, Result<Buffer> reply) {
 void RpcSendQueue::CancelCall(uint64_t call_id) { RemoveCall(call_id); }
 
 void RpcSendQueue::SuspendRequests(const Status& reason) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   refusal_ = reason;
   const auto calls = std::exchange(calls_, {});
   const FrameList requests = std::exchange(requests_, {});
   one_way_byte_count_ = 0;
-  lock.unlock();
+  lock.Unlock();
   for (const auto& [call_id, call] : calls) {
     call.reply.SetValue(call.unsent_frame ? reason
                                           : Status(ErrorCode::kOutcomeUnknown, reason.message()));
@@ -67,13 +73,13 @@ void RpcSendQueue::SuspendRequests(const Status& reason) {
 }
 
 void RpcSendQueue::ResumeRequests() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!is_closed_) refusal_ = {};
 }
 
 void RpcSendQueue::Close(const Status& reason) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_closed_ = true;
     replies_.clear();
     reply_byte_count_ = 0;
@@ -82,14 +88,14 @@ void RpcSendQueue::Close(const Status& reason) {
 }
 
 Future<> RpcSendQueue::WaitForFrames() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!requests_.empty() || !replies_.empty()) return MakeReadyFuture(Unit{});
   return writer_.emplace().GetFuture();
 }
 
 std::vector<OutgoingRpcFrame> RpcSendQueue::TakeBatch() {
   std::vector<OutgoingRpcFrame> batch;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   size_t byte_count = 0;
   for (; !replies_.empty() && byte_count < kBatchByteCount; replies_.pop_front()) {
     byte_count += batch.emplace_back(std::move(replies_.front())).GetWireSize();
@@ -109,23 +115,17 @@ std::vector<OutgoingRpcFrame> RpcSendQueue::TakeBatch() {
 }
 
 bool RpcSendQueue::HasCalls() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return !calls_.empty();
 }
 
 size_t RpcSendQueue::GetReplyByteCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return reply_byte_count_;
 }
 
-void RpcSendQueue::WakeWriter(std::unique_lock<std::mutex>& lock) {
-  const std::optional<Promise<>> writer = std::exchange(writer_, std::nullopt);
-  lock.unlock();
-  if (writer) writer->SetValue();
-}
-
 std::optional<RpcSendQueue::ReplyPromise> RpcSendQueue::RemoveCall(uint64_t call_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   auto entry = calls_.extract(call_id);
   if (entry.empty()) return std::nullopt;
   PendingCall& call = entry.mapped();

@@ -3,11 +3,11 @@
 #include <absl/container/btree_map.h>
 
 #include <list>
-#include <mutex>
 #include <optional>
 
 #include "async/future.h"
 #include "async/task.h"
+#include "base/mutex.h"
 #include "rpc/frame.h"
 
 namespace hivefs {
@@ -51,19 +51,18 @@ class RpcSendQueue {
   // Returns the call id.
   Result<uint64_t> PushCall(OutgoingRpcFrame frame, const ReplyPromise& reply);
   void CancelCall(uint64_t call_id);
-  void WakeWriter(std::unique_lock<std::mutex>& lock);
   std::optional<ReplyPromise> RemoveCall(uint64_t call_id);
 
-  mutable std::mutex mutex_;
-  FrameList requests_;
-  FrameList replies_;
-  absl::btree_map<uint64_t, PendingCall> calls_;
-  uint64_t last_call_id_ = 0;
-  size_t one_way_byte_count_ = 0;
-  size_t reply_byte_count_ = 0;
-  Status refusal_;
-  bool is_closed_ = false;
-  std::optional<Promise<>> writer_;
+  mutable Mutex mutex_;
+  FrameList requests_ ABSL_GUARDED_BY(mutex_);
+  FrameList replies_ ABSL_GUARDED_BY(mutex_);
+  absl::btree_map<uint64_t, PendingCall> calls_ ABSL_GUARDED_BY(mutex_);
+  uint64_t last_call_id_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t one_way_byte_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t reply_byte_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  Status refusal_ ABSL_GUARDED_BY(mutex_);
+  bool is_closed_ ABSL_GUARDED_BY(mutex_) = false;
+  std::optional<Promise<>> writer_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace hivefs

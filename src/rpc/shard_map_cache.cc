@@ -97,12 +97,12 @@ ShardMapCache::ShardMapCache(RpcEndpoint& endpoint, ShardMap map,
 }
 
 std::shared_ptr<const ShardMap> ShardMapCache::GetMap() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return map_;
 }
 
 void ShardMapCache::UpdateMap(ShardMap map) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (map.version <= map_->version || IsForkedShardMap(*map_, map)) return;
   if (const Status status = ValidateNextShardMap(*map_, map); !status.ok()) {
     spdlog::error("ignoring a shard map: {}", status.message());
@@ -120,13 +120,13 @@ void ShardMapCache::UpdateMap(ShardMap map) {
 }
 
 void ShardMapCache::KeepNodesConnected() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(keeps_nodes_connected_, true)) return;
   for (const NodeInfo& node : map_->nodes) endpoint_.KeepConnected(node.address);
 }
 
 void ShardMapCache::RequestRefresh(NodeId source, uint64_t min_version) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (source || !requested_source_) requested_source_ = source;
   min_version_ = std::max(min_version_, min_version);
   if (!std::exchange(is_refreshing_, true))
@@ -143,7 +143,7 @@ void ShardMapCache::UpdateEndpoint() {
 }
 
 std::optional<std::string> ShardMapCache::TakeRefreshAddress() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::optional<NodeId> source = std::exchange(requested_source_, std::nullopt);
   is_refreshing_ = source.has_value() || map_->version < min_version_;
   if (!is_refreshing_) return std::nullopt;

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <mutex>
-
 #include "async/task_scope.h"
+#include "base/mutex.h"
 #include "protocol/shard_map.h"
 #include "rpc/endpoint.h"
 
@@ -27,19 +26,19 @@ class ShardMapCache {
   void RequestRefresh(NodeId source = {}, uint64_t min_version = 0);
 
  private:
-  void UpdateEndpoint();
+  void UpdateEndpoint() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns nullopt if no fetch is due.
   std::optional<std::string> TakeRefreshAddress();
   Task<> RefreshMap();
 
   RpcEndpoint& endpoint_;
   const std::vector<std::string> configured_addresses_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const ShardMap> map_;
-  bool keeps_nodes_connected_ = false;
-  bool is_refreshing_ = false;
-  std::optional<NodeId> requested_source_;
-  uint64_t min_version_ = 0;
+  mutable Mutex mutex_;
+  std::shared_ptr<const ShardMap> map_ ABSL_GUARDED_BY(mutex_);
+  bool keeps_nodes_connected_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_refreshing_ ABSL_GUARDED_BY(mutex_) = false;
+  std::optional<NodeId> requested_source_ ABSL_GUARDED_BY(mutex_);
+  uint64_t min_version_ ABSL_GUARDED_BY(mutex_) = 0;
   std::unique_ptr<HandlerRegistration> registration_;
   TaskScope tasks_;
 };

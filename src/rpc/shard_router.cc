@@ -4,9 +4,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
-#include <mutex>
 
 #include "async/wait.h"
+#include "base/mutex.h"
 #include "rpc/shard_map_cache.h"
 
 namespace hivefs {
@@ -39,7 +39,7 @@ class CachingShardRouter final : public ShardRouter {
   TimePoint GetLastRetryTime() const override { return last_retry_time_; }
 
   TimePoint GetElectedLeaderReplyTime(ShardId shard) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return routes_[shard].elected_leader_reply_time;
   }
 
@@ -140,20 +140,20 @@ class CachingShardRouter final : public ShardRouter {
   }
 
   void RecordFoundLeader(ShardId shard, NodeId node) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     auto& [leader, count] = routes_[shard].found_leader;
     leader = node;
     ++count;
   }
 
   std::pair<NodeId, uint64_t> GetFoundLeader(ShardId shard) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return routes_[shard].found_leader;
   }
 
   Result<Target> SelectTarget(ShardId shard) {
     const auto map = GetShardMap();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     Route& route = routes_[shard];
     const NodeInfo* node = map->FindNode(route.node);
     // A stopping node has probably transferred its leadership. A redirect can still name it.
@@ -169,9 +169,9 @@ class CachingShardRouter final : public ShardRouter {
   }
 
   // Advances `index` past the next node that is not stopping and has not failed recently, or by one
-  // if there is none. Requires mutex_.
-  NodeId SelectNextNode(const ShardMap& map, const std::vector<NodeId>& nodes,
-                        size_t& index) const {
+  // if there is none.
+  NodeId SelectNextNode(const ShardMap& map, const std::vector<NodeId>& nodes, size_t& index) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (nodes.empty()) return {};
     for (size_t count = 0; count < nodes.size(); ++count) {
       const NodeId node = nodes[index++ % nodes.size()];
@@ -180,8 +180,7 @@ class CachingShardRouter final : public ShardRouter {
     return nodes[index++ % nodes.size()];
   }
 
-  // Requires mutex_.
-  bool HasFailedRecently(NodeId node) const {
+  bool HasFailedRecently(NodeId node) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto entry = failure_times_.find(node);
     return entry != failure_times_.end() && GetTime() < entry->second + kFailureRetention;
   }
@@ -189,7 +188,7 @@ class CachingShardRouter final : public ShardRouter {
   // Returns true if `error` names a leader that is presumably reachable.
   bool RecordFailure(ShardId shard, NodeId node, const Status& error) {
     const auto map = GetShardMap();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     NodeId leader;
     if (error.code() == ErrorCode::kNotLeader) {
       failure_times_.erase(node);
@@ -210,9 +209,9 @@ class CachingShardRouter final : public ShardRouter {
 
   RpcEndpoint& endpoint_;
   std::atomic<TimePoint> last_retry_time_ = TimePoint::min();
-  std::mutex mutex_;
-  absl::flat_hash_map<ShardId, Route> routes_;
-  absl::flat_hash_map<NodeId, TimePoint> failure_times_;
+  Mutex mutex_;
+  absl::flat_hash_map<ShardId, Route> routes_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<NodeId, TimePoint> failure_times_ ABSL_GUARDED_BY(mutex_);
   ShardMapCache map_cache_;
 };
 

@@ -112,7 +112,7 @@ void Memtable::ResizeSlots(size_t slot_count) {
 }
 
 std::span<const uint32_t> Memtable::SortRows() const {
-  const std::lock_guard lock(sort_mutex_);
+  const MutexLock lock(sort_mutex_);
   if (sorted_indexes_.size() == rows_.size()) return sorted_indexes_;
   const auto get_hash = [this](uint32_t index) -> const ChunkHash& { return rows_[index].hash; };
   std::vector<uint32_t> added(rows_.size() - sorted_indexes_.size());

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
+#include "base/mutex.h"
 #include "chunk_store/table/table_row.h"
 
 namespace hivefs {
@@ -55,8 +55,9 @@ class Memtable : public std::enable_shared_from_this<Memtable> {
   std::vector<Row> rows_;
   // Linear probing. The size is a power of 2, and at most 3/4 of the slots are used.
   std::vector<Slot> slots_ = std::vector<Slot>(4);
-  mutable std::mutex sort_mutex_;
-  mutable std::vector<uint32_t> sorted_indexes_;  // Of a prefix of rows_, in hash order.
+  mutable Mutex sort_mutex_;
+  // Of a prefix of rows_, in hash order.
+  mutable std::vector<uint32_t> sorted_indexes_ ABSL_GUARDED_BY(sort_mutex_);
 };
 
 }  // namespace hivefs

@@ -22,53 +22,54 @@ std::string GetRunFileName(RunId id) { return fmt::format("{:016x}{}", id.value,
 std::string RunDirectory::GetRunPath(RunId id) const { return path_ + "/" + GetRunFileName(id); }
 
 void RunDirectory::RetainRun(ShardId shard, RunId id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   retained_names_[GetRunFileName(id)] = shard;
 }
 
 void RunDirectory::ReleaseRun(RunId id, uint64_t size) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   retained_names_.erase(GetRunFileName(id));
   released_bytes_ += size + 1;
 }
 
 void RunDirectory::ReleaseShard(ShardId shard) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::erase_if(retained_names_, [shard](const auto& run) { return run.second == shard; }) > 0)
     released_bytes_ += kMaxDeferredGarbageBytes;
 }
 
 std::shared_ptr<void> RunDirectory::TryReserveMerge(uint64_t input_bytes) {
   const uint64_t size = input_bytes > kMaxUnreservedMergeBytes ? input_bytes : 0;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (size > 0 && reserved_bytes_ + released_bytes_ - removed_bytes_ >= kMergeSpaceBytes) {
     return nullptr;
   }
   reserved_bytes_ += size;
   return {this, [size](RunDirectory* directory) {
-            const std::lock_guard release_lock(directory->mutex_);
+            const MutexLock release_lock(directory->mutex_);
             directory->reserved_bytes_ -= size;
           }};
 }
 
 bool RunDirectory::IsRemovalDue() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return released_bytes_ - removed_bytes_ >=
          (GetTime() < next_removal_time_ ? kMaxDeferredGarbageBytes : 1);
 }
 
 Task<> RunDirectory::RemoveGarbage(Task<bool> flush_manifests) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const uint64_t released_bytes = released_bytes_;
   next_removal_time_ = GetTime() + kRemovalDelay;
-  lock.unlock();
+  lock.Unlock();
   Result<std::vector<std::string>> names = co_await disk_.ListDirectory(path_);
   if (!names.ok()) co_return;
-  lock.lock();
-  std::erase_if(*names, [this](const std::string& name) {
-    return !name.ends_with(kRunSuffix) || retained_names_.contains(name);
-  });
-  lock.unlock();
+  lock.Lock();
+  std::erase_if(*names,
+                [&retained_names = std::as_const(retained_names_)](const std::string& name) {
+                  return !name.ends_with(kRunSuffix) || retained_names.contains(name);
+                });
+  lock.Unlock();
   if (!names->empty()) {
     if (!co_await flush_manifests) co_return;
   }
@@ -76,7 +77,7 @@ Task<> RunDirectory::RemoveGarbage(Task<bool> flush_manifests) {
     const Status status = co_await disk_.RemoveFile(path_ + "/" + name);
     if (!status.ok() && status.ToErrno() != ENOENT) spdlog::warn("{}", status.message());
   }
-  lock.lock();
+  lock.Lock();
   removed_bytes_ = std::max(removed_bytes_, released_bytes);
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
 #include "base/ids.h"
+#include "base/mutex.h"
 #include "io/disk.h"
 
 namespace hivefs {
@@ -38,13 +38,13 @@ class RunDirectory {
  private:
   Disk& disk_;
   const std::string path_;
-  mutable std::mutex mutex_;
-  std::map<std::string, ShardId> retained_names_;
-  uint64_t reserved_bytes_ = 0;
+  mutable Mutex mutex_;
+  std::map<std::string, ShardId> retained_names_ ABSL_GUARDED_BY(mutex_);
+  uint64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   // Their difference estimates the garbage, and is 0 only if there is none. A crash may leave some.
-  uint64_t released_bytes_ = 1;
-  uint64_t removed_bytes_ = 0;
-  TimePoint next_removal_time_;
+  uint64_t released_bytes_ ABSL_GUARDED_BY(mutex_) = 1;
+  uint64_t removed_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  TimePoint next_removal_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace hivefs

@@ -9,30 +9,30 @@
 namespace hivefs {
 
 JobMonitor::JobId JobMonitor::AddJob() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   thread_ids_.emplace(++last_job_, std::nullopt);
   return last_job_;
 }
 
 JobMonitor::JobId JobMonitor::GetLastJob() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return last_job_;
 }
 
 void JobMonitor::StartJob(JobId job) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   thread_ids_[job] = gettid();
 }
 
 void JobMonitor::RemoveJob(JobId job) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   thread_ids_.erase(job);
 }
 
 bool JobMonitor::HasRunnableJob(JobId last_job) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::map jobs(thread_ids_.begin(), thread_ids_.upper_bound(last_job));
-  lock.unlock();
+  lock.Unlock();
   return std::ranges::any_of(jobs, [](const auto& job) {
     const std::optional<pid_t>& thread_id = job.second;
     return !thread_id || !ReadSchedulerState(*thread_id).starts_with('D');

@@ -4,8 +4,9 @@
 
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <optional>
+
+#include "base/mutex.h"
 
 namespace hivefs {
 
@@ -25,9 +26,10 @@ class JobMonitor {
   bool HasRunnableJob(JobId last_job);
 
  private:
-  std::mutex mutex_;
-  JobId last_job_ = 0;
-  std::map<JobId, std::optional<pid_t>> thread_ids_;  // Set once the job has started.
+  Mutex mutex_;
+  JobId last_job_ ABSL_GUARDED_BY(mutex_) = 0;
+  // Set once the job has started.
+  std::map<JobId, std::optional<pid_t>> thread_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace hivefs

@@ -74,7 +74,7 @@ struct TlsHandshaker::Handshake {
 Status TlsHandshaker::LoadCredential() {
   const Result<std::string> pem = ReadFileContents(path_);
   const std::string text = pem.ok() ? *pem : "";
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(last_read_pem_, text) == text) return {};
   if (!pem.ok()) return pem.status().WithContext("credential");
   return ReplaceCredential(text).WithContext("credential " + path_);
@@ -95,7 +95,7 @@ OpenSslPointer<SSL, SSL_free> TlsHandshaker::CreateConnection() {
   if (const Status status = LoadCredential(); !status.ok()) {
     spdlog::warn("{}; the previous credential stays in use", status.message());
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return OpenSslPointer<SSL, SSL_free>(SSL_new(context_.get()));
 }
 

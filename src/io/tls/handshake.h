@@ -1,7 +1,6 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "io/network.h"
 #include "io/tcp_socket.h"
 #include "io/tls/openssl.h"
@@ -34,17 +33,17 @@ class TlsHandshaker {
  private:
   struct Handshake;
 
-  Status ReplaceCredential(std::string_view pem);
+  Status ReplaceCredential(std::string_view pem) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns SSL_ERROR_WANT_READ, SSL_ERROR_WANT_WRITE or, at the end, SSL_ERROR_NONE.
   Result<int> AdvanceHandshake(Handshake& handshake);
   OpenSslPointer<SSL, SSL_free> CreateConnection();
 
   const std::string path_;
-  std::mutex mutex_;
-  std::optional<std::string> last_read_pem_;
-  std::string authority_digest_;
+  Mutex mutex_;
+  std::optional<std::string> last_read_pem_ ABSL_GUARDED_BY(mutex_);
+  std::string authority_digest_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> is_authority_confirmed_ = false;  // By a handshake with another process.
-  OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
+  OpenSslPointer<SSL_CTX, SSL_CTX_free> context_ ABSL_GUARDED_BY(mutex_);
   // A handshake takes about 1 ms of CPU time, so hundreds at once would stall an event loop.
   ThreadPool threads_{"handshake", 1};
 };
