@@ -1,6 +1,5 @@
 // Requests on open regular files.
 
-#include <poll.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -201,16 +200,6 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
   co_return status;
 }
 
-// After ENOSYS, the kernel sends no further POLL.
-Task<Status> HandlePoll(FuseRequest& request, FuseFile file) {
-  if (!request.context().files.RecordPoll(request.GetCall(file.GetHandle()),
-                                          file.info.poll_events)) {
-    co_return Status::FromErrno(ENOSYS);
-  }
-  request.SendReply(fuse_reply_poll, unsigned{POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM});
-  co_return Status();
-}
-
 // A killed process closes its descriptors before it ends. /proc only saves a live one the drop.
 Task<> DropWithdrawnWrite(FuseRequest& request, FileHandleId handle) {
   FuseContext& context = request.context();
@@ -368,11 +357,6 @@ void AddFileOperations(fuse_lowlevel_ops& operations) {
   operations.create = DispatchRequest<kEntryChange<HandleCreate>>;
   operations.read = DispatchRequest<HandleRead>;
   operations.write = DispatchRequest<HandleWrite>;
-  operations.poll = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info,
-                       fuse_pollhandle* poll_handle) {
-    fuse_pollhandle_destroy(poll_handle);
-    DispatchRequest<HandlePoll>(request, inode, info);
-  };
   operations.flush = DispatchRequest<HandleFlush>;
   operations.release = DispatchRequest<HandleRelease>;
   operations.fsync = DispatchRequest<HandleSync>;

@@ -128,8 +128,6 @@ class FileCoherence final : public KernelFileCache {
   bool IsDirectHandle(const Call& call) const;
   // PositionGuard::AdmitRequest, if the handle needs it with the current `open_flags`.
   Task<Result<bool>> AdmitOffset(Call call, FileRange range, int open_flags, bool is_write);
-  // io_uring polls a file before it reads or writes. Returns false if the mount needs no POLL.
-  bool RecordPoll(const Call& call, uint32_t events);
   PositionGuard& positions() { return positions_; }
   // True if the kernel may have stores to a mapping that no request has shown yet.
   bool MayHaveDirtyPages(KernelNodeId id) const;

@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <poll.h>
 
 #include "async/wait.h"
 #include "fuse/coherence/file_coherence.h"
@@ -22,17 +21,12 @@ bool HasExactDirectPosition(uint32_t kernel_minor_version, int flags) {
   return kernel_minor_version < 41 && (flags & O_DIRECT) == 0;
 }
 
-// A direct write drops the padded page, whereas a cached one fills it in place. Nothing shows the
-// end of a read call whose thread /proc hides, so such threads read no pages, or else avoid that
-// drop. `handle.is_direct` is the mode that the handle would have by itself.
-bool ChooseDirectMode(const KernelFile& file, const Handle& handle, bool is_opener_visible,
-                      bool is_owned, bool has_exact_position) {
-  if (!is_opener_visible && !handle.is_executable && has_exact_position) return true;
-  // PositionGuard cannot see the calls of a hidden thread.
-  if (!is_opener_visible && !handle.is_readable && !handle.appends) return false;
+// `handle.is_direct` is the mode that the handle would have by itself. A direct write drops the
+// padded page, whereas a cached one fills it in place, so a writer beside a reader stays cached.
+bool ChooseDirectMode(const KernelFile& file, const Handle& handle, bool is_owned,
+                      bool has_exact_position) {
   if (!handle.is_direct || handle.is_readable || !is_owned) return handle.is_direct;
-  return is_opener_visible && (has_exact_position || handle.appends) &&
-         !file.HasHandle(&Handle::IsOpenPageReader);
+  return (has_exact_position || handle.appends) && !file.HasHandle(&Handle::IsOpenPageReader);
 }
 
 }  // namespace
@@ -77,13 +71,9 @@ Task<Status> FileCoherence::AddHandle(KernelNodeId id, OpenReply& reply, int fla
                 .is_direct = reply.direct_io,
                 .is_executable = is_executable,
                 .appends = (flags & O_APPEND) != 0};
-  const bool is_opener_visible = device_.GetNodeAccess().IsVisible(thread_id);
-  // A visible sole writer stays cached with synchronous direct I/O, and so drops no padded page.
-  const bool has_exact_position = HasExactDirectPosition(kernel_minor_version_, flags) ||
-                                  (has_synchronous_direct_io_ && !is_opener_visible);
+  const bool has_exact_position = HasExactDirectPosition(kernel_minor_version_, flags);
   reply.direct_io = handle.is_direct =
-      !is_updated ||
-      ChooseDirectMode(file, handle, is_opener_visible, is_owned, has_exact_position);
+      !is_updated || ChooseDirectMode(file, handle, is_owned, has_exact_position);
   if (is_writable) node->RevokeFill(/*shrinks=*/false);
   file.SetHandle(reply.handle.value, handle);
   if (handle.ReadsPages()) {
@@ -117,21 +107,6 @@ Task<Result<bool>> FileCoherence::AdmitOffset(Call call, FileRange range, int op
                                node->file.handles().size() > 1,
                                std::min(node->file.size(), node->file.kernel_size().min())};
   co_return co_await positions_.AdmitRequest(call.handle, direct_call);
-}
-
-bool FileCoherence::RecordPoll(const Call& call, uint32_t events) {
-  NodeAccess& access = device_.GetNodeAccess();
-  if (has_synchronous_direct_io_ || HasExactDirectPosition(kernel_minor_version_, 0) ||
-      access.IsInInitialPidNamespace()) {
-    return false;
-  }
-  // poll and epoll always add POLLHUP. select adds that to POLLIN, and POLLWRBAND to POLLOUT.
-  const bool is_ring_poll =
-      (events & (POLLIN | POLLOUT)) != 0 && (events & (POLLHUP | POLLWRBAND)) == 0;
-  if (is_ring_poll && IsDirectHandle(call) && !access.IsVisible(call.thread_id)) {
-    positions_.RecordHiddenRing(call.handle);
-  }
-  return true;
 }
 
 void FileCoherence::RemoveHandle(const Call& call) {

@@ -110,7 +110,7 @@ Task<WritebackResult> FileCoherence::WaitForWritebackRequests(FileNodePointer no
                                                               std::optional<pid_t> lock_holder) {
   // Beside a writable descriptor, only that one can have a lease, and only if it is the only one.
   std::optional<pid_t> lease_holder;
-  if (node->file.handles().size() == 1 && lock_holder != 0) lease_holder = lock_holder;
+  if (node->file.handles().size() == 1) lease_holder = lock_holder;
   const Future<WritebackResult> call = updater_.WriteBackRange(*node, range, lease_holder);
   std::optional<WritebackResult> result;
   while (!result) {

@@ -1,14 +1,10 @@
 #include "fuse/coherence/padded_page_readers.h"
 
-#include <spdlog/spdlog.h>
-
 #include "async/wait.h"
 
 namespace hivefs {
 namespace {
 
-// A thread that /proc hides has a page only through sendfile, a mapping, or another's descriptor.
-constexpr Duration kHiddenReaderTimeout = 250ms;
 constexpr Duration kMaxProbeInterval = 16ms;
 // Far more than a read call uses between taking its pages and the size.
 constexpr Duration kMaxCpuTime = 10ms;
@@ -30,18 +26,13 @@ void PaddedPageReaders::AddPageReader(FileNode& node, FileHandleId handle, pid_t
 
 PaddedPageReaders::Reader& PaddedPageReaders::FindOrAddReader(FileNode& node, FileHandleId handle,
                                                               pid_t thread_id) {
-  const TimePoint now = GetTime();
   std::vector<Reader>& readers = readers_[node.id];
-  // All threads outside the mount's PID namespace have the id 0. They must not extend a wait.
   auto reader = std::ranges::find_if(readers, [=](const Reader& each) {
-    return each.handle == handle && each.thread_id == thread_id &&
-           (thread_id != 0 || each.page_use != PageUse::kMayHaveDroppedPage);
+    return each.handle == handle && each.thread_id == thread_id;
   });
   if (reader == readers.end()) {
     if (readers.size() == readers.capacity()) {
-      std::erase_if(readers, [&](const Reader& each) {
-        return each.thread_id == 0 ? each.deadline <= now : access_.HasExited(each.thread_id);
-      });
+      std::erase_if(readers, [&](const Reader& each) { return access_.HasExited(each.thread_id); });
       readers.reserve(2 * readers.size());
     }
     reader = readers.insert(readers.end(), {.handle = handle, .thread_id = thread_id});
@@ -50,7 +41,6 @@ PaddedPageReaders::Reader& PaddedPageReaders::FindOrAddReader(FileNode& node, Fi
   if (reader->page_use == PageUse::kNone && MayHavePaddedPage(node)) {
     reader->page_use = PageUse::kMayHaveCachedPage;
   }
-  reader->deadline = now + kHiddenReaderTimeout;
   reader->has_new_reply = true;
   return *reader;
 }
@@ -62,7 +52,7 @@ std::span<PaddedPageReaders::Reader> PaddedPageReaders::GetReaders(KernelNodeId 
 
 void PaddedPageReaders::ReleaseThread(FileNode& node, pid_t thread_id) {
   for (Reader& reader : GetReaders(node.id)) {
-    if (thread_id == 0 || reader.thread_id != thread_id) continue;
+    if (reader.thread_id != thread_id) continue;
     reader.may_lock_page = false;
     ReleaseReader(node, reader);
   }
@@ -135,17 +125,13 @@ Task<> PaddedPageReaders::Wait(FileNode& node) {
 }
 
 Task<> PaddedPageReaders::ProbeReader(FileNode& node, Reader probed) {
-  std::optional<ReaderState> state;
-  if (probed.thread_id != 0) state = co_await access_.GetReaderState(probed.thread_id);
+  const std::optional<ReaderState> state = co_await access_.GetReaderState(probed.thread_id);
   const std::span<Reader> readers = GetReaders(node.id);
   const auto reader = std::ranges::find(readers, probed.version, &Reader::version);
-  if (reader == readers.end()) co_return;
-  if (state && !reader->initial_cpu_time) reader->initial_cpu_time = state->cpu_time;
-  const bool has_left_call =
-      state ? !state->is_runnable || state->cpu_time > *reader->initial_cpu_time + kMaxCpuTime
-            : GetTime() >= reader->deadline;
-  if (!has_left_call) co_return;
-  if (!state) spdlog::debug("node {}: the wait for a hidden reader has timed out", node.id);
+  // If the probe has failed, the next one repeats it.
+  if (reader == readers.end() || !state) co_return;
+  if (!reader->initial_cpu_time) reader->initial_cpu_time = state->cpu_time;
+  if (state->is_runnable && state->cpu_time <= *reader->initial_cpu_time + kMaxCpuTime) co_return;
   reader->may_lock_page &= reader->has_new_reply;
   ReleaseReader(node, *reader);
 }

@@ -14,7 +14,7 @@ class PaddedPageReaders {
  public:
   explicit PaddedPageReaders(NodeAccess& access) : access_(access) {}
 
-  // Precedes a reply to an open or to a read call. A `thread_id` of 0 stands for any thread.
+  // Precedes a reply to an open or to a read call.
   void Add(FileNode& node, FileHandleId handle, pid_t thread_id);
   // The same for a READ request, whose caller may be the one that unlocks its pages.
   void AddPageReader(FileNode& node, FileHandleId handle, pid_t thread_id);
@@ -40,7 +40,6 @@ class PaddedPageReaders {
     PageUse page_use = PageUse::kNone;
     bool may_lock_page = false;
     bool has_new_reply = false;  // Since `version` changed.
-    TimePoint deadline;          // Only for a thread that /proc hides.
     uint64_t version = 0;        // Unique. It changes when an earlier probe no longer applies.
     std::optional<Duration> initial_cpu_time;  // At the first probe of this `version`.
   };

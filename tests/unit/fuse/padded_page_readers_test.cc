@@ -123,13 +123,12 @@ TEST_F(PaddedPageReadersTest, DropAfterALaterReplyExtendsTheWait) {
   EXPECT_TRUE(IsWaitingAfter(1s));
 }
 
-TEST_F(PaddedPageReadersTest, RequestWithoutAThreadIdNeitherEndsNorExtendsTheWait) {
-  readers_.Add(node_, kHandle, 0);
+TEST_F(PaddedPageReadersTest, FailedProbesDoNotEndTheWait) {
+  readers_.Add(node_, kHandle, kThreadId);
+  access_.state.reset();
   DropPageAndStartWait();
-  EXPECT_TRUE(IsWaitingAfter(200ms));
-  readers_.ReleaseThread(node_, 0);
-  readers_.Add(node_, kHandle, 0);
-  EXPECT_TRUE(IsWaitingAfter(40ms));
+  EXPECT_TRUE(IsWaitingAfter(60s));
+  access_.state = ReaderState{.is_runnable = false};
   EXPECT_FALSE(IsWaitingAfter(20ms));
 }
 
