@@ -5,6 +5,7 @@
 #include "async/wait.h"
 #include "fuse/caller/caller_groups.h"
 #include "fuse/coherence/own_requests.h"
+#include "fuse/files/file_reply.h"
 #include "fuse/fuse_operations.h"
 #include "fuse/mount/mount_control.h"
 #include "protocol/inode_update.h"
@@ -44,29 +45,15 @@ Task<Status> HandleGetAttributes(FuseRequest& request, FuseFile file) {
       file.GetHandle() || names.permissions.state().AreInstalled(node, reply.attributes);
   if (!is_verified) {
     TaskScope scope;
-    scope.Spawn(
-        [&]() -> Task<> { std::ignore = co_await files.WatchLockHolder(request.GetCall()); });
+    scope.Spawn([&]() -> Task<> {
+      std::ignore = co_await files.lock_holders().WatchLockHolder(request.GetCall());
+    });
     is_verified = HIVEFS_CO_TRY(
         co_await names.permissions.InstallPermissions(request.name_reply().request(), reply));
   }
-  const bool has_waited =
-      HIVEFS_CO_TRY(co_await files.UpdateSize(request.GetCall(file.GetHandle())));
-  if (has_waited) reply.valid_until = {};
-  // A write or a change of the size has made the kernel discard each reply with the permissions.
-  if (!is_verified)
-    co_return names.moves.RestartCall(request.thread_id(),
-                                      "the new permissions cannot be verified");
-  if (!file.GetHandle()) {
-    if (const auto size = HIVEFS_CO_TRY(co_await files.ProbeReadableSize(node))) {
-      reply.attributes.size = std::min(reply.attributes.size, *size);
-      reply.valid_until = {};
-    }
-  }
-  files.RecordReader(request.GetCall(file.GetHandle()));
-  reply.is_discarded = !files.PrepareAttributeReply(node, reply.attributes, /*is_entry=*/false);
-  const Status status = request.ReplyAttributes(reply);
+  HIVEFS_CO_TRY(co_await FileReply(request).SendAttributes(reply, file.GetHandle(), is_verified));
   if (!file.GetHandle()) names.permissions.state().RecordCheckingThread(node, request.thread_id());
-  co_return status;
+  co_return Status();
 }
 
 // For a change that only the owner or a privileged caller may make. The kernel checks that against
@@ -101,7 +88,7 @@ Task<Result<bool>> AdmitEmptyChange(FuseRequest& request) {
   const AttributeReply reply =
       HIVEFS_CO_TRY(co_await request.filesystem().GetAttributes(request.inode()));
   if (user_id == reply.attributes.uid) co_return true;
-  if (request.context().files.HasWriter(request.node()) ||
+  if (request.context().files.inodes().HasWriter(request.node()) ||
       !GetPermissionsWithoutSetId(reply.attributes.mode))
     co_return false;
   co_return Status::FromErrno(EPERM);
@@ -127,21 +114,19 @@ Task<Status> ChangeAttributes(FuseRequest& request, AttributeChange change) {
     change.clears_set_group_id = co_await MustClearSetGroupId(request, known);
   }
   if (change.handle && change.size) {
-    HIVEFS_CO_TRY(co_await request.context().files.AdmitTruncation(
+    HIVEFS_CO_TRY(co_await request.context().files.size_guard().AdmitTruncation(
         request.GetCall(change.handle), *change.size, request.GetCaller().interrupt));
   }
-  HIVEFS_CO_TRY(co_await request.context().files.PrepareAttributeChange(request.GetCall(), change,
-                                                                        request.GetInterrupt()));
+  HIVEFS_CO_TRY(co_await request.context().files.mappings().PrepareAttributeChange(
+      request.GetCall(), change, request.GetInterrupt()));
   auto result = co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change);
   if (!change.size && change.access_time_is_now && change.modify_time_is_now &&
       result.status().ToErrno() == ESTALE && request.permission_check()) {
     HIVEFS_CO_TRY(co_await RenewWriteCheck(request));
     result = co_await filesystem.SetAttributes(request.GetCaller(), request.inode(), change);
   }
-  AttributeReply reply = HIVEFS_CO_TRY(std::move(result));
-  co_await request.context().files.AssignSize(request.GetCall(), reply, change.size.has_value());
-  co_await UpdatePermissions(filesystem, reply);
-  co_return request.ReplyAttributes(reply);
+  const AttributeReply reply = HIVEFS_CO_TRY(std::move(result));
+  co_return co_await FileReply(request).SendChangedAttributes(reply, change.size.has_value());
 }
 
 // The request with which a write call removes set-ID bits has none of these fields.
@@ -151,7 +136,8 @@ Task<Status> HandleSetAttributes(FuseRequest& request, AttributeChange change) {
       !change.modify_time) {
     return handler;
   }
-  return request.context().files.RunUnderInodeLock(request.GetCall(), std::move(handler));
+  return request.context().files.lock_holders().RunUnderInodeLock(request.GetCall(),
+                                                                  std::move(handler));
 }
 
 Task<Status> HandleReadSymlink(FuseRequest& request) {
@@ -233,8 +219,8 @@ Task<Status> HandleSetXattr(FuseRequest& request, const char* name, const char* 
   XattrChange change{name, std::string(value, size)};
   if ((flags & XATTR_CREATE) != 0) change.condition = XattrCondition::kAbsent;
   if ((flags & XATTR_REPLACE) != 0) change.condition = XattrCondition::kPresent;
-  return request.context().files.RunUnderInodeLock(request.GetCall(),
-                                                   HandleChangeXattr(request, std::move(change)));
+  return request.context().files.lock_holders().RunUnderInodeLock(
+      request.GetCall(), HandleChangeXattr(request, std::move(change)));
 }
 
 Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
@@ -243,7 +229,8 @@ Task<Status> HandleRemoveXattr(FuseRequest& request, const char* name) {
   }
   Task<Status> handler = HandleChangeXattr(request, {.name = name});
   if (name == kCapabilityName) return handler;  // A write call removes it.
-  return request.context().files.RunUnderInodeLock(request.GetCall(), std::move(handler));
+  return request.context().files.lock_holders().RunUnderInodeLock(request.GetCall(),
+                                                                  std::move(handler));
 }
 
 Task<Status> HandleGetSpace(FuseRequest& request) {
@@ -262,14 +249,6 @@ Task<Status> HandleGetSpace(FuseRequest& request) {
 }
 
 }  // namespace
-
-Task<> UpdatePermissions(Filesystem& filesystem, AttributeReply& reply) {
-  const Result<Attributes> known = co_await filesystem.GetKnownAttributes(reply.inode);
-  if (!known.ok()) co_return;  // The inode is gone.
-  reply.attributes.mode = known->mode;
-  reply.attributes.uid = known->uid;
-  reply.attributes.gid = known->gid;
-}
 
 void AddAttributeOperations(fuse_lowlevel_ops& operations) {
   operations.getattr = DispatchRequest<HandleGetAttributes>;

@@ -6,6 +6,7 @@
 #include "async/wait.h"
 #include "fuse/caller/caller_groups.h"
 #include "fuse/coherence/own_requests.h"
+#include "fuse/files/file_reply.h"
 #include "fuse/fuse_operations.h"
 #include "protocol/inode_update.h"
 
@@ -44,19 +45,6 @@ ChangePreparation MakeRangePreparation(FuseRequest& request, KernelNodeId node) 
   return [&request, node] { return RemovePrivileges(request, node, request.GetCaller().uid != 0); };
 }
 
-fuse_file_info BuildFileInfo(const OpenReply& reply) {
-  fuse_file_info info{};
-  info.fh = reply.handle.value;
-  info.keep_cache = 1;
-  info.direct_io = reply.direct_io ? 1 : 0;
-  return info;
-}
-
-Task<> ReleaseHandle(FuseContext& context, KernelNodeId node, FileHandleId handle) {
-  context.files.RemoveHandle({node, handle});
-  co_await context.filesystem.Release(handle);
-}
-
 Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   if (IsOwnRequest(request)) co_return HandleOwnOpen(request, file.info.flags);
   Filesystem& filesystem = request.filesystem();
@@ -67,48 +55,26 @@ Task<Status> HandleOpen(FuseRequest& request, FuseFile file) {
   const auto will_truncate = [&request] {
     return request.context().device.GetNodeAccess().IsInTruncatingOpen(request.thread_id());
   };
-  OpenReply reply = HIVEFS_CO_TRY(
+  const OpenReply reply = HIVEFS_CO_TRY(
       co_await filesystem.Open(request.GetCaller(), request.inode(), flags, will_truncate));
-  const Status status = co_await request.context().files.AddOpenedHandle(
-      request.node(), reply, flags, request.thread_id());
-  const fuse_file_info info = BuildFileInfo(reply);
-  if (!status.ok() || !request.SendReply(fuse_reply_open, &info)) {
-    co_await ReleaseHandle(request.context(), request.node(), reply.handle);
-  }
-  co_return status;
+  co_return co_await FileReply(request).SendOpenedFile(reply, flags);
 }
 
 Task<Status> HandleCreate(FuseRequest& request, std::string name, mode_t mode, FuseFile file) {
-  Filesystem& filesystem = request.filesystem();
   CreateReply reply = HIVEFS_CO_TRY(co_await request.context().names.create_retries.Create(
       request.thread_id(), request.GetCaller(), request.inode(), name, mode, file.info.flags));
-  FileCoherence& files = request.context().files;
-  if (const Status status = files.PrepareCreatedNode(reply.entry.target.inode); !status.ok()) {
-    request.context().names.create_retries.RecordExistingFile(
-        request.thread_id(), {request.inode(), name, reply.entry.target.inode});
-    co_await filesystem.Release(reply.file.handle);
-    co_return status;
-  }
-  const fuse_entry_param entry = request.GrantEntry(reply.entry);
-  const KernelNodeId node{entry.ino};
-  const Status status =
-      co_await files.AddHandle(node, reply.file, file.info.flags, request.thread_id());
-  const fuse_file_info info = BuildFileInfo(reply.file);
-  if (!status.ok() || !request.SendReply(fuse_reply_create, &entry, &info)) {
-    co_await ReleaseHandle(request.context(), node, reply.file.handle);
-  }
-  co_return status;
+  co_return co_await FileReply(request).SendCreatedFile(name, std::move(reply), file.info.flags);
 }
 
 Task<Result<BufferList>> ReadDirectly(FuseRequest& request, FileHandleId handle, FileRange range,
                                       int open_flags) {
   FileCoherence& files = request.context().files;
-  const bool outdates_position = HIVEFS_CO_TRY(
-      co_await files.AdmitOffset(request.GetCall(handle), range, open_flags, /*is_write=*/false));
+  const bool outdates_position = HIVEFS_CO_TRY(co_await files.handles().AdmitOffset(
+      request.GetCall(handle), range, open_flags, /*is_write=*/false));
   Result<BufferList> data =
       co_await request.filesystem().Read(handle, range.begin, range.end - range.begin);
   if (outdates_position && (!data.ok() || GetTotalSize(*data) == 0)) {
-    files.positions().RevertRequest(handle, range.begin);
+    files.handles().positions().RevertRequest(handle, range.begin);
   }
   co_return data;
 }
@@ -124,13 +90,14 @@ Task<Status> HandleRead(FuseRequest& request, size_t size, uint64_t offset, Fuse
                                                   (file.info.flags & O_ACCMODE) == O_RDWR});
   }
   // For O_DIRECT on a cached handle, the kernel has written the range back.
-  if (!fills_pages && request.context().files.IsDirectHandle(request.GetCall(handle))) {
-    co_await request.context().files.PrepareDirectRead(request.node(), {offset, offset + size});
+  if (!fills_pages && request.context().files.handles().IsDirectHandle(request.GetCall(handle))) {
+    co_await request.context().files.mappings().PrepareDirectRead(request.node(),
+                                                                  {offset, offset + size});
   }
   Task<Result<BufferList>> read =
-      fills_pages
-          ? request.context().files.ReadPages(request.GetCall(handle), {offset, offset + size})
-          : ReadDirectly(request, handle, {offset, offset + size}, file.info.flags);
+      fills_pages ? request.context().files.reads().ReadPages(request.GetCall(handle),
+                                                              {offset, offset + size})
+                  : ReadDirectly(request, handle, {offset, offset + size}, file.info.flags);
   BufferList data = HIVEFS_CO_TRY(co_await read);
   co_await request.ReplyData(std::move(data));
   co_return Status();
@@ -164,22 +131,25 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
                    .interrupt = request.GetInterrupt()};
   FileCoherence& files = request.context().files;
   const std::optional<Future<pid_t>> writer_id = StartWriterLookup(request);
-  const FileCoherence::Call call = request.GetCall(file.GetHandle());
+  const FileCall call = request.GetCall(file.GetHandle());
   Result<bool> outdates_position = false;
   if (flags.is_direct && (flags.open_flags & O_APPEND) == 0) {
     const FileRange range{static_cast<uint64_t>(offset), offset + size};
     outdates_position =
-        co_await files.AdmitOffset(call, range, flags.open_flags, /*is_write=*/true);
+        co_await files.handles().AdmitOffset(call, range, flags.open_flags, /*is_write=*/true);
   }
   Semaphore::Permit append_lock;
   if (!flags.is_writeback) {
     const bool may_append =
-        (flags.open_flags & O_APPEND) != 0 || files.HasOutdatedSizes(request.node());
+        (flags.open_flags & O_APPEND) != 0 ||
+        files.inodes().TestOpenInode(request.node(), [](const KernelFileInode& node) {
+          return node.file.HasOutdatedSizes();
+        });
     append_lock =
         HIVEFS_CO_TRY(co_await request.filesystem().LockAppends(file.GetHandle(), may_append));
     flags.queue_time = GetTime() - request.arrival_time();
     flags.prepare = [&]() -> Task<Status> {
-      // FileCoherence::Write must see these refusals, because the kernel has copied the bytes of a
+      // FileWrites::Write must see these refusals, because the kernel has copied the bytes of a
       // cached write into its pages, and truncates after a direct one.
       if (request.thread_id() == 0) {
         co_return Status::FromErrno(EACCES, "the caller is outside the mount's PID namespace");
@@ -191,11 +161,11 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
     flags.check_caller = [&request] { return CheckWriter(request); };
   }
   const Status status =
-      co_await files.Write(call, offset, std::move(request.extras().write_data), flags);
+      co_await files.writes().Write(call, offset, std::move(request.extras().write_data), flags);
   if (status.ok()) {
     request.SendReply(fuse_reply_write, size);
   } else if (outdates_position.ok() && *outdates_position) {
-    files.positions().RevertRequest(call.handle, offset);
+    files.handles().positions().RevertRequest(call.handle, offset);
   }
   co_return status;
 }
@@ -203,11 +173,12 @@ Task<Status> HandleWrite(FuseRequest& request, const char*, size_t size, off_t o
 // A killed process closes its descriptors before it ends. /proc only saves a live one the drop.
 Task<> DropWithdrawnWrite(FuseRequest& request, FileHandleId handle) {
   FuseContext& context = request.context();
-  if (!context.files.MayHaveWithdrawnWrite(request.GetCall(handle))) co_return;
+  if (!context.files.withdrawn_writes().MayHaveWithdrawnWrite(request.GetCall(handle))) co_return;
   request.extras().is_dropping_pages = true;
   const CallerState caller = co_await context.environment.RunOnWorker(
       std::bind_front(context.device.GetCallerProbe(), request.thread_id()));
-  if (caller != CallerState::kAlive) co_await context.files.DropWithdrawnWrite(request.node());
+  if (caller != CallerState::kAlive)
+    co_await context.files.withdrawn_writes().DropWithdrawnWrite(request.node());
   request.extras().is_dropping_pages = false;
 }
 
@@ -223,8 +194,8 @@ Task<Status> HandleFlush(FuseRequest& request, FuseFile file) {
   tasks.push_back(DropWithdrawnWrite(request, file.GetHandle()));
   co_await AwaitAll(std::move(tasks));
   HIVEFS_CO_TRY(status);
-  co_return request.context().files.writeback_errors().ReportToClose(request.node(),
-                                                                     file.GetHandle());
+  co_return request.context().files.mappings().writeback_errors().ReportToClose(request.node(),
+                                                                                file.GetHandle());
 }
 
 Task<Status> HandleRelease(FuseRequest& request, FuseFile file) {
@@ -233,7 +204,7 @@ Task<Status> HandleRelease(FuseRequest& request, FuseFile file) {
   if ((file.info.fh & kBorrowedHandleBit) != 0) co_return Status();
   request.context().page_prefetcher.RemoveHandle(file.GetHandle(), request.node());
   co_await request.context().handle_users.WaitForOtherUsers(file.GetHandle());
-  co_await ReleaseHandle(request.context(), request.node(), file.GetHandle());
+  co_await request.context().files.handles().CloseHandle(request.node(), file.GetHandle());
   co_return Status();
 }
 
@@ -243,17 +214,17 @@ Task<Status> HandleSync(FuseRequest& request, int /*data_only*/, FuseFile file) 
   HIVEFS_CO_TRY(co_await request.filesystem().Sync(file.GetHandle()));
   // A cancelled request has had its reply, and so must not clear an error.
   HIVEFS_CO_TRY(CheckCancelled(request.GetInterrupt()));
-  co_return request.context().files.writeback_errors().ReportToSync(request.node(),
-                                                                    file.GetHandle());
+  co_return request.context().files.mappings().writeback_errors().ReportToSync(request.node(),
+                                                                               file.GetHandle());
 }
 
 Task<Status> HandleAllocate(FuseRequest& request, int mode, uint64_t offset, uint64_t length,
                             FuseFile file) {
   FileCoherence& files = request.context().files;
-  const FileCoherence::Call call = request.GetCall(file.GetHandle());
-  return files.RunUnderInodeLock(
-      call, files.Allocate(call, mode, {offset, offset + length}, request.GetInterrupt(),
-                           MakeRangePreparation(request, request.node())));
+  const FileCall call = request.GetCall(file.GetHandle());
+  return files.lock_holders().RunUnderInodeLock(
+      call, files.ranges().Allocate(call, mode, {offset, offset + length}, request.GetInterrupt(),
+                                    MakeRangePreparation(request, request.node())));
 }
 
 // Returns the first block from `offset` on that has no data, or else `size`.
@@ -273,7 +244,7 @@ Task<Result<uint64_t>> FindHoleBlock(Filesystem& filesystem, FileHandleId handle
 // Holes have any alignment, but only whole blocks are reported: qemu aborts on unaligned results.
 Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseFile file) {
   Filesystem& filesystem = request.filesystem();
-  const bool has_all_stores = co_await request.context().files.WriteBackStores(
+  const bool has_all_stores = co_await request.context().files.mappings().WriteBackStores(
       request.GetCall(), {GetBlockStart(offset), kWholeFile.end});
   const uint64_t size =
       HIVEFS_CO_TRY(co_await filesystem.GetAttributes(request.inode())).attributes.size;
@@ -291,9 +262,10 @@ Task<Status> HandleSeek(FuseRequest& request, uint64_t offset, int whence, FuseF
   co_return Status();
 }
 
-Task<Status> CopyAndReply(FuseRequest& request, FileCoherence::Call call, CopyRange copy) {
-  const uint64_t copied_bytes = HIVEFS_CO_TRY(co_await request.context().files.CopyFileRange(
-      call, copy, request.GetInterrupt(), MakeRangePreparation(request, call.node)));
+Task<Status> CopyAndReply(FuseRequest& request, FileCall call, CopyRange copy) {
+  const uint64_t copied_bytes =
+      HIVEFS_CO_TRY(co_await request.context().files.ranges().CopyFileRange(
+          call, copy, request.GetInterrupt(), MakeRangePreparation(request, call.node)));
   request.SendReply(fuse_reply_write, copied_bytes);
   co_return Status();
 }
@@ -304,10 +276,11 @@ Task<Status> HandleCopyRange(FuseRequest& request, uint64_t source_offset, FuseF
   constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has a 32-bit count.
   const CopyRange copy{source.GetHandle(), source_offset, destination.GetHandle(),
                        destination_offset, std::min<uint64_t>(length, kMaxLength)};
-  FileCoherence::Call call = request.GetCall(destination.GetHandle());
+  FileCall call = request.GetCall(destination.GetHandle());
   call.node = {destination_node};
   request.context().files.RecordRequest(call, request.extras().opcode);
-  return request.context().files.RunUnderInodeLock(call, CopyAndReply(request, call, copy));
+  return request.context().files.lock_holders().RunUnderInodeLock(
+      call, CopyAndReply(request, call, copy));
 }
 
 FileLock ConvertToFileLock(const struct flock& lock, const fuse_file_info& info) {
@@ -337,8 +310,8 @@ Task<Status> HandleTestLock(FuseRequest& request, FuseFile file, FileLock lock) 
 }
 
 Task<Status> HandleSetLock(FuseRequest& request, FuseFile file, FileLock lock, bool wait) {
-  co_return co_await request.context().files.SetLock(request.GetCall(file.GetHandle()),
-                                                     request.GetCaller(), lock, wait);
+  co_return co_await request.context().files.handles().SetLock(request.GetCall(file.GetHandle()),
+                                                               request.GetCaller(), lock, wait);
 }
 
 Task<Status> HandleFlock(FuseRequest& request, FuseFile file, int operation) {

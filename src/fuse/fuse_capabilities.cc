@@ -57,11 +57,12 @@ Status CheckKernelFeatures(std::span<const char> message) {
 }
 
 void NegotiateFuseCapabilities(void* user_data, fuse_conn_info* connection) {
-  FileCoherence& files = static_cast<FuseDispatcher*>(user_data)->context().files;
-  files.SetKernelMinorVersion(connection->proto_minor);
+  DirectIoMode& direct_io =
+      static_cast<FuseDispatcher*>(user_data)->context().files.direct_io_mode();
+  direct_io.kernel_minor_version = connection->proto_minor;
   connection->want = connection->capable & kCapabilities;
   // On other kernels, io_uring would continue a short direct transfer at its first offset.
-  if (files.HasSynchronousDirectIo()) connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  if (direct_io.is_synchronous) connection->want &= ~FUSE_CAP_ASYNC_DIO;
   connection->max_write = kMaxFuseWriteBytes;
   // Readahead and RELEASE share these slots with writebacks, which can wait for another host.
   connection->max_background = UINT16_MAX;

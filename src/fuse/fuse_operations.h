@@ -12,10 +12,6 @@ void AddNameOperations(fuse_lowlevel_ops& operations);
 void AddAttributeOperations(fuse_lowlevel_ops& operations);
 void AddFileOperations(fuse_lowlevel_ops& operations);
 
-// Directly precedes a reply that the kernel cannot discard, and that must not restore the mode and
-// owners from before a wait of its handler.
-Task<> UpdatePermissions(Filesystem& filesystem, AttributeReply& reply);
-
 // Adds `node` to the request's PermissionCheck. It precedes each wait of the handler, so the host
 // knows the permissions that the kernel has just checked.
 Task<Status> RecordCheckedNode(FuseRequest& request, KernelNodeId node);

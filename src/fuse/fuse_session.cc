@@ -4,6 +4,8 @@
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "async/wait.h"
 #include "fuse/fuse_capabilities.h"
 #include "fuse/fuse_operations.h"
@@ -49,16 +51,18 @@ FuseSession::FuseSession(Environment& environment, Filesystem& filesystem, FuseD
       names_(filesystem, device,
              {.count_requests =
                   [this](KernelNodeId node) { return dispatcher_.CountRunningRequests(node); },
-              .is_open_file = [this](KernelNodeId node) { return files_.IsOpen(node); },
+              .is_open_file =
+                  [this](KernelNodeId node) { return files_.inodes().FindOpen(node) != nullptr; },
               .reload_file = std::bind_front(&KernelFileCache::ReloadPermissions, &files_)}),
       write_spill_(environment, options_.spill_directory),
       files_(filesystem, device),
       dispatcher_(
           {environment, device, filesystem, names_, write_intake_, page_prefetcher_, files_},
           [this] { device_.RecordReply(); }) {
-  files_.SetSynchronousDirectIo(options_.position_advance == PositionAdvance::kIfSynchronous);
+  files_.direct_io_mode().is_synchronous =
+      options_.position_advance == PositionAdvance::kIfSynchronous;
   if (options_.position_advance == PositionAdvance::kWithoutDirectFlag) {
-    files_.positions().ExemptCallsWithoutDirectFlag();
+    files_.handles().positions().ExemptCallsWithoutDirectFlag();
   }
 }
 
@@ -85,7 +89,7 @@ Task<Status> FuseSession::Start() {
   HIVEFS_CO_TRY(CreateLibfuseSession());
   tasks_.Spawn(ReceiveRequests());
   tasks_.Spawn(names_.PollOpenNodes([this] {
-    const auto nodes = files_.ListOpenNodes();
+    const auto nodes = std::views::keys(files_.inodes().open_inodes());
     return std::vector<KernelNodeId>(nodes.begin(), nodes.end());
   }));
   while (!init_status_ && !is_disconnected_) co_await state_changed_.Wait();
@@ -135,7 +139,7 @@ bool FuseSession::ProcessMessage() {
     state_changed_.NotifyAll();
     return false;
   }
-  files_.RecordMessage(message->opcode, message->request_id);
+  files_.withdrawn_writes().RecordMessage(message->opcode, message->request_id);
   if (message->opcode == FUSE_INIT) {
     init_status_ = CheckKernelFeatures(message->bytes);
     if (init_status_->ok()) ProcessFuseInit(session_.get(), message->bytes);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "fuse/coherence/own_requests.h"
+#include "fuse/files/file_reply.h"
 #include "fuse/fuse_operations.h"
 
 namespace hivefs {
@@ -56,7 +57,7 @@ Task<Status> RecordCheckedEntry(FuseRequest& request, EntryKey key) {
 
 Task<Status> HandleLookup(FuseRequest& request, std::string name) {
   if (IsOwnLookup(request, name)) co_return co_await HandleOwnLookup(request, std::move(name));
-  co_await request.context().files.WaitForGrowthAfterRestart(request.thread_id());
+  co_await request.context().files.lock_holders().WaitForGrowthAfterRestart(request.thread_id());
   co_return request.ReplyEntry(
       co_await request.name_reply().Lookup(std::move(name), request.uid()));
 }
@@ -83,10 +84,7 @@ Task<Status> HandleLink(FuseRequest& request, std::string name, KernelNodeId tar
   EntryReply entry = HIVEFS_CO_TRY(co_await request.filesystem().Link(
       nodes.GetInode(target), request.inode(), std::move(name), request.GetInterrupt(),
       {.permission_check = request.permission_check()}));
-  co_await request.context().files.AssignSize({target, {}, request.thread_id()}, entry.target,
-                                              /*is_truncation=*/false);
-  co_await UpdatePermissions(request.filesystem(), entry.target);
-  co_return request.ReplyEntry(entry);
+  co_return co_await FileReply(request).SendLinkedEntry(target, std::move(entry));
 }
 
 template <auto Remove>

@@ -42,7 +42,7 @@ Task<Status> HandleOwnLookup(FuseRequest& request, std::string name) {
   if (nodes.IsRetired(node)) co_return Status::FromErrno(ENOENT);
   request.context().names.reserved_directory.RecordEntry(node, entry_name);
   if (lowers_size) {
-    if (const auto size = request.context().files.GetLoweredSize(node)) {
+    if (const auto size = request.context().files.sizes().GetLoweredSize(node)) {
       attributes.size = *size;
       request.name_reply().PrepareOwnEntry(node, attributes);
       const fuse_entry_param entry{
@@ -61,16 +61,17 @@ Task<Status> HandleOwnGetAttributes(FuseRequest& request) {
   }
   FileCoherence& files = request.context().files;
   const KernelNodeId node = request.node();
-  if (request.context().names.links.IsRaisingLinkCount(node)) co_await files.DetermineSize(node);
+  if (request.context().names.links.IsRaisingLinkCount(node))
+    co_await files.sizes().DetermineSize(node);
   Attributes attributes =
       HIVEFS_CO_TRY(co_await request.filesystem().GetKnownAttributes(request.inode()));
-  const std::optional<uint64_t> kernel_size = files.GetKnownSize(node);
+  const std::optional<uint64_t> kernel_size = files.sizes().GetKnownSize(node);
   // An update of the size may need the inode lock, which the caller of the removal holds.
   if (kernel_size && request.context().names.links.IsRaisingLinkCount(node) &&
-      !files.HasWriter(node)) {
+      !files.inodes().HasWriter(node)) {
     attributes.size = *kernel_size;
   } else {
-    files.PrepareAttributeReply(node, attributes, /*is_entry=*/false);
+    files.sizes().PrepareAttributeReply(node, attributes, /*is_entry=*/false);
   }
   co_return request.ReplyAttributes(AttributeReply{request.inode(), attributes});
 }
@@ -80,7 +81,7 @@ Status HandleOwnOpen(FuseRequest& request, int flags) {
   fuse_file_info info{};
   info.fh = kBorrowedHandleBit;
   if ((flags & NodeAccess::kBarrierFlag) != 0) {
-    info.fh = request.context().files.AddBarrierHandle(request.node());
+    info.fh = request.context().files.mappings().AddBarrierHandle(request.node());
   } else if ((flags & NodeAccess::kProbeFlag) == 0) {
     info.fh |= request.context().page_prefetcher.FindHandle(request.node()).value;
   }
@@ -92,13 +93,13 @@ Status HandleOwnOpen(FuseRequest& request, int flags) {
 
 // The file already has the bytes.
 Status HandleOwnWrite(FuseRequest& request, size_t size) {
-  HIVEFS_TRY(request.context().files.AcceptPageFill(request.node()));
+  HIVEFS_TRY(request.context().files.sizes().AcceptPageFill(request.node()));
   request.SendReply(fuse_reply_write, size);
   return {};
 }
 
 Task<Status> HandleOwnLock(FuseRequest& request) {
-  co_await request.context().files.HoldInodeLock(request.node());
+  co_await request.context().files.lock_holders().HoldInodeLock(request.node());
   co_return Status::FromErrno(ENODATA);
 }
 

@@ -169,7 +169,7 @@ Task<Status> HandleMountControl(FuseRequest& request, std::string xattr_name, si
   TaskScope scope;
   scope.Spawn(ReplyAtDeadlineOrInterrupt(request,
                                          has_timeout ? GetTime() + timeout_ms * 1ms : kNoDeadline));
-  const Status writeback_status = co_await request.context().files.WriteBackAllStores();
+  const Status writeback_status = co_await request.context().files.mappings().WriteBackAllStores();
   const Status status = co_await request.filesystem().Drain();
   SendControlReply(request, DrainReply{status.ok() ? writeback_status : status});
   co_return Status();

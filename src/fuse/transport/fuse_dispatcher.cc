@@ -191,9 +191,11 @@ Task<> FuseDispatcher::WatchCaller(uint64_t request_number) {
     FuseRequest* request = FindUnansweredRequest(request_number);
     if (request == nullptr) co_return;
     // The caller may hold the inode lock that permits the higher size.
-    if (request->extras().opcode != FUSE_READ && context_.files.IsRaisingSize(request->node()))
+    if (request->extras().opcode != FUSE_READ &&
+        context_.files.inodes().TestOpenInode(request->node(), &KernelFileInode::IsRaisingSize))
       continue;
-    if (request->extras().is_dropping_pages && !context_.files.MayBlockDrops(request->node())) {
+    if (request->extras().is_dropping_pages &&
+        !context_.files.inodes().TestOpenInode(request->node(), &KernelFileInode::MayBlockDrops)) {
       continue;
     }
     if (caller == CallerState::kDying && request->extras().is_direct_write &&

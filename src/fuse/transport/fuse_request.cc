@@ -102,7 +102,7 @@ fuse_entry_param FuseRequest::GrantEntry(EntryReply entry) {
   if (target.inode && !IsAnswered()) {
     node = name_reply_.AddLookup(entry);
     target.is_discarded =
-        !context_.files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
+        !context_.files.sizes().PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
   }
   return GrantTimeouts(node, entry);
 }
@@ -115,10 +115,10 @@ fuse_entry_param FuseRequest::GrantTimeouts(KernelNodeId node, const EntryReply&
   parameters.attr.st_blksize = GetBlockSize(parameters.attr.st_mode, grant.marker);
   // A store to a mapping can fill a hole at any time, and tar takes 0 blocks for a file of zeros.
   if (parameters.attr.st_size > 0 && parameters.attr.st_blocks == 0 &&
-      context_.files.MayHaveDirtyPages(node)) {
+      context_.files.inodes().MayHaveDirtyPages(node)) {
     parameters.attr.st_blocks = 1;
   }
-  if (!context_.files.TracksReaders(node)) {
+  if (!context_.files.inodes().TracksReaders(node)) {
     parameters.attr_timeout = std::chrono::duration<double>(grant.attribute_timeout).count();
   }
   parameters.entry_timeout = std::chrono::duration<double>(grant.name_timeout).count();

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "client/filesystem.h"
-#include "fuse/coherence/file_coherence.h"
-#include "fuse/coherence/page_prefetcher.h"
+#include "fuse/files/file_coherence.h"
+#include "fuse/files/page_prefetcher.h"
 #include "fuse/names/name_reply.h"
 #include "fuse/transport/fuse_device.h"
 #include "fuse/transport/handle_users.h"
@@ -68,7 +68,7 @@ class FuseRequest {
   // Unset for root, and unless the request changes names.
   std::optional<PermissionCheck>& permission_check() { return caller_.permission_check; }
   NameReply& name_reply() { return name_reply_; }
-  FileCoherence::Call GetCall(FileHandleId handle = {}) {
+  FileCall GetCall(FileHandleId handle = {}) {
     return {node_, handle, thread_id_, &on_error_reply_};
   }
 

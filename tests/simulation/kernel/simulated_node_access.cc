@@ -196,8 +196,8 @@ Future<AppendFlag> SimulatedNodeAccess::GetAppendFlag(pid_t thread_id) {
 }
 
 // The model has neither io_uring nor O_DIRECT, so each call has chosen its offset.
-Future<bool> SimulatedNodeAccess::HasExplicitOffset(OffsetRequest request) {
-  return kernel_.RunMountThread([request]() -> Task<bool> { co_return request.thread_id != 0; });
+Future<bool> SimulatedNodeAccess::HasExplicitOffset(OffsetRequest /*request*/) {
+  return kernel_.RunMountThread([]() -> Task<bool> { co_return true; });
 }
 
 Future<bool> SimulatedNodeAccess::IsInTruncatingOpen(pid_t thread_id) {

@@ -1,6 +1,6 @@
-#include "fuse/coherence/file_updater.h"
+#include "fuse/files/file_updater.h"
 
-#include "fuse/coherence/file_coherence.h"
+#include "fuse/files/file_coherence.h"
 #include "unit/client/open_file_fixture.h"
 
 namespace hivefs {
@@ -55,9 +55,9 @@ Task<Result<KernelNodeId>> AddDirectHandle(SimulatedMount& mount, FileCoherence&
                                            FileHandleId handle) {
   AttributeReply target = HIVEFS_CO_TRY(co_await mount.ResolvePath("/file"));
   const KernelNodeId node = mount.filesystem().GetNodeTable().AddLookup(target.inode);
-  files.PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
+  files.sizes().PrepareAttributeReply(node, target.attributes, /*is_entry=*/true);
   OpenReply reply{.handle = handle, .direct_io = true};
-  HIVEFS_CO_TRY(co_await files.AddHandle(node, reply, O_WRONLY, /*thread_id=*/0));
+  HIVEFS_CO_TRY(co_await files.handles().AddHandle(node, reply, O_WRONLY, /*thread_id=*/0));
   co_return node;
 }
 
@@ -72,8 +72,8 @@ TEST_F(FileUpdaterTest, GrowthWaitsForTheReaderOfAPageBeyondTheSize) {
     constexpr uint64_t kNewSize = 3 * kKernelPageSize;
     EvictingDevice device;
     FileUpdater updater(mount.filesystem(), device);
-    const auto node = std::make_shared<FileNode>(KernelNodeId{2}, InodeId{2},
-                                                 KernelFile(KernelFile::Summary{kOldSize}));
+    const auto node = std::make_shared<KernelFileInode>(KernelNodeId{2}, InodeId{2},
+                                                        KernelFile(KernelFile::Summary{kOldSize}));
     node->file.SetHandle(kHandle.value, {.opener_id = kThreadId});
     node->has_surplus_pages = true;
     node->file.pages().BeginRead(GetPageRange(0));
@@ -97,8 +97,8 @@ TEST_F(FileUpdaterTest, WriteWaitsForADescheduledDropIfItsPageCannotBeProbed) {
     constexpr FileRange kRange{0, 10};
     UnreachableDevice device;
     FileUpdater updater(mount.filesystem(), device);
-    const auto node = std::make_shared<FileNode>(KernelNodeId{2}, InodeId{2},
-                                                 KernelFile(KernelFile::Summary{100}));
+    const auto node = std::make_shared<KernelFileInode>(KernelNodeId{2}, InodeId{2},
+                                                        KernelFile(KernelFile::Summary{100}));
     node->file.pages().BeginCachedWrite(kRange);
     TaskScope writes;
     writes.Spawn(updater.DropWrittenPages(node, kRange));
@@ -126,11 +126,11 @@ TEST_F(FileUpdaterTest, RepeatedRefusalOfAnOutdatedSizeIsDelayed) {
     co_await SleepFor(1ms);
 
     std::function<void()> on_error_reply;
-    const FileCoherence::Call call{node, file.handle, 0, &on_error_reply};
+    const FileCall call{node, file.handle, 0, &on_error_reply};
     const WriteFlags flags{.is_direct = true};
     for (const bool is_repeated : {false, true}) {
       const TimePoint start_time = GetTime();
-      const Status status = co_await files.Write(call, 3, data, flags);
+      const Status status = co_await files.writes().Write(call, 3, data, flags);
       EXPECT_EQ(status.ToErrno(), EINTR);
       EXPECT_EQ(GetTime() - start_time >= 100ms, is_repeated);
     }
@@ -152,12 +152,12 @@ TEST_F(FileUpdaterTest, RepeatedRefusalsOfTwoOutdatedSizesAreDelayed) {
     co_await SleepFor(1ms);
 
     std::function<void()> on_error_reply;
-    const FileCoherence::Call call{node, file.handle, 0, &on_error_reply};
+    const FileCall call{node, file.handle, 0, &on_error_reply};
     const WriteFlags flags{.is_direct = true};
     for (int index = 0; index < 4; ++index) {
       const TimePoint start_time = GetTime();
       // The offset after a refused write counts as an outdated size too.
-      const Status status = co_await files.Write(call, 3 + index % 2, data, flags);
+      const Status status = co_await files.writes().Write(call, 3 + index % 2, data, flags);
       EXPECT_EQ(status.ToErrno(), EINTR);
       EXPECT_EQ(GetTime() - start_time >= 100ms, index >= 2);
     }
@@ -174,10 +174,10 @@ TEST_F(FileUpdaterTest, WritebackDoesNotExtendTheFile) {
     FileCoherence files(mount.filesystem(), device);
     const KernelNodeId node = HIVEFS_CO_TRY(co_await AddDirectHandle(mount, files, file.handle));
     std::function<void()> on_error_reply;
-    const FileCoherence::Call call{node, file.handle, 0, &on_error_reply};
+    const FileCall call{node, file.handle, 0, &on_error_reply};
     const WriteFlags flags{.is_writeback = true};
     for (const uint64_t offset : {uint64_t{0}, kKernelPageSize})
-      HIVEFS_CO_TRY(co_await files.Write(call, offset, Buffer::CopyFrom("stores"), flags));
+      HIVEFS_CO_TRY(co_await files.writes().Write(call, offset, Buffer::CopyFrom("stores"), flags));
     EXPECT_EQ(HIVEFS_CO_TRY(co_await mount.ReadFile("/file")), "sto");
     co_return Status();
   });

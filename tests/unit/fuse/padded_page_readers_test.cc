@@ -1,4 +1,4 @@
-#include "fuse/coherence/padded_page_readers.h"
+#include "fuse/files/padded_page_readers.h"
 
 #include "simulation/simulation_test.h"
 
@@ -32,7 +32,7 @@ class PaddedPageReadersTest : public SimulationTest {
     return tasks_.size() > 0;
   }
 
-  FileNode node_{KernelNodeId{2}, InodeId{2}, KernelFile(KernelFile::Summary{100})};
+  KernelFileInode node_{KernelNodeId{2}, InodeId{2}, KernelFile(KernelFile::Summary{100})};
   FakeNodeAccess access_;
   PaddedPageReaders readers_{access_};
   TaskScope tasks_;

@@ -1,4 +1,4 @@
-#include "fuse/coherence/withdrawn_request_counter.h"
+#include "fuse/files/withdrawn_request_counter.h"
 
 #include <gtest/gtest.h>
 

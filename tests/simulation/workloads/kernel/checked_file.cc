@@ -121,8 +121,7 @@ Task<Result<uint64_t>> CheckedFile::WriteRandomly(uint64_t max_begin) {
   uint64_t begin = std::min(max_begin, kMaxBlockCount - 1);
   if (random.GenerateBool(0.7)) begin = random.GenerateBetween(0, begin);
   const uint64_t end = std::min(begin + random.PickValue({1, 1, 2, 4, 9}), kMaxBlockCount);
-  HIVEFS_CO_TRY(co_await RepeatCallAtOldSize(context_, lock_time_ > 0s,
-                                             [&] { return WriteBlocks(begin, end); }));
+  HIVEFS_CO_TRY(co_await WriteBlocks(begin, end));
   co_return end;
 }
 
@@ -167,8 +166,8 @@ Task<Status> CheckedFile::ReadSize() {
 
 Task<Status> CheckedFile::Truncate(uint64_t block_count) {
   if (file_ == nullptr) return TruncateOnce(block_count);
-  return RepeatCallAtOldSize(context_, lock_time_ > 0s,
-                             [this, block_count] { return TruncateOnce(block_count); });
+  return RepeatFtruncateAtOldSize(context_, lock_time_ > 0s,
+                                  [this, block_count] { return TruncateOnce(block_count); });
 }
 
 Task<Status> CheckedFile::TruncateOnce(uint64_t block_count) {

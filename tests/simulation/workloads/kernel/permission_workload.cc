@@ -73,10 +73,7 @@ class PermissionWorkload final : public ProcessWorkload {
     File* file =
         HIVEFS_CO_TRY(co_await job.process.Open(file_.path, random_.PickValue({O_RDWR, O_WRONLY})));
     for (uint64_t count = random_.GenerateBetween(1, 6); count > 0; --count) {
-      const auto write = [&, offset = file_size_++]() -> Task<Status> {
-        co_return (co_await job.process.Call("write", WriteFile, *file, offset, "x")).status();
-      };
-      HIVEFS_CO_TRY(co_await RepeatCallAtOldSize(context_, /*has_file_lock=*/false, write));
+      HIVEFS_CO_TRY(co_await job.process.Call("write", WriteFile, *file, file_size_++, "x"));
     }
     co_return co_await job.process.Close(file);
   }

@@ -12,20 +12,18 @@ constexpr Duration kMaxFaultFreeLatency = 800ms;  // A lease lasts 1 s, and is r
 
 }  // namespace
 
-Task<Status> RepeatCallAtOldSize(WorkloadContext& context, bool has_file_lock,
-                                 std::function<Task<Status>()> call) {
+Task<Status> RepeatFtruncateAtOldSize(WorkloadContext& context, bool has_file_lock,
+                                      std::function<Task<Status>()> call) {
   // Each attempt awaits the new size for 100 ms, and a preemption can delay that for 2.5 s.
   // A caller may be refused only twice (docs/semantics.md).
   constexpr int kMaxAttemptCount = 3;
   for (int attempt = 1;; ++attempt) {
     const Status status = co_await call();
-    const bool is_write = IsErrorOfRequest(status, FUSE_WRITE);
-    const bool may_be_refused =
-        (is_write || IsErrorOfRequest(status, FUSE_SETATTR)) && !has_file_lock;
+    const bool may_be_refused = IsErrorOfRequest(status, FUSE_SETATTR) && !has_file_lock;
     if (status.ToErrno() != EINTR || !may_be_refused || attempt == kMaxAttemptCount) {
       co_return status;
     }
-    context.CountEvent(is_write ? "error.possible_append" : "error.possible_rollback");
+    context.CountEvent("error.possible_rollback");
   }
 }
 

@@ -19,11 +19,10 @@ struct Job {
   const SimulatedHost& host;
 };
 
-// Runs `call`, which makes one pwrite or ftruncate. At an old size of the file, the mount cannot
-// tell those from RWF_APPEND or from the rollback of a failed write, so the call is repeated after
-// EINTR (docs/semantics.md).
-Task<Status> RepeatCallAtOldSize(WorkloadContext& context, bool has_file_lock,
-                                 std::function<Task<Status>()> call);
+// Runs `call`, which makes one ftruncate. At an old size and beside another writable handle, the
+// mount cannot tell that from the rollback of a failed write, so the call is repeated after EINTR.
+Task<Status> RepeatFtruncateAtOldSize(WorkloadContext& context, bool has_file_lock,
+                                      std::function<Task<Status>()> call);
 
 // Starts short-lived processes on random hosts, in bursts, so that their calls overlap. Some are
 // killed, and some get a signal that they handle. Each has a group id of its own.

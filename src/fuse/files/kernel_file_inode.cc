@@ -1,26 +1,31 @@
-#include "fuse/coherence/file_nodes.h"
+#include "fuse/files/kernel_file_inode.h"
 
 namespace hivefs {
 
-bool FileNodes::Add(KernelNodeId node, uint64_t size) {
+bool KernelFileInodeTable::Add(KernelNodeId node, uint64_t size) {
   return summaries_.try_emplace(node, KernelFile::Summary{size}).second &&
          !active_nodes_.contains(node);
 }
 
-FileNodePointer FileNodes::Find(KernelNodeId node) {
+KernelFileInodePointer KernelFileInodeTable::Find(KernelNodeId node) {
   if (const auto active = active_nodes_.find(node); active != active_nodes_.end()) {
     return active->second.lock();
   }
   const auto summary = summaries_.find(node);
   if (summary == summaries_.end()) return nullptr;
-  FileNodePointer created(
-      new FileNode{node, table_.GetInode(node), KernelFile(summary->second)},
-      [this](FileNode* unused) { Deactivate(*std::unique_ptr<FileNode>(unused)); });
+  KernelFileInodePointer created(
+      new KernelFileInode{node, table_.GetInode(node), KernelFile(summary->second)},
+      [this](KernelFileInode* unused) { Deactivate(*std::unique_ptr<KernelFileInode>(unused)); });
   active_nodes_.emplace(node, created);
   return created;
 }
 
-void FileNodes::Deactivate(const FileNode& node) {
+KernelFileInode* KernelFileInodeTable::FindOpen(KernelNodeId node) const {
+  const auto found = open_inodes_.find(node);
+  return found != open_inodes_.end() ? found->second.get() : nullptr;
+}
+
+void KernelFileInodeTable::Deactivate(const KernelFileInode& node) {
   active_nodes_.erase(node.id);
   const auto summary = summaries_.find(node.id);
   if (summary == summaries_.end()) return;

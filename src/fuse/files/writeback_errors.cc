@@ -1,8 +1,8 @@
-#include "fuse/coherence/writeback_errors.h"
+#include "fuse/files/writeback_errors.h"
 
 namespace hivefs {
 
-void WritebackErrors::RecordError(const FileNode& node, const Status& error) {
+void WritebackErrors::RecordError(const KernelFileInode& node, const Status& error) {
   unreported_errors_[node.id] = error;
   for (const auto& [id, handle] : node.file.handles()) {
     if (handle.MayDirtyPages()) handle_errors_[FileHandleId{id}] = error;

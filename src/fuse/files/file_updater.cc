@@ -1,4 +1,4 @@
-#include "fuse/coherence/file_updater.h"
+#include "fuse/files/file_updater.h"
 
 #include <spdlog/spdlog.h>
 
@@ -24,7 +24,7 @@ Task<> SleepBeforeAttempt(uint32_t attempt_count) {
 
 }  // namespace
 
-void FileUpdater::RunActions(const FileNodePointer& node) {
+void FileUpdater::RunActions(const KernelFileInodePointer& node) {
   if (is_stopped_) return;
   node->file.SetStoreLimitReached(blocked_store_count_ >= kMaxBlockedStoreCount);
   while (const auto action = node->file.TakeAction()) tasks_.Spawn(RunAction(node, *action));
@@ -36,12 +36,12 @@ void FileUpdater::Stop() {
   tasks_.CancelAll();
 }
 
-void FileUpdater::StartUpdate(const FileNodePointer& node) {
+void FileUpdater::StartUpdate(const KernelFileInodePointer& node) {
   if (!node->file.IsCurrent()) node->file.RequestUpdate();
   RunActions(node);
 }
 
-Task<bool> FileUpdater::Update(FileNodePointer node, TimePoint fill_deadline) {
+Task<bool> FileUpdater::Update(KernelFileInodePointer node, TimePoint fill_deadline) {
   KernelFile& file = node->file;
   if (file.IsCurrent()) co_return true;
   const uint64_t ticket = file.RequestUpdate();
@@ -53,39 +53,39 @@ Task<bool> FileUpdater::Update(FileNodePointer node, TimePoint fill_deadline) {
   co_return file.IsUpdated(ticket);
 }
 
-Task<> FileUpdater::UpdatePages(FileNodePointer node) {
+Task<> FileUpdater::UpdatePages(KernelFileInodePointer node) {
   if (node->file.HasCurrentPages()) co_return;
   const uint64_t ticket = node->file.RequestUpdate();
   RunActions(node);
   while (!node->file.HasUpdatedPages(ticket)) co_await node->changed.Wait();
 }
 
-Task<bool> FileUpdater::WaitForLock(FileNodePointer node) {
+Task<bool> FileUpdater::WaitForLock(KernelFileInodePointer node) {
   RunActions(node);
   while (!node->file.HoldsLock() && !node->file.HasLockFailed()) co_await node->changed.Wait();
   co_return node->file.HoldsLock();
 }
 
-Task<> FileUpdater::WaitForSizeStore(FileNodePointer node) {
+Task<> FileUpdater::WaitForSizeStore(KernelFileInodePointer node) {
   while (node->file.IsStoringSize() && node->file.HasHandle(&KernelFile::Handle::WritesPages)) {
     co_await node->changed.Wait();
   }
 }
 
-Future<std::optional<Attributes>> FileUpdater::GetKernelAttributes(const FileNode& node,
+Future<std::optional<Attributes>> FileUpdater::GetKernelAttributes(const KernelFileInode& node,
                                                                    uint32_t mark_count) {
   if (is_stopped_) return MakeReadyFuture(std::optional<Attributes>());
   return device_.GetNodeAccess().GetAttributes(node.id, mark_count);
 }
 
-Future<NodeAccess::WritebackResult> FileUpdater::WriteBackRange(const FileNode& node,
+Future<NodeAccess::WritebackResult> FileUpdater::WriteBackRange(const KernelFileInode& node,
                                                                 FileRange range,
                                                                 std::optional<pid_t> lease_holder) {
   if (is_stopped_) return MakeReadyFuture(NodeAccess::WritebackResult::kFailed);
   return device_.GetNodeAccess().WriteBackRange(node.id, range, lease_holder);
 }
 
-Task<> FileUpdater::RunAction(FileNodePointer node, Action action) {
+Task<> FileUpdater::RunAction(KernelFileInodePointer node, Action action) {
   const TimePoint start_time = GetTime();
   std::optional<uint64_t> observed_size;
   switch (action.kind) {
@@ -117,7 +117,7 @@ Task<> FileUpdater::RunAction(FileNodePointer node, Action action) {
   RunActions(node);
 }
 
-Future<int> FileUpdater::InvalidatePages(const FileNode& node,
+Future<int> FileUpdater::InvalidatePages(const KernelFileInode& node,
                                          const std::vector<FileRange>& ranges) {
   std::vector<FuseNotification> notifications;
   notifications.reserve(ranges.size());
@@ -128,7 +128,7 @@ Future<int> FileUpdater::InvalidatePages(const FileNode& node,
   return device_.SendNotifications(std::move(notifications));
 }
 
-Future<> FileUpdater::StartDrop(const FileNodePointer& node, std::vector<FileRange> ranges) {
+Future<> FileUpdater::StartDrop(const KernelFileInodePointer& node, std::vector<FileRange> ranges) {
   const Promise<> finished;
   if (is_stopped_) return finished.GetFuture();
   tasks_.Spawn([this, node, finished, ranges = std::move(ranges)]() -> Task<> {
@@ -143,7 +143,7 @@ Future<> FileUpdater::StartDrop(const FileNodePointer& node, std::vector<FileRan
 }
 
 // A notification stops at the first locked page, whose READ request may be waiting for the caller.
-Task<> FileUpdater::DropPages(FileNodePointer node, FileRange range) {
+Task<> FileUpdater::DropPages(KernelFileInodePointer node, FileRange range) {
   const KernelPages& pages = node->file.pages();
   std::vector<FileRange> remaining = pages.ExcludeReads({range});
   while (!remaining.empty()) {
@@ -156,7 +156,7 @@ Task<> FileUpdater::DropPages(FileNodePointer node, FileRange range) {
 }
 
 // The write keeps its last page locked if it covers only a part of it, and that is not up to date.
-Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
+Task<> FileUpdater::DropWrittenPages(KernelFileInodePointer node, FileRange range) {
   ++node->raced_write_count;
   const FileRange last_page = GetPageRange(range.end - 1);
   const KernelPages& pages = node->file.pages();
@@ -182,7 +182,7 @@ Task<> FileUpdater::DropWrittenPages(FileNodePointer node, FileRange range) {
 }
 
 // A drop sleeps only for a page's lock or its writeback. Another notification can hold that lock.
-Task<> FileUpdater::WaitUntilDropsAreBlocked(FileNodePointer node) {
+Task<> FileUpdater::WaitUntilDropsAreBlocked(KernelFileInodePointer node) {
   while (true) {
     co_await SleepFor(kNotificationCheckInterval);
     const uint64_t write_request_count = node->write_request_count;
@@ -192,7 +192,7 @@ Task<> FileUpdater::WaitUntilDropsAreBlocked(FileNodePointer node) {
   }
 }
 
-Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
+Task<> FileUpdater::WriteBackPages(KernelFileInodePointer node) {
   if (!node->file.HasHandle(&KernelFile::Handle::WritesPages)) co_return;
   bool is_synced = false;
   if (!is_stopped_) is_synced = co_await device_.GetNodeAccess().SyncNode(node->id);
@@ -200,8 +200,9 @@ Task<> FileUpdater::WriteBackPages(FileNodePointer node) {
   while (node->writeback_count > 0) co_await node->changed.Wait();
 }
 
-Task<NodeAccess::PageState> FileUpdater::WaitUntilEvicted(FileNodePointer node, FileRange page,
-                                                          bool awaits_lock, int max_attempt_count) {
+Task<NodeAccess::PageState> FileUpdater::WaitUntilEvicted(KernelFileInodePointer node,
+                                                          FileRange page, bool awaits_lock,
+                                                          int max_attempt_count) {
   using enum NodeAccess::PageState;
   const Duration timeout = awaits_lock ? kRootLockTimeout : kLockedPageProbeTimeout;
   for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
@@ -214,8 +215,20 @@ Task<NodeAccess::PageState> FileUpdater::WaitUntilEvicted(FileNodePointer node, 
   co_return kUpToDate;
 }
 
+// Without a readable handle, the next open drops the outdated pages.
+Task<> FileUpdater::FinishUncachedChange(KernelFileInodePointer node, FileRange range,
+                                         uint64_t old_size) {
+  KernelFile& file = node->file;
+  file.RecordChange(range, file.size());
+  if (!file.HasHandle(&KernelFile::Handle::is_readable)) co_return;
+  co_await UpdatePages(node);
+  if (file.size() > old_size || range.end > file.kernel_size().min()) {
+    co_await WaitForReaders(*node);
+  }
+}
+
 // The kernel sets the size, and then waits for the lock of the last page.
-Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
+Task<> FileUpdater::RaiseSize(KernelFileInodePointer node, Action action) {
   // A killed append may have copied into a reader's last page, and sent no request.
   if (node->file.HasHandle(&KernelFile::Handle::AppendsToPages)) {
     readers_.RecordForcedDrop(node->id);
@@ -245,12 +258,12 @@ Task<> FileUpdater::RaiseSize(FileNodePointer node, Action action) {
   node->is_size_store_unobservable = false;
 }
 
-Task<std::optional<uint64_t>> FileUpdater::ReadSize(FileNodePointer node) {
+Task<std::optional<uint64_t>> FileUpdater::ReadSize(KernelFileInodePointer node) {
   const auto attributes = co_await AwaitFor(kRootLockTimeout, GetKernelAttributes(*node));
   co_return attributes && *attributes ? std::optional((*attributes)->size) : std::nullopt;
 }
 
-Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Action action) {
+Task<std::optional<uint64_t>> FileUpdater::ProbeSize(KernelFileInodePointer node, Action action) {
   const auto probe = GetKernelAttributes(*node, action.lookup_count);
   auto result = co_await AwaitFor(kBlockedCallDelay, probe);
   if (!result) {
@@ -263,7 +276,7 @@ Task<std::optional<uint64_t>> FileUpdater::ProbeSize(FileNodePointer node, Actio
   co_return node->is_unreachable ? std::nullopt : std::optional((*result)->size);
 }
 
-Task<> FileUpdater::LockInode(FileNodePointer node) {
+Task<> FileUpdater::LockInode(KernelFileInodePointer node) {
   const Future<> call = device_.GetNodeAccess().LockNode(node->id);
   node->lock_request_time = GetTime();
   while (!co_await AwaitFor(kInodeLockTimeout, call)) {

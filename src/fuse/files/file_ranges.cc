@@ -1,16 +1,13 @@
-// FALLOCATE and COPY_FILE_RANGE, which change a range of a file without passing through its pages.
-// The kernel writes that range back first, but lets a mapping dirty it again during the request.
+#include "fuse/files/file_ranges.h"
 
 #include <fcntl.h>
-
-#include "fuse/coherence/file_coherence.h"
 
 namespace hivefs {
 namespace {
 
 using Handle = KernelFile::Handle;
 
-bool MayBeMapped(const FileNode& node) {
+bool MayBeMapped(const KernelFileInode& node) {
   return node.file.HasHandle(&Handle::MayDirtyPages) || node.mappable_open_count > 0;
 }
 
@@ -22,9 +19,9 @@ bool HasPartialPage(const KernelFile& file, FileRange range) {
 
 }  // namespace
 
-Task<Status> FileCoherence::Allocate(Call call, int mode, FileRange range, InterruptFlag interrupt,
-                                     ChangePreparation prepare) {
-  const FileNodePointer node = nodes_.Find(call.node);
+Task<Status> FileRanges::Allocate(FileCall call, int mode, FileRange range, InterruptFlag interrupt,
+                                  ChangePreparation prepare) {
+  const KernelFileInodePointer node = inodes_.Find(call.node);
   if (!node) co_return Status::FromErrno(EBADF);
   const bool writes_zeros = (mode & ~FALLOC_FL_KEEP_SIZE) != 0;
   FileRange changed_range{writes_zeros ? range.begin : range.end, range.end};
@@ -44,10 +41,10 @@ Task<Status> FileCoherence::Allocate(Call call, int mode, FileRange range, Inter
 
 // After a successful reply, the kernel discards each page of the range, even if it is dirty. After
 // EOPNOTSUPP, it copies through its pages instead.
-Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
-                                                    InterruptFlag interrupt,
-                                                    ChangePreparation prepare) {
-  const FileNodePointer node = nodes_.Find(call.node);
+Task<Result<uint64_t>> FileRanges::CopyFileRange(FileCall call, CopyRange copy,
+                                                 InterruptFlag interrupt,
+                                                 ChangePreparation prepare) {
+  const KernelFileInodePointer node = inodes_.Find(call.node);
   if (!node) co_return Status::FromErrno(EBADF);
   KernelFile& file = node->file;
   FileRange range{copy.destination_offset, copy.destination_offset + copy.length};
@@ -61,7 +58,7 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
   const bool has_copied = copied_bytes.ok() && !range.IsEmpty();
   const bool has_partial_page = has_copied && HasPartialPage(file, range);
   if (!has_partial_page || !MayBeMapped(*node)) {
-    if (has_partial_page) node->partial_page_copiers.insert(call.handle);
+    if (has_partial_page) node->copies.partial_page_handles_.insert(call.handle);
     co_await FinishRangeChange(node, call.thread_id, range, has_copied);
     co_return copied_bytes;
   }
@@ -75,37 +72,24 @@ Task<Result<uint64_t>> FileCoherence::CopyFileRange(Call call, CopyRange copy,
   co_return Status::FromErrno(EOPNOTSUPP);
 }
 
-Task<Status> FileCoherence::AddOpenedHandle(KernelNodeId id, OpenReply& reply, int flags,
-                                            pid_t thread_id) {
-  const FileNodePointer node = nodes_.Find(id);
-  if (node && (flags & O_ACCMODE) == O_RDONLY) co_await UpdateModifyTime(node);
-  if (!node || (flags & O_ACCMODE) != O_RDWR || reply.direct_io) {
-    co_return co_await AddHandle(id, reply, flags, thread_id);
-  }
-  ++node->mappable_open_count;
-  const absl::Cleanup end_open = [&] { --node->mappable_open_count; };
-  if (!node->partial_page_copiers.empty()) {
-    // A copy holds the inode lock until it has discarded its pages.
-    const InodeLockDemand demand(updater_, node);
-    if (co_await updater_.WaitForLock(node)) node->partial_page_copiers.clear();
-    reply.direct_io = !node->partial_page_copiers.empty();
-  }
-  // The kernel may have cached a block count of 0; see FuseRequest::GrantTimeouts.
-  const Attributes attributes = HIVEFS_CO_TRY(co_await filesystem_.GetKnownAttributes(node->inode));
-  const Status status = co_await AddHandle(id, reply, flags, thread_id);
-  if (attributes.size > 0 && attributes.mapped_bytes == 0) device_.InvalidateAttributes(id.value);
-  co_return status;
+// A copy holds the inode lock until it has discarded its pages.
+Task<bool> FileRanges::WaitForPartialPageCopies(KernelFileInodePointer node) {
+  if (node->copies.partial_page_handles_.empty()) co_return true;
+  const InodeLockDemand demand(updater_, node);
+  if (co_await updater_.WaitForLock(node)) node->copies.partial_page_handles_.clear();
+  co_return node->copies.partial_page_handles_.empty();
 }
 
-// Follows the start of a PendingDirectWrite. The later writeback of a page would undo the change.
-Task<> FileCoherence::DropChangingPages(FileNodePointer node, FileRange range) {
+// The later writeback of a page would undo the change. The caller's PendingDirectWrite keeps the
+// pages from being read again.
+Task<> FileRanges::DropChangingPages(KernelFileInodePointer node, FileRange range) {
   if (node->file.HasHandle(&Handle::WritesPages) && node->file.pages().MayExist()) {
     co_await updater_.DropPages(node, range);
   }
 }
 
-Task<> FileCoherence::FinishRangeChange(FileNodePointer node, pid_t thread_id, FileRange range,
-                                        bool may_extend) {
+Task<> FileRanges::FinishRangeChange(KernelFileInodePointer node, pid_t thread_id, FileRange range,
+                                     bool may_extend) {
   KernelFile& file = node->file;
   file.ConfirmReplies();
   const LockedRequest locked_request(file);
@@ -114,7 +98,7 @@ Task<> FileCoherence::FinishRangeChange(FileNodePointer node, pid_t thread_id, F
   // Another host may have changed the file while the request synced the journal.
   const Result<FileState> state = filesystem_.GetFileState(node->inode);
   if (state.ok() && state->size != file.size()) file.RecordRemoteChange(state->size, false);
-  co_await FinishUncachedChange(node, range, old_size);
+  co_await updater_.FinishUncachedChange(node, range, old_size);
   if (may_extend) file.RecordWriteReply(range.end, /*is_direct=*/false);
   file.SetUnconfirmedThread(thread_id);
   updater_.RunActions(node);

@@ -1,4 +1,4 @@
-#include "fuse/coherence/padded_page_readers.h"
+#include "fuse/files/padded_page_readers.h"
 
 #include "async/wait.h"
 
@@ -10,21 +10,22 @@ constexpr Duration kMaxProbeInterval = 16ms;
 constexpr Duration kMaxCpuTime = 10ms;
 
 // An append at an outdated size copies its bytes also into a page without padding.
-bool MayHavePaddedPage(FileNode& node) {
+bool MayHavePaddedPage(KernelFileInode& node) {
   return node.file.pages().MayHavePadding() || node.file.HasOutdatedSizes();
 }
 
 }  // namespace
 
-void PaddedPageReaders::Add(FileNode& node, FileHandleId handle, pid_t thread_id) {
+void PaddedPageReaders::Add(KernelFileInode& node, FileHandleId handle, pid_t thread_id) {
   FindOrAddReader(node, handle, thread_id);
 }
 
-void PaddedPageReaders::AddPageReader(FileNode& node, FileHandleId handle, pid_t thread_id) {
+void PaddedPageReaders::AddPageReader(KernelFileInode& node, FileHandleId handle, pid_t thread_id) {
   FindOrAddReader(node, handle, thread_id).may_lock_page = true;
 }
 
-PaddedPageReaders::Reader& PaddedPageReaders::FindOrAddReader(FileNode& node, FileHandleId handle,
+PaddedPageReaders::Reader& PaddedPageReaders::FindOrAddReader(KernelFileInode& node,
+                                                              FileHandleId handle,
                                                               pid_t thread_id) {
   std::vector<Reader>& readers = readers_[node.id];
   auto reader = std::ranges::find_if(readers, [=](const Reader& each) {
@@ -50,7 +51,7 @@ std::span<PaddedPageReaders::Reader> PaddedPageReaders::GetReaders(KernelNodeId 
   return found != readers_.end() ? found->second : std::span<Reader>();
 }
 
-void PaddedPageReaders::ReleaseThread(FileNode& node, pid_t thread_id) {
+void PaddedPageReaders::ReleaseThread(KernelFileInode& node, pid_t thread_id) {
   for (Reader& reader : GetReaders(node.id)) {
     if (reader.thread_id != thread_id) continue;
     reader.may_lock_page = false;
@@ -58,7 +59,7 @@ void PaddedPageReaders::ReleaseThread(FileNode& node, pid_t thread_id) {
   }
 }
 
-void PaddedPageReaders::ReleaseReader(FileNode& node, Reader& reader) {
+void PaddedPageReaders::ReleaseReader(KernelFileInode& node, Reader& reader) {
   if (reader.page_use == PageUse::kMayHaveDroppedPage) released_.NotifyAll();
   reader.page_use = MayHavePaddedPage(node) ? PageUse::kMayHaveCachedPage : PageUse::kNone;
   RestartProbes(reader);
@@ -104,14 +105,14 @@ void PaddedPageReaders::ChangePageUse(KernelNodeId node, PageUse old_use, PageUs
   }
 }
 
-Task<> PaddedPageReaders::WaitForPageLocks(FileNode& node) {
+Task<> PaddedPageReaders::WaitForPageLocks(KernelFileInode& node) {
   for (Reader& reader : GetReaders(node.id)) {
     if (reader.may_lock_page) AwaitReader(reader);
   }
   return Wait(node);
 }
 
-Task<> PaddedPageReaders::Wait(FileNode& node) {
+Task<> PaddedPageReaders::Wait(KernelFileInode& node) {
   const auto is_awaited = [](const Reader& reader) {
     return reader.page_use == PageUse::kMayHaveDroppedPage;
   };
@@ -124,7 +125,7 @@ Task<> PaddedPageReaders::Wait(FileNode& node) {
   }
 }
 
-Task<> PaddedPageReaders::ProbeReader(FileNode& node, Reader probed) {
+Task<> PaddedPageReaders::ProbeReader(KernelFileInode& node, Reader probed) {
   const std::optional<ReaderState> state = co_await access_.GetReaderState(probed.thread_id);
   const std::span<Reader> readers = GetReaders(node.id);
   const auto reader = std::ranges::find(readers, probed.version, &Reader::version);

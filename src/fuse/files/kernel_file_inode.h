@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -11,6 +13,12 @@
 #include "fuse/coherence/revocable_buffer.h"
 
 namespace hivefs {
+
+// How the kernel sends direct requests. The session sets it before its reply to INIT.
+struct DirectIoMode {
+  bool is_synchronous = false;        // Without FUSE_ASYNC_DIO, each caller awaits its replies.
+  uint32_t kernel_minor_version = 0;  // Of the FUSE protocol.
+};
 
 // A cached write by the mount itself, which updates a page in place and raises the size to `end`.
 struct PageFill {
@@ -25,8 +33,8 @@ struct CachedWrite {
   std::optional<bool> is_applied;  // Absent while the write waits.
 };
 
-// A regular file's node while a handle, a request or an action uses it.
-struct FileNode {
+// The kernel's inode of a regular file, while a handle, a request or an action uses it.
+struct KernelFileInode {
   const KernelNodeId id;
   const InodeId inode;
   KernelFile file;
@@ -43,34 +51,18 @@ struct FileNode {
   std::shared_ptr<CachedWrite> next_cached_write;
   // Covers the applied writebacks that may have had bytes of the current or next cached write.
   FileRange written_back_range;
-  // No page has bytes of a write that the kernel withdrew in this many first gaps of request ids.
-  uint64_t checked_gap_count = 0;
   // Counts the writes whose pages were dropped, except for those that READ requests had locked.
   uint64_t raced_write_count = 0;
   // Direct writes that the host has not applied. A mapping could dirty a page that is read
   // meanwhile, and its writeback would undo the write.
   std::vector<FileRange> pending_direct_writes;
-  // Set if the last write was direct, ended beyond the kernel's size, and has failed.
-  FileHandleId failed_direct_writer;
-  // By offset, for the recent direct writes that may have been misplaced.
-  std::map<uint64_t, TimePoint> refusal_times;
-  // The thread whose uncached O_DSYNC append may have another request.
-  std::optional<pid_t> synchronous_appender;
-  FileHandleId plain_writer;  // It has extended the file with no flag for appending.
-  // The handles of NodeAccess::WriteBackRange, until their RELEASE requests.
-  std::set<uint64_t> barrier_handles;
   uint64_t write_request_count = 0;
   // The invalidations that a write's page lock has blocked. They continue after its reply.
   uint32_t blocked_invalidation_count = 0;
-  // The destinations of copies after which the kernel may be about to discard a partial page.
-  std::set<FileHandleId> partial_page_copiers;
   uint32_t mappable_open_count = 0;  // Of the unanswered opens that permit a writable mapping.
-  bool has_exclusive_lock = false;
-  bool is_unreachable = false;  // For NodeAccess.
+  bool is_unreachable = false;       // For NodeAccess.
   // The kRaiseSize in progress may be waiting for a request, and a probe of the size has failed.
   bool is_size_store_unobservable = false;
-  bool is_confirming = false;
-  bool is_refreshing = false;
 
   std::shared_ptr<PageFill> page_fill;  // Set until its system call returns.
   uint64_t change_count = 0;            // Of the calls of RevokeFill.
@@ -79,6 +71,49 @@ struct FileNode {
   bool has_surplus_pages = false;  // Pages that were beyond the end of the file may be cached.
   bool awaits_fill = false;
   bool delays_opens = false;  // A removal covers the last page, because it has found no reader.
+
+  // Each of these states belongs to one class.
+  class {
+    friend class OutdatedSizeGuard;
+    // Set if the last write was direct, ended beyond the kernel's size, and has failed.
+    FileHandleId failed_direct_writer_;
+    std::map<uint64_t, TimePoint> times_;  // By offset, of the writes that may have been misplaced.
+  } refusals;
+  class {
+    friend class FileWrites;
+    std::optional<pid_t>
+        synchronous_thread_;     // Its uncached O_DSYNC append may have another request.
+    FileHandleId plain_writer_;  // It has extended the file with no flag for appending.
+  } appends;
+  class {
+    friend class FileMappings;
+    std::set<uint64_t> handles_;  // Of NodeAccess::WriteBackRange, until their RELEASE requests.
+  } barriers;
+  class {
+    friend class FileRanges;
+    // The destinations of copies after which the kernel may be about to discard a partial page.
+    std::set<FileHandleId> partial_page_handles_;
+  } copies;
+  class {
+    friend class WithdrawnWrites;
+    // No page has bytes of a write that the kernel withdrew in this many first gaps of request ids.
+    uint64_t checked_gap_count_ = 0;
+  } withdrawals;
+  class {
+    friend class FileHandles;
+    bool has_exclusive_lock_ = false;
+  } locks;
+
+  // True if a cached append that took the inode lock now could take a size that is about to rise.
+  bool IsRaisingSize() const {
+    return file.IsStoringSize() && !is_size_store_unobservable &&
+           file.HasHandle(&KernelFile::Handle::WritesPages);
+  }
+  // True if a drop of the pages may be waiting for an unanswered write or truncation.
+  bool MayBlockDrops() const {
+    return cached_write_count > 0 || writeback_count > 0 || file.HasLockedRequest() ||
+           file.HasBlockedHolder();
+  }
 
   const std::shared_ptr<CachedWrite>& GetNextCachedWrite() {
     if (!next_cached_write) next_cached_write = std::make_shared<CachedWrite>();
@@ -91,7 +126,7 @@ struct FileNode {
     return std::exchange(next_cached_write, nullptr);
   }
 
-  // Precedes each change of the file's bytes that no fill may overwrite.
+  // Keeps a fill in progress from overwriting the change that the caller is about to make.
   void RevokeFill(bool shrinks) {
     ++change_count;
     was_truncated |= shrinks;
@@ -116,7 +151,7 @@ class LockedRequest {
 // Keeps `range` in the node's `pending_direct_writes` while it exists.
 class PendingDirectWrite {
  public:
-  PendingDirectWrite(FileNode& node, FileRange range) : node_(node), range_(range) {
+  PendingDirectWrite(KernelFileInode& node, FileRange range) : node_(node), range_(range) {
     node_.pending_direct_writes.push_back(range_);
   }
   PendingDirectWrite(const PendingDirectWrite&) = delete;
@@ -128,29 +163,60 @@ class PendingDirectWrite {
   }
 
  private:
-  FileNode& node_;
+  KernelFileInode& node_;
   const FileRange range_;
 };
 
-using FileNodePointer = std::shared_ptr<FileNode>;
+using KernelFileInodePointer = std::shared_ptr<KernelFileInode>;
 
 // The state of each regular file that the kernel may have. Unused ones keep only a summary.
-class FileNodes {
+class KernelFileInodeTable {
  public:
-  explicit FileNodes(NodeTable& table) : table_(table) {}
+  explicit KernelFileInodeTable(NodeTable& table) : table_(table) {}
 
   // For each entry of a reply. Returns true if the kernel cannot have `node` already.
   bool Add(KernelNodeId node, uint64_t size);
   void Forget(KernelNodeId node) { summaries_.erase(node); }
   // Returns nullptr unless `node` is a regular file. The result must not outlive this object.
-  FileNodePointer Find(KernelNodeId node);
+  KernelFileInodePointer Find(KernelNodeId node);
+  KernelFileInodePointer FindCurrent(InodeId inode) { return Find(table_.GetCurrentNode(inode)); }
+  bool IsRetired(KernelNodeId node) const { return table_.IsRetired(node); }
+  void Retire(InodeId inode) { table_.Retire(inode); }
+
+  void RecordOpen(const KernelFileInodePointer& node) { open_inodes_.emplace(node->id, node); }
+  void RecordLastClose(KernelNodeId node) { open_inodes_.erase(node); }
+  const std::map<KernelNodeId, KernelFileInodePointer>& open_inodes() const { return open_inodes_; }
+  // Returns nullptr unless an application has `node` open.
+  KernelFileInode* FindOpen(KernelNodeId node) const;
+  // Returns the result of `predicate` if `node` is open, and otherwise false.
+  template <typename Predicate>
+  bool TestOpenInode(KernelNodeId node, Predicate predicate) const {
+    const KernelFileInode* found = FindOpen(node);
+    return found != nullptr && std::invoke(predicate, *found);
+  }
+  bool HasWriter(KernelNodeId node) const { return HasHandle(node, &Handle::is_writable); }
+  // True if the kernel may have stores to a mapping that no request has shown yet.
+  bool MayHaveDirtyPages(KernelNodeId node) const {
+    return HasHandle(node, &Handle::MayDirtyPages);
+  }
+  // True if the kernel must not cache the node's attributes, so that each read call beyond the size
+  // sends a GETATTR request.
+  bool TracksReaders(KernelNodeId node) const { return HasHandle(node, &Handle::IsOpenPageReader); }
 
  private:
-  void Deactivate(const FileNode& node);
+  using Handle = KernelFile::Handle;
+
+  template <typename Predicate>
+  bool HasHandle(KernelNodeId node, Predicate predicate) const {
+    return TestOpenInode(
+        node, [&](const KernelFileInode& open) { return open.file.HasHandle(predicate); });
+  }
+  void Deactivate(const KernelFileInode& node);
 
   NodeTable& table_;
   absl::flat_hash_map<KernelNodeId, KernelFile::Summary> summaries_;
-  absl::flat_hash_map<KernelNodeId, std::weak_ptr<FileNode>> active_nodes_;
+  absl::flat_hash_map<KernelNodeId, std::weak_ptr<KernelFileInode>> active_nodes_;
+  std::map<KernelNodeId, KernelFileInodePointer> open_inodes_;
 };
 
 }  // namespace hivefs

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/inodes/filesystem_types.h"
-#include "fuse/coherence/file_nodes.h"
 #include "fuse/coherence/node_access.h"
+#include "fuse/files/kernel_file_inode.h"
 
 namespace hivefs {
 
@@ -15,11 +15,11 @@ class PaddedPageReaders {
   explicit PaddedPageReaders(NodeAccess& access) : access_(access) {}
 
   // Precedes a reply to an open or to a read call.
-  void Add(FileNode& node, FileHandleId handle, pid_t thread_id);
+  void Add(KernelFileInode& node, FileHandleId handle, pid_t thread_id);
   // The same for a READ request, whose caller may be the one that unlocks its pages.
-  void AddPageReader(FileNode& node, FileHandleId handle, pid_t thread_id);
+  void AddPageReader(KernelFileInode& node, FileHandleId handle, pid_t thread_id);
   // The thread has sent a request for which it waits, so it has no page.
-  void ReleaseThread(FileNode& node, pid_t thread_id);
+  void ReleaseThread(KernelFileInode& node, pid_t thread_id);
   void RemoveHandle(KernelNodeId node, FileHandleId handle);
 
   void RecordPaddedPage(KernelNodeId node);
@@ -27,9 +27,9 @@ class PaddedPageReaders {
   void RecordForcedDrop(KernelNodeId node);
   // The padded page is gone, and no call was using it.
   void RecordEviction(KernelNodeId node);
-  Task<> Wait(FileNode& node);
+  Task<> Wait(KernelFileInode& node);
   // Also waits until the callers of the answered READ requests have unlocked their pages.
-  Task<> WaitForPageLocks(FileNode& node);
+  Task<> WaitForPageLocks(KernelFileInode& node);
 
  private:
   enum class PageUse : uint8_t { kNone, kMayHaveCachedPage, kMayHaveDroppedPage };
@@ -44,13 +44,13 @@ class PaddedPageReaders {
     std::optional<Duration> initial_cpu_time;  // At the first probe of this `version`.
   };
 
-  Reader& FindOrAddReader(FileNode& node, FileHandleId handle, pid_t thread_id);
+  Reader& FindOrAddReader(KernelFileInode& node, FileHandleId handle, pid_t thread_id);
   std::span<Reader> GetReaders(KernelNodeId node);
   void ChangePageUse(KernelNodeId node, PageUse old_use, PageUse new_use);
-  void ReleaseReader(FileNode& node, Reader& reader);
+  void ReleaseReader(KernelFileInode& node, Reader& reader);
   void RestartProbes(Reader& reader);
   void AwaitReader(Reader& reader);
-  Task<> ProbeReader(FileNode& node, Reader probed);
+  Task<> ProbeReader(KernelFileInode& node, Reader probed);
 
   NodeAccess& access_;
   absl::flat_hash_map<KernelNodeId, std::vector<Reader>> readers_;

@@ -1,9 +1,6 @@
-// A cached append takes its offset under the inode lock, and copies its bytes there before it sends
-// a request. A higher size would expose them. So if the mount cannot get that lock, the size rises
-// only while an unanswered request proves that another kind of call has it.
+#include "fuse/files/inode_lock_holders.h"
 
 #include "async/wait.h"
-#include "fuse/coherence/file_coherence.h"
 
 namespace hivefs {
 namespace {
@@ -30,8 +27,8 @@ bool IsSeek(const KernelFile& file, FileHandleId handle) {
 
 }  // namespace
 
-Task<Status> FileCoherence::RunUnderInodeLock(Call call, Task<Status> handler) {
-  const FileNodePointer node = nodes_.Find(call.node);
+Task<Status> InodeLockHolders::RunUnderInodeLock(FileCall call, Task<Status> handler) {
+  const KernelFileInodePointer node = inodes_.Find(call.node);
   if (!node) co_return co_await handler;
   std::optional<BlockedLockHolder> holder(node->file);
   const auto watch = call.WatchCancellation([&] { holder.reset(); });
@@ -43,7 +40,7 @@ Task<Status> FileCoherence::RunUnderInodeLock(Call call, Task<Status> handler) {
 }
 
 // An ioctl that sets a file's flags sends OPEN under the inode lock.
-Task<Result<bool>> FileCoherence::UpdateForOpen(FileNodePointer node, pid_t thread_id) {
+Task<Result<bool>> InodeLockHolders::UpdateForOpen(KernelFileInodePointer node, pid_t thread_id) {
   if (node->file.IsCurrent()) co_return true;
   const Promise<Result<bool>> result;
   std::function<void()> on_error_reply;
@@ -55,14 +52,14 @@ Task<Result<bool>> FileCoherence::UpdateForOpen(FileNodePointer node, pid_t thre
   co_return co_await result.GetFuture();
 }
 
-Task<> FileCoherence::WaitForGrowthAfterRestart(pid_t thread_id) {
+Task<> InodeLockHolders::WaitForGrowthAfterRestart(pid_t thread_id) {
   if (!last_restarted_call_.node || last_restarted_call_.thread_id != thread_id) co_return;
-  const FileNodePointer node = nodes_.Find(std::exchange(last_restarted_call_, {}).node);
+  const KernelFileInodePointer node = inodes_.Find(std::exchange(last_restarted_call_, {}).node);
   if (node) co_await AwaitFor(kRestartedCallTimeout, updater_.Update(node));
 }
 
-Task<Status> FileCoherence::WatchLockHolder(Call call) {
-  const FileNodePointer node = nodes_.Find(call.node);
+Task<Status> InodeLockHolders::WatchLockHolder(FileCall call) {
+  const KernelFileInodePointer node = inodes_.Find(call.node);
   const TimePoint deadline = GetTime() + FileUpdater::kGrowthLockTimeout;
   std::optional<BlockedLockHolder> holder;
   bool is_answered = false;
@@ -94,6 +91,13 @@ Task<Status> FileCoherence::WatchLockHolder(Call call) {
     }
     co_await SleepFor(FileUpdater::kInodeLockTimeout);
   }
+}
+
+Task<> InodeLockHolders::HoldInodeLock(KernelNodeId id) {
+  const KernelFileInodePointer node = inodes_.Find(id);
+  if (!node || !node->file.RecordLockAcquired()) co_return;
+  updater_.RunActions(node);
+  while (node->file.HoldsLock()) co_await node->changed.Wait();
 }
 
 }  // namespace hivefs

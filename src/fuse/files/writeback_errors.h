@@ -3,7 +3,7 @@
 #include <map>
 
 #include "client/inodes/filesystem_types.h"
-#include "fuse/coherence/file_nodes.h"
+#include "fuse/files/kernel_file_inode.h"
 
 namespace hivefs {
 
@@ -13,7 +13,7 @@ namespace hivefs {
 class WritebackErrors {
  public:
   // The request does not tell which handle's mapping has the stores, so each one gets `error`.
-  void RecordError(const FileNode& node, const Status& error);
+  void RecordError(const KernelFileInode& node, const Status& error);
   // For FLUSH. The handle keeps its error, because the close of a duplicate or an inherited
   // descriptor is rarely checked.
   Status ReportToClose(KernelNodeId node, FileHandleId handle);

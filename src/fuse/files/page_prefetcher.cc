@@ -1,4 +1,4 @@
-#include "fuse/coherence/page_prefetcher.h"
+#include "fuse/files/page_prefetcher.h"
 
 #include <unistd.h>
 

@@ -3,7 +3,7 @@
 // is evicted, which proves that no call has it, or else filled in place, as ext4 does.
 
 #include "async/wait.h"
-#include "fuse/coherence/file_updater.h"
+#include "fuse/files/file_updater.h"
 
 namespace hivefs {
 namespace {
@@ -31,14 +31,14 @@ bool MayLosePages(const KernelFile& file) {
 }
 
 // A truncation drops the last page anyway, and a fill would overwrite a local writer's bytes.
-bool CanKeepLastPage(const FileNode& node) {
+bool CanKeepLastPage(const KernelFileInode& node) {
   return !MayLosePages(node.file) && !node.has_surplus_pages &&
          node.file.kernel_size().max() <= node.file.size();
 }
 
 }  // namespace
 
-Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
+Task<> FileUpdater::RemovePages(KernelFileInodePointer node, Action action) {
   KernelFile& file = node->file;
   const bool has_reader = FindPageReader(file).has_value();
   if (has_reader && CanKeepLastPage(*node)) {
@@ -65,7 +65,7 @@ Task<> FileUpdater::RemovePages(FileNodePointer node, Action action) {
   }
 }
 
-Task<> FileUpdater::InvalidateValidPages(FileNodePointer node, FileRange range) {
+Task<> FileUpdater::InvalidateValidPages(KernelFileInodePointer node, FileRange range) {
   const KernelPages& pages = node->file.pages();
   std::vector<FileRange> ranges{range};
   std::optional<FileRange> locked_page = pages.GetInvalidLockedPage();
@@ -87,7 +87,7 @@ Task<> FileUpdater::InvalidateValidPages(FileNodePointer node, FileRange range) 
   co_await InvalidatePages(*node, ranges);
 }
 
-Task<bool> FileUpdater::RemovePagesUnderReaders(FileNodePointer node, Action action) {
+Task<bool> FileUpdater::RemovePagesUnderReaders(KernelFileInodePointer node, Action action) {
   const KernelFile& file = node->file;
   // A READ reply may pad this page before the invalidation reaches it.
   const FileRange last_page = GetPageRange(file.size());
@@ -104,7 +104,7 @@ Task<bool> FileUpdater::RemovePagesUnderReaders(FileNodePointer node, Action act
   co_return co_await RefreshPage(node, last_page);
 }
 
-Task<bool> FileUpdater::RefreshPage(FileNodePointer node, FileRange page) {
+Task<bool> FileUpdater::RefreshPage(KernelFileInodePointer node, FileRange page) {
   KernelFile& file = node->file;
   const absl::Cleanup end_wait = [&] { node->awaits_fill = false; };
   std::shared_ptr<PageFill> fill;
@@ -140,7 +140,7 @@ Task<bool> FileUpdater::RefreshPage(FileNodePointer node, FileRange page) {
   co_return false;
 }
 
-Task<Result<std::shared_ptr<PageFill>>> FileUpdater::StartFill(FileNodePointer node,
+Task<Result<std::shared_ptr<PageFill>>> FileUpdater::StartFill(KernelFileInodePointer node,
                                                                FileRange page) {
   KernelFile& file = node->file;
   co_await WaitForReaders(*node);
