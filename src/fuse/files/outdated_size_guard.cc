@@ -27,6 +27,7 @@ Task<Status> OutdatedSizeGuard::AdmitTruncation(FileCall call, uint64_t size,
       // An empty allocation only acquires the ownership, which makes `file.size()` the true size.
       HIVEFS_CO_TRY(
           co_await filesystem_.Allocate(call.handle, FALLOC_FL_KEEP_SIZE, 0, 0, interrupt));
+      is_ftruncate = false;  // Bytes of another host need a stronger proof.
       continue;
     }
     if (is_ftruncate || size == file.size() || !file.IsOutdatedSize(size)) co_return Status();
